@@ -12,7 +12,11 @@ its input.
 
 **Rejected.** Exempting every running writer loses index entries, and an `UPDATE` would drop the values of the new column.
 
-**Cost.** None. `40001` remains possible where a trigger of the load uses the changed table, and for an export in a
-transaction that has written.
+A query that changes no rows itself completes its declarations whenever it sends rows, which covers an export in a transaction that has
+written. A load [holds](bug-add-column-commits-serialization-cycle.md) the tables that its triggers name, so `ADD COLUMN` waits for it.
 
-**Test.** `sim.TestAdditiveSchemaChangeAbortsNoCopy`, which also reads through the new index.
+**Open.** `GRANT`, `COMMENT` and `CREATE INDEX CONCURRENTLY` on such a table still fail the load (`sim.TestKnownBugGrantAbortsCopyWhoseTriggerUsesTable`).
+Making them wait as well would add two rounds to each, and hang a tool that runs one on a second connection before it commits the load.
+
+**Test.** `sim.TestAdditiveSchemaChangeAbortsNoCopy`, which also reads through the new index; `sim.TestAdditiveSchemaChangeAbortsNoStreamedQueryOfWriter`;
+`sim.TestAddColumnAbortsNoCopyWhoseTriggerUsesTable`.

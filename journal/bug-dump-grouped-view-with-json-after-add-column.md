@@ -1,8 +1,11 @@
 # A dumped view that groups by a primary key and uses json is not restored
 
-Open. Found by an independent tester (a model). It is the remainder of [a fixed bug](bug-dump-grouped-view-after-add-column.md): after `ADD COLUMN`, PostgreSQL
+Found by an independent tester (a model). It is the remainder of [a fixed bug](bug-dump-grouped-view-after-add-column.md): after `ADD COLUMN`, PostgreSQL
 refuses the dumped definition, and the restored view is one row of NULLs.
 
-**Cause.** The printed subquery hides the primary key, so `extendGrouping` adds the dependent columns to `GROUP BY`. It cannot add `json` columns or whole rows, and misses aliased joins.
+**Cause.** The printed subquery hid the primary key, so the first fix added the dependent columns to `GROUP BY`. That cannot cover `json` or whole rows, and missed aliased joins.
 
-**Test.** `TestKnownBugPrintedGroupedViewWithJSONOrRowFailsOnPostgres`.
+**Fix.** The text names the table itself, with an alias for each column, and lists the columns of each `*`. Later columns get unused aliases.
+Inside a join with its own column aliases the subquery stays, because later columns would shift those; PostgreSQL then still reports 42803.
+
+**Test.** `TestPrintedGroupedViewsOnPostgres`.

@@ -10,6 +10,9 @@ and is open at the commit, still gets the documented `40001`.
 
 **Rejected.** A table lock would spare every writer, but one idle transaction would then stop all others behind the build.
 
+The [holds](bug-add-column-commits-serialization-cycle.md) of `ADD COLUMN` do not help: each writer that commits invalidates the build, so the gates
+would have to stay closed throughout, outside deadlock detection.
+
 **Cost.** A round to every node, and up to 5 s during which other schema changes wait.
 
 **Test.** `sim.TestSchemaChangeWaitsBrieflyForOpenWriters`.

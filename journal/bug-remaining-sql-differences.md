@@ -6,7 +6,5 @@ are inferred from the symptom.
 
 | Symptom | Cause, or why it is open |
 |---|---|
-| The definition of an index omits `COLLATE` | It is not stored. Every accepted collation sorts alike. |
-| `DROP COLUMN` succeeds under a trigger condition with `ROW(new.*)` | The star is expanded when the condition is compiled. |
 | A stored value that violates a `NOT VALID` domain check gives `23514` when it is copied, cast or passed within its domain | Domains are checked where a value is used, not where it is converted. Moving the checks could miss a conversion and admit invalid data, to remove a safe error. |
 | `GROUP BY` accepts the columns of a subquery that its table's primary key determines, and a whole row of grouped columns; PostgreSQL gives `42803` | The check runs after subqueries are merged. Each such value is unique in its group, and a refusal would break stored views. |

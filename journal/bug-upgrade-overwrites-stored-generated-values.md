@@ -10,7 +10,7 @@ construct. An index that it cannot rebuild [becomes invalid](bug-upgrade-keeps-o
 
 **Rejected.** Recomputing generated columns under the same narrow rule: the value from a replaced routine cannot be computed again.
 
-**Cost.** Generated values keep the results of e172df4 until their rows are updated. An index whose routine both uses a changed construct
+**Cost.** Generated values keep the results of e172df4 until their inputs are updated. An index whose routine both uses a changed construct
 and, although declared immutable, depends on the session must be created again from the application's session.
 
 **Test.** `TestUpgradeOfVersion2KeepsResultsThatItCannotReproduce` in `internal/sim`.

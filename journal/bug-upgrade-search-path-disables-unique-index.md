@@ -12,6 +12,6 @@ The path is the table's schema, `public`, and the other schemas of the table's o
 owner. Row errors are [listed positively](bug-upgrade-deferred-foreign-key-blocks-all-statements.md). If the expression still cannot be evaluated, a check stays
 valid, and an index keeps its entries and refuses duplicates, but is marked invalid. Leaving it valid was rejected: a lookup could miss a row whose entry is outdated.
 
-Cost: such an index must be created again before queries and `ON CONFLICT` use it.
+Cost: such an index must be created again before queries use it.
 
 `TestUpgradeKeepsDataUsable` shows it.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 )
 
@@ -111,4 +112,28 @@ func (s *sqlScenario) addColumnUnderLoad(duration time.Duration) (err error) {
 
 func TestAddColumnAbortsNoneOfOverlappingUsers(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) { require.NoError(t, s.addColumnUnderLoad(time.Second)) })
+}
+
+// changeArchiveDuringLoad returns the error of a COPY whose trigger writes to the table archive while change runs.
+func (s *sqlScenario) changeArchiveDuringLoad(change string) error {
+	loader := s.openSession(`CREATE TABLE archive (id int);
+			CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO archive VALUES (NEW.id); PERFORM pg_sleep(2); RETURN NEW; END$$;
+			CREATE TRIGGER archive_row AFTER INSERT ON counters FOR EACH ROW EXECUTE FUNCTION archive_row()`)
+	frontend := loader.conn.Frontend() // CopyFrom blocks on a mutex, which stops virtual time
+	results := loader.conn.Exec(s.ctx, "COPY counters FROM STDIN")
+	time.Sleep(convergenceDelay)
+	frontend.Send(&pgproto3.CopyData{Data: []byte("10\t7\n")})
+	frontend.Send(&pgproto3.CopyDone{})
+	require.NoError(s.t, frontend.Flush())
+	time.Sleep(time.Second)
+	migration := s.openSession().startScript(change)
+	err := results.Close()
+	require.NoError(s.t, migration.wait(s.t))
+	return err
+}
+
+func TestAddColumnAbortsNoCopyWhoseTriggerUsesTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		require.NoError(t, s.changeArchiveDuringLoad("ALTER TABLE archive ADD note text"))
+	})
 }

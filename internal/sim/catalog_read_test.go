@@ -245,3 +245,36 @@ func TestReadOfSystemCatalogConflictsOnlyIfItsResultChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestNameLookupIsValidatedAgainstGrantOfSchema(t *testing.T) {
+	for _, grant := range []string{"GRANT USAGE ON SCHEMA tenant TO clerk", "GRANT manager TO clerk"} {
+		runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+			administrator := s.openSession(`CREATE ROLE clerk; CREATE ROLE manager; CREATE SCHEMA tenant AUTHORIZATION manager;
+				CREATE TABLE tenant.counters (); CREATE TABLE events (id int); GRANT ALL ON counters, events TO clerk`)
+			const settings = "SET ROLE clerk; SET search_path = tenant, public"
+			affected := s.openSession(settings, "BEGIN", "INSERT INTO counters VALUES (5, 0)")
+			unaffected := s.openSession(settings, "BEGIN", "INSERT INTO events VALUES (1)")
+			administrator.requireRows(grant)
+			affected.requireSQLState("40001", "COMMIT")
+			unaffected.requireRows("COMMIT")
+		})
+	}
+}
+
+func TestAdditiveSchemaChangeAbortsNoStreamedQueryOfWriter(t *testing.T) {
+	const outputs = "repeat('x', 1000000), pg_sleep(1)"
+	for statement, expectedState := range map[string]string{
+		"SELECT " + outputs + " FROM counters":                  "",
+		"COPY (SELECT " + outputs + " FROM counters) TO STDOUT": "",
+		// The rest of an update would drop the values of the new column.
+		"COPY (UPDATE counters SET total = id RETURNING " + outputs + ") TO STDOUT":                              "40001",
+		"COPY (WITH changed AS (UPDATE counters SET total = id) SELECT " + outputs + " FROM counters) TO STDOUT": "40001",
+	} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			export := s.openSession("CREATE TABLE exports (id int)", "BEGIN", "INSERT INTO exports VALUES (1)").startScript(statement)
+			time.Sleep(1500 * time.Millisecond)
+			s.openSession("ALTER TABLE counters ADD note text")
+			require.Equal(t, expectedState, getSQLState(export.wait(t)), statement)
+		})
+	}
+}

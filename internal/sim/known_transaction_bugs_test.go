@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"io"
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
@@ -47,38 +45,6 @@ func TestKnownBugCreateIndexAbortsWriterThatBeginsDuringBuild(t *testing.T) {
 	})
 }
 
-// See journal/bug-additive-schema-change-aborts-copy.md.
-func TestKnownBugAddColumnAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		loader := s.openSession(`CREATE TABLE archive (id int);
-			CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO archive VALUES (NEW.id); PERFORM pg_sleep(2); RETURN NEW; END$$;
-			CREATE TRIGGER archive_row AFTER INSERT ON counters FOR EACH ROW EXECUTE FUNCTION archive_row()`)
-		frontend := loader.conn.Frontend() // CopyFrom blocks on a mutex, which stops virtual time
-		results := loader.conn.Exec(s.ctx, "COPY counters FROM STDIN")
-		time.Sleep(convergenceDelay)
-		frontend.Send(&pgproto3.CopyData{Data: []byte("10\t7\n")})
-		frontend.Send(&pgproto3.CopyDone{})
-		require.NoError(t, frontend.Flush())
-		time.Sleep(time.Second)
-		s.openSession("ALTER TABLE archive ADD note text")
-		require.Equal(t, "40001", getSQLState(results.Close()))
-	})
-}
-
-// See journal/bug-additive-schema-change-aborts-copy.md.
-func TestKnownBugAddColumnAbortsExportOfWriter(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		exporter := s.openSession("CREATE TABLE exports (id int)", "BEGIN", "INSERT INTO exports VALUES (1)")
-		export := startCall(func() error {
-			_, err := exporter.conn.CopyTo(s.ctx, io.Discard, "COPY (SELECT repeat('x', 1000000), pg_sleep(1) FROM counters) TO STDOUT")
-			return err
-		})
-		time.Sleep(1500 * time.Millisecond)
-		s.openSession("ALTER TABLE counters ADD note text")
-		require.Equal(t, "40001", getSQLState(export.wait(t)))
-	})
-}
-
 // See journal/bug-locks-outlive-acknowledged-commit.md.
 func TestKnownBugSkipLockedSkipsRowOfCommitOnCutLink(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
@@ -107,5 +73,23 @@ func TestKnownBugWaiterForAdvisoryLockBlocksMove(t *testing.T) {
 		require.Equal(t, s.nodes[2].ID, s.getView().Ranges[0].Owner)
 		holder.requireRows("SELECT pg_advisory_unlock(42)")
 		require.NoError(t, wait.wait(t))
+	})
+}
+
+// See journal/bug-additive-schema-change-aborts-copy.md.
+func TestKnownBugGrantAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		require.Equal(t, "40001", getSQLState(s.changeArchiveDuringLoad("GRANT SELECT ON archive TO PUBLIC")))
+	})
+}
+
+// See journal/bug-add-column-commits-serialization-cycle.md.
+func TestKnownBugListOfColumnsLacksConcurrentlyAddedColumn(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession("CREATE TABLE reports (column_count int)", "BEGIN",
+			"INSERT INTO reports SELECT count(*) FROM information_schema.columns WHERE table_name = 'counters'")
+		s.openSession(addNote + "; UPDATE reports SET column_count = column_count + 1")
+		writer.requireRows("COMMIT")
+		require.Equal(t, "[2]", writer.requireRows("SELECT column_count FROM reports"), "every serial order gives 3")
 	})
 }

@@ -247,14 +247,51 @@ func TestUpgradeRebuildsChangedKeyTypeInIndexWithRoutine(t *testing.T) {
 	})
 }
 
-// See journal/bug-upgraded-body-without-dependencies-breaks-at-rename.md.
-func TestKnownBugRenameBreaksOldBodyWithoutDependencies(t *testing.T) {
+func TestRenameKeepsOldBodyWithoutDependencies(t *testing.T) {
 	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
 		client := startSQLClient(t, c)
 		// Earlier versions stored RETURN add_fee.price + 1 in this form.
 		client.mustRunScript("CREATE FUNCTION add_fee(price int) RETURNS int LANGUAGE sql SET search_path = pg_catalog, public AS 'SELECT add_fee.price + 1'")
 		downgradeCatalog(t, c)
 		client.mustRunScript("SELECT add_fee(1); ALTER FUNCTION add_fee RENAME TO add_charge")
-		assert.Equal(t, "42P01", getSQLState(client.conn.Exec(t.Context(), "SELECT add_charge(1)").Close()))
+		assert.Equal(t, "2\n", queryText(client, "SELECT add_charge(1)"))
 	})
+}
+
+func TestIndexThatUpgradeLeavesInvalidRejectsDuplicatesOfOldRows(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client := sqlSession{startSQLClient(t, c)}
+		client.mustRunScript(`CREATE DOMAIN amount AS numeric(4,2);
+			CREATE FUNCTION compute_tax(price int) RETURNS amount IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN price * 0.01; END';
+			CREATE TABLE items (id int PRIMARY KEY, price int, note text); CREATE UNIQUE INDEX taxes ON items (compute_tax(price));
+			INSERT INTO items VALUES (1, 5000), (2, 10), (3, 20), (4, NULL)`)
+		rewriteCatalog(t, c, 2, strings.NewReplacer("0.01", "0.10")) // the first row overflows
+		const readValidity = "SELECT indisvalid FROM pg_index WHERE indexrelid = 'taxes'::regclass"
+		assert.Equal(t, "f\n", queryText(client.sqlClient, readValidity))
+		for _, duplicate := range []string{
+			"INSERT INTO items VALUES (5, 10)", "UPDATE items SET price = 10 WHERE id = 3", "INSERT INTO items VALUES (5, 7), (6, 7)",
+		} {
+			client.requireSQLState(uniqueViolation, duplicate)
+		}
+		assert.Empty(t, client.requireRows("INSERT INTO items VALUES (5, 10), (6, 20) ON CONFLICT DO NOTHING RETURNING id"))
+		assert.Equal(t, "[2]", client.requireRows("INSERT INTO items VALUES (5, 10) ON CONFLICT (compute_tax(price)) DO UPDATE SET note = 'a' RETURNING id"))
+		client.requireRows("INSERT INTO items VALUES (5, 1), (6, NULL); UPDATE items SET price = 30 WHERE id = 1")
+		client.requireSQLState(uniqueViolation, "ALTER TABLE items ALTER price TYPE int USING 1")
+		client.requireRows("ALTER TABLE items ADD number serial")
+		assert.Equal(t, "[t]", client.requireRows(readValidity))
+	})
+}
+
+func TestUpgradeRebuildsIndexWhoseChangeIsHiddenInValues(t *testing.T) {
+	// The replaced suffix stands for a changed result.
+	for _, body := range []string{"RETURN regexp_replace(input, input, input) || 111", "EXECUTE $$SELECT $1 || 111$$ INTO input USING input; RETURN input",
+		"RETURN NULLIF(input, input || input) || 111"} {
+		Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+			client := startSQLClient(t, c)
+			client.mustRunScript("CREATE FUNCTION get_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN " + body + `; END';
+				CREATE TABLE items (id int PRIMARY KEY, code text); CREATE INDEX ON items (get_key(code)); INSERT INTO items VALUES (1, 'a')`)
+			rewriteCatalog(t, c, 2, strings.NewReplacer("|| 111", "|| 222"))
+			assert.Equal(t, "1\n", queryText(client, "SELECT id FROM items WHERE get_key(code) = 'a222'"), body)
+		})
+	}
 }

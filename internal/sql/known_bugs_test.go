@@ -27,21 +27,6 @@ func assertKnownDifference(t *testing.T, symptom, expectedOfPostgres string, sta
 	t.Run("postgres", func(t *testing.T) { assertOutcome(t, connectPostgres(t), expectedOfPostgres) })
 }
 
-func TestKnownBugIndexDefinitionOmitsCollation(t *testing.T) {
-	assertKnownDifference(t, "(name)", `(name COLLATE "C")`,
-		"CREATE TABLE shows (name text)", `CREATE INDEX by_name ON shows (name COLLATE "C")`,
-		"SELECT split_part(pg_get_indexdef('by_name'::regclass), 'btree ', 2)")
-}
-
-func TestKnownBugTriggerConditionWithStarAllowsDropColumn(t *testing.T) {
-	assertKnownDifference(t, "", "2BP01",
-		"CREATE TABLE seats (id int, price int)",
-		"CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
-		"CREATE TRIGGER changed BEFORE UPDATE ON seats FOR EACH ROW WHEN (ROW(new.*) IS DISTINCT FROM ROW(old.*)) EXECUTE FUNCTION keep_row()",
-		"CREATE FUNCTION drop_price() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER TABLE seats DROP price; END'",
-		"SELECT drop_price()")
-}
-
 func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
 	assertKnownDifference(t, "23514", "-1",
 		"CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",

@@ -58,6 +58,8 @@ type output struct {
 
 // portalState says how the client consumes the rows of the current statement.
 type portalState struct {
+	// isQuery is set if the statement changes rows only through routines.
+	isQuery bool
 	// With isLimited, the proxy suspends the portal after rowLimit rows.
 	isLimited          bool
 	rowLimit, rowCount uint64
@@ -276,6 +278,16 @@ func (o *output) sendIfFull() error {
 	return o.sendPartial(protocol.Reply_PARTIAL)
 }
 
+// sendRowsIfFull is sendIfFull after a row. A query has no write in progress then, so additive schema changes need not fail it.
+func (o *output) sendRowsIfFull() error {
+	isFull := len(o.buffer) >= chunkBytes
+	err := o.sendIfFull()
+	if err == nil && isFull && o.isQuery {
+		o.worker.txn.CompleteStatements()
+	}
+	return err
+}
+
 // AddRow implements sql.RowSink.
 func (o *output) AddRow(row []types.Value, environment types.Environment) error {
 	if o.discardsRows && o.sideEffects == protocol.SideEffects_NONE {
@@ -303,7 +315,7 @@ func (o *output) AddRow(row []types.Value, environment types.Environment) error 
 	if o.buffer, err = pgwire.AppendDataRow(o.buffer, row, o.columns, o.formats, environment); err != nil {
 		return err
 	}
-	return o.sendIfFull()
+	return o.sendRowsIfFull()
 }
 
 func (o *output) addNotice(notice *sqlerr.Error) {
@@ -371,7 +383,7 @@ type copyOutput output
 
 func (c *copyOutput) Write(data []byte) (int, error) {
 	c.buffer = pgwire.AppendMessage(c.buffer, pgwire.CopyData, data)
-	return len(data), (*output)(c).sendIfFull()
+	return len(data), (*output)(c).sendRowsIfFull()
 }
 
 // copyInput supplies the data of COPY FROM STDIN. The proxy sends the next portion while the statement

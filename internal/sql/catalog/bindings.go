@@ -26,6 +26,8 @@ type Bindings struct {
 	Literals map[*ast.String]Literal
 	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
 	Qualifiers map[*ast.ColumnRef]Object
+	// Stars holds the columns of each star of a list, if their names are distinct.
+	Stars map[*ast.ColumnRef][]ColumnName
 	// Arguments holds the number of the routine argument that a reference names.
 	Arguments map[*ast.ColumnRef]int
 	// OutputNames holds the column name of each entry of a select list.
@@ -49,6 +51,9 @@ type Literal struct {
 	Value types.Value
 }
 
+// ColumnName names a column of a FROM clause. Relation is empty for one that a join has merged.
+type ColumnName struct{ Relation, Name string }
+
 // ColumnUse identifies a column of a table.
 type ColumnUse struct {
 	Table types.OID
@@ -61,6 +66,7 @@ func NewBindings() *Bindings {
 		Relations: map[*ast.RangeVar]Object{}, SystemSchemas: map[*ast.RangeVar]string{}, Calls: map[*ast.FuncCall]*Function{},
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
+		Stars:           map[*ast.ColumnRef][]ColumnName{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}
 }

@@ -14,6 +14,10 @@ const (
 	nameObjectCount   = 1 << 29
 )
 
+// SchemaAccessObjectID is an object without data that each change of a schema or a role writes. A lookup uses it if it has skipped
+// an object for lack of USAGE on its schema.
+const SchemaAccessObjectID kv.ObjectID = firstNameObjectID - 1
+
 // GetNameObjectID returns an object without data that a change writes if it gives name in schema to an object, or takes it away.
 // Neither needs to exist.
 func (c *Catalog) GetNameObjectID(schema, name string, isFunction bool) kv.ObjectID {

@@ -100,9 +100,10 @@ type Index struct {
 	// ConstraintOID is nonzero if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
 	ConstraintOID     types.OID `json:",omitempty"`
 	ConstraintComment string    `json:",omitempty"`
-	// WriteOnly is set while the index is being built.
-	WriteOnly bool   `json:",omitempty"`
-	Table     *Table `json:"-"`
+	// WriteOnly is set while the index is being built, which also sets IsBuilding, or if an upgrade could not rebuild it.
+	WriteOnly  bool   `json:",omitempty"`
+	IsBuilding bool   `json:",omitempty"`
+	Table      *Table `json:"-"`
 }
 
 // GetKind implements Object.
@@ -110,6 +111,12 @@ func (*Index) GetKind() string { return "index" }
 
 // IsDeclaredUnique reports whether a new row must differ from all others in i.
 func (i *Index) IsDeclaredUnique() bool { return i.Unique || i.RejectsNewDuplicates }
+
+// IsEnforcedByScan reports whether i is unique, and may have entries that an earlier version computed differently. Writers then
+// ignore its entries, and compare a new key with every row.
+func (i *Index) IsEnforcedByScan() bool {
+	return i.WriteOnly && !i.IsBuilding && i.IsDeclaredUnique() && len(i.ListExpressions()) > 0
+}
 
 // IsPrimary reports whether i holds the rows of its table.
 func (i *Index) IsPrimary() bool { return i.Table.Primary == i }
@@ -126,6 +133,8 @@ type IndexKey struct {
 	// another equality than its column is a cast.
 	OperatorClass string `json:",omitempty"`
 	NullsReversed bool   `json:",omitempty"`
+	// DeclaredCollation is the name in the COLLATE clause of the key. Every collation sorts alike.
+	DeclaredCollation string `json:",omitempty"`
 	// IsOperatorClassCast is set if Expression is the declared key within a cast to the type of OperatorClass.
 	IsOperatorClassCast bool `json:",omitempty"`
 	// Position is the index of Column in Table.Columns, or -1 for an expression.

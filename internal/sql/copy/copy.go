@@ -26,6 +26,8 @@ type Description struct {
 	IsInput     bool
 	IsBinary    bool
 	ColumnCount int
+	// IsQuery is set for the export of a table, or of a SELECT without data-modifying WITH queries.
+	IsQuery bool
 }
 
 // plan is a validated statement.
@@ -44,7 +46,10 @@ func Describe(host Host, statement *ast.CopyStmt) (Description, error) {
 	if err != nil {
 		return Description{}, err
 	}
-	return Description{IsInput: statement.IsFrom, IsBinary: p.format == binaryFormat, ColumnCount: len(p.fields)}, nil
+	query := statement.Query.GetSelectStmt()
+	isQuery := !statement.IsFrom && (statement.Query == nil || query != nil) &&
+		!slices.ContainsFunc(query.GetWithClause().GetCtes(), func(node *ast.Node) bool { return node.GetCommonTableExpr().Ctequery.GetSelectStmt() == nil })
+	return Description{IsInput: statement.IsFrom, IsBinary: p.format == binaryFormat, ColumnCount: len(p.fields), IsQuery: isQuery}, nil
 }
 
 // Execute runs statement and returns the number of rows. COPY FROM reads input up to io.EOF unless it

@@ -36,6 +36,8 @@ type change struct {
 	hasPermanentChange, hasReplacement bool
 	// hasSharedChange is set once a role or a database has changed.
 	hasSharedChange bool
+	// changedNames lists the objects to write besides those of catalog.Catalog.ListChangedNames.
+	changedNames []kv.ObjectID
 	// isSilent suppresses notices.
 	isSilent bool
 	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
@@ -78,7 +80,7 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 		if err := c.writeEntry(scope, nil, !c.hasReplacement); err != nil {
 			return err
 		}
-		for _, name := range c.schema.ListChangedNames(before) {
+		for _, name := range append(c.changedNames, c.schema.ListChangedNames(before)...) {
 			if err := c.writeEntry(name, nil, false); err != nil {
 				return err
 			}
@@ -150,6 +152,10 @@ func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive b
 	}
 	if schema := cmp.Or(header.Schema, header.OID); !before.IsTemporary(schema) && !c.schema.IsTemporary(schema) {
 		c.hasPermanentChange, c.hasReplacement = true, c.hasReplacement || !isAdditive
+		switch before.GetObject(header.OID).(type) {
+		case *catalog.Role, *catalog.Schema:
+			c.changedNames = []kv.ObjectID{catalog.SchemaAccessObjectID}
+		}
 	}
 	switch object.(type) {
 	case *catalog.Role, *catalog.Database:

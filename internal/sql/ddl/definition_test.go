@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -234,13 +235,17 @@ func TestPrintedDefinitionsKeepOverloadsAndArbitersOnPostgres(t *testing.T) {
 
 // testPrintedGroupedViews creates views in target that group by the primary key of a table whose columns have changed.
 func testPrintedGroupedViews(t *testing.T, target runner) {
-	setup := []string{"CREATE TABLE shows (id int PRIMARY KEY, title text, tags jsonb)", "INSERT INTO shows VALUES (1, 'a', '[]'), (2, 'a', '[]')"}
+	setup := []string{"CREATE TABLE shows (id int PRIMARY KEY, title text, tags jsonb, details json DEFAULT '{}')", "INSERT INTO shows VALUES (1, 'a', '[]'), (2, 'a', '[]')"}
 	changes := []string{"ALTER TABLE shows ADD note json", "ALTER TABLE shows RENAME title TO name", "SELECT set_config('search_path', '', false)"}
 	queries := []string{
 		"SELECT s.*, count(*) FROM shows s GROUP BY s.id", "SELECT * FROM shows GROUP BY 1", "SELECT label FROM shows s(number, label) GROUP BY number",
 		"SELECT a.*, b.title AS next, count(*) FROM shows a LEFT JOIN shows b ON b.id > a.id GROUP BY a.id, b.id",
 		"SELECT a.title, count(b.title), (SELECT max(title) FROM shows) FROM shows a, shows b GROUP BY a.id",
 		"SELECT count(title) FROM (SELECT * FROM shows GROUP BY id) shows GROUP BY tags",
+		"SELECT id, to_jsonb(s.*) FROM shows s GROUP BY id", "SELECT id, ROW(s.*)::text, (SELECT to_jsonb(r) FROM (SELECT s.*) r) FROM shows s GROUP BY id",
+		"SELECT j.*, count(*) FROM (shows JOIN (VALUES (1, 'x')) v(number, note) ON number = id) j GROUP BY id, number, note",
+		"SELECT * FROM shows JOIN (VALUES (1, 'x')) v(id, note) USING (id) GROUP BY shows.id, note",
+		"SELECT * FROM (VALUES (1, 'x')) v(id, note) NATURAL FULL JOIN shows GROUP BY shows.id, v.id, note",
 	}
 	source := newTestSession(t, setup...)
 	for index, query := range queries {
@@ -265,17 +270,6 @@ func TestPrintedGroupedViewsOnPostgres(t *testing.T) {
 	testPrintedGroupedViews(t, connectPostgres(t))
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-after-add-column.md.
-func TestKnownBugPrintedGroupedViewWithJSONOrRowFailsOnPostgres(t *testing.T) {
-	target := connectPostgres(t)
-	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, tags json, note text)", ""))
-	for _, outputs := range []string{"s.*", "to_jsonb(s.*)"} {
-		source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, tags json)",
-			"CREATE VIEW totals AS SELECT "+outputs+" FROM shows s GROUP BY id", "ALTER TABLE shows ADD note text")
-		assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('totals'::regclass)")[0], "")[0], outputs)
-	}
-}
-
 func TestPrintedDefinitionsKeepTheirMeaning(t *testing.T) {
 	testPrintedDefinitions(t, newTestSession(t))
 }
@@ -290,4 +284,41 @@ func TestSystemTablesOrderAndFilterADump(t *testing.T) {
 		JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid) JOIN pg_constraint c ON (refclassid, refobjid) = (c.tableoid, c.oid)`))
 	assert.Equal(t, []string{"pg_catalog"}, session.mustRun(t, "SELECT nspname FROM pg_namespace JOIN pg_init_privs ON objoid = oid AND initprivs = nspacl"))
 	assert.Equal(t, []string{"0"}, session.mustRun(t, "CREATE ROLE guest", "SET ROLE guest", "SELECT count(*) FROM information_schema.views"))
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
+func TestKnownBugPrintedOldEnumCastIsNotImmutable(t *testing.T) {
+	session := newTestSession(t, "CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (status state, label text GENERATED ALWAYS AS ((status IS NULL)::text) STORED)")
+	storeOldFormat(t, session, "'seats'::regclass", func(table *catalog.Table) { table.FindColumn("label").Generated.Text = "status::text" })
+	printed := session.mustRun(t, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")[0]
+	assert.Equal(t, "error 42P17", session.run("CREATE TABLE restored (status state, label text GENERATED ALWAYS AS ("+printed+") STORED)", "")[0])
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
+func TestKnownBugPrintedCitextJoinIsCaseSensitiveOnPostgres(t *testing.T) {
+	setup := []string{"CREATE EXTENSION citext", "CREATE TABLE users AS SELECT 'a'::citext AS email", "CREATE TABLE orders AS SELECT 'A'::citext AS email",
+		"CREATE VIEW matches AS SELECT count(*) FROM users JOIN orders USING (email)", "SELECT set_config('search_path', '', false)"}
+	source, target := newTestSession(t, setup...), connectPostgres(t)
+	for _, statement := range setup {
+		require.NotContains(t, target.run(statement, "")[0], "error", statement)
+	}
+	for _, printer := range []runner{source, target} { // PostgreSQL's own text has the same effect.
+		printed := printer.run("SELECT pg_get_viewdef('public.matches'::regclass)", "")
+		assert.Equal(t, []string{"0"}, target.run(strings.Join(printed, "\n"), ""), "the view gives 1")
+	}
+}
+
+func TestSplitRefusesOversizedKey(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE codes (code text PRIMARY KEY)")
+	assert.Equal(t, "error 54000", session.run("SELECT spate_split('codes', repeat('x', 5000))", "")[0])
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-with-json-after-add-column.md.
+func TestKnownBugPrintedGroupedJoinWithColumnAliasesFailsOnPostgres(t *testing.T) {
+	target := connectPostgres(t)
+	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, title text, note text)", ""))
+	source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)",
+		"CREATE VIEW totals AS SELECT b FROM (shows CROSS JOIN generate_series(1, 2)) j(a, b, c) GROUP BY a", "ALTER TABLE shows ADD note text",
+		"SELECT set_config('search_path', '', false)")
+	assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0])
 }

@@ -144,6 +144,7 @@ func (e *editor) defineIndexKey(element *ast.IndexElem) (*catalog.IndexKey, erro
 	if key.Type.Is(types.Unknown) {
 		key.Type = types.Text
 	}
+	key.DeclaredCollation = getLastName(element.Collation)
 	return key, nil
 }
 
@@ -293,7 +294,7 @@ func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *
 		if index, err = e.defineIndex(statement, "idx"); err != nil {
 			return err
 		}
-		index.WriteOnly = isWriteOnly
+		index.WriteOnly, index.IsBuilding = isWriteOnly, isWriteOnly
 		return e.addIndex(index)
 	})
 	return index, c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateTable)

@@ -188,7 +188,8 @@ func (s *buildState) markValid(c *change) error {
 		return sqlerr.New(sqlerr.UndefinedObject, "index with OID %d was dropped while it was being built", s.OID)
 	}
 	return c.editTable(index.Table.OID, func(e *editor) error {
-		findIndex(e.table, s.OID).WriteOnly = false
+		built := findIndex(e.table, s.OID)
+		built.WriteOnly, built.IsBuilding = false, false
 		return nil
 	})
 }

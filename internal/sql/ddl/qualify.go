@@ -22,7 +22,7 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 		return "", err
 	}
 	for _, query := range listNodes[*ast.SelectStmt](root) {
-		extendGrouping(query, bindings, query.FromClause...)
+		replaceGroupedProjections(query, bindings, query.FromClause...)
 	}
 	if extension := schema.GetTypeOwner(types.Citext); extension != nil {
 		qualifier := citextQualifier{schema.GetSchemaName(extension.GetHeader().Schema), bindings.CitextOperators}
@@ -36,32 +36,6 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 // qualifyTree rewrites root to identify the user-defined objects and overloads that bindings reports.
 func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bindings) error {
 	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames())
-}
-
-// extendGrouping adds the used columns of the projections among items to the GROUP BY of query, if that has their primary key. The
-// groups stay the same. To PostgreSQL a projection is an ordinary subquery, whose key determines no other column.
-func extendGrouping(query *ast.SelectStmt, bindings *catalog.Bindings, items ...*ast.Node) {
-	for _, item := range items {
-		if join := item.GetJoinExpr(); join != nil && join.Alias == nil {
-			extendGrouping(query, bindings, join.Larg, join.Rarg)
-		}
-		projection := item.GetRangeSubselect()
-		subquery, alias := projection.GetSubquery().GetSelectStmt(), projection.GetAlias()
-		owner, isTable := bindings.Relations[catalog.GetProjectedRelation(subquery)].(*catalog.Table)
-		if !isTable || len(query.GroupClause) == 0 || !slices.Contains(bindings.GroupedProjections, projection) {
-			continue
-		}
-		for index, node := range subquery.TargetList {
-			column := owner.FindColumn(getLastName(node.GetResTarget().Val.GetColumnRef().GetFields()))
-			name := cmp.Or(node.GetResTarget().Name, column.Name)
-			if index < len(alias.Colnames) {
-				name = alias.Colnames[index].GetString_().GetSval()
-			}
-			if column.Type.IsOrdered() && bindings.Columns[catalog.ColumnUse{Table: owner.OID, Name: column.Name}] && !slices.Contains(owner.Primary.GetKeyColumns(), column.ID) {
-				query.GroupClause = append(query.GroupClause, oliphant.MakeColumnRefNode(newNameNodes(alias.Aliasname, name), 0))
-			}
-		}
-	}
 }
 
 // citextQualifier keeps comparisons of citext case-insensitive where the extension's schema is not in the search path, as during a

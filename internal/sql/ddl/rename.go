@@ -43,11 +43,6 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 	}
 	switch statement.RenameType {
 	case ast.ObjectType_OBJECT_COLUMN:
-		if owner, isTable := object.(*catalog.Table); isTable {
-			if err := checkNotInTrigger(owner, statement.Subname, "renaming"); err != nil {
-				return err
-			}
-		}
 		return c.renameColumn(object, statement.Subname, statement.Newname)
 	case ast.ObjectType_OBJECT_TABCONSTRAINT:
 		if err := checkKind(object, "table"); err != nil {
@@ -104,6 +99,11 @@ func (c *change) moveObject(object catalog.Object, schema types.OID, name string
 	if err := c.checkNewName(object, schema, name); err != nil {
 		return err
 	}
+	if function, isFunction := object.(*catalog.Function); isFunction {
+		if err := c.recognizeOldBody(function); err != nil {
+			return err
+		}
+	}
 	oid := object.GetHeader().OID
 	moved := slices.DeleteFunc(catalog.List[catalog.Object](c.schema), func(other catalog.Object) bool {
 		index, isIndex := other.(*catalog.Index)
@@ -120,6 +120,27 @@ func (c *change) moveObject(object catalog.Object, schema types.OID, name string
 		}
 		return c.updateHeader(object, func(header *catalog.Header) { header.Schema, header.Name = schema, name })
 	})
+}
+
+// recognizeOldBody sets the StandardBody of function if its name qualifies an argument in a body without dependencies. Formats up to 3
+// store such a body like a quoted one whose search path starts with pg_catalog, which means the same.
+func (c *change) recognizeOldBody(function *catalog.Function) error {
+	if function.Language != "sql" || function.StandardBody != nil || slices.Index(function.SearchPath, "pg_catalog") != 0 {
+		return nil
+	}
+	standard := *function
+	standard.StandardBody = &catalog.Expression{Text: function.Body, SearchPath: function.SearchPath}
+	if _, bindings, err := bindText(c.host, c.schema, standard.GetStandardBody()); err == nil && len(listDependencies(c.schema, bindings)) == 0 {
+		for reference := range bindings.Arguments {
+			if len(reference.Fields) > 1 {
+				return updateObject(c, function.OID, func(stored *catalog.Function) error {
+					stored.StandardBody, stored.HasCreationPath = standard.StandardBody, true
+					return nil
+				})
+			}
+		}
+	}
+	return nil
 }
 
 // renameInCreationPaths replaces the schema oldName in the search path of each routine that has HasCreationPath set.
@@ -200,6 +221,7 @@ func (c *change) renameColumn(relation catalog.Object, oldName, newName string) 
 					return err
 				}
 			}
+			return c.renameInTriggerConditions(owner, oldName, newName)
 		}
 		return nil
 	})

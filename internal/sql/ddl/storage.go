@@ -93,6 +93,7 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 	}
 	for _, index := range e.table.Indexes {
 		index.Unique, index.RejectsNewDuplicates = index.IsDeclaredUnique(), false
+		index.WriteOnly = index.IsBuilding
 	}
 	e.allocateStorage()
 	writer, err := table.CompileRowWriter(e.host, e.schema, e.table)

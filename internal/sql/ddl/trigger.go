@@ -7,7 +7,6 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
-	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -73,7 +72,6 @@ func (c *change) resolveTriggerFunction(names []*ast.Node) (*catalog.Function, e
 }
 
 func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.RowTrigger, condition *ast.Node) (*catalog.Expression, error) {
-	var columns []row.ColumnID
 	events := trigger.Events
 	if err := visitTree(condition, func(message proto.Message) error {
 		switch message := message.(type) {
@@ -85,14 +83,17 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.R
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "the WHEN condition of this trigger cannot reference %s values", version)
 			} else if version == "new" && trigger.IsBefore && readsGeneratedColumn(owner, message) {
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
-			} else if column := owner.FindColumn(getLastName(message.Fields)); column != nil {
-				columns = append(columns, column.ID)
 			}
 		}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
+	bindings, err := c.host.BindDefinition(c.schema, trigger.GetCondition(owner), condition)
+	if err != nil {
+		return nil, err
+	}
+	expandStars(condition, bindings)
 	stored, bindings, err := c.defineText(trigger.GetCondition(owner), condition)
 	if err != nil {
 		return nil, err
@@ -100,8 +101,10 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.R
 	if len(bindings.Calls) > 0 || slices.ContainsFunc(stored.Dependencies, func(oid types.OID) bool { return c.schema.GetObject(oid).GetKind() == "sequence" }) {
 		return nil, sqlerr.NewUnsupported("a user-defined function or a sequence in the WHEN condition of a trigger")
 	}
+	references := listNodes[*ast.ColumnRef](condition)
 	for _, column := range owner.Columns {
-		if slices.Contains(columns, column.ID) || bindings.Columns[catalog.ColumnUse{Table: owner.OID, Name: column.Name}] {
+		isNamed := slices.ContainsFunc(references, func(reference *ast.ColumnRef) bool { return owner.FindColumn(getLastName(reference.Fields)) == column })
+		if isNamed || bindings.Columns[catalog.ColumnUse{Table: owner.OID, Name: column.Name}] {
 			stored.Columns = append(stored.Columns, column.ID)
 		}
 	}
@@ -153,6 +156,30 @@ func (c *change) listTriggerDependents(owner *catalog.Table, matches func(*catal
 		}
 	}
 	return dependents
+}
+
+// renameInTriggerConditions follows the rename of the column oldName of owner, which the statement may modify.
+func (c *change) renameInTriggerConditions(owner *catalog.Table, oldName, newName string) error {
+	owner.Link()
+	for _, trigger := range owner.Triggers {
+		if trigger.Condition == nil || !slices.Contains(trigger.Condition.Columns, owner.FindColumn(newName).ID) {
+			continue
+		}
+		if err := rewriteExpression(trigger.Condition, func(node *ast.Node) error {
+			for _, reference := range listNodes[*ast.ColumnRef](node) {
+				if len(reference.Fields) == 2 && getLastName(reference.Fields) == oldName {
+					reference.Fields[1] = newNameNodes(newName)[0]
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		if _, _, err := bindText(c.host, c.schema, trigger.GetCondition(owner)); err != nil {
+			return checkNotInTrigger(c.schema.GetTable(owner.OID), oldName, "renaming") // it names a field, as in (new).price
+		}
+	}
+	return nil
 }
 
 // checkNotInTrigger refuses to change a column that the definition of a trigger names.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -31,6 +32,8 @@ type upgradeState struct {
 	// cannotEvaluate is set if an attempt failed for good without the fault of a row, as when a function needs a setting of the
 	// application's sessions. The stored results are then kept.
 	cannotEvaluate bool
+	// keepsEntries is set after errNeedsSession.
+	keepsEntries bool
 	// remaining holds the primary keys of the rows whose generated columns are not recomputed yet.
 	remaining keys.Span
 	// batchRowCount bounds the rows of one transaction.
@@ -41,7 +44,13 @@ type upgradeState struct {
 type UpgradeHost interface {
 	Host
 	SetSearchPath(path catalog.SearchPath)
+	// HasReadSettings reports whether an expression has read the time zone or another setting.
+	HasReadSettings() bool
 }
+
+// errNeedsSession undoes the rebuild of an index that has probably not changed, and whose routines, although declared immutable,
+// depend on the application's session.
+var errNeedsSession = errors.New("the index depends on the settings of a session")
 
 // Upgrader runs the upgrade on one node. The zero value is ready.
 type Upgrader struct {
@@ -93,6 +102,9 @@ func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
 	const maxRowFailureCount = 2
 	code := sqlerr.Convert(err).Code
 	switch {
+	case errors.Is(err, errNeedsSession):
+		slog.Warn("the upgrade keeps the entries of an index whose routine depends on the session; create it again from the application's session", "table", owner.Name)
+		s.keepsEntries = true
 	case s.cannotEvaluate || code == sqlerr.LockNotAvailable || slices.Contains([]sqlerr.Code{"08", "40", "53", "57", "58", "XX"}, code[:2]):
 		return false
 	case s.rowFailureCount < maxRowFailureCount && reportRowViolation(err):
@@ -158,8 +170,8 @@ func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 		return expression != nil && expression.HasASCIIResults && dependsOnCollation(schema, expression)
 	}
 	for _, index := range catalog.List[*catalog.Index](schema) {
-		needsRebuild, needsTypeCheck := classifyVersion2Index(schema, index)
-		if needsRebuild || needsTypeCheck || slices.ContainsFunc(index.ListExpressions(), isOutdated) {
+		needsRebuild, mayHaveChanged := classifyVersion2Index(schema, index)
+		if needsRebuild || mayHaveChanged || slices.ContainsFunc(index.ListExpressions(), isOutdated) {
 			return &upgradeTask{index.Table, index.OID, func(c *change, state *upgradeState) error {
 				return c.editTable(index.Table.OID, func(e *editor) error { return e.upgradeIndex(findIndex(e.table, index.OID), state) })
 			}}
@@ -213,7 +225,7 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 	if state.cannotEvaluate || state.rowFailureCount > 1 {
 		slog.Error("the upgrade cannot rebuild an index, and marks it invalid; drop it and create it again from the application's session",
 			"schema", e.schema.GetSchemaName(e.table.Schema), "index", index.Name)
-		index.WriteOnly = true // Its entries still refuse duplicates, but some may be outdated.
+		index.WriteOnly = true
 		return nil
 	}
 	for _, key := range index.Keys {
@@ -229,9 +241,17 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 			key.Type, needsRebuild = keyType, true
 		}
 	}
-	if !needsRebuild {
+	if state.keepsEntries {
 		return nil
 	}
+	err := e.rebuildIndex(index, state)
+	if !needsRebuild && (e.host.(UpgradeHost).HasReadSettings() || err != nil && sqlerr.Convert(err).Code[:2] == "42") {
+		return errNeedsSession
+	}
+	return err
+}
+
+func (e *editor) rebuildIndex(index *catalog.Index, state *upgradeState) error {
 	for _, expression := range index.ListExpressions() {
 		if err := checkFunctionNames(e.schema, e.table, expression); err != nil {
 			return err

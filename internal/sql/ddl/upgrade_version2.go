@@ -10,15 +10,15 @@ import (
 var (
 	// changedSyntax matches a cast to citext, and the quantifier {m,n} of a regular expression.
 	changedSyntax = regexp.MustCompile(`(?i)(::|\bas\s)\s*(\w+\.)?citext\b|\{\d+,\d+\}`)
-	// rarelyChangedSyntax matches constructs whose results have changed only for a few types, nested rows, or the zone files of some hosts.
-	rarelyChangedSyntax = regexp.MustCompile(`(?i)\b(nullif|row|timezone|at time zone)\b`)
+	// rarelyChangedSyntax matches constructs whose results have changed only for a few types, nested rows, or the zone files of some hosts,
+	// and those that can take a pattern or a statement from a value.
+	rarelyChangedSyntax = regexp.MustCompile(`(?i)\b(nullif|row|timezone|at time zone|execute|similar|substring|regexp_\w+)\b|~`)
 )
 
 // classifyVersion2Index sets needsRebuild if index has entries of catalog version 2, and can reach a construct whose results differ from
-// that version's. A routine may depend on settings that the upgrade lacks, so with one, rarelyChangedSyntax sets only needsTypeCheck:
-// the index has changed if the stored type of a key differs from its compiled type.
-func classifyVersion2Index(schema *catalog.Catalog, index *catalog.Index) (needsRebuild, needsTypeCheck bool) {
-	hasChanged, mayHaveChanged, callsRoutine := false, false, false
+// that version's. It sets mayHaveChanged for rarelyChangedSyntax.
+func classifyVersion2Index(schema *catalog.Catalog, index *catalog.Index) (needsRebuild, mayHaveChanged bool) {
+	hasChanged, callsRoutine := false, false
 	for _, expression := range index.ListExpressions() {
 		if !expression.HasVersion2Results {
 			continue

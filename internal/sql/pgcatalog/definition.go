@@ -142,11 +142,24 @@ func (r Resolver) formatQualifiedName(header *catalog.Header) string {
 	return types.QuoteIdentifier(r.Catalog.GetSchemaName(header.Schema)) + "." + types.QuoteIdentifier(header.Name)
 }
 
+// getCollatedKeyType returns the type of key with its declared collation, if the type accepts one.
+func getCollatedKeyType(key *catalog.IndexKey) *types.Type {
+	if collated, err := key.Type.ApplyCollateClause(key.DeclaredCollation, 0); err == nil && key.DeclaredCollation != "" {
+		return collated
+	}
+	return key.Type
+}
+
+func formatKeyCollation(key *catalog.IndexKey) string {
+	return includeIf(getCollation(getCollatedKeyType(key)) != getCollation(key.Type), " COLLATE "+types.QuoteIdentifier(key.DeclaredCollation))
+}
+
 // formatIndex is pg_get_indexdef.
 func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	elements := make([]string, len(index.Keys))
 	for position, key := range index.Keys {
-		elements[position] = r.formatIndexColumn(index, position, isPretty) + includeIf(key.IsOperatorClassCast || strings.Contains(key.OperatorClass, "_pattern"), " "+key.OperatorClass) +
+		elements[position] = r.formatIndexColumn(index, position, isPretty) + formatKeyCollation(key) +
+			includeIf(key.IsOperatorClassCast || strings.Contains(key.OperatorClass, "_pattern"), " "+key.OperatorClass) +
 			includeIf(key.Descending, " DESC") + includeIf(key.NullsReversed, chooseValue(key.Descending, " NULLS LAST", " NULLS FIRST").(string))
 	}
 	tableName := chooseValue(isPretty, r.formatName(index.Table.OID), r.formatQualifiedName(&index.Table.Header)).(string)

@@ -151,7 +151,7 @@ func (b *builder) fillIndexes() {
 		var expressions []string
 		format := printer{b.Resolver, index.Table, false}.formatExpression
 		for _, key := range index.Keys {
-			collations, classes = append(collations, getCollation(key.Type)), append(classes, getOperatorClass(key))
+			collations, classes = append(collations, getCollation(getCollatedKeyType(key))), append(classes, getOperatorClass(key))
 			options = append(options, chooseValue(key.Descending, 1, 0).(int)|chooseValue(key.Descending != key.NullsReversed, 2, 0).(int))
 			if key.Expression != nil {
 				expressions = append(expressions, format(key.Expression, nil))

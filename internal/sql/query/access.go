@@ -96,31 +96,34 @@ func (c *compiler) listIndexes(source *tableSource) []*boundIndex {
 		return source.indexes
 	}
 	for _, index := range source.table.ListIndexes() {
-		if index.WriteOnly {
-			continue
+		if !index.WriteOnly {
+			source.indexes = append(source.indexes, c.bindIndex(source, index))
 		}
-		bound, keys := &boundIndex{Index: index}, index.Keys
-		if !index.Unique && !index.IsPrimary() {
-			keys = slices.Concat(keys, table.ListSuffixKeys(index))
-		}
-		for _, key := range keys {
-			element := sortKey{isDescending: key.Descending, nullsFirst: key.Descending}
-			if key.Position >= 0 {
-				element.value = source.columns[key.Position].value
-			} else {
-				c.template.fixLiteralsLike(key.Expression.Text)
-				element.value = c.resolveUnknown(c.bindStored(source, key.Expression))
-			}
-			bound.elements = append(bound.elements, element)
-		}
-		if index.Predicate != nil {
-			c.template.fixLiteralsLike(index.Predicate.Text)
-			bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
-		}
-		bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.RedefinesAbbreviation())
-		source.indexes = append(source.indexes, bound)
 	}
 	return source.indexes
+}
+
+func (c *compiler) bindIndex(source *tableSource, index *catalog.Index) *boundIndex {
+	bound, keys := &boundIndex{Index: index}, index.Keys
+	if !index.Unique && !index.IsPrimary() {
+		keys = slices.Concat(keys, table.ListSuffixKeys(index))
+	}
+	for _, key := range keys {
+		element := sortKey{isDescending: key.Descending, nullsFirst: key.Descending}
+		if key.Position >= 0 {
+			element.value = source.columns[key.Position].value
+		} else {
+			c.template.fixLiteralsLike(key.Expression.Text)
+			element.value = c.resolveUnknown(c.bindStored(source, key.Expression))
+		}
+		bound.elements = append(bound.elements, element)
+	}
+	if index.Predicate != nil {
+		c.template.fixLiteralsLike(index.Predicate.Text)
+		bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
+	}
+	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.RedefinesAbbreviation())
+	return bound
 }
 
 // restriction is a conjunct of the form operand <comparison> value, where only operand reads the table.

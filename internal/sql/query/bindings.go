@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -106,4 +107,27 @@ func (c *compiler) recordGroupingKey(source *tableSource, check func()) {
 			c.bindings.GroupedProjections = append(c.bindings.GroupedProjections, source.projection)
 		}
 	}
+}
+
+// recordStar records that reference stands for the columns of sources, which are relations of s unless they have a name.
+func (s *scope) recordStar(reference *ast.ColumnRef, sources ...*relation) {
+	if s.bindings == nil {
+		return
+	}
+	var names []catalog.ColumnName
+	for _, source := range sources {
+		for _, field := range source.columns {
+			name := catalog.ColumnName{Relation: source.name, Name: field.name}
+			for _, member := range s.relations {
+				if name.Relation == "" && slices.Contains(member.columns, field) {
+					name.Relation = member.name
+				}
+			}
+			if slices.Contains(names, name) {
+				return
+			}
+			names = append(names, name)
+		}
+	}
+	s.bindings.Stars[reference] = names
 }

@@ -59,6 +59,20 @@ func (c *compiler) holdTriggerRowType(target *catalog.Table) {
 	}
 }
 
+// holdRowTypesOfTriggerBodies keeps a new column of a table that the triggers of target use from failing a load, which cannot run again.
+func (c *compiler) holdRowTypesOfTriggerBodies(target *catalog.Table) {
+	version := c.namespace.catalog
+	for _, trigger := range target.Triggers {
+		if function, exists := version.GetObject(trigger.Function).(*catalog.Function); exists && !trigger.IsDisabled {
+			for _, reached := range version.ListReachable(function.Body) {
+				if used, isTable := reached.(*catalog.Table); isTable {
+					c.holdRowType(used.RowType)
+				}
+			}
+		}
+	}
+}
+
 // pinnedCatalog caches the result of getPlanCatalog for one catalog and savepoint.
 type pinnedCatalog struct {
 	latest, result *kv.Catalog

@@ -179,7 +179,11 @@ func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []
 		return n.before.columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].value
 	})
 	conjuncts := splitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
-	for _, index := range n.listIndexes(n.before) {
+	for _, definition := range n.writer.Table.ListIndexes() {
+		if definition.WriteOnly && !definition.IsEnforcedByScan() {
+			continue
+		}
+		index := n.bindIndex(n.before, definition)
 		elements := getSortValues(index.elements[:len(index.Keys)])
 		for position, key := range index.Keys {
 			if key.IsOperatorClassCast {

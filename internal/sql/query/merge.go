@@ -39,6 +39,13 @@ func (s *scope) bindMerge(statement *ast.MergeStmt) *query {
 		for _, node := range statement.MergeWhenClauses {
 			m.bindAction(s, node.GetMergeWhenClause(), sources)
 		}
+		// As in PostgreSQL, generated columns and UPDATE OF triggers follow the targets of all actions.
+		for _, action := range m.actions {
+			m.assigned = append(m.assigned, action.assigned...)
+		}
+		for _, action := range m.actions {
+			action.assigned = m.assigned
+		}
 		s.mergeActionName, s.mergeLevel = m.actionName, s.level
 		m.finish(s, q, statement.ReturningClause, m.after, sources, m.plan)
 		s.mergeActionName = nil

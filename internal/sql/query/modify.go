@@ -333,7 +333,7 @@ func (m *modification) newUpdater(next step) step {
 	next = m.withAfterTriggers(catalog.OnUpdate, m.newFlusher(m.withNewRowRecorder(next)))
 	write := func(f *frame) error {
 		f.recordUpdate(writer.Table, f.getRange(before), f.getRange(after))
-		if err := f.batch.Update(writer, f.getRange(before), f.getRange(after)); err != nil {
+		if err := f.batch.Update(writer, f.getRange(before), f.getRange(after), m.assigned...); err != nil {
 			return err
 		}
 		return next(f)

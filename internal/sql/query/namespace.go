@@ -58,12 +58,18 @@ func (n *namespace) listSearchedNames(schema, name string, found catalog.Object)
 		schemas = catalog.SearchPath{schema}
 	} else if found != nil {
 		last := n.catalog.GetSchemaName(found.GetHeader().Schema)
-		schemas = append(slices.Clone(schemas[:max(slices.Index(schemas, last), 0)]), last)
+		if !slices.Contains(schemas, last) {
+			return n.listSearchedNames(last, name, found)
+		}
+		schemas = schemas[:slices.Index(schemas, last)+1]
 	}
 	_, isFunction := found.(*catalog.Function)
 	for _, searched := range schemas {
 		if searched != "pg_catalog" {
 			names = append(names, n.catalog.GetNameObjectID(searched, name, isFunction || found == nil))
+		}
+		if schema == "" && !slices.Contains(n.path, searched) && n.hasObject(searched, name) {
+			names = append(names, catalog.SchemaAccessObjectID)
 		}
 	}
 	return names
@@ -71,8 +77,12 @@ func (n *namespace) listSearchedNames(schema, name string, found catalog.Object)
 
 // listNamesOf is listSearchedNames for a lookup that has found object, which is nil if it is built in.
 func (n *namespace) listNamesOf(schema string, object catalog.Object) []kv.ObjectID {
-	if object == nil {
+	if object == nil || object.GetHeader().Schema == 0 {
 		return nil
 	}
 	return n.listSearchedNames(schema, object.GetHeader().Name, object)
+}
+
+func (n *namespace) hasObject(schema, name string) bool {
+	return n.catalog.FindRelation(nil, schema, name) != nil || n.catalog.FindType(nil, schema, name) != nil || len(n.catalog.FindFunctions(nil, schema, name)) > 0
 }

@@ -56,6 +56,7 @@ type statementState struct {
 	isInImmutableExpression bool
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
+	hasReadSettings       bool
 	childCaches           table.ChildCaches
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
@@ -135,7 +136,13 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 func (r *Runtime) GetContext() context.Context { return r.ctx }
 
 // GetTimeZone implements types.Environment.
-func (r *Runtime) GetTimeZone() *time.Location { return r.session.GetTimeZone() }
+func (r *Runtime) GetTimeZone() *time.Location {
+	r.hasReadSettings = true
+	return r.session.GetTimeZone()
+}
+
+// HasReadSettings implements ddl.UpgradeHost.
+func (r *Runtime) HasReadSettings() bool { return r.hasReadSettings }
 
 // GetAbbreviationZone implements types.AbbreviationEnvironment.
 func (r *Runtime) GetAbbreviationZone() *time.Location {
@@ -157,6 +164,7 @@ func (r *Runtime) GetDatabaseName() string { return r.session.Database }
 // GetSetting implements builtin.Session.
 func (r *Runtime) GetSetting(name string) (value string, found bool) {
 	if name = strings.ToLower(name); name != "search_path" {
+		r.hasReadSettings = true
 		return r.session.GetSetting(name)
 	}
 	if r.routinePath != nil {

@@ -357,6 +357,7 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 		if len(s.relations) == 0 {
 			panic(newFailure(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid"))
 		}
+		s.recordStar(reference, s.listUnqualified()...)
 		for _, source := range s.listUnqualified() {
 			columns = append(columns, s.expandRelation(s, source)...)
 		}
@@ -364,6 +365,7 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 	default:
 		if source, owner := s.findRelation(parser.GetNames(reference.Fields[:len(reference.Fields)-1])); source != nil {
 			s.recordQualifier(reference, nil)
+			s.recordStar(reference, source)
 			return s.expandRelation(owner, source), true
 		}
 		record = s.bindColumnReference(reference)

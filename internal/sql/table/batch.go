@@ -84,20 +84,20 @@ func (b *Batch) useWriter(w *Writer) {
 // Insert adds a row whose defaults the caller has evaluated. It sets the generated columns and the row ID
 // in values. A unique violation may be reported by a later call.
 func (b *Batch) Insert(w *Writer, values []types.Value) error {
-	if err := b.completeRow(w, nil, values); err != nil {
+	if err := b.completeRow(w, nil, values, nil); err != nil {
 		return err
 	}
 	return b.InsertCompleted(w, values)
 }
 
 // completeRow is Writer.completeRow, whose routines see the earlier rows and must not change the row oldValues.
-func (b *Batch) completeRow(w *Writer, oldValues, values []types.Value) error {
+func (b *Batch) completeRow(w *Writer, oldValues, values []types.Value, assigned []row.ColumnID) error {
 	if b.useWriter(w); w.HasVolatileAccess {
 		if err := b.Flush(); err != nil {
 			return err
 		}
 	}
-	if err := w.completeRow(b.host, oldValues, values); err != nil {
+	if err := w.completeRow(b.host, oldValues, values, assigned); err != nil {
 		return b.PreferEarlierError(err)
 	}
 	if w.HasVolatileAccess && oldValues != nil {
@@ -138,10 +138,11 @@ func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 }
 
 // Update replaces the row oldValues, of which the caller has read every column with a lock. It sets the
-// generated columns in newValues. Only the index entries that change are written.
-func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value) error {
+// generated columns in newValues that assigned affects: all of them if that is empty, or if a trigger can change the row. Only the
+// index entries that change are written.
+func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned ...row.ColumnID) error {
 	b.rowCount++
-	if err := b.completeRow(w, oldValues, newValues); err != nil {
+	if err := b.completeRow(w, oldValues, newValues, assigned); err != nil {
 		return err
 	}
 	if err := b.rejectNewDuplicates(w, oldValues, newValues); err != nil {
@@ -234,6 +235,9 @@ func isIdentical(buffer *[]byte, column *catalog.Column, left, right types.Value
 
 // buildKey appends the key of a row in index to the buffer. It is empty if the row has no entry.
 func (b *Batch) buildKey(index *indexEncoder, values []types.Value) (key []byte, canCollide bool, err error) {
+	if index.IsEnforcedByScan() {
+		return nil, false, nil
+	}
 	start := len(b.buffer)
 	b.buffer, canCollide, err = index.appendKey(b.host, b.buffer, values)
 	return slices.Clip(b.buffer[start:]), canCollide, err

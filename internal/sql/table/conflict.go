@@ -47,7 +47,7 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 	// The error of an invalid row follows those of the earlier rows.
 	var rowError error
 	for number, values := range rows {
-		if rowError = w.completeRow(b.host, nil, values); rowError != nil {
+		if rowError = w.completeRow(b.host, nil, values, nil); rowError != nil {
 			if !sqlerr.IsCausedByValues(rowError) {
 				return rowError
 			}
@@ -55,7 +55,7 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 			break
 		}
 		for _, index := range w.indexes {
-			if !w.isArbiter(index, arbiters) {
+			if !w.isArbiter(index, arbiters) || index.IsEnforcedByScan() {
 				continue
 			}
 			// FindConflict evaluates the immutable key again, unless an earlier arbiter has a conflict.
@@ -121,7 +121,7 @@ func (c *conflictState) recordMutation(mutation *kv.Mutation) {
 }
 
 func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool {
-	return index.IsDeclaredUnique() && !index.WriteOnly && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
+	return index.IsDeclaredUnique() && (!index.WriteOnly || index.IsEnforcedByScan()) && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
 }
 
 // FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
@@ -129,7 +129,7 @@ func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool 
 // locked, so that InsertCompleted cannot fail on them. Like Insert, it checks values and sets generated columns.
 func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
 	if isStaged := b.conflicts.locked != nil; !isStaged {
-		if err := b.completeRow(w, nil, values); err != nil {
+		if err := b.completeRow(w, nil, values, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -141,7 +141,7 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalo
 		if err != nil {
 			return nil, b.PreferEarlierError(err)
 		}
-		if index.RejectsNewDuplicates {
+		if index.RejectsNewDuplicates || index.IsEnforcedByScan() {
 			existing, err := b.lockDuplicate(w, index, values)
 			if existing != nil || err != nil {
 				return existing, err

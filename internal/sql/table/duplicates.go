@@ -2,13 +2,15 @@ package table
 
 import (
 	"bytes"
+	"errors"
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
-// This file enforces catalog.Index.RejectsNewDuplicates.
+// This file enforces catalog.Index.RejectsNewDuplicates and catalog.Index.IsEnforcedByScan.
 
 // buildUniquePrefix returns the key of a row without the primary key's elements, or nil if the row cannot collide.
 func (e *indexEncoder) buildUniquePrefix(host Host, values []types.Value) ([]byte, error) {
@@ -35,12 +37,15 @@ func (b *Batch) findDuplicate(index *indexEncoder, oldValues, values []types.Val
 	}
 	if oldValues != nil {
 		oldPrefix, err := index.buildUniquePrefix(b.host, oldValues)
-		if err != nil || bytes.Equal(oldPrefix, prefix) {
+		if err != nil && !sqlerr.IsCausedByValues(err) || bytes.Equal(oldPrefix, prefix) {
 			return nil, err
 		}
 	}
 	if err := b.Flush(); err != nil {
 		return nil, err
+	}
+	if index.IsEnforcedByScan() {
+		return b.scanForDuplicate(index, prefix)
 	}
 	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Mode: kv.Shared}, Span: keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)}, Limit: 1}
 	for !request.Span.IsEmpty() {
@@ -54,10 +59,33 @@ func (b *Batch) findDuplicate(index *indexEncoder, oldValues, values []types.Val
 	return nil, nil
 }
 
+var errDuplicateFound = errors.New("a row has the key")
+
+// scanForDuplicate locks the table, and returns the entry in index that the first row with prefix would have, or nil. A row whose
+// values make the key fail collides with none.
+func (b *Batch) scanForDuplicate(index *indexEncoder, prefix []byte) (*kv.Entry, error) {
+	var duplicate *kv.Entry
+	err := Scan(b.host, index.Table, kv.Shared, func(values []types.Value) error {
+		key, _, err := index.appendKey(b.host, nil, values)
+		switch {
+		case err == nil && bytes.HasPrefix(key, prefix):
+			duplicate = &kv.Entry{Key: key, Value: index.appendValue(nil, values)}
+			return errDuplicateFound
+		case err != nil && !sqlerr.IsCausedByValues(err):
+			return err
+		}
+		return nil
+	})
+	if duplicate != nil {
+		return duplicate, nil
+	}
+	return nil, err
+}
+
 // rejectNewDuplicates must precede the mutations of the row. oldValues is nil for an insert.
 func (b *Batch) rejectNewDuplicates(w *Writer, oldValues, values []types.Value) error {
 	for _, index := range w.indexes {
-		if !index.RejectsNewDuplicates {
+		if !index.RejectsNewDuplicates && !index.IsEnforcedByScan() {
 			continue
 		}
 		duplicate, err := b.findDuplicate(index, oldValues, values)

@@ -47,9 +47,7 @@ func (c *RowChange) firesTrigger(trigger *catalog.RowTrigger, isBefore bool) boo
 		return false
 	}
 	return c.Event != catalog.OnUpdate || trigger.UpdateColumns == nil || slices.ContainsFunc(trigger.UpdateColumns, func(id row.ColumnID) bool {
-		generated := c.Writer.Table.GetColumn(id).Generated
-		return slices.Contains(c.Assigned, id) ||
-			generated != nil && slices.ContainsFunc(generated.Columns, func(input row.ColumnID) bool { return slices.Contains(c.Assigned, input) })
+		return isUpdated(c.Writer.Table.GetColumn(id), c.Assigned)
 	})
 }
 
@@ -200,7 +198,7 @@ func (b *Batch) Apply(change RowChange) (isKept bool, err error) {
 	case catalog.OnDelete:
 		err = b.Delete(change.Writer, change.Old)
 	case catalog.OnUpdate:
-		err = b.Update(change.Writer, change.Old, change.New)
+		err = b.Update(change.Writer, change.Old, change.New, change.Assigned...)
 	}
 	if err != nil {
 		return false, err

@@ -201,10 +201,24 @@ func getMask(ids []row.ColumnID) (mask row.Mask) {
 	return mask
 }
 
+// isUpdated reports whether assigned includes column, or an input of its generation expression.
+func isUpdated(column *catalog.Column, assigned []row.ColumnID) bool {
+	return slices.ContainsFunc(assigned, func(id row.ColumnID) bool {
+		return id == column.ID || column.Generated != nil && slices.Contains(column.Generated.Columns, id)
+	})
+}
+
+func isBeforeUpdate(trigger *catalog.RowTrigger) bool {
+	return trigger.IsBefore && trigger.Events&catalog.OnUpdate != 0
+}
+
 // completeRow computes the generated columns of values and checks the constraints that need no read. oldValues is
-// nil for a new row.
-func (w *Writer) completeRow(host Host, oldValues, values []types.Value) (err error) {
+// nil for a new row. See Batch.Update for assigned.
+func (w *Writer) completeRow(host Host, oldValues, values []types.Value, assigned []row.ColumnID) (err error) {
 	for _, generated := range w.generated {
+		if assigned != nil && !isUpdated(w.Table.Columns[generated.position], assigned) && !slices.ContainsFunc(w.triggers, isBeforeUpdate) {
+			continue
+		}
 		if values[generated.position], err = generated.expression.Evaluate(host, values); err != nil {
 			return err
 		}
