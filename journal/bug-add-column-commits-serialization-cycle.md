@@ -15,6 +15,9 @@ locks the catalog, then at its commit. The commit closes a gate on each node, at
 lock. If holders remain after 250 ms it opens the gates, waits for those holders, and tries again for twice as long. A transaction whose
 catalog is outdated when it first holds the object repeats that statement, unless it is a reader whose snapshot cannot advance.
 
+With 18 clients that locked hot rows both before and after using the table, holders waited for transactions at the gates, and ten changes aborted ten
+transactions. So each later attempt first delays only transactions without locks, until the earlier holders have ended.
+
 **Rejected.** The first fix covered only whole rows, and aborted their writers after 5 s. A table lock as in PostgreSQL lets one idle
 transaction stop all writers. Gates without a timeout would need edges in deadlock detection, and a deadlock aborts a transaction too.
 

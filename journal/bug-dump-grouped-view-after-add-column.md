@@ -6,12 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** A change of columns replaces the table in the view by a subquery, through which PostgreSQL sees no primary key.
 
-**Fix.** A dump adds the used columns of that subquery to `GROUP BY`, which cannot change the groups. A view that uses the whole
-row, or a column without equality such as `json`, still gives 42803: create it again from its source.
+**Fix.** The first fix added the used columns of that subquery to `GROUP BY`. [Its replacement](bug-dump-grouped-view-with-json-after-add-column.md) prints the table itself.
 
-**Rejected.** Printing the table itself with a list of column aliases. Every star would need expansion, and a missed one would
-change results without an error.
-
-**Cost.** None.
-
-**Test.** `TestPrintedGroupedViewsOnPostgres`, and `TestKnownBugPrintedGroupedViewWithJSONOrRowFailsOnPostgres` for the open part.
+**Test.** `TestPrintedGroupedViewsOnPostgres`.

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -135,5 +136,31 @@ func (s *sqlScenario) changeArchiveDuringLoad(change string) error {
 func TestAddColumnAbortsNoCopyWhoseTriggerUsesTable(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		require.NoError(t, s.changeArchiveDuringLoad("ALTER TABLE archive ADD note text"))
+	})
+}
+
+func TestAddColumnAbortsNoUserThatWaitsForDelayedOne(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const lock, read = "SELECT pg_advisory_xact_lock(1)", "SELECT * FROM counters WHERE id = 0"
+		s.openSession("CREATE TABLE events (id int)")
+		var isDone atomic.Bool
+		var calls []pendingCall
+		for _, order := range slices.Repeat([][2]string{{lock, read}, {read, lock}}, 4) {
+			writer := s.openSession()
+			calls = append(calls, startCall(func() (err error) {
+				for err == nil && !isDone.Load() {
+					for _, statement := range []string{"BEGIN", order[0], order[1], "INSERT INTO events VALUES (1)", "COMMIT"} {
+						_, statementErr := writer.fetchRows(statement)
+						err = cmp.Or(err, statementErr)
+					}
+				}
+				return err
+			}))
+		}
+		s.openSession(addNote)
+		isDone.Store(true)
+		for _, call := range calls {
+			require.NoError(t, call.wait(t))
+		}
 	})
 }

@@ -25,9 +25,10 @@ const (
 type catalogGate struct {
 	objects []kv.ObjectID
 	// holderDeadline ends the wait for the earlier holders.
-	holderDeadline time.Time
-	opened         <-chan struct{}
-	open           context.CancelFunc
+	holderDeadline    time.Time
+	admitsLockHolders bool
+	opened            <-chan struct{}
+	open              context.CancelFunc
 }
 
 func containsAny(objects, candidates []kv.ObjectID) bool {
@@ -64,7 +65,7 @@ func (t *Txn) acquireHolds(ctx context.Context, held, objects []kv.ObjectID) err
 	for {
 		t.catalog.held.Store(new(slices.Concat(held, objects)))
 		gate := t.engine.catalogGate.Load()
-		if gate == nil || !containsAny(gate.objects, objects) || containsAny(gate.objects, held) {
+		if gate == nil || !containsAny(gate.objects, objects) || containsAny(gate.objects, held) || gate.admitsLockHolders && t.hasLocks {
 			return nil
 		}
 		t.catalog.held.Store(&held)
@@ -129,11 +130,11 @@ func (t *Txn) waitForEarlierHolders(ctx context.Context, objects []kv.ObjectID) 
 	}
 	defer child.Rollback()
 	child.SetLockTimeout(t.lockTimeout)
-	return child.waitForHoldersOnAllNodes(ctx, objects, 0)
+	return child.waitForHoldersOnAllNodes(ctx, objects, 0, false)
 }
 
-func (t *Txn) waitForHoldersOnAllNodes(ctx context.Context, objects []kv.ObjectID, gateTimeout time.Duration) error {
-	wait := &CatalogChange{IsWait: true, WaitStart: t.engine.Clock.Now(), GateNanos: int64(gateTimeout)}
+func (t *Txn) waitForHoldersOnAllNodes(ctx context.Context, objects []kv.ObjectID, gateTimeout time.Duration, admitsLockHolders bool) error {
+	wait := &CatalogChange{IsWait: true, WaitStart: t.engine.Clock.Now(), GateNanos: int64(gateTimeout), AdmitsLockHolders: admitsLockHolders}
 	for _, id := range objects {
 		wait.HeldObjects = append(wait.HeldObjects, uint32(id))
 	}
@@ -154,7 +155,12 @@ func (t *Txn) excludeHolders(ctx context.Context) (openGates func(), err error) 
 		if err != nil {
 			return nil, err
 		}
-		err = child.waitForHoldersOnAllNodes(ctx, objects, timeout)
+		if timeout > firstGateTimeout { // A holder may have waited for a lock of a transaction at a gate.
+			err = child.waitForHoldersOnAllNodes(ctx, objects, timeout, true)
+		}
+		if err == nil {
+			err = child.waitForHoldersOnAllNodes(ctx, objects, timeout, false)
+		}
 		hasTimedOut := errors.Is(err, kv.ErrLockUnavailable)
 		if err == nil || hasTimedOut && timeout >= maxGateTimeout {
 			return child.Rollback, nil
@@ -176,13 +182,19 @@ func (p *participant) findAwaitedHolder(wait *CatalogChange, result *Result) *pa
 	for _, id := range wait.HeldObjects {
 		objects = append(objects, kv.ObjectID(id))
 	}
-	if gateTimeout > 0 && p.catalogGate == nil {
+	if previous := p.catalogGate; gateTimeout > 0 && (previous == nil || previous.admitsLockHolders != wait.AdmitsLockHolders) {
 		closed, open := context.WithTimeout(e.ctx, gateTimeout+gateCommitTimeout)
-		p.catalogGate = &catalogGate{objects: objects, holderDeadline: time.Now().Add(gateTimeout), opened: closed.Done(), open: open}
+		p.catalogGate = &catalogGate{
+			objects: objects, holderDeadline: time.Now().Add(gateTimeout), admitsLockHolders: wait.AdmitsLockHolders, opened: closed.Done(), open: open,
+		}
 		e.catalogGate.Store(p.catalogGate)
+		if previous != nil {
+			previous.open()
+		}
 	}
+	awaitsAll := gateTimeout > 0 && !wait.AdmitsLockHolders
 	holder := e.findActive(func(other *participant) bool {
-		return other.txn != nil && (gateTimeout > 0 || other.id.Start < wait.WaitStart) && other.owner.Priority != p.owner.Priority &&
+		return other.txn != nil && (awaitsAll || other.id.Start < wait.WaitStart) && other.owner.Priority != p.owner.Priority &&
 			containsAny(other.txn.catalog.listHeld(), objects)
 	})
 	if holder != nil && gateTimeout > 0 && time.Now().After(p.catalogGate.holderDeadline) {

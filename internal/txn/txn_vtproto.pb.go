@@ -238,6 +238,7 @@ func (m *CatalogChange) CloneVT() *CatalogChange {
 	r.IsWait = m.IsWait
 	r.WaitStart = m.WaitStart
 	r.GateNanos = m.GateNanos
+	r.AdmitsLockHolders = m.AdmitsLockHolders
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1384,6 +1385,16 @@ func (m *CatalogChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdmitsLockHolders {
+		i--
+		if m.AdmitsLockHolders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.GateNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GateNanos))
@@ -2596,6 +2607,9 @@ func (m *CatalogChange) SizeVT() (n int) {
 	}
 	if m.GateNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GateNanos))
+	}
+	if m.AdmitsLockHolders {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5131,6 +5145,26 @@ func (m *CatalogChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitsLockHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmitsLockHolders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9314,6 +9348,26 @@ func (m *CatalogChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitsLockHolders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmitsLockHolders = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,15 +15,24 @@ import (
 // replaceGroupedProjections replaces each projection among items, which are in the FROM clause of query, by its table with column
 // aliases, if the query groups by its primary key. To PostgreSQL a projection is a subquery, whose key determines no other column.
 func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings, items ...*ast.Node) {
+	isGrouped := func(projection *ast.RangeSubselect) bool {
+		return slices.Contains(bindings.GroupedProjections, projection)
+	}
 	for _, item := range items {
-		if join := item.GetJoinExpr(); join != nil && len(join.Alias.GetColnames()) == 0 {
-			replaceGroupedProjections(query, bindings, join.Larg, join.Rarg)
-		}
-		projection := item.GetRangeSubselect()
-		if !slices.Contains(bindings.GroupedProjections, projection) {
+		if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), isGrouped) {
 			continue
 		}
 		expandStars(query, bindings)
+		join := item.GetJoinExpr()
+		if exposesAllColumns(query, join.GetAlias()) {
+			continue
+		} else if join != nil {
+			replaceGroupedProjections(query, bindings, join.Larg, join.Rarg)
+		}
+		projection := item.GetRangeSubselect()
+		if !isGrouped(projection) {
+			continue
+		}
 		relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())
 		relation.Alias = &ast.Alias{Aliasname: projection.Alias.Aliasname}
 		for _, column := range bindings.Relations[relation].(*catalog.Table).GetVisibleColumns() {
@@ -38,6 +47,14 @@ func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings
 		}
 		item.Node = &ast.Node_RangeVar{RangeVar: relation}
 	}
+}
+
+// exposesAllColumns reports whether a further column in the join called alias, which may be nil, could change the result of query.
+func exposesAllColumns(query *ast.SelectStmt, alias *ast.Alias) bool {
+	return len(alias.GetColnames()) > 0 || slices.ContainsFunc(listNodes[*ast.ColumnRef](query), func(reference *ast.ColumnRef) bool {
+		first := reference.Fields[0].GetString_().GetSval()
+		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == alias.GetAliasname()
+	})
 }
 
 // expandStars replaces the stars in the select lists, rows and VALUES lists of root by their columns.
