@@ -9,7 +9,9 @@ import (
 
 	"spate/internal/kv"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestCaseMappingsOfVersion1AreUpgraded(t *testing.T) {
@@ -282,10 +284,10 @@ func TestIndexThatUpgradeLeavesInvalidRejectsDuplicatesOfOldRows(t *testing.T) {
 	})
 }
 
-func TestUpgradeRebuildsIndexWhoseChangeIsHiddenInValues(t *testing.T) {
+func TestUpgradeRebuildsIndexOnAnyRoutine(t *testing.T) {
 	// The replaced suffix stands for a changed result.
 	for _, body := range []string{"RETURN regexp_replace(input, input, input) || 111", "EXECUTE $$SELECT $1 || 111$$ INTO input USING input; RETURN input",
-		"RETURN NULLIF(input, input || input) || 111"} {
+		"RETURN NULLIF(input, input || input) || 111", "RETURN input || 111"} {
 		Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
 			client := startSQLClient(t, c)
 			client.mustRunScript("CREATE FUNCTION get_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN " + body + `; END';
@@ -294,4 +296,40 @@ func TestUpgradeRebuildsIndexWhoseChangeIsHiddenInValues(t *testing.T) {
 			assert.Equal(t, "1\n", queryText(client, "SELECT id FROM items WHERE get_key(code) = 'a222'"), body)
 		})
 	}
+}
+
+func TestUpgradeIgnoresNamesOfOtherDatabasesAndEndsOnce(t *testing.T) {
+	const createDomain = "CREATE DOMAIN email AS varchar(255)"
+	for _, isDomainOlder := range []bool{true, false} {
+		Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+			client := sqlSession{startSQLClient(t, c)}
+			client.mustRunScript("CREATE TABLE users (email text); CREATE UNIQUE INDEX ON users (lower(email))")
+			client.requireRows("CREATE DATABASE billing")
+			config, err := pgconn.ParseConfig(connectionString + " dbname=billing")
+			require.NoError(t, err)
+			client.process.configureDialing(config, client.proxy)
+			billing, err := pgconn.ConnectConfig(t.Context(), config)
+			require.NoError(t, err)
+			defer billing.Close(t.Context())
+			if isDomainOlder {
+				require.NoError(t, billing.Exec(t.Context(), createDomain).Close())
+			}
+			rewriteCatalog(t, c, 2, strings.NewReplacer())
+			for _, statement := range []string{"SET statement_timeout = '20s'", "TABLE users", "BEGIN", createDomain, "CREATE TABLE invitations (address email)", "COMMIT"} {
+				client.requireRows(statement)
+			}
+		})
+	}
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-misses-indexes-of-changed-routines.md.
+func TestKnownBugUpgradeKeepsChangedIndexThatDependsOnSession(t *testing.T) {
+	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client := startSQLClient(t, c)
+		client.mustRunScript(`CREATE FUNCTION get_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+				$$BEGIN RETURN current_setting('timezone') || input || 111; END$$;
+			CREATE TABLE items (id int PRIMARY KEY, code text); CREATE INDEX ON items (get_key(code)); INSERT INTO items VALUES (1, 'a')`)
+		rewriteCatalog(t, c, 2, strings.NewReplacer("|| 111", "|| 222"))
+		assert.Equal(t, "0\n", queryText(client, "SELECT count(*) FROM items WHERE get_key(code) = get_key('a')"))
+	})
 }

@@ -164,14 +164,14 @@ func checkFunctionNames(schema *catalog.Catalog, owner *catalog.Table, expressio
 	return nil
 }
 
-// findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them.
+// findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them. A task depends only on
+// its own object, so that no other database or later schema change starts the upgrade again.
 func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 	isOutdated := func(expression *catalog.Expression) bool {
 		return expression != nil && expression.HasASCIIResults && dependsOnCollation(schema, expression)
 	}
 	for _, index := range catalog.List[*catalog.Index](schema) {
-		needsRebuild, mayHaveChanged := classifyVersion2Index(schema, index)
-		if needsRebuild || mayHaveChanged || slices.ContainsFunc(index.ListExpressions(), isOutdated) {
+		if slices.ContainsFunc(index.ListExpressions(), func(expression *catalog.Expression) bool { return expression.HasVersion2Results }) {
 			return &upgradeTask{index.Table, index.OID, func(c *change, state *upgradeState) error {
 				return c.editTable(index.Table.OID, func(e *editor) error { return e.upgradeIndex(findIndex(e.table, index.OID), state) })
 			}}
@@ -214,12 +214,11 @@ func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression)
 	return isDependent
 }
 
-// upgradeIndex rebuilds index if its results have changed, and tolerates duplicates after one row failure. An index that it cannot
+// upgradeIndex rebuilds index, and tolerates duplicates after one row failure. An index that it cannot
 // rebuild keeps its entries and becomes invalid.
 func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
-	needsRebuild, _ := classifyVersion2Index(e.schema, index)
+	needsRebuild := !mayKeepEntries(e.schema, index)
 	for _, expression := range index.ListExpressions() {
-		needsRebuild = needsRebuild || expression.HasASCIIResults && dependsOnCollation(e.schema, expression)
 		expression.MarkUpgraded()
 	}
 	if state.cannotEvaluate || state.rowFailureCount > 1 {

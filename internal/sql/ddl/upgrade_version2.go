@@ -2,37 +2,33 @@ package ddl
 
 import (
 	"regexp"
+	"slices"
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
 
-var (
-	// changedSyntax matches a cast to citext, and the quantifier {m,n} of a regular expression.
-	changedSyntax = regexp.MustCompile(`(?i)(::|\bas\s)\s*(\w+\.)?citext\b|\{\d+,\d+\}`)
-	// rarelyChangedSyntax matches constructs whose results have changed only for a few types, nested rows, or the zone files of some hosts,
-	// and those that can take a pattern or a statement from a value.
-	rarelyChangedSyntax = regexp.MustCompile(`(?i)\b(nullif|row|timezone|at time zone|execute|similar|substring|regexp_\w+)\b|~`)
-)
+// changedSyntax matches a cast to citext, and the quantifier {m,n} of a regular expression.
+var changedSyntax = regexp.MustCompile(`(?i)(::|\bas\s)\s*(\w+\.)?citext\b|\{\d+,\d+\}`)
 
-// classifyVersion2Index sets needsRebuild if index has entries of catalog version 2, and can reach a construct whose results differ from
-// that version's. It sets mayHaveChanged for rarelyChangedSyntax.
-func classifyVersion2Index(schema *catalog.Catalog, index *catalog.Index) (needsRebuild, mayHaveChanged bool) {
-	hasChanged, callsRoutine := false, false
+// mayKeepEntries reports whether the entries of index are more likely right than ones computed without the application's session:
+// it calls a routine, and reaches no construct whose results usually differ from those of catalog version 2.
+func mayKeepEntries(schema *catalog.Catalog, index *catalog.Index) (callsRoutine bool) {
 	for _, expression := range index.ListExpressions() {
-		if !expression.HasVersion2Results {
-			continue
-		}
-		for _, source := range schema.ListReachable(expression.Text) {
+		if expression.HasASCIIResults || slices.ContainsFunc(schema.ListReachable(expression.Text), func(source any) bool {
 			switch source := source.(type) {
 			case string:
-				hasChanged, mayHaveChanged = hasChanged || changedSyntax.MatchString(source), mayHaveChanged || rarelyChangedSyntax.MatchString(source)
+				return changedSyntax.MatchString(source)
 			case *catalog.Function:
-				hasChanged, callsRoutine = hasChanged || source.Result.Type.Is(types.Citext), true
+				callsRoutine = true
+				return source.Result.Type.Is(types.Citext)
 			case *catalog.Domain:
-				hasChanged = hasChanged || source.Base.Type.Modifier != types.NoModifier || source.Base.Type.Is(types.Citext)
+				return source.Base.Type.Modifier != types.NoModifier || source.Base.Type.Is(types.Citext)
 			}
+			return false
+		}) {
+			return false
 		}
 	}
-	return hasChanged || mayHaveChanged && !callsRoutine, mayHaveChanged
+	return callsRoutine
 }
