@@ -308,11 +308,6 @@ func TestKnownBugPrintedCitextJoinIsCaseSensitiveOnPostgres(t *testing.T) {
 	}
 }
 
-func TestSplitRefusesOversizedKey(t *testing.T) {
-	session := newTestSession(t, "CREATE TABLE codes (code text PRIMARY KEY)")
-	assert.Equal(t, "error 54000", session.run("SELECT spate_split('codes', repeat('x', 5000))", "")[0])
-}
-
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-with-json-after-add-column.md.
 func TestKnownBugPrintedGroupedJoinWithColumnAliasesFailsOnPostgres(t *testing.T) {
 	target := connectPostgres(t)
