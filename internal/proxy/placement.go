@@ -63,7 +63,9 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 				if err := c.reserveNodeMemory(l); err != nil {
 					return nil, err
 				}
-				start = start.Add(time.Since(waitStart))
+				if l.isUsable() { // otherwise the time counts as a wait for the partition (I12)
+					start = start.Add(time.Since(waitStart))
+				}
 			}
 			c.beginTransaction(l)
 		}
