@@ -28,14 +28,6 @@ func TestKnownBugBufferedCursorEvaluatesWithTimeZoneOfDeclare(t *testing.T) {
 `)
 }
 
-// PostgreSQL skips the row.
-func TestKnownBugKeyShareCursorReturnsRowUpdatedByOwnTransaction(t *testing.T) {
-	assertTranscript(t, `CREATE TABLE seats (id int PRIMARY KEY, price int); INSERT INTO seats VALUES (1, 10); COMMIT;
-		BEGIN; DECLARE locking CURSOR FOR SELECT id FROM seats FOR KEY SHARE; UPDATE seats SET price = 20`, `> Q fetch locking
-< Columns[id:23:0] ["1"] Done[FETCH 1] Ready[T]
-`)
-}
-
 // PostgreSQL sends the result of the first statement before the error.
 func TestKnownBugConflictReplacesEarlierResults(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {

@@ -293,5 +293,10 @@ func (e *escrow) add(f *frame, state *escrowState) (kv.AddResult, error) {
 		}
 		state.deltas = append(state.deltas, delta)
 	}
-	return f.runtime.txn.Add(f.runtime.ctx, state.key, state.deltas)
+	r := f.runtime
+	result, err := r.txn.Add(r.ctx, state.key, state.deltas)
+	if err == nil && result == kv.Applied && r.hasLockingCursor(e.writer.Table) {
+		err = r.getTransactionState().cursors.addUpdate(state.key, f.before)
+	}
+	return result, err
 }

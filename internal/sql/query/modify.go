@@ -332,7 +332,6 @@ func (m *modification) newUpdater(next step) step {
 	writer, before, after := m.writer, m.before.slots, m.after.slots
 	next = m.withAfterTriggers(catalog.OnUpdate, m.newFlusher(m.withNewRowRecorder(next)))
 	write := func(f *frame) error {
-		f.recordUpdate(writer.Table, f.getRange(before), f.getRange(after))
 		if err := f.batch.Update(writer, f.getRange(before), f.getRange(after), m.assigned...); err != nil {
 			return err
 		}

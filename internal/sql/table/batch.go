@@ -142,6 +142,9 @@ func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 // index entries that change are written.
 func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned ...row.ColumnID) error {
 	b.rowCount++
+	if err := b.host.RecordRowChange(w.Table, oldValues); err != nil {
+		return err
+	}
 	if err := b.completeRow(w, oldValues, newValues, assigned); err != nil {
 		return err
 	}
@@ -179,6 +182,9 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned .
 
 // Delete removes a row, of which the caller has read every column with a lock.
 func (b *Batch) Delete(w *Writer, values []types.Value) error {
+	if err := b.host.RecordRowChange(w.Table, values); err != nil {
+		return err
+	}
 	b.useWriter(w)
 	b.rowCount++
 	for _, index := range w.indexes {

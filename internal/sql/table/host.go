@@ -52,6 +52,8 @@ type Host interface {
 	EvaluateTriggerCondition(call TriggerCall) (bool, error)
 	// RunTrigger returns the row that the trigger's function returns.
 	RunTrigger(call TriggerCall) (types.Value, error)
+	// RecordRowChange tells the transaction's locking cursors that the row oldValues is updated, even to the same values, or deleted.
+	RecordRowChange(target *catalog.Table, oldValues []types.Value) error
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
 	// GetChildCaches returns the same address for a statement and all statements nested in it.

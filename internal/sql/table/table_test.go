@@ -48,6 +48,8 @@ type testHost struct {
 	childCaches ChildCaches
 }
 
+func (*testHost) RecordRowChange(*catalog.Table, []types.Value) error { return nil }
+
 func (h *testHost) GetTransaction() kv.Txn      { return h.transaction }
 func (h *testHost) GetContext() context.Context { return context.Background() }
 
