@@ -4,8 +4,17 @@ Found by an independent tester (a model). After SIGTERM of its coordinator, the 
 
 **Cause.** Only the coordinator holds the snapshot, its catalog version, the cursors and the retention of old versions.
 
-**Fix.** None; the bug is open. The proxy would have to hold and renew all of that and resume it on another node, which keeps
-only the latest catalog. Taking a new snapshot there would remove the error and break repeatable reads. The `40001` is safe
-and documented.
+**Fix.** Each reply gives the proxy the snapshot, whether it is verified, and a hash of the catalog. If the
+node is lost, the proxy starts the transaction on another with these. That snapshot never advances, and its node keeps the versions from then on.
 
-**Test.** `sim.TestKnownBugReadOnlyTransactionEndsWithItsCoordinator` is expected to fail, and passes while the bug shows.
+**Open.** The transaction still gets a safe `40001` if it has a lock or a volatile cursor, is sending a result, or the catalog has changed. So it does
+if it stays idle until its versions are discarded, which is possible after 3 s. After only
+one statement its snapshot is unverified, so any newer version fails it too. Closing these needs the proxy to retain versions and old catalogs.
+
+**Rejected.** A new snapshot would remove the error and break repeatable reads. A timestamp of the catalog in place of its hash failed
+whenever the replacement node took the transaction.
+
+**Cost.** About 35 bytes per reply of such a transaction.
+
+**Test.** `sim.TestReadOnlyTransactionContinuesOnAnotherNode`, `sim.TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges`.
+`sim.TestKnownBugIdleReadOnlyTransactionLosesVersionsWithItsNode` passes while the open part shows.

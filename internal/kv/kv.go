@@ -47,6 +47,9 @@ type Options struct {
 	Deferrable bool
 	// FixesSnapshot makes Begin call Txn.FixSnapshot.
 	FixesSnapshot bool
+	// Resumes, unless it is nil, continues a transaction of another node, and replaces Deferrable and FixesSnapshot. Whatever would
+	// need its earlier reads fails with *RetryError.
+	Resumes *FixedSnapshot
 	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
 	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool
@@ -74,6 +77,14 @@ type Options struct {
 	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already
 	// waited elsewhere (I12).
 	OwnerDeadline time.Time
+}
+
+// FixedSnapshot is the state of a transaction that only reads.
+type FixedSnapshot struct {
+	// CatalogHash identifies the contents of the transaction's catalog.
+	Timestamp, CatalogHash uint64
+	// IsGlobal says that no commit above Timestamp was acknowledged before the transaction began.
+	IsGlobal bool
 }
 
 // LimitOwnerWait sets OwnerDeadline, unless an earlier one is still ahead.
@@ -179,6 +190,8 @@ type Txn interface {
 	// FixSnapshot moves the snapshot above the clocks of all nodes, and makes them keep its versions, so that no later
 	// Snapshot read has a conflict (I14). It does nothing if the transaction has locked or written.
 	FixSnapshot(ctx context.Context) error
+	// GetFixedSnapshot returns the value for Options.Resumes, if the snapshot is fixed and the transaction has no locks.
+	GetFixedSnapshot() (snapshot FixedSnapshot, ok bool)
 	// AllowLearnedLocks allows or forbids the locks of ReadSite. They are forbidden at first. Forbidding them says that
 	// the transaction will not write, and so also cancels Options.LockReads.
 	AllowLearnedLocks(isAllowed bool)

@@ -398,6 +398,8 @@ type Request struct {
 	RetryState *RetryState `protobuf:"bytes,40,opt,name=retry_state,json=retryState,proto3" json:"retry_state,omitempty"`
 	// Reply.resume_token of the previous run of this request.
 	ResumeToken []byte `protobuf:"bytes,17,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// With is_first: Reply.snapshot of a transaction whose node was lost.
+	Snapshot *Snapshot `protobuf:"bytes,50,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The values of Step.cursor that the client has closed.
 	ClosedCursors []uint64 `protobuf:"varint,18,rep,packed,name=closed_cursors,json=closedCursors,proto3" json:"closed_cursors,omitempty"`
 	// With is_first: the admission.Scope of the credit that the proxy has spent, and how long it has waited for that.
@@ -619,6 +621,13 @@ func (x *Request) GetRetryState() *RetryState {
 func (x *Request) GetResumeToken() []byte {
 	if x != nil {
 		return x.ResumeToken
+	}
+	return nil
+}
+
+func (x *Request) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -1481,6 +1490,8 @@ type Reply struct {
 	IsRestricted bool   `protobuf:"varint,9,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
 	// The progress that a statement with several transactions has committed, if it is incomplete. Absent means unchanged.
 	ResumeToken []byte `protobuf:"bytes,10,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
+	// OPEN: set if another node can continue the transaction.
+	Snapshot *Snapshot `protobuf:"bytes,50,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// With PARTIAL, those of the running statement.
 	SideEffects SideEffects `protobuf:"varint,11,opt,name=side_effects,json=sideEffects,proto3,enum=spate.protocol.SideEffects" json:"side_effects,omitempty"`
 	// With OPEN, the transaction has written. With REDIRECTED, the request must be sent without forbids_writes. With PARTIAL,
@@ -1604,6 +1615,13 @@ func (x *Reply) GetIsRestricted() bool {
 func (x *Reply) GetResumeToken() []byte {
 	if x != nil {
 		return x.ResumeToken
+	}
+	return nil
+}
+
+func (x *Reply) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -2041,6 +2059,75 @@ func (x *ReservationResult) GetIsExhausted() bool {
 	return false
 }
 
+// Snapshot is a kv.FixedSnapshot and the result of now().
+type Snapshot struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp            uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	CatalogHash          uint64                 `protobuf:"varint,2,opt,name=catalog_hash,json=catalogHash,proto3" json:"catalog_hash,omitempty"`
+	IsGlobal             bool                   `protobuf:"varint,3,opt,name=is_global,json=isGlobal,proto3" json:"is_global,omitempty"`
+	TransactionUnixNanos int64                  `protobuf:"varint,4,opt,name=transaction_unix_nanos,json=transactionUnixNanos,proto3" json:"transaction_unix_nanos,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
+	mi := &file_internal_protocol_request_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshot) ProtoMessage() {}
+
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Snapshot) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Snapshot) GetCatalogHash() uint64 {
+	if x != nil {
+		return x.CatalogHash
+	}
+	return 0
+}
+
+func (x *Snapshot) GetIsGlobal() bool {
+	if x != nil {
+		return x.IsGlobal
+	}
+	return false
+}
+
+func (x *Snapshot) GetTransactionUnixNanos() int64 {
+	if x != nil {
+		return x.TransactionUnixNanos
+	}
+	return 0
+}
+
 var File_internal_protocol_request_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_request_proto_rawDesc = "" +
@@ -2050,7 +2137,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xa5\t\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xdb\t\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
@@ -2082,7 +2169,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x12restores_savepoint\x18\x0f \x01(\bR\x11restoresSavepoint\x12;\n" +
 	"\vretry_state\x18( \x01(\v2\x1a.spate.protocol.RetryStateR\n" +
 	"retryState\x12!\n" +
-	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x12%\n" +
+	"\fresume_token\x18\x11 \x01(\fR\vresumeToken\x124\n" +
+	"\bsnapshot\x182 \x01(\v2\x18.spate.protocol.SnapshotR\bsnapshot\x12%\n" +
 	"\x0eclosed_cursors\x18\x12 \x03(\x04R\rclosedCursors\x12\x16\n" +
 	"\x06credit\x18\x13 \x01(\rR\x06credit\x12\x1d\n" +
 	"\n" +
@@ -2155,7 +2243,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\x8a\x06\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xc0\x06\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -2171,7 +2259,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fdurable_slot\x18\b \x01(\x04R\vdurableSlot\x12#\n" +
 	"\ris_restricted\x18\t \x01(\bR\fisRestricted\x12&\n" +
 	"\fresume_token\x18\n" +
-	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\x12>\n" +
+	" \x01(\fH\x00R\vresumeToken\x88\x01\x01\x124\n" +
+	"\bsnapshot\x182 \x01(\v2\x18.spate.protocol.SnapshotR\bsnapshot\x12>\n" +
 	"\fside_effects\x18\v \x01(\x0e2\x1b.spate.protocol.SideEffectsR\vsideEffects\x12\x1b\n" +
 	"\tmay_write\x18\f \x01(\bR\bmayWrite\x12\"\n" +
 	"\ris_bind_error\x18\r \x01(\bR\visBindError\x12#\n" +
@@ -2218,7 +2307,12 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"holdsLocks\x122\n" +
 	"\x15transaction_age_nanos\x18\x04 \x01(\x03R\x13transactionAgeNanos\"6\n" +
 	"\x11ReservationResult\x12!\n" +
-	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted*H\n" +
+	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted\"\x9e\x01\n" +
+	"\bSnapshot\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
+	"\fcatalog_hash\x18\x02 \x01(\x04R\vcatalogHash\x12\x1b\n" +
+	"\tis_global\x18\x03 \x01(\bR\bisGlobal\x124\n" +
+	"\x16transaction_unix_nanos\x18\x04 \x01(\x03R\x14transactionUnixNanos*H\n" +
 	"\tPlacement\x12\f\n" +
 	"\bBY_ROUTE\x10\x00\x12\x10\n" +
 	"\fBY_FIRST_KEY\x10\x01\x12\f\n" +
@@ -2247,7 +2341,7 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_request_proto_goTypes = []any{
 	(Placement)(0),            // 0: spate.protocol.Placement
 	(SideEffects)(0),          // 1: spate.protocol.SideEffects
@@ -2274,6 +2368,7 @@ var file_internal_protocol_request_proto_goTypes = []any{
 	(*TransactionID)(nil),     // 22: spate.protocol.TransactionID
 	(*Reservation)(nil),       // 23: spate.protocol.Reservation
 	(*ReservationResult)(nil), // 24: spate.protocol.ReservationResult
+	(*Snapshot)(nil),          // 25: spate.protocol.Snapshot
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
 	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
@@ -2281,26 +2376,28 @@ var file_internal_protocol_request_proto_depIdxs = []int32{
 	16, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
 	0,  // 3: spate.protocol.Request.placement:type_name -> spate.protocol.Placement
 	12, // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
-	13, // 5: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
-	10, // 6: spate.protocol.Step.arguments:type_name -> spate.protocol.Argument
-	11, // 7: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
-	8,  // 8: spate.protocol.Step.open_portals:type_name -> spate.protocol.OpenPortals
-	9,  // 9: spate.protocol.OpenPortals.portals:type_name -> spate.protocol.Portal
-	16, // 10: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
-	3,  // 11: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
-	19, // 12: spate.protocol.Reply.results:type_name -> spate.protocol.Result
-	12, // 13: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
-	15, // 14: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
-	17, // 15: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
-	1,  // 16: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
-	14, // 17: spate.protocol.Result.description:type_name -> spate.protocol.Description
-	20, // 18: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
-	2,  // 19: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 5: spate.protocol.Request.snapshot:type_name -> spate.protocol.Snapshot
+	13, // 6: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
+	10, // 7: spate.protocol.Step.arguments:type_name -> spate.protocol.Argument
+	11, // 8: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
+	8,  // 9: spate.protocol.Step.open_portals:type_name -> spate.protocol.OpenPortals
+	9,  // 10: spate.protocol.OpenPortals.portals:type_name -> spate.protocol.Portal
+	16, // 11: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
+	3,  // 12: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
+	19, // 13: spate.protocol.Reply.results:type_name -> spate.protocol.Result
+	12, // 14: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
+	15, // 15: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
+	17, // 16: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
+	25, // 17: spate.protocol.Reply.snapshot:type_name -> spate.protocol.Snapshot
+	1,  // 18: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
+	14, // 19: spate.protocol.Result.description:type_name -> spate.protocol.Description
+	20, // 20: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
+	2,  // 21: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_request_proto_init() }
@@ -2316,7 +2413,7 @@ func file_internal_protocol_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

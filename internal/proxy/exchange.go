@@ -97,6 +97,8 @@ func (c *client) sendAhead() bool {
 	e, t := &c.exchange, &c.transaction
 	if c.checkInterrupt() != nil || c.batch.isEmpty() || c.batch.isLarge() || t.isLost || t.restoresSavepoint || c.portals.streaming != nil || t.hasHeldCursors {
 		return false
+	} else if t.link != nil && !t.link.isUsable() { // sendLaterRequest must know that the request was not sent
+		return false
 	}
 	c.buildRequest(!t.isExplicit)
 	if t.link == nil {
@@ -171,7 +173,7 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 		defer c.proxy.Counters.Latency.RecordSince(e.start)
 	}
 	if !e.request.IsFirst {
-		return c.callNode(nil)
+		return c.sendLaterRequest()
 	}
 	reply, err := c.sendFirstRequest()
 	if len(e.request.ResumeToken) > 0 && (reply.GetErrorCode() == sqlerr.SerializationFailure || errors.As(err, new(*kv.RetryError))) {
@@ -181,6 +183,26 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 	if err == nil && e.request.NeedsAnchorRoute && (len(reply.Error) == 0 || len(reply.Route) > 0) {
 		c.learnRoute(reply)
 	}
+	return reply, err
+}
+
+// sendLaterRequest continues a READ ONLY transaction on another node if its own is lost.
+func (c *client) sendLaterRequest() (*protocol.Reply, error) {
+	e, t := &c.exchange, &c.transaction
+	l, snapshot, isLast := t.link, t.snapshot, e.request.IsLast
+	isSent := e.isSentAhead || l.isUsable()
+	t.snapshot = nil
+	reply, err := c.callNode(nil)
+	if snapshot == nil || !errors.Is(err, errNodeLost) || isSent && c.mayHaveEndedNode(l) {
+		return reply, err
+	}
+	waited := min(time.Since(e.start), time.Duration(l.silenceNanos.Load()))
+	t.isSameMessage = e.request.IsSameMessage
+	c.buildRequest(isLast)
+	e.request.IsLast, e.request.SavepointCount, e.request.Snapshot = isLast, uint32(len(t.savepoints)), snapshot
+	e.start, e.request.WaitedNanos = e.start.Add(-waited), int64(waited)
+	reply, err = c.sendFirstRequest()
+	t.isLost = err != nil
 	return reply, err
 }
 
@@ -290,7 +312,7 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 	}
 	switch reply.State {
 	case protocol.Reply_OPEN:
-		t.hasWrites = reply.MayWrite
+		t.hasWrites, t.snapshot = reply.MayWrite, reply.Snapshot.CloneVT()
 	case protocol.Reply_COMMITTED:
 		t.link = nil
 	default:
@@ -319,7 +341,7 @@ func (c *client) abandonRequest(err error) error {
 func (c *client) loseTransaction() {
 	t, e := &c.transaction, &c.exchange
 	t.link, t.keptSavepoints = nil, 0
-	t.isLost = t.isLost || !e.request.IsFirst || e.hasDelivered
+	t.isLost = t.isLost || !e.request.IsFirst || e.hasDelivered || e.request.Snapshot != nil
 }
 
 // rollBackOnNode ends the transaction at its node, if it has one.

@@ -45,6 +45,8 @@ type transaction struct {
 	// link is nil unless the transaction is open on a node, under id.
 	link *link
 	id   uint64
+	// snapshot is protocol.Reply.Snapshot of the last request, if that has ended.
+	snapshot *protocol.Snapshot
 
 	savepoints []savepoint
 	// keptSavepoints is the number of leading savepoints that the node has. restoresSavepoint asks it to

@@ -11,18 +11,6 @@ import (
 
 // These tests are expected to fail: each passes while its bug shows.
 
-// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
-func TestKnownBugReadOnlyTransactionEndsWithItsCoordinator(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0")
-		for _, node := range s.nodes { // The proxy may have chosen any of them.
-			node.Leave()
-			WaitUntil(t, "the node has left", func() bool { return s.getView().IsFenced(node.ID) })
-		}
-		reader.requireSQLState("40001", "SELECT total FROM counters WHERE id = 1")
-	})
-}
-
 // See journal/bug-k19-create-index-aborts-open-writer.md.
 func TestKnownBugCreateIndexAbortsLongOpenWriter(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
@@ -91,5 +79,17 @@ func TestKnownBugListOfColumnsLacksConcurrentlyAddedColumn(t *testing.T) {
 		s.openSession(addNote + "; UPDATE reports SET column_count = column_count + 1")
 		writer.requireRows("COMMIT")
 		require.Equal(t, "[2]", writer.requireRows("SELECT column_count FROM reports"), "every serial order gives 3")
+	})
+}
+
+// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
+func TestKnownBugIdleReadOnlyTransactionLosesVersionsWithItsNode(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		reader, _ := s.loseReaderCoordinator("SELECT")
+		for range 3 {
+			s.openSession("UPDATE counters SET total = total + 1")
+			time.Sleep(5 * time.Second)
+		}
+		reader.requireSQLState("40001", "SELECT total FROM counters")
 	})
 }

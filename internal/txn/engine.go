@@ -116,6 +116,7 @@ type Engine struct {
 	procedures sync.Map
 	// undeliveredRequests holds the request IDs of IsDeliveringOutcome.
 	undeliveredRequests sync.Map
+	lastHashedCatalog   atomic.Pointer[hashedCatalog]
 	// highestPeer is ClockReading.HighestPeer. It changes under the central mutex.
 	highestPeer atomic.Uint64
 	outages     atomic.Pointer[[]uint64]

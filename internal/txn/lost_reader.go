@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"spate/internal/kv"
 )
 
@@ -62,4 +64,52 @@ func (t *Txn) getLossError(r *remote, sentAt time.Time) *kv.RetryError {
 		return &kv.RetryError{Cause: kv.Conflict, Detail: "a node stopped before it confirmed what the transaction had read", WaitStart: sentAt}
 	}
 	return errNodeLost
+}
+
+// GetFixedSnapshot implements kv.Txn.
+func (t *Txn) GetFixedSnapshot() (kv.FixedSnapshot, bool) {
+	if !t.isFixedReader() || t.hasLocks || t.failure != nil || t.conflict != nil || t.engine.catalogUnchangedSince.Load() > t.catalog.stamp {
+		return kv.FixedSnapshot{}, false
+	}
+	snapshot := kv.FixedSnapshot{Timestamp: t.snapshot, CatalogHash: t.engine.hashCatalog(t.catalog.committed), IsGlobal: t.isSnapshotGlobal}
+	select {
+	case <-t.round.verificationDone:
+		snapshot.IsGlobal = t.round.isVerified
+	default:
+	}
+	return snapshot, true
+}
+
+// resumeSnapshot moves a transaction that has read nothing back to snapshot, which can then never advance.
+func (t *Txn) resumeSnapshot(snapshot *kv.FixedSnapshot) error {
+	e := t.engine
+	if e.hashCatalog(t.catalog.committed) != snapshot.CatalogHash {
+		return errSchemaChanged
+	}
+	round := &clockRound{isVerified: snapshot.IsGlobal, verificationDone: make(chan struct{})}
+	round.verifyOnce.Do(func() { close(round.verificationDone) })
+	e.Clock.Observe(snapshot.Timestamp)
+	e.mu.LockCentral()
+	defer e.mu.Unlock()
+	t.round, t.isSnapshotGlobal, t.hasLostReads = round, snapshot.IsGlobal, true
+	t.snapshot, t.local.snapshot = snapshot.Timestamp, snapshot.Timestamp
+	return nil
+}
+
+type hashedCatalog struct {
+	catalog *kv.Catalog
+	hash    uint64
+}
+
+// hashCatalog has the same result on every node.
+func (e *Engine) hashCatalog(catalog *kv.Catalog) uint64 {
+	hashed := e.lastHashedCatalog.Load()
+	if hashed == nil || hashed.catalog != catalog {
+		hashed = &hashedCatalog{catalog: catalog}
+		for id, data := range catalog.Objects {
+			hashed.hash += (2*uint64(id) + 1) * xxhash.Sum64(data)
+		}
+		e.lastHashedCatalog.Store(hashed)
+	}
+	return hashed.hash
 }

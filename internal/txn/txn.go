@@ -146,11 +146,14 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 	if err != nil {
 		return nil, err
 	}
-	if options.Deferrable || options.FixesSnapshot {
-		if err := t.takeGlobalSnapshot(ctx); err != nil {
-			t.Rollback()
-			return nil, err
-		}
+	if options.Resumes != nil {
+		err = t.resumeSnapshot(options.Resumes)
+	} else if options.Deferrable || options.FixesSnapshot {
+		err = t.takeGlobalSnapshot(ctx)
+	}
+	if err != nil {
+		t.Rollback()
+		return nil, err
 	}
 	return &handle{Txn: t}, nil
 }

@@ -202,6 +202,8 @@ func (w *worker) isRetryAllowed(retry *kv.RetryError, attemptCount int, moveWait
 		return false // a retry keeps the session-level locks, so a deadlock through them recurs
 	case retry.Reason == kv.ChildDeadlock && !w.canRerun() && attemptCount > lockReadsAfter:
 		return false // a restart keeps the locks of the earlier statements too
+	case w.request.Snapshot != nil && retry.Cause != kv.Move && attemptCount > lockReadsAfter:
+		return false // each attempt has the same snapshot
 	case !w.canRerun() && !w.restart.isValid:
 		return false
 	}

@@ -135,6 +135,10 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 	if w.request.IsSameMessage {
 		w.session.StatementTime = w.session.TransactionTime
 	}
+	if resumed := w.request.Snapshot; resumed != nil {
+		options.Resumes = &kv.FixedSnapshot{Timestamp: resumed.Timestamp, CatalogHash: resumed.CatalogHash, IsGlobal: resumed.IsGlobal}
+		w.session.TransactionTime = time.Unix(0, resumed.TransactionUnixNanos)
+	}
 	w.txn, err = w.server.config.DB.Begin(w.ctx, options)
 	if err != nil {
 		w.txn = nil
@@ -215,7 +219,24 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 	case w.request.IsLast:
 		return w.buildReply(protocol.Reply_COMMITTED), nil
 	}
-	return w.buildReply(protocol.Reply_OPEN), nil
+	reply := w.buildReply(protocol.Reply_OPEN)
+	reply.Snapshot = w.getResumableSnapshot()
+	return reply, nil
+}
+
+// getResumableSnapshot returns nil unless another node could continue the transaction.
+func (w *worker) getResumableSnapshot() *protocol.Snapshot {
+	if !w.settings.IsReadOnly || len(w.cursors) > 0 {
+		return nil
+	}
+	fixed, ok := w.txn.GetFixedSnapshot()
+	if !ok {
+		return nil
+	}
+	return &protocol.Snapshot{
+		Timestamp: fixed.Timestamp, CatalogHash: fixed.CatalogHash, IsGlobal: fixed.IsGlobal,
+		TransactionUnixNanos: w.session.TransactionTime.UnixNano(),
+	}
 }
 
 // errWriteForbidden ends the steps of a request that is sent again without protocol.Request.ForbidsWrites.

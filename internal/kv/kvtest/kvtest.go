@@ -595,3 +595,6 @@ func (t *transaction) Rollback() {
 		}
 	}
 }
+
+// GetFixedSnapshot reports false, because there is no other node.
+func (t *transaction) GetFixedSnapshot() (kv.FixedSnapshot, bool) { return kv.FixedSnapshot{}, false }
