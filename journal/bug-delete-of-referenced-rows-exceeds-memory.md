@@ -6,10 +6,15 @@ Found by an independent tester (a model).
 
 **Cause.** Each row queued one entry per foreign key until the end of the statement, and nothing counted them.
 
-**Fix.** The queued keys are counted, and the statement gets `54000` once the node has no memory for more.
+**Fix.** A plain `DELETE` runs its actions and checks whenever they take an eighth of the node's memory. Its own reads keep their
+savepoint, and do not see them. That needs an order which cannot matter: no trigger or volatile routine, no foreign key back to
+the table, and no changed table that is reached twice except by cascades. Any other statement gets `54000` once the node has no
+memory for more keys.
 
-**Rejected.** Running the actions early would let them see, and change, a half-applied statement.
+**Rejected.** The limit alone refused ordinary purges. Rounds for every statement would let actions see, and change, a
+half-applied one.
 
-**Cost.** One statement can delete or re-key only as many referenced rows as fit into its memory.
+**Cost.** A child table without an index on its foreign key is scanned once per round.
 
-**Test.** `TestReferentialActionsCountAsStatementMemory` in `sql`.
+**Test.** `TestLargeDeleteEnforcesForeignKeysInRounds`, `TestLargeCascadeEnforcesForeignKeysInRounds`,
+`TestLargeDeleteFromSelfReferencingTableHasOneRound` and `TestReferentialActionsCountAsStatementMemory` in `sql`.

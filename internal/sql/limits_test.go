@@ -172,7 +172,7 @@ func TestReferentialActionsCountAsStatementMemory(t *testing.T) {
 		c := newClient(t, sql.Options{StatementMemoryBytes: 384 << 10},
 			"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 30000)",
 			"CREATE TABLE items (order_id int REFERENCES orders ON DELETE "+action+")")
-		requireCode(t, sqlerr.ProgramLimitExceeded, c.run("DELETE FROM orders"), action)
+		requireCode(t, sqlerr.ProgramLimitExceeded, c.run("WITH added AS (INSERT INTO orders VALUES (0)) DELETE FROM orders"), action)
 		assert.Equal(t, "DELETE 10000", c.run("DELETE FROM orders WHERE id <= 10000").tag)
 		assert.Equal(t, "INSERT 0 20000", c.run("INSERT INTO items SELECT id FROM orders").tag, "satisfied checks are not kept")
 	}

@@ -51,8 +51,10 @@ type Program struct {
 	conversions           []literalConversion
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
-	isVolatile         bool
-	frames             sync.Pool
+	// isPlainDelete is set for a DELETE without another modification or a volatile routine.
+	isPlainDelete bool
+	isVolatile    bool
+	frames        sync.Pool
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
 	// maxRowCount bounds the rows of the result if it is positive.
@@ -87,6 +89,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.hasBatch, p.denial, p.heldRowTypes = c.modificationCount > 0, c.denial, c.heldRowTypes
 	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
+	p.isPlainDelete = p.command == "DELETE" && c.modificationCount == 1 && !c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
 	p.stackBytes = c.estimateStack()
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
@@ -197,6 +200,9 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 	}
 	if f.before = r.before; p.hasBatch {
 		f.batch.Start(r)
+	}
+	if p.isPlainDelete {
+		f.batch.EnableReferenceRounds(r.engine.memoryLimit, &r.before)
 	}
 	return f, nil
 }

@@ -63,6 +63,9 @@ type referenceQueue struct {
 	childrenMayHaveChanged bool
 	// childCaches holds the caches that the queue has registered with the transaction.
 	childCaches map[*reference]*childCache
+	rounds      referenceRounds
+	// firstParent is the foreign key of the first addParentRow.
+	firstParent *reference
 	// tupleCount counts the entries that were ever queued, and tupleBytes their values.
 	tupleCount, tupleBytes int64
 	// tuples, keyBuffer and lookups are reused storage.
@@ -129,6 +132,9 @@ func (q *referenceQueue) markQueued(check *referenceCheck) bool {
 
 // addParentRow queues the consequences of deleting a referenced row, or of updating it if newValues is not nil.
 func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types.Value, rowNumber int64) {
+	if q.firstParent == nil {
+		q.firstParent = r
+	}
 	change := parentChange{reference: r, action: r.OnDelete, rowNumber: rowNumber}
 	var nullCount int
 	if change.oldTuple, nullCount = appendTuple(nil, oldValues, r.parentPositions); nullCount > 0 {
@@ -156,6 +162,9 @@ func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types
 // discardSatisfied bounds the memory of a large statement by dropping the checks whose parent exists
 // already. A later change to that parent queues its own check.
 func (q *referenceQueue) discardSatisfied(host Host) error {
+	if err := q.runRoundIfDue(); err != nil {
+		return err
+	}
 	if len(q.checks) < 2*q.unsatisfiedCount+lookupBatchSize {
 		return nil
 	}
