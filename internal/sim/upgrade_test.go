@@ -333,3 +333,19 @@ func TestKnownBugUpgradeKeepsChangedIndexThatDependsOnSession(t *testing.T) {
 		assert.Equal(t, "0\n", queryText(client, "SELECT count(*) FROM items WHERE get_key(code) = get_key('a')"))
 	})
 }
+
+func TestUpgradeEndsDespiteRepeatableErrorOfTemporaryClass(t *testing.T) {
+	for _, failure := range []string{
+		"RAISE internal_error", "RAISE serialization_failure", "RAISE lock_not_available", "RAISE query_canceled",
+		"PERFORM DISTINCT repeat(g::text, 20000) FROM generate_series(1, 5000) g",
+	} {
+		Run(t, Options{Seed: 2, NodeCount: 1, MemoryBytes: 64 << 20}, func(t *testing.T, c *Cluster) {
+			client := sqlSession{startSQLClient(t, c)}
+			client.mustRunScript(`CREATE DOMAIN amount AS numeric(4,2);
+				CREATE FUNCTION get_key(price int) RETURNS amount IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM 111; RETURN price; END';
+				CREATE TABLE items (price int); CREATE INDEX ON items (get_key(price)); INSERT INTO items VALUES (1)`)
+			rewriteCatalog(t, c, 2, strings.NewReplacer("PERFORM 111", failure))
+			assert.Equal(t, "[f]", client.requireRows("SELECT indisvalid FROM pg_index"), failure)
+		})
+	}
+}

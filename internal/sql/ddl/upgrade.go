@@ -32,6 +32,8 @@ type upgradeState struct {
 	// cannotEvaluate is set if an attempt failed for good without the fault of a row, as when a function needs a setting of the
 	// application's sessions. The stored results are then kept.
 	cannotEvaluate bool
+	// resourceFailureCount counts the attempts that the SQL engine ended for lack of memory, or with an internal error.
+	resourceFailureCount int
 	// keepsEntries is set after errNeedsSession.
 	keepsEntries bool
 	// remaining holds the primary keys of the rows whose generated columns are not recomputed yet.
@@ -97,16 +99,22 @@ func (u *Upgrader) Run(runTransaction func(step func(UpgradeHost) error) error) 
 	}
 }
 
-// recordFailure reports whether it has changed s so that the next attempt avoids err.
+// recordFailure reports whether it has changed s for another attempt, which may avoid err.
 func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
-	const maxRowFailureCount = 2
+	const maxRowFailureCount, maxResourceFailureCount = 2, 2
 	code := sqlerr.Convert(err).Code
+	failure, isSQLError := errors.AsType[*sqlerr.Error](err)
+	isRaised := isSQLError && failure.Routine == sqlerr.RaiseRoutine
+	mayRecur := isSQLError && (code[:2] == "53" || code[:2] == "XX")
+	hasTemporaryCode := code == sqlerr.LockNotAvailable || slices.Contains([]sqlerr.Code{"08", "40", "53", "57", "58", "XX"}, code[:2])
 	switch {
 	case errors.Is(err, errNeedsSession):
 		slog.Warn("the upgrade keeps the entries of an index whose routine depends on the session; create it again from the application's session", "table", owner.Name)
 		s.keepsEntries = true
-	case s.cannotEvaluate || code == sqlerr.LockNotAvailable || slices.Contains([]sqlerr.Code{"08", "40", "53", "57", "58", "XX"}, code[:2]):
+	case s.cannotEvaluate || hasTemporaryCode && !isRaised && !mayRecur:
 		return false
+	case mayRecur && s.resourceFailureCount < maxResourceFailureCount:
+		s.resourceFailureCount++
 	case s.rowFailureCount < maxRowFailureCount && reportRowViolation(err):
 		s.rowFailureCount++
 	case code == sqlerr.ProgramLimitExceeded && s.batchRowCount > 1:
