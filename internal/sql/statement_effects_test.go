@@ -297,3 +297,30 @@ func TestDeleteWithAfterTriggerScansChildrenOnce(t *testing.T) {
 		txn.Rollback()
 	}
 }
+
+func TestStableRoutineSeesNoRowOfItsCopy(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		for _, statement := range []string{
+			"CREATE TABLE imports (id int PRIMARY KEY, by_default int, by_trigger int)",
+			"CREATE FUNCTION count_imports() RETURNS int STABLE LANGUAGE sql AS 'SELECT count(*) FROM imports'",
+			"ALTER TABLE imports ALTER by_default SET DEFAULT count_imports(), ADD CHECK (count_imports() < 2)",
+			"CREATE FUNCTION set_count() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN new.by_trigger = count_imports(); RETURN new; END'",
+			"CREATE TRIGGER set_count BEFORE INSERT ON imports FOR EACH ROW EXECUTE FUNCTION set_count()",
+			"INSERT INTO imports VALUES (0)",
+		} {
+			c.mustRun(t, statement)
+		}
+		txn := c.begin()
+		defer txn.Rollback()
+		require.NoError(t, c.copyIn(txn, "COPY imports (id) FROM STDIN", "1\n2\n3\n"))
+		assert.Equal(t, []string{"0|0|0", "1|1|1", "2|1|1", "3|1|1"}, c.runIn(txn, "TABLE imports ORDER BY id").rows)
+	})
+}
+
+func TestCaselessOverloadsAreRefused(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word")
+	for _, call := range []string{"strpos(word, 'A')", "strpos('A', word)", "split_part($1, word, 1)", "regexp_replace('A', word, '')", "replace('A', 'a', word)"} {
+		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call+" FROM words"), call)
+	}
+	assert.Equal(t, []string{"0|0|A"}, c.mustRun(t, "SELECT strpos('A'::text, word), pg_catalog.strpos('A', word), translate('A', 'a', word) FROM words"))
+}

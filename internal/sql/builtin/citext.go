@@ -1,8 +1,10 @@
 package builtin
 
 import (
+	"slices"
 	"strings"
 
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -26,5 +28,14 @@ func init() {
 	}
 }
 
-// caselessFunctions ignore case in PostgreSQL if their first argument is citext. These overloads are not implemented.
+// caselessFunctions have an overload in PostgreSQL that ignores case, and takes citext as the first two arguments.
 var caselessFunctions = strings.Fields("regexp_match regexp_matches regexp_replace regexp_split_to_array regexp_split_to_table replace split_part strpos translate")
+
+// RejectCaselessOverload returns 0A000 if PostgreSQL would prefer such an overload of the function called name. None is implemented.
+func RejectCaselessOverload(name string, arguments []*types.Type) error {
+	first := slices.IndexFunc(arguments, func(argument *types.Type) bool { return !argument.Is(types.Unknown) })
+	if first < 0 || !arguments[first].Is(types.Citext) || first > 1 && name != "replace" || !slices.Contains(caselessFunctions, name) {
+		return nil
+	}
+	return sqlerr.NewUnsupported("function %s on citext", name).WithHint("Cast the argument to text for a case-sensitive match.")
+}

@@ -23,9 +23,6 @@ func ResolveFunction(name string, arguments []*types.Type, candidates ...*Functi
 	if isOperatorName(name) {
 		builtins = nil
 	}
-	if len(arguments) > 0 && arguments[0].Is(types.Citext) && slices.Contains(caselessFunctions, name) {
-		return nil, sqlerr.NewUnsupported("function %s on citext", name).WithHint("Cast the argument to text for a case-sensitive match.")
-	}
 	matches := selectCandidates(expandOverloads(builtins, candidates, len(arguments)), arguments)
 	if len(matches) == 1 {
 		return matches[0].instantiate(arguments)

@@ -131,8 +131,11 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		err = sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, schema)
 	}
 	s.checkAt(syntax.Location, err)
-	resolved := s.newResolvedCall(function, arguments)
 	mapping, isStored := function.Definition.(*argumentMapping)
+	if !isStored && schema == "" && s.stored == nil { // Text of formats up to 4 keeps the overload that computed its stored values.
+		s.checkAt(syntax.Location, builtin.RejectCaselessOverload(name, getTypes(arguments)))
+	}
+	resolved := s.newResolvedCall(function, arguments)
 	switch {
 	case isProcedure && (!isStored || !mapping.definition.IsProcedure):
 		panic(newFailure(sqlerr.WrongObjectType, "%s is not a procedure", name))

@@ -47,6 +47,8 @@ type expression struct {
 	nodeCount int
 	// isCostly is set if evaluate runs a subquery or a stored routine.
 	isCostly bool
+	// hasVolatileSubquery also covers an uncorrelated one, which runs once and so counts as stable.
+	hasVolatileSubquery bool
 	// isAlwaysNull is set for a strict operation on NULL.
 	isAlwaysNull bool
 
@@ -91,6 +93,7 @@ func newExpression(kind expressionKind, name string, valueType *types.Type, eval
 		e.volatility = max(e.volatility, argument.volatility)
 		e.nodeCount += argument.nodeCount
 		e.isCostly = e.isCostly || argument.isCostly
+		e.hasVolatileSubquery = e.hasVolatileSubquery || argument.hasVolatileSubquery
 	}
 	checkNodeCount(e.nodeCount)
 	if valueType != nil && valueType.CountNestedFields() > maxNestedFields {
@@ -173,6 +176,8 @@ func (e *expression) asComposite() *expression {
 }
 
 func (e *expression) isVolatile() bool { return e.volatility == builtin.Volatile }
+
+func (e *expression) hasSideEffects() bool { return e.isVolatile() || e.hasVolatileSubquery }
 
 func (e *expression) isUnknown() bool { return e.valueType.Is(types.Unknown) }
 

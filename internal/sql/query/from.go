@@ -320,7 +320,7 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 // planSubqueryScan runs q and stores those of its columns that request uses in the slots of targets.
 func (c *compiler) planSubqueryScan(q *query, targets []column, request planRequest) *plan {
 	needed := request.needed.union(getInputs(request.conjuncts...))
-	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.isVolatile() })
+	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.hasSideEffects() })
 	slots := getInputs(getValues(targets)...)
 	input := c.planAssignedQuery(q, assignments, slots, request)
 	return newPlan("", slots, func(next step) step {

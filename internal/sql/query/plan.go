@@ -233,7 +233,7 @@ func (q *query) listSkippedValues() []*expression {
 	if q.offset == nil {
 		return nil
 	}
-	return filterItems(getValues(q.columns), (*expression).isVolatile)
+	return filterItems(getValues(q.columns), (*expression).hasSideEffects)
 }
 
 func (l *limiter) plan(input *plan) *plan {

@@ -96,7 +96,7 @@ func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluat
 	if e.outerColumns = q.level.outerColumns; q.identity != nil {
 		e.index = *q.identity
 	}
-	if len(e.inputs) == 0 {
+	if e.hasVolatileSubquery = q.isVolatile; len(e.inputs) == 0 {
 		return c.cacheValue(e)
 	}
 	if q.isVolatile {

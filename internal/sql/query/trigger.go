@@ -90,9 +90,10 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 }
 
 // StartNestedStatement implements table.Host.
-func (r *Runtime) StartNestedStatement() kv.Savepoint {
+func (r *Runtime) StartNestedStatement() (_ kv.Savepoint, end func()) {
+	enclosing := r.before
 	r.before = r.txn.CreateSavepoint()
-	return r.before
+	return r.before, func() { r.before = enclosing }
 }
 
 // newRowChange returns a function that describes the change of the current row.

@@ -109,7 +109,7 @@ func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken [
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 	privilege := catalog.Select
 	if statement.IsFrom {
-		privilege = catalog.Insert
+		privilege, p.mayWrite = catalog.Insert, true
 		c.recordWrite("COPY FROM")
 	}
 	if statement.Relation != nil {

@@ -46,8 +46,8 @@ type Host interface {
 	RunAsOwner(object catalog.Object, run func() error) error
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.
 	AdvanceIdentity(sequence types.OID) (int64, error)
-	// StartNestedStatement creates a savepoint, and lets the STABLE routines of stored expressions see the writes before it.
-	StartNestedStatement() kv.Savepoint
+	// StartNestedStatement creates a savepoint, and lets STABLE routines see the writes before it until end is called.
+	StartNestedStatement() (_ kv.Savepoint, end func())
 	// EvaluateTriggerCondition reports whether the trigger has no WHEN clause, or one that holds.
 	EvaluateTriggerCondition(call TriggerCall) (bool, error)
 	// RunTrigger returns the row that the trigger's function returns.

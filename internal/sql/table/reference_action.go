@@ -66,7 +66,9 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 	for member, index := range group {
 		tuples[member] = changes[index].oldTuple
 	}
-	before, runsRoutines := b.host.StartNestedStatement(), w.runsRoutines(changes[group[0]])
+	before, end := b.host.StartNestedStatement()
+	defer end()
+	runsRoutines := w.runsRoutines(changes[group[0]])
 	b.references.dueChanges = changes[group[len(group)-1]+1:]
 	err := b.references.findChildren(b.host, r, tuples, before, func(match int, values []types.Value) error {
 		change := changes[group[match]]

@@ -103,3 +103,56 @@ MERGE INTO shows USING generate_series(0, 1) g ON true WHEN MATCHED THEN UPDATE 
     error 21000
 WITH u AS (UPDATE shows SET version = 7 RETURNING version) MERGE INTO shows USING (SELECT) s ON true WHEN MATCHED THEN UPDATE SET version = (SELECT version + 1 FROM u)
     error 21000
+
+-- A STABLE AFTER trigger has the snapshot of its statement, also after a cascade.
+CREATE TABLE parents (id int PRIMARY KEY)
+    CREATE TABLE
+CREATE TABLE children (id int REFERENCES parents ON DELETE CASCADE)
+    CREATE TABLE
+INSERT INTO parents VALUES (1), (2)
+    INSERT 0 2
+INSERT INTO children VALUES (1), (2)
+    INSERT 0 2
+CREATE FUNCTION record_count() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN PERFORM set_config(''app.'' || tg_table_name, count(*)::text, false) FROM parents; RETURN old; END'
+    CREATE FUNCTION
+CREATE TRIGGER record_count AFTER DELETE ON parents FOR EACH ROW EXECUTE FUNCTION record_count()
+    CREATE TRIGGER
+CREATE TRIGGER record_count BEFORE DELETE ON children FOR EACH ROW EXECUTE FUNCTION record_count()
+    CREATE TRIGGER
+DELETE FROM parents
+    DELETE 2
+SELECT current_setting('app.parents'), current_setting('app.children')
+    SELECT 1: current_setting text, current_setting text
+    2|0
+
+-- A volatile subquery runs although nothing reads its result.
+CREATE FUNCTION add_parent(int) RETURNS int LANGUAGE sql AS 'INSERT INTO parents VALUES ($1) RETURNING id'
+    CREATE FUNCTION
+SELECT count(*) FROM (SELECT (SELECT add_parent(1)) + 1) s
+    SELECT 1: count bigint
+    1
+SELECT count(*) FROM (SELECT ARRAY(SELECT add_parent(g) FROM generate_series(2, 3) g)) s
+    SELECT 1: count bigint
+    1
+SELECT count(*) FROM (SELECT 1 IN (SELECT add_parent(4)), EXISTS (SELECT WHERE add_parent(5) > 0)) s
+    SELECT 1: count bigint
+    1
+SELECT count(*) FROM (SELECT (SELECT add_parent(6)) UNION ALL SELECT (SELECT add_parent(7))) s
+    SELECT 1: count bigint
+    2
+SELECT (SELECT add_parent(8)) OFFSET 1
+    SELECT 0: add_parent integer
+WITH w AS (SELECT (SELECT add_parent(9))) SELECT count(*) FROM w
+    SELECT 1: count bigint
+    1
+TABLE parents
+    SELECT 9: id integer
+    1
+    2
+    3
+    4
+    5
+    6
+    7
+    8
+    9

@@ -1,0 +1,13 @@
+# strpos and replace matched case if only a later argument was citext
+
+Found by an independent tester (a model). `strpos($1, word)` missed rows. PostgreSQL ignores case there, and the documents
+promise `0A000`.
+
+**Cause.** The refusal looked only at the first argument.
+
+**Fix.** It looks at the first argument that has a type, which decides the overload in PostgreSQL. Stored text is exempt, so
+that an existing check or index leaves its table writable.
+
+**Cost.** Such queries need a cast to `text`, or `lower`.
+
+**Test.** `TestCaselessOverloadsAreRefused` in `internal/sql`.
