@@ -247,3 +247,14 @@ func TestSplitRejectsOversizedKey(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE shows (name text PRIMARY KEY)")
 	requireCode(t, sqlerr.ProgramLimitExceeded, c.run("SELECT spate_split('shows', repeat('x', 5000))"), "a key over 4 KiB")
 }
+
+func TestDeepSubqueriesAndCallsRun(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	for _, template := range []string{"((SELECT _) || '')", "substring(_, 1)", "substring(_ FROM 1)", "overlay(_ PLACING 'a' FROM 1)"} {
+		prefix, suffix, _ := strings.Cut(template, "_")
+		query := "SELECT " + strings.Repeat(prefix, 200) + "'a'" + strings.Repeat(suffix, 200) + " AS letter"
+		assert.Equal(t, []string{"a"}, c.mustRun(t, query), template)
+		c.mustRun(t, "CREATE OR REPLACE VIEW letters AS "+query)
+		assert.Equal(t, []string{"a"}, c.mustRun(t, "TABLE letters"), template)
+	}
+}

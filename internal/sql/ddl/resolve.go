@@ -137,6 +137,14 @@ func (c *change) resolveEnum(name *ast.TypeName) (*catalog.Enum, error) {
 	return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not an enum", t.GetSQLName())
 }
 
+// CheckSchemaExists returns 3F000 if the qualifier name, which may be empty, means no schema of version.
+func CheckSchemaExists(version *catalog.Catalog, name string) error {
+	if slices.Contains([]string{"", "pg_catalog", "pg_temp", "information_schema"}, name) || version.FindSchema(name) != nil {
+		return nil
+	}
+	return sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, name)
+}
+
 // resolveFunction returns the routine called name. kind is "function", "procedure" or "routine".
 func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalog.Function, error) {
 	schema, functionName := catalog.SplitName(parser.GetNames(name.Objname))
@@ -144,6 +152,9 @@ func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalo
 		return nil, err
 	}
 	functions := c.schema.FindFunctions(c.path, schema, functionName)
+	if err := CheckSchemaExists(c.schema, schema); err != nil && len(functions) == 0 {
+		return nil, err
+	}
 	if name.ArgsUnspecified {
 		functions = slices.DeleteFunc(functions, func(function *catalog.Function) bool { return kind != "routine" && function.GetKind() != kind })
 		switch len(functions) {

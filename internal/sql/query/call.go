@@ -127,8 +127,8 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		lookupName = cmp.Or(schema, "public") + "." + name
 	}
 	function, err := builtin.ResolveFunction(lookupName, getTypes(arguments), slices.Concat(findSystemFunctions(schema, name), candidates)...)
-	if err != nil && !isSystemSchema(schema) && schema != "pg_temp" && schema != "information_schema" && s.namespace.catalog.FindSchema(schema) == nil {
-		err = sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, schema)
+	if err != nil {
+		err = cmp.Or(ddl.CheckSchemaExists(s.namespace.catalog, schema), err)
 	}
 	s.checkAt(syntax.Location, err)
 	mapping, isStored := function.Definition.(*argumentMapping)

@@ -90,3 +90,7 @@ SELECT no_such_schema.upper('a')
     error 3F000
 SELECT no_such_function(name => 'a')
     error 42883
+DROP FUNCTION no_such_schema.upper
+    error 3F000
+DROP FUNCTION IF EXISTS no_such_schema.upper(text)
+    DROP FUNCTION
