@@ -196,6 +196,9 @@ func (c *client) close(value any) {
 		}
 		_ = c.write(pgwire.AppendError(c.output, report))
 	}
+	if c.unsent != nil {
+		c.stream = c.socket // after a missing TLS record, the client could not decrypt the closing alert
+	}
 	_ = c.stream.Close()
 	c.proxy.removeClient(c)
 }

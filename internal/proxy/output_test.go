@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +33,7 @@ type interceptedConn struct {
 
 func (l interceptingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return interceptedConn{conn, l.write}, err
+	return &interceptedConn{conn, l.write}, err
 }
 
 func (c interceptedConn) Write(data []byte) (int, error) { return c.write(c.Conn, data) }
@@ -125,5 +127,29 @@ func TestPipelineClosesItsSuspendedPortals(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		script := "> P - select random() from generate_series(1, 2)" + strings.Repeat(" | B - - | E - 1", 1100) + " | S\n"
 		assert.Equal(t, 1100, strings.Count(runScript(t, p.connect(t).PgConn(), script, time.Second), "PortalSuspended"))
+	})
+}
+
+// A record that was not sent has used a sequence number, so the client could not decrypt any later one.
+func TestNothingFollowsFailedTLSWrite(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		var failsNextWrite atomic.Bool
+		listener, err := p.process.Listen("tls")
+		require.NoError(t, err)
+		failing := interceptingListener{listener, func(conn net.Conn, data []byte) (int, error) {
+			if failsNextWrite.Swap(false) {
+				return 0, os.ErrDeadlineExceeded
+			}
+			return conn.Write(data)
+		}}
+		secure := startProxy(t, p.cluster, "secure", proxy.Config{Listener: failing, TLS: newServerTLS(t)})
+		defer secure.stop()
+		conn := secure.connectWith(t, "sslmode=require")
+		failsNextWrite.Store(true)
+		frontend := conn.PgConn().Frontend()
+		frontend.Send(&pgproto3.Sync{})
+		require.NoError(t, frontend.Flush())
+		_, err = frontend.Receive()
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	})
 }
