@@ -1,11 +1,13 @@
 // How the directories of the built-in store get their store ID. Directories 0 to 2 are a deployment, either new or with
 // data and without IDs. Directory 0 may also run with the empty directories 4 and 5, and may be emptied once.
-// Directory 3, of another deployment, may take its place. If 3 has no ID, it appears only after 1 and 2 have theirs.
+// Directory 3, of another deployment, may take its place. If 3 has no ID and the deployment is new, it appears only
+// after 1 and 2 have theirs. Directories with different histories have no object in common.
 // A store ID is the set of its founding directories.
 //
 // variant NO_ID_CHECK violates history_is_own
 // variant NO_SECOND_PEER violates history_is_own
 // variant NO_EMPTY_CHECK violates history_is_own
+// variant NO_COMMON_OBJECT violates history_is_own
 
 #define EMPTY 0
 #define OWN 1
@@ -35,14 +37,20 @@ byte directory_id[6], store_id[6], history[6];
 #define IS_EMPTY (history[self] == EMPTY)
 #endif
 
-#define IS_PRESENT(d) (d != 3 || store_id[3] != 0 || store_id[1] != 0 && store_id[2] != 0)
+#ifdef NO_COMMON_OBJECT
+#define HAS_ONE_HISTORY true
+#else
+#define HAS_ONE_HISTORY ((history[self] | history[first] | history[second]) != (OWN | OTHER))
+#endif
+
+#define IS_PRESENT(d) (d != 3 || history[1] == OWN || store_id[3] != 0 || store_id[1] != 0 && store_id[2] != 0)
 
 // One attempt of self to join. It asks its peers at different times. The three replicas write written_history.
 inline join_store(written_history) {
   d_step { IS_PRESENT(self) && IS_PRESENT(first) && IS_PRESENT(second) -> first_id = store_id[first]; first_directory = directory_id[first] }
   d_step {
     if
-    :: store_id[self] == 0 && first_id == 0 && store_id[second] == 0 -> store_id[self] = directory_id[self] | first_directory | directory_id[second]
+    :: store_id[self] == 0 && first_id == 0 && store_id[second] == 0 && HAS_ONE_HISTORY -> store_id[self] = directory_id[self] | first_directory | directory_id[second]
     :: store_id[self] == 0 && first_id != 0 && (first_id & directory_id[self] || IS_EMPTY && PEERS_AGREE) -> store_id[self] = first_id
     :: else
     fi;
