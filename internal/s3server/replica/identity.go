@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,14 +31,55 @@ type identity struct {
 	// IsEmpty is true if no shard has a log entry.
 	IsEmpty   bool `json:"is_empty"`
 	TrustDisk bool `json:"trust_disk"`
+	// BodySamples is set only without a StoreID.
+	BodySamples bodySamples `json:"body_samples,omitempty"`
+}
+
+// bodySampleSize lets two replicas find a common object if they share about a thousandth of theirs.
+const bodySampleSize = 1024
+
+// bodySamples holds, by shard index, the first 8 bytes of the lowest body IDs, sorted. Those IDs are random, so only
+// directories with a common history share one.
+type bodySamples map[int][]uint64
+
+func (n *Node) sampleBodies() bodySamples {
+	samples := bodySamples{}
+	for _, s := range n.localShards {
+		var ids []uint64
+		s.objects.Scan(func(object Object) bool {
+			ids = append(ids, binary.LittleEndian.Uint64(object.id[:]))
+			return true
+		})
+		slices.Sort(ids)
+		samples[s.index] = slices.Clone(ids[:min(len(ids), bodySampleSize)])
+	}
+	return samples
+}
+
+// isUnrelated reports whether two directories without a store ID both have objects in a shard, and none in common.
+func (i identity) isUnrelated(other identity) (isUnrelated bool) {
+	for shardIndex, ids := range i.BodySamples {
+		otherIDs := other.BodySamples[shardIndex]
+		for _, id := range ids {
+			if _, isShared := slices.BinarySearch(otherIDs, id); isShared {
+				return false
+			}
+			isUnrelated = isUnrelated || len(otherIDs) > 0
+		}
+	}
+	return isUnrelated
 }
 
 // getIdentity requires the lock.
 func (n *Node) getIdentity() identity {
-	return identity{
+	local := identity{
 		RunID: n.runID, DirectoryID: n.directoryID, StoreID: n.storeID, TrustDisk: n.options.TrustDisk,
 		IsEmpty: !slices.ContainsFunc(n.localShards, func(s *shard) bool { return s.log.getLast() != initialPosition }),
 	}
+	if len(n.storeID) == 0 {
+		local.BodySamples = n.initialBodySamples
+	}
+	return local
 }
 
 // checkSameStore returns an error unless this node may exchange Raft messages with remote.
@@ -46,6 +88,9 @@ func (p *peer) checkSameStore(remote identity) error {
 	local := p.node.getIdentity()
 	p.node.mu.Unlock()
 	switch {
+	case local.isUnrelated(remote):
+		return fmt.Errorf("this node and node %d have no object in common, so one directory is of another store or outdated; "+
+			"start the node that logs this for each of its peers with its own directory, or an empty one", p.index)
 	case slices.Equal(local.StoreID, remote.StoreID) && (len(local.StoreID) > 0 || local.TrustDisk && remote.TrustDisk):
 		return nil
 	case len(local.StoreID) == 0 && len(remote.StoreID) == 0:
@@ -81,13 +126,15 @@ func (i identity) describeDirectory() string {
 // chooseStoreID returns the store that the identities of the peers let this directory join, or nil. It requires the lock.
 func (n *Node) chooseStoreID() storeID {
 	local := n.getIdentity()
-	founders := make(storeID, len(n.peers))
+	founders, identities := make(storeID, len(n.peers)), []identity{local}
 	for index, p := range n.peers {
 		switch {
 		case p == nil:
 			founders[index] = local.DirectoryID
 		case len(p.identity.StoreID) == 0:
-			founders[index] = p.identity.DirectoryID
+			if !slices.ContainsFunc(identities, p.identity.isUnrelated) {
+				founders[index], identities = p.identity.DirectoryID, append(identities, p.identity)
+			}
 		case slices.Contains(p.identity.StoreID, local.DirectoryID):
 			return p.identity.StoreID
 		}

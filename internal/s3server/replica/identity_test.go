@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,10 +13,13 @@ import (
 )
 
 // openVersion1Directory opens node 2 on a checkpoint that has data and no IDs.
-func openVersion1Directory(t *testing.T, fileSystem vfs.FS) *Node {
+func openVersion1Directory(t *testing.T, fileSystem vfs.FS, bodyIDs ...disk.BodyID) *Node {
 	contents := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendUvarints(buffer, 1, 2, 3, 1) })
 	saved := newState()
 	saved.applied = logPosition{term: 4, index: 9}
+	for _, id := range bodyIDs {
+		saved.objects.Set(Object{Name: string(id[:]), id: id})
+	}
 	for range replicaCount {
 		contents = disk.AppendRecord(contents, 0, func(buffer []byte) []byte { return appendState(buffer, saved, true) })
 	}
@@ -47,6 +51,32 @@ func TestDirectoryWithDataJoinsOnlyAStoreThatItFounded(t *testing.T) {
 	require.Equal(t, own, chooseAmong(foreign, own))
 	require.Nil(t, chooseAmong(foreign, nil))
 	require.Nil(t, chooseAmong(foreign, foreign))
+}
+
+func TestDirectoriesWithoutCommonObjectFoundNoStore(t *testing.T) {
+	fetchIdentity := func(bodyIDs ...disk.BodyID) (remote identity) {
+		response := httptest.NewRecorder()
+		openVersion1Directory(t, vfs.NewMem(), bodyIDs...).writeIdentity(response, nil)
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&remote))
+		return remote
+	}
+	n := openVersion1Directory(t, vfs.NewMem(), disk.BodyID{1}, disk.BodyID{2})
+	chooseAmong := func(first, second identity) (chosen storeID) {
+		n.update(func() {
+			n.peers[0].identity, n.peers[1].identity = first, second
+			chosen = n.chooseStoreID()
+		})
+		return chosen
+	}
+	lagging, foreign, empty := fetchIdentity(disk.BodyID{2}, disk.BodyID{3}), fetchIdentity(disk.BodyID{4}), fetchIdentity()
+	require.Nil(t, chooseAmong(lagging, foreign))
+	require.Nil(t, chooseAmong(foreign, foreign))
+	require.NotNil(t, chooseAmong(lagging, lagging))
+	require.NotNil(t, chooseAmong(lagging, empty))
+	require.ErrorContains(t, n.peers[0].checkSameStore(foreign), "no object in common")
+
+	n = openVersion1Directory(t, vfs.NewMem())
+	require.Nil(t, chooseAmong(lagging, foreign), "a directory without objects must not found a store for the other two")
 }
 
 func TestOtherProtocolVersionsAreRefused(t *testing.T) {

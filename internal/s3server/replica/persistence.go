@@ -135,6 +135,9 @@ func (n *Node) loadFromDisk() (err error) {
 		return err
 	}
 	n.pruneAbsentSegments()
+	if len(n.storeID) == 0 {
+		n.initialBodySamples = n.sampleBodies()
+	}
 	return nil
 }
 
