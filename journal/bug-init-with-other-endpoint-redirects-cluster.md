@@ -6,10 +6,10 @@ and the endpoints of a second store, the first cluster's killed node was never r
 **Cause.** The check compared only URLs, and every built-in store is `s3://spate`.
 
 **Fix.** Endpoints other than the recorded ones must already hold a cluster with the directory's credentials. If the recorded ones answer within 2 s,
-the cluster IDs must be equal. `--adopt` refuses other endpoints.
+the cluster IDs must be equal. An unadopted copy has the same ID, so an object written through the new endpoints must also appear at the recorded ones. `--adopt` refuses other endpoints.
 
 **Rejected.** Refusing every change of endpoints: storage machines are replaced.
 
-**Cost.** A new cluster on new servers needs another directory, or `store.json` deleted. An unadopted copy has the same ID and passes this check.
+**Cost.** A new cluster on new servers needs another directory, or `store.json` deleted. While the recorded endpoints do not answer, a copy passes: it cannot be told from a store that has moved.
 
 **Test.** `TestInitAcceptsOtherEndpointsOnlyForTheSameCluster`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/objstore"
 	"spate/internal/ops/datadir"
 	"spate/internal/s3server/s3servertest"
 )
@@ -50,6 +51,21 @@ func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
 	require.NoError(t, runInit(otherDirectory, otherEndpoint))
 	require.ErrorContains(t, runInit(directory, otherEndpoint), "they hold another cluster")
 	require.ErrorContains(t, runInit(directory, otherEndpoint, "--adopt"), "--adopt creates another cluster")
+	openStore := func(endpoint string) objstore.Store {
+		client, err := datadir.Directory(directory).OpenStore(t.Context(), datadir.Store{URL: "s3://spate", Endpoints: []string{endpoint}})
+		require.NoError(t, err)
+		return objstore.NewReliable(client)
+	}
+	original, copied := openStore(endpoints[0]), openStore(otherEndpoint)
+	objects, err := original.List(t.Context(), "cluster/")
+	require.NoError(t, err)
+	for _, object := range objects {
+		data, _, err := original.Get(t.Context(), object.Name)
+		require.NoError(t, err)
+		_, err = copied.Put(t.Context(), object.Name, data, objstore.Condition{})
+		require.NoError(t, err)
+	}
+	require.ErrorContains(t, runInit(directory, otherEndpoint), "they hold a copy")
 	recorded, err := datadir.Directory(directory).ReadStore()
 	require.NoError(t, err)
 	require.Equal(t, endpoints[:1], recorded.Endpoints)

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -81,16 +82,40 @@ func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopt
 	return nil
 }
 
-// checkSameCluster compares the cluster IDs only if the recorded endpoints still answer.
+// checkSameCluster compares the two stores only if the recorded endpoints still answer.
 func (d Directory) checkSameCluster(ctx context.Context, recorded, requested Store) error {
 	requestedID, err := d.readClusterID(ctx, requested, storeTimeout)
 	if err != nil {
 		return err
 	}
-	if recordedID, err := d.readClusterID(ctx, recorded, dialTimeout); err == nil && recordedID != requestedID {
+	recordedID, err := d.readClusterID(ctx, recorded, dialTimeout)
+	if isAnswering := err == nil; !isAnswering {
+		return nil
+	}
+	if recordedID != requestedID {
 		return errors.New("they hold another cluster")
 	}
-	return nil
+	return d.checkSameObjects(ctx, recorded, requested)
+}
+
+// checkSameObjects returns an error unless an object that it writes to requested appears in recorded. A copy has the same cluster ID.
+func (d Directory) checkSameObjects(ctx context.Context, recorded, requested Store) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	recordedClient, recordedErr := d.OpenStore(ctx, recorded)
+	requestedClient, requestedErr := d.OpenStore(ctx, requested)
+	if err := errors.Join(recordedErr, requestedErr); err != nil {
+		return err
+	}
+	writer, name := objstore.NewReliable(requestedClient), objstore.ProbePrefix+rand.Text()
+	if _, err := writer.Put(ctx, name, []byte{0}, objstore.Condition{}); err != nil {
+		return err
+	}
+	_, err := objstore.NewReliable(recordedClient).Head(ctx, name)
+	if errors.Is(err, objstore.ErrNotFound) {
+		err = errors.New("they hold a copy of the cluster")
+	}
+	return errors.Join(err, writer.Delete(ctx, []string{name}))
 }
 
 // readClusterID returns "" for the state of an earlier version.
