@@ -50,7 +50,7 @@ func (n *Node) runCheckpoints() {
 		latest := n.checkpoints.latest.Load()
 		if n.Engine.GetLastRecord() > latest.GetTimestamp() || n.checkpoints.isOutdated.Load() ||
 			n.GetDurableSlot() > latest.GetReplaySlot()+maxEmptyReplaySlots {
-			if err := n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func() {}); err != nil && n.ctx.Err() == nil {
+			if err := n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func(error) {}); err != nil && n.ctx.Err() == nil {
 				n.logger.Error("checkpoint failed", "error", err)
 			}
 			// An expiry rule may match only objects that the controller never sees.
@@ -63,17 +63,17 @@ func (n *Node) runCheckpoints() {
 
 // writeCheckpoint writes a checkpoint, which the next heartbeat reports, unless one that covers timestamp
 // through exists. It calls onFlushed exactly once, when the rows are in files or it has failed.
-func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlushed func()) error {
+func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlushed func(error)) error {
 	c := &n.checkpoints
 	c.lock <- struct{}{}
 	defer func() { <-c.lock }()
 	if c.latest.Load().GetTimestamp() >= through {
-		onFlushed()
+		onFlushed(nil)
 		return nil
 	}
 	c.isOutdated.Store(false)
 	checkpoint, reference, err := n.Engine.Flush(ctx)
-	onFlushed()
+	onFlushed(err)
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,11 @@ func (r *reshape) getResult() *cluster.ReshapeResult {
 
 func (n *Node) handleAnnounce(_ context.Context, request *cluster.ReshapeRequest) (*cluster.Empty, error) {
 	n.overloadedAt.Store(new(time.Now()))
-	n.warmTargets(n.prepareHandoffs([]*cluster.Intent{request.Intent}, true), true)
+	shares, err := n.prepareHandoffs([]*cluster.Intent{request.Intent}, true)
+	if err != nil {
+		return nil, err
+	}
+	n.warmTargets(shares, true)
 	if err := n.Engine.Announce(request.Intent); err != nil {
 		return nil, err
 	}
@@ -206,8 +210,15 @@ func (n *Node) warmBatch(reshapes []*reshape, isUrgent bool, timeout time.Durati
 		intents[index] = current.intent
 	}
 	startedAt := time.Now()
+	shares, err := n.prepareHandoffs(intents, isUrgent)
+	if err != nil { // The unflushed rows could exceed what a target's log can store.
+		for _, current := range n.transfers.claimReshapes(reshapes) {
+			n.declineReshape(current, err)
+			close(current.done)
+		}
+	}
 	select {
-	case <-n.warmTargets(n.prepareHandoffs(intents, isUrgent), isUrgent):
+	case <-n.warmTargets(shares, isUrgent):
 	case <-time.After(timeout):
 	}
 	return n.logger.With("is_urgent", isUrgent, "warming", time.Since(startedAt))
@@ -220,20 +231,34 @@ func (n *Node) expediteMove(rangeID uint64) {
 	}
 }
 
-// releaseBatch releases those of reshapes that no other batch has claimed.
-func (n *Node) releaseBatch(reshapes []*reshape, isUrgent bool, logger *slog.Logger) {
-	var intents []*cluster.Intent
-	byID := make(map[uint64]*reshape, len(reshapes))
+// claimReshapes returns those of reshapes that no other batch has claimed.
+func (t *transfers) claimReshapes(reshapes []*reshape) (claimed []*reshape) {
 	for _, current := range reshapes {
 		wasClaimed := current.isClaimed.Swap(true)
 		if wasClaimed {
 			continue
 		}
+		claimed = append(claimed, current)
+		for _, output := range current.intent.Outputs {
+			t.waitingMoves.Delete(output.Id)
+		}
+	}
+	return claimed
+}
+
+func (n *Node) declineReshape(current *reshape, reason error) {
+	n.logger.Info("declined an intent", "intent", current.intent.Id, "reason", reason)
+	current.result.IsDeclined = true
+	current.result.DeclineReason = reason.Error()
+}
+
+// releaseBatch releases those of reshapes that no other batch has claimed.
+func (n *Node) releaseBatch(reshapes []*reshape, isUrgent bool, logger *slog.Logger) {
+	var intents []*cluster.Intent
+	byID := make(map[uint64]*reshape, len(reshapes))
+	for _, current := range n.transfers.claimReshapes(reshapes) {
 		intents = append(intents, current.intent)
 		byID[current.intent.Id] = current
-		for _, output := range current.intent.Outputs {
-			n.transfers.waitingMoves.Delete(output.Id)
-		}
 	}
 	if len(intents) == 0 {
 		return
@@ -299,9 +324,7 @@ func (n *Node) deliverHandoffs(results []txn.ReshapeResult, reshapes map[uint64]
 		if result.Err == nil {
 			applied = append(applied, result.Intent)
 		} else {
-			n.logger.Info("declined an intent", "intent", result.Intent.Id, "reason", result.Err)
-			current.result.IsDeclined = true
-			current.result.DeclineReason = result.Err.Error()
+			n.declineReshape(current, result.Err)
 		}
 		for _, handoff := range result.Handoffs {
 			owner := handoff.Range.Owner

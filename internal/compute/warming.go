@@ -2,6 +2,7 @@ package compute
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"spate/internal/cluster"
@@ -39,7 +40,7 @@ type targetShare struct {
 }
 
 // prepareHandoffs connects to the targets of intents, shrinks large handoffs by a flush, and returns the share of each target.
-func (n *Node) prepareHandoffs(intents []*cluster.Intent, isUrgent bool) map[uint64]*targetShare {
+func (n *Node) prepareHandoffs(intents []*cluster.Intent, isUrgent bool) (map[uint64]*targetShare, error) {
 	shares, needsFlush := n.describeShares(intents, isUrgent)
 	for target := range shares {
 		if peer, err := n.cluster.GetView().FindLivePeer(target); err == nil {
@@ -47,12 +48,14 @@ func (n *Node) prepareHandoffs(intents []*cluster.Intent, isUrgent bool) map[uin
 		}
 	}
 	if needsFlush {
-		flushed := make(chan struct{})
-		go func() { _ = n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func() { close(flushed) }) }() // the next one reports a failure
-		<-flushed
+		flushed := make(chan error, 1)
+		go func() { _ = n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func(err error) { flushed <- err }) }() // the next one reports a failure
+		if err := <-flushed; err != nil {
+			return nil, fmt.Errorf("flush before the handoff: %w", err)
+		}
 		shares, _ = n.describeShares(intents, isUrgent)
 	}
-	return shares
+	return shares, nil
 }
 
 func (n *Node) describeShares(intents []*cluster.Intent, isUrgent bool) (shares map[uint64]*targetShare, needsFlush bool) {

@@ -66,7 +66,7 @@ func TestTargetWarmsSeveralBatchesAtOnce(t *testing.T) {
 		start := time.Now()
 		s.moveAccounts(warmedAccountCount, func(int64) *Node { return s.nodes[1] })
 		t.Logf("%d moves took %v", warmedAccountCount, time.Since(start))
-		require.Less(t, time.Since(start), 400*time.Millisecond)
+		require.Less(t, time.Since(start), 400*time.Millisecond+2*StoreOptions.MaxLatency, "with the head updates of the release and the acquire")
 		require.Zero(t, s.countColdAccounts())
 	})
 }

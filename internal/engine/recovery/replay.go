@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -12,6 +13,7 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 )
 
 // readRecords calls visit for every record in the slots from first up to end, and returns their highest lease.
@@ -43,14 +45,37 @@ func readRecordedCheckpoint(ctx context.Context, store objstore.Store, node uint
 	return nodestate.ReadCheckpoint(ctx, store, node, reference.Sequence)
 }
 
+// readUnrecordedCheckpoint returns one of the last two checkpoints of a node that has written several since the recorded one,
+// as it does without a controller, and otherwise nil. Replay holds every later record in memory. The collector keeps such a
+// checkpoint, and its files are in the recorded one, in the log, or at or above the recorded upload watermark.
+func readUnrecordedCheckpoint(ctx context.Context, store objstore.Store, node *cluster.Node) *nodestate.Checkpoint {
+	const minStride = 2
+	sequence := node.Checkpoint.GetSequence()
+	for stride := uint64(minStride); stride >= minStride; {
+		if _, err := store.Head(ctx, layout.Checkpoint.Name(node.Id, sequence+stride)); err == nil {
+			sequence, stride = sequence+stride, 2*stride
+		} else {
+			stride /= 2
+		}
+	}
+	if sequence == node.Checkpoint.GetSequence() {
+		return nil
+	}
+	checkpoint, _ := nodestate.ReadCheckpoint(ctx, store, node.Id, sequence) // The log has the same records.
+	return checkpoint
+}
+
 // replayPrefix returns the state of a fenced node after the slots below end.
 func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) (*sealedLog, error) {
-	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
+	found := make(chan *nodestate.Checkpoint, 1)
+	go func() { found <- readUnrecordedCheckpoint(ctx, store, node) }()
+	recorded, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
+	checkpoint := cmp.Or(<-found, recorded)
 	log := &sealedLog{
-		files: lsm.NewStore(store, node.Id, 0), nextSlot: node.Checkpoint.GetReplaySlot(),
+		files: lsm.NewStore(store, node.Id, 0), nextSlot: node.Checkpoint.GetReplaySlot(), isCheckpointUnrecorded: checkpoint != recorded,
 		checkpointedThrough: checkpoint.Timestamp, floor: checkpoint.Floor, lastCommit: max(checkpoint.Timestamp, 1),
 	}
 	log.state = nodestate.NewState(node.Id, log.files)
@@ -60,8 +85,29 @@ func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node,
 	return log, log.replaySlots(ctx, store, node.Id, end)
 }
 
+// skipCheckpointedSlots advances l.nextSlot, up to end, to the first slot that may hold a record after the checkpoint.
+func (l *sealedLog) skipCheckpointedSlots(ctx context.Context, store objstore.Store, node, end uint64) (err error) {
+	for l.nextSlot < end && err == nil {
+		middle := (l.nextSlot + end) / 2
+		err = wal.Read(ctx, store, node, middle, middle+1, func(slot *wal.Slot) error {
+			if slot.Clock <= l.checkpointedThrough {
+				l.nextSlot = middle + 1
+			} else {
+				end = middle
+			}
+			return nil
+		})
+	}
+	return err
+}
+
 // replaySlots applies the slots from l.nextSlot up to end. No other goroutine may use l yet, and none at all after an error.
 func (l *sealedLog) replaySlots(ctx context.Context, store objstore.Store, node, end uint64) error {
+	if l.isCheckpointUnrecorded {
+		if err := l.skipCheckpointedSlots(ctx, store, node, end); err != nil {
+			return err
+		}
+	}
 	lease, err := readRecords(ctx, store, node, l.nextSlot, end, func(stamp hlc.Timestamp, record *nodestate.Record) error {
 		if stamp <= l.checkpointedThrough {
 			return nil

@@ -42,6 +42,8 @@ type sealedLog struct {
 	// state reflects the records up to checkpointedThrough, and those in the slots below nextSlot.
 	checkpointedThrough hlc.Timestamp
 	nextSlot            uint64
+	// isCheckpointUnrecorded means that the replay slot of the checkpoint is unknown.
+	isCheckpointUnrecorded bool
 }
 
 // cacheKey names a log or a checkpoint. A deposed controller may write a final checkpoint that is wrong, so
