@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // storeID identifies a store by the IDs of the directories that founded it, in the order of their node indexes. It is
@@ -35,14 +36,22 @@ type identity struct {
 	BodySamples bodySamples `json:"body_samples,omitempty"`
 }
 
-// bodySampleSize lets two replicas find a common object if they share about a thousandth of theirs.
-const bodySampleSize = 1024
+const (
+	// bodySampleSize lets two replicas find a common object if they share about a thousandth of theirs.
+	bodySampleSize = 1024
+	// bodySampleLifetime matters only with TrustDisk, under which the objects change before the store has an ID.
+	bodySampleLifetime = 10 * time.Second
+)
 
 // bodySamples holds, by shard index, the first 8 bytes of the lowest body IDs, sorted. Those IDs are random, so only
 // directories with a common history share one.
 type bodySamples map[int][]uint64
 
+// sampleBodies requires the lock.
 func (n *Node) sampleBodies() bodySamples {
+	if time.Since(n.sampledAt) < bodySampleLifetime {
+		return n.samples
+	}
 	samples := bodySamples{}
 	for _, s := range n.localShards {
 		var ids []uint64
@@ -53,6 +62,7 @@ func (n *Node) sampleBodies() bodySamples {
 		slices.Sort(ids)
 		samples[s.index] = slices.Clone(ids[:min(len(ids), bodySampleSize)])
 	}
+	n.samples, n.sampledAt = samples, time.Now()
 	return samples
 }
 
@@ -77,7 +87,7 @@ func (n *Node) getIdentity() identity {
 		IsEmpty: !slices.ContainsFunc(n.localShards, func(s *shard) bool { return s.log.getLast() != initialPosition }),
 	}
 	if len(n.storeID) == 0 {
-		local.BodySamples = n.initialBodySamples
+		local.BodySamples = n.sampleBodies()
 	}
 	return local
 }

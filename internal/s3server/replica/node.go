@@ -52,8 +52,9 @@ type Node struct {
 	handshakeTransport *http.Transport
 
 	runID, directoryID uint64
-	// initialBodySamples is set when a directory without a store ID is opened.
-	initialBodySamples bodySamples
+	// samples is the cached result of sampleBodies.
+	sampledAt time.Time
+	samples   bodySamples
 	// checkpointMu is held while a checkpoint or a copy of a body is written. It precedes mu.
 	checkpointMu sync.Mutex
 	// storeID changes under both checkpointMu and mu.

@@ -135,9 +135,6 @@ func (n *Node) loadFromDisk() (err error) {
 		return err
 	}
 	n.pruneAbsentSegments()
-	if len(n.storeID) == 0 {
-		n.initialBodySamples = n.sampleBodies()
-	}
 	return nil
 }
 
