@@ -12,6 +12,8 @@ The compare-and-swap still elects and fences; the challenge only withholds an at
 | A lease that the active controller renews in storage | An idle cluster would write |
 | A vote of the nodes | A standby that reaches no node cannot tell its own isolation from the death of all |
 
-It costs two HEAD requests a second. While the controllers are cut off from each other, the death of the active one is noticed after up to 4 s.
+It costs two HEAD requests a second. While the controllers are cut off from each other, the death of the active one is noticed after 2 to 2.5 s.
+It was up to 4 s while the standby looked at its challenge only at the end of those 2 s. The timeout itself stays: the active controller looks only every 0.5 s, and needs
+two storage requests and a round of heartbeats to answer.
 
-Test: `TestControllersThatCannotReachEachOtherKeepOneActive`.
+Tests: `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.

@@ -209,13 +209,12 @@ func (c *Client) watchOnce(ctx context.Context) error {
 	if err := c.callOnce(ctx, MethodWatch, &WatchRequest{Version: c.GetView().Version}, response); err != nil {
 		return err
 	}
-	return c.applyWatchResponse(ctx, response)
+	return c.applyWatchResponse(response)
 }
 
-func (c *Client) applyWatchResponse(ctx context.Context, response *WatchResponse) error {
-	if response.IsBehind {
-		_, err := c.Refresh(ctx)
-		return err
+func (c *Client) applyWatchResponse(response *WatchResponse) error {
+	if response.State != nil {
+		c.publishView(&View{State: response.State})
 	}
 	view, err := c.GetView().applyDeltas(response.Deltas)
 	if err == nil {

@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type StorageHealth_Condition int32
@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Empty struct {
@@ -327,6 +327,8 @@ type Heartbeat struct {
 	TimerDelayNanos int64    `protobuf:"varint,19,opt,name=timer_delay_nanos,json=timerDelayNanos,proto3" json:"timer_delay_nanos,omitempty"`
 	Usage           *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	Bursts          []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
+	// A proxy has recently sent the node a message.
+	HasProxy bool `protobuf:"varint,22,opt,name=has_proxy,json=hasProxy,proto3" json:"has_proxy,omitempty"`
 	// A sample of the transactions that the node coordinated.
 	Transactions  []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -510,11 +512,72 @@ func (x *Heartbeat) GetBursts() []*Burst {
 	return nil
 }
 
+func (x *Heartbeat) GetHasProxy() bool {
+	if x != nil {
+		return x.HasProxy
+	}
+	return false
+}
+
 func (x *Heartbeat) GetTransactions() []*TransactionSample {
 	if x != nil {
 		return x.Transactions
 	}
 	return nil
+}
+
+// IsolationReport is what a sentinel stores, repeatedly, while it hears neither a controller nor a proxy.
+type IsolationReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Starts at 1, and rises with each report of the node.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IsolationReport) Reset() {
+	*x = IsolationReport{}
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IsolationReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IsolationReport) ProtoMessage() {}
+
+func (x *IsolationReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IsolationReport.ProtoReflect.Descriptor instead.
+func (*IsolationReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IsolationReport) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *IsolationReport) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // Usage holds totals since a process started, so that a lost heartbeat loses no count.
@@ -535,7 +598,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +610,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +623,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Usage) GetSingleNodeCommits() uint64 {
@@ -615,7 +678,7 @@ type RequestLoad struct {
 
 func (x *RequestLoad) Reset() {
 	*x = RequestLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +690,7 @@ func (x *RequestLoad) String() string {
 func (*RequestLoad) ProtoMessage() {}
 
 func (x *RequestLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +703,7 @@ func (x *RequestLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLoad.ProtoReflect.Descriptor instead.
 func (*RequestLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RequestLoad) GetCompletedCount() uint64 {
@@ -692,7 +755,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +767,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +780,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionLoad) GetId() uint64 {
@@ -758,7 +821,7 @@ type DemandHistory struct {
 
 func (x *DemandHistory) Reset() {
 	*x = DemandHistory{}
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +833,7 @@ func (x *DemandHistory) String() string {
 func (*DemandHistory) ProtoMessage() {}
 
 func (x *DemandHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +846,7 @@ func (x *DemandHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandHistory.ProtoReflect.Descriptor instead.
 func (*DemandHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DemandHistory) GetObservations() []*DemandHistory_Observation {
@@ -807,7 +870,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +882,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +895,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Burst) GetRangeId() uint64 {
@@ -868,7 +931,7 @@ type TransactionSample struct {
 
 func (x *TransactionSample) Reset() {
 	*x = TransactionSample{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +943,7 @@ func (x *TransactionSample) String() string {
 func (*TransactionSample) ProtoMessage() {}
 
 func (x *TransactionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +956,7 @@ func (x *TransactionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionSample.ProtoReflect.Descriptor instead.
 func (*TransactionSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TransactionSample) GetUses() []*RouteUse {
@@ -920,7 +983,7 @@ type RouteUse struct {
 
 func (x *RouteUse) Reset() {
 	*x = RouteUse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +995,7 @@ func (x *RouteUse) String() string {
 func (*RouteUse) ProtoMessage() {}
 
 func (x *RouteUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1008,7 @@ func (x *RouteUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteUse.ProtoReflect.Descriptor instead.
 func (*RouteUse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RouteUse) GetRoute() []byte {
@@ -974,7 +1037,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1049,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1062,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Access) GetLow() []byte {
@@ -1040,7 +1103,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1115,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1128,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -1141,7 +1204,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1216,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1229,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -1188,7 +1251,7 @@ type ReshapeBatch struct {
 
 func (x *ReshapeBatch) Reset() {
 	*x = ReshapeBatch{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1263,7 @@ func (x *ReshapeBatch) String() string {
 func (*ReshapeBatch) ProtoMessage() {}
 
 func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1276,7 @@ func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeBatch.ProtoReflect.Descriptor instead.
 func (*ReshapeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReshapeBatch) GetIntents() []*Intent {
@@ -1239,7 +1302,7 @@ type ReshapeResults struct {
 
 func (x *ReshapeResults) Reset() {
 	*x = ReshapeResults{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1314,7 @@ func (x *ReshapeResults) String() string {
 func (*ReshapeResults) ProtoMessage() {}
 
 func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1327,7 @@ func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResults.ProtoReflect.Descriptor instead.
 func (*ReshapeResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReshapeResults) GetResults() []*ReshapeResult {
@@ -1289,7 +1352,7 @@ type ReshapeResult struct {
 
 func (x *ReshapeResult) Reset() {
 	*x = ReshapeResult{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1364,7 @@ func (x *ReshapeResult) String() string {
 func (*ReshapeResult) ProtoMessage() {}
 
 func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1377,7 @@ func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResult.ProtoReflect.Descriptor instead.
 func (*ReshapeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReshapeResult) GetIntentId() uint64 {
@@ -1360,7 +1423,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1435,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1448,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -1419,7 +1482,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1494,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1507,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -1465,7 +1528,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1540,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1553,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1512,7 +1575,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1587,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1600,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1564,7 +1627,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1639,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1652,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1614,7 +1677,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1689,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1702,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1673,7 +1736,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1748,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1761,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1718,7 +1781,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1793,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1806,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1757,15 +1820,15 @@ type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Consecutive versions after the requested one.
 	Deltas []*Delta `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
-	// The controller no longer has those deltas: read the state from storage.
-	IsBehind      bool `protobuf:"varint,2,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	// The whole state, if the controller does not have those deltas.
+	State         *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1840,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1853,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1800,11 +1863,11 @@ func (x *WatchResponse) GetDeltas() []*Delta {
 	return nil
 }
 
-func (x *WatchResponse) GetIsBehind() bool {
+func (x *WatchResponse) GetState() *State {
 	if x != nil {
-		return x.IsBehind
+		return x.State
 	}
-	return false
+	return nil
 }
 
 // Proxy to controller, every ProxyHeartbeatInterval.
@@ -1828,7 +1891,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1903,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1916,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -1924,7 +1987,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1999,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2012,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -1978,7 +2041,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2053,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2066,7 @@ func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandHistory_Observation.ProtoReflect.Descriptor instead.
 func (*DemandHistory_Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *DemandHistory_Observation) GetAgeNanos() int64 {
@@ -2045,7 +2108,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2120,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2133,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -2102,7 +2165,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xaa\a\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xc7\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2131,8 +2194,12 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
 	"\x11timer_delay_nanos\x18\x13 \x01(\x03R\x0ftimerDelayNanos\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
-	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12D\n" +
-	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"\xdc\x01\n" +
+	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12\x1b\n" +
+	"\thas_proxy\x18\x16 \x01(\bR\bhasProxy\x12D\n" +
+	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"A\n" +
+	"\x0fIsolationReport\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdc\x01\n" +
 	"\x05Usage\x12.\n" +
 	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
 	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
@@ -2228,10 +2295,10 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rNOT_COMMITTED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"Z\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"o\n" +
 	"\rWatchResponse\x12,\n" +
-	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12\x1b\n" +
-	"\tis_behind\x18\x02 \x01(\bR\bisBehind\"\x92\x02\n" +
+	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
+	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05stateJ\x04\b\x02\x10\x03\"\x92\x02\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
@@ -2264,7 +2331,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2272,63 +2339,66 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*RegisterRequest)(nil),           // 3: spate.cluster.RegisterRequest
 	(*RegisterResponse)(nil),          // 4: spate.cluster.RegisterResponse
 	(*Heartbeat)(nil),                 // 5: spate.cluster.Heartbeat
-	(*Usage)(nil),                     // 6: spate.cluster.Usage
-	(*RequestLoad)(nil),               // 7: spate.cluster.RequestLoad
-	(*PartitionLoad)(nil),             // 8: spate.cluster.PartitionLoad
-	(*DemandHistory)(nil),             // 9: spate.cluster.DemandHistory
-	(*Burst)(nil),                     // 10: spate.cluster.Burst
-	(*TransactionSample)(nil),         // 11: spate.cluster.TransactionSample
-	(*RouteUse)(nil),                  // 12: spate.cluster.RouteUse
-	(*Access)(nil),                    // 13: spate.cluster.Access
-	(*HeartbeatResponse)(nil),         // 14: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),            // 15: spate.cluster.ReshapeRequest
-	(*ReshapeBatch)(nil),              // 16: spate.cluster.ReshapeBatch
-	(*ReshapeResults)(nil),            // 17: spate.cluster.ReshapeResults
-	(*ReshapeResult)(nil),             // 18: spate.cluster.ReshapeResult
-	(*Handoff)(nil),                   // 19: spate.cluster.Handoff
-	(*AcquireRequest)(nil),            // 20: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),        // 21: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),       // 22: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),                // 23: spate.cluster.Boundaries
-	(*LookupRequest)(nil),             // 24: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),            // 25: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),              // 26: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),             // 27: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),            // 28: spate.cluster.ProxyHeartbeat
-	(*StorageHealth)(nil),             // 29: spate.cluster.StorageHealth
-	(*DemandHistory_Observation)(nil), // 30: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 31: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),       // 32: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 33: spate.cluster.Intent
-	(*Range)(nil),                     // 34: spate.cluster.Range
-	(*Delta)(nil),                     // 35: spate.cluster.Delta
+	(*IsolationReport)(nil),           // 6: spate.cluster.IsolationReport
+	(*Usage)(nil),                     // 7: spate.cluster.Usage
+	(*RequestLoad)(nil),               // 8: spate.cluster.RequestLoad
+	(*PartitionLoad)(nil),             // 9: spate.cluster.PartitionLoad
+	(*DemandHistory)(nil),             // 10: spate.cluster.DemandHistory
+	(*Burst)(nil),                     // 11: spate.cluster.Burst
+	(*TransactionSample)(nil),         // 12: spate.cluster.TransactionSample
+	(*RouteUse)(nil),                  // 13: spate.cluster.RouteUse
+	(*Access)(nil),                    // 14: spate.cluster.Access
+	(*HeartbeatResponse)(nil),         // 15: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),            // 16: spate.cluster.ReshapeRequest
+	(*ReshapeBatch)(nil),              // 17: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),            // 18: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),             // 19: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                   // 20: spate.cluster.Handoff
+	(*AcquireRequest)(nil),            // 21: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),        // 22: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),       // 23: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),                // 24: spate.cluster.Boundaries
+	(*LookupRequest)(nil),             // 25: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),            // 26: spate.cluster.LookupResponse
+	(*WatchRequest)(nil),              // 27: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),             // 28: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),            // 29: spate.cluster.ProxyHeartbeat
+	(*StorageHealth)(nil),             // 30: spate.cluster.StorageHealth
+	(*DemandHistory_Observation)(nil), // 31: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 32: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),       // 33: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 34: spate.cluster.Intent
+	(*Range)(nil),                     // 35: spate.cluster.Range
+	(*Delta)(nil),                     // 36: spate.cluster.Delta
+	(*State)(nil),                     // 37: spate.cluster.State
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	32, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
-	7,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
-	8,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
-	6,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
-	10, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
-	11, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
-	13, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	30, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
-	12, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	33, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	33, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	18, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	34, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	19, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	34, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	31, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	35, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	6,  // 17: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	1,  // 18: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
-	0,  // 19: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	33, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	8,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
+	9,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
+	7,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
+	11, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
+	12, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
+	14, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	31, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	13, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	34, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	34, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	19, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	35, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	20, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	35, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	32, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	36, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	37, // 17: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
+	7,  // 18: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	1,  // 19: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
+	0,  // 20: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -2343,7 +2413,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,5 +29,5 @@ func (c *Client) watchControllerOf(ctx context.Context, node *Node) error {
 	if err := c.pool.Call(ctx, known.GetControllerPeer(), MethodWatch, &WatchRequest{Version: c.GetView().Version}, response); err != nil {
 		return err
 	}
-	return c.applyWatchResponse(ctx, response)
+	return c.applyWatchResponse(response)
 }

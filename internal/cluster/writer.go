@@ -154,7 +154,7 @@ func (w *Writer) getDeltas(version uint64) *WatchResponse {
 	case version >= first+uint64(len(w.history))-1:
 		return nil
 	case version+1 < first:
-		return &WatchResponse{IsBehind: true}
+		return &WatchResponse{State: w.client.GetView().State}
 	default:
 		return &WatchResponse{Deltas: slices.Clone(w.history[version+1-first:])}
 	}

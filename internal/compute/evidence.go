@@ -48,3 +48,12 @@ func (n *Node) needsEvidenceSlot() bool {
 	_, isSentinel := cluster.SearchByID(n.cluster.GetView().ListSentinels(), n.ID)
 	return isSentinel
 }
+
+// runIsolationReports tells a controller that cannot hear the node that no proxy uses it either.
+func (n *Node) runIsolationReports() {
+	for sequence := uint64(1); ctxtime.Sleep(n.ctx, peerTickInterval); sequence++ {
+		if n.cluster.GetControllerSilence() >= evidenceDelay && !n.sessions.HasProxy() {
+			_ = n.cluster.WriteIsolationReport(n.ctx, &cluster.IsolationReport{Node: n.ID, Sequence: sequence}) // the next one replaces it
+		}
+	}
+}

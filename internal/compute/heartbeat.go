@@ -142,6 +142,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()
 	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
+	heartbeat.HasProxy = n.sessions.HasProxy()
 	heartbeat.IsReady = n.isReady.Load()
 	heartbeat.IsLeaving = n.isLeaving.Load()
 	heartbeat.Usage = cluster.NewUsage(n.Store)

@@ -194,6 +194,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		n.tasks.Go(n.runPeerPings)
 	}
 	n.tasks.Go(n.runEvidenceSlots)
+	n.tasks.Go(n.runIsolationReports)
 	n.tasks.Go(n.runCheckpoints)
 	n.tasks.Go(n.runCompactions)
 	n.tasks.Go(n.runTailRetention)

@@ -95,7 +95,7 @@ func (x *StandbyHeartbeat) GetWitness() *cluster.Witness {
 type StandbyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DemandHistory *cluster.DemandHistory `protobuf:"bytes,1,opt,name=demand_history,json=demandHistory,proto3" json:"demand_history,omitempty"`
-	// The active controller has lost most nodes. A standby that reaches them takes over.
+	// The active controller has lost most nodes or all proxies. A standby that reaches most nodes takes over.
 	IsIsolated    bool           `protobuf:"varint,2,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
 	Usage         *UsageSnapshot `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -79,7 +79,9 @@ func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyH
 	l.standbyWitness.observe(heartbeat.Witness)
 	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	response := &StandbyResponse{DemandHistory: l.demandHistory.Load().Encode(time.Now()), Usage: l.usage.takeSnapshot()}
-	l.monitor.updateDetector(func(detector *liveness.Detector) { response.IsIsolated = detector.IsIsolated() })
+	l.monitor.updateDetector(func(detector *liveness.Detector) {
+		response.IsIsolated = detector.IsIsolated() || detector.HasLostProxies()
+	})
 	request.Reply(response)
 }
 

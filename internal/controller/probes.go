@@ -55,6 +55,9 @@ func (l *leader) probeLog(probe liveness.Probe) {
 	if probe.NeedsWrite {
 		l.background.Go(l.probeWrite)
 	}
+	if probe.NeedsIsolationReport {
+		l.background.Go(func() { l.probeIsolationReport(probe.Node) })
+	}
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
 	result := liveness.NoAnswer
@@ -70,6 +73,13 @@ func (l *leader) probeLog(probe liveness.Probe) {
 		}
 	}
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveProbe(time.Now(), probe, result) })
+}
+
+func (l *leader) probeIsolationReport(node uint64) {
+	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
+	defer cancel()
+	sequence := l.client.ReadIsolationSequence(ctx, node)
+	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveIsolationReport(time.Now(), node, sequence) })
 }
 
 // startLogSearches finds the ends of the logs of the sentinels that do not report to this new controller.

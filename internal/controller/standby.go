@@ -133,14 +133,21 @@ func (s *standby) challengeController(ctx context.Context, timeout time.Duration
 		challenge = []byte(rand.Text())
 		_, err = s.Store.Put(ctx, challengeName, challenge, objstore.Condition{})
 	}
-	if !ctxtime.Sleep(ctx, timeout) || err != nil {
+	deadline := time.Now().Add(timeout)
+	if err != nil {
+		ctxtime.Sleep(ctx, timeout)
 		return false
 	}
-	current, _, err := s.Store.Get(ctx, challengeName)
-	return errors.Is(err, objstore.ErrNotFound) || err == nil && !bytes.Equal(current, challenge)
+	// The next challenge follows the deletion, so that a death just after it does not take two timeouts to notice.
+	for isLast := false; !isDeleted && !isLast && ctxtime.Sleep(ctx, min(time.Until(deadline), minResponseTimeout)); {
+		isLast = !time.Now().Before(deadline)
+		current, _, err := s.Store.Get(ctx, challengeName)
+		isDeleted = errors.Is(err, objstore.ErrNotFound) || err == nil && !bytes.Equal(current, challenge)
+	}
+	return isDeleted
 }
 
-// waitForIsolation sends heartbeats, and returns a term whose controller has lost nodes that this standby reaches.
+// waitForIsolation sends heartbeats, and returns a term whose controller is isolated, while this standby reaches most nodes.
 func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
 	for {
 		term = s.client.GetView().Term
@@ -189,7 +196,9 @@ func (l *leader) runChallengeResponses() {
 // waitForMajority reports whether most of the cluster sends heartbeats within minResponseTimeout after since.
 func (l *leader) waitForMajority(since time.Time) (hasMajority bool) {
 	for {
-		l.monitor.updateDetector(func(detector *liveness.Detector) { hasMajority = detector.HasMajoritySince(since) })
+		l.monitor.updateDetector(func(detector *liveness.Detector) {
+			hasMajority = detector.HasMajoritySince(since) && !detector.HasLostProxies()
+		})
 		if hasMajority || time.Since(since) >= minResponseTimeout || !ctxtime.Sleep(l.ctx, tickInterval) {
 			return hasMajority
 		}

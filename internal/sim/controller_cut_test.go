@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -129,4 +130,89 @@ func TestProxyWithoutStorageFindsNewController(t *testing.T) {
 			return err == nil && len(status.Proxies) == len(s.ListProxies())
 		})
 	})
+}
+
+func TestProxyWithoutStorageCatchesUpBeyondDeltaHistory(t *testing.T) {
+	const deltaHistoryLength = 256
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		session, version := s.openSession(), s.getView().Version
+		s.proxy.SetCutFromStorage(true)
+		s.proxy.SetTwoWayCuts(s.ListControllers(), true)
+		for moveCount := 0; s.getView().Version < version+deltaHistoryLength+16; moveCount++ {
+			s.move(encodeRoute(0), s.nodes[moveCount%2])
+		}
+		s.proxy.SetTwoWayCuts(s.ListControllers(), false)
+		s.KillNodes()
+		s.requireAmounts(0, 0, 0)
+		time.Sleep(5 * time.Second)
+		session.requireRows("SELECT total FROM counters WHERE id = 0")
+	})
+}
+
+func TestControllerWithoutStandbyAndProxiesYields(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		others := []*Process{s.getStandby(), s.StartProxy().Process}
+		time.Sleep(time.Second)
+		term := s.getView().Term
+		s.setFirewall([]*Process{s.getActiveController()}, others, true)
+		time.Sleep(7 * time.Second)
+		status, err := s.Admin.GetStatus(s.ctx)
+		require.NoError(t, err)
+		require.Len(t, status.Proxies, 1)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, term+1, s.getView().Term)
+		require.Zero(t, s.getView().Counters.GetSeals())
+	})
+}
+
+func TestControllersWithoutProxiesDoNotAlternate(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		proxy := s.StartProxy()
+		time.Sleep(time.Second)
+		term := s.getView().Term
+		s.setFirewall([]*Process{s.getActiveController()}, []*Process{s.getStandby()}, true)
+		s.setFirewall(s.ListControllers(), []*Process{proxy.Process}, true)
+		time.Sleep(30 * time.Second)
+		require.LessOrEqual(t, s.getView().Term, term+1)
+		require.Zero(t, s.getView().Counters.GetSeals())
+	})
+}
+
+func TestTermStartedDuringCutSealsOnlyNodesWithoutProxy(t *testing.T) {
+	hostName, err := os.Hostname() // Every simulated proxy reports it.
+	require.NoError(t, err)
+	for hasHiddenProxy, expectedSealCount := range map[bool]int{false: 2, true: 0} {
+		t.Run(fmt.Sprint("hasHiddenProxy=", hasHiddenProxy), func(t *testing.T) {
+			runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+				proxy, isolated := s.StartProxy(), listNodeProcesses(s.nodes[:2])
+				if hasHiddenProxy {
+					isolated = append(isolated, s.StartProxy().Process)
+				}
+				time.Sleep(time.Second)
+				for _, controller := range s.ListControllers() {
+					controller.Kill(false)
+					controller.Host = hostName // The next controller inherits it.
+				}
+				s.setFirewall(isolated, append(listNodeProcesses(s.nodes[2:]), proxy.Process, s.StartController()), true)
+				for _, delay := range []time.Duration{5 * time.Second, 15 * time.Second} {
+					time.Sleep(delay)
+					require.Equal(t, !hasHiddenProxy, s.getView().IsFenced(s.nodes[0].ID))
+				}
+				require.EqualValues(t, expectedSealCount, s.getView().Counters.GetSeals())
+			})
+		})
+	}
+}
+
+func TestStandbyBehindCutNoticesDeathWithinOneTimeout(t *testing.T) {
+	for offset := time.Duration(0); offset < 2*time.Second; offset += 700 * time.Millisecond {
+		runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+			s.setFirewall([]*Process{s.getActiveController()}, []*Process{s.getStandby()}, true)
+			time.Sleep(5*time.Second + offset)
+			term := s.getView().Term
+			s.getActiveController().Kill(true)
+			time.Sleep(2800 * time.Millisecond)
+			require.Equal(t, term+1, s.getView().Term)
+		})
+	}
 }

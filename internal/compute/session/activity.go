@@ -109,3 +109,16 @@ func (t *transaction) logIfSlow() {
 		NodeCount: int64(t.outcome.nodeCount), StorageReadCount: int64(t.outcome.storageReads),
 	})
 }
+
+// proxySilenceTimeout exceeds the interval of the pings on an idle link, which is half of protocol.MaxPingInterval.
+const proxySilenceTimeout = protocol.MaxPingInterval * 5 / 8
+
+// HasProxy reports whether a proxy has sent a message within proxySilenceTimeout.
+func (s *Server) HasProxy() bool {
+	for _, value := range s.links.Range {
+		if value.(*link).conn.HasReceivedWithin(proxySilenceTimeout) {
+			return true
+		}
+	}
+	return false
+}

@@ -58,14 +58,12 @@ type node struct {
 	id    uint64
 	cores float64
 	// isFailed and isSlow are set once Check has returned the node.
-	isFailed, isSlow bool
-	hasReported      bool
+	isFailed, isSlow      bool
+	hasReported, hasProxy bool
 	// isSentinel is set for the nodes of cluster.State.ListSentinels.
 	isSentinel bool
 	// isVoter means that the node counts in isInMinority.
 	isVoter bool
-	// hasOnlyLocalProxies means that no proxy ran on another machine than the controller's at the last heartbeat.
-	hasOnlyLocalProxies bool
 	// isLinked is set once the proxies have connected to the node.
 	isLinked, isLogEndUnknown bool
 	addedAt                   time.Time
@@ -103,15 +101,14 @@ type Detector struct {
 	partialFailureTimes []time.Time
 	// A node that starts before probationEnd may run on the machine of one that was replaced.
 	probationEnd time.Time
-	// remoteProxyAt is the time of the last heartbeat of a proxy on another machine, or the start of the term.
-	remoteProxyAt time.Time
+	proxyLoss    proxyLoss
 }
 
 // NewDetector returns the detector of a controller that became active at now.
 func NewDetector(now time.Time) *Detector {
 	return &Detector{
 		nodes: map[uint64]*node{}, proxies: map[string]proxyReport{},
-		startedAt: now, checkedAt: now, remoteProxyAt: now, isolation: isolation{observedAt: now},
+		startedAt: now, checkedAt: now, isolation: isolation{observedAt: now},
 	}
 }
 
@@ -134,7 +131,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	}
 	d.endedSilences.record(now, min(gap, longSilenceTimeout)-cluster.HeartbeatInterval)
 	n.hasReported = true
-	n.hasOnlyLocalProxies = now.Sub(d.remoteProxyAt) >= proxyReportTimeout
+	n.hasProxy = heartbeat.HasProxy
 	n.isLogEndUnknown = false
 	d.updateProxyLinks(now, n)
 	n.heartbeatAt = now
@@ -169,6 +166,7 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 		return nil, nil
 	}
 	d.updateIsolation(now)
+	d.updateProxyLoss(now, nodes)
 	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
 	d.requests.NeedsSlot = logs.stalledCount > 0
 	d.writes.observeLogs(now, nodes)
@@ -220,6 +218,7 @@ func (d *Detector) listNodes(now time.Time, view *cluster.View) []*node {
 func (d *Detector) discardEvidence(now time.Time, nodes []*node) {
 	clear(d.proxies)
 	d.isolation.since = time.Time{}
+	d.proxyLoss.since = time.Time{}
 	for _, n := range nodes {
 		if n.heartbeatAt.Before(now) {
 			n.heartbeatAt = now

@@ -77,6 +77,35 @@ func (d *Detector) IsIsolated() bool {
 	return !d.isolation.since.IsZero() && d.isolation.observedAt.Sub(d.isolation.since) >= isolationTimeout
 }
 
+// proxyLossTimeout lets a proxy that has just started, or was paused, connect to the controller.
+const proxyLossTimeout = 2 * time.Second
+
+// proxyLoss describes the controller's own loss of all proxies.
+type proxyLoss struct {
+	// heartbeatAt is zero until a proxy sends a heartbeat in this term. since is zero unless the loss lasts.
+	heartbeatAt, since time.Time
+}
+
+func (d *Detector) updateProxyLoss(now time.Time, nodes []*node) {
+	loss, usedCount := &d.proxyLoss, 0
+	for _, n := range nodes {
+		if n.hasProxy && !n.isLate(now) {
+			usedCount++
+		}
+	}
+	if !loss.heartbeatAt.IsZero() && now.Sub(loss.heartbeatAt) >= proxyReportTimeout && 2*usedCount > len(nodes) {
+		loss.since = cmp.Or(loss.since, now)
+	} else {
+		loss.since = time.Time{}
+	}
+}
+
+// HasLostProxies reports whether all proxies have fallen silent in this term, although most nodes still hear one. It is
+// false for a successor that hears none either, so two such controllers do not alternate.
+func (d *Detector) HasLostProxies() bool {
+	return !d.proxyLoss.since.IsZero() && d.checkedAt.Sub(d.proxyLoss.since) >= proxyLossTimeout
+}
+
 // pingEvidence describes the controller's own connection to a node, over which it delivers ranges.
 type pingEvidence struct {
 	isAnswered bool

@@ -64,6 +64,8 @@ type Probe struct {
 	Slots []uint64
 	// NeedsWrite also asks for a write of any object, and then a call of ObserveWrite.
 	NeedsWrite bool
+	// NeedsIsolationReport also asks for a call of ObserveIsolationReport.
+	NeedsIsolationReport bool
 
 	startedAt time.Time
 	isSilent  bool
@@ -91,7 +93,7 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	}
 	l.isProbing = true
 	l.probedAt = now
-	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now)}
+	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsIsolationReport: n.isSentinel && n.isLate(now)}
 	switch {
 	case probe.isSilent && n.silence.foundSlot > 0:
 		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}

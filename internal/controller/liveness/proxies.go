@@ -17,8 +17,6 @@ const (
 	proxyMemory        = 10 * time.Minute
 	// proxyDialTimeout bounds the wait for a proxy's first dial of a node. A proxy with a stale view never makes it.
 	proxyDialTimeout = 5 * time.Second
-	// localReportDelay lets a standby take over before a controller that may be cut off believes the proxies on its own machine.
-	localReportDelay = 5 * time.Second
 )
 
 type proxyReport struct {
@@ -39,9 +37,7 @@ func (r proxyReport) isReporting(now time.Time, id uint64) bool {
 
 // ObserveProxy records the heartbeat of the proxy with the given name. isLocal means that it runs on the controller's machine.
 func (d *Detector) ObserveProxy(now time.Time, name string, heartbeat *cluster.ProxyHeartbeat, isLocal bool) {
-	if !isLocal {
-		d.remoteProxyAt = now
-	}
+	d.proxyLoss.heartbeatAt = now
 	d.proxies[name] = proxyReport{
 		receivedAt: now, highestNode: heartbeat.HighestNode, isLocal: isLocal,
 		unreachable: slices.Compact(slices.Sorted(slices.Values(heartbeat.UnreachableNodes))),
@@ -84,12 +80,10 @@ func (d *Detector) isUnreachableForMostProxies(now time.Time, n *node) bool {
 	return 2*reportCount > proxyCount
 }
 
-// isLossConfirmedByProxies is isUnreachableForMostProxies, unless only the proxies on the controller's machine say so
-// and another machine may have one that uses n.
+// isLossConfirmedByProxies is isUnreachableForMostProxies, unless only the proxies on the controller's machine say so.
 func (d *Detector) isLossConfirmedByProxies(now time.Time, n *node) bool {
-	acceptsLocalReport := n.hasOnlyLocalProxies && now.Sub(n.heartbeatAt) >= localReportDelay
 	for _, report := range d.proxies {
-		if (acceptsLocalReport || !report.isLocal) && report.isReporting(now, n.id) {
+		if !report.isLocal && report.isReporting(now, n.id) {
 			return d.isUnreachableForMostProxies(now, n)
 		}
 	}

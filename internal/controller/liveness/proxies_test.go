@@ -7,39 +7,37 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLocalProxyConfirmsLossOnlyWithoutRemoteProxies(t *testing.T) {
+func TestLocalProxyConfirmsLossOnlyIfNodesHearNoProxy(t *testing.T) {
 	silent := []uint64{1, 2}
 	for name, test := range map[string]struct {
 		proxyCount        int
 		connectedDuration time.Duration
-		report, expected  []uint64
+		// With a sequenceStep of 0, the isolation reports are from an earlier cut.
+		sequenceStep     uint64
+		report, expected []uint64
 	}{
-		"only proxy":               {1, 5 * time.Second, silent, silent},
-		"proxy reaches the nodes":  {1, 5 * time.Second, nil, nil},
-		"remote proxy is cut off":  {2, 5 * time.Second, silent, nil},
-		"term starts during a cut": {1, 0, silent, nil},
+		"only proxy":                                  {1, 5 * time.Second, 1, silent, silent},
+		"proxy reaches the nodes":                     {1, 5 * time.Second, 1, nil, nil},
+		"remote proxy is cut off with the nodes":      {2, 5 * time.Second, 0, silent, nil},
+		"remote proxy has exited":                     {2, 5 * time.Second, 1, silent, silent},
+		"term starts during a cut":                    {1, 0, 1, silent, silent},
+		"term starts during a cut that hides a proxy": {1, 0, 0, silent, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScript(3)
+			s, sequence := newScript(3), uint64(1)
 			s.localProxyCount, s.proxyReports = 1, make([][]uint64, test.proxyCount)
 			s.advanceTime(test.connectedDuration)
-			s.setProbeResult(SlotFound)
+			s.answerProbe = func(probe Probe) ProbeResult {
+				require.True(t, probe.NeedsIsolationReport)
+				sequence += test.sequenceStep
+				s.ObserveIsolationReport(s.now, probe.Node, sequence)
+				return SlotFound
+			}
 			s.proxyReports = [][]uint64{test.report}
-			require.Empty(t, s.advanceSilently(5*time.Second, len(silent)), "a standby may still take over")
+			require.Empty(t, s.advanceSilently(longSilenceTimeout, len(silent)), "a standby may still take over")
 			s.now = s.now.Add(time.Second) // A pause discards the reports of all proxies.
-			require.Equal(t, test.expected, s.advanceSilently(7*time.Second, len(silent)))
-			require.Empty(t, s.advanceSilently(time.Minute, len(silent)))
+			require.Equal(t, test.expected, s.advanceSilently(maxHeartbeatGap+tickInterval, len(silent)))
+			require.Empty(t, s.advanceSilently(2*proxyMemory, len(silent)))
 		})
 	}
-}
-
-// This test passes while the bug shows: no proxy reaches nodes 1 and 2, so the expected result is their seal.
-// See journal/bug-cut-off-nodes-never-replaced-with-local-proxy.md.
-func TestKnownBugTermStartedDuringCutNeverSealsWithOnlyLocalProxy(t *testing.T) {
-	s := newScript(3)
-	s.localProxyCount, s.proxyReports = 1, [][]uint64{{1, 2}}
-	s.setProbeResult(SlotFound)
-	require.Empty(t, s.advanceSilently(2*proxyMemory, 2), "the bug is fixed; require the seals of nodes 1 and 2")
-	s.proxyReports = append(s.proxyReports, []uint64{1, 2})
-	require.Equal(t, []uint64{1, 2}, s.advanceSilently(2*time.Second, 2), "a proxy on another machine confirms the loss")
 }

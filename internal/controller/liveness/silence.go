@@ -14,6 +14,8 @@ const (
 	correlationDivisor = 10
 	// A node whose log still grows serves its clients, and is sealed only after maxHeartbeatGap.
 	maxHeartbeatGap = 2300 * time.Millisecond
+	// isolationReportTimeout is below longSilenceTimeout, so that one late ping of a proxy causes no seal.
+	isolationReportTimeout = time.Second
 )
 
 // silenceEvidence is what probes have shown since a node's last heartbeat.
@@ -29,6 +31,25 @@ type silenceEvidence struct {
 	// foundSlot is the last slot that a probe found.
 	foundSlot uint64
 	search    logEndSearch
+	// isolationSequence is that of the node's last cluster.IsolationReport. isolatedAt is when it was last seen to rise,
+	// because the first one that is read may be from an earlier cut.
+	isolationSequence uint64
+	isolatedAt        time.Time
+}
+
+// ObserveIsolationReport records the sequence number of a silent node's cluster.IsolationReport, or 0 if there is none.
+func (d *Detector) ObserveIsolationReport(now time.Time, id, sequence uint64) {
+	if n := d.nodes[id]; n != nil && sequence > n.silence.isolationSequence {
+		if n.silence.isolationSequence > 0 {
+			n.silence.isolatedAt = now
+		}
+		n.silence.isolationSequence = sequence
+	}
+}
+
+// isUnused reports whether silent node n hears no proxy, although proxies are trying to reach it.
+func (d *Detector) isUnused(now time.Time, n *node) bool {
+	return now.Sub(n.silence.isolatedAt) < isolationReportTimeout && d.IsUnreachableForAllProxies(now, n.id)
 }
 
 // ObserveRefusal records that the node's connection has closed, and that a new one was refused at or after dialedAt.
@@ -96,7 +117,7 @@ func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCo
 		if n.isSentinel {
 			sentinelCount++
 		}
-		if n.isSentinel && now.Sub(n.log.foundAt) < longSilenceTimeout && !d.isLossConfirmedByProxies(now, n) {
+		if n.isSentinel && now.Sub(n.log.foundAt) < longSilenceTimeout && !d.isLossConfirmedByProxies(now, n) && !d.isUnused(now, n) {
 			servingCount++
 		}
 	}
