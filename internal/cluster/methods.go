@@ -35,5 +35,5 @@ const (
 	// MethodAnnounce lets the source of an urgent intent prepare while the intent is being recorded. It binds nobody.
 	MethodAnnounce         // ReshapeRequest, Empty
 	MethodGetStorageHealth // Empty, StorageHealth
-	MethodGetController    // Empty, State with only the term and its controller
+	MethodGetState         // WatchRequest, WatchResponse without deltas
 )

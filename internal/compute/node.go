@@ -175,10 +175,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.registerTransferHandlers(handlers)
 	backup.Register(handlers, n.Engine, sqlEngine, reporter)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
-	rpc.HandleInline(handlers, cluster.MethodGetController, func(request rpc.Request, _ *cluster.Empty) {
-		view := n.cluster.GetView()
-		request.Reply(&cluster.State{Term: view.Term, ControllerAddress: view.ControllerAddress, ControllerId: view.ControllerId})
-	})
+	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)
 	rpc.HandleInline(handlers, cluster.MethodGetStorageHealth, func(request rpc.Request, _ *cluster.Empty) {
 		request.Reply(cluster.NewStorageHealth(n.Store))
 	})

@@ -134,19 +134,24 @@ func TestProxyWithoutStorageFindsNewController(t *testing.T) {
 
 func TestProxyWithoutStorageCatchesUpBeyondDeltaHistory(t *testing.T) {
 	const deltaHistoryLength = 256
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		session, version := s.openSession(), s.getView().Version
-		s.proxy.SetCutFromStorage(true)
-		s.proxy.SetTwoWayCuts(s.ListControllers(), true)
-		for moveCount := 0; s.getView().Version < version+deltaHistoryLength+16; moveCount++ {
-			s.move(encodeRoute(0), s.nodes[moveCount%2])
-		}
-		s.proxy.SetTwoWayCuts(s.ListControllers(), false)
-		s.KillNodes()
-		s.requireAmounts(0, 0, 0)
-		time.Sleep(5 * time.Second)
-		session.requireRows("SELECT total FROM counters WHERE id = 0")
-	})
+	for _, isCutFromNodes := range []bool{false, true} {
+		runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+			session, version, others := s.openSession(), s.getView().Version, s.ListControllers()
+			if isCutFromNodes {
+				others = append(others, listNodeProcesses(s.nodes)...)
+			}
+			s.proxy.SetCutFromStorage(true)
+			s.proxy.SetTwoWayCuts(others, true)
+			for moveCount := 0; s.getView().Version < version+deltaHistoryLength+16; moveCount++ {
+				s.move(encodeRoute(0), s.nodes[moveCount%2])
+			}
+			s.proxy.SetTwoWayCuts(s.ListControllers(), false)
+			s.KillNodes()
+			s.requireAmounts(0, 0, 0)
+			time.Sleep(5 * time.Second)
+			session.requireRows("SELECT total FROM counters WHERE id = 0")
+		})
+	}
 }
 
 func TestControllerWithoutStandbyAndProxiesYields(t *testing.T) {
