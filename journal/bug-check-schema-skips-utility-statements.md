@@ -16,6 +16,8 @@ compiles the body with every schema in the path, and runs the schema statements.
 definition, is applied to an empty text. Moving these checks into compilation was rejected: it would refuse stored definitions that work as
 long as the branch does not run.
 
-A query on a table that neither the dump nor a routine creates still cannot be compiled, so only its regular expressions are checked.
+A query on a table that neither the dump nor a routine creates cannot be compiled, because the types of its columns are unknown. The tool at first
+passed it in silence. It prints a warning that names the table, and checks the query's regular expressions and the functions of which Spate has no form.
+The warning alone does not fail the command, since the application may create that table.
 
-`TestConstructsThatFailOnlyWhenTheyRunAreListed` shows it.
+`TestConstructsThatFailOnlyWhenTheyRunAreListed` and `TestQueryOnUnknownTableIsReportedWithItsUnsupportedFunctions` show it.

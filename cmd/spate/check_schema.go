@@ -28,13 +28,21 @@ It restores the schema in memory and needs no cluster. It skips rows and the tex
 			if err != nil {
 				return err
 			}
+			refusalCount := 0
 			for _, problem := range problems {
 				fmt.Println(problem)
+				if !problem.IsUnchecked {
+					refusalCount++
+				}
 			}
-			if len(problems) > 0 {
-				return fmt.Errorf("%s has constructs that would be refused (%d); replace them before restoring", args[0], len(problems))
+			switch {
+			case refusalCount > 0:
+				return fmt.Errorf("%s has constructs that would be refused (%d); replace them before restoring", args[0], refusalCount)
+			case len(problems) > 0:
+				fmt.Println("Spate accepts the rest of this schema.")
+			default:
+				fmt.Println("Spate accepts this schema.")
 			}
-			fmt.Println("Spate accepts this schema.")
 			return nil
 		},
 	}

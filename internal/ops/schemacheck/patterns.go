@@ -32,10 +32,14 @@ func (c *checker) checkPatterns(root *ast.Node) {
 			*text = &ast.Node{Node: &ast.Node_TypeCast{TypeCast: &ast.TypeCast{Arg: oliphant.MakeAConstStrNode("", 0), TypeName: newTextType()}}}
 		}
 		if isConstant(node) {
-			query := &ast.SelectStmt{TargetList: []*ast.Node{oliphant.MakeResTargetNodeWithVal(node, 0)}, Op: ast.SetOperation_SETOP_NONE}
-			c.reportUnsupported(c.executeNode(&ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: query}}))
+			c.reportUnsupported(c.executeNode(newSelect(node)))
 		}
 	})
+}
+
+func newSelect(value *ast.Node) *ast.Node {
+	query := &ast.SelectStmt{TargetList: []*ast.Node{oliphant.MakeResTargetNodeWithVal(value, 0)}, Op: ast.SetOperation_SETOP_NONE}
+	return &ast.Node{Node: &ast.Node_SelectStmt{SelectStmt: query}}
 }
 
 func getLastName(names []*ast.Node) string { return names[len(names)-1].GetString_().GetSval() }

@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"spate/internal/kv"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -99,6 +101,12 @@ func (c *checker) checkRoutine(oid types.OID, body []*ast.Node, creations map[st
 	}
 	for _, err := range c.engine.CompileRoutine(c.ctx, txn, &c.session, oid) {
 		c.reportUnsupported(err)
+		if sqlerr.GetCode(err) == sqlerr.UndefinedTable {
+			c.current.IsUnchecked = true
+			c.report(err)
+			c.current.IsUnchecked = false
+			c.checkFunctionNames(txn, body)
+		}
 	}
 	for _, node := range body {
 		if ddl.IsSchemaStatement(node) && !ddl.IsStandalone(node) && getCreatedRelation(node) == nil {
@@ -106,6 +114,28 @@ func (c *checker) checkRoutine(oid types.OID, body []*ast.Node, creations map[st
 		}
 	}
 	return nil
+}
+
+// checkFunctionNames reports the calls in body that Spate refuses with any arguments. It needs none of the tables.
+func (c *checker) checkFunctionNames(txn kv.Txn, body []*ast.Node) {
+	for _, node := range body {
+		visitSyntax(node, func(message proto.Message) {
+			call, isCall := message.(*ast.FuncCall)
+			if !isCall || !builtin.IsUnimplementedFunction(getLastName(call.Funcname)) {
+				return
+			}
+			// The call is compiled because the dump may define a function of that name.
+			trial := &ast.FuncCall{Funcname: call.Funcname}
+			for range call.Args {
+				trial.Args = append(trial.Args, &ast.Node{Node: &ast.Node_AConst{AConst: &ast.A_Const{Isnull: true}}})
+			}
+			text, err := deparseStatement(newSelect(&ast.Node{Node: &ast.Node_FuncCall{FuncCall: trial}}))
+			if err == nil {
+				_, err = c.engine.Prepare(txn, &c.session, text, nil)
+			}
+			c.reportUnsupported(err)
+		})
+	}
 }
 
 // tryStatement runs a schema statement in txn, and undoes it unless it succeeds and isKept is set.

@@ -33,10 +33,15 @@ type Problem struct {
 	// Subject is the start of the statement.
 	Subject string
 	Err     *sqlerr.Error
+	// IsUnchecked means that Err is no refusal, but has prevented the complete check of a query.
+	IsUnchecked bool
 }
 
 // String returns one line.
 func (p Problem) String() string {
+	if p.IsUnchecked {
+		return fmt.Sprintf("line %d: %s: warning: a query was not fully checked, because %s in the dump", p.Line, p.Subject, p.Err.Message)
+	}
 	return fmt.Sprintf("line %d: %s: %s (SQLSTATE %s)", p.Line, p.Subject, p.Err.Message, p.Err.Code)
 }
 
@@ -64,7 +69,7 @@ func Check(ctx context.Context, dump io.Reader) ([]Problem, error) {
 	for ctx.Err() == nil {
 		statements, line, err := reader.readStatements()
 		if syntaxErr, isSyntaxErr := errors.AsType[*sqlerr.Error](err); isSyntaxErr {
-			c.problems = append(c.problems, Problem{line, "statement", syntaxErr})
+			c.problems = append(c.problems, Problem{Line: line, Subject: "statement", Err: syntaxErr})
 		} else if errors.Is(err, io.EOF) {
 			err = c.checkRoutines()
 			slices.SortStableFunc(c.problems, func(a, b Problem) int { return a.Line - b.Line })

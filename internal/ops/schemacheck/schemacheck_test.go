@@ -78,12 +78,15 @@ func TestConstructsThatFailOnlyWhenTheyRunAreListed(t *testing.T) {
 	assert.Equal(t, expectedLines, actualLines, "%v", problems)
 }
 
-// This test passes while its bug shows. See journal/bug-check-schema-skips-utility-statements.md.
-func TestKnownBugUnknownTableHidesUnsupportedFunction(t *testing.T) {
-	const routine = "CREATE FUNCTION public.f() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM to_tsvector(note) FROM notes; END$$;\n"
-	for dump, expectedCount := range map[string]int{"CREATE TABLE public.notes (note text);\n" + routine: 1, routine: 0} {
-		problems, err := schemacheck.Check(t.Context(), strings.NewReader(dump))
-		require.NoError(t, err)
-		assert.Len(t, problems, expectedCount, dump)
-	}
+func TestQueryOnUnknownTableIsReportedWithItsUnsupportedFunctions(t *testing.T) {
+	const dump = `CREATE FUNCTION public.ts_rank(text) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION public.f() RETURNS void LANGUAGE plpgsql AS $$BEGIN
+PERFORM to_tsvector(note), ts_rank(note), lower(note), count(*), rank() OVER (), nextval('ids'), now(), pg_typeof(note) FROM notes; END$$;
+`
+	problems, err := schemacheck.Check(t.Context(), strings.NewReader(dump))
+	require.NoError(t, err)
+	require.Len(t, problems, 2)
+	assert.Contains(t, problems[0].String(), `not fully checked, because relation "notes" does not exist`)
+	assert.Contains(t, problems[1].String(), "to_tsvector")
+	assert.False(t, problems[1].IsUnchecked)
 }

@@ -72,3 +72,8 @@ func IsPostgresFunction(name string) bool {
 	_, exists := getPostgreSQLSignatures()[name]
 	return exists || len(overloads[name]) > 0
 }
+
+// IsUnimplementedFunction reports whether PostgreSQL has a function called name, and Spate has no form of it.
+func IsUnimplementedFunction(name string) bool {
+	return len(overloads[name]) == 0 && isUnimplemented(name, nil, false)
+}
