@@ -69,11 +69,26 @@ func TestRestoreKeepsExistingRoles(t *testing.T) {
 	})
 }
 
-// This test passes while its bug shows. See journal/bug-restore-refused-after-create-role.md.
-func TestKnownBugRestoreRefusesClusterWithEmptySchema(t *testing.T) {
-	runWithBackup(t, backUpScript(t, "CREATE TABLE seats (id int)"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
-		startSQLClient(t, c).mustRunScript("CREATE SCHEMA monitoring")
+func TestRestoreKeepsExistingSchemas(t *testing.T) {
+	objects := backUpScript(t, "CREATE TABLE seats AS SELECT 7 AS id; CREATE SCHEMA sales; CREATE TABLE sales.orders AS SELECT 8 AS id")
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		client := startSQLClient(t, c)
+		client.mustRunScript(`CREATE ROLE agent; CREATE SCHEMA monitoring AUTHORIZATION agent; CREATE SCHEMA sales AUTHORIZATION agent;
+			ALTER DEFAULT PRIVILEGES IN SCHEMA monitoring GRANT SELECT ON TABLES TO agent; DROP SCHEMA public; CREATE SCHEMA public`)
 		_, err := restorer.Restore(t.Context())
-		require.ErrorContains(t, err, `it has the schema "monitoring"`)
+		require.NoError(t, err)
+		require.Equal(t, "monitoring|t\npublic|f\nsales|f\n", queryText(client,
+			"SELECT nspname, nspowner = 'agent'::regrole FROM pg_namespace WHERE nspname !~ '^(pg|information)_' ORDER BY 1"))
+		client.mustRunScript("CREATE TABLE monitoring.samples (id int)")
+		require.Equal(t, "7|8|t\n", queryText(client, "SELECT *, has_table_privilege('agent', 'monitoring.samples', 'SELECT') FROM seats, sales.orders"))
+	})
+}
+
+// This test passes while its bug shows. See journal/bug-restore-refused-after-create-role.md.
+func TestKnownBugRestoreRefusesClusterWithFunction(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE TABLE seats (id int)"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		startSQLClient(t, c).mustRunScript("CREATE FUNCTION get_one() RETURNS int RETURN 1")
+		_, err := restorer.Restore(t.Context())
+		require.ErrorContains(t, err, `it has the function "get_one"`)
 	})
 }

@@ -10,8 +10,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// catalogMerge combines the catalog of a backup with that of the cluster, which may hold roles and changes to predefined objects.
-// Each value serves one call of buildReservation or buildResult.
+// catalogMerge combines the catalog of a backup with that of the cluster, which may hold roles, schemas and changes to predefined
+// objects. Each value serves one call of buildReservation or buildResult.
 type catalogMerge struct {
 	source, target               *catalog.Catalog
 	sourceObjects, targetObjects map[kv.ObjectID][]byte
@@ -34,7 +34,7 @@ func newCatalogMerge(source, target *kv.Catalog) (m *catalogMerge, err error) {
 	return m, err
 }
 
-// buildReservation returns the catalog for the duration of the import. Neither its roles nor later objects use an ID of the backup.
+// buildReservation returns the catalog for the duration of the import. Neither its objects nor later ones use an ID of the backup.
 func (m *catalogMerge) buildReservation() (map[kv.ObjectID][]byte, error) {
 	reserved, used := m.source.GetAllocations(), m.target.GetAllocations()
 	if used.NextIndexID > keys.FirstUserID {
@@ -45,19 +45,23 @@ func (m *catalogMerge) buildReservation() (map[kv.ObjectID][]byte, error) {
 	return m.buildObjects(nil, reserved, func(oid types.OID) types.OID { return oid + offset })
 }
 
-// buildResult returns the restored catalog. A role of the backup replaces the cluster's role of the same name.
+// buildResult returns the restored catalog. A role or schema of the backup replaces the cluster's of the same name.
 func (m *catalogMerge) buildResult() (map[kv.ObjectID][]byte, error) {
 	allocations, used := m.source.GetAllocations(), m.target.GetAllocations()
 	allocations.NextOID, allocations.NextIndexID, allocations.NextGroupID = used.NextOID, used.NextIndexID, used.NextGroupID
 	return m.buildObjects(m.sourceObjects, allocations, func(oid types.OID) types.OID {
-		if restored := m.source.FindRole(m.target.GetRoleName(oid)); restored != nil {
+		if schema, isSchema := m.target.GetObject(oid).(*catalog.Schema); isSchema {
+			if restored := m.source.FindSchema(schema.Name); restored != nil {
+				return restored.OID
+			}
+		} else if restored := m.source.FindRole(m.target.GetRoleName(oid)); restored != nil {
 			return restored.OID
 		}
 		return oid
 	})
 }
 
-// buildObjects returns the objects of the cluster, overridden by restored and allocations. convertOID maps the OID of a role
+// buildObjects returns the objects of the cluster, overridden by restored and allocations. convertOID maps the OID of an object
 // that is not predefined.
 func (m *catalogMerge) buildObjects(
 	restored map[kv.ObjectID][]byte, allocations *catalog.Allocations, convertOID func(types.OID) types.OID,
@@ -65,12 +69,12 @@ func (m *catalogMerge) buildObjects(
 	objects = map[kv.ObjectID][]byte{}
 	for _, object := range catalog.List[catalog.Object](m.target) {
 		header := object.GetHeader()
-		if _, isRole := object.(*catalog.Role); !isRole && header.OID >= catalog.FirstUserOID {
+		if !canRenumber(object) && header.OID >= catalog.FirstUserOID {
 			return nil, fmt.Errorf("the cluster is not new: it has the %s %q; drop that and run the restore again", object.GetKind(), header.Name)
 		} else if m.targetObjects[header.GetObjectID()] == nil || header.OID == catalog.PublicSchemaOID && allocations.PublicDropped {
 			continue
 		}
-		for _, oid := range listRoleOIDs(object) {
+		for _, oid := range listOIDFields(object) {
 			if *oid >= catalog.FirstUserOID {
 				*oid = convertOID(*oid)
 			}
@@ -84,8 +88,14 @@ func (m *catalogMerge) buildObjects(
 	return objects, err
 }
 
-// listRoleOIDs returns the fields of a role or a predefined object that can hold the OID of a role.
-func listRoleOIDs(object catalog.Object) []*types.OID {
+func canRenumber(object catalog.Object) bool {
+	_, isRole := object.(*catalog.Role)
+	schema, isSchema := object.(*catalog.Schema)
+	return isRole || isSchema && schema.Session == nil && (schema.Database == 0 || schema.Database == catalog.DatabaseOID)
+}
+
+// listOIDFields returns the fields of a role, a schema or a predefined object that can hold the OID of a role or a schema.
+func listOIDFields(object catalog.Object) []*types.OID {
 	header := object.GetHeader()
 	oids := []*types.OID{&header.OID, &header.Owner}
 	addGrants := func(grants catalog.Grants) {
@@ -98,7 +108,8 @@ func listRoleOIDs(object catalog.Object) []*types.OID {
 		for index := range role.Memberships {
 			oids = append(oids, &role.Memberships[index].Role)
 		}
-		for _, defaults := range role.DefaultPrivileges {
+		for index, defaults := range role.DefaultPrivileges {
+			oids = append(oids, &role.DefaultPrivileges[index].Schema)
 			addGrants(defaults.Grants)
 		}
 	}

@@ -235,7 +235,7 @@ func (c *Client) loadChunks(ctx context.Context, conn *connection, manifest *Man
 			defer cancel()
 			chunk, err := readObject(readCtx, c.Store, getChunkName(manifest.Id, index))
 			if err == nil {
-				err = conn.runImportStep(groupCtx, methodWriteChunk, &Request{Id: manifest.Id, Chunk: chunk})
+				err = conn.importChunk(groupCtx, manifest.Id, chunk)
 			}
 			if err == nil {
 				mu.Lock()
@@ -250,6 +250,16 @@ func (c *Client) loadChunks(ctx context.Context, conn *connection, manifest *Man
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+func (c *connection) importChunk(ctx context.Context, id string, chunk []byte) error {
+	parts, err := splitChunk(chunk)
+	for _, part := range parts {
+		if err := c.runImportStep(ctx, methodWriteChunk, &Request{Id: id, Chunk: part}); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 func (c *connection) runImportStep(ctx context.Context, method rpc.Method, request *Request) error {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// chunkBytes keeps the transaction that restores a chunk small on a node with little memory.
+	// chunkBytes keeps the buffers of an export small on a node with little memory.
 	chunkBytes = 2 << 20
 	// An export whose command reads nothing for readerTimeout ends, so that its old versions can be discarded.
 	readerTimeout = 2 * time.Minute

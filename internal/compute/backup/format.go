@@ -46,6 +46,25 @@ func decodeChunk(data []byte) (*Chunk, error) {
 	return chunk, err
 }
 
+// splitChunk divides an encoded chunk into encoded parts, each of which takes about maxPartMemoryBytes in a transaction.
+func splitChunk(data []byte) (parts [][]byte, err error) {
+	// entryOverheadBytes covers the lock, the mutation and the log record of an entry.
+	const maxPartMemoryBytes, entryOverheadBytes = 1 << 20, 256
+	chunk, err := decodeChunk(data)
+	if err != nil {
+		return nil, err
+	}
+	start, memoryBytes := 0, 0
+	for index, key := range chunk.Keys {
+		memoryBytes += len(key) + len(chunk.Values[index]) + entryOverheadBytes
+		if end := index + 1; memoryBytes >= maxPartMemoryBytes || end == len(chunk.Keys) {
+			parts = append(parts, encodeChunk(&Chunk{Keys: chunk.Keys[start:end], Values: chunk.Values[start:end]}))
+			start, memoryBytes = end, 0
+		}
+	}
+	return parts, nil
+}
+
 func readObject(ctx context.Context, store objstore.Store, name string) ([]byte, error) {
 	data, _, err := store.Get(ctx, name)
 	if err != nil {
