@@ -85,7 +85,7 @@ type decision struct {
 func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	d := decision{Autoscaler: a, Demand: demand, horizon: demand.StartTime + batchInterval}
 	d.present = a.recordDemand(now, demand)
-	addedRate := a.recent.estimateAddedRate(d.horizon)
+	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon)
 	d.ExpectedGrowth = 1 + addedRate/d.present.requestRate
 	if count := demand.PinnedCount; count > 0 {
 		a.floor = a.config.MinNodes
@@ -118,7 +118,8 @@ func (d *decision) estimateRequestCost() float64 {
 	loadShare := d.present.load / (d.nodeLoad * float64(d.NodeCount-d.StartingCount))
 	if 3*loadShare < 1 && d.ExpectedGrowth > 2 {
 		// The estimated cost is proportional to the share of CPU time, which is the square root of that of load.
-		return max(cost*min(math.Sqrt(0.5/loadShare), 2), load.AssumedRequestCost.Seconds())
+		// The first slope of a ramp can be too low by less than hysteresisRatio, which no later decision corrects.
+		return max(cost*min(math.Sqrt(0.5/loadShare), 2), hysteresisRatio*load.AssumedRequestCost.Seconds())
 	}
 	return cost
 }

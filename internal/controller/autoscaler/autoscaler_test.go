@@ -100,3 +100,23 @@ func TestEndOfLongOutageIsNotExtrapolated(t *testing.T) {
 	})
 	require.Equal(t, 40, slices.Max(counts))
 }
+
+// This is the spike of e2e.TestAutoscalerGrowsAndShrinks with a fixed cost of a request, so both bounds can be exact.
+func TestSpikeGrowsClusterInProportionAndShrinksIt(t *testing.T) {
+	const requestCost, baseRate, peakRate = 80e-6, 300, 12_000
+	start, count, peakCount := time.Unix(0, 0), 4, 0
+	autoscaler := New(start, Config{MinNodes: 4, MaxNodes: 100, TargetUtilization: 0.08, ScaleInDelay: 8 * time.Second}, nil)
+	for elapsed := time.Duration(0); elapsed < 50*time.Second; elapsed += DecisionInterval {
+		rate := float64(baseRate)
+		if elapsed < 38*time.Second {
+			rate += (peakRate - baseRate) * min(max(elapsed.Seconds()-3, 0)/15, 1)
+		}
+		bounds := autoscaler.Decide(start.Add(elapsed), Demand{
+			OfferedLoad: rate * requestCost, RequestRate: rate, CompletionRate: rate, CoresPerNode: 1, NodeCount: count, StartTime: 200 * time.Millisecond,
+		})
+		count = min(max(count, bounds.Floor), bounds.Ceiling)
+		peakCount = max(peakCount, count)
+	}
+	require.InDelta(t, 14, peakCount, 2)
+	require.Equal(t, 4, count)
+}

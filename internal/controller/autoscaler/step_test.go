@@ -73,7 +73,7 @@ func TestRampOnNearlyIdleNodesIsNotUnderpriced(t *testing.T) {
 			CoresPerNode: 2, NodeCount: count, StartingCount: count - 4, StartTime: 10 * time.Second,
 		}).Floor
 	}
-	require.InDelta(t, 11, count, 1)
+	require.InDelta(t, 12, count, 1)
 }
 
 // Clients start just after a bulk load, whose few requests took most of a core.
@@ -84,5 +84,18 @@ func TestRiseIsNotPricedAtCostOfEarlierBulkLoad(t *testing.T) {
 		rate := min(40*math.Pow(4, max(0, 10*(elapsed.Seconds()-7))), 3000)
 		demand := Demand{OfferedLoad: 0.7, RequestRate: rate, CoresPerNode: 1, NodeCount: 4, StartTime: 200 * time.Millisecond}
 		require.Equal(t, 4, autoscaler.Decide(start.Add(elapsed), demand).Floor, elapsed)
+	}
+}
+
+// 900 clients log in, and then reach their rate within a second. Nodes that start at once cannot be cancelled.
+func TestShortRiseIsNotExtrapolatedFarIfNodesStartQuickly(t *testing.T) {
+	start, count := time.Unix(0, 0), 4
+	autoscaler := New(start, defaultConfig, nil)
+	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += DecisionInterval {
+		rate := min(1400+12_000*max(elapsed.Seconds()-10, 0), 10_000)
+		count = autoscaler.Decide(start.Add(elapsed), Demand{
+			OfferedLoad: 30e-6 * rate, RequestRate: rate, CompletionRate: rate, CoresPerNode: 1, NodeCount: count, StartTime: 300 * time.Millisecond,
+		}).Floor
+		require.LessOrEqual(t, count, 5, elapsed)
 	}
 }

@@ -60,19 +60,22 @@ func (h History) hasBacklog() bool {
 	return h.getMeanRate() < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
 }
 
-// estimateAddedRate returns the arrivals per second that the trend adds within horizon.
-func (h History) estimateAddedRate(horizon time.Duration) float64 {
+// estimateAddedRate returns the arrivals per second that the trend adds within horizon. A trend is extrapolated no further
+// than it has been observed, or than minHorizon.
+func (h History) estimateAddedRate(minHorizon, horizon time.Duration) float64 {
 	if !h.hasBaseline() || h.hasBacklog() {
 		return 0
 	}
 	var slope float64
+	var observedTime time.Duration
 	baselineRate := h.getBaselineRate()
 	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
 		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
 		if shorter := h.estimateSlope(window/trendBucketCount, baselineRate); shorter > trendBucketCount*slope {
-			slope = shorter
+			slope, observedTime = shorter, window
 		}
 	}
+	horizon = min(horizon, max(minHorizon, observedTime))
 	return min(min(slope, h.getMaxSlope())*horizon.Seconds(), maxRateGrowth*baselineRate)
 }
 

@@ -1,0 +1,12 @@
+# The start of 900 clients grew the cluster to its maximum
+
+Seen by an independent tester (a model): 16 one-core nodes for a steady load of about one core. It repeats with `pgbench -c900 -b select-only@9 -b simple-update@1`.
+
+**Cause.** The rate took most of a second to reach 9,000 requests/s, which looks like the onset of a ramp. That slope was extended over 3 s more than the start
+time, to 51,000 requests/s, and priced at the assumed cost. Such starts are cancelled after 2 s, but local nodes are serving by then, and stay for the scale-in delay.
+
+**Fix.** A trend is extended no further than the window in which it was observed, or than twice the start time. Nothing changes for nodes that take 3 s or more to start.
+
+**Cost.** With fast starts, the first seconds of a real ramp get their nodes in smaller batches.
+
+**Test.** `TestShortRiseIsNotExtrapolatedFarIfNodesStartQuickly`.
