@@ -2,7 +2,9 @@ package onsale
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"spate/internal/bench/pgclient"
@@ -16,8 +18,8 @@ const (
 	customersPerScan = 1024
 )
 
-// Check compares the history of all runs since Load with the database, which must be quiescent.
-// It returns an error if the check cannot be done, and otherwise the verdict.
+// Check compares the history of all runs since Load with the database.
+// It returns an error if the check cannot be done or the database is not quiescent, and otherwise the verdict.
 func Check(ctx context.Context, config Config) (*check.Report, error) {
 	manifests, err := readManifests(config.HistoryDirectory)
 	if err != nil {
@@ -33,7 +35,25 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 	if !config.BackupTime.IsZero() {
 		discardRepliesAfter(requests, config.BackupTime.Add(-config.ClockSkew).UnixNano())
 	}
-	dataset := manifests[0].Dataset
+	return confirmViolations(func() (*check.Report, error) { return checkState(ctx, config, manifests[0].Dataset, requests) })
+}
+
+var errNotQuiescent = errors.New("two scans of the database disagree; if a request that timed out was still running, repeat the check")
+
+// confirmViolations repeats a scan that finds violations. It spans many transactions, so a commit meanwhile would look partial.
+func confirmViolations(scan func() (*check.Report, error)) (*check.Report, error) {
+	first, err := scan()
+	if err != nil || first.Passed() {
+		return first, err
+	}
+	hasSameCount := func(a, b *check.Violations) bool { return a.Count == b.Count }
+	if second, err := scan(); err == nil && !maps.EqualFunc(first.Violations, second.Violations, hasSameCount) {
+		return nil, fmt.Errorf("%w; the first found:\n%s", errNotQuiescent, first)
+	}
+	return first, nil
+}
+
+func checkState(ctx context.Context, config Config, dataset *Dataset, requests []sales.Request) (*check.Report, error) {
 	checker, err := sales.NewChecker(dataset, requests, config.ClockSkew)
 	if err != nil {
 		return nil, err

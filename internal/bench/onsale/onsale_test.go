@@ -251,3 +251,18 @@ func TestRunNeedsEveryShardFilled(t *testing.T) {
 	_, err := readDataset(t.Context(), config.Endpoints)
 	require.NoError(t, err)
 }
+
+func TestViolationThatSecondScanLacksIsAnErrorAndNoVerdict(t *testing.T) {
+	for failingScanCount, expectedErr := range []error{nil, errNotQuiescent, nil} {
+		scanCount := 0
+		report, err := confirmViolations(func() (*check.Report, error) {
+			report := &check.Report{}
+			if scanCount++; scanCount <= failingScanCount {
+				report.Addf(sales.RuleAtomicity, "scan_count=%d", scanCount)
+			}
+			return report, nil
+		})
+		require.ErrorIs(t, err, expectedErr)
+		require.Equal(t, failingScanCount == 0, err == nil && report.Passed())
+	}
+}
