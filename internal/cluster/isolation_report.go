@@ -3,8 +3,6 @@ package cluster
 import (
 	"context"
 	"strconv"
-
-	"spate/internal/objstore"
 )
 
 // getIsolationReportName returns false unless node is a sentinel. The name holds its index among them, so there are at most
@@ -17,7 +15,7 @@ func (s *State) getIsolationReportName(node uint64) (name string, isSentinel boo
 // WriteIsolationReport stores report if its node is a sentinel.
 func (c *Client) WriteIsolationReport(ctx context.Context, report *IsolationReport) (err error) {
 	if name, isSentinel := c.GetView().getIsolationReportName(report.Node); isSentinel {
-		_, err = c.store.Put(ctx, name, encodeObject(name, report), objstore.Condition{})
+		err = WriteObject(ctx, c.store, name, report)
 	}
 	return err
 }
@@ -26,7 +24,7 @@ func (c *Client) WriteIsolationReport(ctx context.Context, report *IsolationRepo
 func (c *Client) ReadIsolationSequence(ctx context.Context, node uint64) uint64 {
 	if name, isSentinel := c.GetView().getIsolationReportName(node); isSentinel {
 		report := &IsolationReport{}
-		if _, err := readObject(ctx, c.store, name, report); err == nil && report.Node == node {
+		if ReadObject(ctx, c.store, name, report) == nil && report.Node == node {
 			return report.Sequence
 		}
 	}

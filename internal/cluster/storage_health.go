@@ -73,6 +73,14 @@ func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 	return chosen
 }
 
+// ProbeStorageHealth returns the client's own condition after a write.
+func (c *Client) ProbeStorageHealth(ctx context.Context) *StorageHealth {
+	ctx, cancel := context.WithTimeout(ctx, storageSampleTimeout)
+	defer cancel()
+	_, _ = c.store.Put(ctx, objstore.ProbePrefix+"health", []byte{0}, objstore.Condition{}) // the store records a failure
+	return NewStorageHealth(c.store)
+}
+
 // MaxSentinelCount bounds the nodes that write slots only as evidence, so that a slow store gets little extra load.
 const MaxSentinelCount = 8
 

@@ -136,3 +136,15 @@ func DeleteOldSnapshots(ctx context.Context, store objstore.Store) error {
 	}
 	return store.Delete(ctx, names)
 }
+
+// WriteObject stores message under name, with a checksum.
+func WriteObject(ctx context.Context, store objstore.Store, name string, message rpc.Message) error {
+	_, err := store.Put(ctx, name, encodeObject(name, message), objstore.Condition{})
+	return err
+}
+
+// ReadObject decodes what WriteObject has stored under name.
+func ReadObject(ctx context.Context, store objstore.Store, name string, message rpc.Message) error {
+	_, err := readObject(ctx, store, name, message)
+	return err
+}

@@ -317,6 +317,8 @@ type Status struct {
 	LoadHistory []*LoadPoint `protobuf:"bytes,14,rep,name=load_history,json=loadHistory,proto3" json:"load_history,omitempty"`
 	// Partitions whose owner is unreachable, or has not received them in time.
 	UnservedPartitionCount uint32 `protobuf:"varint,15,opt,name=unserved_partition_count,json=unservedPartitionCount,proto3" json:"unserved_partition_count,omitempty"`
+	// The controller has just become active, so nodes and proxies may not have reported to it yet.
+	IsTermNew bool `protobuf:"varint,16,opt,name=is_term_new,json=isTermNew,proto3" json:"is_term_new,omitempty"`
 	// The sum over the processes that the active controller and its predecessors have heard from, ended ones included.
 	Usage         *cluster.Usage       `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	NodeFloors    []*cluster.NodeFloor `protobuf:"bytes,40,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
@@ -457,6 +459,13 @@ func (x *Status) GetUnservedPartitionCount() uint32 {
 		return x.UnservedPartitionCount
 	}
 	return 0
+}
+
+func (x *Status) GetIsTermNew() bool {
+	if x != nil {
+		return x.IsTermNew
+	}
+	return false
 }
 
 func (x *Status) GetUsage() *cluster.Usage {
@@ -1233,7 +1242,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12\x1b\n" +
-	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xa9\x06\n" +
+	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xc9\x06\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1250,7 +1259,8 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x13starting_node_count\x18\f \x01(\rR\x11startingNodeCount\x128\n" +
 	"\tdecisions\x18\r \x03(\v2\x1a.spate.controller.DecisionR\tdecisions\x12>\n" +
 	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x128\n" +
-	"\x18unserved_partition_count\x18\x0f \x01(\rR\x16unservedPartitionCount\x12*\n" +
+	"\x18unserved_partition_count\x18\x0f \x01(\rR\x16unservedPartitionCount\x12\x1e\n" +
+	"\vis_term_new\x18\x10 \x01(\bR\tisTermNew\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
 	"nodeFloors\"\xb6\x03\n" +

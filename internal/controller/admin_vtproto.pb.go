@@ -122,6 +122,7 @@ func (m *Status) CloneVT() *Status {
 	r.PinnedNodeCount = m.PinnedNodeCount
 	r.StartingNodeCount = m.StartingNodeCount
 	r.UnservedPartitionCount = m.UnservedPartitionCount
+	r.IsTermNew = m.IsTermNew
 	r.Usage = m.Usage.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
@@ -709,6 +710,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.IsTermNew {
+		i--
+		if m.IsTermNew {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UnservedPartitionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnservedPartitionCount))
@@ -1617,6 +1630,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.UnservedPartitionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnservedPartitionCount))
+	}
+	if m.IsTermNew {
+		n += 3
 	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
@@ -2934,6 +2950,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTermNew", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTermNew = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)

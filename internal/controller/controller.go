@@ -124,6 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		p.witness = witness.NewServer(p.random.Uint64(), cmp.Or(config.WitnessAddress, listener.Addr().String()), p.getHost(), p.client.GetView, p.ReadClock)
 		background.Go(func() { p.runWitness(ctx) })
 	}
+	p.loadUsage(ctx)
 	for s := newStandby(p); ctx.Err() == nil; {
 		if err := p.runAsLeader(ctx, s.waitForTakeover(ctx)); ctx.Err() == nil {
 			p.Logger.Info("controller is a standby", "cause", err)

@@ -399,8 +399,7 @@ func (c *testCluster) injectFailure(random *rand.Rand, view *cluster.View, nodes
 	}
 }
 
-// This test passes while its bug shows. See journal/bug-k20-commit-counters-fall-after-takeover.md.
-func TestKnownBugUsageOfEndedNodesIsLostWithAllControllers(t *testing.T) {
+func TestUsageOfEndedNodesSurvivesAllControllers(t *testing.T) {
 	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
 		c.getInstance(c.getOwner(0)).kill()
@@ -411,6 +410,7 @@ func TestKnownBugUsageOfEndedNodesIsLostWithAllControllers(t *testing.T) {
 		}
 		c.startController()
 		time.Sleep(5 * time.Second)
-		require.Less(t, c.getStatus().Usage.MultiNodeCommits, before.MultiNodeCommits)
+		require.Positive(t, before.MultiNodeCommits)
+		require.Equal(t, before.MultiNodeCommits, c.getStatus().Usage.MultiNodeCommits)
 	})
 }

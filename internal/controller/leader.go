@@ -38,6 +38,7 @@ type leader struct {
 	*process
 	ctx            context.Context
 	term           uint64
+	electedAt      time.Time
 	writer         *cluster.Writer
 	sealStore      sealStore
 	recovery       *recovery.Service
@@ -80,7 +81,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 	ctx, stepDown := context.WithCancelCause(ctx)
 	defer stepDown(nil)
 	l := &leader{
-		process: p, ctx: ctx, term: view.Term, writer: writer, monitor: newMonitor(time.Now(), view),
+		process: p, ctx: ctx, term: view.Term, electedAt: time.Now(), writer: writer, monitor: newMonitor(time.Now(), view),
 		recovery: recovery.NewService(p.Store, p.pool, p.client.GetView), tracker: allocator.NewTracker(p.Policy.GetAllocatorConfig()),
 		edits: make(chan pendingEdit), alarm: make(chan struct{}, 1),
 		loadReports: make(chan loadReport, loadReportQueueLength),
@@ -103,7 +104,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
 		l.runLoadReports, l.runChallengeResponses, l.runWitnessKeeper, l.runExitedInstanceDeletion,
-		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter,
+		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter, l.runUsageWrites,
 	} {
 		l.background.Go(run)
 	}

@@ -140,7 +140,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		Controllers: append([]*ProcessStatus{self}, l.monitor.listProcesses(l.monitor.standbys, false)...),
 		Proxies:     l.monitor.listProcesses(l.monitor.proxies, true),
 		MinNodes:    uint32(l.Policy.MinNodes), MaxNodes: uint32(l.Policy.MaxNodes), PinnedNodeCount: view.PinnedNodeCount,
-		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.usage.getTotal(),
+		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.usage.getTotal(), IsTermNew: time.Since(l.electedAt) < processTimeout,
 	}
 	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
 	for _, node := range view.Nodes {

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/latency"
 	"spate/internal/cluster"
 )
@@ -16,6 +18,30 @@ const (
 	latencyWindowPoints = 5
 	maxPointInterval    = 3 * time.Second
 )
+
+// usageName is the object that holds a UsageSnapshot for a controller that has no predecessor to copy one from.
+const usageName = "cluster/usage"
+
+// loadUsage leaves the totals at 0 if they cannot be read, because a controller must start without them too.
+func (p *process) loadUsage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	snapshot := &UsageSnapshot{}
+	if cluster.ReadObject(ctx, p.Store, usageName, snapshot) == nil {
+		p.usage.restoreSnapshot(snapshot)
+	}
+}
+
+// runUsageWrites stores the totals after each second with commits. An idle cluster writes nothing.
+func (l *leader) runUsageWrites() {
+	for storedCount := uint64(0); ctxtime.Sleep(l.ctx, time.Second); {
+		total := l.usage.getTotal()
+		count := total.SingleNodeCommits + total.MultiNodeCommits
+		if count > storedCount && l.isTermConfirmed() && cluster.WriteObject(l.ctx, l.Store, usageName, l.usage.takeSnapshot()) == nil {
+			storedCount = count
+		}
+	}
+}
 
 // usageSource identifies a compute node by its ID, or else a process.
 type usageSource struct {

@@ -123,14 +123,12 @@ func moveToNodes(t *testing.T, client *admin.Client, targets []admin.Node, shows
 		}
 	}
 	var group errgroup.Group
-	for targetIndex, target := range targets {
-		node, err := strconv.ParseUint(target.ID, 10, 64)
+	for index, partition := range partitions[:movedPartitionCount] {
+		node, err := strconv.ParseUint(targets[index%len(targets)].ID, 10, 64)
 		require.NoError(t, err)
-		command := admin.Command{Node: node}
-		for index := targetIndex; index < movedPartitionCount; index += len(targets) {
-			command.Partitions = append(command.Partitions, partitions[index].ID)
-		}
-		group.Go(func() error { return client.Run(t.Context(), "move", command) })
+		group.Go(func() error {
+			return client.Run(t.Context(), "move", admin.Command{Partition: partition.ID, Node: node})
+		})
 	}
 	require.NoError(t, group.Wait())
 	return partitions[:movedPartitionCount]

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"spate/internal/engine/recovery"
 	"spate/internal/engine/wal"
@@ -19,17 +20,21 @@ import (
 	"spate/internal/ops/admin"
 )
 
-// startAdminServer returns a function that fetches the body of /readyz.
-func (s *scenario) startAdminServer(t *testing.T) (fetchHealth func() string) {
+func (s *scenario) startAdminTransport(t *testing.T) *http.Transport {
 	operator := s.NewProcess("operator")
 	listener, err := operator.Listen(":0")
 	require.NoError(t, err)
 	go func() {
 		_ = admin.NewServer(s.ctx, objstore.NewReliable(operator.Store), operator, "token").Serve(s.ctx, listener)
 	}()
-	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+	return &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return operator.Dial(ctx, listener.Addr().String())
 	}}
+}
+
+// startAdminServer returns a function that fetches the body of /readyz.
+func (s *scenario) startAdminServer(t *testing.T) (fetchHealth func() string) {
+	transport := s.startAdminTransport(t)
 	return func() string {
 		request, err := http.NewRequestWithContext(s.ctx, http.MethodGet, "http://operator/readyz", nil)
 		require.NoError(t, err)
@@ -60,6 +65,57 @@ func TestFullStoreIsNamedByHealthAndSealsNoNode(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.Zero(t, s.getView().Counters.GetSeals())
 		require.NotContains(t, fetchHealth(), "storage")
+	})
+}
+
+func TestFullStoreIsNamedByHealthAfterRestart(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		for _, controller := range s.ListControllers() {
+			controller.Kill(false)
+		}
+		s.KillNodes()
+		freedAt := time.Now().Add(10 * time.Second)
+		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+			if request.Operation == objstore.OpPut && time.Now().Before(freedAt) {
+				return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
+			}
+			return nil
+		})
+		s.StartController()
+		fetchHealth := s.startAdminServer(t)
+		require.Contains(t, fetchHealth(), "down: object storage is full")
+		time.Sleep(30 * time.Second)
+		require.NotContains(t, fetchHealth(), "storage")
+	})
+}
+
+func TestHealthPassesDuringTakeover(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			s.StartProxy()
+			fetchHealth := s.startAdminServer(t)
+			time.Sleep(2 * time.Second)
+			s.getActiveController().Kill(isSilent)
+			for start := time.Now(); time.Since(start) < 3*time.Second; {
+				require.Equal(t, "ok\n", fetchHealth())
+			}
+		})
+	}
+}
+
+func TestConcurrentAdminCommandsAreNotRefused(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		client := &admin.Client{URL: "http://operator", Token: "token", HTTP: &http.Client{Transport: s.startAdminTransport(t)}}
+		for _, controller := range s.ListControllers() {
+			controller.Kill(false)
+		}
+		var commands errgroup.Group
+		for range 500 {
+			commands.Go(func() error { return client.Run(s.ctx, "scale", admin.Command{NodeCount: 3}) })
+		}
+		time.Sleep(4 * time.Second)
+		s.StartController()
+		require.NoError(t, commands.Wait())
 	})
 }
 

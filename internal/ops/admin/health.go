@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
 	"spate/internal/controller"
 	"spate/internal/ops/metrics"
@@ -71,15 +72,33 @@ func (s *Server) observeCluster(ctx context.Context) observation {
 			o.storage = s.state.FetchStorageHealth(ctx)
 		}
 	})
-	if source, err := s.Controller.GetStatus(ctx); err == nil {
-		o.source = source
-	}
+	o.source = s.fetchCompleteStatus(ctx)
 	probes.Wait()
+	if o.source == nil && o.storageErr == nil && !o.storage.IsBlocking() {
+		// On a full store no controller becomes active, so no node starts that could report it.
+		if storage := s.state.ProbeStorageHealth(context.WithoutCancel(ctx)); storage.Condition == cluster.StorageHealth_FULL {
+			o.storage = storage
+		}
+	}
 	if s.ListOtherNodes != nil {
 		o.otherNodes = s.ListOtherNodes()
 	}
 	s.timeline.record(o)
 	return o
+}
+
+// fetchCompleteStatus lets the nodes and proxies report to a new controller. It returns nil if no controller answers.
+func (s *Server) fetchCompleteStatus(ctx context.Context) (latest *controller.Status) {
+	for {
+		source, err := s.Controller.GetStatus(ctx)
+		if err != nil {
+			return latest
+		}
+		latest = source
+		if !source.IsTermNew || source.UnservedPartitionCount == 0 && len(source.Proxies) > 0 || !ctxtime.Sleep(ctx, cluster.HeartbeatInterval) {
+			return latest
+		}
+	}
 }
 
 func (o observation) getHealth() Health {

@@ -100,6 +100,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		timeout := readTimeout
 		if request.Method == http.MethodPost {
 			timeout = commandTimeout
+			metrics.ReleaseRequestLimit(request)
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()

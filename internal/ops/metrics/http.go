@@ -64,6 +64,11 @@ func Listen(address string, tlsConfig *tls.Config) (net.Listener, error) {
 	return listener, err
 }
 
+type releaseKey struct{}
+
+// ReleaseRequestLimit stops counting a request of Serve toward maxActiveRequests, because it waits for another process.
+func ReleaseRequestLimit(request *http.Request) { request.Context().Value(releaseKey{}).(func())() }
+
 // limitRequests queues the requests beyond maxActiveRequests, and refuses them after maxQueueDuration.
 func limitRequests(next http.Handler) http.Handler {
 	active := make(chan struct{}, maxActiveRequests)
@@ -73,7 +78,7 @@ func limitRequests(next http.Handler) http.Handler {
 			release := sync.OnceFunc(func() { <-active })
 			defer time.AfterFunc(maxActiveDuration, release).Stop()
 			defer release()
-			next.ServeHTTP(writer, request)
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), releaseKey{}, release)))
 		case <-time.After(maxQueueDuration):
 			http.Error(writer, "too many concurrent requests", http.StatusServiceUnavailable)
 		}
