@@ -137,6 +137,7 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 		}
 		value, isResolved := s.resolveFilteredKey(key)
 		if !isResolved {
+			s.collectHistoryMisses()
 			break
 		}
 		s.lastKey = key
@@ -157,6 +158,18 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 		ok = s.advance()
 	}
 	return scanMissed
+}
+
+// collectHistoryMisses follows a miss of the current key's history, and adds those of the next keys. An old snapshot would
+// otherwise wait for storage once per row.
+func (s *scan) collectHistoryMisses() {
+	const maxKeyCount = 64
+	read := s.read
+	uncertain, commit, proposal := read.Uncertain, read.NewestCommit, read.NewestProposal
+	for count := 0; count < maxKeyCount && !s.partition.store.IsFetchFull(read) && s.advance() && s.findKey() != nil; count++ {
+		s.resolveKey()
+	}
+	read.Uncertain, read.NewestCommit, read.NewestProposal = uncertain, commit, proposal
 }
 
 // visitPlainRows continues a forward scan within the block of the current key, without merging, while no other layer
