@@ -45,12 +45,12 @@ func TestScaleInWaitsForTransactionsOfCoordinator(t *testing.T) {
 				require.NoError(t, s.Admin.Scale(s.ctx, 3))
 				s.waitForState(coordinator, cluster.NodeState_DRAINING)
 				time.Sleep(idleTime)
+				isAbandoned := idleTime > time.Minute
+				require.Equal(t, isAbandoned, s.getView().IsFenced(coordinator.ID))
 				_, err := s.client.runScript("SELECT * FROM counters; COMMIT")
-				if idleTime < time.Minute {
-					require.NoError(t, err)
+				require.NoError(t, err) // an abandoned transaction continues on another node
+				if !isAbandoned {
 					s.waitForState(coordinator, cluster.NodeState_RECOVERED)
-				} else {
-					require.Equal(t, "40001", getSQLState(err))
 				}
 			})
 		})
