@@ -14,7 +14,7 @@ find them, each ran 100 sessions against e172df4, which has those bugs.
 | `rewrites` | 81 | Counts of volatile calls; an ungrouped column |
 | `references` | 1 | The turn of a `NO ACTION` check |
 
-They also found new bugs in [`MERGE`](bug-merge-counts-row-that-trigger-skipped.md), [abbreviations](bug-changing-abbreviation-gives-other-time.md)
+They also found new bugs in [`MERGE`](bug-merge-counts-suppressed-update-as-change.md), [abbreviations](bug-changing-abbreviation-gives-other-time.md)
 and [grouping](bug-grouped-field-of-whole-row-rejected.md), and two [open differences](bug-remaining-sql-differences.md). Bugs that need
 concurrent sessions or faults are beyond them.
 
@@ -22,7 +22,8 @@ The grammars avoid these cases, in which PostgreSQL's answer follows from its im
 
 - PostgreSQL evaluates a volatile operand of `IN` once per column in the list, and a volatile output beside a set-returning function once
   more per set.
-- It checks all foreign keys of a row that two referential actions have updated, and can fail before a third action repairs the row.
+- It checks a row that a referential action has updated, and can fail before another action repairs or deletes that row.
 - A prepared statement keeps working after its domain is renamed.
 - In Dublin, `date_add` takes `GMT` for a zone with summer time.
-- It drops a column that only the alias list of a view's join names. Spate gives `2BP01`.
+
+An eighth grammar, `own_writes`, found [a difference in locking clauses](bug-lock-returns-row-changed-by-with-query.md).

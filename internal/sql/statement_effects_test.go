@@ -324,3 +324,51 @@ func TestCaselessOverloadsAreRefused(t *testing.T) {
 	}
 	assert.Equal(t, []string{"0|0|A"}, c.mustRun(t, "SELECT strpos('A'::text, word), pg_catalog.strpos('A', word), translate('A', 'a', word) FROM words"))
 }
+
+func TestCallOmitsVoidParameters(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE FUNCTION add_one(int) RETURNS int RETURN $1 + 1")
+	txn := c.begin()
+	defer txn.Rollback()
+	statement, err := c.engine.Prepare(txn, &c.session, "SELECT * FROM add_one($1, $2) AS result", []types.OID{types.Void.OID, types.Int4.OID})
+	require.NoError(t, err)
+	sink := &textSink{columns: statement.Columns}
+	_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{Rows: sink, Parameters: []types.Value{types.NewText("null"), types.NewInt(1)}})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"2"}, sink.rows)
+}
+
+func TestRuntimeChecksDeclareTheirObjects(t *testing.T) {
+	for use, change := range map[string]string{
+		"SELECT set_config('role', 'clerk', false), nextval('numbers'), set_config('role', 'none', false)": "REVOKE issuers FROM clerk",
+		"SELECT declare_amount()": "ALTER DOMAIN amount ADD CHECK (VALUE > 0)",
+		"SELECT read_field()":     "ALTER TABLE seats ADD price int",
+		"SELECT read_column()":    "ALTER TABLE seats ADD price int",
+		"SELECT get_fee(1)":       "CREATE FUNCTION get_fee(int) RETURNS int RETURN 2",
+		"SELECT 1":                "ALTER TABLE seats ADD price int",
+	} {
+		runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+			const header, handler = "() RETURNS void LANGUAGE plpgsql AS ", "; EXCEPTION WHEN undefined_column THEN NULL; END'"
+			for _, statement := range []string{
+				"CREATE ROLE issuers", "CREATE ROLE clerk IN ROLE issuers", "CREATE SEQUENCE numbers", "GRANT USAGE ON numbers TO issuers",
+				"CREATE DOMAIN amount AS int", "CREATE TABLE invoices (id int)", "CREATE TABLE seats (id int)", "CREATE FUNCTION get_fee(bigint) RETURNS int RETURN 1",
+				"CREATE FUNCTION declare_amount" + header + "'DECLARE price amount := -1; BEGIN END'",
+				"CREATE FUNCTION read_field" + header + "'DECLARE seat seats; BEGIN PERFORM seat.price" + handler,
+				"CREATE FUNCTION read_column" + header + "'BEGIN PERFORM price FROM seats" + handler,
+				use, // The transaction finds a compiled body.
+			} {
+				c.mustRun(t, statement)
+			}
+			txn := c.begin()
+			defer txn.Rollback()
+			for _, statement := range []string{use, "INSERT INTO invoices VALUES (1)"} {
+				require.Nil(t, c.runIn(txn, statement).err, statement)
+			}
+			c.newSession().mustRun(t, change)
+			if err := txn.Commit(c.ctx, kv.RequestRecord{}); use == "SELECT 1" {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorAs(t, err, new(*kv.RetryError), use)
+			}
+		})
+	}
+}

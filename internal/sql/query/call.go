@@ -89,7 +89,10 @@ func (s *scope) bindArguments(syntax *ast.FuncCall) (arguments []*expression, na
 		case hasNamedArguments(names):
 			panic(newFailure(sqlerr.SyntaxError, "positional argument cannot follow named argument"))
 		}
-		arguments, names = append(arguments, s.bind(node)), append(names, name)
+		// JDBC passes each output of a function as a parameter of type void.
+		if argument := s.bind(node); argument.kind != parameterKind || !s.infersParameters || !argument.valueType.Is(types.Void) {
+			arguments, names = append(arguments, argument), append(names, name)
+		}
 	}
 	return arguments, names
 }

@@ -93,6 +93,8 @@ type compiler struct {
 	subplans   []*plan
 	// changedRows holds the keys of the rows that the statement has changed, if it must not change one twice.
 	changedRows *stateKey[keyTable]
+	// locksAfterChange is set if a rowLock followsChange, and so needs changedRows.
+	locksAfterChange bool
 	// mergeActionName is set while the RETURNING list of the MERGE at mergeLevel is bound.
 	mergeActionName *expression
 	mergeLevel      *queryLevel

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -91,7 +92,10 @@ func withParameterChecks(declared []*types.Type, run step) step {
 	return run
 }
 
-type domainCheckKey types.OID
+type (
+	domainCheckKey   types.OID
+	domainObjectsKey types.OID
+)
 
 // CheckDomain implements builtin.DomainChecker.
 func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
@@ -108,6 +112,8 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 	}
 	domains := version.ListDomains(t)
 	for _, domain := range slices.Backward(domains) {
+		objects, _ := catalog.Memoize(version, domainObjectsKey(domain.OID), func() ([]kv.ObjectID, error) { return []kv.ObjectID{domain.GetObjectID()}, nil })
+		r.txn.UseCatalog(objects)
 		if domain.NotNullName != "" && value.IsNull() {
 			return sqlerr.New(sqlerr.NotNullViolation, "domain %s does not allow null values", version.FormatName(r.GetSearchPath(), domains[0]))
 		}

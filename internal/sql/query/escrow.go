@@ -49,7 +49,7 @@ const (
 
 // planEscrow returns the escrow form of the ordinary update locked, or else locked.
 func (m *modification) planEscrow(locked *plan, needed slotSet) *plan {
-	if m.mayChangeEarlier(m.selection.locks[0]) {
+	if m.locksAfterChange || m.mayChangeEarlier(m.selection.locks[0]) {
 		return locked
 	}
 	items, conjuncts := m.selection.from.flatten()

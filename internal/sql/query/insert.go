@@ -270,7 +270,7 @@ func (n *insertion) newInserter(next step) step {
 func (n *insertion) newUpserter(next step) step {
 	resolve := func(*frame) error { return nil }
 	if n.candidate != n.after {
-		if n.source != nil || len(n.rows) > 1 || n.modificationCount > 1 {
+		if n.source != nil || len(n.rows) > 1 || n.modificationCount > 1 || n.locksAfterChange {
 			resolve, next = n.newRepeatedUpdater(next)
 		} else {
 			resolve = newFilter(splitConjuncts(n.condition), n.newUpdater(next))

@@ -20,6 +20,8 @@ type rowLock struct {
 	wait     kv.WaitPolicy
 	// isForWrite is set for the target of UPDATE and DELETE.
 	isForWrite bool
+	// followsChange is set if an earlier WITH query may have changed the rows.
+	followsChange bool
 }
 
 var strengthNames = map[ast.LockClauseStrength]string{
@@ -107,6 +109,9 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 			index, q.locks = len(q.locks), append(q.locks, &rowLock{source: node.table})
 		}
 		lock := q.locks[index]
+		if len(c.finalizers) > 0 && slices.Contains(c.targetTables, node.table.table) {
+			lock.followsChange, c.locksAfterChange = true, true
+		}
 		lock.strength = max(lock.strength, clause.Strength)
 		if clause.WaitPolicy == ast.LockWaitPolicy_LockWaitError {
 			lock.wait = kv.NoWait
@@ -141,6 +146,20 @@ func (n *fromNode) getJoinInputs(source *tableSource, rechecks []*expression) sl
 	return n.requires.union(getInputs(conditions...)).union(mapItems(n.children, func(child *fromNode) slotSet {
 		return child.getJoinInputs(source, rechecks).union(child.getRequires())
 	})...)
+}
+
+// planUnchangedRows is planLockedRows for a SELECT. As in PostgreSQL, it omits the rows that a WITH query has changed.
+func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs slotSet) *plan {
+	locks := filterItems(q.locks, func(lock *rowLock) bool { return lock.followsChange })
+	for _, lock := range locks {
+		request.needed = request.needed.union(lock.source.getKeySlots())
+	}
+	result := c.planLockedRows(q, request, sortInputs)
+	for _, lock := range locks {
+		input, locked := result, &modification{compiler: c, before: lock.source, mayRepeatRows: true}
+		result = input.wrap("", func(next step) step { return c.build(input, locked.newUnchangedFilter(next)) })
+	}
+	return result
 }
 
 // planLockedRows plans the FROM clause, the order and the locks of q. sortInputs holds the slots that
@@ -213,7 +232,7 @@ func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 // mayChangeEarlier reports whether another part of the statement can change a row before lock is taken on it.
 func (c *compiler) mayChangeEarlier(lock *rowLock) bool {
 	count := len(filterItems(c.targetTables, func(target *catalog.Table) bool { return target == lock.source.table }))
-	return c.callsVolatileRoutine || count > 1 || count == 1 && !lock.isForWrite
+	return c.callsVolatileRoutine || count > 1
 }
 
 // omitConditionsOfUniqueRow returns the FROM clause of q. If a unique secondary key gives its one row, the result lacks

@@ -255,7 +255,7 @@ func (m *modification) planChange(selection *query, needed slotSet, label string
 	input := m.planLockedRows(selection, planRequest{needed: needed.union(m.before.slots)}, nil)
 	return newPlan(label+" on "+m.writer.Table.Name, input.provides.union(m.after.slots), func(next step) step {
 		source, _ := selection.from.getOnlyTable()
-		m.mayRepeatRows = source == nil || m.modificationCount > 1
+		m.mayRepeatRows = source == nil || m.modificationCount > 1 || m.locksAfterChange
 		if m.mayRepeatRows {
 			next = m.newChangeRecorder(m.before, next)
 		}

@@ -97,7 +97,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	var result *plan
 	switch {
 	case q.locks != nil:
-		return c.planCommonTables(limit.plan(c.planLockedRows(q, request, early)), q.ctes)
+		return c.planCommonTables(limit.plan(c.planUnchangedRows(q, request, early)), q.ctes)
 	case q.isGrouped:
 		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), splitConjuncts(q.having))
 		result = c.planFilter(result, q.afterHaving)

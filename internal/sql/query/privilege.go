@@ -110,6 +110,7 @@ func (r *Runtime) checkSequence(oid types.OID, privileges catalog.Privileges) er
 		return err
 	}
 	if sequence, ok := names.catalog.GetObject(oid).(*catalog.Sequence); ok {
+		r.txn.UseCatalog(names.access.Dependencies)
 		return names.access.Check(sequence, privileges)
 	}
 	return nil

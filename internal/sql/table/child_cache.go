@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
+	"spate/internal/kv/row"
 	"spate/internal/sql/types"
 )
 
@@ -22,11 +23,11 @@ type childCache struct {
 	primaryKeys map[string][][]byte
 }
 
-// invalidateChildCaches must be called for each inserted or updated row.
-func invalidateChildCaches(host Host, w *Writer, values []types.Value) {
+// invalidateChildCaches must be called for each inserted or updated row, with the columns that have changed.
+func invalidateChildCaches(host Host, w *Writer, values []types.Value, changed row.Mask) {
 	for _, r := range w.parents {
 		for _, cache := range *host.GetChildCaches() {
-			if r.OID == cache.foreignKey {
+			if r.OID == cache.foreignKey && changed&(r.childMask|w.keyColumns) != 0 {
 				tuple, _ := appendTuple(nil, values, r.childPositions)
 				delete(cache.primaryKeys, string(r.appendParentKey(nil, tuple)))
 			}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"spate/internal/sql/catalog"
 )
 
 // As in PostgreSQL, referential actions and NO ACTION checks run by parent row, and for one row in the order in which the foreign
@@ -68,9 +70,57 @@ func (b *Batch) runParentEvents(changes []parentChange, checks []referenceCheck)
 	return b.runActionRange(changes, start, len(changes))
 }
 
-// runActionRange runs the actions of changes[start:end], by foreign key.
+// requiresRowOrder reports whether the order of changes can matter to a trigger, or to a table that they reach by several foreign keys.
+func requiresRowOrder(changes []parentChange) bool {
+	var reached []*catalog.ForeignKey
+	hasDeletions, hasUpdates := false, false
+	for _, change := range changes {
+		hasDeletions, hasUpdates = hasDeletions || change.newTuple == nil, hasUpdates || change.newTuple != nil
+		if !slices.Contains(reached, change.reference.ForeignKey) {
+			reached = append(reached, change.reference.ForeignKey)
+		}
+	}
+	for index := 0; index < len(reached); index++ {
+		key := reached[index]
+		if len(key.Table.Triggers) > 0 || slices.ContainsFunc(reached[:index], func(other *catalog.ForeignKey) bool {
+			return other.Table == key.Table &&
+				(hasDeletions && !canCommute(key, other, key.OnDelete, other.OnDelete) || hasUpdates && !canCommute(key, other, key.OnUpdate, other.OnUpdate))
+		}) {
+			return true
+		}
+		if hasDeletions && key.OnDelete == catalog.Cascade || hasUpdates && key.OnUpdate == catalog.Cascade {
+			for _, next := range changes[0].reference.schema.ListReferences(key.Table.OID) {
+				if !slices.Contains(reached, next) {
+					reached = append(reached, next)
+				}
+			}
+		}
+	}
+	return false
+}
+
+// canCommute reports whether the actions of two foreign keys of one table have the same result in either order.
+func canCommute(left, right *catalog.ForeignKey, leftAction, rightAction catalog.Action) bool {
+	neverFails := func(action catalog.Action) bool {
+		return action == catalog.Cascade || action == catalog.SetNull && len(left.Table.Checks) == 0
+	}
+	areDisjoint := getMask(left.Columns)&getMask(right.Columns) == 0
+	return leftAction == rightAction && (areDisjoint || leftAction == catalog.Cascade) || areDisjoint && neverFails(leftAction) && neverFails(rightAction)
+}
+
+// runActionRange runs the actions of changes[start:end]. Those of one foreign key run together unless their order matters.
 func (b *Batch) runActionRange(changes []parentChange, start, end int) error {
-	for _, group := range groupIndexes(changes[start:end], func(change parentChange) *reference { return change.reference }) {
+	type groupKey struct {
+		reference *reference
+		rowNumber int64
+	}
+	isByRow := end > start && changes[start].rowNumber != changes[end-1].rowNumber && requiresRowOrder(changes[start:end])
+	for _, group := range groupIndexes(changes[start:end], func(change parentChange) groupKey {
+		if isByRow {
+			return groupKey{change.reference, change.rowNumber}
+		}
+		return groupKey{reference: change.reference}
+	}) {
 		for member := range group {
 			group[member] += start
 		}

@@ -156,3 +156,32 @@ TABLE parents
     7
     8
     9
+
+-- A locking clause omits the rows that an earlier WITH query has changed.
+CREATE TABLE stock (id int PRIMARY KEY, available int)
+    CREATE TABLE
+INSERT INTO stock VALUES (1, 5), (2, 6)
+    INSERT 0 2
+WITH w AS (UPDATE stock SET available = available - 1 WHERE id = 1 RETURNING id) SELECT available FROM stock WHERE EXISTS (TABLE w) FOR UPDATE
+    SELECT 1: available integer
+    6
+
+-- The actions of one row precede those of the next, also below a cascade.
+CREATE TABLE accounts (id int PRIMARY KEY)
+    CREATE TABLE
+CREATE TABLE users (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE)
+    CREATE TABLE
+CREATE TABLE messages (recipient int REFERENCES users ON DELETE CASCADE, sender int REFERENCES users ON DELETE RESTRICT)
+    CREATE TABLE
+INSERT INTO accounts VALUES (1), (2)
+    INSERT 0 2
+INSERT INTO users VALUES (1, 2), (2, 1)
+    INSERT 0 2
+INSERT INTO messages VALUES (2, 1)
+    INSERT 0 1
+DELETE FROM users
+    error 23001
+DELETE FROM accounts
+    DELETE 2
+TABLE messages
+    SELECT 0: recipient integer, sender integer
