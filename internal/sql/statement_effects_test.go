@@ -360,14 +360,18 @@ func TestRuntimeChecksDeclareTheirObjects(t *testing.T) {
 			}
 			txn := c.begin()
 			defer txn.Rollback()
-			for _, statement := range []string{use, "INSERT INTO invoices VALUES (1)"} {
-				require.Nil(t, c.runIn(txn, statement).err, statement)
-			}
+			require.Nil(t, c.runIn(txn, use).err, use)
+			require.NoError(t, txn.Confirm(c.ctx))
+			txn.CompleteStatements()
 			c.newSession().mustRun(t, change)
-			if err := txn.Commit(c.ctx, kv.RequestRecord{}); use == "SELECT 1" {
-				assert.NoError(t, err)
-			} else {
-				assert.ErrorAs(t, err, new(*kv.RetryError), use)
+			result := c.runIn(txn, "INSERT INTO invoices VALUES (1)")
+			if result.err == nil {
+				result.err = sqlerr.Convert(txn.Commit(c.ctx, kv.RequestRecord{}))
+			}
+			if use == "SELECT 1" {
+				assert.Nil(t, result.err)
+			} else if assert.NotNil(t, result.err, use) {
+				assert.Equal(t, sqlerr.SerializationFailure, result.err.Code, use)
 			}
 		})
 	}

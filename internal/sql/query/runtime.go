@@ -127,7 +127,10 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 	c := &compiler{runtime: r, namespace: names, relationAccess: names.access}
 	p, err := c.compile(func(p *Program) { bind(c, p) })
 	if err != nil {
-		r.UseWholeCatalog()
+		if r.UseWholeCatalog(); sqlerr.GetCode(err) == sqlerr.UndefinedColumn {
+			// ADD COLUMN is additive, so it fails only the completed statements that have used the row type.
+			r.txn.UseCatalog(mapItems(catalog.List[*catalog.Table](names.catalog), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
+		}
 	}
 	return p, err
 }
