@@ -54,7 +54,10 @@ A store that allows one write a second to a key is unusable.
 | PUT/s of all logs, 60 nodes; upper bound | 3,750; 6,000 | 6,800; 12,000 |
 
 A read without witnesses pays the same, and a row that is locked across a log write commits half as often. A seal takes one more request, or up to four if
-its writer is alive, in place of the listing. Failure detection keeps its thresholds: a stall is the age of one request, not of a slot with its head. Each ended node leaves one more object of 21 bytes.
+its writer is alive, in place of the listing. Failure detection keeps its thresholds: a stall is the age of one request, not of a slot with its head.
+The first version sealed a healthy node whose head was on a server that did not answer for 10 s. The controller now reads the head of a stalled log, and blames
+storage if that fails too (`TestSlowServerOfOneHeadGetsNoNodeReplaced`); the node's partitions wait for that server.
+Each ended node leaves one more object of 21 bytes.
 
 ## What remains
 

@@ -1,6 +1,7 @@
 # Recovery held the whole replayed log in the controller's memory
 
-A lead of an independent tester (a model), reproduced in the simulator.
+A lead of an independent tester (a model), reproduced in the simulator. A tester then killed 12 loaded nodes after 130 s without a controller: recovery took 14 s and
+1.7 GiB. With the fix, one run of the same script took under 3 s and 284 MiB.
 
 **Cause.** Replay started at the checkpoint that the cluster state records. Nodes keep committing without a controller, and nobody records their
 checkpoints then. If such a node failed, the next controller loaded all that it had written meanwhile, and had 5 minutes to read it.

@@ -52,6 +52,9 @@ func (l *leader) probeListener(view *cluster.View, key taskKey) error {
 }
 
 func (l *leader) probeLog(probe liveness.Probe) {
+	if probe.NeedsHead {
+		l.background.Go(func() { l.probeHead(probe.Node) })
+	}
 	if probe.NeedsWrite {
 		l.background.Go(l.probeWrite)
 	}
@@ -80,6 +83,14 @@ func (l *leader) probeIsolationReport(node uint64) {
 	defer cancel()
 	sequence := l.client.ReadIsolationSequence(ctx, node)
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveIsolationReport(time.Now(), node, sequence) })
+}
+
+func (l *leader) probeHead(node uint64) {
+	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
+	defer cancel()
+	if _, err := l.Store.Head(ctx, wal.GetHeadName(node)); objstore.IsTransient(err) {
+		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadOutage(time.Now(), node) })
+	}
 }
 
 // startLogSearches finds the ends of the logs of the sentinels that do not report to this new controller.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -175,4 +176,33 @@ func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
 		listings.release()
 		s.requireDurableAmounts(1)
 	})
+}
+
+func TestSlowServerOfOneHeadGetsNoNodeReplaced(t *testing.T) {
+	const unavailable = -1
+	for _, delay := range []time.Duration{200, 500, 900, 1500, 3000, unavailable} {
+		for _, interval := range []time.Duration{5, 500} {
+			t.Run(fmt.Sprintf("%d ms slower, a slot every %d ms", delay, interval), func(t *testing.T) {
+				runScenario(t, func(t *testing.T, s *scenario) {
+					s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+						if request.Name == wal.GetHeadName(s.nodes[0].ID) && request.Phase == memstore.BeforeEffect {
+							if delay == unavailable {
+								return memstore.ErrInjected
+							}
+							time.Sleep(delay * time.Millisecond)
+						}
+						return nil
+					})
+					for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(interval * time.Millisecond) {
+						for _, node := range s.nodes {
+							node.Engine.Log.StartProof()
+						}
+					}
+					for _, node := range s.nodes {
+						require.Equal(t, cluster.NodeState_SERVING, s.getView().GetNode(node.ID).GetState())
+					}
+				})
+			})
+		}
+	}
 }

@@ -36,6 +36,8 @@ type logEvidence struct {
 	isProbing         bool
 	// isStorageFast means that storage answered the last probe of the stalled slot within lateThreshold.
 	isStorageFast bool
+	// headOutageAt is when storage last failed to answer the controller for the head.
+	headOutageAt time.Time
 }
 
 // observe returns the length of the stall that has ended, or 0.
@@ -64,6 +66,8 @@ type Probe struct {
 	Slots []uint64
 	// NeedsWrite also asks for a write of any object, and then a call of ObserveWrite.
 	NeedsWrite bool
+	// NeedsHead also asks for a read of the log's head, and a call of ObserveHeadOutage if storage does not answer.
+	NeedsHead bool
 	// NeedsIsolationReport also asks for a call of ObserveIsolationReport.
 	NeedsIsolationReport bool
 
@@ -93,7 +97,7 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	}
 	l.isProbing = true
 	l.probedAt = now
-	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsIsolationReport: n.isSentinel && n.isLate(now)}
+	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsHead: l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
 	switch {
 	case probe.isSilent && n.silence.foundSlot > 0:
 		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}
@@ -150,6 +154,13 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 	}
 	if result == SlotFound {
 		n.log.foundAt = now
+	}
+}
+
+// ObserveHeadOutage records that the server of a node's head does not answer. That explains a stall, and no seal could complete.
+func (d *Detector) ObserveHeadOutage(now time.Time, id uint64) {
+	if n := d.nodes[id]; n != nil {
+		n.log.headOutageAt = now
 	}
 }
 
@@ -220,7 +231,7 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
 	isPartitioned := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
 		worksForOthers && !n.isLate(now)
-	ownStall := min(l.stall, now.Sub(d.writes.outageAt), now.Sub(d.startedAt)) // An outage may have ended the previous term.
+	ownStall := min(l.stall, now.Sub(d.writes.outageAt), now.Sub(l.headOutageAt), now.Sub(d.startedAt)) // An outage may have ended the previous term.
 	if isPartitioned && ownStall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
 		ownStall >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
 		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))
