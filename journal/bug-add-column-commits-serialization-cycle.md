@@ -27,8 +27,7 @@ transaction stop all writers. Gates without a timeout would need edges in deadlo
 (`sim.TestKnownBugAddColumnAbortsLongOverlappingUsers`). While long holders always overlap, a serializable change must either stop
 them for as long as they last, abort one, or never commit.
 
-A transaction that has only listed the columns in a system table still commits after the change
-(`sim.TestKnownBugListOfColumnsLacksConcurrentlyAddedColumn`). Failing it would let `ADD COLUMN` abort the first transaction of every ORM
-process. Waiting for it would hang a tool that inspects on one connection and migrates on another. PostgreSQL accepts the same history.
+A writer that has only listed the columns in a system table holds nothing, and [gets `40001`](bug-list-of-columns-lacks-added-column.md)
+(`sim.TestKnownBugAddColumnAbortsWriterThatListedColumns`). Waiting for it would hang a tool that inspects on one connection and migrates on another.
 
 **Test.** `sim/add_column_test.go`.

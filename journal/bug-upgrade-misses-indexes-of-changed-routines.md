@@ -6,12 +6,10 @@ missed old rows, and their duplicates were accepted.
 **Cause.** The upgrade selected indexes by a list of spellings, which cannot be complete.
 
 **Fix.** It rebuilds every old index with an expression or a predicate. Since a routine [may depend on the session](bug-upgrade-overwrites-stored-generated-values.md),
-it observes whether the evaluation reads the time zone or a setting, or fails to resolve a name. Only then, and if the index reaches none of
-the commonly changed constructs, does it roll back, keep the entries and log the table.
+an index that calls one [stays valid only if its entries are unchanged](bug-upgrade-rebuild-corrupts-correct-index.md).
 
-**Rejected.** Invalidating those too: wrappers of `timestamptz::date` are common, and almost never changed.
+**Rejected.** The first fix kept the old entries, as valid, if the evaluation read a setting. They could be outdated too.
 
-**Cost.** The first statement waits for all those builds. A logged index must be created again: without its session nobody can compute its keys.
+**Cost.** The first statement waits for all those builds. An invalid index must be created again: without its session nobody can compute its keys.
 
-**Test.** `sim.TestUpgradeRebuildsIndexOnAnyRoutine`; `sim.TestUpgradeRebuildsChangedKeyTypeInIndexWithRoutine` for the rollback;
-`sim.TestKnownBugUpgradeKeepsChangedIndexThatDependsOnSession` for the remainder.
+**Test.** `sim.TestUpgradeDetectsChangedIndexOnAnyRoutine`, `sim.TestUpgradeDetectsChangedKeyTypeInIndexWithRoutine`, `sim.TestUpgradeInvalidatesIndexThatDependsOnSession`.

@@ -11,4 +11,4 @@ Found by an independent tester (a model). Lookups missed old and new rows.
 **Cost.** An index with a routine whose values change but whose key types do not, as with nested row comparisons, must be created again by
 hand.
 
-**Test.** `TestUpgradeRebuildsChangedKeyTypeInIndexWithRoutine` in `internal/sim`.
+**Test.** `TestUpgradeDetectsChangedKeyTypeInIndexWithRoutine` in `internal/sim`.

@@ -169,7 +169,8 @@ type Txn interface {
 	// WriteCatalog replaces an object, or deletes it if data is nil. Every node applies the change at commit.
 	WriteCatalog(ctx context.Context, object ObjectID, data []byte) error
 	// ExtendCatalog is WriteCatalog for a change under which the results and writes of completed statements stay valid.
-	// It fails only the dependencies that a transaction has declared since its last CompleteStatements.
+	// It fails only the dependencies that a transaction has declared since its last CompleteStatements, and those of
+	// UseCatalogResult when it commits writes.
 	ExtendCatalog(ctx context.Context, object ObjectID, data []byte) error
 	// WaitForEarlierWriters waits for the transactions that have written with a version of object from before a
 	// committed ExtendCatalog. A locking scan does not: it precedes open writers.

@@ -23,6 +23,7 @@ func (c *client) handleQuery(body []byte) error {
 		if err != nil {
 			return err
 		}
+		c.transaction.isImplicitBlock = c.transaction.hasExecuted
 		return c.executeSimple(q, 0)
 	}
 	source := string(text)
@@ -47,7 +48,7 @@ func (c *client) handleQuery(body []byte) error {
 				return err
 			}
 		}
-		c.transaction.isImplicitBlock = len(statements) > 1
+		c.transaction.isImplicitBlock = len(statements) > 1 || c.transaction.hasExecuted
 		c.flushOutputIfFull()
 		point = c.updateReplayPoint(point, q, index)
 		err := c.executeSimple(q, positionOffsets[index])

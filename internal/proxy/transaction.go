@@ -22,7 +22,7 @@ var errTransactionLost = &kv.RetryError{Cause: kv.Conflict, Detail: "an earlier 
 // transaction is the client's current transaction. It reaches a node with its first statement.
 type transaction struct {
 	// isExplicit is set by BEGIN. isImplicitBlock is set within a Query message of several statements, and
-	// from the second Execute message, which is when hasExecuted is already set.
+	// for each statement that follows an Execute message, which sets hasExecuted.
 	isExplicit, isImplicitBlock, hasExecuted bool
 	// isFailed is set from an error in an explicit transaction until a rollback.
 	isFailed bool

@@ -16,7 +16,8 @@ const (
 	createArchiveTrigger = `CREATE TABLE archive (document jsonb);
 		CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO archive VALUES (to_jsonb(NEW)); RETURN NEW; END$$;
 		CREATE TRIGGER archive_row AFTER INSERT ON counters FOR EACH ROW EXECUTE FUNCTION archive_row()`
-	addNote = "ALTER TABLE counters ADD note int DEFAULT 1"
+	addNote      = "ALTER TABLE counters ADD note int DEFAULT 1"
+	countColumns = "SELECT count(*) FROM information_schema.columns WHERE table_name = 'counters'"
 )
 
 func TestAddColumnFollowsWriterWhoseTriggerCopiedRow(t *testing.T) {
@@ -163,4 +164,62 @@ func TestAddColumnAbortsNoUserThatWaitsForDelayedOne(t *testing.T) {
 			require.NoError(t, call.wait(t))
 		}
 	})
+}
+
+func TestListOfColumnsSerializesWithAddColumn(t *testing.T) {
+	for name, earlierRead := range map[string]string{
+		"rechecked":               "SELECT",
+		"after a volatile read":   "SELECT count(*) FROM pg_stat_activity",
+		"beyond the kept results": "DO 'BEGIN FOR i IN 1..1100 LOOP PERFORM FROM pg_namespace; END LOOP; END'",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				writer := s.openSession("CREATE TABLE reports (column_count int)", "BEGIN", earlierRead, "INSERT INTO reports "+countColumns)
+				reader, lateWriter := s.openSession("BEGIN", earlierRead, countColumns), s.openSession("BEGIN", earlierRead, countColumns)
+				s.openSession(addNote+"; UPDATE reports SET column_count = column_count + 1", "INSERT INTO reports "+countColumns)
+				writer.requireSQLState("40001", "COMMIT")
+				reader.requireRows(countColumns)
+				reader.requireRows("COMMIT")
+				require.Equal(t, "[0 0 1]", lateWriter.requireRows("SELECT * FROM counters WHERE id = 0"))
+				require.Equal(t, "[3]", lateWriter.requireRows(countColumns))
+				lateWriter.requireSQLState("40001", "INSERT INTO reports VALUES (2); COMMIT")
+			})
+		})
+	}
+}
+
+func TestAdditiveChangeAbortsNoWriterWhoseListOfColumnsIsUnchanged(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		writer := s.openSession("CREATE TABLE reports (column_count int); INSERT INTO reports VALUES (0)", "BEGIN", countColumns)
+		s.openSession("ALTER TABLE reports ADD note text", "GRANT SELECT ON counters TO PUBLIC", "CREATE INDEX CONCURRENTLY ON counters (total)",
+			"UPDATE reports SET column_count = 1")
+		writer.requireRows("SELECT column_count FROM reports")
+		writer.requireRows("UPDATE reports SET column_count = 2")
+		s.openSession("COMMENT ON TABLE counters IS 'totals'", "UPDATE counters SET total = 1 WHERE id = 0")
+		writer.requireRows("UPDATE counters SET total = total * 2 WHERE id = 0")
+		writer.requireRows("COMMIT")
+	})
+}
+
+func TestAddColumnCommitsWhileHolderWaitsForItsLock(t *testing.T) {
+	for _, statement := range []string{"UPDATE counters SET total = 1 WHERE id = %d", "CREATE TEMPORARY TABLE scratch%d ()"} {
+		for _, isHolderOlder := range []bool{false, true} {
+			for id := range 3 {
+				t.Run(fmt.Sprintf(statement+", older holder: %t", id, isHolderOlder), func(t *testing.T) {
+					runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+						holder := s.openSession("BEGIN")
+						if isHolderOlder {
+							holder.requireRows("SELECT total FROM counters WHERE id = 0")
+						}
+						migrator := s.openSession("BEGIN", addNote, "UPDATE counters SET note = 2")
+						holder.requireRows("SELECT * FROM counters WHERE id = 0")
+						write := holder.startScript(fmt.Sprintf(statement+"; COMMIT", id))
+						write.requireBlocked(t)
+						require.NoError(t, migrator.startScript("COMMIT").wait(t))
+						require.Equal(t, "40001", getSQLState(write.wait(t)))
+					})
+				})
+			}
+		}
+	}
 }

@@ -82,7 +82,8 @@ func TestReadOfSystemCatalogIsValidated(t *testing.T) {
 		"type change":               {readColumns, "ALTER TABLE prices ALTER amount TYPE text", write, "40001"},
 		"new table":                 {"SELECT to_regclass('markers')", "CREATE TABLE markers ()", write, "40001"},
 		"added column before DDL":   {readColumns, "ALTER TABLE prices ADD note text", "CREATE TABLE markers ()", "40001"},
-		"added column before write": {readColumns, "ALTER TABLE prices ADD note text", "INSERT INTO prices VALUES (1)", ""},
+		"added column before write": {readColumns, "ALTER TABLE prices ADD note text", "INSERT INTO prices VALUES (1); COMMIT", "40001"},
+		"other added column":        {readColumns, "ALTER TABLE counters ADD note text", "INSERT INTO prices VALUES (1)", ""},
 		"temporary table":           {readColumns, "CREATE TEMPORARY TABLE scratch (id serial)", "CREATE TABLE markers ()", ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -72,13 +72,11 @@ func TestKnownBugGrantAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
 }
 
 // See journal/bug-add-column-commits-serialization-cycle.md.
-func TestKnownBugListOfColumnsLacksConcurrentlyAddedColumn(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		writer := s.openSession("CREATE TABLE reports (column_count int)", "BEGIN",
-			"INSERT INTO reports SELECT count(*) FROM information_schema.columns WHERE table_name = 'counters'")
-		s.openSession(addNote + "; UPDATE reports SET column_count = column_count + 1")
-		writer.requireRows("COMMIT")
-		require.Equal(t, "[2]", writer.requireRows("SELECT column_count FROM reports"), "every serial order gives 3")
+func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		writer := s.openSession("BEGIN", countColumns, "INSERT INTO counters VALUES (5, 0)")
+		s.openSession(addNote)
+		writer.requireSQLState("40001", "COMMIT")
 	})
 }
 

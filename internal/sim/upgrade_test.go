@@ -67,7 +67,7 @@ func TestUpgradeCoversStoredFunctionsAndSurvivesAFailingExpression(t *testing.T)
 			INSERT INTO words VALUES (1, 'É')`)
 		downgradeCatalog(t, c)
 		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM words WHERE fold(word) = 'é'"))
-		assert.Equal(t, "failing\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
+		assert.Equal(t, "folded\nfailing\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
 	})
 }
 
@@ -198,7 +198,7 @@ func TestUpgradeOfVersion2KeepsResultsThatItCannotReproduce(t *testing.T) {
 		assert.Equal(t, "10\n", queryText(client, "SELECT fee FROM sales WHERE get_day(sold_at) = '2027-01-02'"))
 		assert.Equal(t, "10\n", queryText(client, "SELECT fee FROM sales WHERE convert_price(price) = 200"))
 		assert.Equal(t, "t\n", queryText(client, "SELECT bool_and(convalidated) FROM pg_constraint"))
-		assert.Equal(t, "sales_convert_price_idx\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
+		assert.Equal(t, "sales_convert_price_idx\nsales_get_day_idx\n", queryText(client, "SELECT indexrelid::regclass::text FROM pg_index WHERE NOT indisvalid ORDER BY 1"))
 	})
 }
 
@@ -232,7 +232,7 @@ func TestUpgradeInvalidatesIndexesThatItCannotRebuild(t *testing.T) {
 	}
 }
 
-func TestUpgradeRebuildsChangedKeyTypeInIndexWithRoutine(t *testing.T) {
+func TestUpgradeDetectsChangedKeyTypeInIndexWithRoutine(t *testing.T) {
 	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
 		client := startSQLClient(t, c)
 		client.mustRunScript(`
@@ -245,7 +245,7 @@ func TestUpgradeRebuildsChangedKeyTypeInIndexWithRoutine(t *testing.T) {
 		rewriteCatalog(t, c, 2, strings.NewReplacer("v::timestamp", "v"))
 		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM shows WHERE NULLIF(v, make_timestamp(1970, 1, 1, 0, 0, 0)) = '2020-01-01'"))
 		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM shows WHERE parse_time(start_time) = '2020-01-01 20:00+09'"))
-		assert.Equal(t, "t\n", queryText(client, "SELECT bool_and(indisvalid) FROM pg_index"))
+		assert.Equal(t, "shows_pkey\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE indisvalid"))
 	})
 }
 
@@ -284,7 +284,7 @@ func TestIndexThatUpgradeLeavesInvalidRejectsDuplicatesOfOldRows(t *testing.T) {
 	})
 }
 
-func TestUpgradeRebuildsIndexOnAnyRoutine(t *testing.T) {
+func TestUpgradeDetectsChangedIndexOnAnyRoutine(t *testing.T) {
 	// The replaced suffix stands for a changed result.
 	for _, body := range []string{"RETURN regexp_replace(input, input, input) || 111", "EXECUTE $$SELECT $1 || 111$$ INTO input USING input; RETURN input",
 		"RETURN NULLIF(input, input || input) || 111", "RETURN input || 111"} {
@@ -322,16 +322,23 @@ func TestUpgradeIgnoresNamesOfOtherDatabasesAndEndsOnce(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-misses-indexes-of-changed-routines.md.
-func TestKnownBugUpgradeKeepsChangedIndexThatDependsOnSession(t *testing.T) {
-	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
-		client := startSQLClient(t, c)
-		client.mustRunScript(`CREATE FUNCTION get_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
-				$$BEGIN RETURN current_setting('timezone') || input || 111; END$$;
-			CREATE TABLE items (id int PRIMARY KEY, code text); CREATE INDEX ON items (get_key(code)); INSERT INTO items VALUES (1, 'a')`)
-		rewriteCatalog(t, c, 2, strings.NewReplacer("|| 111", "|| 222"))
-		assert.Equal(t, "0\n", queryText(client, "SELECT count(*) FROM items WHERE get_key(code) = get_key('a')"))
-	})
+func TestUpgradeInvalidatesIndexThatDependsOnSession(t *testing.T) {
+	for _, resultType := range []string{"text", "citext"} {
+		Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+			client := sqlSession{startSQLClient(t, c)}
+			const createIndex, lookUp = "CREATE UNIQUE INDEX item_keys ON items (get_key(code))", "SELECT id FROM items WHERE get_key(code) = get_key('a')"
+			client.mustRunScript(`SET timezone = 'Asia/Tokyo'; CREATE EXTENSION citext;
+				CREATE FUNCTION get_key(input text) RETURNS ` + resultType + ` IMMUTABLE LANGUAGE plpgsql AS
+					$$BEGIN RETURN current_setting('timezone') || input || 111; END$$;
+				CREATE TABLE items (id int PRIMARY KEY, code text); INSERT INTO items VALUES (1, 'a');` + createIndex)
+			rewriteCatalog(t, c, 2, strings.NewReplacer("|| 111", "|| 222"))
+			assert.Equal(t, "1\n", queryText(client.sqlClient, lookUp), resultType)
+			assert.Equal(t, "[f]", client.requireRows("SELECT bool_and(indisvalid) FROM pg_index"))
+			client.requireSQLState(uniqueViolation, "INSERT INTO items VALUES (2, 'a')")
+			client.mustRunScript("INSERT INTO items VALUES (2, 'b'); DROP INDEX item_keys;" + createIndex)
+			assert.Equal(t, "[1]", client.requireRows(lookUp))
+		})
+	}
 }
 
 func TestUpgradeEndsDespiteRepeatableErrorOfTemporaryClass(t *testing.T) {
@@ -346,6 +353,31 @@ func TestUpgradeEndsDespiteRepeatableErrorOfTemporaryClass(t *testing.T) {
 				CREATE TABLE items (price int); CREATE INDEX ON items (get_key(price)); INSERT INTO items VALUES (1)`)
 			rewriteCatalog(t, c, 2, strings.NewReplacer("PERFORM 111", failure))
 			assert.Equal(t, "[f]", client.requireRows("SELECT indisvalid FROM pg_index"), failure)
+		})
+	}
+}
+
+func TestUpgradeTrustsIndexOnRoutineOnlyIfItReproducesItsEntries(t *testing.T) {
+	for body, expectedValid := range map[string]string{
+		"RETURN normalize_email(input); EXCEPTION WHEN OTHERS THEN RETURN NULL": "[f]",
+		"RETURN (SELECT input || suffix FROM settings)":                         "[f]",
+		"RETURN input || current_database()":                                    "[f]",
+		"RETURN input || session_user":                                          "[f]",
+		"RETURN input || to_timestamp(0)::date":                                 "[t]",
+		"RETURN lower(input)":                                                   "[t]",
+	} {
+		Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+			client := sqlSession{startSQLClient(t, c)}
+			client.mustRunScript(`CREATE ROLE librarian; CREATE SCHEMA library AUTHORIZATION librarian; CREATE SCHEMA archive; CREATE SCHEMA config;
+				SET search_path = public, config, library; CREATE FUNCTION library.normalize_email(input text) RETURNS text IMMUTABLE RETURN lower(input);
+				CREATE TABLE archive.settings AS SELECT 'old' AS suffix; CREATE TABLE config.settings AS SELECT 'new' AS suffix;
+				CREATE FUNCTION get_key(input text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN ` + body + `; END';
+				CREATE TABLE users (id serial PRIMARY KEY, email text); CREATE UNIQUE INDEX ON users (get_key(email)) INCLUDE (email);
+				CREATE INDEX ON users (id, get_key(email)); INSERT INTO users SELECT g, 'A' || g FROM generate_series(1, 50) g`)
+			rewriteCatalog(t, c, 2, strings.NewReplacer())
+			assert.Equal(t, "1\n", queryText(client.sqlClient, "SELECT id FROM users WHERE get_key(email) = get_key('A1')"), body)
+			assert.Equal(t, expectedValid, client.requireRows("SELECT DISTINCT indisvalid FROM pg_index WHERE NOT indisprimary"), body)
+			client.requireSQLState(uniqueViolation, "INSERT INTO users VALUES (0, 'A1')")
 		})
 	}
 }

@@ -95,7 +95,8 @@ type usedObjects struct {
 	position uint32
 	// stamp is catalogUse.stamp at the first use, or that of the latest catalog that isUnchanged has accepted.
 	stamp hlc.Timestamp
-	// isUnchanged is set by UseCatalogResult.
+	// isResult is set by UseCatalogResult, and so is isUnchanged unless the transaction keeps no further check.
+	isResult    bool
 	isUnchanged func(context.Context, *kv.Catalog) bool
 }
 
@@ -117,6 +118,8 @@ type catalogUse struct {
 	changes                          []*CatalogChange
 	// resultCount counts the entries with isUnchanged that used has had.
 	resultCount int
+	// hasResults is set by UseCatalogResult. isCommitting is set by validateCatalogResults.
+	hasResults, isCommitting bool
 	// held lists the objects of HoldCatalog, and awaited those of WaitForHolders.
 	held    atomic.Pointer[[]kv.ObjectID]
 	awaited []kv.ObjectID
@@ -173,13 +176,14 @@ func (c *catalogState) hasUsedEarlierVersion(uses []usedObjects, matches func(kv
 // isAffectedBy takes hlc.Max as the commit timestamp of undecided changes.
 func (u *catalogUse) isAffectedBy(changes []*CatalogChange, commit hlc.Timestamp) bool {
 	return slices.ContainsFunc(changes, func(change *CatalogChange) bool {
-		uses := u.used
-		if change.IsAdditive {
-			uses = uses[u.completedCount:]
+		for index, used := range u.used {
+			isExempt := change.IsAdditive && index < u.completedCount && (!used.isResult || !u.isCommitting) ||
+				used.isUnchanged != nil && used.stamp >= commit
+			if !isExempt && slices.ContainsFunc(used.ids, func(id kv.ObjectID) bool { return change.Entry == uint64(id) }) {
+				return true
+			}
 		}
-		return slices.ContainsFunc(uses, func(used usedObjects) bool {
-			return (used.isUnchanged == nil || used.stamp < commit) && slices.ContainsFunc(used.ids, func(id kv.ObjectID) bool { return change.Entry == uint64(id) })
-		})
+		return false
 	})
 }
 
@@ -331,7 +335,9 @@ func (t *Txn) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
 func (t *Txn) RequireLatestCatalog() { t.catalog.needsLatest = true }
 
 // UseCatalog implements kv.Txn.
-func (t *Txn) UseCatalog(objects []kv.ObjectID) {
+func (t *Txn) UseCatalog(objects []kv.ObjectID) { t.addCatalogUse(objects, false) }
+
+func (t *Txn) addCatalogUse(objects []kv.ObjectID, isResult bool) {
 	use := &t.catalog
 	if len(objects) == 0 {
 		return
@@ -339,13 +345,13 @@ func (t *Txn) UseCatalog(objects []kv.ObjectID) {
 	if use.used == nil {
 		use.used = use.usedBuffer[:0]
 	}
-	if containsUse(use.used[use.confirmedCount:], objects) {
+	if containsUse(use.used[use.confirmedCount:], objects, isResult) {
 		return
 	}
 	if len(use.used) == len(use.usedBuffer) {
 		use.used = slices.Grow(use.used, 7)
 	}
-	use.used = append(use.used, usedObjects{objects, t.position, use.stamp, nil})
+	use.used = append(use.used, usedObjects{objects, t.position, use.stamp, isResult, nil})
 }
 
 // CompleteStatements implements kv.Txn.
@@ -353,7 +359,7 @@ func (t *Txn) CompleteStatements() {
 	use := &t.catalog
 	completed := use.used[:use.completedCount]
 	for _, used := range use.used[use.completedCount:use.confirmedCount] {
-		if !containsUse(completed, used.ids) {
+		if !containsUse(completed, used.ids, used.isResult) {
 			completed = append(completed, used)
 		}
 	}
@@ -363,9 +369,9 @@ func (t *Txn) CompleteStatements() {
 }
 
 // containsUse keeps a loop from growing the list.
-func containsUse(uses []usedObjects, objects []kv.ObjectID) bool {
+func containsUse(uses []usedObjects, objects []kv.ObjectID, isResult bool) bool {
 	for _, used := range slices.Backward(uses) {
-		if used.isUnchanged == nil && slices.Equal(used.ids, objects) {
+		if used.isUnchanged == nil && (used.isResult || !isResult) && slices.Equal(used.ids, objects) {
 			return true
 		}
 	}

@@ -130,7 +130,16 @@ func (t *Txn) waitForEarlierHolders(ctx context.Context, objects []kv.ObjectID) 
 	}
 	defer child.Rollback()
 	child.SetLockTimeout(t.lockTimeout)
-	return child.waitForHoldersOnAllNodes(ctx, objects, 0, false)
+	if err := child.waitForHoldersOnAllNodes(ctx, objects, 0, false); !isDeadlock(err) {
+		return err
+	}
+	return nil
+}
+
+// isDeadlock reports whether a holder waits for the schema change, whose commit then fails it.
+func isDeadlock(err error) bool {
+	retry, isRetry := errors.AsType[*kv.RetryError](err)
+	return isRetry && retry.Cause == kv.Deadlock
 }
 
 func (t *Txn) waitForHoldersOnAllNodes(ctx context.Context, objects []kv.ObjectID, gateTimeout time.Duration, admitsLockHolders bool) error {
@@ -161,12 +170,12 @@ func (t *Txn) excludeHolders(ctx context.Context) (openGates func(), err error) 
 		if err == nil {
 			err = child.waitForHoldersOnAllNodes(ctx, objects, timeout, false)
 		}
-		hasTimedOut := errors.Is(err, kv.ErrLockUnavailable)
-		if err == nil || hasTimedOut && timeout >= maxGateTimeout {
+		hasHolders := errors.Is(err, kv.ErrLockUnavailable) || isDeadlock(err)
+		if err == nil || hasHolders && timeout >= maxGateTimeout {
 			return child.Rollback, nil
 		}
 		child.Rollback()
-		if hasTimedOut {
+		if hasHolders {
 			err = t.waitForEarlierHolders(ctx, objects)
 		}
 		if err != nil {

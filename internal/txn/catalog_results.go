@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 
 	"spate/internal/kv"
 )
@@ -12,12 +13,13 @@ const maxCatalogResultCount = 1024
 // UseCatalogResult implements kv.Txn.
 func (t *Txn) UseCatalogResult(objects []kv.ObjectID, isUnchanged func(context.Context, *kv.Catalog) bool) {
 	use := &t.catalog
+	use.hasResults = true
 	if t.options.IsRerunnable || use.resultCount == maxCatalogResultCount {
-		t.UseCatalog(objects)
+		t.addCatalogUse(objects, true)
 		return
 	}
 	use.resultCount++
-	use.used = append(use.used, usedObjects{objects, t.position, use.stamp, isUnchanged})
+	use.used = append(use.used, usedObjects{objects, t.position, use.stamp, true, isUnchanged})
 }
 
 // recheckCatalogResults exempts each result that the node's latest catalog gives too from the changes up to that catalog.
@@ -36,4 +38,22 @@ func (t *Txn) recheckCatalogResults(ctx context.Context) {
 			used.stamp = latest.catalog.stamp
 		}
 	}
+}
+
+// validateCatalogResults starts the commit of writes, for which each result must also hold under additive changes. It fails for
+// those that the node has applied; validateCatalog covers the later ones.
+func (t *Txn) validateCatalogResults(ctx context.Context) (err error) {
+	use := &t.catalog
+	if !use.hasResults {
+		return nil
+	}
+	t.recheckCatalogResults(ctx)
+	results := slices.DeleteFunc(slices.Clone(use.used), func(used usedObjects) bool { return !used.isResult })
+	t.engine.runLocked(func() {
+		use.isCommitting = true
+		if t.engine.catalog.hasUsedEarlierVersion(results, isWholeCatalog) {
+			err = errSchemaChanged
+		}
+	})
+	return err
 }

@@ -174,7 +174,9 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	} else if t.hasLostReads {
 		return errNodeLost
 	}
-	t.recheckCatalogResults(ctx)
+	if err := t.validateCatalogResults(ctx); err != nil {
+		return err
+	}
 	openGates, err := t.excludeHolders(ctx)
 	if err != nil {
 		return err

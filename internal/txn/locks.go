@@ -34,7 +34,7 @@ func (p *participant) mustNotWaitForOutcomes() bool { return p.rankLimit != 0 &&
 
 // mayBlockOthers reports whether the transaction holds, on any node, something for which an older one can wait.
 func (p *participant) mayBlockOthers() bool {
-	return p.hasLocksElsewhere || p.hasLocks() || p.catalogChanges != nil
+	return p.hasLocksElsewhere || p.hasLocks() || p.catalogChanges != nil || p.txn != nil && len(p.txn.catalog.listHeld()) > 0
 }
 
 func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != nil }

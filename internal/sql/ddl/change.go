@@ -32,6 +32,8 @@ type change struct {
 	// isAdditive is set if the statement only adds privileges, comments, columns or indexes, and has read no row.
 	// See kv.Txn.ExtendCatalog.
 	isAdditive bool
+	// allowsPendingChecks permits a change of a table that has deferred foreign-key checks.
+	allowsPendingChecks bool
 	// hasPermanentChange is set once an object that is not temporary has changed, and hasReplacement if that was not additive.
 	hasPermanentChange, hasReplacement bool
 	// hasSharedChange is set once a role or a database has changed.
@@ -136,7 +138,7 @@ func (c *change) checkTableUnused(target *catalog.Table) error {
 	if err := c.host.CheckTableUnused(target, c.result.Command); err != nil {
 		return err
 	}
-	if c.host.GetDeferredChecks().IsPending(target.OID) {
+	if !c.allowsPendingChecks && c.host.GetDeferredChecks().IsPending(target.OID) {
 		return sqlerr.New(sqlerr.ObjectInUse, `cannot %s "%s" because it has pending trigger events`, c.result.Command, target.Name)
 	}
 	return nil

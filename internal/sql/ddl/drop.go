@@ -247,6 +247,16 @@ func (d *dropper) newConstraintDependent(owner *catalog.Table, name string) depe
 	}}
 }
 
+// newReferenceDependent returns foreignKey as a dependent of its parent. Deferred checks of the child table do not prevent that drop.
+func (d *dropper) newReferenceDependent(foreignKey *catalog.ForeignKey) dependent {
+	constraint := d.newConstraintDependent(foreignKey.Table, foreignKey.Name)
+	return dependent{constraint.description, constraint.owner, func() error {
+		d.allowsPendingChecks = true
+		defer func() { d.allowsPendingChecks = false }()
+		return constraint.drop()
+	}}
+}
+
 func (d *dropper) listDependents(target catalog.Object) []dependent {
 	oid := target.GetHeader().OID
 	var dependents []dependent
@@ -338,7 +348,7 @@ func (d *dropper) listDependentParts(owner *catalog.Table, target catalog.Object
 	}
 	for _, foreignKey := range owner.ForeignKeys {
 		if foreignKey.Parent == oid || foreignKey.ParentIndex == oid {
-			dependents = append(dependents, d.newConstraintDependent(owner, foreignKey.Name))
+			dependents = append(dependents, d.newReferenceDependent(foreignKey))
 		}
 	}
 	for _, index := range owner.Indexes {
@@ -407,7 +417,7 @@ func (d *dropper) listColumnDependents(owner *catalog.Table, column *catalog.Col
 	for _, foreignKey := range d.schema.ListReferences(owner.OID) {
 		isOwnPart := foreignKey.Table.OID == owner.OID && slices.Contains(foreignKey.Columns, column.ID)
 		if slices.Contains(foreignKey.ParentColumns, column.ID) && !isOwnPart {
-			dependents = append(dependents, d.newConstraintDependent(foreignKey.Table, foreignKey.Name))
+			dependents = append(dependents, d.newReferenceDependent(foreignKey))
 		}
 	}
 	for _, other := range owner.Columns {

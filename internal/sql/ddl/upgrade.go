@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"errors"
+	"hash/maphash"
 	"log/slog"
 	"slices"
 
@@ -34,8 +35,8 @@ type upgradeState struct {
 	cannotEvaluate bool
 	// resourceFailureCount counts the attempts that the SQL engine ended for lack of memory, or with an internal error.
 	resourceFailureCount int
-	// keepsEntries is set after errNeedsSession.
-	keepsEntries bool
+	// needsSession is set after errNeedsSession.
+	needsSession bool
 	// remaining holds the primary keys of the rows whose generated columns are not recomputed yet.
 	remaining keys.Span
 	// batchRowCount bounds the rows of one transaction.
@@ -46,13 +47,11 @@ type upgradeState struct {
 type UpgradeHost interface {
 	Host
 	SetSearchPath(path catalog.SearchPath)
-	// HasReadSettings reports whether an expression has read the time zone or another setting.
-	HasReadSettings() bool
 }
 
-// errNeedsSession undoes the rebuild of an index that has probably not changed, and whose routines, although declared immutable,
-// depend on the application's session.
-var errNeedsSession = errors.New("the index depends on the settings of a session")
+// errNeedsSession undoes the rebuild of an index on a routine if it has changed the entries. The routine, although declared immutable,
+// may depend on the application's session, so either the stored entries or the rebuilt ones can be wrong.
+var errNeedsSession = errors.New("the rebuilt entries of the index differ from the stored ones")
 
 // Upgrader runs the upgrade on one node. The zero value is ready.
 type Upgrader struct {
@@ -109,8 +108,7 @@ func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
 	hasTemporaryCode := code == sqlerr.LockNotAvailable || slices.Contains([]sqlerr.Code{"08", "40", "53", "57", "58", "XX"}, code[:2])
 	switch {
 	case errors.Is(err, errNeedsSession):
-		slog.Warn("the upgrade keeps the entries of an index whose routine depends on the session; create it again from the application's session", "table", owner.Name)
-		s.keepsEntries = true
+		s.needsSession = true
 	case s.cannotEvaluate || hasTemporaryCode && !isRaised && !mayRecur:
 		return false
 	case mayRecur && s.resourceFailureCount < maxResourceFailureCount:
@@ -225,14 +223,11 @@ func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression)
 // upgradeIndex rebuilds index, and tolerates duplicates after one row failure. An index that it cannot
 // rebuild keeps its entries and becomes invalid.
 func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
-	needsRebuild := !mayKeepEntries(e.schema, index)
 	for _, expression := range index.ListExpressions() {
 		expression.MarkUpgraded()
 	}
 	if state.cannotEvaluate || state.rowFailureCount > 1 {
-		slog.Error("the upgrade cannot rebuild an index, and marks it invalid; drop it and create it again from the application's session",
-			"schema", e.schema.GetSchemaName(e.table.Schema), "index", index.Name)
-		index.WriteOnly = true
+		e.invalidateIndex(index)
 		return nil
 	}
 	for _, key := range index.Keys {
@@ -245,17 +240,46 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 			return err
 		}
 		if keyType := compiled.GetType(); !keyType.Is(key.Type) && !keyType.Is(types.Unknown) {
-			key.Type, needsRebuild = keyType, true
+			key.Type = keyType
 		}
 	}
-	if state.keepsEntries {
+	if state.needsSession {
+		e.invalidateIndex(index)
 		return nil
 	}
-	err := e.rebuildIndex(index, state)
-	if !needsRebuild && (e.host.(UpgradeHost).HasReadSettings() || err != nil && sqlerr.Convert(err).Code[:2] == "42") {
+	if !callsRoutine(e.schema, index) {
+		return e.rebuildIndex(index, state)
+	}
+	seed := maphash.MakeSeed()
+	storedHash, err := table.HashEntries(e.host, index, seed)
+	if err != nil {
+		return err
+	}
+	if err := e.rebuildIndex(index, state); err != nil {
+		return err
+	}
+	rebuiltHash, err := table.HashEntries(e.host, index, seed)
+	if err == nil && rebuiltHash != storedHash {
 		return errNeedsSession
 	}
 	return err
+}
+
+func (e *editor) invalidateIndex(index *catalog.Index) {
+	slog.Error("the upgrade cannot rebuild an index, and marks it invalid; drop it and create it again from the application's session",
+		"schema", e.schema.GetSchemaName(e.table.Schema), "index", index.Name)
+	index.WriteOnly = true
+}
+
+func callsRoutine(schema *catalog.Catalog, index *catalog.Index) bool {
+	for _, expression := range index.ListExpressions() {
+		for _, source := range schema.ListReachable(expression.Text) {
+			if _, isFunction := source.(*catalog.Function); isFunction {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (e *editor) rebuildIndex(index *catalog.Index, state *upgradeState) error {

@@ -56,10 +56,12 @@ func (b *builder) fillStandardColumns() {
 		owner, _ := r.object.(*catalog.Table)
 		for _, column := range r.columns {
 			expression, isGenerated := getOptional(printer{b.Resolver, owner, false}.formatDefault(column)), column.Generated != nil
+			domain, isDomain := b.Catalog.GetObject(column.Type.Domain).(*catalog.Domain)
+			isNotNull := column.NotNull || isDomain && domain.NotNullName != ""
 			b.addRow(b.getNameColumns("table", r.Schema, r.Name), b.getNameColumns("udt", b.getTypeSchema(column.Type.WithoutDomain()), column.Type.Name),
 				describeType(column.Type), b.describeIdentity(column), b.getDomainColumns(column.Type), columns{
 					"column_name": column.Name, "ordinal_position": column.ID, "column_default": chooseValue(isGenerated, nil, expression),
-					"is_nullable": formatFlag(!column.NotNull), "dtd_identifier": column.ID, "is_self_referencing": "NO",
+					"is_nullable": formatFlag(!isNotNull), "dtd_identifier": column.ID, "is_self_referencing": "NO",
 					"is_generated": chooseValue(isGenerated, "ALWAYS", "NEVER"), "generation_expression": chooseValue(isGenerated, expression, nil),
 					"is_updatable": formatFlag(r.kind == "r"),
 				})

@@ -43,10 +43,13 @@ type frame struct {
 	// rows holds the results of the running statement, above those of the enclosing FOR loops.
 	rows rowBuffer
 	// output holds the rows of RETURN NEXT and RETURN QUERY.
-	output   rowBuffer
-	result   types.Value
-	rowCount int64
-	location *location
+	output rowBuffer
+	// result is the value of RETURN as resultSource has produced it, in resultType.
+	result       types.Value
+	resultType   *types.Type
+	resultSource *expression
+	rowCount     int64
+	location     *location
 	// handled is the error whose handler is running, or nil.
 	handled *sqlerr.Error
 }

@@ -29,20 +29,31 @@ func (c *compiler) parseReturn() (description string, run action) {
 	}
 	result := c.parseExpression(";")
 	return "RETURN", func(f *frame) (err error) {
-		if f.result, err = f.evaluateResult(result); err != nil {
+		// Routine.run converts the value, outside the handlers of the routine.
+		if f.result, f.resultType, err = result.evaluate(f); err != nil {
 			return err
 		}
+		f.resultSource = result
 		return returnJump
 	}
 }
 
-// evaluateResult returns a value of the routine's result type. The fields of a record are not cast.
-func (f *frame) evaluateResult(source *expression) (types.Value, error) {
-	resultType := f.routine.result
+// evaluateNextResult returns the value of RETURN NEXT. It checks the domain, so that a handler can catch a violation.
+func (f *frame) evaluateNextResult(source *expression) (types.Value, error) {
 	value, valueType, err := source.evaluate(f)
+	if err == nil {
+		value, err = f.convertResult(source, value, valueType)
+	}
+	if err == nil && !value.IsNull() && valueType.GetDeclaredOID() != f.routine.result.GetDeclaredOID() {
+		err = builtin.CheckDomain(f.host, f.routine.result, value)
+	}
+	return value, err
+}
+
+// convertResult converts value, which source has produced, to the routine's result type. The fields of a record are not cast.
+func (f *frame) convertResult(source *expression, value types.Value, valueType *types.Type) (types.Value, error) {
+	resultType := f.routine.result
 	switch record := value.Record(); {
-	case err != nil:
-		return types.Null, err
 	case value.IsNull():
 		return types.Null, f.checkConvertedNulls([]types.Value{value}, []types.Field{{Type: valueType}}, []types.Field{{Type: resultType}})
 	case resultType.Kind != types.KindRecord:
@@ -95,7 +106,7 @@ func (c *compiler) parseReturnNext() action {
 		}
 	} else {
 		source := c.parseExpression(";")
-		evaluate = func(f *frame) (types.Value, error) { return f.evaluateResult(source) }
+		evaluate = func(f *frame) (types.Value, error) { return f.evaluateNextResult(source) }
 	}
 	return func(f *frame) error {
 		value, err := evaluate(f)

@@ -185,7 +185,10 @@ func (r *Routine) run(host Host, arguments []types.Value) (result types.Value, o
 	case r.result.Is(types.Void):
 		return types.NewText(""), nil, nil
 	case isReturn:
-		return f.result, nil, nil
+		if result, err = f.convertResult(f.resultSource, f.result, f.resultType); err != nil {
+			err = annotateError(err, "PL/pgSQL function %s while casting return value to function's return type", r.signature)
+		}
+		return result, nil, err
 	}
 	return types.Null, nil, sqlerr.New(functionExecutedNoReturnStatement, "control reached end of function without RETURN").
 		WithContext("PL/pgSQL function %s", r.signature)

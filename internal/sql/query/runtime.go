@@ -56,7 +56,6 @@ type statementState struct {
 	isInImmutableExpression bool
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
-	hasReadSettings       bool
 	childCaches           table.ChildCaches
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
@@ -139,13 +138,7 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 func (r *Runtime) GetContext() context.Context { return r.ctx }
 
 // GetTimeZone implements types.Environment.
-func (r *Runtime) GetTimeZone() *time.Location {
-	r.hasReadSettings = true
-	return r.session.GetTimeZone()
-}
-
-// HasReadSettings implements ddl.UpgradeHost.
-func (r *Runtime) HasReadSettings() bool { return r.hasReadSettings }
+func (r *Runtime) GetTimeZone() *time.Location { return r.session.GetTimeZone() }
 
 // GetAbbreviationZone implements types.AbbreviationEnvironment.
 func (r *Runtime) GetAbbreviationZone() *time.Location {
@@ -167,7 +160,6 @@ func (r *Runtime) GetDatabaseName() string { return r.session.Database }
 // GetSetting implements builtin.Session.
 func (r *Runtime) GetSetting(name string) (value string, found bool) {
 	if name = strings.ToLower(name); name != "search_path" {
-		r.hasReadSettings = true
 		return r.session.GetSetting(name)
 	}
 	if r.routinePath != nil {

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"hash/maphash"
+
 	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
@@ -16,11 +18,29 @@ func Scan(host Host, table *catalog.Table, mode kv.ReadMode, visit func(values [
 	return scanSpan(host, table.Primary, NewFullDecoder(table.Primary), GetSpan(table.Primary), options, visit)
 }
 
-func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, options kv.ReadOptions, visit func(values []types.Value) error) (err error) {
-	transaction := host.GetTransaction()
+func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, options kv.ReadOptions, visit func(values []types.Value) error) error {
 	options.Columns = decoder.GetMask()
-	request := kv.ScanRequest{ReadOptions: options, Span: span}
 	values := make([]types.Value, len(index.Table.Columns))
+	return scanEntries(host, index, span, options, func(entry kv.Entry) error {
+		if err := decoder.Decode(entry.Key, entry.Value, values); err != nil {
+			return err
+		}
+		return visit(values)
+	})
+}
+
+// HashEntries returns a hash of the entries of index that does not depend on its ID.
+func HashEntries(host Host, index *catalog.Index, seed maphash.Seed) (sum uint64, err error) {
+	err = scanEntries(host, index, GetSpan(index), kv.ReadOptions{}, func(entry kv.Entry) error {
+		sum += maphash.Comparable(seed, [2]uint64{maphash.Bytes(seed, entry.Key[keys.PrefixLength:]), maphash.Bytes(seed, entry.Value)})
+		return nil
+	})
+	return sum, err
+}
+
+func scanEntries(host Host, index *catalog.Index, span keys.Span, options kv.ReadOptions, visit func(entry kv.Entry) error) (err error) {
+	transaction := host.GetTransaction()
+	request := kv.ScanRequest{ReadOptions: options, Span: span}
 	var entries []kv.Entry
 	var scanner Scanner
 	if err := scanner.Start(host.GetContext(), transaction, &request, index, span); err != nil {
@@ -34,10 +54,7 @@ func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span,
 			return err
 		}
 		for _, entry := range entries {
-			if err := decoder.Decode(entry.Key, entry.Value, values); err != nil {
-				return err
-			}
-			if err := visit(values); err != nil {
+			if err := visit(entry); err != nil {
 				return err
 			}
 		}

@@ -72,3 +72,48 @@ DELETE FROM purchase
     DELETE 1
 CREATE INDEX ON purchase (note)
     error 55006
+ROLLBACK
+    ROLLBACK
+CREATE TABLE venue (id int PRIMARY KEY)
+    CREATE TABLE
+CREATE TABLE artist (id int PRIMARY KEY)
+    CREATE TABLE
+CREATE TABLE booking (venue_id int REFERENCES venue INITIALLY DEFERRED, artist_id int REFERENCES artist INITIALLY DEFERRED)
+    CREATE TABLE
+BEGIN
+    BEGIN
+INSERT INTO booking VALUES (1, NULL)
+    INSERT 0 1
+ALTER TABLE booking DROP CONSTRAINT booking_venue_id_fkey
+    error 55006
+ROLLBACK
+    ROLLBACK
+BEGIN
+    BEGIN
+INSERT INTO booking VALUES (1, NULL)
+    INSERT 0 1
+DROP TABLE venue, booking
+    error 55006
+ROLLBACK
+    ROLLBACK
+BEGIN
+    BEGIN
+INSERT INTO booking VALUES (1, 1)
+    INSERT 0 1
+DROP TABLE venue CASCADE
+    DROP TABLE
+COMMIT
+    error 23503
+    insert or update on table "booking" violates foreign key constraint "booking_artist_id_fkey" / Key (artist_id)=(1) is not present in table "artist".
+BEGIN
+    BEGIN
+INSERT INTO booking VALUES (1, 1)
+    INSERT 0 1
+DROP TABLE venue CASCADE
+    DROP TABLE
+ALTER TABLE artist DROP CONSTRAINT artist_pkey CASCADE
+    ALTER TABLE
+COMMIT
+    COMMIT
+TABLE booking
+    1|1
