@@ -7,4 +7,7 @@ every node.
 `--witness` is off by default, so no set exists ([reasons and cost](bug-k5-stale-reads-through-witnesses.md)). A default for
 `--witness-timeout` was rejected, because it trades the wait for stale reads.
 
+A node that was started by hand and has exited counts as silent too, unless another process on its machine confirms the exit.
+
 Test: `TestControllersWithoutWitnessesRemoveStoredSetAndNeverBlockFailover`.
+`TestKnownBugFailoverWaitsForSilentWitnesses` shows the wait with `--witness`.

@@ -7,6 +7,8 @@ time, to 51,000 requests/s, and priced at the assumed cost. Such starts are canc
 
 **Fix.** A trend is extended no further than the window in which it was observed, or than twice the start time. Nothing changes for nodes that take 3 s or more to start.
 
+Two runs at about 10,000 transactions/s grew from one node to 16 and 12. With the fix, two runs stayed at one, with the same throughput.
+
 **Cost.** With fast starts, the first seconds of a real ramp get their nodes in smaller batches.
 
 **Test.** `TestShortRiseIsNotExtrapolatedFarIfNodesStartQuickly`.

@@ -95,7 +95,11 @@ func TestHealthPassesDuringTakeover(t *testing.T) {
 			s.StartProxy()
 			fetchHealth := s.startAdminServer(t)
 			time.Sleep(2 * time.Second)
+			standby, term, lateNodes := s.getStandby(), s.getView().Term, listNodeProcesses(s.nodes[:1])
+			standby.SetTwoWayCuts(lateNodes, true)
 			s.getActiveController().Kill(isSilent)
+			WaitUntil(t, "the standby is active", func() bool { return s.getView().Term > term })
+			time.AfterFunc(400*time.Millisecond, func() { standby.SetTwoWayCuts(lateNodes, false) })
 			for start := time.Now(); time.Since(start) < 3*time.Second; {
 				require.Equal(t, "ok\n", fetchHealth())
 			}
