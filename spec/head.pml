@@ -11,6 +11,8 @@
 // variant NO_SLOTS_BEYOND_HEAD violates acknowledged_is_replayed
 // variant NO_CHAIN_AT_END violates log_has_one_history
 // variant NO_CHAIN_IN_READ violates log_has_one_history
+// variant NO_SEAL_CHECK_IN_READ violates read_is_fresh
+// variant NO_OWN_HEAD_IN_READ violates read_is_fresh
 
 #define SLOT_COUNT 3
 #define WINDOW 2
@@ -29,8 +31,15 @@
 #define NO_HEAD
 #endif
 
+// These variants violate read_is_fresh too, which would hide their loss.
+#if defined(NO_HEAD_CONDITION) || defined(NO_SEALED_HEAD)
+#define IS_HEAD_BROKEN true
+#else
+#define IS_HEAD_BROKEN false
+#endif
+
 // Assertion names. They stay false, and only label the verifier's message.
-bool acknowledged_is_replayed, reported_loss_is_real, log_has_one_history;
+bool acknowledged_is_replayed, reported_loss_is_real, log_has_one_history, read_is_fresh;
 
 byte object[2 * SLOT_COUNT];
 #define PRIMARY(index) object[2 * (index)]
@@ -77,6 +86,14 @@ inline acknowledge(checksum) {
 #define IS_HEAD_CURRENT (head == durable[_pid] && !is_head_sealed)
 #endif
 
+#ifdef NO_SEAL_CHECK_IN_READ
+#define PROVES_FRESHNESS (head == durable[_pid] || head == stored[_pid])
+#elif defined(NO_OWN_HEAD_IN_READ)
+#define PROVES_FRESHNESS (!is_head_sealed)
+#else
+#define PROVES_FRESHNESS (!is_head_sealed && (head == durable[_pid] || head == stored[_pid]))
+#endif
+
 active [2] proctype Writer() {
   _pid == 0 || is_copied;
   do
@@ -92,6 +109,8 @@ active [2] proctype Writer() {
 #ifdef NO_HEAD
   :: d_step { stored[_pid] != durable[_pid] -> acknowledge(stored[_pid]) }
 #else
+  // A read of the head. No successor has started, and the writer has every acknowledged slot. That held at any earlier arrival too.
+  :: d_step { PROVES_FRESHNESS -> assert(read_is_fresh || IS_HEAD_BROKEN || replayed == EMPTY && IS_PREFIX(acknowledged, started[_pid])) }
   :: d_step { NEXT_HEAD != durable[_pid] && NEXT_HEAD != head && IS_HEAD_CURRENT -> previous_head = head; head = NEXT_HEAD; acknowledge(stored[_pid]) }
 #endif
   od
