@@ -9,8 +9,8 @@ A lost last slot left the same objects as a crash before its PUT, and a collecte
 
 ## Fix
 
-Each log has a head object. The writer counts its stored slots there, with `If-Match`, before anything that depends on them leaves the node. That includes
-the freshness proofs of reads. The sealer writes its seals, which stop the writer, and then marks the head, also with `If-Match`. A slot is collected only after
+Each log has a head object. The writer counts its stored slots there, with `If-Match`, before anything that depends on them leaves the node.
+The sealer writes its seals, which stop the writer, and then marks the head, also with `If-Match`. A slot is collected only after
 one of those two updates, so a reverted writer has a stale ETag. No clock takes part. `spec/head.pml` came first, and two of its variants are the old protocol.
 
 The head alone was not enough:
@@ -53,7 +53,10 @@ A store that allows one write a second to a key is unusable.
 | p99.67 with 1% of slow requests, virtual time | 59 ms | 102 ms |
 | PUT/s of all logs, 60 nodes; upper bound | 3,750; 6,000 | 6,800; 12,000 |
 
-A read without witnesses pays the same, and a row that is locked across a log write commits half as often. A seal takes one more request, or up to four if
+At first a read without witnesses paid the same, and 2,500 serial queries exceeded a test's timeout. Under a lease it only reads the head, which must be unsealed and
+one that the process wrote (`wal.HeadWitness`). That takes one round; the first read after 300 ms without any takes two.
+
+A row that is locked across a log write commits half as often. A seal takes one more request, or up to four if
 its writer is alive, in place of the listing. Failure detection keeps its thresholds: a stall is the age of one request, not of a slot with its head.
 The first version sealed a healthy node whose head was on a server that did not answer for 10 s. The controller now reads the head of a stalled log, and blames
 storage if that fails too (`TestSlowServerOfOneHeadGetsNoNodeReplaced`); the node's partitions wait for that server.

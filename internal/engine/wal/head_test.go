@@ -39,7 +39,7 @@ func runForkTest(t *testing.T, commonCount int, test func(*testing.T, *forkedLog
 		f.originalStore = f.store.NewClient(nil)
 		f.original = startLog(f.originalStore)
 		f.reverted = startLog(f.store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if request.Phase == memstore.AfterEffect {
+			if request.Operation == objstore.OpPut && request.Phase == memstore.AfterEffect {
 				time.Sleep(500 * time.Millisecond) // It fills its window before any reply.
 			}
 			return nil
@@ -248,4 +248,28 @@ func TestKnownBugLossOfLastSlotsWithTheirHeadUpdateIsSilent(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2, end, "3 slots were acknowledged")
 	})
+}
+
+func TestReadOfHeadProvesFreshnessOnlyForItsUnfencedWriter(t *testing.T) {
+	for expected, fence := range map[error]func(*forkedLog){
+		ErrReverted: func(f *forkedLog) {
+			f.commitRecords(3)
+			deleteSlots(f.t, f.store, 0, 5)
+		},
+		ErrFenced: func(f *forkedLog) {
+			_, err := Seal(f.t.Context(), f.store, testNode, 0)
+			require.NoError(f.t, err)
+		},
+	} {
+		runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+			log := f.reverted
+			go log.RunWitnessChecks(t.Context(), &HeadWitness{Log: log})
+			log.witness.hasReaders.Store(true)
+			time.Sleep(time.Second)
+			require.NoError(t, log.Wait(t.Context(), Barrier{Arrival: log.StartRead()}))
+			require.EqualValues(t, 2, log.GetDurableSlot(), "the read needs no slot")
+			fence(f)
+			require.ErrorIs(t, log.Wait(t.Context(), Barrier{Arrival: log.StartRead()}), expected)
+		})
+	}
 }

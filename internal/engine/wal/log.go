@@ -85,8 +85,10 @@ type Log struct {
 	isRequested  bool // the open slot must be written
 	// headStartedAt is the start of the running update of the head, or zero.
 	headStartedAt time.Time
-	pacer         pacer
-	err           error
+	// recentHeads holds the last updates that have started, each at its SlotCount modulo the length.
+	recentHeads [2 * window]head
+	pacer       pacer
+	err         error
 }
 
 // NewLog returns the log of node, which must be a new node ID.
@@ -345,11 +347,10 @@ func (l *Log) runHeadUpdates(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		last := l.startHeadUpdate()
+		last, next := l.startHeadUpdate()
 		if last == nil {
 			continue
 		}
-		next := head{SlotCount: last.index + 1, LastChecksum: layout.GetChecksum(last.data)}
 		switch current, err = replaceHead(ctx, l.store, l.node, current, next); {
 		case err != nil:
 			return err
@@ -371,16 +372,26 @@ func (l *Log) countStoredSlots() int {
 	return slices.IndexFunc(l.pending, func(slot *pendingSlot) bool { return !slot.isStored })
 }
 
-// startHeadUpdate returns the last slot that the next head can count, or nil.
-func (l *Log) startHeadUpdate() *pendingSlot {
+// startHeadUpdate returns the last slot that the next head can count, or nil, and that head.
+func (l *Log) startHeadUpdate() (*pendingSlot, head) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	count := l.countStoredSlots()
 	if count == 0 {
-		return nil
+		return nil, head{}
 	}
 	l.headStartedAt = time.Now()
-	return l.pending[count-1]
+	last := l.pending[count-1]
+	next := head{SlotCount: last.index + 1, LastChecksum: layout.GetChecksum(last.data)}
+	l.recentHeads[next.SlotCount%uint64(len(l.recentHeads))] = next
+	return last, next
+}
+
+// hasWrittenHead reports whether stored is one of this process's recent updates of the head.
+func (l *Log) hasWrittenHead(stored head) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Contains(l.recentHeads[:], stored)
 }
 
 // markDurable finishes the pending slots up to last, unless Run has failed them.

@@ -20,7 +20,7 @@ const (
 type Witnesses interface {
 	// WaitForRateLimit may delay a check, so that it serves more reads.
 	WaitForRateLimit()
-	// Confirm reports, within a few milliseconds, whether no successor had committed when the call began.
+	// Confirm reports, within a bounded time, whether no successor had committed when the call began.
 	// It may always answer false.
 	Confirm(ctx context.Context) bool
 }

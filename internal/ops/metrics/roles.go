@@ -67,7 +67,7 @@ func (p *Process) WatchCompute(node *compute.Node) {
 		sink.AddGauge("partition_cache_bytes", "Memory of the cache of sorted files.", float64(node.Engine.Files.GetCacheBytes()))
 		sink.AddCounter("log_slots", "Durable slots of the node's log.", int64(node.GetDurableSlot()))
 		successCount, failureCount := node.Engine.Log.GetWitnessCounts()
-		sink.AddCounter("log_witness_checks", "Freshness proofs by the witnesses.", successCount)
+		sink.AddCounter("log_witness_checks", "Freshness proofs by the witnesses or a read of the log's head.", successCount)
 		sink.AddCounter("log_witness_fallbacks", "Witness checks that failed or were left to a slot.", failureCount)
 		sink.AddGauge("log_stall_seconds", "Age of the oldest running write of the log.", node.Engine.Log.GetStall().Seconds())
 		sink.AddGauge("owned_partitions", "Partitions that the node owns.", float64(node.Engine.GetPartitionCount()))
