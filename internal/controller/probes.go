@@ -88,7 +88,12 @@ func (l *leader) probeIsolationReport(node uint64) {
 func (l *leader) probeHead(node uint64) {
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
-	if _, err := l.Store.Head(ctx, wal.GetHeadName(node)); objstore.IsTransient(err) {
+	name := wal.GetHeadName(node)
+	_, err := l.Store.Head(ctx, name)
+	if err == nil { // A store limits the reads and the writes of a prefix separately.
+		err = l.writeProbeObject(ctx, name+"-")
+	}
+	if objstore.IsTransient(err) {
 		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadOutage(time.Now(), node) })
 	}
 }

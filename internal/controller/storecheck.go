@@ -43,10 +43,16 @@ func (l *leader) checkAtomicity() error {
 func (l *leader) probeWrite() {
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
-	name := objstore.ProbePrefix + rand.Text()
-	_, err := l.Store.Put(ctx, name, []byte(name), objstore.Condition{})
+	err := l.writeProbeObject(ctx, objstore.ProbePrefix)
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveWrite(time.Now(), err == nil) })
+}
+
+// writeProbeObject writes a temporary object whose name starts with prefix.
+func (l *leader) writeProbeObject(ctx context.Context, prefix string) error {
+	name := prefix + rand.Text()
+	_, err := l.Store.Put(ctx, name, []byte(name), objstore.Condition{})
 	if err == nil {
-		_ = l.Store.Delete(l.ctx, []string{name}) // A failure leaves only a few bytes.
+		l.background.Go(func() { _ = l.Store.Delete(l.ctx, []string{name}) }) // A failure leaves only a few bytes.
 	}
+	return err
 }

@@ -40,6 +40,10 @@ type S3 struct {
 	redirectTargets sync.Map
 
 	lastExpiry atomic.Pointer[expiryNotice]
+
+	// versionIDs maps a versionKey to the ID of that version.
+	versionIDs            sync.Map
+	refusesVersionDeletes atomic.Bool
 }
 
 var _ Store = (*S3)(nil)
@@ -76,13 +80,20 @@ func (s *S3) Put(ctx context.Context, name string, data []byte, condition Condit
 		method: http.MethodPut, condition: condition, body: data, isLarge: len(data) >= largeTransferBytes,
 		hasContentMD5: s.needsContentMD5.Load(),
 	})
+	if condition.DiscardsReplaced && errors.Is(err, ErrPreconditionFailed) {
+		s.discardVersionIfReplaced(ctx, name, condition.IfMatch)
+	}
 	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on an absent object with 404.
 		return "", fmt.Errorf("put %q with If-Match: the object is absent: %w", name, ErrPreconditionFailed)
 	}
 	if err != nil {
 		return "", err
 	}
-	return getETag(name, reply)
+	etag, err := getETag(name, reply)
+	if err == nil && condition.DiscardsReplaced {
+		s.discardReplacedVersion(name, condition.IfMatch, etag, reply.header.Get(versionIDHeader))
+	}
+	return etag, err
 }
 
 // getETag refuses a response without an ETag, since an empty IfMatch would make a PUT unconditional.

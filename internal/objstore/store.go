@@ -24,6 +24,8 @@ type Condition struct {
 	// IfMatch sends If-Match with this ETag. An absent object fails the precondition. Equal contents
 	// may have equal ETags, so an object updated this way must contain a version number.
 	IfMatch string
+	// DiscardsReplaced asks a bucket with versioning to delete the version with IfMatch, if this client wrote it the same way.
+	DiscardsReplaced bool
 }
 
 // Object describes a stored object.

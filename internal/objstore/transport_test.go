@@ -30,7 +30,7 @@ func TestSignatureEqualsThatOfTheAWSSDK(t *testing.T) {
 		r := &request{
 			method: drawText("method", "GET", "HEAD", "PUT", "POST"), key: rapid.String().Draw(t, "key"), query: url.Values{},
 			byteRange: drawText("range", "", "bytes=0-9"), body: rapid.SliceOf(rapid.Byte()).Draw(t, "body"),
-			condition:     Condition{rapid.Bool().Draw(t, "if absent"), drawText("etag", "", `"abc"`)},
+			condition:     Condition{IfAbsent: rapid.Bool().Draw(t, "if absent"), IfMatch: drawText("etag", "", `"abc"`)},
 			hasContentMD5: rapid.Bool().Draw(t, "md5"),
 		}
 		for _, name := range []string{"prefix", "list-type", "delete"}[:rapid.IntRange(0, 3).Draw(t, "parameter count")] {

@@ -206,3 +206,22 @@ func TestSlowServerOfOneHeadGetsNoNodeReplaced(t *testing.T) {
 		}
 	}
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-throttled-head-prefix-seals-healthy-node.md.
+func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		node, repairTime := s.nodes[0], time.Now().Add(20*time.Second)
+		prefix, _, _ := strings.Cut(wal.GetHeadName(node.ID), "/")
+		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+			if request.Operation == objstore.OpPut && strings.HasPrefix(request.Name, prefix) && time.Now().Before(repairTime) {
+				return memstore.ErrInjected
+			}
+			return nil
+		})
+		commit := startCall(s.begin(node).put(0, 1).commit)
+		time.Sleep(15 * time.Second)
+		require.Empty(t, commit)
+		require.Equal(t, cluster.NodeState_SERVING, s.getView().GetNode(node.ID).GetState())
+		require.NoError(t, commit.wait(t))
+	})
+}

@@ -60,7 +60,7 @@ func replaceHead(ctx context.Context, store objstore.Store, node uint64, previou
 	payload, _ := binary.Append(nil, binary.LittleEndian, next) // Every field has a fixed size.
 	object := layout.Wrap(name, payload)
 	for {
-		etag, err := store.Put(ctx, name, object, objstore.Condition{IfAbsent: previous.etag == "", IfMatch: previous.etag})
+		etag, err := store.Put(ctx, name, object, objstore.Condition{IfAbsent: previous.etag == "", IfMatch: previous.etag, DiscardsReplaced: true})
 		if err == nil {
 			return storedHead{next, etag}, nil
 		} else if !errors.Is(err, objstore.ErrPreconditionFailed) {
