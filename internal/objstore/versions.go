@@ -13,20 +13,6 @@ const versionIDHeader = "X-Amz-Version-Id"
 // versionKey identifies a version by its contents, which never repeat in an object that is updated with IfMatch.
 type versionKey struct{ name, etag string }
 
-// discardVersionIfReplaced is discardReplacedVersion after a failed condition, which an earlier attempt without a reply may have caused.
-func (s *S3) discardVersionIfReplaced(ctx context.Context, name, etag string) {
-	if _, isKnown := s.versionIDs.Load(versionKey{name, etag}); !isKnown {
-		return
-	}
-	reply, err := s.sendToObject(ctx, name, request{method: http.MethodHead})
-	if err != nil {
-		return
-	}
-	if currentETag, err := getETag(name, reply); err == nil && currentETag != etag {
-		s.discardReplacedVersion(name, etag, currentETag, reply.header.Get(versionIDHeader))
-	}
-}
-
 // discardReplacedVersion implements Condition.DiscardsReplaced, after the PUT of version versionID with etag has replaced replacedETag.
 func (s *S3) discardReplacedVersion(name, replacedETag, etag, versionID string) {
 	if versionID != "" && versionID != "null" { // While versioning is suspended, "null" is always the current version.
