@@ -6,6 +6,9 @@ refuses the dumped definition, and the restored view is one row of NULLs.
 **Cause.** The printed subquery hid the primary key, so the first fix added the dependent columns to `GROUP BY`. That cannot cover `json` or whole rows, and missed aliased joins.
 
 **Fix.** The text names the table itself, with an alias for each column, and lists the columns of each `*`. Later columns get unused aliases.
-Inside a join that has column aliases or is used as a whole row the subquery stays, because later columns would change those; PostgreSQL then still reports 42803.
+The column aliases of a join skip them.
+
+**Open.** Inside a join that is used as a whole row the subquery stays, because later columns would change that row. PostgreSQL then still reports 42803
+(`TestKnownBugPrintedGroupedJoinWithWholeRowFailsOnPostgres`).
 
 **Test.** `TestPrintedGroupedViewsOnPostgres`.

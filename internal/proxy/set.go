@@ -111,10 +111,10 @@ func (c *client) runShow(p *portal, statement *ast.VariableShowStmt) error {
 	var rows [][]types.Value
 	if statement.Name == "all" {
 		for _, name := range settings.ListNames() {
-			value, _ := c.settings.Current.Get(name)
+			value, _ := c.settings.Current.GetDisplayValue(name)
 			rows = append(rows, []types.Value{types.NewText(settings.GetDisplayName(name)), types.NewText(value), types.NewText("")})
 		}
-	} else if value, found := c.settings.Current.Get(strings.ToLower(statement.Name)); found {
+	} else if value, found := c.settings.Current.GetDisplayValue(strings.ToLower(statement.Name)); found {
 		rows = append(rows, []types.Value{types.NewText(value)})
 	} else {
 		return settings.NewUnknownError(statement.Name)

@@ -279,3 +279,32 @@ func TestAdditiveSchemaChangeAbortsNoStreamedQueryOfWriter(t *testing.T) {
 		})
 	}
 }
+
+func TestDeclaredTypesAndAliasCastsAreValidated(t *testing.T) {
+	for _, test := range []struct{ read, change, expectedState string }{
+		{"SELECT get_amount()", "CREATE DOMAIN tenant.amount AS int", "40001"},
+		{"SELECT get_price()", "CREATE TABLE tenant.prices (price int)", "40001"},
+		{"SELECT get_price()", "ALTER TABLE prices ALTER price TYPE int", "40001"},
+		{"SELECT get_price()", "ALTER TABLE prices ADD note text", ""},
+		{"DO 'DECLARE result amount; BEGIN END'", "CREATE DOMAIN tenant.amount AS int NOT NULL", "40001"},
+		{"SELECT id::oid::regclass::text FROM registry", "ALTER TABLE prices RENAME TO fares", "40001"},
+		{"SELECT id::oid::regclass::text FROM registry", "ALTER TABLE prices DROP price", ""},
+		{"SELECT 'amount[]'::regtype::oid", "DROP DOMAIN amount", "40001"},
+		{"SELECT ('{prices}'::regclass[])[1]::oid", "DROP TABLE prices", "40001"},
+		{"SELECT 'get_price'::regproc::oid", "DROP FUNCTION get_price", "40001"},
+		{"SELECT 'tenant'::regnamespace::oid", "DROP SCHEMA tenant", "40001"},
+	} {
+		t.Run(test.read+", "+test.change, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				// The first read fills the caches.
+				writer := s.openSession(`CREATE SCHEMA tenant; CREATE DOMAIN amount AS numeric; CREATE TABLE prices (price numeric);
+					CREATE TABLE registry AS SELECT 'prices'::regclass::oid::int8 AS id;
+					CREATE FUNCTION get_amount() RETURNS text LANGUAGE plpgsql AS 'DECLARE result amount := 1.55; BEGIN RETURN result; END';
+					CREATE FUNCTION get_price() RETURNS text LANGUAGE plpgsql AS 'DECLARE result prices.price%TYPE := 1.55; BEGIN RETURN result; END'`,
+					"SET search_path = tenant, public", test.read, "BEGIN", test.read, "INSERT INTO counters VALUES (5, 0)")
+				s.openSession(test.change)
+				writer.requireSQLState(test.expectedState, "COMMIT")
+			})
+		})
+	}
+}

@@ -127,7 +127,15 @@ func newSettings(values map[string]string) *Settings {
 	return s
 }
 
-// Get returns the value that SHOW prints.
+// GetDisplayValue returns the value that SHOW prints.
+func (s *Settings) GetDisplayValue(name string) (value string, found bool) {
+	if value, found = s.Get(name); name == roleName {
+		value, _ = catalog.ParseRoleSetting(value)
+	}
+	return value, found
+}
+
+// Get returns the stored value of a parameter.
 func (s *Settings) Get(name string) (value string, found bool) {
 	switch name {
 	case "search_path":

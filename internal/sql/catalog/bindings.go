@@ -36,6 +36,11 @@ type Bindings struct {
 	Outputs []types.Field
 	// Columns holds the table columns that are read or assigned, other than as part of a whole row.
 	Columns map[ColumnUse]bool
+	// Fields holds the column that each field selection from the row type of a relation names.
+	Fields map[*ast.String]ColumnUse
+	Joins  map[*ast.JoinExpr]Join
+	// JoinReferences holds the unqualified references to the columns of joins.
+	JoinReferences map[*ast.ColumnRef]JoinReference
 	// GroupingKeys lists the primary keys that let a query use ungrouped columns.
 	GroupingKeys []*Index
 	// GroupedProjections lists the projections of the tables of GroupingKeys.
@@ -54,6 +59,20 @@ type Literal struct {
 // ColumnName names a column of a FROM clause. Relation is empty for one that a join has merged.
 type ColumnName struct{ Relation, Name string }
 
+// Join describes the columns of a join.
+type Join struct {
+	// Left and Right name the columns of the operands, and Merged those of USING or NATURAL.
+	Left, Right, Merged []string
+	// ComparesCitext is set if a merged column has the type citext, and HasConversion if its operands differ in type.
+	ComparesCitext, HasConversion bool
+}
+
+// JoinReference is a reference to a column of Join. InnerNames holds the relations that hide their namesakes in Join from it.
+type JoinReference struct {
+	Join       *ast.JoinExpr
+	InnerNames []string
+}
+
 // ColumnUse identifies a column of a table.
 type ColumnUse struct {
 	Table types.OID
@@ -66,7 +85,8 @@ func NewBindings() *Bindings {
 		Relations: map[*ast.RangeVar]Object{}, SystemSchemas: map[*ast.RangeVar]string{}, Calls: map[*ast.FuncCall]*Function{},
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
-		Stars:           map[*ast.ColumnRef][]ColumnName{},
+		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
+		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}
 }

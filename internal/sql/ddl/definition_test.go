@@ -246,6 +246,8 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 		"SELECT j.*, count(*) FROM (shows JOIN (VALUES (1, 'x')) v(number, note) ON number = id) j GROUP BY id, number, note",
 		"SELECT * FROM shows JOIN (VALUES (1, 'x')) v(id, note) USING (id) GROUP BY shows.id, note",
 		"SELECT * FROM (VALUES (1, 'x')) v(id, note) NATURAL FULL JOIN shows GROUP BY shows.id, v.id, note",
+		"SELECT a * 10 + e, b FROM (shows CROSS JOIN generate_series(1, 2)) j(a, b, c, d, e) GROUP BY a, e",
+		"SELECT * FROM ((shows JOIN (VALUES (1, 'x')) v(id, note) USING (id)) i(number) CROSS JOIN (VALUES (7)) w) j(a, b, c, d, e, f) GROUP BY a, e, f",
 	}
 	source := newTestSession(t, setup...)
 	for index, query := range queries {
@@ -260,6 +262,46 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 		statement := fmt.Sprintf("TABLE public.view%d ORDER BY 1", index)
 		assert.Equal(t, source.mustRun(t, statement), target.run(statement, ""), query)
 	}
+}
+
+// testPrintedCitextJoins creates views in target, with an empty search path, that merge columns of the type citext.
+func testPrintedCitextJoins(t *testing.T, target runner) {
+	setup := []string{
+		"CREATE EXTENSION citext", "CREATE TABLE users (id int PRIMARY KEY, email citext, region int)", "CREATE TABLE orders (region int, email citext, total int)",
+		"INSERT INTO users VALUES (1, 'a', 1), (2, 'B', 1), (3, 'c', 1)", "INSERT INTO orders VALUES (1, 'A', 10), (2, 'b', 20), (1, 'd', 30)",
+	}
+	changes := []string{"ALTER TABLE users ADD total int", "SELECT set_config('search_path', '', false)"}
+	queries := []string{
+		"SELECT count(*) FROM users JOIN orders USING (email)", "SELECT * FROM users NATURAL JOIN orders", "SELECT * FROM users NATURAL FULL JOIN orders",
+		"SELECT email, id, total FROM users u RIGHT JOIN orders o USING (email) WHERE email <> 'D'",
+		"SELECT email::text, sum(total) FROM users FULL JOIN orders USING (email) GROUP BY email",
+		"SELECT email, sum(total) FROM users LEFT JOIN orders USING (email) GROUP BY id",
+		"SELECT -total AS email FROM users JOIN orders USING (email) ORDER BY email LIMIT 1",
+		"SELECT DISTINCT ON (email) email, total FROM users FULL JOIN orders USING (email) ORDER BY email",
+		"SELECT * FROM users FULL JOIN orders USING (region, email) JOIN (VALUES (1, 'x')) v(region, name) USING (region)",
+		"WITH o AS (TABLE orders) SELECT (SELECT email || n FROM generate_series(1, 1) n) FROM users JOIN o USING (email) JOIN o p USING (email), LATERAL (SELECT email AS e) l",
+	}
+	source := newTestSession(t, setup...)
+	for index, query := range queries {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS %s", index, query))
+	}
+	source.mustRun(t, changes...)
+	for _, statement := range slices.Concat(setup, changes, source.mustRun(t, "SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views")) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for index, query := range queries {
+		statement := fmt.Sprintf("SELECT to_json(v)::text COLLATE \"C\" FROM public.view%d v ORDER BY 1", index)
+		assert.Equal(t, source.mustRun(t, statement), target.run(statement, ""), query)
+	}
+}
+
+func TestPrintedCitextJoins(t *testing.T) {
+	testPrintedCitextJoins(t, newTestSession(t))
+}
+
+func TestPrintedCitextJoinsOnPostgres(t *testing.T) {
+	testPrintedCitextJoins(t, connectPostgres(t))
 }
 
 func TestPrintedGroupedViews(t *testing.T) {
@@ -295,9 +337,9 @@ func TestKnownBugPrintedOldEnumCastIsNotImmutable(t *testing.T) {
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
-func TestKnownBugPrintedCitextJoinIsCaseSensitiveOnPostgres(t *testing.T) {
+func TestKnownBugPrintedCitextJoinWithAliasIsCaseSensitiveOnPostgres(t *testing.T) {
 	setup := []string{"CREATE EXTENSION citext", "CREATE TABLE users AS SELECT 'a'::citext AS email", "CREATE TABLE orders AS SELECT 'A'::citext AS email",
-		"CREATE VIEW matches AS SELECT count(*) FROM users JOIN orders USING (email)", "SELECT set_config('search_path', '', false)"}
+		"CREATE VIEW matches AS SELECT count(*) FROM (users JOIN orders USING (email)) j", "SELECT set_config('search_path', '', false)"}
 	source, target := newTestSession(t, setup...), connectPostgres(t)
 	for _, statement := range setup {
 		require.NotContains(t, target.run(statement, "")[0], "error", statement)
@@ -309,11 +351,11 @@ func TestKnownBugPrintedCitextJoinIsCaseSensitiveOnPostgres(t *testing.T) {
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-with-json-after-add-column.md.
-func TestKnownBugPrintedGroupedJoinWithColumnAliasesFailsOnPostgres(t *testing.T) {
+func TestKnownBugPrintedGroupedJoinWithWholeRowFailsOnPostgres(t *testing.T) {
 	target := connectPostgres(t)
 	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, title text, note text)", ""))
 	source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)",
-		"CREATE VIEW totals AS SELECT b FROM (shows CROSS JOIN generate_series(1, 2)) j(a, b, c) GROUP BY a", "ALTER TABLE shows ADD note text",
+		"CREATE VIEW totals AS SELECT title, count(j.*) FROM (shows CROSS JOIN generate_series(1, 2)) j GROUP BY id", "ALTER TABLE shows ADD note text",
 		"SELECT set_config('search_path', '', false)")
 	assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0])
 }

@@ -12,46 +12,70 @@ import (
 	"spate/internal/sql/catalog"
 )
 
-// replaceGroupedProjections replaces each projection among items, which are in the FROM clause of query, by its table with column
+// replaceGroupedProjections replaces each projection in item, which is in the FROM clause of query, by its table with column
 // aliases, if the query groups by its primary key. To PostgreSQL a projection is a subquery, whose key determines no other column.
-func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings, items ...*ast.Node) {
+// If it changes item, it returns the names of all its columns, and those among them that it has added.
+func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings, item *ast.Node) (names, addedNames []string) {
 	isGrouped := func(projection *ast.RangeSubselect) bool {
 		return slices.Contains(bindings.GroupedProjections, projection)
 	}
-	for _, item := range items {
-		if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), isGrouped) {
-			continue
-		}
-		expandStars(query, bindings)
-		join := item.GetJoinExpr()
-		if exposesAllColumns(query, join.GetAlias()) {
-			continue
-		} else if join != nil {
-			replaceGroupedProjections(query, bindings, join.Larg, join.Rarg)
-		}
-		projection := item.GetRangeSubselect()
-		if !isGrouped(projection) {
-			continue
-		}
-		relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())
-		relation.Alias = &ast.Alias{Aliasname: projection.Alias.Aliasname}
-		for _, column := range bindings.Relations[relation].(*catalog.Table).GetVisibleColumns() {
-			// The location keeps NATURAL JOIN from matching the later columns of two tables.
-			name := fmt.Sprintf("unused_%d_%d", relation.Location, column.ID)
-			if targets, index := findProjectedColumn(projection, column.Name); index >= len(projection.Alias.Colnames) {
-				name = cmp.Or(targets[index].GetResTarget().Name, column.Name)
-			} else if index >= 0 {
-				name = projection.Alias.Colnames[index].GetString_().GetSval()
-			}
-			relation.Alias.Colnames = append(relation.Alias.Colnames, oliphant.MakeStrNode(name))
-		}
-		item.Node = &ast.Node_RangeVar{RangeVar: relation}
+	if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), isGrouped) {
+		return nil, nil
 	}
+	expandStars(query, bindings)
+	join, projection := item.GetJoinExpr(), item.GetRangeSubselect()
+	switch {
+	case exposesAllColumns(query, join.GetAlias()):
+		return nil, nil
+	case join != nil:
+		return replaceProjectionsOfJoin(query, bindings, join)
+	case !isGrouped(projection):
+		return nil, nil
+	}
+	relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())
+	for _, column := range bindings.Relations[relation].(*catalog.Table).GetVisibleColumns() {
+		// The location keeps NATURAL JOIN from matching the later columns of two tables.
+		name := fmt.Sprintf("unused_%d_%d", relation.Location, column.ID)
+		switch targets, index := findProjectedColumn(projection, column.Name); {
+		case index >= len(projection.Alias.Colnames):
+			name = cmp.Or(targets[index].GetResTarget().Name, column.Name)
+		case index >= 0:
+			name = projection.Alias.Colnames[index].GetString_().GetSval()
+		default:
+			addedNames = append(addedNames, name)
+		}
+		names = append(names, name)
+	}
+	relation.Alias = &ast.Alias{Aliasname: projection.Alias.Aliasname, Colnames: newNameNodes(names...)}
+	item.Node = &ast.Node_RangeVar{RangeVar: relation}
+	return names, addedNames
+}
+
+// replaceProjectionsOfJoin is replaceGroupedProjections for a join, whose column aliases must skip the added columns.
+func replaceProjectionsOfJoin(query *ast.SelectStmt, bindings *catalog.Bindings, syntax *ast.JoinExpr) (names, addedNames []string) {
+	join := bindings.Joins[syntax]
+	if changed, added := replaceGroupedProjections(query, bindings, syntax.Larg); changed != nil {
+		join.Left, addedNames = changed, added
+	}
+	if changed, added := replaceGroupedProjections(query, bindings, syntax.Rarg); changed != nil {
+		join.Right, addedNames = changed, append(addedNames, added...)
+	}
+	isMerged := func(name string) bool { return slices.Contains(join.Merged, name) }
+	names = slices.Concat(join.Merged, slices.DeleteFunc(slices.Concat(join.Left, join.Right), isMerged))
+	if aliases := syntax.Alias.GetColnames(); len(aliases) > 0 {
+		for index, name := range names {
+			if len(aliases) > 0 && !slices.Contains(addedNames, name) {
+				names[index], aliases = aliases[0].GetString_().GetSval(), aliases[1:]
+			}
+		}
+		syntax.Alias.Colnames = newNameNodes(names...)
+	}
+	return names, addedNames
 }
 
 // exposesAllColumns reports whether a further column in the join called alias, which may be nil, could change the result of query.
 func exposesAllColumns(query *ast.SelectStmt, alias *ast.Alias) bool {
-	return len(alias.GetColnames()) > 0 || slices.ContainsFunc(listNodes[*ast.ColumnRef](query), func(reference *ast.ColumnRef) bool {
+	return slices.ContainsFunc(listNodes[*ast.ColumnRef](query), func(reference *ast.ColumnRef) bool {
 		first := reference.Fields[0].GetString_().GetSval()
 		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == alias.GetAliasname()
 	})

@@ -250,6 +250,7 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 			return err
 		}
 		q.requireValidBody()
+		q.renameFieldSelections(oldName, newName)
 		for _, projection := range q.projectRelation() {
 			if targets, index := findProjectedColumn(projection, oldName); index >= 0 {
 				target := targets[index].GetResTarget()
@@ -258,6 +259,31 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		}
 		return q.storeQuery()
 	})
+}
+
+// renameFieldSelections adapts each (row).oldName, because a whole row has the current columns of the relation.
+func (q *storedQuery) renameFieldSelections(oldName, newName string) {
+	bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
+	if err != nil {
+		return // Every use of the query reports the error.
+	}
+	renamed := catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: oldName}
+	isRenamed := func(field *ast.String) bool { return bindings.Fields[field] == renamed }
+	keepOutputNames(bindings, isRenamed)
+	for field := range bindings.Fields {
+		if isRenamed(field) {
+			field.Sval = newName
+		}
+	}
+}
+
+// keepOutputNames gives an explicit name to each entry of a select list that contains a node for which isChanged holds.
+func keepOutputNames[T proto.Message](bindings *catalog.Bindings, isChanged func(T) bool) {
+	for target, name := range bindings.OutputNames {
+		if slices.ContainsFunc(listNodes[T](target), isChanged) {
+			target.Name = name
+		}
+	}
 }
 
 // requireValidBody makes checkAdaptedBodies compile the query again, if it is a body that compiles at present.

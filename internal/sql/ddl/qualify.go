@@ -14,7 +14,7 @@ import (
 
 // QualifyNames returns the text of definition in a form that means the same with any search path, also in PostgreSQL.
 func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definition) (string, error) {
-	root, bindings, err := bindText(host, schema, definition)
+	root, bindings, err := bindWithExplicitJoins(host, schema, definition)
 	if err != nil {
 		return "", err
 	}
@@ -22,7 +22,9 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 		return "", err
 	}
 	for _, query := range listNodes[*ast.SelectStmt](root) {
-		replaceGroupedProjections(query, bindings, query.FromClause...)
+		for _, item := range query.FromClause {
+			replaceGroupedProjections(query, bindings, item)
+		}
 	}
 	if extension := schema.GetTypeOwner(types.Citext); extension != nil {
 		qualifier := citextQualifier{schema.GetSchemaName(extension.GetHeader().Schema), bindings.CitextOperators}

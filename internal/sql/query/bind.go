@@ -302,7 +302,7 @@ func (s *scope) applyIndirection(e *expression, steps []*ast.Node) *expression {
 		case count == 0 && steps[0].GetAStar() != nil:
 			panic(newUnsupported(`row expansion via "*" here`))
 		case count == 0:
-			s.recordField(e.valueType, steps[0].GetString_().GetSval())
+			s.recordFieldSelection(e.valueType, steps[0].GetString_())
 			e, steps = selectField(e, steps[0].GetString_().GetSval()), steps[1:]
 		case count < 0:
 			return s.applySubscripts(e, steps)

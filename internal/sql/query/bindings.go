@@ -53,6 +53,50 @@ func (c *compiler) recordField(rowType *types.Type, name string) {
 	}
 }
 
+func (c *compiler) recordFieldSelection(rowType *types.Type, field *ast.String) {
+	if c.bindings == nil {
+		return
+	}
+	if owner := c.namespace.catalog.GetTypeOwner(rowType); owner != nil {
+		c.recordColumnUse(owner, field.GetSval())
+		c.bindings.Fields[field] = catalog.ColumnUse{Table: owner.GetHeader().OID, Name: field.GetSval()}
+	}
+}
+
+func (c *compiler) recordJoin(syntax *ast.JoinExpr, left, right []column, mergedNames []string) {
+	if c.bindings == nil {
+		return
+	}
+	getName := func(c column) string { return c.name }
+	join := catalog.Join{Left: mapItems(left, getName), Right: mapItems(right, getName), Merged: mergedNames}
+	for _, name := range mergedNames {
+		leftType, rightType := findUsingColumn(left, name, "left").valueType, findUsingColumn(right, name, "right").valueType
+		join.ComparesCitext = join.ComparesCitext || leftType.Is(types.Citext) && rightType.Is(types.Citext)
+		join.HasConversion = join.HasConversion || !leftType.Is(rightType)
+	}
+	c.bindings.Joins[syntax] = join
+}
+
+// recordJoinReference records the join to whose column reference resolves, if any.
+func (s *scope) recordJoinReference(reference *ast.ColumnRef) {
+	if s.bindings == nil || len(reference.Fields) != 1 {
+		return
+	}
+	name := getLastName(reference.Fields)
+	var innerNames []string
+	for owner := s; owner != nil; owner = owner.parent {
+		for _, source := range owner.listUnqualified() {
+			if slices.ContainsFunc(source.columns, func(c column) bool { return c.name == name }) {
+				if source.join != nil {
+					s.bindings.JoinReferences[reference] = catalog.JoinReference{Join: source.join, InnerNames: innerNames}
+				}
+				return
+			}
+		}
+		innerNames = append(innerNames, mapItems(owner.relations, func(r *relation) string { return r.name })...)
+	}
+}
+
 // recordQualifier records the relation that reference names. value is its meaning, or nil for a star.
 func (s *scope) recordQualifier(reference *ast.ColumnRef, value *expression) {
 	if s.bindings == nil {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -78,8 +79,9 @@ func (c *compiler) convertValue(e *expression, target *types.Type, context built
 		}
 		return c.cacheValue(c.addVolatility(converted, builtin.Stable))
 	}
+	c.dependencies = appendMissing(c.dependencies, probe.dependencies...)
 	if target.Is(types.RegClass) {
-		c.addNamedDependency("", c.namespace.catalog.GetObject(types.OID(value.Int())))
+		c.addDependency(c.namespace.catalog.GetObject(types.OID(value.Int())))
 	}
 	return newConstant(value, target)
 }
@@ -90,6 +92,8 @@ type environmentProbe struct {
 	namespace *namespace
 	isUsed    bool
 	isStored  bool
+	// dependencies holds the catalog objects of the names that the conversion has looked up.
+	dependencies []kv.ObjectID
 }
 
 func (p *environmentProbe) GetTimeZone() *time.Location {
@@ -115,7 +119,9 @@ func (p *environmentProbe) GetTransactionTime() time.Time {
 }
 
 func (p *environmentProbe) LookupObjectID(aliasType *types.Type, name string) (types.OID, error) {
-	return p.namespace.getResolver().LookupObjectID(aliasType, name)
+	oid, err := p.namespace.getResolver().LookupObjectID(aliasType, name)
+	p.dependencies = append(p.dependencies, p.namespace.listAliasDependencies(aliasType, oid)...)
+	return oid, err
 }
 
 func (c *compiler) inferParameter(e *expression, target *types.Type) *expression {

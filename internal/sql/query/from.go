@@ -346,7 +346,7 @@ func (s *scope) bindJoin(syntax *ast.JoinExpr, isNullable bool) (*relation, []*r
 	if alias := syntax.JoinUsingAlias; alias != nil {
 		relations = joinRelations(relations, []*relation{{name: alias.Aliasname, columns: merged, isQualifiedOnly: true}})
 	}
-	joined := &relation{columns: slices.Concat(merged, others), isJoin: true}
+	joined := &relation{columns: slices.Concat(merged, others), isJoin: true, join: syntax}
 	switch syntax.Jointype {
 	case ast.JoinType_JOIN_INNER:
 		joined.node = newJoin(innerJoin, conditions, left, right)
@@ -390,6 +390,7 @@ func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []column) (merged, o
 			merged = append(merged, column{name, values[0]})
 		}
 	}
+	s.recordJoin(syntax, left, right, names)
 	return merged, filterItems(slices.Concat(left, right), func(c column) bool { return !slices.Contains(names, c.name) }), conditions
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -15,6 +16,23 @@ import (
 
 // ResolveType implements plpgsql.Host.
 func (r *Runtime) ResolveType(text string) (*types.Type, error) {
+	return (&typeResolver{Runtime: r}).ResolveType(text)
+}
+
+// compileProcedural also returns the catalog objects on which the declarations of the body depend.
+func (r *Runtime) compileProcedural(definition plpgsql.Definition) (*plpgsql.Routine, []kv.ObjectID, error) {
+	resolver := &typeResolver{Runtime: r}
+	body, err := plpgsql.Compile(definition, resolver)
+	return body, resolver.dependencies, err
+}
+
+// typeResolver declares the catalog objects on which its results depend, and collects them for later transactions.
+type typeResolver struct {
+	*Runtime
+	dependencies []kv.ObjectID
+}
+
+func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
 	syntax, err := parser.ParseTypeName(text)
 	if err != nil {
 		return nil, err
@@ -23,7 +41,17 @@ func (r *Runtime) ResolveType(text string) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	return names.access.ResolveType(names.catalog, names.path, syntax)
+	resolved, err := names.access.ResolveType(names.catalog, names.path, syntax)
+	if err != nil {
+		return nil, err
+	}
+	if owner := names.catalog.GetTypeOwner(resolved); owner != nil {
+		schema, _ := catalog.SplitName(parser.GetNames(syntax.Names))
+		objects := append(names.listNamesOf(schema, owner), owner.GetHeader().GetObjectID())
+		r.txn.UseCatalog(objects)
+		r.dependencies = appendMissing(r.dependencies, objects...)
+	}
+	return resolved, nil
 }
 
 // GetCurrentType implements plpgsql.Host.

@@ -8,6 +8,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/types"
 )
 
 // namespace decides what every name means: it is a catalog version with a search path and a role. Equal
@@ -81,6 +82,18 @@ func (n *namespace) listNamesOf(schema string, object catalog.Object) []kv.Objec
 		return nil
 	}
 	return n.listSearchedNames(schema, object.GetHeader().Name, object)
+}
+
+// listAliasDependencies returns the objects on which the conversion between oid and its name in aliasType depends.
+func (n *namespace) listAliasDependencies(aliasType *types.Type, oid types.OID) []kv.ObjectID {
+	object := n.catalog.GetObject(oid)
+	if named := n.catalog.GetType(oid); named != nil && aliasType.Is(types.RegType) {
+		object = n.catalog.GetTypeOwner(named)
+	}
+	if object != nil && object.GetHeader().Schema == 0 {
+		return []kv.ObjectID{object.GetHeader().GetObjectID()}
+	}
+	return n.listNamesOf("", object)
 }
 
 func (n *namespace) hasObject(schema, name string) bool {

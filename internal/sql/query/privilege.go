@@ -40,10 +40,12 @@ func (r *Runtime) resolveAccess(version *catalog.Catalog) (*catalog.Access, erro
 	if r.definer != 0 {
 		return version.GetAccess(r.definer), nil
 	}
-	return r.resolveRoleSetting(version, r.session.GetRoleSetting())
+	name, oid := catalog.ParseRoleSetting(r.session.GetRoleSetting())
+	return r.resolveRoleSetting(version, name, oid)
 }
 
-func (r *Runtime) resolveRoleSetting(version *catalog.Catalog, name string) (*catalog.Access, error) {
+// resolveRoleSetting finds the role by name only if oid is 0.
+func (r *Runtime) resolveRoleSetting(version *catalog.Catalog, name string, oid types.OID) (*catalog.Access, error) {
 	user := version.GetAccess(r.GetSessionRole())
 	if user == catalog.NoAccess {
 		return nil, sqlerr.New(sqlerr.UndefinedObject, `role "%s" was dropped`, r.session.User)
@@ -51,6 +53,9 @@ func (r *Runtime) resolveRoleSetting(version *catalog.Catalog, name string) (*ca
 		return user, nil
 	}
 	role := version.FindRole(name)
+	if oid != 0 {
+		role = version.GetRole(oid)
+	}
 	if role == nil {
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, name)
 	} else if !user.CanSetRole(role.OID) {
@@ -59,16 +64,21 @@ func (r *Runtime) resolveRoleSetting(version *catalog.Catalog, name string) (*ca
 	return version.GetAccess(role.OID), nil
 }
 
-func (r *Runtime) checkRoleSetting(name string) error {
+// checkRoleSetting returns the value to store for SET ROLE to name.
+func (r *Runtime) checkRoleSetting(name string) (string, error) {
 	if r.definer != 0 {
-		return sqlerr.New(sqlerr.InsufficientPrivilege, `cannot set parameter "role" within security-definer function`)
+		return "", sqlerr.New(sqlerr.InsufficientPrivilege, `cannot set parameter "role" within security-definer function`)
 	}
 	version, err := r.LoadCatalog()
-	if err == nil {
-		r.declareRoleSetting(version, name)
-		_, err = r.resolveRoleSetting(version, name)
+	if err != nil {
+		return "", err
 	}
-	return err
+	r.declareRoleSetting(version, name)
+	access, err := r.resolveRoleSetting(version, name, 0)
+	if err != nil || name == "" || name == "none" {
+		return name, err
+	}
+	return catalog.FormatRoleSetting(access.Role), nil
 }
 
 // declareRoleSetting makes the transaction depend on the memberships that permit SET ROLE to name.

@@ -35,7 +35,8 @@ type routine struct {
 // and search paths.
 type proceduralBody struct {
 	*plpgsql.Routine
-	names *namespace
+	names        *namespace
+	dependencies []kv.ObjectID
 }
 
 // routineStatement is one statement of a routine in the language SQL.
@@ -184,6 +185,7 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 		return nil, err
 	}
 	if body := t.procedural.Load(); body != nil && body.names == names {
+		r.txn.UseCatalog(body.dependencies)
 		return body.Routine, nil
 	}
 	definition := plpgsql.Definition{
@@ -199,9 +201,9 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 		}
 		definition.Arguments = append(definition.Arguments, argument)
 	}
-	body, err := plpgsql.Compile(definition, r)
+	body, dependencies, err := r.compileProcedural(definition)
 	if err == nil {
-		t.procedural.Store(&proceduralBody{body, names})
+		t.procedural.Store(&proceduralBody{body, names, dependencies})
 	}
 	return body, err
 }

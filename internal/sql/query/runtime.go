@@ -174,11 +174,12 @@ func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
 		return sqlerr.NewUnsupported("set_config in a session without settings")
 	}
 	if name = strings.ToLower(name); name == roleSetting {
-		if err := r.checkRoleSetting(value); err != nil {
+		var err error
+		if value, err = r.checkRoleSetting(value); err != nil {
 			return err
 		}
 	} else if name == "session_authorization" { // it resets the role
-		if err := r.checkRoleSetting("none"); err != nil {
+		if _, err := r.checkRoleSetting("none"); err != nil {
 			return err
 		}
 	}
@@ -289,7 +290,7 @@ func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID,
 	if err != nil {
 		r.UseWholeCatalog()
 	}
-	r.txn.UseCatalog(names.listNamesOf("", names.catalog.GetObject(oid)))
+	r.txn.UseCatalog(names.listAliasDependencies(aliasType, oid))
 	return oid, err
 }
 
@@ -299,6 +300,7 @@ func (r *Runtime) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 	if err != nil {
 		return ""
 	}
+	r.txn.UseCatalog(names.listAliasDependencies(aliasType, oid))
 	return names.getResolver().LookupObjectName(aliasType, oid)
 }
 

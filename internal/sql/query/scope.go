@@ -35,6 +35,8 @@ type relation struct {
 	// isScalar makes a whole-row reference the only column, as for a function of a scalar type.
 	isScalar bool
 	isJoin   bool
+	// join is the syntax of a join.
+	join *ast.JoinExpr
 	// isWholeRow is set in the copy from which a whole-row reference takes its columns.
 	isWholeRow bool
 	// presence is NULL if an outer join has replaced the row. It is nil if none can.
@@ -276,6 +278,7 @@ func endsWithStar(nodes []*ast.Node) bool {
 }
 
 func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
+	s.recordJoinReference(reference)
 	names := parser.GetNames(reference.Fields)
 	if endsWithStar(reference.Fields) {
 		if len(names) == 1 {

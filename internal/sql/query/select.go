@@ -267,6 +267,8 @@ func (s *scope) bindGroupKeys(q *query, nodes []*ast.Node) {
 		key := s.findColumnIn(s, s.listUnqualified(), getBareName(node), -1)
 		if key == nil {
 			key = s.bindKey(q, node, "GROUP BY", "equality")
+		} else {
+			s.recordJoinReference(node.GetColumnRef())
 		}
 		for _, aggregate := range s.level.aggregates {
 			if key.inputs.contains(aggregate.result.index) {

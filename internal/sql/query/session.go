@@ -112,7 +112,10 @@ func (s *Session) GetSetting(name string) (value string, found bool) {
 	if s.Settings == nil {
 		return "", false
 	}
-	return s.Settings.GetSetting(name)
+	if value, found = s.Settings.GetSetting(name); name == roleSetting {
+		value, _ = catalog.ParseRoleSetting(value)
+	}
+	return value, found
 }
 
 // GetSearchPath returns the text of the search_path setting.
@@ -129,10 +132,12 @@ func (s *Session) GetTemporarySchema() string {
 	return name
 }
 
-// GetRoleSetting returns the role of SET ROLE, or "none" or "".
-func (s *Session) GetRoleSetting() string {
-	name, _ := s.GetSetting(roleSetting)
-	return name
+// GetRoleSetting returns the argument of catalog.ParseRoleSetting, which is "none" or "" without SET ROLE.
+func (s *Session) GetRoleSetting() (value string) {
+	if s.Settings != nil {
+		value, _ = s.Settings.GetSetting(roleSetting)
+	}
+	return value
 }
 
 // GetTimeZone returns the TimeZone setting.

@@ -141,7 +141,7 @@ func compileDo(p *Program, statement *ast.DoStmt) {
 	}
 	p.command = "DO"
 	p.run = func(f *frame) error {
-		body, err := plpgsql.Compile(definition, f.runtime)
+		body, _, err := f.runtime.compileProcedural(definition)
 		if err == nil {
 			_, err = body.Call(f.runtime, nil)
 		}

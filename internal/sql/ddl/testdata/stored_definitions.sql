@@ -465,3 +465,20 @@ SELECT * FROM move_venue()
     2|Oslo
 SELECT * FROM list_venues()
     2|Oslo
+-- A field selection from a whole row follows a rename.
+CREATE TABLE plays (id int, title text)
+    CREATE TABLE
+INSERT INTO plays VALUES (1, 'a')
+    INSERT 0 1
+CREATE VIEW play_titles AS SELECT (p).title, (p.*).title || title AS twice, (SELECT title FROM (SELECT (p).title) q) AS nested FROM plays p ORDER BY title
+    CREATE VIEW
+ALTER TABLE plays RENAME title TO name
+    ALTER TABLE
+ALTER TABLE plays ADD title text DEFAULT 'b'
+    ALTER TABLE
+ALTER TABLE plays RENAME title TO subtitle
+    ALTER TABLE
+ALTER TABLE plays RENAME TO dramas
+    ALTER TABLE
+SELECT title, twice, nested FROM play_titles
+    a|aa|a
