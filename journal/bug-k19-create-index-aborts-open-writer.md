@@ -13,6 +13,9 @@ and is open at the commit, still gets the documented `40001`.
 The [holds](bug-add-column-commits-serialization-cycle.md) of `ADD COLUMN` do not help: each writer that commits invalidates the build, so the gates
 would have to stay closed throughout, outside deadlock detection.
 
+Waiting without a timeout was tried, and the simulator's other tests of indexes and schema changes pass with it. It was not kept: the wait holds the catalog lock, so one idle
+writer would stop all schema changes and temporary tables. Before that lock, it would still hang a program that builds on a second connection and relies on the documented `40001`.
+
 **Cost.** A round to every node, and up to 5 s during which other schema changes wait.
 
 **Test.** `sim.TestSchemaChangeWaitsBrieflyForOpenWriters`.

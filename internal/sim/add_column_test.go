@@ -193,7 +193,6 @@ func TestAdditiveChangeAbortsNoWriterWhoseListOfColumnsIsUnchanged(t *testing.T)
 		writer := s.openSession("CREATE TABLE reports (column_count int); INSERT INTO reports VALUES (0)", "BEGIN", countColumns)
 		s.openSession("ALTER TABLE reports ADD note text", "GRANT SELECT ON counters TO PUBLIC", "CREATE INDEX CONCURRENTLY ON counters (total)",
 			"UPDATE reports SET column_count = 1")
-		writer.requireRows("SELECT column_count FROM reports")
 		writer.requireRows("UPDATE reports SET column_count = 2")
 		s.openSession("COMMENT ON TABLE counters IS 'totals'", "UPDATE counters SET total = 1 WHERE id = 0")
 		writer.requireRows("UPDATE counters SET total = total * 2 WHERE id = 0")

@@ -246,6 +246,8 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 		"SELECT j.*, count(*) FROM (shows JOIN (VALUES (1, 'x')) v(number, note) ON number = id) j GROUP BY id, number, note",
 		"SELECT * FROM shows JOIN (VALUES (1, 'x')) v(id, note) USING (id) GROUP BY shows.id, note",
 		"SELECT * FROM (VALUES (1, 'x')) v(id, note) NATURAL FULL JOIN shows GROUP BY shows.id, v.id, note",
+		"SELECT a.*, jsonb_agg(b ORDER BY b.id) FROM shows a LEFT JOIN shows b ON b.id > a.id GROUP BY a.id",
+		"SELECT s.*, to_jsonb(s), (s).title AS label FROM shows s",
 		"SELECT a * 10 + e, b FROM (shows CROSS JOIN generate_series(1, 2)) j(a, b, c, d, e) GROUP BY a, e",
 		"SELECT * FROM ((shows JOIN (VALUES (1, 'x')) v(id, note) USING (id)) i(number) CROSS JOIN (VALUES (7)) w) j(a, b, c, d, e, f) GROUP BY a, e, f",
 	}

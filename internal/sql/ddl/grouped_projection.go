@@ -13,13 +13,14 @@ import (
 )
 
 // replaceGroupedProjections replaces each projection in item, which is in the FROM clause of query, by its table with column
-// aliases, if the query groups by its primary key. To PostgreSQL a projection is a subquery, whose key determines no other column.
+// aliases, if the query groups by its primary key or uses its whole row. To PostgreSQL a projection is a subquery, whose key
+// determines no other column, and whose row lacks the later ones.
 // If it changes item, it returns the names of all its columns, and those among them that it has added.
 func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings, item *ast.Node) (names, addedNames []string) {
-	isGrouped := func(projection *ast.RangeSubselect) bool {
-		return slices.Contains(bindings.GroupedProjections, projection)
+	needsTable := func(projection *ast.RangeSubselect) bool {
+		return slices.Contains(bindings.GroupedProjections, projection) || slices.Contains(bindings.WholeRowProjections, projection)
 	}
-	if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), isGrouped) {
+	if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), needsTable) {
 		return nil, nil
 	}
 	expandStars(query, bindings)
@@ -29,7 +30,7 @@ func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings
 		return nil, nil
 	case join != nil:
 		return replaceProjectionsOfJoin(query, bindings, join)
-	case !isGrouped(projection):
+	case !needsTable(projection):
 		return nil, nil
 	}
 	relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())

@@ -270,6 +270,12 @@ func (q *storedQuery) renameFieldSelections(oldName, newName string) {
 	renamed := catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: oldName}
 	isRenamed := func(field *ast.String) bool { return bindings.Fields[field] == renamed }
 	keepOutputNames(bindings, isRenamed)
+	for _, selection := range listNodes[*ast.A_Indirection](q.root) {
+		// PostgreSQL would look up the field of a bare row among the names of the projection.
+		if selection.Arg.GetColumnRef() != nil && isRenamed(selection.Indirection[0].GetString_()) {
+			selection.Arg = &ast.Node{Node: &ast.Node_CoalesceExpr{CoalesceExpr: &ast.CoalesceExpr{Args: []*ast.Node{selection.Arg}}}}
+		}
+	}
 	for field := range bindings.Fields {
 		if isRenamed(field) {
 			field.Sval = newName

@@ -32,6 +32,8 @@ type relation struct {
 	rowType *types.Type
 	// rowColumns, if not nil, replaces columns in a whole-row reference.
 	rowColumns []column
+	// projection is the syntax of a projection of a table.
+	projection *ast.RangeSubselect
 	// isScalar makes a whole-row reference the only column, as for a function of a scalar type.
 	isScalar bool
 	isJoin   bool
@@ -232,6 +234,9 @@ func (s *scope) newOwnWholeRow(source *relation) *expression {
 	whole.isWholeRow = source.rowType != nil
 	if source.rowColumns != nil {
 		whole.columns = source.rowColumns
+	}
+	if s.bindings != nil && source.projection != nil {
+		s.bindings.WholeRowProjections = append(s.bindings.WholeRowProjections, source.projection)
 	}
 	columns := s.expandRelation(s, &whole)
 	if source.isScalar {
