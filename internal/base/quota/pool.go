@@ -20,6 +20,10 @@ const (
 	throttleDelay = 50 * time.Millisecond
 	// A lock holder needs free memory once maxExemptCount older transactions overdraw the pool as lock holders.
 	maxExemptCount = 2
+	// A pool from NewMessageThrottle has a headroom of a quarter of its capacity, up to maxHeadroomBytes. An account uses it only while
+	// it is smaller than 1/headroomDivisor of the free headroom, so stalled accounts leave headroom for smaller ones.
+	maxHeadroomBytes = 16 << 20
+	headroomDivisor  = 16
 )
 
 // ErrExhausted reports that the accounts which hold the pool have made no progress for stallTimeout.
@@ -32,11 +36,18 @@ type Pool struct {
 	// hasFreeMemory lets further accounts overdraw during a stall.
 	hasFreeMemory func() bool
 	stallDelay    time.Duration
+	// reusesOverdrafts enables stallCapacity.
+	reusesOverdrafts bool
 
 	mu             sync.Mutex
 	usedBytes      int64
 	overdraftCount int
 	activeAt       time.Time
+	// freeHeadroomBytes is separate from capacity and usedBytes. Its use is no progress for the waiters.
+	freeHeadroomBytes int64
+	// stallCapacity is usedBytes after the last overdraft of a stall, or 0 once usedBytes is within capacity. While the process has
+	// free memory, bytes that are released below it are granted without another stall.
+	stallCapacity int64
 	// waiters is ordered by hasPriorityOver, and then by arrival.
 	waiters []*waiter
 	// exemptTimes holds the TransactionTime of each account with isExempt.
@@ -57,8 +68,9 @@ type Account struct {
 	// TransactionTime is the start of the statement's transaction. An older one goes first, since younger ones may wait for its locks.
 	// It must not change until Release.
 	TransactionTime time.Time
-	reservedBytes   int64
-	canOverdraw     bool
+	// reservedBytes includes headroomBytes.
+	reservedBytes, headroomBytes int64
+	canOverdraw                  bool
 	// isExempt is set if the account overdraws because of HoldsLocks.
 	isExempt bool
 }
@@ -74,9 +86,17 @@ func NewThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
 	return &Pool{capacity: capacity, hasFreeMemory: hasFreeMemory, stallDelay: throttleDelay}
 }
 
-// NewBoundedThrottle is NewThrottle for a process without a memory limit. It has free memory below maxBytes of reservations.
+// NewMessageThrottle is NewThrottle for accounts that are the actual sizes of messages. Stalled holders delay no small account, and
+// a large one only if it raises the sum.
+func NewMessageThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
+	p := NewThrottle(capacity, hasFreeMemory)
+	p.reusesOverdrafts, p.freeHeadroomBytes = true, min(capacity/4, maxHeadroomBytes)
+	return p
+}
+
+// NewBoundedThrottle is NewMessageThrottle for a process without a memory limit. It has free memory below maxBytes of reservations.
 func NewBoundedThrottle(capacity, maxBytes int64) *Pool {
-	p := NewThrottle(capacity, nil)
+	p := NewMessageThrottle(capacity, nil)
 	p.hasFreeMemory = func() bool { return p.usedBytes < maxBytes }
 	return p
 }
@@ -97,6 +117,11 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 	p.mu.Lock()
 	if w.byteCount == 0 || account.canOverdraw {
 		p.grant(w)
+	} else if account.reservedBytes+w.byteCount < p.freeHeadroomBytes/headroomDivisor {
+		account.reservedBytes += w.byteCount
+		account.headroomBytes += w.byteCount
+		p.freeHeadroomBytes -= w.byteCount
+		close(w.granted)
 	} else {
 		index := len(p.waiters)
 		for index > 0 && account.hasPriorityOver(p.waiters[index-1].account) {
@@ -162,6 +187,9 @@ func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error
 	p.overdraftCount++
 	p.waiters = slices.Delete(p.waiters, index, index+1)
 	p.grant(w)
+	if p.reusesOverdrafts {
+		p.stallCapacity = p.usedBytes
+	}
 	p.grantWaiters()
 	return nil
 }
@@ -206,15 +234,26 @@ func (p *Pool) Release(account *Account) {
 		index := slices.IndexFunc(p.exemptTimes, account.TransactionTime.Equal)
 		p.exemptTimes = slices.Delete(p.exemptTimes, index, index+1)
 	}
-	p.usedBytes, p.activeAt = p.usedBytes-account.reservedBytes, time.Now()
+	p.freeHeadroomBytes += account.headroomBytes
+	if pooledBytes := account.reservedBytes - account.headroomBytes; pooledBytes > 0 {
+		p.usedBytes, p.activeAt = p.usedBytes-pooledBytes, time.Now()
+	}
+	if p.usedBytes <= p.capacity {
+		p.stallCapacity = 0
+	}
 	*account = Account{}
 	p.grantWaiters()
+}
+
+func (p *Pool) hasCapacity(byteCount int64) bool {
+	totalBytes := p.usedBytes + byteCount
+	return totalBytes <= p.capacity || totalBytes <= p.stallCapacity && p.hasFreeMemory()
 }
 
 func (p *Pool) grantWaiters() {
 	for len(p.waiters) > 0 {
 		first := p.waiters[0]
-		if !first.account.canOverdraw && p.usedBytes+first.byteCount > p.capacity {
+		if !first.account.canOverdraw && !p.hasCapacity(first.byteCount) {
 			if p.overdraftCount > 0 {
 				return
 			}

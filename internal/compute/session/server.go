@@ -77,7 +77,7 @@ var errNoLink = errors.New("connection has no open link")
 
 // NewServer returns a server. Its goroutines end with the connections of its proxies.
 func NewServer(config Config) *Server {
-	return &Server{config: config, requestMemory: quota.NewThrottle(int64(types.GetMaxValueSize()), types.HasMemoryForRequest)}
+	return &Server{config: config, requestMemory: quota.NewMessageThrottle(int64(types.GetMaxValueSize()), types.HasMemoryForRequest)}
 }
 
 // Register adds the methods of the server to handlers.

@@ -1,0 +1,19 @@
+# Statements that waited for a row lock blocked every other large message
+
+Found by an independent tester (a model). It was a regression of [the bound on messages](bug-large-messages-exceed-memory.md).
+
+**Symptom.** While 20 updates with parameters of 4 MB waited for one row, unrelated statements of 200 KB ran at 15 per second. With 72
+waiters they got `53200`.
+
+**Cause.** A waiter keeps its reservation, and all sizes shared one queue. An overdrawn pool admitted one account per stall of 50 ms, even
+in place of one that had just ended, and a full pool none.
+
+**Fix.** The pools of proxy and node have a headroom for accounts under 1 MiB. Each takes less than a sixteenth of what is free there, so
+waiters of one size leave room for smaller messages. Memory that was admitted in a stall passes to the next waiter when it is released.
+
+**Rejected.** Releasing a reservation once its request is sent: the proxy keeps the parameters for a retry, and the node for the statement.
+
+**Cost.** Each bound is up to 16 MiB higher. Waiters that hold all 256 MiB of a proxy still make messages of 1 MiB or more wait, and get
+`53200` after 30 s, as `TestLargeMessagesShareMemoryOfProxy` requires of a full pool. The proxy cannot know that a message is unrelated before it has read it.
+
+**Test.** `TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOverdraftUntilStallEnds` in `base/quota`.
