@@ -326,8 +326,20 @@ func (c *client) retractFailedStep(reply *protocol.Reply) {
 	}
 	if s := &b.steps[b.next]; s.kind == executeStep && s.portal.isSuspended {
 		c.retractSuspension()
+	} else if s.kind == cursorStep {
+		c.sendBufferedNotices(s.portal)
 	} else if reply.IsBindError && (s.kind == bindStep || s.kind == executeStep && s.portal.sequence == s.portalSequence) {
 		c.retractTrailing(pgwire.BindComplete, pgwire.RowDescription, pgwire.NoData)
+	}
+}
+
+// sendBufferedNotices sends the notices of a failed fetch, whose error closes p.
+func (c *client) sendBufferedNotices(p *portal) {
+	for rest := p.buffered; len(rest) > 0; {
+		var message []byte
+		if message, rest = pgwire.SplitMessage(rest); message[0] == pgwire.NoticeResponse {
+			c.output = append(c.output, message...)
+		}
 	}
 }
 
@@ -360,6 +372,9 @@ func (c *client) mergeResult(result *protocol.Result) error {
 		}
 	} else if p == nil || p.rowLimit == 0 {
 		c.output = append(c.output, result.Output...)
+		if p != nil && !p.isSimple && !c.exchange.request.IsLast {
+			p.recordCompletion(result.Output)
+		}
 	} else if rest := c.deliverRows(p, result.Output, false); !c.exchange.request.IsLast || c.precedesSavepoint(p) {
 		if err := c.portals.bufferResult(p, result, rest); err != nil {
 			return err

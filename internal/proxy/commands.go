@@ -76,7 +76,9 @@ func (c *client) runCommand(p *portal) error {
 	}
 	switch {
 	case err == nil && !p.isSuspended:
+		start := len(c.output)
 		c.output = pgwire.AppendCommandComplete(c.output, tag)
+		p.recordCompletion(c.output[start:])
 	case err == nil:
 		err = c.sendCommandOutput(p, pgwire.AppendCommandComplete(nil, tag))
 	case p.isSuspended:

@@ -126,7 +126,9 @@ func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err 
 			if message[0] == pgwire.DataRow {
 				rowCount++
 			}
-			if message[0] != pgwire.CommandComplete && !statement.Ismove {
+			if message[0] == pgwire.NoticeResponse && statement.Ismove {
+				c.output = append(c.output, message...)
+			} else if message[0] != pgwire.CommandComplete && !statement.Ismove {
 				c.output, description = append(c.output, description...), nil
 				formatted = c.appendBuffered(formatted[:0], cursor, message)
 				err = c.sendCommandOutput(p, formatted)

@@ -2,12 +2,14 @@ package proxy_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-session-differences.md.
@@ -67,7 +69,16 @@ func TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		other := p.connect(t)
 		execute(t, other, "CREATE DATABASE test")
-		runWithPausedProxy(t, p, "dbname=test", "SELECT 1", func(*pgx.Conn) {
+		paused := startProxy(t, p.cluster, "paused", proxyDefaults)
+		defer paused.stop()
+		const selectValue = "SELECT value + $1 FROM items"
+		conn := paused.connectWith(t, "dbname=test")
+		execute(t, conn, "CREATE TABLE items AS SELECT 1 AS value")
+		assert.EqualValues(t, 1, queryInteger(t, conn, selectValue, 0))
+		time.Sleep(time.Second)
+		func() {
+			paused.process.Pause(false)
+			defer paused.process.Resume()
 			requireFailure(t, "55006", other, "DROP DATABASE test")
 			for _, controller := range p.cluster.ListControllers() {
 				controller.Kill(false)
@@ -76,6 +87,84 @@ func TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
 			p.cluster.KillNodes()
 			time.Sleep(time.Minute)
 			execute(t, other, "DROP DATABASE test")
-		})
+		}()
+
+		// The session reads neither its dropped database nor a new one of that name.
+		execute(t, other, "CREATE DATABASE test")
+		execute(t, p.connectWith(t, "dbname=test"), "CREATE TABLE items AS SELECT 2 AS value")
+		time.Sleep(10 * time.Second)
+		requireFailure(t, "3D000", conn, selectValue, 0)
+		requireFailure(t, "3D000", conn, "INSERT INTO items VALUES (3)")
+	})
+}
+
+// PostgreSQL sends two rows before the error.
+func TestKnownBugErrorReplacesEarlierRowsOfExecute(t *testing.T) {
+	assertTranscript(t, "CREATE SEQUENCE numbers", `> P - select 6 / (3 - nextval('numbers')) from generate_series(1, 9) | B - - | E - 5 | S
+< ParseComplete BindComplete ERROR[22012] Ready[I]
+`)
+}
+
+// PostgreSQL sends the error in place of BindComplete.
+func TestKnownBugDomainParameterFailsAtExecute(t *testing.T) {
+	assertTranscript(t, "CREATE DOMAIN positive AS int CHECK (VALUE > 0)", `> P - select $1::positive | B - - 0 | S | B - - 0 | E - | S
+< ParseComplete BindComplete Ready[I] BindComplete ERROR[23514] Ready[I]
+`)
+}
+
+func TestKnownBugDeadlockOfOthersFailsWaiterForTransactionLock(t *testing.T) {
+	const lock, update = "SELECT pg_advisory_lock(1)", "UPDATE counters SET total = 1 WHERE id = 1"
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		holder, writer, bystander := p.connect(t), p.connect(t), p.connect(t)
+		createSpreadTable(t, p, holder)
+		execute(t, holder, "BEGIN; "+lock)
+		execute(t, writer, "BEGIN; "+update)
+		execute(t, bystander, "BEGIN; SELECT 1")
+		waited := startStatement(t, bystander, "SELECT pg_advisory_xact_lock(1)")
+		locked, updated := startStatement(t, writer, lock), startStatement(t, holder, update)
+		requireCode(t, "40001", <-locked)
+		require.NoError(t, <-updated)
+		require.NoError(t, holder.Close(t.Context()))
+		requireCode(t, "40001", <-waited)
+	})
+}
+
+// The workers lock one row each, so they cannot deadlock on PostgreSQL.
+func TestKnownBugRetryLockDeadlocksQueueWorker(t *testing.T) {
+	const complete = "UPDATE jobs SET done = true WHERE id = %d; COMMIT"
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		waiter, holders := p.connect(t), []*pgx.Conn{p.connect(t), p.connect(t), p.connect(t)}
+		execute(t, waiter, "CREATE TABLE jobs (id int PRIMARY KEY, done bool); INSERT INTO jobs SELECT generate_series(1, 9), false")
+		var claimed chan error
+		for index, holder := range holders {
+			execute(t, holder, fmt.Sprintf("BEGIN; SELECT FROM jobs WHERE id = %d FOR UPDATE", index+1))
+			if index == 0 {
+				claimed = startStatement(t, waiter, "BEGIN; SELECT id FROM jobs WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE")
+			}
+		}
+		for index, holder := range holders[:2] {
+			execute(t, holder, fmt.Sprintf(complete, index+1))
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err := holders[2].Exec(t.Context(), fmt.Sprintf(complete, 3))
+		var report *pgconn.PgError
+		require.ErrorAs(t, err, &report)
+		assert.Contains(t, report.Detail, "deadlock")
+		require.NoError(t, <-claimed)
+	})
+}
+
+// The sum exceeds the 256 MiB that bound the messages of a proxy.
+func TestKnownBugIdleConnectionsRetainPortalsWithoutBoundInSum(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conns := []*pgx.Conn{p.connect(t), p.connect(t), p.connect(t)}
+		for _, conn := range conns {
+			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 100000) FROM generate_series(1, 1000)")
+		}
+		for _, conn := range conns {
+			tag, err := conn.Exec(t.Context(), "MOVE ALL held")
+			require.NoError(t, err)
+			assert.EqualValues(t, 1000, tag.RowsAffected())
+		}
 	})
 }

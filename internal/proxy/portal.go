@@ -51,6 +51,8 @@ type portal struct {
 	relationIDs []uint32
 	// outputSettings are those in which the node has formatted the rows, or nil.
 	outputSettings *settings.Settings
+	// completion is the CommandComplete message of a portal that a further Execute can still reach, or empty.
+	completion []byte
 	// deferredErr follows the last row.
 	deferredErr error
 	// buffered holds the messages that wait to be fetched.
@@ -105,7 +107,7 @@ func (s *portalSet) add(name []byte, statement *preparedStatement, binding []byt
 		p = &portal{}
 	}
 	s.lastSequence++
-	*p = portal{statement: statement, binding: append(p.binding[:0], binding...), sequence: s.lastSequence}
+	*p = portal{statement: statement, binding: append(p.binding[:0], binding...), completion: p.completion[:0], sequence: s.lastSequence}
 	switch {
 	case len(name) == 0:
 		s.unnamed = p
@@ -222,6 +224,7 @@ func (c *client) deliverRows(p *portal, messages []byte, wasSuspended bool) []by
 	for len(messages) > 0 && !p.isSuspended {
 		var message []byte
 		message, messages = pgwire.SplitMessage(messages)
+		p.recordCompletion(message)
 		if message[0] == pgwire.CommandComplete && wasSuspended {
 			c.output = appendTagWithCount(c.output, message, p.rowCount)
 			continue
@@ -238,6 +241,13 @@ func (c *client) deliverRows(p *portal, messages []byte, wasSuspended bool) []by
 	return messages
 }
 
+// recordCompletion sets p.completion if messages end with CommandComplete.
+func (p *portal) recordCompletion(messages []byte) {
+	if offset := pgwire.FindTrailing(messages, pgwire.CommandComplete); offset >= 0 {
+		p.completion = append(p.completion[:0], messages[offset:]...)
+	}
+}
+
 // appendTagWithCount appends the CommandComplete message with rowCount in place of its own row count.
 func appendTagWithCount(buffer, message []byte, rowCount int) []byte {
 	tag := message[pgwire.HeaderLength : len(message)-1]
@@ -247,17 +257,32 @@ func appendTagWithCount(buffer, message []byte, rowCount int) []byte {
 	return append(buffer, message...)
 }
 
+// repeatCompletion answers an Execute message for a portal without further rows.
+func (c *client) repeatCompletion(p *portal) (err error) {
+	description := p.statement.description
+	if q := p.statement.query; q.command != nil {
+		if description, err = c.describeCommand(q, false); err != nil {
+			return err
+		}
+	}
+	switch {
+	case p.isClosed || pgwire.CountColumns(description.GetColumns()) == 0:
+		return newPortalStateError()
+	case len(p.completion) == 0: // FETCH has exhausted p
+		c.output = pgwire.AppendCommandComplete(c.output, "SELECT 0")
+	default:
+		c.output = appendTagWithCount(c.output, p.completion, 0)
+	}
+	return nil
+}
+
 // resumePortal serves a further Execute message.
 func (c *client) resumePortal(p *portal, rowLimit int) error {
 	if err := c.runBatch(false); err != nil {
 		return err
 	}
 	if !p.isSuspended {
-		if p.isClosed || pgwire.CountColumns(p.statement.description.GetColumns()) == 0 {
-			return newPortalStateError()
-		}
-		c.output = pgwire.AppendCommandComplete(c.output, "SELECT 0")
-		return nil
+		return c.repeatCompletion(p)
 	}
 	p.rowLimit = rowLimit
 	p.rowCount = 0
