@@ -115,14 +115,15 @@ func (a *Account) hasPriorityOver(other *Account) bool {
 func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) error {
 	w := &waiter{account, max(0, (byteCount-1)/chunkBytes*chunkBytes-account.reservedBytes), make(chan struct{})}
 	p.mu.Lock()
-	if w.byteCount == 0 || account.canOverdraw {
+	switch {
+	case w.byteCount == 0 || account.canOverdraw:
 		p.grant(w)
-	} else if account.reservedBytes+w.byteCount < p.freeHeadroomBytes/headroomDivisor {
+	case account.reservedBytes+w.byteCount < p.freeHeadroomBytes/headroomDivisor:
 		account.reservedBytes += w.byteCount
 		account.headroomBytes += w.byteCount
 		p.freeHeadroomBytes -= w.byteCount
 		close(w.granted)
-	} else {
+	default:
 		index := len(p.waiters)
 		for index > 0 && account.hasPriorityOver(p.waiters[index-1].account) {
 			index--
