@@ -45,19 +45,3 @@ func TestKnownBugJoinAliasListBlocksDropColumn(t *testing.T) {
 		"CREATE TABLE seats (id int, price int)", "CREATE VIEW ids AS SELECT a FROM (seats CROSS JOIN (SELECT) s) j (a, b)",
 		"CREATE FUNCTION drop_price() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER TABLE seats DROP price; END'", "SELECT drop_price()")
 }
-
-func TestKnownBugEmptySetSkipsVolatileOutput(t *testing.T) {
-	assertKnownDifference(t, "1", "2", "CREATE SEQUENCE numbers", "SELECT nextval('numbers'), generate_series(1, 0)", "SELECT nextval('numbers')")
-}
-
-func TestKnownBugUpsertUpdatesRowOfOwnRoutine(t *testing.T) {
-	assertKnownDifference(t, "1", "21000", "CREATE TABLE seats (id int PRIMARY KEY)",
-		"CREATE FUNCTION add_seat() RETURNS int LANGUAGE sql AS 'INSERT INTO seats VALUES (1) RETURNING id'",
-		"INSERT INTO seats VALUES (add_seat()) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING id")
-}
-
-func TestKnownBugLockReturnsRowDeletedByOwnRoutine(t *testing.T) {
-	assertKnownDifference(t, "1", "0", "CREATE TABLE seats AS SELECT 1 AS id",
-		"CREATE FUNCTION delete_seat() RETURNS bool LANGUAGE sql AS 'DELETE FROM seats RETURNING true'",
-		"SELECT count(*) FROM (SELECT FROM seats WHERE delete_seat() FOR UPDATE) s")
-}

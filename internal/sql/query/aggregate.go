@@ -196,7 +196,7 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 			input, reduced = c.planReducedFrom(q, groupInputs)
 		}
 		if input == nil {
-			input = c.planSetCalls(c.planFrom(q.from, request), calls)
+			input = c.planSetCalls(c.planFrom(q.from, request), calls, nil)
 		}
 		input = c.planAssignments(input, q.groupValues)
 	}

@@ -380,8 +380,8 @@ func (c *setCall) getValue(row []types.Value) types.Value {
 	return row[0]
 }
 
-// planSetCalls repeats each input row for the results of calls, which advance together.
-func (c *compiler) planSetCalls(input *plan, calls []*setCall) *plan {
+// planSetCalls repeats each input row for the results of calls, which advance together. If there are none, it evaluates emptyValues.
+func (c *compiler) planSetCalls(input *plan, calls []*setCall, emptyValues []*expression) *plan {
 	if len(calls) == 0 {
 		return input
 	}
@@ -396,7 +396,21 @@ func (c *compiler) planSetCalls(input *plan, calls []*setCall) *plan {
 	})
 	targets := mapItems(calls, func(call *setCall) slotSet { return call.result.inputs })
 	return newPlan("ProjectSet", input.provides.union(results), func(next step) step {
-		return c.build(input, c.zipSources(sources, targets, next))
+		if len(emptyValues) == 0 {
+			return c.build(input, c.zipSources(sources, targets, next))
+		}
+		hasRow, discard := newState[bool](c), c.newDiscardingStep(emptyValues)
+		run := c.zipSources(sources, targets, func(f *frame) error {
+			*hasRow.get(f) = true
+			return next(f)
+		})
+		return c.build(input, func(f *frame) error {
+			*hasRow.get(f) = false
+			if err := run(f); err != nil || *hasRow.get(f) {
+				return err
+			}
+			return discard(f)
+		})
 	}, input)
 }
 

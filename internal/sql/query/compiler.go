@@ -100,6 +100,8 @@ type compiler struct {
 	mergeLevel      *queryLevel
 	// upsertTables holds the targets of ON CONFLICT DO UPDATE.
 	upsertTables []*catalog.Table
+	// lockingClauseTables holds the tables of FOR UPDATE and the weaker clauses.
+	lockingClauseTables []*catalog.Table
 	// planningFrame holds the parameters for which a variant is planned. Without it, estimates use no statistics.
 	planningFrame *frame
 	assumptions   []assumption

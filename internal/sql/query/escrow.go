@@ -295,7 +295,7 @@ func (e *escrow) add(f *frame, state *escrowState) (kv.AddResult, error) {
 	}
 	r := f.runtime
 	result, err := r.txn.Add(r.ctx, state.key, state.deltas)
-	if err == nil && result == kv.Applied && r.hasLockingCursor(e.writer.Table) {
+	if err == nil && result == kv.Applied && r.tracksChanges(e.writer.Table) {
 		err = r.getTransactionState().cursors.addUpdate(state.key, f.before)
 	}
 	return result, err

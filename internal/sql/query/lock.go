@@ -109,6 +109,7 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 			index, q.locks = len(q.locks), append(q.locks, &rowLock{source: node.table})
 		}
 		lock := q.locks[index]
+		c.lockingClauseTables = append(c.lockingClauseTables, node.table.table)
 		if len(c.finalizers) > 0 && slices.Contains(c.targetTables, node.table.table) {
 			lock.followsChange, c.locksAfterChange = true, true
 		}
@@ -148,18 +149,37 @@ func (n *fromNode) getJoinInputs(source *tableSource, rechecks []*expression) sl
 	})...)
 }
 
-// planUnchangedRows is planLockedRows for a SELECT. As in PostgreSQL, it omits the rows that a WITH query has changed.
+// planUnchangedRows is planLockedRows for a SELECT. As in PostgreSQL, it omits the rows that a WITH query or a routine has changed.
 func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs slotSet) *plan {
-	locks := filterItems(q.locks, func(lock *rowLock) bool { return lock.followsChange })
+	locks := filterItems(q.locks, func(lock *rowLock) bool { return lock.followsChange || c.callsVolatileRoutine })
 	for _, lock := range locks {
 		request.needed = request.needed.union(lock.source.getKeySlots())
 	}
+	var outputs []*expression
+	if c.callsVolatileRoutine {
+		outputs = filterItems(getValues(q.columns), (*expression).hasSideEffects)
+		request.needed = request.needed.union(getInputs(outputs...))
+	}
 	result := c.planLockedRows(q, request, sortInputs)
-	for _, lock := range locks {
+	if input := result; c.callsVolatileRoutine {
+		result = input.wrap("", func(next step) step { return c.build(input, newRoutineChangeFilter(locks, c.newDiscardingStep(outputs), next)) })
+	}
+	for _, lock := range filterItems(locks, func(lock *rowLock) bool { return lock.followsChange }) {
 		input, locked := result, &modification{compiler: c, before: lock.source, mayRepeatRows: true}
 		result = input.wrap("", func(next step) step { return c.build(input, locked.newUnchangedFilter(next)) })
 	}
 	return result
+}
+
+// newRoutineChangeFilter returns a step that calls omit if a routine of the statement has changed one of the rows of locks, and
+// otherwise next.
+func newRoutineChangeFilter(locks []*rowLock, omit, next step) step {
+	return func(f *frame) error {
+		if slices.ContainsFunc(locks, func(lock *rowLock) bool { return f.isChangedByRoutine(lock.source) }) {
+			return omit(f)
+		}
+		return next(f)
+	}
 }
 
 // planLockedRows plans the FROM clause, the order and the locks of q. sortInputs holds the slots that

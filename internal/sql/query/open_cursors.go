@@ -12,7 +12,7 @@ import (
 // openCursors holds what the other statements of a transaction must know about its suspended cursors, and tell them.
 type openCursors struct {
 	programs []*Program
-	// updates maps the key of a row to the savepoint of the last statement that has updated or deleted it under a locking cursor.
+	// updates maps the key of a row to the savepoint of the last statement that has changed it while Runtime.tracksChanges.
 	updates map[string]kv.Savepoint
 	undoLog []updateUndo
 }
@@ -43,10 +43,42 @@ func (r *Runtime) hasOpenCursor(target *catalog.Table) bool {
 
 // RecordRowChange implements table.Host.
 func (r *Runtime) RecordRowChange(target *catalog.Table, oldValues []types.Value) error {
-	if !r.hasLockingCursor(target) {
+	if !r.tracksChanges(target) {
 		return nil
 	}
 	return r.getTransactionState().cursors.addUpdate(table.AppendPrimaryKey(nil, target, oldValues), r.before)
+}
+
+// RecordNewRow implements table.Host.
+func (r *Runtime) RecordNewRow(target *catalog.Table, values []types.Value) error {
+	if !r.hasLockingCaller(target) {
+		return nil
+	}
+	return r.RecordRowChange(target, values)
+}
+
+// tracksChanges reports whether an unfinished statement must learn which rows of target the running one changes.
+func (r *Runtime) tracksChanges(target *catalog.Table) bool {
+	return r.hasLockingCaller(target) || r.hasLockingCursor(target)
+}
+
+// hasLockingCaller reports whether a statement that encloses the running one has an upsert or a locking clause on target.
+func (r *Runtime) hasLockingCaller(target *catalog.Table) bool {
+	return len(r.running) > 1 && slices.ContainsFunc(r.running[:len(r.running)-1], func(p *Program) bool { return slices.Contains(p.trackedTables, target.OID) })
+}
+
+// isChangedByRoutine reports whether a routine of the statement has written the row in source, whose table is in Program.trackedTables.
+func (f *frame) isChangedByRoutine(source *tableSource) bool {
+	cursors := &f.runtime.getTransactionState().cursors
+	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, source.table, f.getRange(source.slots)), f.before)
+}
+
+// discardTrackedChanges frees the recorded changes unless an unfinished statement can need them.
+func (r *Runtime) discardTrackedChanges() {
+	cursors := &r.getTransactionState().cursors
+	if len(cursors.programs) == 0 && !slices.ContainsFunc(r.running, func(p *Program) bool { return len(p.trackedTables) > 0 }) {
+		cursors.updates, cursors.undoLog = nil, nil
+	}
 }
 
 func (r *Runtime) hasLockingCursor(target *catalog.Table) bool {

@@ -84,7 +84,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	for _, arguments := range level.derived {
 		needed = needed.union(getInputs(arguments...))
 	}
-	needed = needed.union(getInputs(q.listSkippedValues()...))
+	needed = needed.union(getInputs(q.listSkippedValues()...), getInputs(q.listEmptySetValues(lateCalls)...))
 	limit := c.newLimiter(q)
 	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand), limited: q}
 	switch {
@@ -115,7 +115,7 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	if q.isDistinctOn && q.hasOrderBy && !slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
 		lateCalls, postponedCalls = nil, lateCalls
 	}
-	result = c.planAssignments(c.planSetCalls(result, lateCalls), q.sortValues)
+	result = c.planAssignments(c.planSetCalls(result, lateCalls, q.listEmptySetValues(lateCalls)), q.sortValues)
 	if q.distinctKeys != nil && !q.isDistinctOn {
 		result = c.planDistinct(result, q.distinctKeys)
 	}
@@ -127,7 +127,8 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		result = c.planSort(result, q.order, needed, bound)
 	}
 	if q.isDistinctOn {
-		result = c.planSetCalls(c.planDistinct(result, q.distinctKeys), postponedCalls)
+		outputs := filterItems(q.listEmptySetValues(postponedCalls), func(e *expression) bool { return slices.Contains(getValues(q.columns), e) })
+		result = c.planSetCalls(c.planDistinct(result, q.distinctKeys), postponedCalls, outputs)
 	}
 	return c.planCommonTables(limit.plan(result), q.ctes)
 }
@@ -236,20 +237,41 @@ func (q *query) listSkippedValues() []*expression {
 	return filterItems(getValues(q.columns), (*expression).hasSideEffects)
 }
 
+// listEmptySetValues returns the outputs and keys that are evaluated once if calls yield no row. PostgreSQL computes them together
+// with the calls, unless an expression or a sort consumes a result first.
+func (q *query) listEmptySetValues(calls []*setCall) []*expression {
+	outputs, keys := getValues(q.columns), slices.Concat(getSortValues(q.order), q.distinctKeys)
+	values := mapItems(q.sortValues, func(a assignment) *expression { return a.value })
+	results := getInputs(mapItems(calls, func(call *setCall) *expression { return call.result })...)
+	consumesResult := func(e *expression) bool { return e.kind != slotKind && e.inputs.overlaps(results) }
+	if len(calls) == 0 || slices.ContainsFunc(slices.Concat(outputs, keys, values), consumesResult) {
+		return nil
+	}
+	if !getInputs(keys...).overlaps(results) {
+		values = append(values, outputs...)
+	}
+	return filterItems(values, (*expression).hasSideEffects)
+}
+
+// newDiscardingStep returns a step that evaluates values for their side effects.
+func (c *compiler) newDiscardingStep(values []*expression) step {
+	evaluators, scratch := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))
+	return func(f *frame) error { return f.evaluateAll(evaluators, f.getRange(scratch)) }
+}
+
 func (l *limiter) plan(input *plan) *plan {
 	if l == nil {
 		return input
 	}
 	key, limit, offset, withTies := l.key, l.query.limit, l.query.offset, l.query.withTies
 	tieKeys, isFull := getEvaluators(getSortValues(l.query.order)), newStopSignal()
-	skipped := getEvaluators(l.query.listSkippedValues())
-	scratch := newSlotRange(l.allocateSlots(len(skipped)), len(skipped))
+	skip := l.newDiscardingStep(l.query.listSkippedValues())
 	return input.wrap("Limit", func(next step) step {
 		run := l.build(input, func(f *frame) (err error) {
 			state := key.get(f)
 			if state.toSkip > 0 {
 				state.toSkip--
-				return f.evaluateAll(skipped, f.getRange(scratch))
+				return skip(f)
 			}
 			if withTies && state.toReturn <= 1 {
 				return state.passTie(f, tieKeys, isFull, next)

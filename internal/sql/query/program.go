@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -9,6 +10,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
@@ -57,6 +59,8 @@ type Program struct {
 	frames        sync.Pool
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
+	// trackedTables holds the targets of upserts and locking clauses, if a routine can change them meanwhile.
+	trackedTables []types.OID
 	// maxRowCount bounds the rows of the result if it is positive.
 	maxRowCount int64
 }
@@ -91,6 +95,9 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isPlainDelete = p.command == "DELETE" && c.modificationCount == 1 && !c.callsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.volatileCount > 0
+	if c.callsVolatileRoutine {
+		p.trackedTables = mapItems(slices.Concat(c.upsertTables, c.lockingClauseTables), func(t *catalog.Table) types.OID { return t.OID })
+	}
 	p.stackBytes = c.estimateStack()
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}
@@ -222,6 +229,9 @@ func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *frame {
 func (p *Program) finish(f *frame) {
 	f.runtime.shrinkStack(p.stackBytes)
 	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
+	if len(p.trackedTables) > 0 {
+		f.runtime.discardTrackedChanges()
+	}
 	p.releaseFrame(f)
 }
 

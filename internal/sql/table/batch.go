@@ -122,6 +122,9 @@ func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 	if w.hasRowID {
 		values[len(w.Table.Columns)-1] = newRowID()
 	}
+	if err := b.host.RecordNewRow(w.Table, values); err != nil {
+		return err
+	}
 	if err := b.rejectNewDuplicates(w, nil, values); err != nil {
 		return err
 	}
@@ -146,6 +149,9 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned .
 		return err
 	}
 	if err := b.completeRow(w, oldValues, newValues, assigned); err != nil {
+		return err
+	}
+	if err := b.host.RecordNewRow(w.Table, newValues); err != nil {
 		return err
 	}
 	if err := b.rejectNewDuplicates(w, oldValues, newValues); err != nil {

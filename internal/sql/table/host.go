@@ -52,8 +52,10 @@ type Host interface {
 	EvaluateTriggerCondition(call TriggerCall) (bool, error)
 	// RunTrigger returns the row that the trigger's function returns.
 	RunTrigger(call TriggerCall) (types.Value, error)
-	// RecordRowChange tells the transaction's locking cursors that the row oldValues is updated, even to the same values, or deleted.
+	// RecordRowChange tells unfinished statements that the row oldValues is updated, even to the same values, or deleted.
 	RecordRowChange(target *catalog.Table, oldValues []types.Value) error
+	// RecordNewRow tells enclosing upserts that the row values is inserted, or is the result of an update.
+	RecordNewRow(target *catalog.Table, values []types.Value) error
 	// GetDeferredChecks returns the same value for the whole transaction.
 	GetDeferredChecks() *DeferredChecks
 	// GetChildCaches returns the same address for a statement and all statements nested in it.

@@ -50,6 +50,8 @@ type testHost struct {
 
 func (*testHost) RecordRowChange(*catalog.Table, []types.Value) error { return nil }
 
+func (*testHost) RecordNewRow(*catalog.Table, []types.Value) error { return nil }
+
 func (h *testHost) GetTransaction() kv.Txn      { return h.transaction }
 func (h *testHost) GetContext() context.Context { return context.Background() }
 
