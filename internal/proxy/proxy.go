@@ -7,7 +7,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"log/slog"
-	"math/bits"
 	mathrand "math/rand/v2"
 	"net"
 	"sync"
@@ -42,9 +41,8 @@ type proxy struct {
 	// messageMemory bounds the sum of the clients' accounts.
 	messageMemory *quota.Pool
 	// connections counts the entries of clients.
-	connections sync.WaitGroup
-	// longTextMutexes[bits.Len(length)] is held while a long query string is parsed.
-	longTextMutexes [bits.UintSize]sync.Mutex
+	connections      sync.WaitGroup
+	parserSemaphores parserSemaphores
 
 	mu sync.Mutex
 	// clients is keyed by the process ID of BackendKeyData.
@@ -63,6 +61,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Counters = cmp.Or(config.Counters, &Counters{})
 	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), tasks: newTaskQueue(), clients: map[uint32]*client{}}
 	p.messageMemory = quota.NewBoundedThrottle(messageMemoryBytes, maxMessageMemoryBytes)
+	p.parserSemaphores = newParserSemaphores()
 	p.id = mathrand.Uint64()
 	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.
 

@@ -105,8 +105,10 @@ func (c *client) newQuery(text string) (*query, error) {
 		q.isCopy = strings.EqualFold(keyword, "copy")
 		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table")
 		if isOneOf(keyword, "create", "drop", "vacuum") {
-			defer c.proxy.lockParser(text)()
-			node, _ := parser.ParseOne(text) // a node reports the error
+			node, err := parseText(c, text, (*parser.Cancelable).ParseOne)
+			if getErrorCode(err) == sqlerr.QueryCanceled { // a node reports any other error
+				return nil, err
+			}
 			q.isStandalone = ddl.IsStandalone(node)
 		}
 		return q, nil
@@ -115,8 +117,7 @@ func (c *client) newQuery(text string) (*query, error) {
 	if err := c.reserveMemory(len(text) + q.treeBytes); err != nil {
 		return nil, err
 	}
-	defer c.proxy.lockParser(text)()
-	node, err := parser.ParseOne(text)
+	node, err := parseText(c, text, (*parser.Cancelable).ParseOne)
 	if err != nil {
 		return nil, err
 	}

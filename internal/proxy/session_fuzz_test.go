@@ -44,7 +44,7 @@ func FuzzSession(f *testing.F) {
 			r := &router{counters: &Counters{}}
 			r.nodes.Store(new([]*node))
 			r.changed.Store(new(make(chan struct{})))
-			p := &proxy{Config: Config{Counters: &Counters{}}, stopping: t.Context(), queries: queries, router: r}
+			p := &proxy{Config: Config{Counters: &Counters{}}, stopping: t.Context(), queries: queries, router: r, parserSemaphores: newParserSemaphores()}
 			c := newClient(p, replayConn{input: bytes.NewReader(input)})
 			c.initialSettings = settings.New("user", "database")
 			c.committedSettings = c.initialSettings

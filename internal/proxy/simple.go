@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"math/bits"
 	"unicode/utf8"
 
@@ -27,7 +28,7 @@ func (c *client) handleQuery(body []byte) error {
 		return c.executeSimple(q, 0)
 	}
 	source := string(text)
-	statements, err := c.proxy.splitStatements(source)
+	statements, err := c.splitStatements(source)
 	if err != nil {
 		return err
 	}
@@ -78,19 +79,39 @@ type classifiedStatement struct {
 	statementClass
 }
 
-// lockParser must precede the parsing of text.
-func (p *proxy) lockParser(text string) (unlock func()) {
-	if len(text) < longTextBytes {
-		return func() {}
+// parserSemaphores has an element at bits.Len(length) while a long query string is parsed.
+type parserSemaphores [bits.UintSize]chan struct{}
+
+func newParserSemaphores() (semaphores parserSemaphores) {
+	for index := range semaphores {
+		semaphores[index] = make(chan struct{}, 1)
 	}
-	mutex := &p.longTextMutexes[bits.Len(uint(len(text)))]
-	mutex.Lock()
-	return mutex.Unlock
+	return semaphores
 }
 
-func (p *proxy) splitStatements(source string) ([]classifiedStatement, error) {
-	defer p.lockParser(source)()
-	parsed, err := parser.Parse(source)
+// parseText calls parse, which is a method of parser.Cancelable. A cancellation or statement_timeout ends it for a long text.
+func parseText[T any](c *client, text string, parse func(*parser.Cancelable, context.Context, string) (T, error)) (T, error) {
+	parsing := new(parser.Cancelable)
+	if len(text) < longTextBytes {
+		return parse(parsing, context.Background(), text)
+	}
+	var result T
+	err := c.runInterruptibly(func(ctx context.Context) (err error) {
+		semaphore := c.proxy.parserSemaphores[bits.Len(uint(len(text)))]
+		select {
+		case semaphore <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		defer parsing.ReleaseMemory(func() { <-semaphore })
+		result, err = parse(parsing, ctx, text)
+		return err
+	})
+	return result, err
+}
+
+func (c *client) splitStatements(source string) ([]classifiedStatement, error) {
+	parsed, err := parseText(c, source, (*parser.Cancelable).Parse)
 	statements := make([]classifiedStatement, len(parsed))
 	for index, statement := range parsed {
 		statements[index] = classifiedStatement{Text: statement.Text, Offset: statement.Offset}

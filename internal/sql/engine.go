@@ -12,6 +12,8 @@ import (
 	"errors"
 	"strconv"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/kv"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/parser"
@@ -143,7 +145,7 @@ func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOID
 	return e.PrepareContext(context.Background(), txn, session, text, parameterOIDs)
 }
 
-// PrepareContext is Prepare with a context, which ends the wait of a long statement for memory.
+// PrepareContext is Prepare with a context, which ends the wait of a long statement for memory and for its syntax tree.
 func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (*Statement, error) {
 	key, catalog := newCacheKey(session, text, parameterOIDs), txn.GetCatalog()
 	if cached := e.cache.find(key, catalog); cached != nil {
@@ -153,15 +155,17 @@ func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Sessio
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	var parsing parser.Cancelable
+	defer parsing.ReleaseMemory(release)
+	parse := func(text string) (*ast.Node, error) { return parsing.ParseOne(ctx, text) }
 	// The plan refers to parts of the text, which may alias a buffer of the caller.
 	key = key.clone()
 	if len(parameterOIDs) == 0 {
-		if statement, err := e.prepareFromTemplate(txn, session, key); statement != nil || err != nil {
+		if statement, err := e.prepareFromTemplate(txn, session, key, parse); statement != nil || err != nil {
 			return statement, err
 		}
 	}
-	statement, err := e.compile(txn, session, key.text, parameterOIDs)
+	statement, err := e.compile(txn, session, key.text, parameterOIDs, parse)
 	if err != nil {
 		return nil, err
 	}
@@ -191,7 +195,10 @@ func (s *Statement) IsCurrent(txn kv.Txn, session *Session, text string, paramet
 	return s.key != nil && s.catalog == txn.GetCatalog() && *s.key == newCacheKey(session, text, parameterOIDs)
 }
 
-func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (_ *Statement, err error) {
+// parseFunc is parser.ParseOne with a context.
+type parseFunc func(text string) (*ast.Node, error)
+
+func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID, parse parseFunc) (_ *Statement, err error) {
 	defer sqlerr.RecoverPanic(&err)
 	if rows := parser.FindLiteralRows(text); rows != nil && len(parameterOIDs) == 0 {
 		p := e.queries.CompileLiteralRows(txn, session, rows)
@@ -199,7 +206,7 @@ func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOID
 			return &Statement{Columns: p.Columns, program: p}, nil
 		}
 	}
-	node, err := parser.ParseOne(text)
+	node, err := parse(text)
 	if err != nil || node == nil {
 		return &Statement{IsEmpty: true}, err
 	}

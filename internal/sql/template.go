@@ -4,8 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/kv"
-	"spate/internal/sql/parser"
 	"spate/internal/sql/query"
 	"spate/internal/sql/sqlerr"
 )
@@ -38,7 +39,7 @@ func newTemplateKey(key cacheKey, literals []query.Literal, isVariable []bool) c
 //
 // The entry for the statement's shape, in which every literal is a placeholder, says which literals are variable.
 // If only some are, another entry holds the template for the values of the others.
-func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey) (statement *Statement, err error) {
+func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey, parse parseFunc) (statement *Statement, err error) {
 	defer sqlerr.RecoverPanic(&err)
 	literals, catalog := query.FindLiterals(key.text), txn.GetCatalog()
 	if len(literals) == 0 || catalog.Uncommitted {
@@ -54,7 +55,11 @@ func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey)
 		template = e.cache.find(newTemplateKey(key, literals, template.isVariable), catalog)
 	}
 	if template == nil {
-		template = e.compileTemplate(txn, session, key.text, literals)
+		node, err := parse(key.text)
+		if err != nil {
+			return nil, nil //nolint:nilerr // Engine.compile reports the error, unless it can read the text as literal rows.
+		}
+		template = e.compileTemplate(txn, session, node, key.text, literals)
 		e.cache.add(shapeKey, template)
 		if template.program == nil {
 			return nil, nil
@@ -70,12 +75,10 @@ func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey)
 }
 
 // compileTemplate returns a statement without a program if no literal can be variable.
-func (e *Engine) compileTemplate(txn kv.Txn, session *Session, text string, literals []query.Literal) *Statement {
+func (e *Engine) compileTemplate(txn kv.Txn, session *Session, node *ast.Node, text string, literals []query.Literal) *Statement {
 	template := &Statement{catalog: txn.GetCatalog()}
-	if node, err := parser.ParseOne(text); err == nil {
-		if p, isVariable, err := e.queries.CompileTemplate(txn, session, node, text, literals); err == nil && slices.Contains(isVariable, true) {
-			template.Columns, template.program, template.isVariable = p.Columns, p, isVariable
-		}
+	if p, isVariable, err := e.queries.CompileTemplate(txn, session, node, text, literals); err == nil && slices.Contains(isVariable, true) {
+		template.Columns, template.program, template.isVariable = p.Columns, p, isVariable
 	}
 	return template
 }

@@ -59,8 +59,9 @@ func Parse(text string) ([]Statement, error) {
 }
 
 // ParseOne returns the only statement of text, or nil if text has none.
-func ParseOne(text string) (*ast.Node, error) {
-	statements, err := Parse(text)
+func ParseOne(text string) (*ast.Node, error) { return getOnlyStatement(Parse(text)) }
+
+func getOnlyStatement(statements []Statement, err error) (*ast.Node, error) {
 	switch {
 	case err != nil || len(statements) == 0:
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -31,6 +32,8 @@ type Host interface {
 	// CompileExpression compiles what follows SELECT in a query of one column and at most one row.
 	// Its type may be types.Unknown for a quoted literal.
 	CompileExpression(text string, scope Scope) (Expression, error)
+	// ParseStatements is parser.Parse within the memory of the node, until the statement is canceled.
+	ParseStatements(text string) ([]parser.Statement, error)
 	// CompileStatement compiles one SQL statement. An INTO clause has already been removed.
 	CompileStatement(text string, scope Scope) (Statement, error)
 

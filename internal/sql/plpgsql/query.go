@@ -208,7 +208,7 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 			return nil, err
 		}
 	}
-	statements, err := parser.Parse(text.Text())
+	statements, err := f.host.ParseStatements(text.Text())
 	if err != nil {
 		return nil, err
 	}

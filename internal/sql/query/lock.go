@@ -162,7 +162,9 @@ func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs s
 	}
 	result := c.planLockedRows(q, request, sortInputs)
 	if input := result; c.callsVolatileRoutine {
-		result = input.wrap("", func(next step) step { return c.build(input, newRoutineChangeFilter(locks, c.newDiscardingStep(outputs), next)) })
+		result = input.wrap("", func(next step) step {
+			return c.build(input, newRoutineChangeFilter(locks, c.newDiscardingStep(outputs), next))
+		})
 	}
 	for _, lock := range filterItems(locks, func(lock *rowLock) bool { return lock.followsChange }) {
 		input, locked := result, &modification{compiler: c, before: lock.source, mayRepeatRows: true}

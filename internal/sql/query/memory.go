@@ -2,6 +2,7 @@ package query
 
 import (
 	"spate/internal/base/quota"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -28,6 +29,7 @@ type resourceUsage struct {
 	stackBytes int64
 	// hasWorkingMemory is set during a computation for which the statement has reserved working memory.
 	hasWorkingMemory bool
+	parsing          parser.Cancelable
 }
 
 func (r *Runtime) releaseAccounts() {

@@ -88,6 +88,16 @@ func (r *Runtime) reserveWorkingMemory(byteCount int) (release func(), err error
 	r.hasWorkingMemory = true
 	return func() {
 		r.hasWorkingMemory = false
-		releaseAccount()
+		r.parsing.ReleaseMemory(releaseAccount)
 	}, nil
+}
+
+// ParseStatements implements plpgsql.Host.
+func (r *Runtime) ParseStatements(text string) ([]parser.Statement, error) {
+	release, err := r.reserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return r.parsing.Parse(r.ctx, text)
 }
