@@ -9,13 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
 )
 
 // newClientDuringParse returns a client of a proxy that is parsing a text of byteCount bytes for another.
 func newClientDuringParse(t *testing.T, byteCount uint) *client {
 	c := &client{proxy: &proxy{router: &router{ctx: t.Context()}, parserSemaphores: newParserSemaphores()}}
-	c.exchange.cancelled = make(chan struct{}, 1)
+	c.exchange.cancelled, c.settings.Current = make(chan struct{}, 1), new(settings.Settings)
 	c.proxy.parserSemaphores[bits.Len(byteCount)] <- struct{}{}
 	return c
 }

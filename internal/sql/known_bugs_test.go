@@ -31,17 +31,25 @@ func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
 	assertKnownDifference(t, "23514", "-1",
 		"CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
 		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-		"INSERT INTO seats SELECT price FROM seats RETURNING price")
-}
-
-func TestKnownBugPrimaryKeyGroupsColumnsOfSubquery(t *testing.T) {
-	assertKnownDifference(t, "7", "42803",
-		"CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats VALUES (1, 7)",
-		"SELECT price FROM (TABLE seats) s GROUP BY id")
+		"CREATE FUNCTION get_price(amount) RETURNS int RETURN $1", "SELECT get_price(price) FROM seats")
 }
 
 func TestKnownBugJoinAliasListBlocksDropColumn(t *testing.T) {
 	assertKnownDifference(t, "2BP01", "",
 		"CREATE TABLE seats (id int, price int)", "CREATE VIEW ids AS SELECT a FROM (seats CROSS JOIN (SELECT) s) j (a, b)",
 		"CREATE FUNCTION drop_price() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER TABLE seats DROP price; END'", "SELECT drop_price()")
+}
+
+func TestKnownBugWholeRowOfGroupedColumnsIsAccepted(t *testing.T) {
+	assertKnownDifference(t, "(1)", "42803", "CREATE TABLE seats AS SELECT 1 AS id", "SELECT seats FROM seats GROUP BY id")
+}
+
+func TestKnownBugVolatileOutputIsNotCalledAfterLastRowOfSet(t *testing.T) {
+	assertKnownDifference(t, "2", "3", "CREATE SEQUENCE numbers", "SELECT nextval('numbers'), generate_series(1, 1)", "SELECT nextval('numbers')")
+}
+
+func TestKnownBugLockReturnsRowChangedByItsOutput(t *testing.T) {
+	assertKnownDifference(t, "1", "0", "CREATE TABLE seats AS SELECT 1 AS id",
+		"CREATE FUNCTION delete_seat() RETURNS bool LANGUAGE sql AS 'DELETE FROM seats RETURNING true'",
+		"SELECT count(*) FROM (SELECT delete_seat() FROM seats FOR UPDATE) s")
 }

@@ -125,6 +125,16 @@ func TestCancellationEndsSort(t *testing.T) {
 	}
 }
 
+func TestCancellationEndsParse(t *testing.T) {
+	c := newClient(t, sql.Options{})
+	txn := c.begin()
+	defer txn.Rollback()
+	// A completed parse would report the syntax error.
+	text := strings.Repeat("SELECT;", 10_000) + ")"
+	_, err := c.engine.PrepareContext(newExpiringContext(t, 0), txn, &c.session, text, nil)
+	assert.ErrorIs(t, err, context.Canceled)
+}
+
 func TestCancellationEndsOneCall(t *testing.T) {
 	c := newClient(t, sql.Options{})
 	const array = "array_fill(repeat('a', 10000), ARRAY[1000])"

@@ -47,7 +47,7 @@ func (c *Cancelable) Parse(ctx context.Context, text string) ([]Statement, error
 
 // ParseOne is the function ParseOne, or returns the cause of the end of ctx.
 func (c *Cancelable) ParseOne(ctx context.Context, text string) (*ast.Node, error) {
-	return getOnlyStatement(c.Parse(ctx, text))
+	return GetOnlyStatement(c.Parse(ctx, text))
 }
 
 // ReleaseMemory calls release once no parse is running. It does not wait.

@@ -59,9 +59,10 @@ func Parse(text string) ([]Statement, error) {
 }
 
 // ParseOne returns the only statement of text, or nil if text has none.
-func ParseOne(text string) (*ast.Node, error) { return getOnlyStatement(Parse(text)) }
+func ParseOne(text string) (*ast.Node, error) { return GetOnlyStatement(Parse(text)) }
 
-func getOnlyStatement(statements []Statement, err error) (*ast.Node, error) {
+// GetOnlyStatement converts the results of Parse to those of ParseOne.
+func GetOnlyStatement(statements []Statement, err error) (*ast.Node, error) {
 	switch {
 	case err != nil || len(statements) == 0:
 		return nil, err

@@ -30,6 +30,8 @@ type tableSource struct {
 	reduction *reduction
 	// projection, if not nil, is the subquery that stands for the table in stored text. See catalog.ProjectionAlias.
 	projection *ast.RangeSubselect
+	// isInSubquery is set once the query that names the table is bound. An enclosing one cannot group by its primary key.
+	isInSubquery bool
 }
 
 // boundIndex is an index whose expressions read the slots of a tableSource.

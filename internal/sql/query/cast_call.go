@@ -37,5 +37,5 @@ func (s *scope) bindCastCall(node *ast.Node, typeName *ast.TypeName) *expression
 	if s.pinsLiterals && s.bindings != nil {
 		node.Node = &ast.Node_TypeCast{TypeCast: &ast.TypeCast{Arg: syntax.Args[0], TypeName: typeName, Location: syntax.Location}}
 	}
-	return s.withDomainCheck(s.coerce(argument, target, builtin.Explicit), target)
+	return s.castExplicitly(argument, target)
 }

@@ -60,6 +60,40 @@ func (c *compiler) withUnvalidatedCheck(converted *expression, source, target *t
 	return c.withDomainCheck(converted, target)
 }
 
+// castExplicitly returns e as a value of target and its domain, if any.
+func (c *compiler) castExplicitly(e *expression, target *types.Type) *expression {
+	converted := c.coerce(e, target, builtin.Explicit)
+	if hasUnvalidatedCheck(c.namespace.catalog, target) && c.isColumnOfType(e, target) {
+		return converted
+	}
+	return c.withDomainCheck(converted, target)
+}
+
+// isColumnOfType reports whether e is a table column that is declared as target. Its value belongs to that domain even if
+// it violates a NOT VALID check.
+func (c *compiler) isColumnOfType(e *expression, target *types.Type) bool {
+	return e.valueType.GetDeclaredOID() == target.GetDeclaredOID() && slices.ContainsFunc(c.tableSources, func(source *tableSource) bool {
+		origin := source.getColumn(e)
+		return origin != nil && origin.Type.GetDeclaredOID() == target.GetDeclaredOID()
+	})
+}
+
+// omitChecksOfCopies exempts from a domain with a NOT VALID check the columns that rows and m.assignments fill only from columns
+// of that domain.
+func (m *modification) omitChecksOfCopies(rows [][]*expression) {
+	for position, target := range m.writer.Table.Columns {
+		if target.Generated != nil || m.writer.HasTriggers() || !hasUnvalidatedCheck(m.namespace.catalog, target.Type) {
+			continue
+		}
+		if allItems(rows, func(row []*expression) bool { return m.isColumnOfType(row[position], target.Type) }) &&
+			allItems(m.assignments, func(a assignment) bool {
+				return a.slot != m.after.slots[position] || m.isColumnOfType(a.value, target.Type)
+			}) {
+			m.writer = m.writer.WithoutDomainCheck(target)
+		}
+	}
+}
+
 func hasUnvalidatedCheck(version *catalog.Catalog, t *types.Type) bool {
 	return t.Element != nil && hasUnvalidatedCheck(version, t.Element) || slices.ContainsFunc(version.ListDomains(t), func(domain *catalog.Domain) bool {
 		return slices.ContainsFunc(domain.Checks, func(check *catalog.Check) bool { return check.NotValid })

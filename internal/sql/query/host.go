@@ -84,7 +84,7 @@ func (r *Runtime) GetMissingValue(field types.Field) (types.Value, error) {
 // CompileExpression implements plpgsql.Host.
 func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
-		statement := must(parser.ParseOne("SELECT " + text)).GetSelectStmt()
+		statement := must(r.parseOne("SELECT " + text)).GetSelectStmt()
 		q := c.newRootScope().bindSelect(statement)
 		if len(q.columns) != 1 {
 			panic(newFailure(sqlerr.SyntaxError, "query returned %d columns", len(q.columns)))
@@ -112,7 +112,7 @@ func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope) (plpgsq
 	}
 	defer release()
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
-		c.compileNestedStatement(p, must(parser.ParseOne(text)))
+		c.compileNestedStatement(p, must(r.parseOne(text)))
 	})
 	if err != nil {
 		return nil, err

@@ -233,6 +233,7 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *query {
 		m := s.newModification("UPDATE", statement.Relation)
 		selection := m.bindSelection(s, statement.FromClause, statement.WhereClause)
 		m.bindAssignments(s, statement.TargetList)
+		m.omitChecksOfCopies(nil)
 		m.finish(s, q, statement.ReturningClause, m.after, s.relations[1:], func(needed slotSet) *plan {
 			locked := m.planChange(selection, needed.union(getAssignmentInputs(m.assignments)), "Update", m.newUpdater)
 			return m.planEscrow(locked, needed)

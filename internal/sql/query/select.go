@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -125,6 +126,7 @@ func (s *scope) bindSelect(statement *ast.SelectStmt) *query {
 }
 
 func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
+	sourceCount := len(s.tableSources)
 	q.from = s.bindFromList(statement.FromClause)
 	s.level.namedWindows = mapItems(statement.WindowClause, (*ast.Node).GetWindowDef)
 	checkColumnCount(len(s.level.namedWindows))
@@ -147,6 +149,11 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	}
 	s.bindLocking(q, statement.LockingClause)
 	s.precomputeSortKeys(q)
+	if catalog.GetProjectedRelation(statement) == nil { // A printed view may group by the key of a projection.
+		for _, source := range s.tableSources[sourceCount:] {
+			source.isInSubquery = true
+		}
+	}
 }
 
 func (s *scope) bindWhere(from *fromNode, node *ast.Node) {
@@ -366,7 +373,9 @@ func (s *scope) checkGrouping(q *query) {
 	ungrouped := q.from.provides
 	var keyed []*tableSource
 	q.from.visitLeaves(func(leaf *fromNode) {
-		if source := leaf.table; source != nil && source.table.HasPrimaryKey() && len(source.getKeySlots().subtract(grouped)) == 0 {
+		// Text of formats up to 4 may group by the key of a subquery.
+		if source := leaf.table; source != nil && (!source.isInSubquery || s.stored != nil) && source.table.HasPrimaryKey() &&
+			len(source.getKeySlots().subtract(grouped)) == 0 {
 			ungrouped, keyed = ungrouped.subtract(leaf.provides), append(keyed, source)
 		}
 	})

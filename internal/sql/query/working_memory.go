@@ -3,6 +3,8 @@ package query
 import (
 	"context"
 
+	"github.com/sqlc-dev/oliphant/ast"
+
 	"spate/internal/base/quota"
 	"spate/internal/kv"
 	"spate/internal/sql/parser"
@@ -100,4 +102,12 @@ func (r *Runtime) ParseStatements(text string) ([]parser.Statement, error) {
 	}
 	defer release()
 	return r.parsing.Parse(r.ctx, text)
+}
+
+// parseOne is parser.ParseOne, until the statement is canceled.
+func (r *Runtime) parseOne(text string) (*ast.Node, error) {
+	if r.ctx == foldingContext {
+		return parser.ParseOne(text)
+	}
+	return parser.GetOnlyStatement(r.ParseStatements(text))
 }

@@ -194,6 +194,19 @@ func (w *Writer) AllowsDelta(column *catalog.Column) bool {
 	return column.Type.IsFixedPoint() && !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
 }
 
+// WithoutDomainCheck returns a copy of w for a statement that stores in column only values that have its domain already.
+func (w *Writer) WithoutDomainCheck(column *catalog.Column) *Writer {
+	result := *w
+	result.domains = slices.DeleteFunc(slices.Clone(w.domains), func(other *catalog.Column) bool { return other == column })
+	result.dependencies = slices.Clip(w.dependencies)
+	for t := column.Type; t != nil; t = t.Element {
+		for _, domain := range w.schema.ListDomains(t) {
+			result.addDependencies(domain.OID)
+		}
+	}
+	return &result
+}
+
 func getMask(ids []row.ColumnID) (mask row.Mask) {
 	for _, id := range ids {
 		mask |= row.GetMask(id)
