@@ -11,3 +11,7 @@ that an existing check or index leaves its table writable.
 **Cost.** Such queries need a cast to `text`, or `lower`.
 
 **Test.** `TestCaselessOverloadsAreRefused` in `internal/sql`.
+
+**Open.** Views, checks and indexes that earlier versions stored still match case. Ignoring case there would contradict their stored
+index entries and the rows that their checks have admitted, and a refusal would make their tables unwritable.
+`TestKnownBugOldViewMatchesCaseOfCitextArgument` in `internal/sql/ddl` shows it.

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -52,4 +53,13 @@ func TestKnownBugLockReturnsRowChangedByItsOutput(t *testing.T) {
 	assertKnownDifference(t, "1", "0", "CREATE TABLE seats AS SELECT 1 AS id",
 		"CREATE FUNCTION delete_seat() RETURNS bool LANGUAGE sql AS 'DELETE FROM seats RETURNING true'",
 		"SELECT count(*) FROM (SELECT delete_seat() FROM seats FOR UPDATE) s")
+}
+
+// See journal/bug-parse-ignores-cancellation.md.
+func TestKnownBugCancellationDoesNotEndCompilationOfView(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE VIEW numbers AS VALUES (0)"+strings.Repeat(", (0)", 10_000))
+	txn := c.begin()
+	defer txn.Rollback()
+	_, err := c.engine.PrepareContext(newExpiringContext(t, 0), txn, &c.session, "TABLE numbers", nil)
+	assert.NoError(t, err)
 }

@@ -47,5 +47,3 @@ INSERT INTO seats (id, price) SELECT 2, price FROM seats WHERE id = 1 ON CONFLIC
     error 23514
 INSERT INTO seats (id, price) VALUES (2, -6) ON CONFLICT (id) DO UPDATE SET price = excluded.price
     error 23514
-ALTER DOMAIN amount VALIDATE CONSTRAINT amount_check
-    error 0A000

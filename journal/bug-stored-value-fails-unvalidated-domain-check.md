@@ -1,0 +1,15 @@
+# A stored value failed the NOT VALID check of its own domain
+
+Found by a comparison with PostgreSQL 18. Copying, casting or passing such a value within its domain gave `23514`.
+
+**Cause.** Spate checks a domain where a value is used, and PostgreSQL where it is converted.
+
+**Fix, in part.** A cast, an `INSERT` and an `UPDATE` skip the check if the value is a table column of the same domain.
+
+**Open.** The type of any other expression does not show that its value was checked: an assignment conversion and an inferred
+parameter have the domain before any check. A routine receives only values. So arguments, variables, `MERGE`, tables with
+triggers and values from subqueries that are not merged keep the check. `TestKnownBugStoredValueFailsUnvalidatedDomainCheck` shows it.
+
+**Cost.** None.
+
+**Test.** `internal/sql/testdata/domain_copies.sql`, with outcomes recorded from PostgreSQL.
