@@ -35,12 +35,6 @@ func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
 		"CREATE FUNCTION get_price(amount) RETURNS int RETURN $1", "SELECT get_price(price) FROM seats")
 }
 
-func TestKnownBugJoinAliasListBlocksDropColumn(t *testing.T) {
-	assertKnownDifference(t, "2BP01", "",
-		"CREATE TABLE seats (id int, price int)", "CREATE VIEW ids AS SELECT a FROM (seats CROSS JOIN (SELECT) s) j (a, b)",
-		"CREATE FUNCTION drop_price() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER TABLE seats DROP price; END'", "SELECT drop_price()")
-}
-
 func TestKnownBugWholeRowOfGroupedColumnsIsAccepted(t *testing.T) {
 	assertKnownDifference(t, "(1)", "42803", "CREATE TABLE seats AS SELECT 1 AS id", "SELECT seats FROM seats GROUP BY id")
 }
@@ -62,4 +56,10 @@ func TestKnownBugCancellationDoesNotEndCompilationOfView(t *testing.T) {
 	defer txn.Rollback()
 	_, err := c.engine.PrepareContext(newExpiringContext(t, 0), txn, &c.session, "TABLE numbers", nil)
 	assert.NoError(t, err)
+}
+
+func TestKnownBugUpsertUpdatesRowOfOwnRoutine(t *testing.T) {
+	assertKnownDifference(t, "1", "21000", "CREATE TABLE seats (id int PRIMARY KEY)",
+		"CREATE FUNCTION add_seat() RETURNS int LANGUAGE sql AS 'INSERT INTO seats VALUES (1) RETURNING id'",
+		"INSERT INTO seats VALUES (add_seat()) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING id")
 }

@@ -325,6 +325,36 @@ func TestCaselessOverloadsAreRefused(t *testing.T) {
 	assert.Equal(t, []string{"0|0|A"}, c.mustRun(t, "SELECT strpos('A'::text, word), pg_catalog.strpos('A', word), translate('A', 'a', word) FROM words"))
 }
 
+func TestCascadeByRowDoesNotRescanJunctionTable(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE users (id int PRIMARY KEY)", "INSERT INTO users SELECT generate_series(1, 300)",
+		"CREATE TABLE follows (follower int REFERENCES users ON UPDATE CASCADE, followee int REFERENCES users ON UPDATE CASCADE, PRIMARY KEY (follower, followee))",
+		"INSERT INTO follows SELECT id, (id + distance) % 300 + 1 FROM users, generate_series(0, 2) distance", "CREATE SEQUENCE calls",
+		"CREATE FUNCTION count_call() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM nextval('calls'); RETURN new; END$$",
+		"CREATE TRIGGER count_call BEFORE UPDATE ON follows FOR EACH ROW EXECUTE FUNCTION count_call()")
+	txn := &scanCountingTxn{Txn: c.begin()}
+	defer txn.Rollback()
+	statement, err := c.engine.Prepare(txn, &c.session, "UPDATE users SET id = id + 1000", nil)
+	require.NoError(t, err)
+	_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{})
+	require.NoError(t, err)
+	require.NoError(t, txn.Commit(c.ctx, kv.RequestRecord{}))
+	assert.Less(t, txn.entryCount, 5*900)
+	assert.Equal(t, []string{"900|1800"}, c.mustRun(t, "SELECT count(*), currval('calls') FROM follows WHERE least(follower, followee) > 1000"))
+}
+
+func TestProcedureInfersVoidParameters(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE PROCEDURE add_one(int, OUT result bigint) LANGUAGE sql AS 'SELECT $1 + 1'")
+	txn := c.begin()
+	defer txn.Rollback()
+	statement, err := c.engine.Prepare(txn, &c.session, "CALL add_one($1, $2)", []types.OID{types.Int4.OID, types.Void.OID})
+	require.NoError(t, err)
+	assert.Equal(t, types.Int8.OID, statement.ParameterTypes[1].OID)
+	sink := &textSink{columns: statement.Columns}
+	_, err = c.engine.Execute(c.ctx, txn, &c.session, statement, sql.Request{Rows: sink, Parameters: []types.Value{types.NewInt(1), types.Null}})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"2"}, sink.rows)
+}
+
 func TestCallOmitsVoidParameters(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE FUNCTION add_one(int) RETURNS int RETURN $1 + 1")
 	txn := c.begin()

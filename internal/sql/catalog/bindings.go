@@ -41,6 +41,8 @@ type Bindings struct {
 	Joins  map[*ast.JoinExpr]Join
 	// JoinReferences holds the unqualified references to the columns of joins.
 	JoinReferences map[*ast.ColumnRef]JoinReference
+	// JoinAliases holds the table column that each name in the alias list of a join stands for.
+	JoinAliases map[*ast.Node]ColumnUse
 	// GroupingKeys lists the primary keys that let a query use ungrouped columns.
 	GroupingKeys []*Index
 	// GroupedProjections lists the projections of the tables of GroupingKeys.
@@ -87,7 +89,8 @@ func NewBindings() *Bindings {
 		Relations: map[*ast.RangeVar]Object{}, SystemSchemas: map[*ast.RangeVar]string{}, Calls: map[*ast.FuncCall]*Function{},
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
-		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
+		JoinAliases: map[*ast.Node]ColumnUse{},
+		Stars:       map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}

@@ -318,6 +318,7 @@ func (c *change) checkAdaptedBodies() error {
 // hideDroppedColumn removes a column that no stored query uses from the projections and the alias lists of owner.
 func (c *change) hideDroppedColumn(owner *catalog.Table, column *catalog.Column) error {
 	return c.visitQueriesOf(owner, column.Name, func(q *storedQuery) error {
+		q.removeJoinAliases(column.Name)
 		if slices.ContainsFunc(listNodes[*ast.RangeVar](q.root), func(name *ast.RangeVar) bool { return len(name.Alias.GetColnames()) > 0 }) {
 			q.projectRelation()
 		}
@@ -333,6 +334,18 @@ func (c *change) hideDroppedColumn(owner *catalog.Table, column *catalog.Column)
 		}
 		return q.storeQuery()
 	})
+}
+
+// removeJoinAliases removes the names that the alias lists of joins give to the relation's column called name.
+func (q *storedQuery) removeJoinAliases(name string) {
+	bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
+	if err != nil {
+		return // Such a query prevents the drop, unless it is older than the column.
+	}
+	dropped := catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: name}
+	for _, alias := range listNodes[*ast.Alias](q.root) {
+		alias.Colnames = slices.DeleteFunc(alias.Colnames, func(node *ast.Node) bool { return bindings.JoinAliases[node] == dropped })
+	}
 }
 
 // listQueriesUsing returns the views and the routines whose stored query depends on column.

@@ -37,6 +37,21 @@ func (c *compiler) recordColumnUses(values ...*expression) {
 	}
 }
 
+// recordJoinAliases records the table column that each of names, the alias list of a join with columns, stands for.
+func (c *compiler) recordJoinAliases(names []*ast.Node, columns []column) {
+	if c.bindings == nil {
+		return
+	}
+	for index, value := range getValues(columns[:min(len(names), len(columns))]) {
+		if use, isColumn := c.slotColumns[value.index]; isColumn && value.kind == slotKind &&
+			slices.ContainsFunc(c.tableSources, func(source *tableSource) bool { return source.getColumn(value) != nil }) {
+			c.bindings.JoinAliases[names[index]] = use
+		} else {
+			c.recordColumnUses(value)
+		}
+	}
+}
+
 func (c *compiler) recordColumnUse(owner catalog.Object, name string) {
 	if c.bindings != nil {
 		c.bindings.Columns[catalog.ColumnUse{Table: owner.GetHeader().OID, Name: name}] = true

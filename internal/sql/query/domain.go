@@ -35,11 +35,15 @@ func (c *compiler) newDomainCheck(e *expression, target *types.Type, check func(
 	}, e), builtin.Stable)
 }
 
+// mayBeInferred reports whether e is a client's parameter, which can take a domain from its context without a check.
+func (c *compiler) mayBeInferred(e *expression) bool {
+	return e.kind == parameterKind && c.variables == nil
+}
+
 // withNullCheck returns converted, which is source as a value of target, followed by the constraints of its domain for NULL. A NULL
 // that has the domain already, as from an outer join, is accepted.
 func (c *compiler) withNullCheck(converted, source *expression, target *types.Type) *expression {
-	mayBeInferred := source.kind == parameterKind && c.variables == nil
-	if target.Domain == 0 || source.valueType.Domain == target.Domain && !mayBeInferred || converted.kind == constantKind && !converted.value.IsNull() {
+	if target.Domain == 0 || source.valueType.Domain == target.Domain && !c.mayBeInferred(source) || converted.kind == constantKind && !converted.value.IsNull() {
 		return converted
 	}
 	return newExpression(callKind, "null of domain "+strconv.Itoa(int(target.Domain)), converted.valueType, func(f *frame) (types.Value, error) {
@@ -54,7 +58,7 @@ func (c *compiler) withNullCheck(converted, source *expression, target *types.Ty
 // withUnvalidatedCheck returns converted, which was of type source, followed by the constraints of the domain of target if one is
 // NOT VALID. The writer of a table checks only the values that change.
 func (c *compiler) withUnvalidatedCheck(converted *expression, source, target *types.Type) *expression {
-	if source.GetDeclaredOID() == target.GetDeclaredOID() && converted.kind != parameterKind || !hasUnvalidatedCheck(c.namespace.catalog, target) {
+	if source.GetDeclaredOID() == target.GetDeclaredOID() && !c.mayBeInferred(converted) || !hasUnvalidatedCheck(c.namespace.catalog, target) {
 		return converted
 	}
 	return c.withDomainCheck(converted, target)

@@ -121,8 +121,7 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 		if alias = item.JoinExpr.Alias; alias == nil {
 			return joined.node, append(relations, joined)
 		}
-		// The alias list names the columns by their positions.
-		s.recordColumnUses(getValues(joined.columns[:min(len(alias.Colnames), len(joined.columns))])...)
+		s.recordJoinAliases(alias.Colnames, joined.columns)
 		result = joined
 	case *ast.Node_RangeVar:
 		result, alias = s.bindNamedRelation(item.RangeVar, isNullable), item.RangeVar.Alias

@@ -151,6 +151,12 @@ func compileDo(p *Program, statement *ast.DoStmt) {
 
 func (c *compiler) compileCall(p *Program, syntax *ast.FuncCall) {
 	checkPlainCall(syntax, getLastName(syntax.Funcname))
+	// JDBC declares each output of a procedure as a parameter of type void.
+	for index, declared := range c.parameterTypes {
+		if c.infersParameters && declared != nil && declared.Is(types.Void) {
+			c.parameterTypes[index] = nil
+		}
+	}
 	s := c.newRootScope().inClause("CALL arguments", 0)
 	s.isStored = true
 	result := c.newFunctionCall(s.resolveCall(syntax, true))

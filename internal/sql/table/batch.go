@@ -133,7 +133,7 @@ func (b *Batch) InsertCompleted(w *Writer, values []types.Value) error {
 			return err
 		}
 	}
-	invalidateChildCaches(b.host, w, values, w.keyColumns)
+	updateChildCaches(b.host, w, values, w.keyColumns)
 	for _, parent := range w.parents {
 		b.references.addChildRow(parent, values, b.rowCount)
 	}
@@ -177,7 +177,7 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned .
 			b.references.addParentRow(child, oldValues, newValues, b.rowCount)
 		}
 	}
-	invalidateChildCaches(b.host, w, newValues, changed)
+	updateChildCaches(b.host, w, newValues, changed)
 	for _, parent := range w.parents {
 		if changed&parent.childMask != 0 {
 			b.references.addChildRow(parent, newValues, b.rowCount)

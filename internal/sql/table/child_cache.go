@@ -10,32 +10,50 @@ import (
 )
 
 const (
-	// maxChildCacheBytes bounds the primary keys in a childCache.
+	// maxChildCacheBytes bounds the primary keys that a childCache loads, and those that it gains afterwards.
 	maxChildCacheBytes = 16 << 20
 	// childBatchSize bounds the child rows of one read, which may be wide.
-	childBatchSize = 16
+	childBatchSize   = 16
+	sliceHeaderBytes = 24
 )
 
 // childCache stands in for the missing index of a foreign key, while triggers separate the actions and checks of a statement.
 type childCache struct {
 	foreignKey types.OID
-	// primaryKeys maps a parent key to rows that include all its children. Writing a child removes the entry of its parent.
+	// primaryKeys maps a parent key to rows that include all its children. They may repeat.
 	primaryKeys map[string][][]byte
+	// addedBytes counts the primary keys that updateChildCaches has added since the last load.
+	addedBytes int
 }
 
-// invalidateChildCaches must be called for each inserted or updated row, with the columns that have changed.
-func invalidateChildCaches(host Host, w *Writer, values []types.Value, changed row.Mask) {
+// updateChildCaches must be called for each inserted or updated row, with the columns that have changed.
+func updateChildCaches(host Host, w *Writer, values []types.Value, changed row.Mask) {
 	for _, r := range w.parents {
 		for _, cache := range *host.GetChildCaches() {
 			if r.OID == cache.foreignKey && changed&(r.childMask|w.keyColumns) != 0 {
-				tuple, _ := appendTuple(nil, values, r.childPositions)
-				delete(cache.primaryKeys, string(r.appendParentKey(nil, tuple)))
+				cache.addChild(r, values)
 			}
 		}
 	}
 }
 
-// ChildCaches holds the caches of the running statements, so that nested statements can invalidate them.
+// addChild adds the row values to the entry of its parent, if any. Beyond maxChildCacheBytes it removes that entry.
+func (c *childCache) addChild(r *reference, values []types.Value) {
+	tuple, _ := appendTuple(nil, values, r.childPositions)
+	parentKey := string(r.appendParentKey(nil, tuple))
+	siblings, isCached := c.primaryKeys[parentKey]
+	if !isCached {
+		return
+	}
+	key := AppendPrimaryKey(nil, r.Table, values)
+	if c.addedBytes += cap(key) + sliceHeaderBytes; c.addedBytes > maxChildCacheBytes {
+		delete(c.primaryKeys, parentKey)
+	} else {
+		c.primaryKeys[parentKey] = append(siblings, key)
+	}
+}
+
+// ChildCaches holds the caches of the running statements, so that nested statements can update them.
 type ChildCaches []*childCache
 
 func (q *referenceQueue) releaseChildCaches(host Host) {
@@ -79,7 +97,6 @@ func (q *referenceQueue) listLaterTuples(r *reference) (tuples [][]types.Value) 
 
 // loadChildCache caches the children of as many leading tuples as maxChildCacheBytes allows.
 func (q *referenceQueue) loadChildCache(host Host, r *reference, tuples [][]types.Value, before kv.Savepoint) error {
-	const sliceHeaderBytes = 24
 	children, byteCount := make([][][]byte, len(tuples)), 0
 	err := r.findChildren(host, tuples, before, func(match int, values []types.Value) error {
 		if match < len(children) {
@@ -123,7 +140,7 @@ func (c *childCache) containsTuples(r *reference, tuples [][]types.Value) bool {
 func (c *childCache) visitChildren(
 	host Host, r *reference, tuples [][]types.Value, before kv.Savepoint, visit func(match int, values []types.Value) error,
 ) error {
-	unvisited := make(map[string][][]byte, len(tuples)) // visit can remove entries of c.
+	unvisited := make(map[string][][]byte, len(tuples)) // visit can change entries of c.
 	for _, tuple := range tuples {
 		parentKey := string(r.appendParentKey(nil, tuple))
 		unvisited[parentKey] = c.primaryKeys[parentKey]
@@ -133,7 +150,7 @@ func (c *childCache) visitChildren(
 	values := make([]types.Value, len(child.Columns))
 	for match, tuple := range tuples {
 		parentKey := r.appendParentKey(nil, tuple)
-		for primaryKeys := range slices.Chunk(unvisited[string(parentKey)], childBatchSize) {
+		for primaryKeys := range slices.Chunk(listDistinctKeys(unvisited[string(parentKey)]), childBatchSize) {
 			rows, err := host.GetTransaction().GetBatch(host.GetContext(), primaryKeys, kv.ReadOptions{Columns: decoder.GetMask(), Before: before})
 			if err != nil {
 				return err
@@ -156,4 +173,11 @@ func (c *childCache) visitChildren(
 		delete(unvisited, string(parentKey))
 	}
 	return nil
+}
+
+func listDistinctKeys(rowKeys [][]byte) (distinct [][]byte) {
+	for _, group := range groupIndexes(rowKeys, func(key []byte) string { return string(key) }) {
+		distinct = append(distinct, rowKeys[group[0]])
+	}
+	return distinct
 }

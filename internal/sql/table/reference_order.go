@@ -82,7 +82,7 @@ func requiresRowOrder(changes []parentChange) bool {
 	}
 	for index := 0; index < len(reached); index++ {
 		key := reached[index]
-		if len(key.Table.Triggers) > 0 || slices.ContainsFunc(reached[:index], func(other *catalog.ForeignKey) bool {
+		if slices.ContainsFunc(key.Table.Triggers, observesActions) || slices.ContainsFunc(reached[:index], func(other *catalog.ForeignKey) bool {
 			return other.Table == key.Table &&
 				(hasDeletions && !canCommute(key, other, key.OnDelete, other.OnDelete) || hasUpdates && !canCommute(key, other, key.OnUpdate, other.OnUpdate))
 		}) {
@@ -97,6 +97,10 @@ func requiresRowOrder(changes []parentChange) bool {
 		}
 	}
 	return false
+}
+
+func observesActions(trigger *catalog.RowTrigger) bool {
+	return !trigger.IsDisabled && trigger.Events&(catalog.OnUpdate|catalog.OnDelete) != 0
 }
 
 // canCommute reports whether the actions of two foreign keys of one table have the same result in either order.
