@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 )
@@ -59,7 +60,7 @@ type Entry struct {
 	exclusive *Lock
 	// barrier is the latest exclusive lock that is prepared, and base the latest of those with a put or delete.
 	barrier, base *Lock
-	// waiters is in arrival order, except that those with a lock come first.
+	// waiters is in the order of insertWaiter. Those with a lock come first.
 	waiters []*Owner
 	// firstWrite and lastWrite are the ends of the list of all prepared locks with a write, which ascends by proposal.
 	firstWrite, lastWrite *Lock
@@ -298,13 +299,28 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 			previous.waiters = slices.Delete(previous.waiters, index, index+1)
 		}
 	}
-	if owner.FindLock(entry) != nil {
-		entry.waiters = slices.Insert(entry.waiters, 0, owner)
-	} else if entry != nil {
-		entry.waiters = append(entry.waiters, owner)
+	if entry != nil {
+		entry.insertWaiter(owner)
 	}
 	if previous != nil {
 		previous.wakeOrDelete()
+	}
+}
+
+// insertWaiter orders the queue of a row by Priority, so a transaction keeps its position when it is retried or requests another mode.
+// System keys keep arrival order, because old transactions can take and release an advisory lock without end.
+func (e *Entry) insertWaiter(owner *Owner) {
+	if owner.FindLock(e) != nil {
+		e.waiters = slices.Insert(e.waiters, 0, owner)
+		return
+	}
+	index, isRow := len(e.waiters), keys.GetIndex(e.key) >= keys.FirstUserID
+	for isRow && index > 0 && e.waiters[index-1].Priority > owner.Priority && e.waiters[index-1].FindLock(e) == nil {
+		index--
+	}
+	e.waiters = slices.Insert(e.waiters, index, owner)
+	if index < len(e.waiters)-1 && !e.IsBlocked(owner, owner.request) {
+		owner.Transaction.Wake()
 	}
 }
 
