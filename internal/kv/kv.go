@@ -390,6 +390,8 @@ type Statistics struct {
 	HasWrites      bool
 	// UpdatedIndexes holds the indexes in which the transaction has tried to write or to lock exclusively.
 	UpdatedIndexes IndexSet
+	// HasRequestedSharedLock is set once it has tried a Shared read of a user index.
+	HasRequestedSharedLock bool
 }
 
 // HoldsLocks reports whether the transaction has written or locked exclusively.

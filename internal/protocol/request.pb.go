@@ -1120,8 +1120,10 @@ type RetryState struct {
 	ConflictCount uint32                 `protobuf:"varint,2,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
 	// A kv.IndexSet.
 	UpdatedIndexes uint64 `protobuf:"fixed64,3,opt,name=updated_indexes,json=updatedIndexes,proto3" json:"updated_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An attempt has written or asked for a row lock.
+	NeedsLocks    bool `protobuf:"varint,4,opt,name=needs_locks,json=needsLocks,proto3" json:"needs_locks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetryState) Reset() {
@@ -1173,6 +1175,13 @@ func (x *RetryState) GetUpdatedIndexes() uint64 {
 		return x.UpdatedIndexes
 	}
 	return 0
+}
+
+func (x *RetryState) GetNeedsLocks() bool {
+	if x != nil {
+		return x.NeedsLocks
+	}
+	return false
 }
 
 type Statement struct {
@@ -2220,12 +2229,14 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fBindSettings\x12\x1f\n" +
 	"\vsearch_path\x18\x01 \x01(\tR\n" +
 	"searchPath\x12\x1b\n" +
-	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"x\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"\x99\x01\n" +
 	"\n" +
 	"RetryState\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12%\n" +
 	"\x0econflict_count\x18\x02 \x01(\rR\rconflictCount\x12'\n" +
-	"\x0fupdated_indexes\x18\x03 \x01(\x06R\x0eupdatedIndexes\"H\n" +
+	"\x0fupdated_indexes\x18\x03 \x01(\x06R\x0eupdatedIndexes\x12\x1f\n" +
+	"\vneeds_locks\x18\x04 \x01(\bR\n" +
+	"needsLocks\"H\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12'\n" +
 	"\x0fparameter_types\x18\x02 \x03(\rR\x0eparameterTypes\"s\n" +

@@ -275,6 +275,7 @@ func (m *RetryState) CloneVT() *RetryState {
 	r.Priority = m.Priority
 	r.ConflictCount = m.ConflictCount
 	r.UpdatedIndexes = m.UpdatedIndexes
+	r.NeedsLocks = m.NeedsLocks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1495,6 +1496,16 @@ func (m *RetryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsLocks {
+		i--
+		if m.NeedsLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UpdatedIndexes != 0 {
 		i -= 8
@@ -2832,6 +2843,9 @@ func (m *RetryState) SizeVT() (n int) {
 	}
 	if m.UpdatedIndexes != 0 {
 		n += 9
+	}
+	if m.NeedsLocks {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5391,6 +5405,26 @@ func (m *RetryState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UpdatedIndexes = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9960,6 +9994,26 @@ func (m *RetryState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UpdatedIndexes = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -155,4 +156,40 @@ func TestRollbackToSavepointReleasesReservationAndValidatesItsCondition(t *testi
 			})
 		})
 	}
+}
+
+func TestForUpdateStrengthensOwnLock(t *testing.T) {
+	const lockKey = "SELECT FROM counters WHERE id = 1 FOR KEY SHARE NOWAIT"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		for _, weakLock := range []string{"UPDATE counters SET total = 5 WHERE id = 1", "SELECT FROM counters WHERE id = 1 FOR NO KEY UPDATE"} {
+			for _, condition := range []string{"id = 1", "id BETWEEN 1 AND 1"} {
+				strongLock := "SELECT id FROM counters WHERE " + condition + " FOR UPDATE"
+				writer, reader := s.openSession("BEGIN", weakLock), s.openSession("BEGIN", lockKey)
+				require.Empty(t, writer.requireRows(strongLock+" SKIP LOCKED"))
+				lock := writer.startScript(strongLock)
+				lock.requireBlocked(t)
+				reader.requireRows("COMMIT")
+				require.NoError(t, lock.wait(t))
+				reader.requireSQLState("55P03", lockKey)
+				writer.requireRows("ROLLBACK")
+			}
+		}
+	})
+}
+
+func TestRetriedHolderOfSharedLocksDoesNotStarve(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		for _, firstRead := range []string{"SELECT * FROM counters WHERE id = 1", "SELECT * FROM counters WHERE id = 1 FOR KEY SHARE"} {
+			client, writer := s.openSession(), s.openSession()
+			for attemptCount, isCommitted := 1, false; !isCommitted; attemptCount++ {
+				require.LessOrEqual(t, attemptCount, 3)
+				client.requireRows("BEGIN; " + firstRead)
+				update := writer.startScript("UPDATE counters SET total = total + 1 WHERE id = 1; COMMIT; UPDATE counters SET total = total + 1 WHERE id = 2")
+				time.Sleep(400 * time.Millisecond)
+				isCommitted = client.startScript("SELECT * FROM counters WHERE id = 2 FOR SHARE").wait(t) == nil
+				client.requireRows("COMMIT")
+				require.NoError(t, update.wait(t))
+			}
+		}
+	})
 }

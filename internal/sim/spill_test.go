@@ -462,6 +462,9 @@ func TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys(t *testing.T) {
 			large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: amountMask})
 			require.ErrorIs(t, lockKeys(keyMask), expectedError)
 			require.ErrorIs(t, lockKeys(amountMask), kv.ErrLockUnavailable)
+			_, err = large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+			require.NoError(t, err)
+			require.ErrorIs(t, lockKeys(keyMask), kv.ErrLockUnavailable)
 			large.Rollback()
 		}
 	})

@@ -145,6 +145,8 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	}
 	var value []byte
 	switch lockRequest, isLocking := p.getLockRequest(op, read.Columns); {
+	case own.IsComplete() && own.Kind == lsm.Put && lockRequest.Mode == locktable.Exclusive && op.GuardsKeys:
+		return p.guardKeysOfOwnRow(op, &target, lockRequest, own.Value, result)
 	case own.IsComplete():
 	case isLocking:
 		value, next = p.readLocked(op, &target, lockRequest, result)
@@ -289,6 +291,24 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		p.memoryBytes += readOverheadBytes
 	}
 	return entry.ApplyPrepared(stored, target.Columns), blocker{}
+}
+
+// guardKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
+func (p *participant) guardKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *Result) ([]byte, blocker) {
+	key, entry := target.Span.Start, target.entry
+	isSpilled := !p.owner.FindLock(entry).IsExclusive()
+	switch {
+	case p.needsCentralToLock(entry, lockRequest) || isSpilled && p.isLatchOnly:
+		return nil, blocker{needsCentral: true}
+	case entry.HasConflict(&p.owner, lockRequest) && entry.IsBlocked(&p.owner, lockRequest):
+		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
+	case !isSpilled:
+		p.grantLock(entry, key, lockRequest)
+	case !p.spill.findBound(key).excludesKeys:
+		p.engine.mu.latchAllShards()
+		p.spill.findBound(key).excludesKeys = true
+	}
+	return value, blocker{}
 }
 
 // acceptRejectedRow records that the latest version of a row fails the conditions of op, in place of locking it.

@@ -42,7 +42,7 @@ func (t *Txn) keepLockedRows(op *request, result *Result) {
 // readLockedRows fills in the result of op, or returns false.
 func (t *Txn) readLockedRows(op *request, result *Result) bool {
 	entries := t.lockedRows.entries
-	if len(entries) == 0 || !t.canUseLockedRows(op) {
+	if len(entries) == 0 || op.GuardsKeys || !t.canUseLockedRows(op) {
 		return false
 	}
 	values := result.Values

@@ -225,6 +225,8 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	t.hasRequestedRowLock = t.hasRequestedRowLock || !options.IsPinned && (options.Mode != kv.Snapshot || op.ImplicitLock != Operation_NO_LOCK)
 	if options.Mode == kv.Exclusive && !options.IsPinned {
 		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
+	} else if options.Mode == kv.Shared && keys.GetIndex(span.Start) >= keys.FirstUserID {
+		t.statistics.HasRequestedSharedLock = true
 	}
 	if options.Mode == kv.Exclusive || op.ImplicitLock == Operation_UPDATE_LOCK {
 		t.lockedRows.lockedIndexes.Add(keys.GetIndex(span.Start))

@@ -49,7 +49,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 	}
 	if inherited := w.request.RetryState; inherited != nil && w.request.IsFirst {
 		options.Priority = inherited.Priority
-		w.conflicts = conflictHistory{inherited.ConflictCount, kv.IndexSet(inherited.UpdatedIndexes), inherited.UpdatedIndexes != 0}
+		w.conflicts = conflictHistory{inherited.ConflictCount, kv.IndexSet(inherited.UpdatedIndexes), inherited.NeedsLocks}
 	}
 	w.applyConflictHistory(&options)
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
@@ -138,7 +138,8 @@ func (w *worker) runWithRetries() *protocol.Reply {
 type conflictHistory struct {
 	count          uint32
 	updatedIndexes kv.IndexSet
-	isWriter       bool
+	// isWriter is also set by a shared row lock, which needs the latest version and so rules out a fixed snapshot.
+	isWriter bool
 }
 
 func isConflict(retry *kv.RetryError) bool {
@@ -151,7 +152,7 @@ func (w *worker) recordConflict(retry *kv.RetryError) {
 		w.conflicts.count++
 		statistics := w.txn.GetStatistics()
 		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes
-		w.conflicts.isWriter = statistics.HasWrites || w.conflicts.updatedIndexes != 0
+		w.conflicts.isWriter = w.conflicts.isWriter || statistics.HoldsLocks() || statistics.HasRequestedSharedLock
 	}
 }
 
@@ -170,7 +171,7 @@ func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *protocol.Re
 	reply.IsRerunnable = w.ctx.Err() == nil && retry.Cause != kv.Overload && retry.Reason != kv.Outage && retry.Reason != kv.OwnerTimeout
 	if isConflict(retry) && w.txn != nil {
 		reply.RetryState = &protocol.RetryState{
-			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes),
+			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes), NeedsLocks: w.conflicts.isWriter,
 		}
 	}
 	return reply

@@ -134,7 +134,13 @@ func (l *Lock) conflictsWith(request Request) bool {
 // VisitConflicts calls visit for the owners whose locks conflict with request of owner, until it returns false. If the
 // request is not blocked, they are its predecessors. It leaves out those that a visited owner follows.
 func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner) bool) {
-	if e == nil || e.exclusive != nil && e.exclusive.owner == owner {
+	if e == nil {
+		return
+	}
+	if e.exclusive != nil && e.exclusive.owner == owner {
+		if request.Mode == Exclusive && request.GuardsKeys && !e.exclusive.excludesKeys {
+			e.visitKeySharers(owner, visit)
+		}
 		return
 	}
 	if request.Mode == Escrow && e.sharedColumns&request.Columns == 0 {
@@ -158,6 +164,14 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 		sharedColumns |= other.sharedColumns
 	}
 	e.sharedColumns = sharedColumns
+}
+
+func (e *Entry) visitKeySharers(owner *Owner, visit func(*Owner) bool) {
+	for _, other := range e.locks {
+		if other.owner != owner && other.sharesKeys && !visit(other.owner) {
+			return
+		}
+	}
 }
 
 func (e *Entry) visitExistenceConflicts(request Request, visit func(*Owner) bool) {
