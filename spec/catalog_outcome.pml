@@ -9,7 +9,7 @@
 // Assertion name. It stays false, and only labels the verifier's message.
 bool catalog_is_fresh;
 
-bool is_applied, is_delivered, is_acknowledged, is_coordinator_fenced, is_p_fenced;
+bool is_applied, is_delivered, is_acknowledged, is_coordinator_fenced, is_coordinator_recovered, is_p_fenced;
 
 active proctype Network() { is_applied = true }
 
@@ -18,6 +18,7 @@ end:
   do
   :: !is_p_fenced -> is_p_fenced = true
   :: !is_coordinator_fenced -> is_coordinator_fenced = true
+  :: is_coordinator_fenced && !is_coordinator_recovered -> is_coordinator_recovered = true
   od
 }
 
@@ -29,10 +30,10 @@ active proctype Coordinator() {
   is_acknowledged = true
 }
 
-// The proxy has lost the reply. It asks a live coordinator, and otherwise the controller.
+// The proxy has lost the reply. It asks a live coordinator, and otherwise the controller, which answers once it has recorded the recovery.
 active proctype Lookup() {
 #ifndef NO_LOOKUP_CHECK
-  is_delivered || is_coordinator_fenced;
+  is_delivered || is_coordinator_recovered;
 #endif
   is_acknowledged = true
 }
@@ -44,7 +45,7 @@ active proctype Transaction() {
   :: is_applied
   :: else ->
 #ifndef NO_COORDINATOR_CHECK
-     has_proof = !is_coordinator_fenced;
+     has_proof = !is_coordinator_recovered;
 #endif
 #ifndef NO_OWN_CHECK
      has_proof = has_proof && !is_p_fenced;

@@ -361,6 +361,7 @@ func (c *client) reportError(err error) {
 	if encoded, ok := errors.AsType[*nodeError](err); ok {
 		c.output = append(c.output, encoded.message...)
 	} else {
+		c.rollBackSubtransaction()
 		c.output = pgwire.AppendError(c.output, sqlerr.Convert(err))
 	}
 	c.proxy.Counters.Errors.Add(1)

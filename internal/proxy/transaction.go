@@ -166,6 +166,15 @@ func (c *client) failTransaction() {
 	}
 }
 
+// rollBackSubtransaction releases the locks since the last savepoint, as the node does after its own errors. The error is
+// not delayed by a streaming query, whose locks last until ROLLBACK TO.
+func (c *client) rollBackSubtransaction() {
+	if t := &c.transaction; t.link != nil && len(t.savepoints) > 0 && t.keptSavepoints == len(t.savepoints) && c.portals.streaming == nil {
+		t.restoresSavepoint = true
+		t.deferLoss(c.runBatch(false))
+	}
+}
+
 func (c *client) runTransactionCommand(statement *ast.TransactionStmt) (tag string, err error) {
 	t := &c.transaction
 	if statement.Kind != ast.TransactionStmtKind_TRANS_STMT_COMMIT {

@@ -77,3 +77,33 @@ func TestSchemaChangeIsAcknowledgedOnlyAfterEveryNodeHasAppliedIt(t *testing.T) 
 		require.Equal(t, "changed", string(s.begin(participant).GetCatalog().Objects[changedObject]))
 	})
 }
+
+func TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction(t *testing.T) {
+	for _, state := range []cluster.NodeState{cluster.NodeState_SEALING, cluster.NodeState_SEALED} {
+		t.Run(state.String(), func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				coordinator := s.nodes[0]
+				prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.AfterEffect, isPrepare))
+				startCall(s.beginSchemaChange().commit)
+				prepare.waitForHit(nil)
+				time.Sleep(20 * time.Millisecond)
+				coordinator.Process.Kill(false)
+				prepare.release()
+				for s.getView().GetNode(coordinator.ID).State < state {
+					time.Sleep(time.Millisecond)
+				}
+				s.pauseAllControllers()
+				time.Sleep(5 * time.Second)
+				require.Equal(t, state, s.getView().GetNode(coordinator.ID).State)
+				writer := s.begin(s.nodes[1])
+				require.Nil(t, writer.GetCatalog().Objects[changedObject])
+				require.NoError(t, writer.put(1, 7).commit())
+				for _, controller := range s.ListControllers() {
+					controller.Resume()
+				}
+				time.Sleep(10 * time.Second)
+				require.Equal(t, "changed", string(s.begin(s.nodes[1]).GetCatalog().Objects[changedObject]))
+			})
+		})
+	}
+}

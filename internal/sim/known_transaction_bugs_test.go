@@ -50,20 +50,6 @@ func TestKnownBugAddColumnAbortsLongOverlappingUsers(t *testing.T) {
 	})
 }
 
-// See journal/bug-advisory-waiter-blocks-move.md.
-func TestKnownBugWaiterForAdvisoryLockBlocksMove(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		holder := s.openSession("SELECT pg_advisory_lock(42)")
-		wait := s.openSession().startScript("SELECT pg_advisory_xact_lock(42)")
-		wait.requireBlocked(t)
-		startCall(func() error { return s.Admin.MovePartition(s.ctx, s.getView().Ranges[0].Id, s.nodes[0].ID) })
-		time.Sleep(10 * time.Second)
-		require.Equal(t, s.nodes[2].ID, s.getView().Ranges[0].Owner)
-		holder.requireRows("SELECT pg_advisory_unlock(42)")
-		require.NoError(t, wait.wait(t))
-	})
-}
-
 // See journal/bug-additive-schema-change-aborts-copy.md.
 func TestKnownBugGrantAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
 )
 
 func TestRollbackToSavepointReleasesLaterLocks(t *testing.T) {
@@ -77,7 +79,7 @@ func TestRolledBackDuplicateInsertValidatesOnlyExistence(t *testing.T) {
 }
 
 func TestFailedSubtransactionReleasesItsLocksAtOnce(t *testing.T) {
-	for statement, expectedState := range map[string]string{"SELECT 1 / 0": "22012", "SELECT pg_sleep(10)": "57014"} {
+	for statement, expectedState := range map[string]string{"SELECT 1 / 0": "22012", "SELECT pg_sleep(10)": "57014", "RELEASE missing": "3B001", "SELEC": "42601"} {
 		t.Run(expectedState, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				holder := s.openSession("SET statement_timeout = '1s'", "BEGIN", "UPDATE counters SET total = 1 WHERE id = 1", "SAVEPOINT first",
@@ -191,5 +193,59 @@ func TestRetriedHolderOfSharedLocksDoesNotStarve(t *testing.T) {
 				require.NoError(t, update.wait(t))
 			}
 		}
+	})
+}
+
+func TestRetriedWaiterKeepsItsPositionInQueueOfRow(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		startLock := func(txn kv.Txn) pendingCall {
+			call := startCall(func() error {
+				_, err := txn.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive})
+				return err
+			})
+			call.requireBlocked(t)
+			return call
+		}
+		holder, firstAttempt, younger := s.begin(s.nodes[0]).put(1, 1), s.begin(s.nodes[0]), s.begin(s.nodes[0])
+		priority := firstAttempt.GetPriority()
+		firstAttempt.Rollback()
+		youngerLock := startLock(younger)
+		retry, err := s.nodes[0].Engine.Begin(s.ctx, kv.Options{Priority: priority})
+		require.NoError(t, err)
+		retryLock := startLock(retry)
+		holder.Rollback()
+		youngerLock.requireBlocked(t)
+		require.NoError(t, retryLock.wait(t))
+		retry.Rollback()
+		require.NoError(t, youngerLock.wait(t))
+	})
+}
+
+func TestDoNothingLocksOnlyExistenceOfConflictingRow(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		other := s.openSession("CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE, note text); INSERT INTO users VALUES (1, 'a')", "SET lock_timeout = '1s'")
+		for _, rows := range []string{"(1, 'x')", "(2, 'a')", "(1, 'x'), (1, 'x')", "(1, 'a'), (1, 'a')"} {
+			holder := s.openSession("BEGIN")
+			require.Empty(t, holder.requireRows("INSERT INTO users VALUES "+rows+" ON CONFLICT DO NOTHING RETURNING id"))
+			other.requireRows("INSERT INTO users VALUES (1, 'a'), (3, 'a') ON CONFLICT DO NOTHING; SELECT FROM users FOR UPDATE; UPDATE users SET note = concat(note, 'n')")
+			other.requireSQLState("55P03", "DELETE FROM users")
+			holder.requireRows("UPDATE counters SET total = total + 1; COMMIT")
+		}
+		for ending, expectedNote := range map[string]string{"COMMIT": "[first]", "ROLLBACK": "[second]"} {
+			for _, change := range []string{"", "INSERT INTO users VALUES (5, 'e', 'second'); COMMIT; BEGIN; DELETE FROM users WHERE id = 5;"} {
+				first := s.openSession("BEGIN;" + change + "INSERT INTO users VALUES (5, 'e', 'first') ON CONFLICT DO NOTHING")
+				second := s.openSession().startScript("INSERT INTO users VALUES (5, 'e', 'second') ON CONFLICT DO NOTHING")
+				second.requireBlocked(t)
+				first.requireRows(ending)
+				require.NoError(t, second.wait(t))
+				require.Equal(t, expectedNote, other.requireRows("DELETE FROM users WHERE id = 5 RETURNING note"))
+			}
+		}
+		deleter := s.openSession("BEGIN; DELETE FROM users")
+		insert := s.openSession().startScript("INSERT INTO users VALUES (1, 'a', 'new') ON CONFLICT DO NOTHING")
+		insert.requireBlocked(t)
+		deleter.requireRows("COMMIT")
+		require.NoError(t, insert.wait(t))
+		require.Equal(t, "[new]", other.requireRows("SELECT note FROM users"))
 	})
 }

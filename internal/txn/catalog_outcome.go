@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/cluster"
 	"spate/internal/kv"
 )
 
@@ -25,11 +26,16 @@ func (t *Txn) mayUsePreviousCatalog(writer *participant) bool {
 // cluster state proves that change unacknowledged, it reads the catalog again.
 func (t *Txn) verifyUnacknowledged(ctx context.Context, coordinator uint64) error {
 	view, err := t.engine.Cluster.Refresh(ctx)
-	if err == nil && !view.IsFenced(coordinator) && !view.IsFenced(t.engine.Node) {
+	if err == nil && !isRecovered(view, coordinator) && !view.IsFenced(t.engine.Node) {
 		return nil
 	}
 	t.catalog.needsOutcome = true
 	return t.refreshCatalog(ctx)
+}
+
+// isRecovered reports whether the controller may have answered a lookup for node.
+func isRecovered(view *cluster.View, node uint64) bool {
+	return view.IsFenced(node) && (view.GetNode(node) == nil || view.GetNode(node).State == cluster.NodeState_RECOVERED)
 }
 
 // IsDeliveringOutcome reports whether the request with requestID has a schema change that must not be acknowledged yet.

@@ -250,6 +250,15 @@ func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
 
 func (p *participant) readLocked(op *request, target *keyRead, lockRequest locktable.Request, result *Result) ([]byte, blocker) {
 	key, entry := target.Span.Start, target.entry
+	// Only exclusive locks can spill.
+	if op.SharesExisting && p.spill == nil && p.memoryBytes < p.engine.MaxTransactionBytes/spillDivisor {
+		stored, ok := p.readRow(target.owned, p.startRead(row.Existence), key)
+		if !ok {
+			return nil, blocker{isMiss: true}
+		} else if entry.ApplyBase(stored) != nil {
+			lockRequest.Mode, lockRequest.Columns, target.Columns = locktable.Shared, row.Existence, row.Existence
+		}
+	}
 	next := p.findSpilledConflict(key, lockRequest)
 	switch {
 	case next.isMiss:
@@ -258,8 +267,14 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		return nil, p.applyReadWaitPolicy(op, next, result)
 	case p.mustYieldToRelease(key):
 		return nil, blocker{isStall: true}
+	case op.InheritsLock && p.isLatchOnly:
+		return nil, blocker{needsCentral: true}
 	}
 	isBlocked := entry.IsBlocked(&p.owner, lockRequest)
+	if op.InheritsLock && p.releaseInheritedLock(entry) {
+		entry = p.shard.locks.Find(key)
+		isBlocked = entry.HasConflict(&p.owner, lockRequest)
+	}
 	if !isBlocked && p.needsCentralToLock(entry, lockRequest) {
 		return nil, blocker{needsCentral: true}
 	}

@@ -162,6 +162,27 @@ func (p *participant) releaseMatchingLocks(savepoint uint32, isReleased func(key
 	p.wakeWaiters()
 }
 
+// releaseInheritedLock releases the lock on entry of a parent or child of p, and reports whether it has. That may delete entry.
+func (p *participant) releaseInheritedLock(entry *locktable.Entry) bool {
+	for owner := range entry.ListOwners {
+		other := getParticipant(owner)
+		if other == p || owner.Priority != p.owner.Priority || other.id.Coordinator != p.id.Coordinator {
+			continue
+		}
+		other.excludeLatchOnlySteps()
+		inheritedKey := entry.GetKey()
+		isInherited := func(key []byte) bool { return bytes.Equal(key, inheritedKey) }
+		remainingKeys := slices.DeleteFunc(slices.Clone(other.pinnedKeys), isInherited)
+		if !other.isOpen() || len(remainingKeys) < len(other.pinnedKeys)-1 {
+			return false
+		}
+		other.pinnedKeys = remainingKeys
+		other.releaseMatchingLocks(0, func(key []byte, _ row.Mask) bool { return isInherited(key) })
+		return true
+	}
+	return false
+}
+
 // replaceLocksByReads discards the writes of a transaction that will not commit them, and leaves what it read under
 // its locks to validation.
 func (p *participant) replaceLocksByReads() {

@@ -42,6 +42,8 @@ type remote struct {
 	hasReads     bool
 	hasLocks     bool
 	needsConfirm bool
+	// isForPinnedLocks is set while every operation there has had IsPinned, so the participant is needed only for its locks.
+	isForPinnedLocks bool
 	// hasEnded is set if the participant needs no outcome.
 	hasEnded bool
 }
@@ -164,10 +166,13 @@ func (t *Txn) callRemote(ctx context.Context, node uint64, op *request, result *
 	}
 	result.restoreAbsentRows()
 	t.keepLockedRows(op, result)
-	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 {
+	isForPinnedLocks := (op.IsFirst || r.isForPinnedLocks) && op.IsPinned && op.Preceding == nil
+	if op.IsFirst && op.Preceding == nil && result.Status == Result_NOT_OWNER && result.DoneCount == 0 ||
+		isForPinnedLocks && result.Status == Result_OK && !result.HasLocks {
 		t.removeRemote(slices.Index(t.remotes, r))
 	} else {
 		t.recordReply(r, isAccess(op.Kind), result)
+		r.isForPinnedLocks = isForPinnedLocks
 	}
 	if ctx.Err() != nil { // the operation may have completed nevertheless
 		t.requireRollback(op.Preceding)
@@ -192,6 +197,7 @@ func (t *Txn) recordReply(r *remote, isAccess bool, result *Result) {
 	t.engine.Clock.Observe(result.Timestamp)
 	r.isCalled.Store(false)
 	r.hasServed = r.hasServed || isAccess
+	r.isForPinnedLocks = false
 	r.hasLocks = result.HasLocks
 	r.hasReads = result.HasReads
 	r.needsConfirm = r.hasServed && !result.IsConfirmed

@@ -34,7 +34,61 @@ func (r Request) convertOutcome(err error) (bool, error) {
 
 // LockForTransaction takes the lock in r.Txn. It reports false if r.Wait is kv.NoWait and another session has it.
 func (r Request) LockForTransaction(ctx context.Context) (bool, error) {
-	return r.convertOutcome(r.lock(ctx, r.Txn))
+	if r.Wait == kv.NoWait {
+		return r.convertOutcome(r.lock(ctx, r.Txn))
+	}
+	for isLocked := false; ; {
+		if !isLocked {
+			if _, err := r.Txn.Get(ctx, r.getKey(lockIndex), r.getLockOptions(r.Txn)); err != nil {
+				return false, err
+			}
+		}
+		conflict, err := r.findConflict(ctx)
+		if conflict == nil {
+			return err == nil, err
+		}
+		if isLocked, err = r.waitInChild(ctx); err != nil {
+			return false, err
+		}
+	}
+}
+
+// waitInChild is waitForGrants while a child of r.Txn has its lock on the key, which then is not pinned. It reports whether r.Txn has the
+// lock again; a move aborts the child.
+func (r Request) waitInChild(ctx context.Context) (isLocked bool, err error) {
+	child, err := beginChild(ctx, r.DB, r.Txn)
+	if err != nil {
+		return false, err
+	}
+	defer child.Rollback()
+	if _, err := r.inheritLock(ctx, child); err != nil {
+		return false, err
+	}
+	// This read lets r.Txn drop its participant on the key's node, which may then leave the cluster.
+	if _, err := r.Txn.Get(ctx, r.getKey(lockIndex), kv.ReadOptions{Mode: kv.Unlocked, IsPinned: true}); err != nil {
+		return false, err
+	}
+	if err := r.waitForGrants(ctx); err != nil {
+		return false, err
+	}
+	return r.inheritLock(ctx, r.Txn)
+}
+
+// inheritLock does not wait, because deadlock detection assumes that only the innermost child does.
+func (r Request) inheritLock(ctx context.Context, txn kv.Txn) (isLocked bool, err error) {
+	r.Wait = kv.NoWait
+	options := r.getLockOptions(txn)
+	options.InheritsLock = true
+	_, err = txn.Get(ctx, r.getKey(lockIndex), options)
+	return r.convertOutcome(err)
+}
+
+func (r Request) getLockOptions(txn kv.Txn) kv.ReadOptions {
+	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait, IsPinned: txn == r.Txn}
+	if r.IsShared {
+		options.Mode = kv.Shared
+	}
+	return options
 }
 
 // lockForSession returns the holder of a new grant, or nil.
@@ -78,11 +132,7 @@ func (r Request) lock(ctx context.Context, txn kv.Txn) error {
 			return err
 		}
 	}
-	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait, IsPinned: txn == r.Txn}
-	if r.IsShared {
-		options.Mode = kv.Shared
-	}
-	if _, err := txn.Get(ctx, r.getKey(lockIndex), options); err != nil {
+	if _, err := txn.Get(ctx, r.getKey(lockIndex), r.getLockOptions(txn)); err != nil {
 		return err
 	}
 	return r.waitForGrants(ctx)

@@ -102,6 +102,15 @@ func (e *Entry) GetExclusiveOwner() *Owner {
 	return nil
 }
 
+// ListOwners yields the owners of the locks that are not superseded.
+func (e *Entry) ListOwners(yield func(*Owner) bool) {
+	for index := 0; e != nil && index < len(e.locks); index++ {
+		if !yield(e.locks[index].owner) {
+			return
+		}
+	}
+}
+
 // IsLockedByOther reports whether another owner has an exclusive lock that is not Learned.
 func (e *Entry) IsLockedByOther(owner *Owner) bool {
 	if e != nil && e.exclusive.isLearned() {
@@ -324,12 +333,14 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 // insertWaiter orders the queue of a row by Priority, so a transaction keeps its position when it is retried or requests another mode.
 // System keys keep arrival order, because old transactions can take and release an advisory lock without end.
 func (e *Entry) insertWaiter(owner *Owner) {
-	if owner.FindLock(e) != nil {
-		e.waiters = slices.Insert(e.waiters, 0, owner)
-		return
+	index, hasLock, isRow := len(e.waiters), owner.FindLock(e) != nil, keys.GetIndex(e.key) >= keys.FirstUserID
+	precedesWaiter := func(other *Owner) bool {
+		if hasLock != (other.FindLock(e) != nil) {
+			return hasLock
+		}
+		return isRow && owner.Priority < other.Priority
 	}
-	index, isRow := len(e.waiters), keys.GetIndex(e.key) >= keys.FirstUserID
-	for isRow && index > 0 && e.waiters[index-1].Priority > owner.Priority && e.waiters[index-1].FindLock(e) == nil {
+	for index > 0 && precedesWaiter(e.waiters[index-1]) {
 		index--
 	}
 	e.waiters = slices.Insert(e.waiters, index, owner)
