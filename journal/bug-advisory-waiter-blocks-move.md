@@ -6,11 +6,14 @@ move, so a scale-in waits for that holder. No request fails.
 **Cause.** The waiter first locks the key, which keeps its position in the queue, and then waits for the holder's grant. That lock is pinned
 like a granted one.
 
-**Fix.** None; the bug is open. Each of these, which were analyzed and not built, breaks a promise:
+**Fix.** For that wait, the lock passes to a child transaction, which a move may abort, and then back. Both steps go ahead of the
+queue. The waiter drops its empty participant, so the node can leave. After a move it joins the new owner's queue.
 
-- Pinning only after the wait lets a move abort the waiter, also in a `READ ONLY` transaction.
-- Waiting before the lock, or in a child transaction, lets session-level requests overtake the waiter without end.
+**Rejected.** Pinning only after the wait lets a move abort the waiter, also in a `READ ONLY` transaction. Waiting before the lock, or in a
+child that just releases it, lets session-level requests overtake the waiter without end.
 
-A fix needs the queue to move with the partition.
+**Cost.** Four more round trips for such a wait, and a field of the operation. A transaction that holds the lock in shared mode and waits to
+upgrade it keeps the partition, as every holder does.
 
-**Test.** `sim.TestKnownBugWaiterForAdvisoryLockBlocksMove` is expected to fail, and passes while the bug shows.
+**Test.** `sim.TestWaiterForAdvisoryLockOutlivesScaleInOfItsPartition`, `sim.TestWaiterForSessionLevelHolderKeepsItsPosition`,
+`sim.TestFailedUpgradeKeepsSharedAdvisoryLock`.

@@ -18,3 +18,4 @@ half-applied one.
 
 **Test.** `TestLargeDeleteEnforcesForeignKeysInRounds`, `TestLargeCascadeEnforcesForeignKeysInRounds`,
 `TestLargeDeleteFromSelfReferencingTableHasOneRound` and `TestReferentialActionsCountAsStatementMemory` in `sql`.
+`sql.TestKnownBugLargeDeleteWithTriggerExceedsMemory` passes while a `DELETE` with a trigger gets `54000`.

@@ -15,3 +15,4 @@ owner compares floats and decimals with them.
 coordinator, so every row counts for them.
 
 **Test.** `sim.TestScanConflictsOnlyWithRowsWithinItsComparison`, `sql.TestComparisonAtOwnerEqualsComparisonInExecutor`.
+`sim.TestKnownBugSomeComparisonsConflictWithEveryRow` passes while the open part shows.

@@ -12,3 +12,4 @@ durable, so `40001` could be false, and `40003` after 2 s would give up the prom
 **Cost.** A writer can get `40001` where a slow seal would have let it finish.
 
 **Test.** `sim.TestWriterWaitsBoundedTimeForCopyOfUnreachableNode`.
+`sim.TestKnownBugWriteSentToFailedNodeWaitsForSeal` passes while the open part shows.

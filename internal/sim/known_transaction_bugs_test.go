@@ -77,3 +77,40 @@ func TestKnownBugIdleReadOnlyTransactionLosesVersionsWithItsNode(t *testing.T) {
 		reader.requireSQLState("40001", "SELECT total FROM counters")
 	})
 }
+
+// See journal/bug-do-nothing-locks-existing-row.md.
+func TestKnownBugDoNothingBlocksDelete(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "INSERT INTO counters VALUES (1, 0) ON CONFLICT DO NOTHING")
+		s.openSession("SET lock_timeout = '1s'").requireSQLState("55P03", "DELETE FROM counters WHERE id = 1")
+	})
+}
+
+// See journal/bug-writer-waits-for-copy-of-unreachable-node.md.
+func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const increment = "UPDATE counters SET total = total + 1 WHERE id = 1"
+		writer := s.openSession(increment, increment)
+		s.pauseAllControllers()
+		s.nodes[1].Process.Pause(false)
+		write := writer.startScript(increment)
+		time.Sleep(5 * time.Second)
+		write.requireBlocked(t)
+		for _, controller := range s.ListControllers() {
+			controller.Resume()
+		}
+		require.Contains(t, []string{"", "40001"}, getSQLState(write.wait(t)))
+	})
+}
+
+// See journal/bug-scan-conflicts-with-rows-outside-its-comparison.md.
+func TestKnownBugSomeComparisonsConflictWithEveryRow(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE EXTENSION citext", "CREATE TABLE items (quantity int, duration interval, code char(2), name citext)")
+		const insert = "INSERT INTO items VALUES (9, '1 hour', 'zz', 'z')"
+		s.requireConflict(false, "SELECT FROM items WHERE quantity = 1", insert)
+		for _, condition := range []string{"quantity IN (1, 2)", "duration > '1 day'", "code = 'a'", "name = 'a'"} {
+			s.requireConflict(true, "SELECT FROM items WHERE "+condition, insert)
+		}
+	})
+}

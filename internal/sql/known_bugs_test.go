@@ -63,3 +63,14 @@ func TestKnownBugUpsertUpdatesRowOfOwnRoutine(t *testing.T) {
 		"CREATE FUNCTION add_seat() RETURNS int LANGUAGE sql AS 'INSERT INTO seats VALUES (1) RETURNING id'",
 		"INSERT INTO seats VALUES (add_seat()) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING id")
 }
+
+// See journal/bug-delete-of-referenced-rows-exceeds-memory.md.
+func TestKnownBugLargeDeleteWithTriggerExceedsMemory(t *testing.T) {
+	c := newClient(t, sql.Options{StatementMemoryBytes: 384 << 10},
+		"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 30000)", "CREATE TABLE items (order_id int REFERENCES orders)",
+		"CREATE FUNCTION return_old() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'",
+		"CREATE TRIGGER after_delete AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION return_old()")
+	requireCode(t, "54000", c.run("DELETE FROM orders"), "with the trigger")
+	c.mustRun(t, "DROP TRIGGER after_delete ON orders")
+	assert.Equal(t, "DELETE 30000", c.run("DELETE FROM orders").tag)
+}
