@@ -168,3 +168,10 @@ func TestKnownBugIdleConnectionsRetainPortalsWithoutBoundInSum(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
+		requireCode(t, "57014", sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
+	})
+}

@@ -93,3 +93,29 @@ func TestLargeRequestsShareMemoryOfNode(t *testing.T) {
 		assert.EqualValues(t, len(value), queryInteger(t, conn, selectLength, value))
 	})
 }
+
+// sortBesideSuspendedPortals returns the error of a sort that must not wait for statement memory. Two other sessions
+// have each fetched the first of three rows with expression, which took a sort of 20 MB.
+func sortBesideSuspendedPortals(t *testing.T, p *testProxy, expression string) error {
+	const source = " FROM (SELECT row_number() OVER (ORDER BY repeat('x', 10000) || n) FROM generate_series(1, 2000) n) ranked WHERE row_number % 900 = 1"
+	for range 2 {
+		conn := p.connect(t)
+		execute(t, conn, "BEGIN")
+		frontend := conn.PgConn().Frontend()
+		for _, message := range parseRequest(t, "> P - SELECT "+expression+" IS NULL"+source+" | B - - | E - 1 | S") {
+			frontend.Send(message)
+		}
+		require.NoError(t, frontend.Flush())
+		require.Equal(t, ` ParseComplete BindComplete ["f"] PortalSuspended Ready[T]`, readAnswer(conn.PgConn().Conn(), frontend, time.Second))
+	}
+	_, err := p.connectWith(t, "statement_timeout=500").Exec(t.Context(), "SELECT 1"+source)
+	return err
+}
+
+func TestPortalWithRandomValuesReleasesStatementMemory(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		for _, expression := range []string{"random()", "random(1, 6)", "gen_random_uuid()"} {
+			require.NoError(t, sortBesideSuspendedPortals(t, p, expression), expression)
+		}
+	})
+}

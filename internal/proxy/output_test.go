@@ -125,7 +125,7 @@ func TestLargeRowOnSlowNetworkKeepsItsLink(t *testing.T) {
 
 func TestPipelineClosesItsSuspendedPortals(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		script := "> P - select random() from generate_series(1, 2)" + strings.Repeat(" | B - - | E - 1", 1100) + " | S\n"
+		script := "> P - select clock_timestamp() from generate_series(1, 2)" + strings.Repeat(" | B - - | E - 1", 1100) + " | S\n"
 		assert.Equal(t, 1100, strings.Count(runScript(t, p.connect(t).PgConn(), script, time.Second), "PortalSuspended"))
 	})
 }

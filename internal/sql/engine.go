@@ -104,6 +104,9 @@ func (s *Statement) IsQuery() bool { return !s.IsEmpty && s.program.IsQuery() }
 // ListRelations returns the relations that s, which must be a query, reads. The caller must not modify them.
 func (s *Statement) ListRelations() []types.OID { return s.program.ListRelations() }
 
+// HasSideEffects reports whether s, which must be a query, is volatile other than by returning random values.
+func (s *Statement) HasSideEffects() bool { return s.program.HasSideEffects() }
+
 // MayExceedRows reports whether s, which must be a query, can return more than rowCount rows.
 func (s *Statement) MayExceedRows(rowCount int64) bool { return s.program.MayExceedRows(rowCount) }
 

@@ -52,6 +52,8 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 	switch {
 	case !prepared.IsVolatile() || !prepared.MayExceedRows(int64(step.RowLimit)):
 		return w.executeBound(step, prepared)
+	case step.RowLimit > 0 && !prepared.HasSideEffects(): // a suspended statement would keep its statement memory
+		return w.executeBound(step, prepared)
 	case len(w.cursors) >= maxCursorCount:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d cursors that lock rows or call volatile functions", maxCursorCount)
 	case w.cursors == nil:

@@ -221,7 +221,7 @@ func getSideEffects(prepared *sql.Statement) protocol.SideEffects {
 	switch {
 	case !prepared.IsQuery():
 		return protocol.SideEffects_WRITES
-	case prepared.IsVolatile():
+	case prepared.HasSideEffects():
 		return protocol.SideEffects_POSSIBLE
 	}
 	return protocol.SideEffects_NONE

@@ -86,6 +86,8 @@ type Function struct {
 	// or the empty set.
 	Strict     bool
 	Volatility Volatility
+	// IsRandom marks a Volatile function that has no side effects, and whose result does not depend on the time of the call.
+	IsRandom bool
 
 	// Call evaluates a scalar function. Call1 or Call2 is also set where it avoids the arguments slice.
 	Call  Nary

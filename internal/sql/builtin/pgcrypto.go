@@ -43,13 +43,13 @@ func init() {
 	defineEach("text bytea", "spate_hmac(T, T, text) bytea", func(_ Session, arguments []value) (value, error) {
 		return computeDigest(arguments[0], arguments[2], func(newHash func() hash.Hash) hash.Hash { return hmac.New(newHash, arguments[1].Bytes()) })
 	})
-	define("spate_gen_random_bytes(int4) bytea volatile", func(_ Session, count value) (value, error) {
+	define("spate_gen_random_bytes(int4) bytea random", func(_ Session, count value) (value, error) {
 		if count.Int() < 1 || count.Int() > maxRandomBytes {
 			return null, sqlerr.New(sqlerr.ExternalRoutineInvocationException, "length %d is not between 1 and %d", count.Int(), maxRandomBytes)
 		}
 		return types.NewBytes(newRandomBytes(int(count.Int()))), nil
 	})
-	defineOptional("spate_gen_salt(text [int4]) text volatile", generateSalt)
+	defineOptional("spate_gen_salt(text [int4]) text random", generateSalt)
 	define("spate_crypt(text, text) text", hashPassword)
 }
 

@@ -25,7 +25,7 @@ var overloads = map[string][]*Function{}
 
 // define registers an overload. signature is "name(argument, ...) result attribute...", with the type
 // names of pg_type. A last argument that ends in "..." is variadic. The attributes are nonstrict, stable,
-// volatile, set (needed only with a binder), aggregate (likewise) and column:type for each output column.
+// volatile, random, set (needed only with a binder), aggregate (likewise) and column:type for each output column.
 //
 // implementation is a Unary, Binary, Nary, SetFunction, aggregator constructor or binder.
 func define(signature string, implementation any) *Function {
@@ -46,6 +46,8 @@ func define(signature string, implementation any) *Function {
 			function.Volatility = Stable
 		case "volatile":
 			function.Volatility = Volatile
+		case "random":
+			function.Volatility, function.IsRandom = Volatile, true
 		case "set":
 			function.isSet = true
 		case "aggregate":

@@ -88,8 +88,8 @@ func getSetting(session Session, arguments []value) (value, error) {
 }
 
 func defineRandomFunctions() {
-	define("random() float8 volatile", func(Session, []value) (value, error) { return types.NewFloat(rand.Float64()), nil })
-	defineEach("int4 int8", "random(T, T) T volatile", func(_ Session, lower, upper value) (value, error) {
+	define("random() float8 random", func(Session, []value) (value, error) { return types.NewFloat(rand.Float64()), nil })
+	defineEach("int4 int8", "random(T, T) T random", func(_ Session, lower, upper value) (value, error) {
 		if lower.Int() > upper.Int() {
 			return null, sqlerr.New(sqlerr.InvalidParameterValue, "lower bound must be less than or equal to upper bound")
 		}
@@ -98,7 +98,7 @@ func defineRandomFunctions() {
 		}
 		return types.NewInt(int64(rand.Uint64())), nil
 	})
-	defineEach("gen_random_uuid uuidv4", "T() uuid volatile", func(Session, []value) (value, error) { return newUUID(4, nil), nil })
+	defineEach("gen_random_uuid uuidv4", "T() uuid random", func(Session, []value) (value, error) { return newUUID(4, nil), nil })
 	define("uuidv7() uuid volatile", func(Session, []value) (value, error) {
 		// 48 bits of milliseconds, the version, and 12 bits of the fraction of a millisecond.
 		nanoseconds := uint64(time.Now().UnixNano())

@@ -227,6 +227,9 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 	if isStored {
 		e.isCostly = true
 	}
+	if function.IsRandom {
+		c.randomCount++
+	}
 	if c.addVolatility(e, function.Volatility); isStrict {
 		return c.foldStrict(e)
 	}

@@ -72,6 +72,8 @@ type compiler struct {
 	foldingDuration time.Duration
 	// volatileCount counts the volatile calls, row locks and writes bound so far.
 	volatileCount int
+	// randomCount is the part of volatileCount with builtin.Function.IsRandom.
+	randomCount int
 	// modificationCount counts the INSERT, UPDATE and DELETE operations.
 	modificationCount int
 	// targetTables holds the table of each of them, and lockedTables those whose existing rows the statement locks exclusively.

@@ -15,6 +15,9 @@ func (p *Program) IsQuery() bool { return p.command == "SELECT" && !p.hasBatch }
 // IsVolatile reports whether p calls volatile functions, locks rows or writes.
 func (p *Program) IsVolatile() bool { return p.isVolatile }
 
+// HasSideEffects is IsVolatile without the functions that only return random values.
+func (p *Program) HasSideEffects() bool { return p.hasSideEffects }
+
 // ListRelations returns the relations that p reads or writes.
 func (p *Program) ListRelations() []types.OID { return p.usedRelations }
 

@@ -54,9 +54,10 @@ type Program struct {
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
 	// isPlainDelete is set for a DELETE without another modification or a volatile routine.
-	isPlainDelete bool
-	isVolatile    bool
-	frames        sync.Pool
+	isPlainDelete  bool
+	isVolatile     bool
+	hasSideEffects bool
+	frames         sync.Pool
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
 	// trackedTables holds the targets of upserts and locking clauses, if a routine can change them meanwhile.
@@ -98,6 +99,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	if c.callsVolatileRoutine {
 		p.trackedTables = mapItems(slices.Concat(c.upsertTables, c.lockingClauseTables), func(t *catalog.Table) types.OID { return t.OID })
 	}
+	p.hasSideEffects = p.mayWrite || c.volatileCount > c.randomCount
 	p.stackBytes = c.estimateStack()
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}

@@ -1,0 +1,16 @@
+# A volatile query with a fetch size kept its sort memory while its client was idle
+
+Found by an independent tester (a model). It was a regression of [stopping at the row limit](bug-volatile-portal-runs-past-row-limit.md).
+
+**Symptom.** Six open JDBC result sets of 100 rows, each from a sort of 20 MB with `gen_random_uuid()`, made all further sorts fail with `53200`.
+
+**Cause.** Every volatile query was suspended on its node, although nobody can observe when a random value is computed.
+
+**Fix.** A portal whose only volatile functions return random values runs like one without volatile functions: to its end, or until its rows fill a chunk.
+
+**Open.** A portal with row locks, `nextval`, clock readings or volatile routines keeps its memory until it is closed. Running it to its end
+would again cause side effects for rows that are never fetched, and releasing only its reservation would break the bound. Its sorts would have to spill to files.
+
+**Cost.** The expressions of a portal with random values keep the settings of its first Execute, like those of any buffered portal.
+
+**Test.** `TestPortalWithRandomValuesReleasesStatementMemory` and `TestKnownBugPortalWithSideEffectsHoldsStatementMemory` in `internal/proxy`.
