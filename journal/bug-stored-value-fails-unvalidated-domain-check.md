@@ -8,7 +8,8 @@ Found by a comparison with PostgreSQL 18. Copying, casting or passing such a val
 
 **Open.** The type of any other expression does not show that its value was checked: an assignment conversion and an inferred
 parameter have the domain before any check. A routine receives only values. So arguments, variables, `MERGE`, tables with
-triggers and values from subqueries that are not merged keep the check. `TestKnownBugStoredValueFailsUnvalidatedDomainCheck` shows it.
+triggers, values from subqueries that are not merged, and a column that an upsert copies in only one of its two branches keep the check.
+`TestKnownBugStoredValueFailsUnvalidatedDomainCheck` shows it.
 
 **Cost.** None.
 

@@ -58,12 +58,6 @@ func TestKnownBugCancellationDoesNotEndCompilationOfView(t *testing.T) {
 	assert.NoError(t, err)
 }
 
-func TestKnownBugUpsertUpdatesRowOfOwnRoutine(t *testing.T) {
-	assertKnownDifference(t, "1", "21000", "CREATE TABLE seats (id int PRIMARY KEY)",
-		"CREATE FUNCTION add_seat() RETURNS int LANGUAGE sql AS 'INSERT INTO seats VALUES (1) RETURNING id'",
-		"INSERT INTO seats VALUES (add_seat()) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING id")
-}
-
 // See journal/bug-delete-of-referenced-rows-exceeds-memory.md.
 func TestKnownBugLargeDeleteWithTriggerExceedsMemory(t *testing.T) {
 	c := newClient(t, sql.Options{StatementMemoryBytes: 384 << 10},

@@ -45,6 +45,7 @@ func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
 		}
 		volatileCount := s.volatileCount
 		n.bindConflictClause(s, statement.OnConflictClause)
+		n.omitChecksOfCopies(n.rows)
 		n.finish(s, q, statement.ReturningClause, n.after, nil, n.plan)
 		n.isVolatileAfterSource = s.volatileCount > volatileCount
 	})
@@ -275,6 +276,9 @@ func (n *insertion) newUpserter(next step) step {
 		} else {
 			resolve = newFilter(splitConjuncts(n.condition), n.newUpdater(next))
 		}
+		if n.callsVolatileRoutine {
+			resolve = newRoutineChangeFilter([]*rowLock{{source: n.before}}, rejectSecondChange, resolve)
+		}
 	}
 	writer, arbiters, insert := n.writer, n.arbiters, n.newInserter(next)
 	before, candidate, after := n.before.slots, n.candidate.slots, n.after.slots
@@ -302,9 +306,13 @@ func (n *insertion) newRepeatedUpdater(next step) (resolve, afterWrite step) {
 	update := newFilter(splitConjuncts(n.condition), n.newUpdater(n.newChangeRecorder(n.before, afterWrite)))
 	return func(f *frame) error {
 		if _, isChanged := getBefore(f).find(); isChanged {
-			return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
-				WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+			return rejectSecondChange(f)
 		}
 		return update(f)
 	}, afterWrite
+}
+
+func rejectSecondChange(*frame) error {
+	return sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+		WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
 }

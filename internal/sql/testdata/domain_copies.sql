@@ -15,6 +15,12 @@ SELECT price::amount, amount(price), prices::amount[]::text FROM seats
 UPDATE seats SET old_price = price RETURNING old_price
     UPDATE 1: old_price integer
     -1
+INSERT INTO seats (id, price, prices) SELECT 2, price, prices FROM seats RETURNING price
+    INSERT 0 1: price integer
+    -1
+INSERT INTO seats (id, price, old_price) SELECT 2, price, price FROM seats WHERE id = 1 ON CONFLICT (id) DO UPDATE SET old_price = excluded.price RETURNING old_price
+    INSERT 0 1: old_price integer
+    -1
 
 -- Any conversion runs the check.
 SELECT price::int::amount FROM seats
@@ -28,6 +34,18 @@ UPDATE seats SET extra = price
 UPDATE seats SET old_price = price, price = plain
     error 23514
 UPDATE seats SET prices[1] = plain
+    error 23514
+INSERT INTO seats (id, price) SELECT 3, plain FROM seats WHERE id = 1
+    error 23514
+INSERT INTO seats (id, price) SELECT 3, price + 0 FROM seats WHERE id = 1
+    error 23514
+INSERT INTO seats (id, price) SELECT 3, price::int FROM seats WHERE id = 1
+    error 23514
+INSERT INTO seats (id, price) SELECT 3, price FROM seats WHERE false UNION ALL SELECT 4, -4
+    error 23514
+INSERT INTO seats (id, price) SELECT 2, price FROM seats WHERE id = 1 ON CONFLICT (id) DO UPDATE SET price = -5
+    error 23514
+INSERT INTO seats (id, price) VALUES (2, -6) ON CONFLICT (id) DO UPDATE SET price = excluded.price
     error 23514
 
 -- A routine can write back an unchanged value.

@@ -7,8 +7,30 @@ CREATE FUNCTION run_text(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EX
     CREATE FUNCTION
 CREATE FUNCTION undo_text(command text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE command; RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN RETURN 0; END'
     CREATE FUNCTION
+INSERT INTO seats VALUES (4, 'd', run_text('INSERT INTO seats VALUES (4)')) ON CONFLICT (id) DO UPDATE SET price = 1
+    error 21000
+INSERT INTO seats VALUES (4, 'a', run_text('UPDATE seats SET price = price WHERE id = 1')) ON CONFLICT (label) DO UPDATE SET price = 1 WHERE false
+    error 21000
+INSERT INTO seats VALUES (1, 'a', run_text('UPDATE seats SET price = price + 1 WHERE id = 1')) ON CONFLICT (id) DO UPDATE SET price = 1
+    error 21000
+INSERT INTO seats VALUES (5, 'e', run_text('UPDATE seats SET id = 4 WHERE id = 1')), (4, 'd', 0) ON CONFLICT (id) DO UPDATE SET price = 1
+    error 21000
+INSERT INTO seats VALUES (4, 'd', run_text('INSERT INTO seats VALUES (4)')) ON CONFLICT DO NOTHING
+    INSERT 0 0
+INSERT INTO seats VALUES (4, 'd', run_text('DELETE FROM seats WHERE id = 4')) ON CONFLICT (id) DO UPDATE SET price = 1 RETURNING *
+    INSERT 0 1: id integer, label text, price integer
+    4|d|0
+INSERT INTO seats VALUES (4, 'd', undo_text('UPDATE seats SET price = 7')) ON CONFLICT (id) DO UPDATE SET price = 2 RETURNING *
+    INSERT 0 1: id integer, label text, price integer
+    4|d|2
+INSERT INTO seats VALUES (4, 'd', run_text('UPDATE seats SET price = 7 WHERE id = 3')) ON CONFLICT (id) DO UPDATE SET price = 3 RETURNING *
+    INSERT 0 1: id integer, label text, price integer
+    4|d|3
 CREATE FUNCTION raise_price() RETURNS int LANGUAGE sql AS $$INSERT INTO seats VALUES (3, 'c', run_text('SELECT')) ON CONFLICT (id) DO UPDATE SET price = seats.price + 1 RETURNING price$$
     CREATE FUNCTION
+INSERT INTO seats VALUES (4, 'd', raise_price() + raise_price()) ON CONFLICT (id) DO UPDATE SET price = excluded.price RETURNING *
+    INSERT 0 1: id integer, label text, price integer
+    4|d|17
 
 -- A locking clause omits such a row, but evaluates its volatile outputs.
 CREATE SEQUENCE numbers
