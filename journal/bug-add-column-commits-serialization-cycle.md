@@ -13,7 +13,7 @@ set of columns.
 So that it aborts nothing, an interactive transaction also *holds* the object, and `ADD COLUMN` waits for holders: first before it
 locks the catalog, then at its commit. The commit closes a gate on each node, at which new holders wait before their statement takes a
 lock. If holders remain after 250 ms it opens the gates, waits for those holders, and tries again for twice as long. A transaction whose
-catalog is outdated when it first holds the object repeats that statement, unless it is a reader whose snapshot cannot advance.
+catalog is outdated when it first holds the object repeats that statement, unless it is a reader whose snapshot cannot advance, or [has sent rows](bug-add-column-aborts-streaming-reader.md).
 
 With 18 clients that locked hot rows both before and after using the table, holders waited for transactions at the gates, and ten changes aborted ten
 transactions. So each later attempt first delays only transactions without locks, until the earlier holders have ended.

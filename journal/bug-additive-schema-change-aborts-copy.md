@@ -15,8 +15,10 @@ its input.
 A query that changes no rows itself completes its declarations whenever it sends rows, which covers an export in a transaction that has
 written. A load [holds](bug-add-column-commits-serialization-cycle.md) the tables that its triggers name, so `ADD COLUMN` waits for it.
 
-**Open.** `GRANT`, `COMMENT` and `CREATE INDEX CONCURRENTLY` on such a table still fail the load (`sim.TestKnownBugGrantAbortsCopyWhoseTriggerUsesTable`).
-Making them wait as well would add two rounds to each, and hang a tool that runs one on a second connection before it commits the load.
+`GRANT` and `COMMENT` fail a running statement only so that its restart sees them, so they exempt one that is streaming.
+
+**Open.** `CREATE INDEX CONCURRENTLY` on such a table still fails the load (`sim.TestKnownBugConcurrentIndexAbortsCopyWhoseTriggerUsesTable`), whose rows would lack entries.
+Making it wait as well would add two rounds, and hang a tool that runs one on a second connection before it commits the load.
 
 **Test.** `sim.TestAdditiveSchemaChangeAbortsNoCopy`, which also reads through the new index; `sim.TestAdditiveSchemaChangeAbortsNoStreamedQueryOfWriter`;
-`sim.TestAddColumnAbortsNoCopyWhoseTriggerUsesTable`.
+`sim.TestAddColumnAbortsNoCopyWhoseTriggerUsesTable`; `sim.TestGrantAndCommentAbortNoCopyWhoseTriggerUsesTable`.

@@ -172,14 +172,17 @@ type Txn interface {
 	// It fails only the dependencies that a transaction has declared since its last CompleteStatements, and those of
 	// UseCatalogResult when it commits writes.
 	ExtendCatalog(ctx context.Context, object ObjectID, data []byte) error
+	// AnnotateCatalog is ExtendCatalog for a change under which running statements stay valid too. It fails only those that can
+	// restart, and so observe it.
+	AnnotateCatalog(ctx context.Context, object ObjectID, data []byte) error
 	// WaitForEarlierWriters waits for the transactions that have written with a version of object from before a
 	// committed ExtendCatalog. A locking scan does not: it precedes open writers.
 	WaitForEarlierWriters(ctx context.Context, object ObjectID) error
 	// WaitForOpenWriters gives the transactions that have written with object a few seconds to end, before the caller replaces it.
 	WaitForOpenWriters(ctx context.Context, object ObjectID) error
 	// CompleteStatements declares that the statements before the last Confirm write nothing more, except for new rows,
-	// without another UseCatalog.
-	CompleteStatements()
+	// without another UseCatalog. isStreaming declares, until the next call, that the running statement cannot restart.
+	CompleteStatements(isStreaming bool)
 	// DropIndex lets compaction discard every key of index once the transaction has committed.
 	DropIndex(ctx context.Context, index keys.IndexID) error
 

@@ -222,3 +222,32 @@ func TestAddColumnCommitsWhileHolderWaitsForItsLock(t *testing.T) {
 		}
 	}
 }
+
+func TestGrantAndCommentAbortNoCopyWhoseTriggerUsesTable(t *testing.T) {
+	for change, expectedState := range map[string]string{
+		"GRANT SELECT ON archive TO PUBLIC":                                         "",
+		"COMMENT ON TABLE archive IS 'rows'":                                        "",
+		"REVOKE ALL ON archive FROM CURRENT_USER":                                   "40001",
+		"GRANT SELECT ON archive TO PUBLIC; ALTER TABLE archive ADD CHECK (id < 0)": "40001",
+	} {
+		t.Run(change, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				err := s.changeArchiveDuringLoad(change)
+				require.Equal(t, expectedState, getSQLState(err))
+				require.Equal(t, expectedState == "", err == nil)
+			})
+		})
+	}
+}
+
+func TestAddColumnAbortsNoStreamingReaderThatUsesAllColumnsLate(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession(`CREATE FUNCTION read_row() RETURNS text STABLE LANGUAGE plpgsql AS
+			'BEGIN RETURN (SELECT c::text FROM counters c WHERE id = 0); END'`, "BEGIN", "SELECT 1")
+		export := reader.startScript("SELECT repeat('x', 1000000), pg_sleep(1), CASE WHEN g = 4 THEN read_row() END FROM generate_series(1, 4) g")
+		time.Sleep(1500 * time.Millisecond)
+		s.openSession(addNote)
+		require.NoError(t, export.wait(t))
+		reader.requireRows("COMMIT")
+	})
+}

@@ -51,9 +51,9 @@ func TestKnownBugAddColumnAbortsLongOverlappingUsers(t *testing.T) {
 }
 
 // See journal/bug-additive-schema-change-aborts-copy.md.
-func TestKnownBugGrantAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
+func TestKnownBugConcurrentIndexAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		require.Equal(t, "40001", getSQLState(s.changeArchiveDuringLoad("GRANT SELECT ON archive TO PUBLIC")))
+		require.Equal(t, "40001", getSQLState(s.changeArchiveDuringLoad("CREATE INDEX CONCURRENTLY ON archive (id)")))
 	})
 }
 

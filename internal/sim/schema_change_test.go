@@ -66,7 +66,7 @@ func TestWaitForEarlierWritersFollowsLostOutcome(t *testing.T) {
 		writer := s.begin(s.nodes[1]).put(1, 1)
 		writer.UseCatalog([]kv.ObjectID{changedObject})
 		require.NoError(t, writer.confirm())
-		writer.CompleteStatements()
+		writer.CompleteStatements(false)
 		change := s.begin(s.nodes[0])
 		require.NoError(t, change.LockCatalog(s.ctx))
 		require.NoError(t, change.ExtendCatalog(s.ctx, changedObject, []byte("changed")))

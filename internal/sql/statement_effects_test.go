@@ -392,7 +392,7 @@ func TestRuntimeChecksDeclareTheirObjects(t *testing.T) {
 			defer txn.Rollback()
 			require.Nil(t, c.runIn(txn, use).err, use)
 			require.NoError(t, txn.Confirm(c.ctx))
-			txn.CompleteStatements()
+			txn.CompleteStatements(false)
 			c.newSession().mustRun(t, change)
 			result := c.runIn(txn, "INSERT INTO invoices VALUES (1)")
 			if result.err == nil {

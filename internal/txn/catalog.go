@@ -84,7 +84,7 @@ func (c *catalogState) apply(changes []*CatalogChange, commit hlc.Timestamp) {
 	applied := &catalogCommit{timestamp: commit}
 	for _, change := range changes {
 		c.changedAt[change.Entry] = commit
-		applied.changes = append(applied.changes, &CatalogChange{Entry: change.Entry, IsAdditive: change.IsAdditive})
+		applied.changes = append(applied.changes, &CatalogChange{Entry: change.Entry, IsAdditive: change.IsAdditive, IsAnnotation: change.IsAnnotation})
 	}
 	c.lastCommit.next = applied
 	c.lastCommit = applied
@@ -120,6 +120,8 @@ type catalogUse struct {
 	resultCount int
 	// hasResults is set by UseCatalogResult. isCommitting is set by validateCatalogResults.
 	hasResults, isCommitting bool
+	// isStreaming is the argument of the last CompleteStatements.
+	isStreaming bool
 	// held lists the objects of HoldCatalog, and awaited those of WaitForHolders.
 	held    atomic.Pointer[[]kv.ObjectID]
 	awaited []kv.ObjectID
@@ -176,6 +178,9 @@ func (c *catalogState) hasUsedEarlierVersion(uses []usedObjects, matches func(kv
 // isAffectedBy takes hlc.Max as the commit timestamp of undecided changes.
 func (u *catalogUse) isAffectedBy(changes []*CatalogChange, commit hlc.Timestamp) bool {
 	return slices.ContainsFunc(changes, func(change *CatalogChange) bool {
+		if change.IsAnnotation && u.isStreaming {
+			return false
+		}
 		for index, used := range u.used {
 			isExempt := change.IsAdditive && index < u.completedCount && (!used.isResult || !u.isCommitting) ||
 				used.isUnchanged != nil && used.stamp >= commit
@@ -355,8 +360,9 @@ func (t *Txn) addCatalogUse(objects []kv.ObjectID, isResult bool) {
 }
 
 // CompleteStatements implements kv.Txn.
-func (t *Txn) CompleteStatements() {
+func (t *Txn) CompleteStatements(isStreaming bool) {
 	use := &t.catalog
+	use.isStreaming = isStreaming
 	completed := use.used[:use.completedCount]
 	for _, used := range use.used[use.completedCount:use.confirmedCount] {
 		if !containsUse(completed, used.ids, used.isResult) {
@@ -403,6 +409,15 @@ func (t *Txn) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte
 		return err
 	}
 	t.catalog.changes[len(t.catalog.changes)-1].IsAdditive = true
+	return nil
+}
+
+// AnnotateCatalog implements kv.Txn.
+func (t *Txn) AnnotateCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	if err := t.ExtendCatalog(ctx, object, data); err != nil {
+		return err
+	}
+	t.catalog.changes[len(t.catalog.changes)-1].IsAnnotation = true
 	return nil
 }
 

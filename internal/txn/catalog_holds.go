@@ -54,7 +54,7 @@ func (t *Txn) HoldCatalog(ctx context.Context, objects []kv.ObjectID) error {
 	if err := t.acquireHolds(ctx, held, objects); err != nil {
 		return err
 	}
-	if t.hasOutdatedVersion(objects) && t.canAdvanceSnapshot(ctx) {
+	if !t.catalog.isStreaming && t.hasOutdatedVersion(objects) && t.canAdvanceSnapshot(ctx) {
 		t.conflict = errSchemaChanged
 	}
 	return t.conflict

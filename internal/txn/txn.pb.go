@@ -1037,8 +1037,10 @@ type CatalogChange struct {
 	GateNanos int64 `protobuf:"varint,8,opt,name=gate_nanos,json=gateNanos,proto3" json:"gate_nanos,omitempty"`
 	// With gate_nanos: delays only transactions without locks, and awaits only those from before wait_start.
 	AdmitsLockHolders bool `protobuf:"varint,9,opt,name=admits_lock_holders,json=admitsLockHolders,proto3" json:"admits_lock_holders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set, with is_additive, by AnnotateCatalog.
+	IsAnnotation  bool `protobuf:"varint,10,opt,name=is_annotation,json=isAnnotation,proto3" json:"is_annotation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -1130,6 +1132,13 @@ func (x *CatalogChange) GetGateNanos() int64 {
 func (x *CatalogChange) GetAdmitsLockHolders() bool {
 	if x != nil {
 		return x.AdmitsLockHolders
+	}
+	return false
+}
+
+func (x *CatalogChange) GetIsAnnotation() bool {
+	if x != nil {
+		return x.IsAnnotation
 	}
 	return false
 }
@@ -2174,7 +2183,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"bounds_min\x18\x05 \x01(\x12R\tboundsMin\x12\x1d\n" +
 	"\n" +
-	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\xa3\x02\n" +
+	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\xc8\x02\n" +
 	"\rCatalogChange\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -2188,7 +2197,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fheld_objects\x18\a \x03(\rR\vheldObjects\x12\x1d\n" +
 	"\n" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
-	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\"\xd4\a\n" +
+	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
+	"\ris_annotation\x18\n" +
+	" \x01(\bR\fisAnnotation\"\xd4\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +

@@ -241,6 +241,7 @@ func (m *CatalogChange) CloneVT() *CatalogChange {
 	r.WaitStart = m.WaitStart
 	r.GateNanos = m.GateNanos
 	r.AdmitsLockHolders = m.AdmitsLockHolders
+	r.IsAnnotation = m.IsAnnotation
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1411,6 +1412,16 @@ func (m *CatalogChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAnnotation {
+		i--
+		if m.IsAnnotation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.AdmitsLockHolders {
 		i--
@@ -2641,6 +2652,9 @@ func (m *CatalogChange) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GateNanos))
 	}
 	if m.AdmitsLockHolders {
+		n += 2
+	}
+	if m.IsAnnotation {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5237,6 +5251,26 @@ func (m *CatalogChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AdmitsLockHolders = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAnnotation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAnnotation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9480,6 +9514,26 @@ func (m *CatalogChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AdmitsLockHolders = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAnnotation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAnnotation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -283,7 +283,7 @@ func (o *output) sendRowsIfFull() error {
 	isFull := len(o.buffer) >= chunkBytes
 	err := o.sendIfFull()
 	if err == nil && isFull && o.isQuery {
-		o.worker.txn.CompleteStatements()
+		o.worker.txn.CompleteStatements(true)
 	}
 	return err
 }

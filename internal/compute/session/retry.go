@@ -64,7 +64,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		err = w.beginTransaction(options)
 	default:
 		w.txn.DisableRedirect()
-		w.txn.CompleteStatements()
+		w.txn.CompleteStatements(false)
 		err = w.updateSavepoints()
 	}
 	moveWaitStart, hasSeenHandoff, windowCount := w.arrival.Add(-time.Duration(w.request.WaitedNanos)), false, 0

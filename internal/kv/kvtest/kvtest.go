@@ -482,7 +482,11 @@ func (*transaction) WaitForEarlierWriters(context.Context, kv.ObjectID) error { 
 
 func (*transaction) WaitForOpenWriters(context.Context, kv.ObjectID) error { return nil }
 
-func (*transaction) CompleteStatements() {}
+func (*transaction) CompleteStatements(bool) {}
+
+func (t *transaction) AnnotateCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	return t.ExtendCatalog(ctx, object, data)
+}
 
 func (t *transaction) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
 	return t.WriteCatalog(ctx, object, data)

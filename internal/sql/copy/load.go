@@ -44,7 +44,7 @@ type completingReader struct {
 }
 
 func (r completingReader) Read(buffer []byte) (int, error) {
-	defer r.txn.CompleteStatements()
+	defer r.txn.CompleteStatements(true)
 	return r.source.Read(buffer)
 }
 

@@ -146,7 +146,12 @@ func (c *change) checkTableUnused(target *catalog.Table) error {
 
 func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive bool) (err error) {
 	header, before := object.GetHeader(), c.schema
-	if err := c.writeEntry(header.GetObjectID(), data, isAdditive); err != nil {
+	if isAdditive && (c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
+		err = c.host.GetTransaction().AnnotateCatalog(c.host.GetContext(), header.GetObjectID(), data)
+	} else {
+		err = c.writeEntry(header.GetObjectID(), data, isAdditive)
+	}
+	if err != nil {
 		return err
 	}
 	if c.schema, err = c.host.LoadCatalog(); err != nil {
