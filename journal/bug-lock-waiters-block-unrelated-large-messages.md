@@ -15,5 +15,7 @@ waiters of one size leave room for smaller messages. Memory that was admitted in
 
 **Cost.** Each bound is up to 16 MiB higher. Waiters that hold all 256 MiB of a proxy still make messages of 1 MiB or more wait, and get
 `53200` after 30 s, as `TestLargeMessagesShareMemoryOfProxy` requires of a full pool. The proxy cannot know that a message is unrelated before it has read it.
+A burst gets nearer to the bounds: 200 transactions with 3 MB and `pg_sleep(1)` take 7 s instead of 22 s, with a peak of 616 MiB instead of 475 at
+the proxy, and 230 instead of 228 at a node of 256 MiB (one run each).
 
 **Test.** `TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOverdraftUntilStallEnds` in `base/quota`.
