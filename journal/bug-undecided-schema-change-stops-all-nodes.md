@@ -7,16 +7,18 @@ committed. Every request on the other nodes then got `40001`.
 transaction waited for it, because it could have been acknowledged.
 
 **Fix.** A live coordinator acknowledges a schema change, in its reply or in a lookup, only after every node has applied it or
-is fenced. A node on which it has been undecided for 1 s reads the cluster state. If both nodes are live, the change is
+is fenced. A node on which it has been undecided for 1 s reads the cluster state. If it is live and the coordinator is not `RECOVERED`, which the
+controller awaits before it answers a lookup, the change is
 unacknowledged, and the transaction runs like one that began just before the prepare. It waits only if it uses a changed
-object. `spec/catalog_outcome.pml` models this.
+object. `spec/catalog_outcome.pml` models this. The vote of a recovered coordinator is read from its final checkpoint, without a controller.
 
 **Rejected.** Using the previous catalog without a proof is only as safe as the list of a statement's dependencies is
 complete. Asking the coordinator fails when that is the paused node.
 
 **Cost.** One more round trip per schema change. If a node fails between its vote and the outcome, the reply waits for its seal.
-While a change is undecided, each new transaction shares a read of the cluster state. Transactions still wait if the
-controllers fail after they have begun to seal the change's coordinator, because a lookup may have acknowledged it.
+While a change is undecided, each new transaction shares a read of the cluster state.
 
 **Test.** `sim.TestUndecidedSchemaChangeBlocksOnlyUsersOfItsObjects`,
-`sim.TestSchemaChangeIsAcknowledgedOnlyAfterEveryNodeHasAppliedIt`.
+`sim.TestSchemaChangeIsAcknowledgedOnlyAfterEveryNodeHasAppliedIt`,
+`sim.TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction`,
+`sim.TestSchemaChangeOfRecoveredCoordinatorIsDecidedWithoutController`.

@@ -26,6 +26,7 @@ import (
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/wal"
 	"spate/internal/objstore"
+	"spate/internal/protocol"
 	"spate/internal/rpc"
 	"spate/internal/sql"
 	"spate/internal/sql/types"
@@ -147,8 +148,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	context.AfterFunc(n.ctx, scheduler.Close)
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{
-		Scheduler: scheduler,
-		Node:      n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
+		Scheduler: scheduler, Store: n.Store,
+		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
 		Files:               lsm.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
@@ -175,6 +176,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.registerTransferHandlers(handlers)
 	backup.Register(handlers, n.Engine, sqlEngine, reporter)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
+	rpc.Handle(handlers, protocol.MethodRetainSnapshot, n.retainSnapshot)
 	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)
 	rpc.HandleInline(handlers, cluster.MethodGetStorageHealth, func(request rpc.Request, _ *cluster.Empty) {
 		request.Reply(cluster.NewStorageHealth(n.Store))
@@ -298,4 +300,9 @@ func (n *Node) ReportOverload() {
 	}
 	n.overloadedAt.Store(new(time.Now()))
 	n.requestHeartbeat()
+}
+
+func (n *Node) retainSnapshot(_ context.Context, request *protocol.SnapshotRetention) (*cluster.Empty, error) {
+	n.Engine.RetainSnapshot(request.ProxyId, &txn.RetainedSnapshot{Snapshot: request.Timestamp, IdleSeconds: request.IdleSeconds})
+	return &cluster.Empty{}, nil
 }

@@ -35,6 +35,8 @@ const (
 	MethodReserveMemory // Reservation, ReservationResult
 	// MethodReleaseMemory ends a reservation, or the wait for it. So does the end of the link.
 	MethodReleaseMemory // Reservation with only its ID, no reply
+	// MethodRetainSnapshot makes the node keep the versions of a snapshot for 3 s.
+	MethodRetainSnapshot // SnapshotRetention, cluster.Empty
 )
 
 // MethodUpdateRoutes, which a node calls, tells a proxy the outputs of a released intent.

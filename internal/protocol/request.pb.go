@@ -2137,6 +2137,68 @@ func (x *Snapshot) GetTransactionUnixNanos() int64 {
 	return 0
 }
 
+// SnapshotRetention covers the READ ONLY transactions of a proxy that have lost their node.
+type SnapshotRetention struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ProxyId uint64                 `protobuf:"fixed64,1,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	// The oldest of their snapshots, and the shortest of their idle times.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	IdleSeconds   uint64 `protobuf:"varint,3,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRetention) Reset() {
+	*x = SnapshotRetention{}
+	mi := &file_internal_protocol_request_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRetention) ProtoMessage() {}
+
+func (x *SnapshotRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRetention.ProtoReflect.Descriptor instead.
+func (*SnapshotRetention) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SnapshotRetention) GetProxyId() uint64 {
+	if x != nil {
+		return x.ProxyId
+	}
+	return 0
+}
+
+func (x *SnapshotRetention) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *SnapshotRetention) GetIdleSeconds() uint64 {
+	if x != nil {
+		return x.IdleSeconds
+	}
+	return 0
+}
+
 var File_internal_protocol_request_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_request_proto_rawDesc = "" +
@@ -2323,7 +2385,11 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fcatalog_hash\x18\x02 \x01(\x04R\vcatalogHash\x12\x1b\n" +
 	"\tis_global\x18\x03 \x01(\bR\bisGlobal\x124\n" +
-	"\x16transaction_unix_nanos\x18\x04 \x01(\x03R\x14transactionUnixNanos*H\n" +
+	"\x16transaction_unix_nanos\x18\x04 \x01(\x03R\x14transactionUnixNanos\"o\n" +
+	"\x11SnapshotRetention\x12\x19\n" +
+	"\bproxy_id\x18\x01 \x01(\x06R\aproxyId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12!\n" +
+	"\fidle_seconds\x18\x03 \x01(\x04R\vidleSeconds*H\n" +
 	"\tPlacement\x12\f\n" +
 	"\bBY_ROUTE\x10\x00\x12\x10\n" +
 	"\fBY_FIRST_KEY\x10\x01\x12\f\n" +
@@ -2352,7 +2418,7 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_request_proto_goTypes = []any{
 	(Placement)(0),            // 0: spate.protocol.Placement
 	(SideEffects)(0),          // 1: spate.protocol.SideEffects
@@ -2380,6 +2446,7 @@ var file_internal_protocol_request_proto_goTypes = []any{
 	(*Reservation)(nil),       // 23: spate.protocol.Reservation
 	(*ReservationResult)(nil), // 24: spate.protocol.ReservationResult
 	(*Snapshot)(nil),          // 25: spate.protocol.Snapshot
+	(*SnapshotRetention)(nil), // 26: spate.protocol.SnapshotRetention
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
 	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
@@ -2424,7 +2491,7 @@ func file_internal_protocol_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

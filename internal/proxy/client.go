@@ -48,10 +48,12 @@ type client struct {
 	// fatalErr ends the connection.
 	fatalErr         error
 	terminationCause atomic.Pointer[sqlerr.Error]
-	status           clientStatus
-	processID        uint32
-	secretKey        [4]byte
-	isCounted        bool
+	// idleReader is nil unless the transaction has a protocol.Snapshot.
+	idleReader atomic.Pointer[idleReader]
+	status     clientStatus
+	processID  uint32
+	secretKey  [4]byte
+	isCounted  bool
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
 	// isIdle is set from ReadyForQuery until the next message.

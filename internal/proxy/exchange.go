@@ -313,6 +313,11 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 	switch reply.State {
 	case protocol.Reply_OPEN:
 		t.hasWrites, t.snapshot = reply.MayWrite, reply.Snapshot.CloneVT()
+		var reader *idleReader
+		if t.snapshot != nil && t.link != nil {
+			reader = &idleReader{t.link, t.snapshot.Timestamp, time.Now()}
+		}
+		c.idleReader.Store(reader)
 	case protocol.Reply_COMMITTED:
 		t.link = nil
 	default:
@@ -341,11 +346,13 @@ func (c *client) abandonRequest(err error) error {
 func (c *client) loseTransaction() {
 	t, e := &c.transaction, &c.exchange
 	t.link, t.keptSavepoints = nil, 0
+	c.idleReader.Store(nil)
 	t.isLost = t.isLost || !e.request.IsFirst || e.hasDelivered || e.request.Snapshot != nil
 }
 
 // rollBackOnNode ends the transaction at its node, if it has one.
 func (c *client) rollBackOnNode() {
+	c.idleReader.Store(nil)
 	if t := &c.transaction; t.link != nil {
 		t.link.rollBack(t.id)
 		t.link = nil

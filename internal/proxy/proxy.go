@@ -71,6 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	var background sync.WaitGroup
 	background.Go(p.router.run)
 	background.Go(p.watchStorage)
+	background.Go(p.retainLostSnapshots)
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
 	p.startPoller(&background)
 	p.acceptClients()

@@ -89,9 +89,7 @@ func TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction(
 				time.Sleep(20 * time.Millisecond)
 				coordinator.Process.Kill(false)
 				prepare.release()
-				for s.getView().GetNode(coordinator.ID).State < state {
-					time.Sleep(time.Millisecond)
-				}
+				s.pollForNodeState(coordinator, state)
 				s.pauseAllControllers()
 				time.Sleep(5 * time.Second)
 				require.Equal(t, state, s.getView().GetNode(coordinator.ID).State)
@@ -105,5 +103,31 @@ func TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction(
 				require.Equal(t, "changed", string(s.begin(s.nodes[1]).GetCatalog().Objects[changedObject]))
 			})
 		})
+	}
+}
+
+func TestSchemaChangeOfRecoveredCoordinatorIsDecidedWithoutController(t *testing.T) {
+	runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {
+		coordinator, participant := s.nodes[0], s.nodes[1]
+		prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.BeforeEffect, isPrepare))
+		startCall(s.beginSchemaChange().commit)
+		prepare.waitForHit(nil)
+		time.Sleep(100 * time.Millisecond) // the other votes arrive
+		participant.Process.SetTwoWayCuts([]*Process{coordinator.Process, s.nodes[2].Process}, true)
+		prepare.release()
+		time.Sleep(5 * time.Second) // the coordinator logs the outcome
+		coordinator.Process.Kill(false)
+		s.pollForNodeState(coordinator, cluster.NodeState_SEALING)
+		participant.Process.SetTwoWayCuts(s.ListControllers(), true)
+		s.pollForNodeState(coordinator, cluster.NodeState_RECOVERED)
+		s.pauseAllControllers()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "changed", string(s.begin(participant).GetCatalog().Objects[changedObject]))
+	})
+}
+
+func (s *scenario) pollForNodeState(node *Node, state cluster.NodeState) {
+	for deadline := time.Now().Add(time.Minute); s.getView().GetNode(node.ID).State < state; time.Sleep(time.Millisecond) {
+		require.True(s.t, time.Now().Before(deadline), "node %d has not reached state %s", node.ID, state)
 	}
 }

@@ -66,18 +66,6 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	})
 }
 
-// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
-func TestKnownBugIdleReadOnlyTransactionLosesVersionsWithItsNode(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		reader, _ := s.loseReaderCoordinator("SELECT")
-		for range 3 {
-			s.openSession("UPDATE counters SET total = total + 1")
-			time.Sleep(5 * time.Second)
-		}
-		reader.requireSQLState("40001", "SELECT total FROM counters")
-	})
-}
-
 // See journal/bug-do-nothing-locks-existing-row.md.
 func TestKnownBugDoNothingBlocksDelete(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {

@@ -63,3 +63,14 @@ func TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges(t *testing
 		})
 	}
 }
+
+func TestIdleReadOnlyTransactionKeepsVersionsWithoutItsNode(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader, _ := s.loseReaderCoordinator("SELECT")
+		for range 3 {
+			s.openSession("UPDATE counters SET total = total + 1")
+			time.Sleep(5 * time.Second)
+		}
+		require.Equal(t, "[0][0][0]", reader.requireRows("SELECT total FROM counters"))
+	})
+}

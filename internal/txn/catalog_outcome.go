@@ -7,6 +7,8 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
 	"spate/internal/kv"
 )
 
@@ -36,6 +38,33 @@ func (t *Txn) verifyUnacknowledged(ctx context.Context, coordinator uint64) erro
 // isRecovered reports whether the controller may have answered a lookup for node.
 func isRecovered(view *cluster.View, node uint64) bool {
 	return view.IsFenced(node) && (view.GetNode(node) == nil || view.GetNode(node).State == cluster.NodeState_RECOVERED)
+}
+
+// querySealedVote asks the controller, which caches checkpoints. But all transactions wait for the schema change of a recovered
+// coordinator, so that vote must not depend on a controller.
+func (e *Engine) querySealedVote(ctx context.Context, query *vote.Query) (*vote.Vote, error) {
+	view, isSchemaChange := e.Cluster.GetView(), false
+	if query.Node == query.Coordinator && isRecovered(view, query.Node) {
+		id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
+		e.runLocked(func() { isSchemaChange = e.catalog.writer != nil && e.catalog.writer.id == id })
+	}
+	if !isSchemaChange {
+		response := &vote.Vote{}
+		return response, e.Cluster.CallController(ctx, vote.MethodQuery, query, response)
+	}
+	// A node is removed only after every other has resolved each transaction that it committed.
+	if node := view.GetNode(query.Node); node != nil {
+		checkpoint, err := nodestate.ReadCheckpoint(ctx, e.Store, node.Id, node.Checkpoint.GetSequence())
+		if err != nil {
+			return nil, err
+		}
+		for _, decision := range checkpoint.Decisions {
+			if decision.Coordinator == query.Coordinator && decision.Start == query.Start && decision.CommitTimestamp != 0 {
+				return &vote.Vote{Status: vote.Vote_COMMITTED, Timestamp: decision.CommitTimestamp}, nil
+			}
+		}
+	}
+	return &vote.Vote{Status: vote.Vote_REFUSED}, nil
 }
 
 // IsDeliveringOutcome reports whether the request with requestID has a schema change that must not be acknowledged yet.

@@ -23,6 +23,7 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
 	"spate/internal/engine/wal"
+	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/txn/locktable"
 )
@@ -47,6 +48,7 @@ type Config struct {
 	Clock   *hlc.Clock
 	Log     *wal.Log
 	Files   *lsm.Store
+	Store   objstore.Store
 	Cluster *cluster.Client
 	Pool    *rpc.Pool
 	// Scheduler admits the operations of other nodes.
@@ -189,13 +191,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 		e.shards[index].locks = locktable.NewShard(index)
 		e.shards[index].random = rand.New(rand.NewPCG(config.Seed+uint64(index), config.Node))
 	}
-	e.resolver = vote.Resolver{
-		Pool: config.Pool, GetView: config.Cluster.GetView,
-		QuerySealed: func(ctx context.Context, query *vote.Query) (*vote.Vote, error) {
-			response := &vote.Vote{}
-			return response, config.Cluster.CallController(ctx, vote.MethodQuery, query, response)
-		},
-	}
+	e.resolver = vote.Resolver{Pool: config.Pool, GetView: config.Cluster.GetView, QuerySealed: e.querySealedVote}
 	go e.runCompletions()
 	return e
 }

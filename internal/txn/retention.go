@@ -102,6 +102,11 @@ func (e *Engine) handleRetention(_ rpc.Request, retention *Retention) {
 	e.retention.byCoordinator[retention.Coordinator] = receivedRetention{retention.Snapshots, time.Now()}
 }
 
+// RetainSnapshot keeps the versions of snapshot for retentionLifetime, in place of the previous one of the proxy with the random proxyID.
+func (e *Engine) RetainSnapshot(proxyID uint64, snapshot *RetainedSnapshot) {
+	e.handleRetention(rpc.Request{}, &Retention{Coordinator: proxyID, Snapshots: []*RetainedSnapshot{snapshot}})
+}
+
 // getRetainedSnapshot returns the oldest snapshot of a coordinator that was used after idleCutoff, or hlc.Max.
 // It requires the exclusive level.
 func (e *Engine) getRetainedSnapshot(idleCutoff time.Time) hlc.Timestamp {
