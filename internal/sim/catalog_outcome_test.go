@@ -86,10 +86,16 @@ func TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction(
 				prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.AfterEffect, isPrepare))
 				startCall(s.beginSchemaChange().commit)
 				prepare.waitForHit(nil)
-				time.Sleep(20 * time.Millisecond)
+				time.Sleep(100 * time.Millisecond) // the other nodes prepare
 				coordinator.Process.Kill(false)
 				prepare.release()
-				s.pollForNodeState(coordinator, state)
+				s.pollForNodeState(coordinator, cluster.NodeState_SEALING)
+				for _, node := range s.nodes[1:] { // no vote arrives before the controllers pause
+					node.Process.SetTwoWayCuts(s.ListControllers(), true)
+				}
+				if state != cluster.NodeState_SEALING {
+					s.pollForNodeState(coordinator, state)
+				}
 				s.pauseAllControllers()
 				time.Sleep(5 * time.Second)
 				require.Equal(t, state, s.getView().GetNode(coordinator.ID).State)
@@ -97,6 +103,7 @@ func TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction(
 				require.Nil(t, writer.GetCatalog().Objects[changedObject])
 				require.NoError(t, writer.put(1, 7).commit())
 				for _, controller := range s.ListControllers() {
+					controller.SetTwoWayCuts([]*Process{s.nodes[1].Process, s.nodes[2].Process}, false)
 					controller.Resume()
 				}
 				time.Sleep(10 * time.Second)
