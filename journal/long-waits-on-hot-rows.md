@@ -20,7 +20,8 @@ old transactions could pass one between them without end.
 | 80 s with random pauses, kills and scaling, arrival order | 74.2 s | 895 | 68,262 |
 | The same, by age | 6.8 s | 0 | 118,745 |
 
-The load's checker found no violation in any run. The runs by age preceded the change among holders.
+The load's checker found no violation in any run. The runs by age preceded the change among holders. After it, another 50 s with faults
+had 52,391 transactions and a longest statement of 9.96 s, so the queues themselves can still take seconds.
 
 **Cost.** A transaction that began earlier overtakes one that has waited longer, unlike in PostgreSQL. Joining a queue compares with each younger waiter.
 
