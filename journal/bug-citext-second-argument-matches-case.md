@@ -8,7 +8,7 @@ promise `0A000`.
 **Fix.** It looks at the first argument that has a type, which decides the overload in PostgreSQL. Stored text is exempt, so
 that an existing check or index leaves its table writable.
 
-**Cost.** Such queries need a cast to `text`, or `lower`.
+**Cost.** Such queries, [where case can matter](bug-upgraded-citext-routine-blocks-writes.md), need a cast to `text`, or `lower`.
 
 **Test.** `TestCaselessOverloadsAreRefused` in `internal/sql`.
 

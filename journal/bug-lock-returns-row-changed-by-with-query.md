@@ -9,3 +9,6 @@ Found by the generated sessions that are compared with PostgreSQL 18, which omit
 **Cost.** Such a statement uses no escrow update.
 
 **Test.** `internal/sql/testdata/change_order.sql`, with outcomes recorded from PostgreSQL.
+
+An independent tester (a model) then found that a change of another table also enabled the filter, which omitted rows at the
+boundaries of batches. Only an earlier change of the locked table does: `TestChangeOfOtherTableDoesNotAffectLockingSubquery`.

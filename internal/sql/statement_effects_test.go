@@ -323,6 +323,11 @@ func TestCaselessOverloadsAreRefused(t *testing.T) {
 		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call+" FROM words"), call)
 	}
 	assert.Equal(t, []string{"0|0|A"}, c.mustRun(t, "SELECT strpos('A'::text, word), pg_catalog.strpos('A', word), translate('A', 'a', word) FROM words"))
+	assert.Equal(t, []string{"Hello a|Hello a|2|A|A"}, c.mustRun(t, `SELECT replace('Hello %', '%', word), replace('Hello NAME', 'NAME', word),
+		strpos('Ba', word), replace('A', word, 'x'::text), regexp_replace('A', word, 'x', 1) FROM words`), "case cannot matter, or PostgreSQL matches it")
+	for _, call := range []string{"regexp_split_to_table('bAb', word)", "translate('A', word, 'x')", "replace('Aaa', 'aa', word)"} {
+		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call+" FROM words"), call)
+	}
 }
 
 func TestCascadeByRowDoesNotRescanJunctionTable(t *testing.T) {
@@ -405,4 +410,10 @@ func TestRuntimeChecksDeclareTheirObjects(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChangeOfOtherTableDoesNotAffectLockingSubquery(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT generate_series(0, 4000)", "CREATE TABLE events (id int)")
+	const update = "u AS (UPDATE seats SET price = 1 FROM (SELECT id FROM seats FOR UPDATE) s WHERE seats.id = s.id + 1 RETURNING 1) SELECT count(*) FROM u"
+	assert.Equal(t, c.mustRun(t, "WITH "+update), c.mustRun(t, "WITH w AS (INSERT INTO events VALUES (1)), "+update))
 }

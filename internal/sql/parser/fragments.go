@@ -17,15 +17,34 @@ const maxCountedBytes = 1 << 24
 // trialKeywords maps a function to the tokens that separate its arguments in the syntax of the SQL standard.
 var trialKeywords = map[string][]string{"substring": {"from", "for", "similar"}, "overlay": {"placing"}, "json_object": {":", "value", "returning"}}
 
-// needsFragments reports whether text has a construct that the grammar can read twice, or too many subqueries. It allocates nothing.
+// needsFragments reports whether text has a construct that the grammar can read twice, too many subqueries, or LIMIT and OFFSET
+// on different sides of a parenthesis, which the grammar refuses to merge. It allocates nothing.
 func needsFragments(text string) bool {
 	openCount, queryCount := 0, 0
+	// Each holds whether there is a LIMIT and an OFFSET: so far, and before a parenthesis that another clause follows.
+	var clauses, closedClauses [2]bool
 	for token, rest := splitToken(text); token != ""; token, rest = splitToken(rest) {
 		isQuery := openCount > 0 && startsQuery(token, rest)
 		if isQuery && (openCount > 1 || matchesKeyword(token, "values")) || matchesKeyword(token, "substring", "overlay", "json_object") {
 			return true
 		} else if isQuery {
 			queryCount++
+		}
+		switch {
+		case matchesKeyword(token, "limit", "fetch"):
+			clauses[0] = true
+			if closedClauses[1] {
+				return true
+			}
+		case matchesKeyword(token, "offset"):
+			clauses[1] = true
+			if closedClauses[0] {
+				return true
+			}
+		case token == ")":
+			if next, _ := splitToken(rest); matchesKeyword(next, "limit", "fetch", "offset", "order", "for") {
+				closedClauses = clauses
+			}
 		}
 		if openCount++; token != "(" {
 			openCount = 0
@@ -112,7 +131,7 @@ func (s *fragmentScanner) closeParenthesis(end int) error {
 	case matchesKeyword(next, "", ")", ";", "union", "intersect", "except", "order", "limit", "offset", "fetch", "for"):
 		added.kind, s.enclosing[len(s.enclosing)-1].isQuery = queryFragment, true
 	default:
-		added.kind = operandFragment
+		added.kind, added.precedesStar = operandFragment, next == "*"
 	}
 	tree, err := parseRange(s.text, prefix, added.start, end, inner)
 	if err != nil {
@@ -131,6 +150,7 @@ func (s *fragmentScanner) closeParenthesis(end int) error {
 }
 
 // formatQueryPlaceholder returns a query with the clauses of query that decide which others may follow it.
+// replaceQuery checks LIMIT and OFFSET.
 func formatQueryPlaceholder(query *ast.SelectStmt) string {
 	text := "SELECT 1"
 	if query.WithClause != nil {
@@ -138,12 +158,6 @@ func formatQueryPlaceholder(query *ast.SelectStmt) string {
 	}
 	if query.SortClause != nil {
 		text += " ORDER BY 1"
-	}
-	if query.LimitCount != nil {
-		text += " LIMIT 1"
-	}
-	if query.LimitOffset != nil {
-		text += " OFFSET 1"
 	}
 	return "(" + text + ")"
 }

@@ -35,6 +35,8 @@ type fragment struct {
 	placeholder string
 	// placeholderStart is the offset of placeholder in the text that the grammar gets.
 	placeholderStart int
+	// precedesStar keeps an operandFragment from standing for a table, whose name a star can follow.
+	precedesStar bool
 	// tree becomes nil when it has replaced the placeholder.
 	tree *ast.Node
 }
@@ -45,12 +47,14 @@ type treeAssembler struct {
 	fragments []*fragment
 	// isVisited guards the nodes that the grammar shares, such as the source of SET (a, b).
 	isVisited map[proto.Message]bool
+	// repeatedClause names a clause that both a query and the text around its placeholder have.
+	repeatedClause string
 }
 
 // parseRange parses prefix followed by text[start:end], in which the fragments inner have been parsed. Locations and the position
 // of an error refer to text.
 func parseRange(text, prefix string, start, end int, inner []*fragment) (*ast.ParseResult, error) {
-	a := treeAssembler{append([]*fragment{{start: start, end: start, placeholder: prefix}}, inner...), map[proto.Message]bool{}}
+	a := treeAssembler{append([]*fragment{{start: start, end: start, placeholder: prefix}}, inner...), map[proto.Message]bool{}, ""}
 	var reduced []byte
 	for _, part := range a.fragments {
 		reduced = append(reduced, text[start:part.start]...)
@@ -69,7 +73,9 @@ func parseRange(text, prefix string, start, end int, inner []*fragment) (*ast.Pa
 	if err != nil {
 		return nil, err
 	}
-	a.convertTree(tree.ProtoReflect())
+	if a.convertTree(tree.ProtoReflect()); a.repeatedClause != "" {
+		return nil, &grammar.Error{Message: "multiple " + a.repeatedClause + " clauses not allowed"}
+	}
 	for _, part := range inner {
 		if part.tree != nil { // Only the placeholder is valid there.
 			token, _ := splitToken(text[part.start:])
@@ -156,7 +162,12 @@ func (a *treeAssembler) replaceQuery(query *ast.SelectStmt) {
 		return
 	}
 	query.TargetList, original.LockingClause = nil, append(original.LockingClause, query.LockingClause...)
-	if original.LimitOption == ast.LimitOption_LIMIT_OPTION_DEFAULT {
+	if query.LimitOffset != nil && original.LimitOffset != nil {
+		a.repeatedClause = "OFFSET"
+	} else if query.LimitCount != nil && original.LimitCount != nil {
+		a.repeatedClause = "LIMIT"
+	}
+	if query.LimitOption != ast.LimitOption_LIMIT_OPTION_DEFAULT {
 		original.LimitOption = query.LimitOption
 	}
 	for field, value := range original.ProtoReflect().Range {
@@ -173,7 +184,7 @@ func (a *treeAssembler) replaceNode(node *ast.Node) {
 			call.Funcname = slices.Insert(call.Funcname, 0, oliphant.MakeStrNode("pg_catalog")) // as for the keyword
 		}
 	case *ast.Node_RangeVar:
-		if content.RangeVar.Schemaname != "" {
+		if part := a.findFragment(operandFragment, content.RangeVar.Location); content.RangeVar.Schemaname != "" || part != nil && part.precedesStar {
 			return
 		}
 		if query := a.takeTree(operandFragment, content.RangeVar.Location); query != nil {

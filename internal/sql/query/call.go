@@ -136,7 +136,8 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	s.checkAt(syntax.Location, err)
 	mapping, isStored := function.Definition.(*argumentMapping)
 	if !isStored && schema == "" && s.stored == nil { // Text of formats up to 4 keeps the overload that computed its stored values.
-		s.checkAt(syntax.Location, builtin.RejectCaselessOverload(name, getTypes(arguments)))
+		function, err = builtin.RejectCaselessOverload(function, getTypes(arguments))
+		s.checkAt(syntax.Location, err)
 	}
 	resolved := s.newResolvedCall(function, arguments)
 	switch {

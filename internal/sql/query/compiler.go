@@ -102,6 +102,8 @@ type compiler struct {
 	mergeLevel      *queryLevel
 	// upsertTables holds the targets of ON CONFLICT DO UPDATE.
 	upsertTables []*catalog.Table
+	// earlierTargets holds the targets of the data changes that are completely bound.
+	earlierTargets []*catalog.Table
 	// lockingClauseTables holds the tables of FOR UPDATE and the weaker clauses.
 	lockingClauseTables []*catalog.Table
 	// planningFrame holds the parameters for which a variant is planned. Without it, estimates use no statistics.

@@ -110,7 +110,7 @@ func (c *compiler) addLocks(q *query, node *fromNode, clause *ast.LockingClause,
 		}
 		lock := q.locks[index]
 		c.lockingClauseTables = append(c.lockingClauseTables, node.table.table)
-		if len(c.finalizers) > 0 && slices.Contains(c.targetTables, node.table.table) {
+		if slices.Contains(c.earlierTargets, node.table.table) {
 			lock.followsChange, c.locksAfterChange = true, true
 		}
 		lock.strength = max(lock.strength, clause.Strength)

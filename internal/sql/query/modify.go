@@ -90,6 +90,7 @@ func (m *modification) finish(s *scope, q *query, clause *ast.ReturningClause, r
 	if q.hasReturning && len(q.columns) == 0 {
 		panic(newFailure(sqlerr.SyntaxError, "RETURNING must have at least one column"))
 	}
+	m.earlierTargets = append(m.earlierTargets, m.writer.Table)
 	q.from = &fromNode{inner: m.selection, rowEstimate: listLength, planLeaf: func(request planRequest) *plan { return planBody(request.needed) }}
 }
 

@@ -476,3 +476,10 @@ SELECT count(*) OVER w FROM t WINDOW w AS (), w AS ()
 SELECT * FROM (SELECT DISTINCT (SELECT max(k) FROM u WHERE tid = id) AS m FROM t) x WHERE m = 2
     SELECT 1: m integer
     2
+
+-- A star can follow the name of a table, but not a subquery.
+SELECT FROM ((SELECT 1) * CROSS JOIN (SELECT) s)
+    error 42601
+SELECT ((SELECT 2) * 3)
+    SELECT 1: ?column? integer
+    6
