@@ -319,9 +319,10 @@ func TestStableRoutineSeesNoRowOfItsCopy(t *testing.T) {
 
 func TestCaselessOverloadsAreRefused(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word")
-	for _, call := range []string{"strpos(word, 'A')", "strpos('A', word)", "split_part($1, word, 1)", "regexp_replace('A', word, '')", "replace('A', 'a', word)"} {
+	for _, call := range []string{"strpos(word, 'A')", "strpos('A', word)", "regexp_replace('A', word, '')", "replace('A', 'a', word)"} {
 		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call+" FROM words"), call)
 	}
+	requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT split_part($1, word, 1) FROM words", "A"), "parameter")
 	assert.Equal(t, []string{"0|0|A"}, c.mustRun(t, "SELECT strpos('A'::text, word), pg_catalog.strpos('A', word), translate('A', 'a', word) FROM words"))
 	assert.Equal(t, []string{"Hello a|Hello a|2|A|A"}, c.mustRun(t, `SELECT replace('Hello %', '%', word), replace('Hello NAME', 'NAME', word),
 		strpos('Ba', word), replace('A', word, 'x'::text), regexp_replace('A', word, 'x', 1) FROM words`), "case cannot matter, or PostgreSQL matches it")

@@ -83,8 +83,9 @@ func requiresRowOrder(changes []parentChange) bool {
 	for index := 0; index < len(reached); index++ {
 		key := reached[index]
 		if slices.ContainsFunc(key.Table.Triggers, observesActions) || slices.ContainsFunc(reached[:index], func(other *catalog.ForeignKey) bool {
-			return other.Table == key.Table &&
-				(hasDeletions && !canCommute(key, other, key.OnDelete, other.OnDelete) || hasUpdates && !canCommute(key, other, key.OnUpdate, other.OnUpdate))
+			bothDelete := key.OnDelete == catalog.Cascade && other.OnDelete == catalog.Cascade
+			return other.Table == key.Table && (hasDeletions && !bothDelete && !canCommute(key, other, key.OnDelete, other.OnDelete) ||
+				hasUpdates && !canCommute(key, other, key.OnUpdate, other.OnUpdate))
 		}) {
 			return true
 		}
@@ -109,7 +110,7 @@ func canCommute(left, right *catalog.ForeignKey, leftAction, rightAction catalog
 		return action == catalog.Cascade || action == catalog.SetNull && len(left.Table.Checks) == 0
 	}
 	areDisjoint := getMask(left.Columns)&getMask(right.Columns) == 0
-	return leftAction == rightAction && (areDisjoint || leftAction == catalog.Cascade) || areDisjoint && neverFails(leftAction) && neverFails(rightAction)
+	return areDisjoint && (leftAction == rightAction || neverFails(leftAction) && neverFails(rightAction))
 }
 
 // runActionRange runs the actions of changes[start:end]. Those of one foreign key run together unless their order matters.

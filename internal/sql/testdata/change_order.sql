@@ -185,3 +185,19 @@ DELETE FROM accounts
     DELETE 2
 TABLE messages
     SELECT 0: recipient integer, sender integer
+
+-- Two cascading keys on one column move a child once.
+CREATE TABLE teams (id int PRIMARY KEY)
+    CREATE TABLE
+CREATE TABLE players (id int PRIMARY KEY, team int REFERENCES teams ON UPDATE CASCADE REFERENCES teams ON UPDATE CASCADE)
+    CREATE TABLE
+INSERT INTO teams VALUES (1), (2)
+    INSERT 0 2
+INSERT INTO players VALUES (1, 1), (2, 2)
+    INSERT 0 2
+UPDATE teams SET id = id - 1
+    UPDATE 2
+SELECT * FROM players ORDER BY id
+    SELECT 2: id integer, team integer
+    1|0
+    2|1
