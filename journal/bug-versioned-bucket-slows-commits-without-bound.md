@@ -4,14 +4,16 @@ Found by an independent tester (a model), in [the head of the log](bug-log-has-n
 
 **Cause.** Each update of a head added a version, and MinIO rewrites the list of a key's versions at every PUT.
 
-**Fix.** After a successful update, the client deletes the version with the ETag that it has replaced, by its ID. That version cannot be the current one. The rate then held for the 4 minutes that were measured.
+**Fix.** After every 32 updates, the client lists the key's versions and deletes the noncurrent ones in one request. In 3 minutes the key's metadata
+stayed between 3 and 14 kB, at about 300 commits/s.
+
+**Failed attempt.** Deleting each replaced version by the ID from its PUT left about one in a hundred: the metadata grew steadily, to 18 kB in the same time.
+A cancelled hedge or a lost response creates a version whose ID nobody learns, a failed DELETE was not repeated, and one rejection stopped all of them. Which
+of these left the most was not measured; the listing covers each.
 
 **Rejected.** Refusing versioned buckets: existing clusters use them.
 
-**Cost.** One DELETE per update on such a bucket, and the permission `s3:DeleteObjectVersion`. Without it, or under Object Lock retention, the node logs a warning and
-versions still accumulate.
+**Cost.** Two requests per 32 updates on such a bucket, and the permissions `s3:ListBucketVersions` and `s3:DeleteObjectVersion`. Without them, or under
+Object Lock retention, the node logs a warning and versions still accumulate.
 
-**Remains.** About one version in a hundred stays until the bucket's rule expires it: 150 bytes of metadata a second instead of 19,000, so a busy node on MinIO
-would reach the same slowdown after about 15 hours. The cause is unknown. Asking for the current version after a 412, in case a reply was lost, changed nothing and was removed.
-
-**Test.** `TestOnlyTheReplacedVersionIsDiscarded`.
+**Test.** `TestAllNoncurrentVersionsAndNoOthersAreDiscarded`.

@@ -91,7 +91,9 @@ func (l *leader) probeHead(node uint64) {
 	name := wal.GetHeadName(node)
 	_, err := l.Store.Head(ctx, name)
 	if err == nil { // A store limits the reads and the writes of a prefix separately.
-		err = l.writeProbeObject(ctx, name+"-")
+		writeCtx, cancelWrite := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
+		defer cancelWrite()
+		err = l.writeProbeObject(writeCtx, name+"-")
 	}
 	if objstore.IsTransient(err) {
 		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadOutage(time.Now(), node) })

@@ -41,9 +41,9 @@ type S3 struct {
 
 	lastExpiry atomic.Pointer[expiryNotice]
 
-	// versionIDs maps a versionKey to the ID of that version.
-	versionIDs            sync.Map
-	refusesVersionDeletes atomic.Bool
+	// versionCleanups maps an object name to its *versionCleanup.
+	versionCleanups     sync.Map
+	hasWarnedOfVersions atomic.Bool
 }
 
 var _ Store = (*S3)(nil)
@@ -88,7 +88,7 @@ func (s *S3) Put(ctx context.Context, name string, data []byte, condition Condit
 	}
 	etag, err := getETag(name, reply)
 	if err == nil && condition.DiscardsReplaced {
-		s.discardReplacedVersion(name, condition.IfMatch, etag, reply.header.Get(versionIDHeader))
+		s.countVersionedPut(name, reply.header.Get(versionIDHeader))
 	}
 	return etag, err
 }
@@ -239,17 +239,26 @@ func forEachDeleteBatch(names []string, deleteBatch func([]string) error) error 
 	return group.Wait()
 }
 
+type objectIdentifier struct {
+	Key       string
+	VersionID string `xml:"VersionId,omitempty"`
+}
+
 func (s *S3) deleteBatch(ctx context.Context, names []string) error {
-	type object struct{ Key string }
+	objects := make([]objectIdentifier, len(names))
+	for index, name := range names {
+		objects[index].Key = s.prefix + name
+	}
+	return s.deleteObjects(ctx, objects)
+}
+
+func (s *S3) deleteObjects(ctx context.Context, objects []objectIdentifier) error {
 	document := struct {
 		XMLName   xml.Name `xml:"Delete"`
 		Namespace string   `xml:"xmlns,attr"`
 		Quiet     bool
-		Object    []object
-	}{Namespace: s3Namespace, Quiet: true}
-	for _, name := range names {
-		document.Object = append(document.Object, object{s.prefix + name})
-	}
+		Object    []objectIdentifier
+	}{Namespace: s3Namespace, Quiet: true, Object: objects}
 	body, err := xml.Marshal(document)
 	if err != nil {
 		return err
@@ -264,7 +273,7 @@ func (s *S3) deleteBatch(ctx context.Context, names []string) error {
 		Error   []struct{ Key, Code, Message string }
 	}
 	if err := xml.Unmarshal(reply.body, &result); err != nil {
-		return fmt.Errorf("parse the result of deleting %d objects: %w", len(names), err)
+		return fmt.Errorf("parse the result of deleting %d objects: %w", len(objects), err)
 	}
 	// A transient error takes precedence, so that one refused key does not keep the others from being retried.
 	var rejection error

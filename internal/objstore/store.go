@@ -24,7 +24,7 @@ type Condition struct {
 	// IfMatch sends If-Match with this ETag. An absent object fails the precondition. Equal contents
 	// may have equal ETags, so an object updated this way must contain a version number.
 	IfMatch string
-	// DiscardsReplaced asks a bucket with versioning to delete the version with IfMatch, if this client wrote it the same way.
+	// DiscardsReplaced makes the client delete the noncurrent versions of the object periodically, if the bucket has versioning.
 	DiscardsReplaced bool
 }
 

@@ -2,32 +2,74 @@ package objstore
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/url"
+	"sync/atomic"
+	"time"
 )
 
-const versionIDHeader = "X-Amz-Version-Id"
+const (
+	versionIDHeader = "X-Amz-Version-Id"
+	// putsPerVersionCleanup is the number of versioned PUTs with DiscardsReplaced between two listings of versions.
+	putsPerVersionCleanup = 32
+	versionCleanupTimeout = time.Minute
+)
 
-// versionKey identifies a version by its contents, which never repeat in an object that is updated with IfMatch.
-type versionKey struct{ name, etag string }
+type versionCleanup struct {
+	putCount  atomic.Uint64
+	isRunning atomic.Bool
+}
 
-// discardReplacedVersion implements Condition.DiscardsReplaced, after the PUT of version versionID with etag has replaced replacedETag.
-func (s *S3) discardReplacedVersion(name, replacedETag, etag, versionID string) {
-	if versionID != "" && versionID != "null" { // While versioning is suspended, "null" is always the current version.
-		s.versionIDs.Store(versionKey{name, etag}, versionID)
+// countVersionedPut implements Condition.DiscardsReplaced, after a PUT of name has returned versionID. Only a listing finds
+// every version, since a cancelled hedge or a PUT whose response is lost creates one with an unknown ID.
+func (s *S3) countVersionedPut(name, versionID string) {
+	if versionID == "" || versionID == "null" { // Versioning is off or suspended.
+		return
 	}
-	replacedID, isKnown := s.versionIDs.LoadAndDelete(versionKey{name, replacedETag})
-	if !isKnown || replacedID == versionID || s.refusesVersionDeletes.Load() {
+	entry, _ := s.versionCleanups.LoadOrStore(name, &versionCleanup{})
+	cleanup := entry.(*versionCleanup)
+	if cleanup.putCount.Add(1)%putsPerVersionCleanup != 0 || cleanup.isRunning.Swap(true) {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), unsizedAttemptTimeout)
+		defer cleanup.isRunning.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), versionCleanupTimeout)
 		defer cancel()
-		_, err := s.sendToObject(ctx, name, request{method: http.MethodDelete, query: url.Values{"versionId": {replacedID.(string)}}})
-		if errors.Is(err, ErrRejected) && !s.refusesVersionDeletes.Swap(true) {
-			slog.Warn("replaced versions accumulate and may slow commits; suspend versioning, or grant s3:DeleteObjectVersion and restart", "error", err)
+		if err := s.deleteNoncurrentVersions(ctx, name); errors.Is(err, ErrRejected) && !s.hasWarnedOfVersions.Swap(true) {
+			slog.Warn("replaced versions accumulate and may slow commits; suspend versioning, or grant s3:ListBucketVersions and s3:DeleteObjectVersion", "error", err)
 		}
 	}()
+}
+
+// deleteNoncurrentVersions deletes up to one page of the noncurrent versions of name.
+func (s *S3) deleteNoncurrentVersions(ctx context.Context, name string) error {
+	key := s.prefix + name
+	reply, err := s.send(ctx, request{method: http.MethodGet, query: url.Values{"versions": {""}, "prefix": {key}}})
+	if err != nil {
+		return err
+	}
+	var page struct {
+		XMLName xml.Name `xml:"ListVersionsResult"`
+		Version []struct {
+			objectIdentifier
+			IsLatest string
+		}
+	}
+	if err := xml.Unmarshal(reply.body, &page); err != nil {
+		return fmt.Errorf("parse the versions of object %q: %w", name, err)
+	}
+	var noncurrent []objectIdentifier
+	for _, version := range page.Version {
+		if version.Key == key && version.IsLatest == "false" && version.VersionID != "" {
+			noncurrent = append(noncurrent, version.objectIdentifier)
+		}
+	}
+	if len(noncurrent) == 0 {
+		return nil
+	}
+	return s.deleteObjects(ctx, noncurrent)
 }

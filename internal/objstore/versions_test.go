@@ -1,35 +1,51 @@
 package objstore
 
 import (
+	"encoding/xml"
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyTheReplacedVersionIsDiscarded(t *testing.T) {
-	deletedIDs := make(chan string, 10)
+func TestAllNoncurrentVersionsAndNoOthersAreDiscarded(t *testing.T) {
+	type version struct {
+		Key string
+		ID  string `xml:"VersionId"`
+	}
+	deleted := make(chan []version, 1)
 	client := openTestClient(t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		w.Header().Set("ETag", "etag-"+string(body))
-		w.Header().Set("X-Amz-Version-Id", string(body))
-		if r.Method == http.MethodDelete {
-			deletedIDs <- r.URL.Query().Get("versionId")
+		switch key := r.URL.Query().Get("prefix"); r.Method {
+		case http.MethodPut:
+			w.Header().Set("ETag", "etag")
+			w.Header().Set("X-Amz-Version-Id", "current")
+		case http.MethodGet:
+			_, _ = io.WriteString(w, `<ListVersionsResult>
+				<Version><Key>`+key+`</Key><VersionId>current</VersionId><IsLatest>true</IsLatest></Version>
+				<Version><Key>`+key+`</Key><VersionId>lost-response</VersionId><IsLatest>false</IsLatest></Version>
+				<Version><Key>`+key+`</Key><VersionId>unmarked</VersionId></Version>
+				<Version><Key>`+key+`</Key><IsLatest>false</IsLatest></Version>
+				<Version><Key>`+key+`-probe</Key><VersionId>other-key</VersionId><IsLatest>false</IsLatest></Version>
+				</ListVersionsResult>`)
+		case http.MethodPost:
+			var document struct{ Object []version }
+			assert.NoError(t, xml.Unmarshal(body, &document))
+			_, _ = io.WriteString(w, "<DeleteResult/>")
+			deleted <- document.Object
 		}
 	})
-	etag := ""
-	putVersion := func(id string, discardsReplaced bool) {
-		var err error
-		etag, err = client.Put(t.Context(), "name", []byte(id), Condition{IfMatch: etag, DiscardsReplaced: discardsReplaced})
+	for range putsPerVersionCleanup {
+		_, err := client.Put(t.Context(), "name", []byte("data"), Condition{IfMatch: "etag", DiscardsReplaced: true})
 		require.NoError(t, err)
 	}
-	putVersion("kept", false)
-	putVersion("null", true)
-	putVersion("first", true)
-	putVersion("second", true)
-	require.Equal(t, "first", <-deletedIDs)
-	putVersion("third", true)
-	require.Equal(t, "second", <-deletedIDs)
-	require.Empty(t, deletedIDs)
+	select {
+	case versions := <-deleted:
+		require.Equal(t, []version{{client.prefix + "name", "lost-response"}}, versions)
+	case <-time.After(time.Minute):
+		require.Fail(t, "no version was deleted")
+	}
 }

@@ -207,6 +207,27 @@ func TestSlowServerOfOneHeadGetsNoNodeReplaced(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutStorageIsReplacedWhileStoreIsSlow(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		victim := s.nodes[0]
+		s.AddStoreHook(func(process *Process, request memstore.Request) error {
+			if process == victim.Process {
+				return memstore.ErrInjected
+			}
+			if request.Phase == memstore.BeforeEffect {
+				time.Sleep(550 * time.Millisecond)
+			}
+			return nil
+		})
+		for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(100 * time.Millisecond) {
+			for _, node := range s.nodes {
+				node.Engine.Log.StartProof()
+			}
+		}
+		require.True(t, s.getView().IsFenced(victim.ID))
+	})
+}
+
 // This test is expected to fail: it passes while its bug shows. See journal/bug-throttled-head-prefix-seals-healthy-node.md.
 func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
