@@ -8,7 +8,7 @@ Found by an independent tester (a model). After SIGTERM of its coordinator, the 
 node is lost, the proxy starts the transaction on another with these. That snapshot never advances, and its node keeps the versions from then on.
 Until then the proxy asks every node, once a second, to keep them, within the usual bound for idle readers.
 
-**Open.** The transaction still gets a safe `40001` if it has a lock or a volatile cursor, is sending a result, or the catalog has changed. After only
+**Open.** The transaction still gets a safe `40001` if it has a lock, a failed subtransaction or a volatile cursor, is sending a result, or the catalog has changed. After only
 one statement its snapshot is unverified, so any newer version fails it too. Closing these needs old catalogs, and cursors that can move.
 
 **Rejected.** A new snapshot would remove the error and break repeatable reads. A timestamp of the catalog in place of its hash failed
@@ -18,3 +18,4 @@ whenever the replacement node took the transaction.
 
 **Test.** `sim.TestReadOnlyTransactionContinuesOnAnotherNode`, `sim.TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges` (which shows the open part),
 `sim.TestIdleReadOnlyTransactionKeepsVersionsWithoutItsNode`.
+`sim.TestKnownBugFailedReadOnlySubtransactionIsLostWithItsNode` passes while that case shows.

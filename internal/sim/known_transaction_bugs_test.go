@@ -102,3 +102,15 @@ func TestKnownBugSomeComparisonsConflictWithEveryRow(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
+func TestKnownBugFailedReadOnlySubtransactionIsLostWithItsNode(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0", "SAVEPOINT nested")
+		reader.requireSQLState("22012", "SELECT 1 / 0")
+		s.nodes[0].Leave()
+		WaitUntil(t, "the node has left", s.nodes[0].Process.IsDead)
+		reader.requireRows("ROLLBACK TO nested")
+		reader.requireSQLState("40001", "SELECT total FROM counters")
+	})
+}

@@ -166,14 +166,18 @@ func TestForUpdateStrengthensOwnLock(t *testing.T) {
 		for _, weakLock := range []string{"UPDATE counters SET total = 5 WHERE id = 1", "SELECT FROM counters WHERE id = 1 FOR NO KEY UPDATE"} {
 			for _, condition := range []string{"id = 1", "id BETWEEN 1 AND 1"} {
 				strongLock := "SELECT id FROM counters WHERE " + condition + " FOR UPDATE"
-				writer, reader := s.openSession("BEGIN", weakLock), s.openSession("BEGIN", lockKey)
+				writer, reader := s.openSession("BEGIN", weakLock, "SAVEPOINT weak"), s.openSession("BEGIN", lockKey)
 				require.Empty(t, writer.requireRows(strongLock+" SKIP LOCKED"))
 				lock := writer.startScript(strongLock)
 				lock.requireBlocked(t)
 				reader.requireRows("COMMIT")
 				require.NoError(t, lock.wait(t))
+				writer.requireRows("SAVEPOINT strong; " + strongLock + "; ROLLBACK TO strong")
 				reader.requireSQLState("55P03", lockKey)
-				writer.requireRows("ROLLBACK")
+				writer.requireRows("ROLLBACK TO weak")
+				reader.requireRows(lockKey)
+				reader.requireSQLState("55P03", "SELECT FROM counters WHERE id = 1 FOR SHARE NOWAIT")
+				writer.requireRows("COMMIT")
 			}
 		}
 	})

@@ -69,6 +69,8 @@ type Lock struct {
 	blockingPosition uint32
 	// sharesKeys and excludesKeys are set by a request with GuardsKeys in mode Shared and Exclusive.
 	sharesKeys, excludesKeys bool
+	// keyExclusionPosition is Owner.Position at the request that set excludesKeys.
+	keyExclusionPosition uint32
 	// readsAllColumns is set by a request in mode Exclusive that is neither implicit nor a duplicate insert.
 	readsAllColumns bool
 	// origin is the greatest of all requests, and exclusiveOrigin of those in mode Exclusive.

@@ -35,7 +35,9 @@ func (l *Lock) addExclusiveMode(request Request) {
 	}
 	l.isExclusive = true
 	l.readsAllColumns = l.readsAllColumns || !request.Origin.IsImplicit() && !request.IsDuplicateInsert
-	l.excludesKeys = l.excludesKeys || request.GuardsKeys
+	if request.GuardsKeys && !l.excludesKeys {
+		l.excludesKeys, l.keyExclusionPosition = true, l.owner.Position
+	}
 	l.exclusiveOrigin = max(l.exclusiveOrigin, request.Origin)
 	l.entry.exclusive = l
 }
@@ -102,9 +104,11 @@ func (t *Table) ReleaseSince(owner *Owner, position uint32, isReleased func(key 
 				columns = row.AllColumns
 			}
 		}
-		if !dropsExclusive && !dropsShared || !isReleased(lock.GetKey(), columns) {
+		dropsKeyExclusion := lock.excludesKeys && lock.keyExclusionPosition >= position
+		if !dropsExclusive && !dropsShared && !dropsKeyExclusion || !isReleased(lock.GetKey(), columns) {
 			return false
 		}
+		lock.excludesKeys = lock.excludesKeys && !dropsKeyExclusion
 		if dropsExclusive {
 			lock.dropExclusiveMode()
 		}
