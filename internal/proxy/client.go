@@ -358,6 +358,10 @@ func (c *client) reportError(err error) {
 	if earlier := c.runBatch(false); earlier != nil {
 		err = earlier
 	}
+	if c.proxy.isShutdownOverdue.Load() && getErrorCode(err) != sqlerr.StatementCompletionUnknown {
+		c.fatalErr = newTerminationError()
+		return
+	}
 	c.clearCancellation()
 	c.failTransaction()
 	if encoded, ok := errors.AsType[*nodeError](err); ok {

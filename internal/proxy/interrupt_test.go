@@ -176,3 +176,40 @@ func TestTimeoutExcludesStopOfDiscardedQuery(t *testing.T) {
 		})
 	}
 }
+
+func TestShutdownCancelsOverdueRequests(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		holder, stopping := p.connect(t), startProxy(t, p.cluster, "stopping", proxyDefaults)
+		defer stopping.stop()
+		execute(t, holder, "CREATE TABLE items (id int); SELECT pg_advisory_lock(1)")
+		var results []chan error
+		for _, text := range []string{"SELECT pg_advisory_lock(1)", "SELECT pg_sleep(60)", "BEGIN; SELECT pg_sleep(60)", "INSERT INTO items VALUES (1); SELECT pg_sleep(60)"} {
+			results = append(results, startStatement(t, stopping.connect(t), text))
+		}
+		stopping.stop()
+		for _, result := range results {
+			requireCode(t, "57P01", <-result)
+		}
+		time.Sleep(time.Minute)
+		assert.Zero(t, queryInteger(t, holder, "SELECT count(*) FROM items"))
+	})
+}
+
+func TestShutdownReportsUnknownOutcomeOnlyForPossibleCommit(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		reader, writer := p.connect(t), p.connect(t)
+		execute(t, writer, "CREATE TABLE items (id int)")
+		for _, controller := range p.cluster.ListControllers() {
+			controller.Pause(false)
+			defer controller.Resume()
+		}
+		node := p.cluster.ListNodes()[0].Process
+		node.Pause(false)
+		defer node.Resume()
+		written := startStatement(t, writer, "INSERT INTO items VALUES (1)")
+		read := startStatement(t, reader, "TABLE items")
+		p.stop()
+		requireCode(t, "40003", <-written)
+		assert.Regexp(t, "SQLSTATE (40001|57P01)", <-read)
+	})
+}

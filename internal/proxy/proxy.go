@@ -10,6 +10,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/base/epoll"
@@ -21,6 +22,8 @@ const (
 	acceptBackoff = 20 * time.Millisecond
 	// shutdownTimeout is how long requests in progress may take once the proxy is stopping.
 	shutdownTimeout = 2 * time.Second
+	// shutdownCancelTimeout is how long their nodes may then take to confirm a cancellation, which makes the outcome known.
+	shutdownCancelTimeout = 750 * time.Millisecond
 	// spareConnections are accepted past the limit, to carry a cancellation or to be told of the limit.
 	spareConnections = 1024
 )
@@ -32,8 +35,10 @@ type proxy struct {
 	id uint64
 	// stopping ends when the proxy should stop.
 	stopping context.Context
-	queries  *queryCache
-	router   *router
+	// isShutdownOverdue is set shutdownTimeout after stopping has ended.
+	isShutdownOverdue atomic.Bool
+	queries           *queryCache
+	router            *router
 	// poller is nil if clients wait for their messages in Read.
 	poller *epoll.Poller
 	pacer  pacer
@@ -77,7 +82,12 @@ func Run(ctx context.Context, config Config) error {
 	p.acceptClients()
 
 	p.forEachClient(func(c *client) { _ = c.socket.SetReadDeadline(time.Now()) })
-	timer := time.AfterFunc(shutdownTimeout, func() {
+	cancelTimer := time.AfterFunc(shutdownTimeout, func() {
+		p.isShutdownOverdue.Store(true)
+		p.forEachClient(func(c *client) { go c.cancelRequest() })
+	})
+	defer cancelTimer.Stop()
+	timer := time.AfterFunc(shutdownTimeout+shutdownCancelTimeout, func() {
 		stopRouter()
 		p.forEachClient(func(c *client) { _ = c.socket.SetDeadline(time.Now()) })
 	})
