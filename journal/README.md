@@ -10,7 +10,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | Architecture and protocols | [architecture](architecture.md), [protocol-models](protocol-models.md), [cluster-state-format](cluster-state-format.md), [cluster-identity](cluster-identity.md), [duplication](duplication.md), [package-layout](package-layout.md) |
 | Log, fence and freshness | [log-barrier](log-barrier.md), [sealing](sealing.md), [hedging](hedging.md), [spare-slots](spare-slots.md), [slot-cost](slot-cost.md), [witness-reads](witness-reads.md), [evidence-of-exit](evidence-of-exit.md) |
 | Failure detection and failover | [failure-detection](failure-detection.md), [lasting-outage](lasting-outage.md), [failover-by-final-checkpoint](failover-by-final-checkpoint.md) |
-| Locks and commits | [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [implicit-locks](implicit-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
+| Locks and commits | [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [implicit-locks](implicit-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [long-waits-on-hot-rows](long-waits-on-hot-rows.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
 | Partitions and files | [partition-layers](partition-layers.md), [sorted-file-format](sorted-file-format.md), [compressed-pages](compressed-pages.md), [packed-reads](packed-reads.md), [concurrent-reads](concurrent-reads.md), [tiered-compaction](tiered-compaction.md), [cold-reads](cold-reads.md), [file-marking](file-marking.md), [bulk-load](bulk-load.md), [backup](backup.md) |
 | Moves | [mass-handoff](mass-handoff.md), [batched-release](batched-release.md), [drain-polling](drain-polling.md), [swamped-node](swamped-node.md), [mass-scale-in](mass-scale-in.md), [hot-shift](hot-shift.md), [open-transactions-in-moves](open-transactions-in-moves.md) |
 | Balancing and autoscaling | [allocator](allocator.md), [sampled-placement](sampled-placement.md), [overload-test](overload-test.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md), [colocated-entries](colocated-entries.md) |
@@ -22,5 +22,5 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md) |
 | Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [stored-definitions](stored-definitions.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
 | Operations | [monitoring](monitoring.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
-| Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md) |
+| Testing | [simulator](simulator.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md), [generated-sessions](generated-sessions.md), [review-of-changed-tests](review-of-changed-tests.md) |
 | Benchmarks and spikes | [onsale-workload](onsale-workload.md), [load-generator](load-generator.md), [baseline](baseline.md), [cost-of-correctness-fixes](cost-of-correctness-fixes.md), [first-spike](first-spike.md), [spike-latency](spike-latency.md), [slow-minute](slow-minute.md), [full-scale](full-scale.md), [full-scale-runs](full-scale-runs.md), [ramp-rehearsal](ramp-rehearsal.md), [orm-workload](orm-workload.md), [orm-scaling](orm-scaling.md) |
