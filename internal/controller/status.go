@@ -145,6 +145,11 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
 	for _, node := range view.Nodes {
 		status.Nodes = append(status.Nodes, l.describeNode(node))
+		l.monitor.updateDetector(func(detector *liveness.Detector) {
+			if detector.HasHeadOutage(time.Now(), node.Id) {
+				status.HeadOutageNodes = append(status.HeadOutageNodes, node.Id)
+			}
+		})
 	}
 	for _, current := range l.takeSnapshot(view.State).Ranges {
 		if index, ok := cluster.SearchByID(view.Nodes, current.Owner); ok {

@@ -243,6 +243,13 @@ func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		require.Empty(t, commit)
 		require.Equal(t, cluster.NodeState_SERVING, s.getView().GetNode(node.ID).GetState())
+		status, err := s.Admin.GetStatus(s.ctx)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{node.ID}, status.HeadOutageNodes)
 		require.NoError(t, commit.wait(t))
+		time.Sleep(time.Second)
+		status, err = s.Admin.GetStatus(s.ctx)
+		require.NoError(t, err)
+		require.Empty(t, status.HeadOutageNodes)
 	})
 }

@@ -164,6 +164,12 @@ func (d *Detector) ObserveHeadOutage(now time.Time, id uint64) {
 	}
 }
 
+// HasHeadOutage reports whether the log of node id stalls, and a recent call of ObserveHeadOutage explains that.
+func (d *Detector) HasHeadOutage(now time.Time, id uint64) bool {
+	n := d.nodes[id]
+	return n != nil && n.log.stall >= stallTimeout && now.Sub(n.log.headOutageAt) < 3*ProbeTimeout
+}
+
 // writeEvidence shows whether storage accepts writes. A full store still answers the reads that keep the controller active.
 type writeEvidence struct {
 	// advancedAt is when any log last advanced, and writtenAt when a write of the controller last succeeded.
