@@ -73,6 +73,9 @@ func adoptCluster(command *cobra.Command, directory datadir.Directory, store dat
 	if err != nil {
 		return err
 	}
+	if err := directory.CheckSingleStore(command.Context(), store); err != nil {
+		return err
+	}
 	if err := directory.AdoptCluster(command.Context(), client, store.URL); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package main
 import (
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,6 +68,11 @@ func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.ErrorContains(t, runInit(directory, otherEndpoint), "they hold a copy")
+	for index := range endpoints {
+		mixed := strings.Join(slices.Replace(slices.Clone(endpoints), index, index+1, otherEndpoint), ",")
+		require.Error(t, runInit(directory, mixed))
+		require.ErrorContains(t, runInit(t.TempDir(), mixed, "--adopt"), "belong to one store")
+	}
 	recorded, err := datadir.Directory(directory).ReadStore()
 	require.NoError(t, err)
 	require.Equal(t, endpoints[:1], recorded.Endpoints)
@@ -74,4 +81,5 @@ func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
 	recorded, err = datadir.Directory(directory).ReadStore()
 	require.NoError(t, err)
 	require.Equal(t, endpoints[1:2], recorded.Endpoints)
+	require.NoError(t, runInit(directory, strings.Join(endpoints, ",")))
 }

@@ -31,6 +31,10 @@ func (s Store) hasURL(storeURL string) bool {
 	return strings.TrimRight(s.URL, "/") == strings.TrimRight(storeURL, "/")
 }
 
+func (s Store) hasEndpoints(endpoints []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(s.Endpoints)), slices.Sorted(slices.Values(endpoints)))
+}
+
 // ResolveStore returns requested if it names another URL than d records, and otherwise the recorded store with the
 // fields that requested sets.
 func (d Directory) ResolveStore(requested Store) (Store, error) {
@@ -68,7 +72,7 @@ func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopt
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case err != nil || slices.Equal(slices.Sorted(slices.Values(recorded.Endpoints)), slices.Sorted(slices.Values(store.Endpoints))):
+	case err != nil || recorded.hasEndpoints(store.Endpoints):
 		return err
 	case isAdopting:
 		err = errors.New("--adopt creates another cluster")
@@ -95,25 +99,50 @@ func (d Directory) checkSameCluster(ctx context.Context, recorded, requested Sto
 	if recordedID != requestedID {
 		return errors.New("they hold another cluster")
 	}
-	return d.checkSameObjects(ctx, recorded, requested)
+	err = d.checkSameObjects(ctx, requested, recorded)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return errors.New("they hold a copy of the cluster")
+	}
+	return err
 }
 
-// checkSameObjects returns an error unless an object that it writes to requested appears in recorded. A copy has the same cluster ID.
-func (d Directory) checkSameObjects(ctx context.Context, recorded, requested Store) error {
+// CheckSingleStore returns an error unless every endpoint of store answers and serves the same objects, or d records that list.
+func (d Directory) CheckSingleStore(ctx context.Context, store Store) error {
+	if recorded, err := d.ReadStore(); len(store.Endpoints) < 2 || err == nil && recorded.hasEndpoints(store.Endpoints) {
+		return nil
+	}
+	servers := slices.Repeat([]Store{store}, len(store.Endpoints))
+	for index, endpoint := range store.Endpoints {
+		servers[index].Endpoints = []string{endpoint}
+	}
+	if err := d.checkSameObjects(ctx, servers[0], servers[1:]...); err != nil {
+		return fmt.Errorf("every --store-endpoint must answer and belong to one store: %w", err)
+	}
+	return nil
+}
+
+// checkSameObjects returns an error unless an object that it writes to first appears in each of others. A copy has the same cluster ID.
+func (d Directory) checkSameObjects(ctx context.Context, first Store, others ...Store) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	recordedClient, recordedErr := d.OpenStore(ctx, recorded)
-	requestedClient, requestedErr := d.OpenStore(ctx, requested)
-	if err := errors.Join(recordedErr, requestedErr); err != nil {
+	client, err := d.OpenStore(ctx, first)
+	if err != nil {
 		return err
 	}
-	writer, name := objstore.NewReliable(requestedClient), objstore.ProbePrefix+rand.Text()
-	if _, err := writer.Put(ctx, name, []byte{0}, objstore.Condition{}); err != nil {
-		return err
+	writer, name := objstore.NewReliable(client), objstore.ProbePrefix+rand.Text()
+	probeCtx, cancelProbe := context.WithTimeout(ctx, storeTimeout/2) // leaves time for the Delete
+	defer cancelProbe()
+	if _, err := writer.Put(probeCtx, name, []byte{0}, objstore.Condition{}); err != nil {
+		return fmt.Errorf("write to %v: %w", first.Endpoints, err)
 	}
-	_, err := objstore.NewReliable(recordedClient).Head(ctx, name)
-	if errors.Is(err, objstore.ErrNotFound) {
-		err = errors.New("they hold a copy of the cluster")
+	for _, other := range others {
+		if client, err = d.OpenStore(ctx, other); err == nil {
+			_, err = objstore.NewReliable(client).Head(probeCtx, name)
+		}
+		if err != nil {
+			err = fmt.Errorf("read from %v an object written to %v: %w", other.Endpoints, first.Endpoints, err)
+			break
+		}
 	}
 	return errors.Join(err, writer.Delete(ctx, []string{name}))
 }
@@ -156,6 +185,9 @@ func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 	}
 	if err != nil {
 		return fmt.Errorf("use %s at %v: %w; check the address and the credentials", store.URL, store.Endpoints, err)
+	}
+	if err := d.CheckSingleStore(ctx, store); err != nil {
+		return err
 	}
 	return d.createCluster(ctx, reliable, store.URL)
 }
