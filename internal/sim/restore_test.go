@@ -84,6 +84,20 @@ func TestRestoreKeepsExistingSchemas(t *testing.T) {
 	})
 }
 
+func TestRestoreUsesPublicSchemaOfBackup(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE TABLE seats AS SELECT 7 AS id; CREATE SCHEMA sales"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		client := startSQLClient(t, c)
+		client.mustRunScript("ALTER SCHEMA public RENAME TO sales")
+		_, err := restorer.Restore(t.Context())
+		require.ErrorContains(t, err, `schema "public" was renamed to "sales"`)
+
+		client.mustRunScript("DROP SCHEMA sales; CREATE ROLE agent; CREATE SCHEMA public AUTHORIZATION agent")
+		_, err = restorer.Restore(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "7|f\n", queryText(client, "SELECT id, nspowner = 'agent'::regrole FROM public.seats, pg_namespace WHERE nspname = 'public'"))
+	})
+}
+
 // This test passes while its bug shows. See journal/bug-restore-refused-after-create-role.md.
 func TestKnownBugRestoreRefusesClusterWithFunction(t *testing.T) {
 	runWithBackup(t, backUpScript(t, "CREATE TABLE seats (id int)"), func(t *testing.T, c *Cluster, restorer *backup.Client) {

@@ -66,6 +66,9 @@ func (m *catalogMerge) buildResult() (map[kv.ObjectID][]byte, error) {
 func (m *catalogMerge) buildObjects(
 	restored map[kv.ObjectID][]byte, allocations *catalog.Allocations, convertOID func(types.OID) types.OID,
 ) (objects map[kv.ObjectID][]byte, err error) {
+	if err := m.checkPredefinedNames(); err != nil {
+		return nil, err
+	}
 	objects = map[kv.ObjectID][]byte{}
 	for _, object := range catalog.List[catalog.Object](m.target) {
 		header := object.GetHeader()
@@ -73,6 +76,9 @@ func (m *catalogMerge) buildObjects(
 			return nil, fmt.Errorf("the cluster is not new: it has the %s %q; drop that and run the restore again", object.GetKind(), header.Name)
 		} else if m.targetObjects[header.GetObjectID()] == nil || header.OID == catalog.PublicSchemaOID && allocations.PublicDropped {
 			continue
+		}
+		if header.OID >= catalog.FirstUserOID && convertOID(header.OID) < catalog.FirstUserOID {
+			continue // A predefined object of the backup replaces it, and may have no stored form.
 		}
 		for _, oid := range listOIDFields(object) {
 			if *oid >= catalog.FirstUserOID {
@@ -86,6 +92,27 @@ func (m *catalogMerge) buildObjects(
 	maps.Copy(objects, restored)
 	objects[catalog.AllocationsID], err = catalog.Encode(allocations)
 	return objects, err
+}
+
+// checkPredefinedNames returns an error if a predefined object of the cluster has neither its initial name nor the backup's.
+// Such objects are merged by OID, so the name would apply to the backup's contents, and could occur twice.
+func (m *catalogMerge) checkPredefinedNames() error {
+	initial, err := catalog.Decode(&kv.Catalog{}, nil)
+	if err != nil {
+		return err
+	}
+	for _, object := range catalog.List[catalog.Object](initial) {
+		header := object.GetHeader()
+		existing, restored := m.target.GetObject(header.OID), m.source.GetObject(header.OID)
+		if existing == nil {
+			continue
+		}
+		if name := existing.GetHeader().Name; name != header.Name && (restored == nil || name != restored.GetHeader().Name) {
+			return fmt.Errorf("the cluster is not new: its %s %q was renamed to %q; rename it back and run the restore again",
+				object.GetKind(), header.Name, name)
+		}
+	}
+	return nil
 }
 
 func canRenumber(object catalog.Object) bool {
