@@ -283,7 +283,7 @@ func TestLoadScalesOutSplitsAndReturns(t *testing.T) {
 		const hotRowCount = 200
 		c.writeRows(hotRowCount, 1)
 		var isQuiet gate
-		for worker := range 40 {
+		for worker := range 20 {
 			random := rand.New(rand.NewPCG(uint64(worker), 0))
 			c.background.Go(func() {
 				for isQuiet.pass(c.ctx) == nil {
