@@ -32,9 +32,13 @@ type identity struct {
 	// IsEmpty is true if no shard has a log entry.
 	IsEmpty   bool `json:"is_empty"`
 	TrustDisk bool `json:"trust_disk"`
-	// BodySamples is set only without a StoreID.
-	BodySamples bodySamples `json:"body_samples,omitempty"`
+	// BodySamples and LogRanges are set only without a StoreID. Their keys are shard indexes.
+	BodySamples bodySamples      `json:"body_samples,omitempty"`
+	LogRanges   map[int]logRange `json:"log_ranges,omitempty"`
 }
+
+// logRange holds the position before a log's first entry, and that of its last.
+type logRange struct{ BaseTerm, BaseIndex, LastTerm, LastIndex uint64 }
 
 const (
 	// bodySampleSize lets two replicas find a common object if they share about a thousandth of theirs.
@@ -80,6 +84,43 @@ func (i identity) isUnrelated(other identity) (isUnrelated bool) {
 	return isUnrelated
 }
 
+// isOutdated reports whether, in each shard of node nodeIndex, both other replicas have its state or both can send it only a snapshot.
+// No object of its own survives that, so it needs none in common with them. identities is in the order of the node indexes.
+func (n *Node) isOutdated(nodeIndex int, identities []identity) bool {
+	candidate := identities[nodeIndex]
+	for shardIndex, own := range candidate.LogRanges {
+		needsSnapshot, isEqual := true, true
+		for _, replicaIndex := range n.getReplicas(shardIndex) {
+			if replicaIndex == nodeIndex {
+				continue
+			}
+			other := identities[replicaIndex].LogRanges[shardIndex]
+			needsSnapshot = needsSnapshot && own.LastIndex < other.BaseIndex && own.LastTerm <= other.BaseTerm
+			isEqual = isEqual && own.LastIndex == other.LastIndex && own.LastTerm == other.LastTerm &&
+				slices.Equal(candidate.BodySamples[shardIndex], identities[replicaIndex].BodySamples[shardIndex])
+		}
+		if !needsSnapshot && !isEqual {
+			return false
+		}
+	}
+	return true
+}
+
+// hasOneHistory reports whether no two directories are unrelated, apart from outdated ones.
+func (n *Node) hasOneHistory(identities []identity) bool {
+	var current []identity
+	for index, candidate := range identities {
+		if n.isOutdated(index, identities) {
+			continue
+		}
+		if slices.ContainsFunc(current, candidate.isUnrelated) {
+			return false
+		}
+		current = append(current, candidate)
+	}
+	return true
+}
+
 // getIdentity requires the lock.
 func (n *Node) getIdentity() identity {
 	local := identity{
@@ -87,7 +128,11 @@ func (n *Node) getIdentity() identity {
 		IsEmpty: !slices.ContainsFunc(n.localShards, func(s *shard) bool { return s.log.getLast() != initialPosition }),
 	}
 	if len(n.storeID) == 0 {
-		local.BodySamples = n.sampleBodies()
+		local.BodySamples, local.LogRanges = n.sampleBodies(), map[int]logRange{}
+		for _, s := range n.localShards {
+			last := s.log.getLast()
+			local.LogRanges[s.index] = logRange{s.log.base.term, s.log.base.index, last.term, last.index}
+		}
 	}
 	return local
 }
@@ -100,7 +145,7 @@ func (p *peer) checkSameStore(remote identity) error {
 	switch {
 	case local.isUnrelated(remote):
 		return fmt.Errorf("this node and node %d have no object in common, so one directory is of another store or outdated; "+
-			"start the node that logs this for each of its peers with its own directory, or an empty one", p.index)
+			"if this lasts once all nodes run, start the node that logs it for each of its peers with its own directory, or an empty one", p.index)
 	case slices.Equal(local.StoreID, remote.StoreID) && (len(local.StoreID) > 0 || local.TrustDisk && remote.TrustDisk):
 		return nil
 	case len(local.StoreID) == 0 && len(remote.StoreID) == 0:
@@ -136,20 +181,18 @@ func (i identity) describeDirectory() string {
 // chooseStoreID returns the store that the identities of the peers let this directory join, or nil. It requires the lock.
 func (n *Node) chooseStoreID() storeID {
 	local := n.getIdentity()
-	founders, identities := make(storeID, len(n.peers)), []identity{local}
+	founders, identities := make(storeID, len(n.peers)), make([]identity, len(n.peers))
 	for index, p := range n.peers {
 		switch {
 		case p == nil:
-			founders[index] = local.DirectoryID
+			founders[index], identities[index] = local.DirectoryID, local
 		case len(p.identity.StoreID) == 0:
-			if !slices.ContainsFunc(identities, p.identity.isUnrelated) {
-				founders[index], identities = p.identity.DirectoryID, append(identities, p.identity)
-			}
+			founders[index], identities[index] = p.identity.DirectoryID, p.identity
 		case slices.Contains(p.identity.StoreID, local.DirectoryID):
 			return p.identity.StoreID
 		}
 	}
-	if !slices.Contains(founders, 0) {
+	if !slices.Contains(founders, 0) && n.hasOneHistory(identities) {
 		return founders
 	}
 	if !local.IsEmpty {

@@ -79,6 +79,37 @@ func TestDirectoriesWithoutCommonObjectFoundNoStore(t *testing.T) {
 	require.Nil(t, chooseAmong(lagging, foreign), "a directory without objects must not found a store for the other two")
 }
 
+func TestOutdatedDirectoryNeedsNoCommonObject(t *testing.T) {
+	newIdentity := func(term, index, bodyID uint64) identity {
+		remote := identity{DirectoryID: generateID(), BodySamples: bodySamples{}, LogRanges: map[int]logRange{}}
+		for shardIndex := range replicaCount {
+			remote.BodySamples[shardIndex], remote.LogRanges[shardIndex] = []uint64{bodyID}, logRange{term, index, term, index}
+		}
+		return remote
+	}
+	n, current, partlyAhead := openVersion1Directory(t, vfs.NewMem(), disk.BodyID{1}), newIdentity(4, 9, 1), newIdentity(4, 8, 2)
+	partlyAhead.LogRanges[1] = logRange{4, 8, 4, 10}
+	for name, test := range map[string]struct {
+		first, second identity
+		isFounded     bool
+	}{
+		"behind both":                 {current, newIdentity(4, 8, 2), true},
+		"at the same position":        {current, newIdentity(4, 9, 2), false},
+		"in a later term":             {current, newIdentity(5, 8, 2), false},
+		"ahead of both":               {current, newIdentity(4, 10, 2), false},
+		"ahead in one shard":          {current, partlyAhead, false},
+		"behind only one":             {newIdentity(4, 7, 1), newIdentity(4, 8, 2), false},
+		"behind two unrelated others": {newIdentity(4, 9, 3), newIdentity(4, 8, 2), false},
+	} {
+		var chosen storeID
+		n.update(func() {
+			n.peers[0].identity, n.peers[1].identity = test.first, test.second
+			chosen = n.chooseStoreID()
+		})
+		require.Equal(t, test.isFounded, chosen != nil, name)
+	}
+}
+
 func TestOtherProtocolVersionsAreRefused(t *testing.T) {
 	const upgradeStep = "stop every process, then start the new version"
 	n := openIdleShard(t).node

@@ -144,6 +144,9 @@ func (n *Node) start() error {
 	}
 	n.update(func() {
 		for _, s := range n.localShards {
+			if len(n.storeID) == 0 {
+				s.log.trim(s.applied.index, 0) // A replica that lags gets a snapshot, which isOutdated requires.
+			}
 			if n.options.TrustDisk {
 				s.recovery = recovery{}
 				s.startRaft()
