@@ -10,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
@@ -21,6 +23,8 @@ import (
 
 const (
 	transferConcurrency = 8
+	// maxImportBytes bounds the decoded size of the parts that a restore has in flight. A larger part is sent alone.
+	maxImportBytes = 6 << 20
 	// stepTimeout bounds one call or storage request, and the retries of one step of a restore.
 	stepTimeout = 2 * time.Minute
 	// maxExportAttempts bounds the snapshots that one backup takes.
@@ -229,13 +233,16 @@ func (c *Client) loadChunks(ctx context.Context, conn *connection, manifest *Man
 	progress := Progress{Total: manifest.ChunkCount}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(transferConcurrency)
+	byteLimit := semaphore.NewWeighted(maxImportBytes)
 	for index := uint64(0); index < manifest.ChunkCount && groupCtx.Err() == nil; index++ {
 		group.Go(func() error {
 			readCtx, cancel := context.WithTimeout(groupCtx, stepTimeout)
 			defer cancel()
 			chunk, err := readObject(readCtx, c.Store, getChunkName(manifest.Id, index))
 			if err == nil {
-				err = conn.importChunk(groupCtx, manifest.Id, chunk)
+				err = importChunk(groupCtx, chunk, byteLimit, func(part []byte) error {
+					return conn.runImportStep(groupCtx, methodWriteChunk, &Request{Id: manifest.Id, Chunk: part})
+				})
 			}
 			if err == nil {
 				mu.Lock()
@@ -252,10 +259,17 @@ func (c *Client) loadChunks(ctx context.Context, conn *connection, manifest *Man
 	return context.Cause(ctx)
 }
 
-func (c *connection) importChunk(ctx context.Context, id string, chunk []byte) error {
+// importChunk passes each part of chunk to writePart, and holds its decoded size in byteLimit meanwhile.
+func importChunk(ctx context.Context, chunk []byte, byteLimit *semaphore.Weighted, writePart func([]byte) error) error {
 	parts, err := splitChunk(chunk)
 	for _, part := range parts {
-		if err := c.runImportStep(ctx, methodWriteChunk, &Request{Id: id, Chunk: part}); err != nil {
+		decodedBytes, _ := s2.DecodedLen(part) // splitChunk has encoded it
+		weight := int64(min(decodedBytes, maxImportBytes))
+		if err := byteLimit.Acquire(ctx, weight); err != nil {
+			return err
+		}
+		err := writePart(part)
+		if byteLimit.Release(weight); err != nil {
 			return err
 		}
 	}

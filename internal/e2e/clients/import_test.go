@@ -56,3 +56,17 @@ func getPeakResidentMiB(t *testing.T, pid int) int {
 	require.NoError(t, err)
 	return peakKiB >> 10
 }
+
+// This test passes while its bug shows. See journal/bug-restore-of-wide-rows-exceeds-memory.md.
+func TestKnownBugWideRowsExceedMemoryLimit(t *testing.T) {
+	const memoryLimitMiB = 128
+	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(memoryLimitMiB, "MiB"))
+	conn := c.Connect()
+	execute(t, conn, "CREATE TABLE documents (id serial PRIMARY KEY, body text)")
+	for range 60 {
+		execute(t, conn, "INSERT INTO documents (body) VALUES (repeat('x', 4000000))")
+	}
+	peakMiB := getPeakResidentMiB(t, c.ListServing(admin.RoleCompute)[0].PID)
+	t.Logf("peak resident memory: %d MiB", peakMiB)
+	require.Greater(t, peakMiB, memoryLimitMiB)
+}
