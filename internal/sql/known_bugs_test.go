@@ -68,3 +68,9 @@ func TestKnownBugLargeDeleteWithTriggerExceedsMemory(t *testing.T) {
 	c.mustRun(t, "DROP TRIGGER after_delete ON items")
 	assert.Equal(t, "DELETE 30000", c.run("DELETE FROM orders").tag)
 }
+
+func TestKnownBugLaterCascadeRepairsInvalidDefault(t *testing.T) {
+	assertKnownDifference(t, "2", "23503", "CREATE TABLE teams (id int PRIMARY KEY)", "INSERT INTO teams VALUES (1), (2)",
+		"CREATE TABLE players (team int DEFAULT 2 REFERENCES teams ON UPDATE SET DEFAULT REFERENCES teams ON UPDATE CASCADE)", "INSERT INTO players VALUES (1)",
+		"WITH u AS (UPDATE teams SET id = id - 1 RETURNING id) SELECT count(*) FROM u")
+}

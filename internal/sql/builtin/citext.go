@@ -35,11 +35,12 @@ var caselessFunctions = strings.Fields("regexp_match regexp_matches regexp_repla
 // so a first argument of type citext gets 0A000. With only a later one, the result gives 0A000 for the values whose case can matter.
 func RejectCaselessOverload(function *Function, arguments []*types.Type) (*Function, error) {
 	name := function.Name
-	if !slices.Contains(caselessFunctions, name) {
+	switch {
+	case !slices.Contains(caselessFunctions, name):
 		return function, nil
-	} else if arguments[0].Is(types.Citext) {
+	case arguments[0].Is(types.Citext):
 		return nil, newCaselessError(name)
-	} else if !selectsCaselessOverload(name, arguments) {
+	case !selectsCaselessOverload(name, arguments):
 		return function, nil
 	}
 	guarded := *function
