@@ -1,15 +1,14 @@
-# ON CONFLICT DO NOTHING locked the existing row
+# ON CONFLICT DO NOTHING locks the existing row
 
-Found by an independent tester (a model). An open transaction whose insert had done nothing blocked updates of the existing row, and other
-such inserts. In PostgreSQL it blocks nothing.
+Found by an independent tester (a model). An open transaction whose insert has done nothing blocks updates and deletions of the existing row, and
+other such inserts. In PostgreSQL it blocks nothing. The bug is open.
 
-**Cause.** `DO NOTHING` shared the exclusive read of `DO UPDATE`.
+**Cause.** `DO NOTHING` shares the exclusive read of `DO UPDATE`.
 
-**Fix.** The owner locks an absent key exclusively, and of a present one only its existence, as a foreign key does.
+**Failed attempt.** The owner locked an absent key exclusively, and of a present one only its existence, as a foreign key does. Transactions that went
+on to write the row then upgraded a shared lock, which [starved other writers](bug-do-nothing-holders-starve-row-writer.md) and
+[deadlocked with deletions](bug-do-nothing-then-delete-deadlocks.md). Both are worse than a wait for one transaction, so the change was reverted.
 
-**Open.** A `DELETE` or a change of that key still waits. Validating the read instead would turn the wait into `40001` for the inserter. A large
-transaction locks exclusively, because only those locks can spill to files.
+**Rejected.** Validating the read without a lock would turn a deletion's wait into `40001` for the inserter.
 
-**Cost.** A field of the operation. A transaction that goes on to read and update the row can get `40001`, as in PostgreSQL.
-
-**Test.** `sim.TestDoNothingLocksOnlyExistenceOfConflictingRow`. `sim.TestKnownBugDoNothingBlocksDelete` passes while the open part shows.
+**Test.** `sim.TestKnownBugDoNothingLocksExistingRow` passes while the bug shows.

@@ -285,8 +285,6 @@ type ReadOptions struct {
 	// InheritsLock makes a Shared or Exclusive Get take, ahead of all waiters, the lock that the transaction's parent or child has taken
 	// with one Get in that mode, and under which it has used no row.
 	InheritsLock bool
-	// SharesExisting lets an Exclusive Get lock only the existence of a row that exists. Its value is then not nil, but undefined.
-	SharesExisting bool
 	// GuardsKeys makes a Shared Get conflict only with writes of Columns, and with an Exclusive
 	// Get that has it too.
 	GuardsKeys bool

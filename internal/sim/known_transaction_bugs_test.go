@@ -67,10 +67,12 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 }
 
 // See journal/bug-do-nothing-locks-existing-row.md.
-func TestKnownBugDoNothingBlocksDelete(t *testing.T) {
+func TestKnownBugDoNothingLocksExistingRow(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		s.openSession("BEGIN", "INSERT INTO counters VALUES (1, 0) ON CONFLICT DO NOTHING")
-		s.openSession("SET lock_timeout = '1s'").requireSQLState("55P03", "DELETE FROM counters WHERE id = 1")
+		writer := s.openSession("SET lock_timeout = '1s'")
+		writer.requireSQLState("55P03", "UPDATE counters SET total = 5 WHERE id = 1")
+		writer.requireSQLState("55P03", "DELETE FROM counters WHERE id = 1")
 	})
 }
 

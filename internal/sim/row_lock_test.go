@@ -225,13 +225,12 @@ func TestRetriedWaiterKeepsItsPositionInQueueOfRow(t *testing.T) {
 	})
 }
 
-func TestDoNothingLocksOnlyExistenceOfConflictingRow(t *testing.T) {
+func TestDoNothingConflictsWithInsertAndDeleteOfItsKey(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		other := s.openSession("CREATE TABLE users (id int PRIMARY KEY, name text UNIQUE, note text); INSERT INTO users VALUES (1, 'a')", "SET lock_timeout = '1s'")
 		for _, rows := range []string{"(1, 'x')", "(2, 'a')", "(1, 'x'), (1, 'x')", "(1, 'a'), (1, 'a')"} {
 			holder := s.openSession("BEGIN")
 			require.Empty(t, holder.requireRows("INSERT INTO users VALUES "+rows+" ON CONFLICT DO NOTHING RETURNING id"))
-			other.requireRows("INSERT INTO users VALUES (1, 'a'), (3, 'a') ON CONFLICT DO NOTHING; SELECT FROM users FOR UPDATE; UPDATE users SET note = concat(note, 'n')")
 			other.requireSQLState("55P03", "DELETE FROM users")
 			holder.requireRows("UPDATE counters SET total = total + 1; COMMIT")
 		}
@@ -251,5 +250,34 @@ func TestDoNothingLocksOnlyExistenceOfConflictingRow(t *testing.T) {
 		deleter.requireRows("COMMIT")
 		require.NoError(t, insert.wait(t))
 		require.Equal(t, "[new]", other.requireRows("SELECT note FROM users"))
+	})
+}
+
+func TestDoNothingDoesNotOvertakeWaitingWriter(t *testing.T) {
+	const insert = "INSERT INTO counters VALUES (1, 0) ON CONFLICT DO NOTHING"
+	const lock = "SELECT FROM counters WHERE id = 1 FOR UPDATE"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", insert, lock)
+		olderWrite := s.openSession("BEGIN").startScript(lock + "; UPDATE counters SET total = 1 WHERE id = 1; COMMIT")
+		olderWrite.requireBlocked(t)
+		youngerWrite := s.openSession("BEGIN").startScript(insert + ";" + lock + "; UPDATE counters SET total = 2 WHERE id = 1; COMMIT")
+		youngerWrite.requireBlocked(t)
+		holder.requireRows("COMMIT")
+		require.NoError(t, olderWrite.wait(t))
+		require.NoError(t, youngerWrite.wait(t))
+		require.Equal(t, "[2]", holder.requireRows("SELECT total FROM counters WHERE id = 1"))
+	})
+}
+
+func TestDoNothingDoesNotDeadlockWithDeleteByLockHolder(t *testing.T) {
+	const insertAndLock = "INSERT INTO counters VALUES (1, 7) ON CONFLICT DO NOTHING; SELECT FROM counters WHERE id = 1 FOR UPDATE"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", insertAndLock)
+		// The delivered result prevents a retry by the server.
+		waiter := s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 0").startScript(insertAndLock + "; COMMIT")
+		waiter.requireBlocked(t)
+		holder.requireRows("DELETE FROM counters WHERE id = 1; COMMIT")
+		require.NoError(t, waiter.wait(t))
+		require.Equal(t, "[7]", holder.requireRows("SELECT total FROM counters WHERE id = 1"))
 	})
 }

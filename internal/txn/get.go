@@ -250,15 +250,6 @@ func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
 
 func (p *participant) readLocked(op *request, target *keyRead, lockRequest locktable.Request, result *Result) ([]byte, blocker) {
 	key, entry := target.Span.Start, target.entry
-	// Only exclusive locks can spill.
-	if op.SharesExisting && p.spill == nil && p.memoryBytes < p.engine.MaxTransactionBytes/spillDivisor {
-		stored, ok := p.readRow(target.owned, p.startRead(row.Existence), key)
-		if !ok {
-			return nil, blocker{isMiss: true}
-		} else if entry.ApplyBase(stored) != nil {
-			lockRequest.Mode, lockRequest.Columns, target.Columns = locktable.Shared, row.Existence, row.Existence
-		}
-	}
 	next := p.findSpilledConflict(key, lockRequest)
 	switch {
 	case next.isMiss:

@@ -29,7 +29,7 @@ func (t *Txn) canUseLockedRows(op *request) bool {
 // keepLockedRows must follow every remote GET.
 func (t *Txn) keepLockedRows(op *request, result *Result) {
 	rows := &t.lockedRows
-	if len(rows.entries)+len(result.Values) > maxLockedRows || op.SharesExisting || !t.canUseLockedRows(op) {
+	if len(rows.entries)+len(result.Values) > maxLockedRows || !t.canUseLockedRows(op) {
 		return
 	}
 	for index, value := range result.Values {

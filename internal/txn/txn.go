@@ -206,7 +206,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.Wait = uint32(options.Wait)
 	op.Columns = options.Columns
 	op.Before = uint32(options.Before)
-	op.IsPinned, op.InheritsLock, op.SharesExisting = options.IsPinned, options.InheritsLock, options.SharesExisting
+	op.IsPinned, op.InheritsLock = options.IsPinned, options.InheritsLock
 	if options.UnlockedColumns == 0 || !t.options.LockReads {
 		op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
 	}

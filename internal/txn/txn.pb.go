@@ -285,9 +285,8 @@ type Operation struct {
 	UnlockedColumns uint64 `protobuf:"varint,111,opt,name=unlocked_columns,json=unlockedColumns,proto3" json:"unlocked_columns,omitempty"`
 	// GET and SCAN: kv.ReadOptions.HighColumns.
 	HighColumns []uint32 `protobuf:"varint,112,rep,packed,name=high_columns,json=highColumns,proto3" json:"high_columns,omitempty"`
-	// GET: kv.ReadOptions.SharesExisting and InheritsLock.
-	SharesExisting bool `protobuf:"varint,113,opt,name=shares_existing,json=sharesExisting,proto3" json:"shares_existing,omitempty"`
-	InheritsLock   bool `protobuf:"varint,114,opt,name=inherits_lock,json=inheritsLock,proto3" json:"inherits_lock,omitempty"`
+	// GET: kv.ReadOptions.InheritsLock.
+	InheritsLock bool `protobuf:"varint,114,opt,name=inherits_lock,json=inheritsLock,proto3" json:"inherits_lock,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
@@ -594,13 +593,6 @@ func (x *Operation) GetHighColumns() []uint32 {
 		return x.HighColumns
 	}
 	return nil
-}
-
-func (x *Operation) GetSharesExisting() bool {
-	if x != nil {
-		return x.SharesExisting
-	}
-	return false
 }
 
 func (x *Operation) GetInheritsLock() bool {
@@ -2065,7 +2057,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x8c\x14\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe3\x13\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2103,8 +2095,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\vguards_keys\x180 \x01(\bR\n" +
 	"guardsKeys\x12)\n" +
 	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12!\n" +
-	"\fhigh_columns\x18p \x03(\rR\vhighColumns\x12'\n" +
-	"\x0fshares_existing\x18q \x01(\bR\x0esharesExisting\x12#\n" +
+	"\fhigh_columns\x18p \x03(\rR\vhighColumns\x12#\n" +
 	"\rinherits_lock\x18r \x01(\bR\finheritsLock\x12A\n" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +

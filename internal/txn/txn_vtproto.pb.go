@@ -49,7 +49,6 @@ func (m *Operation) CloneVT() *Operation {
 	r.UnlocksSequences = m.UnlocksSequences
 	r.GuardsKeys = m.GuardsKeys
 	r.UnlockedColumns = m.UnlockedColumns
-	r.SharesExisting = m.SharesExisting
 	r.InheritsLock = m.InheritsLock
 	r.MayTakeOver = m.MayTakeOver
 	r.IsTrackingOnly = m.IsTrackingOnly
@@ -613,18 +612,6 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0x90
-	}
-	if m.SharesExisting {
-		i--
-		if m.SharesExisting {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0x88
 	}
 	if len(m.HighColumns) > 0 {
 		var pksize2 int
@@ -2545,9 +2532,6 @@ func (m *Operation) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.SharesExisting {
-		n += 3
 	}
 	if m.InheritsLock {
 		n += 3
@@ -4537,26 +4521,6 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighColumns", wireType)
 			}
-		case 113:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SharesExisting", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SharesExisting = bool(v != 0)
 		case 114:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InheritsLock", wireType)
@@ -8806,26 +8770,6 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HighColumns", wireType)
 			}
-		case 113:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SharesExisting", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SharesExisting = bool(v != 0)
 		case 114:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InheritsLock", wireType)

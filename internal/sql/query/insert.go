@@ -230,9 +230,9 @@ func (n *insertion) plan(slotSet) *plan {
 
 // buildStaged runs upsert for the rows of input in batches, whose keys are locked together.
 func (n *insertion) buildStaged(input *plan, upsert step) step {
-	writer, arbiters, candidate, isUpdate := n.writer, n.arbiters, n.candidate.slots, n.candidate != n.after
+	writer, arbiters, candidate := n.writer, n.arbiters, n.candidate.slots
 	processStaged := func(f *frame) error {
-		return f.batch.ProcessStaged(writer, arbiters, isUpdate, func(values []types.Value) error {
+		return f.batch.ProcessStaged(writer, arbiters, func(values []types.Value) error {
 			copy(f.getRange(candidate), values)
 			return upsert(f)
 		})
@@ -269,8 +269,8 @@ func (n *insertion) newInserter(next step) step {
 }
 
 func (n *insertion) newUpserter(next step) step {
-	resolve, isUpdate := func(*frame) error { return nil }, n.candidate != n.after
-	if isUpdate {
+	resolve := func(*frame) error { return nil }
+	if n.candidate != n.after {
 		if n.source != nil || len(n.rows) > 1 || n.modificationCount > 1 || n.locksAfterChange {
 			resolve, next = n.newRepeatedUpdater(next)
 		} else {
@@ -283,7 +283,7 @@ func (n *insertion) newUpserter(next step) step {
 	writer, arbiters, insert := n.writer, n.arbiters, n.newInserter(next)
 	before, candidate, after := n.before.slots, n.candidate.slots, n.after.slots
 	return func(f *frame) error {
-		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), arbiters, isUpdate)
+		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), arbiters)
 		switch {
 		case err != nil:
 			return err

@@ -37,7 +37,7 @@ func (b *Batch) Stage(values []types.Value) (isFull bool) {
 
 // ProcessStaged checks the staged rows, locks and reads what FindConflict needs, and then calls process for each.
 // Meanwhile nothing but b may write to the table.
-func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, needsRow bool, process func(values []types.Value) error) error {
+func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func(values []types.Value) error) error {
 	rows := b.conflicts.staged
 	b.conflicts = conflictState{locked: map[string][]byte{}}
 	defer func() { b.conflicts.locked = nil }()
@@ -68,7 +68,7 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, needsRow boo
 			}
 		}
 	}
-	if err := b.lockKeys(w, indexes, rowKeys, needsRow); err != nil {
+	if err := b.lockKeys(w, indexes, rowKeys); err != nil {
 		return err
 	}
 	for _, values := range rows {
@@ -82,15 +82,15 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, needsRow boo
 	return nil
 }
 
-// lockKeys locks each key, which belongs to the corresponding entry of indexes, and if needsRow the row that it leads to.
-func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte, needsRow bool) error {
+// lockKeys locks each key, which belongs to the corresponding entry of indexes, and the row that it leads to.
+func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte) error {
 	if err := b.Flush(); err != nil || len(rowKeys) == 0 {
 		return err
 	}
 	var primaryKeys [][]byte
-	err := kv.VisitRows(b.host.GetContext(), b.host.GetTransaction(), rowKeys, kv.ReadOptions{Mode: kv.Exclusive, SharesExisting: !needsRow}, func(position int, value []byte) error {
+	err := kv.VisitRows(b.host.GetContext(), b.host.GetTransaction(), rowKeys, kv.ReadOptions{Mode: kv.Exclusive}, func(position int, value []byte) error {
 		b.conflicts.cacheRow(rowKeys[position], value)
-		if value == nil || !needsRow || indexes[position] == w.indexes[0] {
+		if value == nil || indexes[position] == w.indexes[0] {
 			return nil
 		}
 		values, err := w.decodeEntry(indexes[position], rowKeys[position], value)
@@ -102,7 +102,7 @@ func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte, n
 	if err != nil {
 		return err
 	}
-	return b.lockKeys(w, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys, true)
+	return b.lockKeys(w, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys)
 }
 
 // cacheRow sets the value of key in c.locked, or beyond maxLockedBytes removes it, so that lockRow reads it again.
@@ -127,8 +127,7 @@ func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool 
 // FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
 // one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
 // locked, so that InsertCompleted cannot fail on them. Like Insert, it checks values and sets generated columns.
-// Without needsRow, only the existence of the colliding key is locked, and the returned row is empty.
-func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index, needsRow bool) ([]types.Value, error) {
+func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
 	if isStaged := b.conflicts.locked != nil; !isStaged {
 		if err := b.completeRow(w, nil, values, nil); err != nil {
 			return nil, err
@@ -148,7 +147,7 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalo
 				return existing, err
 			}
 		} else if canCollide {
-			if existing, err := b.lockRow(w, index, key, needsRow); existing != nil || err != nil {
+			if existing, err := b.lockRow(w, index, key); existing != nil || err != nil {
 				return existing, err
 			}
 		}
@@ -156,23 +155,21 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalo
 	return nil, nil
 }
 
-// lockRow locks key in index, and returns the locked row that it leads to, or nil. See FindConflict for needsRow.
-func (b *Batch) lockRow(w *Writer, index *indexEncoder, key []byte, needsRow bool) (values []types.Value, err error) {
+// lockRow locks key in index, and returns the locked row that it leads to, or nil.
+func (b *Batch) lockRow(w *Writer, index *indexEncoder, key []byte) (values []types.Value, err error) {
 	value, isLocked := b.conflicts.locked[string(key)]
 	if !isLocked {
 		if err = b.Flush(); err == nil {
-			value, err = b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive, SharesExisting: !needsRow})
+			value, err = b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
 		}
 	}
 	if value == nil || err != nil {
 		return nil, err
-	} else if !needsRow {
-		return []types.Value{}, nil
 	}
 	if values, err = w.decodeEntry(index, key, value); err != nil || index == w.indexes[0] {
 		return values, err
 	}
-	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, values), true)
+	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, values))
 }
 
 func (w *Writer) decodeEntry(index *indexEncoder, key, value []byte) ([]types.Value, error) {

@@ -109,5 +109,5 @@ func (b *Batch) lockDuplicate(w *Writer, index *indexEncoder, values []types.Val
 	if err != nil {
 		return nil, err
 	}
-	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, existing), true)
+	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, existing))
 }
