@@ -12,4 +12,5 @@ was rejected, because their last slots hold their releases.
 
 **Cost.** One more storage round in a failover, and two for each further node that is sealed at the same time.
 
-**Test.** `TestConcurrentSealsShareABoundOnListings`.
+**Test.** `TestConcurrentSealsShareABoundOnListings`. It counts per controller: a count over all processes failed once in about 160 runs, when a second process
+sent 64 listings too, as a standby does that takes over.

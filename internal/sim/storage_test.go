@@ -172,7 +172,13 @@ func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
 		}
 		heads.release()
 		time.Sleep(convergenceDelay)
-		require.Len(t, listings.listHits(), 64)
+		// The bound is per controller, and the standby may take over after all nodes have failed.
+		listingCounts, maxListingCount := map[*Process]int{}, 0
+		for _, hit := range listings.listHits() {
+			listingCounts[hit.process]++
+			maxListingCount = max(maxListingCount, listingCounts[hit.process])
+		}
+		require.Equal(t, 64, maxListingCount)
 		listings.release()
 		s.requireDurableAmounts(1)
 	})
