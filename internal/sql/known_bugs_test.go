@@ -49,6 +49,12 @@ func TestKnownBugLockReturnsRowChangedByItsOutput(t *testing.T) {
 		"SELECT count(*) FROM (SELECT delete_seat() FROM seats FOR UPDATE) s")
 }
 
+func TestKnownBugLockReturnsRowChangedByEnclosingUpdate(t *testing.T) {
+	assertKnownDifference(t, "2", "1", "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT generate_series(1, 1000), 0", "ANALYZE seats",
+		"UPDATE seats SET price = 1 FROM (SELECT * FROM seats WHERE id <= 2 FOR UPDATE) previous WHERE seats.id = previous.id + 1",
+		"SELECT sum(price) FROM seats")
+}
+
 // See journal/bug-parse-ignores-cancellation.md.
 func TestKnownBugCancellationDoesNotEndCompilationOfView(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE VIEW numbers AS VALUES (0)"+strings.Repeat(", (0)", 10_000))
