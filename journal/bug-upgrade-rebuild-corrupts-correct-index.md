@@ -10,6 +10,7 @@ right, so the index becomes invalid and is logged. Queries then scan the table, 
 
 **Rejected.** Invalidating each index whose evaluation reads a setting: it misses these cases, and hits every wrapper of `timestamptz::date` in UTC.
 
-**Cost.** Two scans of the index. An index whose routine gives corrected results must be created again by hand.
+**Cost.** Two scans of the index. An index whose routine gives corrected results must be created again by hand,
+unless [an allow-list covers the routine](bug-upgrade-invalidates-index-on-pure-routine.md).
 
 **Test.** `sim.TestUpgradeTrustsIndexOnRoutineOnlyIfItReproducesItsEntries`.

@@ -67,7 +67,7 @@ func TestUpgradeCoversStoredFunctionsAndSurvivesAFailingExpression(t *testing.T)
 			INSERT INTO words VALUES (1, 'É')`)
 		downgradeCatalog(t, c)
 		assert.Equal(t, "1\n", queryText(client, "SELECT id FROM words WHERE fold(word) = 'é'"))
-		assert.Equal(t, "folded\nfailing\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
+		assert.Equal(t, "failing\n", queryText(client, "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"))
 	})
 }
 
@@ -378,6 +378,38 @@ func TestUpgradeTrustsIndexOnRoutineOnlyIfItReproducesItsEntries(t *testing.T) {
 			assert.Equal(t, "1\n", queryText(client.sqlClient, "SELECT id FROM users WHERE get_key(email) = get_key('A1')"), body)
 			assert.Equal(t, expectedValid, client.requireRows("SELECT DISTINCT indisvalid FROM pg_index WHERE NOT indisprimary"), body)
 			client.requireSQLState(uniqueViolation, "INSERT INTO users VALUES (0, 'A1')")
+		})
+	}
+}
+
+func TestUpgradeRebuildsChangedIndexOnlyOnPureRoutine(t *testing.T) {
+	const header = "(input text) RETURNS text IMMUTABLE "
+	// The replaced suffix stands for a changed result.
+	for definition, expectedValid := range map[string]string{
+		header + "LANGUAGE sql AS 'SELECT lower($1) || 111;'":                                                           "[t]",
+		header + "RETURN coalesce(NULLIF(trim(input), ''), 'b')::varchar(9)::citext || 111":                             "[t]",
+		header + "LANGUAGE plpgsql AS 'BEGIN RETURN lower(input) || 111; END;'":                                         "[t]",
+		header + "LANGUAGE plpgsql AS 'BEGIN RETURN input::citext || 111; EXCEPTION WHEN OTHERS THEN RETURN NULL; END'": "[f]",
+		header + "LANGUAGE sql AS 'SELECT upper($1) || 111'":                                                            "[f]",
+		header + "LANGUAGE sql AS 'SELECT $1::bpchar || 111'":                                                           "[f]",
+		header + "LANGUAGE sql AS 'SELECT $1 || suffix || 111 FROM settings'":                                           "[f]",
+		header + "RETURN input || current_schema || 111":                                                                "[f]",
+		header + "RETURN input || '2020-01-01'::timestamptz || 111":                                                     "[f]",
+		header + "RETURN input || 3 ^ -1 || 111":                                                                        "[f]",
+		"(input text, suffix text DEFAULT 'b') RETURNS text IMMUTABLE RETURN input || suffix || 111":                    "[f]",
+		"(input text) RETURNS timestamptz IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN '2' || 111 || '-01-01'; END$$":   "[f]",
+	} {
+		Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+			client := sqlSession{startSQLClient(t, c)}
+			// ListReachable takes the column name for dynamic SQL.
+			client.mustRunScript(`CREATE EXTENSION citext; CREATE SCHEMA library; CREATE DOMAIN library.bpchar AS text;
+				CREATE FUNCTION library.upper(input text) RETURNS text IMMUTABLE RETURN input; CREATE TABLE settings AS SELECT 'b' AS suffix;
+				CREATE FUNCTION get_key` + definition + `;
+				CREATE TABLE items (id int PRIMARY KEY, execute text); CREATE UNIQUE INDEX ON items (get_key(execute)); INSERT INTO items VALUES (1, 'a')`)
+			rewriteCatalog(t, c, 2, strings.NewReplacer("|| 111", "|| 222"))
+			assert.Equal(t, "1\n", queryText(client.sqlClient, "SELECT id FROM items WHERE get_key(execute) = get_key('a')"), definition)
+			assert.Equal(t, expectedValid, client.requireRows("SELECT bool_and(indisvalid) FROM pg_index"), definition)
+			client.requireSQLState(uniqueViolation, "INSERT INTO items VALUES (2, 'a')")
 		})
 	}
 }

@@ -247,7 +247,7 @@ func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
 		e.invalidateIndex(index)
 		return nil
 	}
-	if !callsRoutine(e.schema, index) {
+	if !mayDependOnSession(e.schema, index) {
 		return e.rebuildIndex(index, state)
 	}
 	seed := maphash.MakeSeed()
@@ -269,17 +269,6 @@ func (e *editor) invalidateIndex(index *catalog.Index) {
 	slog.Error("the upgrade cannot rebuild an index, and marks it invalid; drop it and create it again from the application's session",
 		"schema", e.schema.GetSchemaName(e.table.Schema), "index", index.Name)
 	index.WriteOnly = true
-}
-
-func callsRoutine(schema *catalog.Catalog, index *catalog.Index) bool {
-	for _, expression := range index.ListExpressions() {
-		for _, source := range schema.ListReachable(expression.Text) {
-			if _, isFunction := source.(*catalog.Function); isFunction {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (e *editor) rebuildIndex(index *catalog.Index, state *upgradeState) error {
