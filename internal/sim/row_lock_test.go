@@ -281,3 +281,18 @@ func TestDoNothingDoesNotDeadlockWithDeleteByLockHolder(t *testing.T) {
 		require.Equal(t, "[7]", holder.requireRows("SELECT total FROM counters WHERE id = 1"))
 	})
 }
+
+func TestDoNothingDoesNotOvertakeWaitingDelete(t *testing.T) {
+	const insert = "INSERT INTO counters VALUES (1, 7) ON CONFLICT DO NOTHING"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", insert)
+		deletion := s.openSession().startScript("DELETE FROM counters WHERE id = 1")
+		deletion.requireBlocked(t)
+		youngerInsert := s.openSession("BEGIN").startScript(insert + "; COMMIT")
+		youngerInsert.requireBlocked(t)
+		holder.requireRows("COMMIT")
+		require.NoError(t, deletion.wait(t))
+		require.NoError(t, youngerInsert.wait(t))
+		require.Equal(t, "[7]", holder.requireRows("SELECT total FROM counters WHERE id = 1"))
+	})
+}
