@@ -45,7 +45,7 @@ func (m *modelRun) pickReadOptions() (kv.ReadOptions, map[string][]byte) {
 	return options, savepoint.rows
 }
 
-func (m *modelRun) write() {
+func (m *modelRun) write() error {
 	var mutations []kv.Mutation
 	for range 1 + m.random.Int64N(m.keyCount/4) {
 		mutation := kv.Mutation{Key: m.pickKey()}
@@ -58,41 +58,53 @@ func (m *modelRun) write() {
 		}
 		mutations = append(mutations, mutation)
 	}
-	require.NoError(m.t, m.txn.Write(m.t.Context(), mutations))
+	return m.txn.Write(m.t.Context(), mutations)
 }
 
-func (m *modelRun) insertDuplicate() {
+func (m *modelRun) insertDuplicate() error {
 	if key := m.pickKey(); m.rows[string(key)] != nil {
 		err := m.txn.Write(m.t.Context(), []kv.Mutation{{Key: key, Value: []byte{}, MustNotExist: true}})
+		if isRetryable(err) {
+			return err
+		}
 		require.Equal(m.t, &kv.KeyExistsError{Index: 0}, err)
 	}
+	return nil
 }
 
-func (m *modelRun) add() {
+func (m *modelRun) add() error {
 	key, amount := m.pickKey(), m.random.Int64N(11)-5
 	isApplied, err := addAmount(m.t.Context(), m.txn, key, amount)
-	require.NoError(m.t, err)
+	if err != nil {
+		return err
+	}
 	old := m.rows[string(key)]
 	require.Equal(m.t, old != nil && decodeAmount(old)+amount >= 0, isApplied)
 	if isApplied {
 		actual, err := m.txn.Get(m.t.Context(), key, kv.ReadOptions{})
-		require.NoError(m.t, err)
+		if err != nil {
+			return err
+		}
 		require.Equal(m.t, decodeAmount(old)+amount, decodeAmount(actual))
 		m.rows[string(key)] = actual
 	}
+	return nil
 }
 
-func (m *modelRun) get() {
+func (m *modelRun) get() error {
 	options, rows := m.pickReadOptions()
 	batch := [][]byte{m.pickKey(), m.pickKey(), m.pickKey(), m.pickKey()}
 	values, err := m.txn.GetBatch(m.t.Context(), batch, options)
-	require.NoError(m.t, err)
+	if err != nil {
+		return err
+	}
 	for index, key := range batch {
 		require.Equal(m.t, rows[string(key)], values[index])
 	}
+	return nil
 }
 
-func (m *modelRun) scan() {
+func (m *modelRun) scan() error {
 	options, rows := m.pickReadOptions()
 	request := kv.ScanRequest{ReadOptions: options, Span: keys.Span{Start: m.pickKey(), End: m.pickKey()}, Reverse: m.random.IntN(2) == 0, Limit: m.random.IntN(20)}
 	if request.Span.IsEmpty() {
@@ -112,26 +124,33 @@ func (m *modelRun) scan() {
 		slices.Reverse(expected)
 	}
 	actual, err := scanAll(m.t.Context(), m.txn, request)
-	require.NoError(m.t, err)
+	if err != nil {
+		return err
+	}
 	require.Equal(m.t, expected, actual)
 	for request.CountOnly = true; !request.Span.IsEmpty(); {
 		_, err = m.txn.Scan(m.t.Context(), &request, nil)
-		require.NoError(m.t, err)
+		if err != nil {
+			return err
+		}
 	}
 	require.EqualValues(m.t, len(expected), request.Count)
+	return nil
 }
 
-func (m *modelRun) createSavepoint() {
+func (m *modelRun) createSavepoint() error {
 	m.savepoints = append(m.savepoints, modelSavepoint{m.txn.CreateSavepoint(), maps.Clone(m.rows)})
+	return nil
 }
 
-func (m *modelRun) rollBack() {
+func (m *modelRun) rollBack() error {
 	if len(m.savepoints) > 0 {
 		m.savepoints = m.savepoints[:1+m.random.IntN(len(m.savepoints))]
 		last := m.savepoints[len(m.savepoints)-1]
-		require.NoError(m.t, m.txn.RollbackTo(m.t.Context(), last.id))
 		m.rows = maps.Clone(last.rows)
+		return m.txn.RollbackTo(m.t.Context(), last.id)
 	}
+	return nil
 }
 
 func TestTransactionsMatchMap(t *testing.T) {
@@ -146,13 +165,20 @@ func TestTransactionsMatchMap(t *testing.T) {
 				c.Split(t, encodeRoute(keyCount/4), encodeRoute(keyCount/2), encodeRoute(keyCount/2+1))
 				m := &modelRun{t: t, random: rand.New(rand.NewPCG(1, 2)), keyCount: keyCount, padding: make([]byte, size.paddingBytes)}
 				committed, errRolledBack := map[string][]byte{}, errors.New("rolled back")
-				operations := []func(){m.write, m.write, m.write, m.insertDuplicate, m.add, m.add, m.get, m.scan, m.createSavepoint, m.rollBack}
-				for range size.transactionCount {
+				operations := []func() error{m.write, m.write, m.write, m.insertDuplicate, m.add, m.add, m.get, m.scan, m.createSavepoint, m.rollBack}
+				movedCount := 0
+				for index := 0; index < size.transactionCount+movedCount; index++ {
 					time.Sleep(10 * time.Millisecond) // until the previous outcome arrives, Unlocked reads skip its rows
 					err := runOnce(t.Context(), c.PickNode().Engine, kv.Options{}, func(txn kv.Txn) error {
 						m.txn, m.rows, m.savepoints = txn, maps.Clone(committed), nil
 						for range m.random.IntN(40) {
-							operations[m.random.IntN(len(operations))]()
+							err := operations[m.random.IntN(len(operations))]()
+							if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Move {
+								movedCount++
+								require.LessOrEqual(t, movedCount, 3, "the controller rebalances the 3 new partitions")
+								return err
+							}
+							require.NoError(t, err)
 						}
 						if m.random.IntN(5) == 0 {
 							return errRolledBack
