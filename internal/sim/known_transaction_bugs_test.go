@@ -116,3 +116,18 @@ func TestKnownBugFailedReadOnlySubtransactionIsLostWithItsNode(t *testing.T) {
 		reader.requireSQLState("40001", "SELECT total FROM counters")
 	})
 }
+
+// See journal/bug-key-share-stream-starves-delete.md.
+func TestKnownBugKeyShareOvertakesWaitingDelete(t *testing.T) {
+	const lock = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		olderHolder := s.openSession("BEGIN", lock)
+		deletion := s.openSession().startScript("DELETE FROM counters WHERE id = 1")
+		deletion.requireBlocked(t)
+		youngerHolder := s.openSession("SET lock_timeout = '1s'", "BEGIN", lock)
+		olderHolder.requireRows("COMMIT")
+		deletion.requireBlocked(t)
+		youngerHolder.requireRows("COMMIT")
+		require.NoError(t, deletion.wait(t))
+	})
+}
