@@ -15,7 +15,7 @@ that the node stays.
 **Rejected: a spare head**, where either name confirms. A slot has two names as well, so a reverted machine need not meet the slots of its other history, and each
 confirms under one head.
 
-**Attempt: two of three heads.** It was modelled and built, and is not part of the product.
+**Attempt: two of three heads.** It was modelled and built in commit 6b68e63, and is not part of the product.
 
 - The replicas lie under distant prefixes and on consecutive shards. An update goes to the two that took the last one, and to the third if one is slow.
 - Each update also holds the position of the previous one. A reader of all three takes the highest of those, or a position that two share, and so ignores a reverted machine's single replica.
