@@ -53,7 +53,9 @@ func (l *leader) probeListener(view *cluster.View, key taskKey) error {
 
 func (l *leader) probeLog(probe liveness.Probe) {
 	if probe.NeedsHead {
-		l.background.Go(func() { l.probeHead(probe.Node) })
+		for _, name := range wal.ListHeadNames(probe.Node) {
+			l.background.Go(func() { l.probeHead(probe.Node, name) })
+		}
 	}
 	if probe.NeedsWrite {
 		l.background.Go(l.probeWrite)
@@ -85,10 +87,9 @@ func (l *leader) probeIsolationReport(node uint64) {
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveIsolationReport(time.Now(), node, sequence) })
 }
 
-func (l *leader) probeHead(node uint64) {
+func (l *leader) probeHead(node uint64, name string) {
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
-	name := wal.GetHeadName(node)
 	_, err := l.Store.Head(ctx, name)
 	if err == nil { // A store limits the reads and the writes of a prefix separately.
 		writeCtx, cancelWrite := context.WithTimeout(l.ctx, liveness.ProbeTimeout)

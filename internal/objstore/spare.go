@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -50,6 +51,12 @@ func (r *Reliable) CreateWithSpare(ctx context.Context, name string, data []byte
 			return name, err
 		})
 	})
+}
+
+// GetSlowPutLatency returns the latency above which a small PUT is an outlier.
+func (r *Reliable) GetSlowPutLatency() time.Duration {
+	const initialLatency = 100 * time.Millisecond
+	return cmp.Or(time.Duration(r.operations[OpPut].windows[0].outlierLatency.Load()), initialLatency)
 }
 
 // getFailureDomain identifies the names that are slow or fail together with name: those of one endpoint if there are

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,7 +156,7 @@ func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
 		require.ErrorIs(t, err, wal.ErrLostSlot)
 
 		withoutSlots := s.Store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot || request.Name == wal.GetHeadName(node.Id) {
+			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot || slices.Contains(wal.ListHeadNames(node.Id), request.Name) {
 				return objstore.ErrNotFound
 			}
 			return nil

@@ -44,7 +44,9 @@ func (s *scenario) appendEmptySlots(node *Node, count uint64) {
 		previous = putObject(layout.Slot.Name(node.ID, index), objstore.Condition{IfAbsent: true},
 			byte(dataSlot), clock, clock+wal.LeaseDuration, index, layout.GetChecksum(previous))
 	}
-	putObject(wal.GetHeadName(node.ID), objstore.Condition{}, first+count, layout.GetChecksum(previous), false)
+	for _, name := range wal.ListHeadNames(node.ID) {
+		putObject(name, objstore.Condition{}, first+count, layout.GetChecksum(previous), false, uint64(0), uint32(0))
+	}
 }
 
 // revertOwner returns the owner of account 0, paused at a slot that lies below its seal and has been collected.
@@ -168,7 +170,7 @@ func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
 		s.KillNodes()
 		for _, node := range s.nodes {
 			s.waitForState(node, cluster.NodeState_SEALING)
-			require.NoError(t, s.Store.Delete(s.ctx, []string{wal.GetHeadName(node.ID)})) // as before format version 5
+			require.NoError(t, s.Store.Delete(s.ctx, wal.ListHeadNames(node.ID))) // as before format version 5
 		}
 		heads.release()
 		time.Sleep(convergenceDelay)
@@ -185,7 +187,7 @@ func TestSlowServerOfOneHeadGetsNoNodeReplaced(t *testing.T) {
 			t.Run(fmt.Sprintf("%d ms slower, a slot every %d ms", delay, interval), func(t *testing.T) {
 				runScenario(t, func(t *testing.T, s *scenario) {
 					s.AddStoreHook(func(_ *Process, request memstore.Request) error {
-						if request.Name == wal.GetHeadName(s.nodes[0].ID) && request.Phase == memstore.BeforeEffect {
+						if slices.Contains(wal.ListHeadNames(s.nodes[0].ID)[1:], request.Name) && request.Phase == memstore.BeforeEffect {
 							if delay == unavailable {
 								return memstore.ErrInjected
 							}
@@ -228,21 +230,25 @@ func TestNodeWithoutStorageIsReplacedWhileStoreIsSlow(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-throttled-head-prefix-seals-healthy-node.md.
-func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
+func TestRefusedPrefixOfHeadDoesNotStallItsLog(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
-		node, repairTime := s.nodes[0], time.Now().Add(20*time.Second)
-		prefix, _, _ := strings.Cut(wal.GetHeadName(node.ID), "/")
-		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
-			if request.Operation == objstore.OpPut && strings.HasPrefix(request.Name, prefix) && time.Now().Before(repairTime) {
-				return memstore.ErrInjected
+		node := s.nodes[0]
+		for _, name := range wal.ListHeadNames(node.ID) {
+			repairTime := time.Now().Add(20 * time.Second)
+			prefix, _, _ := strings.Cut(name, "/")
+			s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+				if request.Operation == objstore.OpPut && strings.HasPrefix(request.Name, prefix) && time.Now().Before(repairTime) {
+					return memstore.ErrInjected
+				}
+				return nil
+			})
+			for time.Now().Before(repairTime) {
+				start := time.Now()
+				require.NoError(t, startCall(s.begin(node).put(0, 1).commit).wait(t))
+				require.Less(t, time.Since(start), time.Second)
 			}
-			return nil
-		})
-		commit := startCall(s.begin(node).put(0, 1).commit)
-		time.Sleep(15 * time.Second)
-		require.Empty(t, commit)
+			time.Sleep(5 * time.Second)
+		}
 		require.Equal(t, cluster.NodeState_SERVING, s.getView().GetNode(node.ID).GetState())
-		require.NoError(t, commit.wait(t))
 	})
 }

@@ -24,7 +24,7 @@ func newLostSlotError(node, index uint64, evidence string) error {
 // finds the slots beyond a gap.
 func checkSealedTail(ctx context.Context, store objstore.Store, node uint64, current storedHead, tail logTail) error {
 	if current.SlotCount > tail.getSealIndex() {
-		return newLostSlotError(node, tail.getSealIndex(), GetHeadName(node))
+		return newLostSlotError(node, tail.getSealIndex(), "the log's head")
 	}
 	if current.coversSlots(tail.first) {
 		return nil

@@ -13,7 +13,7 @@ import (
 // Only the last slot, under its spare name, has to survive.
 func TestGapOfAnyLengthAndPositionIsReported(t *testing.T) {
 	t.Run("with head", func(t *testing.T) { testGapsAreReported(t) })
-	t.Run("without head", func(t *testing.T) { testGapsAreReported(t, GetHeadName(testNode)) })
+	t.Run("without head", func(t *testing.T) { testGapsAreReported(t, ListHeadNames(testNode)...) })
 }
 
 func testGapsAreReported(t *testing.T, absentNames ...string) {

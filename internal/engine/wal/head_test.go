@@ -86,6 +86,22 @@ func (f *forkedLog) requireAcknowledgedLog() {
 	}
 }
 
+// saveHeads returns a function that undoes the later updates of the existing replicas of the head.
+func (f *forkedLog) saveHeads() (restoreHeads func()) {
+	objects := map[string][]byte{}
+	for _, name := range ListHeadNames(testNode) {
+		if object, _, err := f.store.Get(f.t.Context(), name); err == nil {
+			objects[name] = object
+		}
+	}
+	return func() {
+		for name, object := range objects {
+			_, err := f.store.Put(f.t.Context(), name, object, objstore.Condition{})
+			require.NoError(f.t, err)
+		}
+	}
+}
+
 func deleteSlots(t *testing.T, store objstore.Store, first, end int) {
 	for index := first; index < end; index++ {
 		require.NoError(t, store.Delete(t.Context(), ListNames(testNode, uint64(index))))
@@ -166,14 +182,11 @@ func TestLostHeadLosesNoSlot(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		for _, laterCount := range []int{1, 3 * probeCount} {
 			runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
-				name := GetHeadName(testNode)
-				oldHead, _, err := f.store.Get(t.Context(), name)
-				require.NoError(t, err)
+				restoreHeads := f.saveHeads()
 				f.commitRecords(laterCount)
-				_, err = f.store.Put(t.Context(), name, oldHead, objstore.Condition{})
-				require.NoError(t, err)
+				restoreHeads()
 				if isDeleted {
-					require.NoError(t, f.store.Delete(t.Context(), []string{name}))
+					require.NoError(t, f.store.Delete(t.Context(), ListHeadNames(testNode)))
 				}
 				require.ErrorContains(t, f.original.Wait(t.Context(), Barrier{Stamp: f.original.Append(text("in doubt"))}), "has lost an update of log head")
 				end, err := Seal(t.Context(), f.store, testNode, 0)
@@ -190,7 +203,7 @@ func TestSealedHeadRejectsDelayedUpdate(t *testing.T) {
 	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
 		release := make(chan struct{})
 		f.originalStore.SetHook(func(_ context.Context, request memstore.Request) error {
-			if request.Name == GetHeadName(testNode) {
+			if slices.Contains(ListHeadNames(testNode), request.Name) {
 				<-release
 			}
 			return nil
@@ -238,12 +251,10 @@ func TestSlotThatReplacesSealIsNotAcknowledged(t *testing.T) {
 // This test is expected to fail: it passes while its bug shows. See journal/bug-store-faults-that-no-client-sees.md.
 func TestKnownBugLossOfLastSlotsWithTheirHeadUpdateIsSilent(t *testing.T) {
 	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
-		oldHead, _, err := f.store.Get(t.Context(), GetHeadName(testNode))
-		require.NoError(t, err)
+		restoreHeads := f.saveHeads()
 		f.commitRecords(1)
 		deleteSlots(t, f.store, 2, 3)
-		_, err = f.store.Put(t.Context(), GetHeadName(testNode), oldHead, objstore.Condition{})
-		require.NoError(t, err)
+		restoreHeads()
 		end, err := Seal(t.Context(), f.store, testNode, 0)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, end, "3 slots were acknowledged")

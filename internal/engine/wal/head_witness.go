@@ -17,18 +17,25 @@ type HeadWitness struct {
 
 // WaitForRateLimit allows as many checks as slots.
 func (w *HeadWitness) WaitForRateLimit() {
-	w.Log.mu.Lock()
-	interval := w.Log.pacer.Shortest
-	w.Log.mu.Unlock()
-	time.Sleep(interval - time.Since(w.checkedAt))
+	time.Sleep(w.Log.getShortestInterval() - time.Since(w.checkedAt))
 }
 
-// Confirm reports whether the head is unsealed, current, and ends at a slot of this process.
+// Confirm reports whether two replicas of the head are unsealed, current, and end at a slot of this process.
 func (w *HeadWitness) Confirm(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, headCheckTimeout)
 	defer cancel()
 	w.checkedAt = time.Now()
-	durableCount := w.Log.GetDurableSlot()
-	current, err := readHead(ctx, w.Log.store, w.Log.node)
-	return err == nil && current.coversSlots(durableCount) && !current.IsSealed && w.Log.hasWrittenHead(current.head)
+	majority, durableCount := w.Log.getHeadMajority()
+	results := make(chan bool, len(majority))
+	for _, index := range majority {
+		go func() {
+			current, err := readHeadReplica(ctx, w.Log.store, getHeadName(w.Log.node, index))
+			results <- err == nil && current.coversSlots(durableCount) && !current.IsSealed && w.Log.hasWrittenHead(current.head)
+		}()
+	}
+	isConfirmed := true
+	for range majority {
+		isConfirmed = <-results && isConfirmed
+	}
+	return isConfirmed
 }

@@ -85,6 +85,8 @@ type Log struct {
 	isRequested  bool // the open slot must be written
 	// headStartedAt is the start of the running update of the head, or zero.
 	headStartedAt time.Time
+	// headMajority has stored the last update of the head that took effect.
+	headMajority headMajority
 	// recentHeads holds the last updates that have started, each at its SlotCount modulo the length.
 	recentHeads [2 * window]head
 	pacer       pacer
@@ -94,6 +96,7 @@ type Log struct {
 // NewLog returns the log of node, which must be a new node ID.
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
 	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1), slotStored: make(chan struct{}, 1)}
+	log.headMajority = headMajority{0, 1}
 	log.SetPace(Pace{slotInterval, slotInterval})
 	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
@@ -105,6 +108,12 @@ func (l *Log) SetPace(pace Pace) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pacer.Pace = pace
+}
+
+func (l *Log) getShortestInterval() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pacer.Shortest
 }
 
 // newOpenSlot takes an empty buffer for the slot's data.
@@ -338,42 +347,13 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, fail func(error)
 	wakeup.Send(l.slotStored)
 }
 
-// runHeadUpdates makes stored slots durable, until it fails. One update covers all that were stored during the previous one.
-func (l *Log) runHeadUpdates(ctx context.Context) (err error) {
-	var current storedHead
-	for {
-		select {
-		case <-l.slotStored:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		last, next := l.startHeadUpdate()
-		if last == nil {
-			continue
-		}
-		switch current, err = replaceHead(ctx, l.store, l.node, current, next); {
-		case err != nil:
-			return err
-		case current.head == next:
-			l.markDurable(last)
-		case current.IsSealed:
-			return fmt.Errorf("write log head %s: %w", GetHeadName(l.node), ErrFenced)
-		case current.SlotCount < l.GetDurableSlot():
-			return fmt.Errorf("object storage has lost an update of log head %s: it counts %d of %d durable slots",
-				GetHeadName(l.node), current.SlotCount, l.GetDurableSlot())
-		default:
-			return fmt.Errorf("the log is at slot %d, but its head %s is at slot %d: %w", l.GetDurableSlot(), GetHeadName(l.node), current.SlotCount, ErrReverted)
-		}
-	}
-}
-
 // countStoredSlots counts the pending slots that are stored together with all earlier ones. It requires l.mu.
 func (l *Log) countStoredSlots() int {
 	return slices.IndexFunc(l.pending, func(slot *pendingSlot) bool { return !slot.isStored })
 }
 
 // startHeadUpdate returns the last slot that the next head can count, or nil, and that head.
-func (l *Log) startHeadUpdate() (*pendingSlot, head) {
+func (l *Log) startHeadUpdate(previous logPosition) (*pendingSlot, head) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	count := l.countStoredSlots()
@@ -382,9 +362,16 @@ func (l *Log) startHeadUpdate() (*pendingSlot, head) {
 	}
 	l.headStartedAt = time.Now()
 	last := l.pending[count-1]
-	next := head{SlotCount: last.index + 1, LastChecksum: layout.GetChecksum(last.data)}
+	next := head{logPosition: logPosition{last.index + 1, layout.GetChecksum(last.data)}, Previous: previous}
 	l.recentHeads[next.SlotCount%uint64(len(l.recentHeads))] = next
 	return last, next
+}
+
+// getHeadMajority returns two replicas that have counted the durableCount durable slots.
+func (l *Log) getHeadMajority() (majority headMajority, durableCount uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.headMajority, l.GetDurableSlot()
 }
 
 // hasWrittenHead reports whether stored is one of this process's recent updates of the head.
@@ -395,13 +382,13 @@ func (l *Log) hasWrittenHead(stored head) bool {
 }
 
 // markDurable finishes the pending slots up to last, unless Run has failed them.
-func (l *Log) markDurable(last *pendingSlot) {
+func (l *Log) markDurable(last *pendingSlot, majority headMajority) {
 	l.mu.Lock()
 	if l.err != nil {
 		l.mu.Unlock()
 		return
 	}
-	l.headStartedAt = time.Time{}
+	l.headStartedAt, l.headMajority = time.Time{}, majority
 	l.durableClock.Store(last.clock)
 	l.durableSlot.Store(last.index + 1)
 	count := slices.Index(l.pending, last) + 1

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestPutRateOfLargeClustersIsBounded(t *testing.T) {
 		runLogTest(t, memstore.Options{Seed: 1}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
 			var headPutCount atomic.Int64
 			store.SetHook(func(_ context.Context, request memstore.Request) error {
-				if request.Name == GetHeadName(testNode) && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+				if slices.Contains(ListHeadNames(testNode), request.Name) && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
 					headPutCount.Add(1)
 				}
 				return nil

@@ -16,26 +16,35 @@ const probeCount = 2 * window
 // Seal fences the log of node and returns its end (I2). The node must be marked as sealing first, and every slot below
 // first must have been durable. The seals stop the writer, with which an update of the head could otherwise race forever.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
-	var current storedHead
+	var replicas headReplicas
 	var tail logTail
+	names := ListHeadNames(node)
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		current, err = readHead(groupCtx, store, node)
-		return err
-	})
+	for index, name := range names {
+		group.Go(func() (err error) {
+			replicas[index], err = readHeadReplica(groupCtx, store, name)
+			for index > 0 && err == nil && !replicas[index].IsSealed {
+				sealed := replicas[index].head
+				sealed.IsSealed = true
+				replicas[index], err = replaceHead(groupCtx, store, name, replicas[index], sealed)
+			}
+			return err
+		})
+	}
 	group.Go(func() (err error) {
 		tail, err = sealSlots(groupCtx, store, node, first)
 		return err
 	})
-	if err = group.Wait(); err == nil && current.SlotCount < tail.first {
-		current, err = readHead(ctx, store, node) // A live writer has advanced meanwhile.
+	if err = group.Wait(); err == nil && replicas.resolveHead().SlotCount < tail.first {
+		replicas[0], err = readHeadReplica(ctx, store, names[0]) // A live writer has advanced meanwhile.
 	}
-	for err == nil && !current.IsSealed {
+	for err == nil && !replicas[0].IsSealed {
+		current := replicas.resolveHead()
 		if err = checkSealedTail(ctx, store, node, current, tail); err == nil {
-			current, err = replaceHead(ctx, store, node, current, tail.newSealedHead(current.head))
+			replicas[0], err = replaceHead(ctx, store, names[0], replicas[0], tail.newSealedHead(current.logPosition))
 		}
 	}
-	return current.SlotCount, err
+	return replicas[0].SlotCount, err
 }
 
 // logTail holds the slots from first up to the lowest seal. Every slot below first was durable.
@@ -47,19 +56,18 @@ type logTail struct {
 func (t logTail) getSealIndex() uint64 { return t.first + uint64(len(t.slots)) }
 
 // newSealedHead extends current by the slots that continue it. They may be acknowledged, if storage has lost an update of the head.
-func (t logTail) newSealedHead(current head) head {
+func (t logTail) newSealedHead(current logPosition) head {
 	if current.SlotCount < t.first {
-		return head{SlotCount: t.getSealIndex(), IsSealed: true}
+		return head{logPosition: logPosition{SlotCount: t.getSealIndex()}, IsSealed: true}
 	}
 	for _, versions := range t.slots[current.SlotCount-t.first:] {
 		next := versions.findVersion(func(slot *Slot) bool { return slot.canFollow(current.LastChecksum) })
 		if next == nil {
 			break
 		}
-		current = head{SlotCount: next.Index + 1, LastChecksum: next.checksum}
+		current = logPosition{SlotCount: next.Index + 1, LastChecksum: next.checksum}
 	}
-	current.IsSealed = true
-	return current
+	return head{logPosition: current, IsSealed: true}
 }
 
 // sealSlots writes seals until it knows the lowest.

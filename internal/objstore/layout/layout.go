@@ -19,7 +19,7 @@ type Kind string
 // Object families.
 const (
 	Slot       Kind = "log"
-	Head       Kind = "head"
+	Head       Kind = placement.ReplicaSegment
 	File       Kind = "file"
 	Checkpoint Kind = "checkpoint"
 )
@@ -29,7 +29,11 @@ const prefixCount = 64
 
 // Name returns the object name, for example "3f/log/12/907".
 func (k Kind) Name(node, sequence uint64) string {
-	return fmt.Sprintf("%02x/%s/%d/%d", (node*23+sequence)%prefixCount, k, node, sequence)
+	stride := uint64(1)
+	if k == Head {
+		stride = prefixCount / 3 // Adjacent prefixes are likely to share a request limit.
+	}
+	return fmt.Sprintf("%02x/%s/%d/%d", (node*23+stride*sequence)%prefixCount, k, node, sequence)
 }
 
 // ListPrefixes returns the prefixes that together cover every object of the family.
