@@ -361,3 +361,11 @@ func TestKnownBugPrintedGroupedJoinWithWholeRowFailsOnPostgres(t *testing.T) {
 		"SELECT set_config('search_path', '', false)")
 	assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0])
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-expanded-row-is-ambiguous.md.
+func TestKnownBugPrintedExpansionOfRowIsAmbiguous(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW listing AS SELECT (shows).* FROM shows",
+		"ALTER TABLE shows RENAME title TO old_title", "ALTER TABLE shows ADD title text", "SELECT set_config('search_path', '', false)")
+	printed := session.mustRun(t, "SELECT pg_get_viewdef('public.listing'::regclass)")[0]
+	assert.Equal(t, "error 42702", session.run("CREATE VIEW public.restored AS "+printed, "")[0])
+}
