@@ -131,3 +131,29 @@ func TestKnownBugKeyShareOvertakesWaitingDelete(t *testing.T) {
 		require.NoError(t, deletion.wait(t))
 	})
 }
+
+// See journal/bug-idle-key-share-holder-hides-deadlock.md.
+func TestKnownBugIdleKeyShareHolderDelaysDeadlockDetection(t *testing.T) {
+	const keyShare, lock = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE", "SELECT FROM counters WHERE id = 2 FOR UPDATE"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		deleter := s.openSession("BEGIN", lock)
+		idleHolder, waitingHolder := s.openSession("BEGIN", keyShare), s.openSession("BEGIN", keyShare)
+		deletion := deleter.startScript("DELETE FROM counters WHERE id = 1")
+		deletion.requireBlocked(t)
+		deadlockedRequest := waitingHolder.startScript(lock)
+		time.Sleep(10 * time.Second)
+		deadlockedRequest.requireBlocked(t)
+		idleHolder.requireRows("COMMIT")
+		require.Equal(t, "40001", getSQLState(deadlockedRequest.wait(t)))
+		require.NoError(t, deletion.wait(t))
+	})
+}
+
+// See journal/bug-syntax-error-in-failed-transaction.md.
+func TestKnownBugFailedTransactionReportsNoSyntaxError(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		session := s.openSession("BEGIN")
+		session.requireSQLState("22012", "SELECT 1 / 0")
+		session.requireSQLState("25P02", "SELECT (")
+	})
+}
