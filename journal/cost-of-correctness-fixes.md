@@ -1,12 +1,16 @@
 # Cost of the correctness fixes
 
-`e172df4` precedes the fixes, and `84e0eae` has most of them. Later fixes are not measured. At 40,000 requests/s, the median request
-takes 7 ms longer and a request costs 7% more CPU. The hot row and the longest gap of a failover are no worse.
+Two series compare a commit with `e172df4`, which precedes the fixes. Fixes after `7263d9d` are not measured.
+
+- `7263d9d` has the [second storage round of a commit](bug-log-has-no-head-object.md). Median and p99 latency of the on-sale more than double, and a request costs 7 to 12% more CPU.
+  With the same 4,000 connections, the hot row loses 46% of its rate. The longest gap of a failover is no worse.
+- `84e0eae` precedes that round. At 40,000 requests/s, the median request takes 7 ms longer and a request costs 7% more CPU.
+  The hot row and the longest gap of a failover are no worse.
 
 ## Method
 
 A 32-core AMD EPYC virtual machine on a shared host ran nothing else; Go 1.26.8. The commits ran in turn, `e172df4` first, three times
-each, without a warm-up and with their own defaults. So `e172df4` had witnesses, and `84e0eae` had none.
+each, without a warm-up and with their own defaults. So `e172df4` had witnesses, and the later commits had none.
 Two sequences ran at the same time on the same disk. Under `taskset -c 0-15`:
 
     scripts/run-spike --rate 30000 --lead 5s --ramp 60s --duration 30s --tail 1s
@@ -18,7 +22,55 @@ Under `taskset -c 16-31`:
     scripts/run-benchmark spate --max-nodes 4 --node-cores 2 --controller-flag=--balance=false -- hotrow --duration 30s --connections 4000 --span
     go test -tags faults ./internal/e2e -run TestMeasureOutages -v -measure-count 1
 
-## Results
+## Results of `7263d9d`
+
+A cell lists every run in order. All 30 workload runs passed their checkers. In the spike, steady and hot-row runs, every request
+completed without a client's retry, and no node was sealed under load.
+
+| | `e172df4` | `7263d9d` |
+|---|---|---|
+| **Spike to 30,000/s** | | |
+| p50, ms | 24.5, 27.0, 26.1 | 56.6, 57.5, 56.5 |
+| p99, ms | 45.8, 47.6, 44.7 | 98.5, 104.2, 101.6 |
+| Worst 5 s p99 of any class, ms | 142, 63, 56 | 117, 166, 179 |
+| Worst p99 in the second after a hot shift, ms | 91, 78, 81 | 165, 169, 181 |
+| Longest time after a hot shift until the show's p99 is below 100 ms, ms | 0, 0, 0 | 110, 4,790, 120 |
+| CPU per request, µs | 137, 145, 136 | 151, 153, 158 |
+| Node-seconds | 380, 380, 380 | 380, 384, 410 |
+| **Steady 40,000/s** | | |
+| CPU per request, µs | 102.1, 101.5, 96.4 | 113.5, 108.1, 105.0 |
+| p50, ms | 28.9, 28.8, 26.0 | 194.1, 76.6, 63.1 |
+| p99, ms | 48.0, 47.4, 43.9 | 541.1, 141.7, 112.2 |
+| Worst 5 s p99 of any class, ms | 56.1, 56.5, 50.5 | 566.2, 162.6, 132.1 |
+| **Hot row** | | |
+| Decrements per second on one node | 89,636, 90,179, 91,718 | 48,881, 48,786, 50,580 |
+| p50, ms | 43.6, 43.7, 43.1 | 81.1, 80.5, 78.4 |
+| CPU per decrement, µs | 37.6, 40.8, 39.5 | 48.9, 49.7, 44.6 |
+| Decrements per second with `--span` | 62,486, 57,782, 59,007 | 40,257, 38,754, 40,897 |
+| p50 then, ms | 63.4, 68.5, 67.0 | 98.0, 102.3, 96.2 |
+| CPU per decrement then, µs | 74.6, 82.2, 77.6 | 96.9, 103.3, 94.2 |
+| **Gaps of 128 probed partitions, ms** | | |
+| Owner killed, longest | 829, 433, 548 | 435, 557, 561 |
+| Owner killed, median | 60, 59, 51 | 158, 127, 176 |
+| Owner paused, longest | 1,049, 1,180, 835 | 933, 884, 889 |
+| Owner paused, median | 67, 62, 145 | 122, 223, 125 |
+| Storage replica killed, longest | 81, 60, 86 | 107, 135, 107 |
+| Active controller killed, longest | 53, 48, 44 | 99, 96, 98 |
+| No fault, longest | 52, 45, 54 | 94, 96, 100 |
+| **CPU time that the host withheld, s** | 1, 1, 1 | 1, 1, 1 |
+
+### Interpretation
+
+- Every figure is worse without an overlap of the ranges, except the spike's worst window and node-seconds, the longest gap after an owner fails,
+  and the median gap after a pause. No run isolates one fix.
+- The first steady run has a p99 of 541 ms, and withheld CPU time does not explain it. The generator's default number of connections allows 60 ms per request,
+  and latency includes the wait for a connection. That wait is the probable cause, and may be part of all three runs. No run with more connections has confirmed it.
+- The hot row is a closed loop, so its rate falls as latency rises. The servers use about 2.4 cores on it instead of 3.6, so this is probably not their capacity.
+  More connections were not tried. The median CPU per decrement rose by 24%, and by 25% with `--span`; the cause is not known.
+- The spike's ordinary p99 is about 100 ms, which is also the threshold for the recovery from a hot shift. So the 4,790 ms need not be a stall: the p99 in that shift's first second was 154 ms.
+- The third spike of `7263d9d` added a fifth node, and the others stayed on four. The spike to 100,000/s was not repeated.
+
+## Results of `84e0eae`
 
 A cell lists every run in order. All 30 workload runs passed their checkers. In the spike, steady and hot-row runs, every request
 completed and no node was sealed under load.
@@ -52,7 +104,7 @@ completed and no node was sealed under load.
 | No fault, longest | 63, 50, 44 | 43, 45, 60 |
 | **CPU time that the host withheld, s** | 72, 100, 5 | 55, 1, 1 |
 
-## Interpretation
+### Interpretation
 
 - The ranges do not overlap for the spike's p50, every figure at 40,000/s, and the median gap after a pause. These count as costs.
 - The probable cause of the higher p50 is that [reads wait for a log slot](bug-k5-stale-reads-through-witnesses.md). No run isolates
