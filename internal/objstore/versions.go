@@ -24,10 +24,13 @@ type versionCleanup struct {
 	isRunning atomic.Bool
 }
 
+// isUniqueVersion is false for the ID that every PUT gets while versioning is off or suspended.
+func isUniqueVersion(versionID string) bool { return versionID != "" && versionID != "null" }
+
 // countVersionedPut implements Condition.DiscardsReplaced, after a PUT of name has returned versionID. Only a listing finds
 // every version, since a cancelled hedge or a PUT whose response is lost creates one with an unknown ID.
 func (s *S3) countVersionedPut(name, versionID string) {
-	if versionID == "" || versionID == "null" { // Versioning is off or suspended.
+	if !isUniqueVersion(versionID) {
 		return
 	}
 	entry, _ := s.versionCleanups.LoadOrStore(name, &versionCleanup{})
@@ -64,7 +67,7 @@ func (s *S3) deleteNoncurrentVersions(ctx context.Context, name string) error {
 	}
 	var noncurrent []objectIdentifier
 	for _, version := range page.Version {
-		if version.Key == key && version.IsLatest == "false" && version.VersionID != "" {
+		if version.Key == key && version.IsLatest == "false" && isUniqueVersion(version.VersionID) {
 			noncurrent = append(noncurrent, version.objectIdentifier)
 		}
 	}

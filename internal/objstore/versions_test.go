@@ -27,6 +27,7 @@ func TestAllNoncurrentVersionsAndNoOthersAreDiscarded(t *testing.T) {
 			_, _ = io.WriteString(w, `<ListVersionsResult>
 				<Version><Key>`+key+`</Key><VersionId>current</VersionId><IsLatest>true</IsLatest></Version>
 				<Version><Key>`+key+`</Key><VersionId>lost-response</VersionId><IsLatest>false</IsLatest></Version>
+				<Version><Key>`+key+`</Key><VersionId>null</VersionId><IsLatest>false</IsLatest></Version>
 				<Version><Key>`+key+`</Key><VersionId>unmarked</VersionId></Version>
 				<Version><Key>`+key+`</Key><IsLatest>false</IsLatest></Version>
 				<Version><Key>`+key+`-probe</Key><VersionId>other-key</VersionId><IsLatest>false</IsLatest></Version>
