@@ -39,7 +39,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 		RunE: func(command *cobra.Command, _ []string) error { return c.output.finish(c.run(command)) },
 	}
 	flags := command.Flags()
-	c.register(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 60 ms per request)")
+	c.register(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 120 ms per request)")
 	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load (create and fill), run, check, report (the last run's figures, merged over its shards)")
 	flags.StringVar(&c.config.HistoryDirectory, "history", defaultHistoryDirectory, "directory of the recorded history")
 

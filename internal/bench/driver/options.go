@@ -15,7 +15,7 @@ type Options struct {
 	// IsClosedLoop makes each connection send its next request as soon as the last one ends, for
 	// the profile's duration. It measures capacity, not latency under a given load.
 	IsClosedLoop bool `json:"closed_loop"`
-	// ConnectionCount defaults to what this shard's peak rate needs at 60 ms per request.
+	// ConnectionCount defaults to what this shard's peak rate needs at 120 ms per request.
 	ConnectionCount int `json:"connection_count"`
 	// ThreadCount, if positive, is the process's GOMAXPROCS during the run. Idle threads spin, so
 	// too many of them double the CPU time per request.
@@ -76,7 +76,7 @@ func (o Options) Resolve() (Options, error) {
 		return o, fmt.Errorf("connection_count=%d timeout=%v queue_timeout=%v: none may be negative", o.ConnectionCount, o.Timeout, o.QueueTimeout)
 	}
 	if o.ConnectionCount == 0 {
-		const secondsPerRequest, spareCount = 0.06, 32
+		const secondsPerRequest, spareCount = 0.12, 32
 		o.ConnectionCount = int(o.Profile.PeakRate/float64(o.ShardCount)*secondsPerRequest) + spareCount
 	}
 	if o.Timeout == 0 {
