@@ -64,11 +64,23 @@ completed without a client's retry, and no node was sealed under load.
 - Every figure is worse without an overlap of the ranges, except the spike's worst window and node-seconds, the longest gap after an owner fails,
   and the median gap after a pause. No run isolates one fix.
 - The first steady run has a p99 of 541 ms, and withheld CPU time does not explain it. The generator's default number of connections allows 60 ms per request,
-  and latency includes the wait for a connection. That wait is the probable cause, and may be part of all three runs. No run with more connections has confirmed it.
+  and latency includes the wait for a connection. That wait is the probable cause, and may be part of all three runs. The runs below, with more connections, support that.
 - The hot row is a closed loop, so its rate falls as latency rises. The servers use about 2.4 cores on it instead of 3.6, so this is probably not their capacity.
   More connections were not tried. The median CPU per decrement rose by 24%, and by 25% with `--span`; the cause is not known.
 - The spike's ordinary p99 is about 100 ms, which is also the threshold for the recovery from a hot shift. So the 4,790 ms need not be a stall: the p99 in that shift's first second was 154 ms.
 - The third spike of `7263d9d` added a fifth node, and the others stayed on four. The spike to 100,000/s was not repeated.
+
+### With enough connections
+
+`2ec5b84` doubled the generator's default. The steady command then ran alone, with `--connections 4832` for both commits, in turn. Every run passed its checker.
+
+| Steady 40,000/s | `e172df4` | `2ec5b84` |
+|---|---|---|
+| p50, ms | 32.2, 31.0, 32.5 | 60.9, 61.3, 61.6 |
+| p99, ms | 65.0, 50.2, 52.2 | 107.3, 107.9, 110.5 |
+| p50 of a hold, ms | 33.8, 33.2, 33.5 | 72.1, 72.5, 72.5 |
+| p50 of a seat map, ms | 24.9, 22.3, 28.1 | 41.0, 41.2, 41.3 |
+| CPU per request, µs | 108.4, 106.0, 110.2 | 116.2, 117.8, 119.5 |
 
 ## Results of `84e0eae`
 
