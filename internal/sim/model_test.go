@@ -173,7 +173,7 @@ func TestTransactionsMatchMap(t *testing.T) {
 						m.txn, m.rows, m.savepoints = txn, maps.Clone(committed), nil
 						for range m.random.IntN(40) {
 							err := operations[m.random.IntN(len(operations))]()
-							if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Move {
+							if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Reason == kv.NewOwner {
 								movedCount++
 								require.LessOrEqual(t, movedCount, 3, "the controller rebalances the 3 new partitions")
 								return err
