@@ -73,7 +73,9 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 	elected.ControllerAddress = p.Address
 	elected.ControllerId = writer.GetControllerID()
 	view, err = writer.Commit(ctx, elected)
-	if err != nil {
+	if errors.Is(err, cluster.ErrDeposed) { // An update within failedTerm is no reason to give up, unlike a new term.
+		return p.runAsLeader(ctx, failedTerm)
+	} else if err != nil {
 		return err
 	}
 	p.witness.RenewLease(view.Term, leaseStart)

@@ -8,6 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+	"spate/internal/objstore"
+	"spate/internal/objstore/memstore"
 )
 
 func (s *scenario) getStandby() *Process {
@@ -167,6 +171,23 @@ func TestControllerWithoutStandbyAndProxiesYields(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.Equal(t, term+1, s.getView().Term)
 		require.Zero(t, s.getView().Counters.GetSeals())
+	})
+}
+
+func TestUpdateByOldControllerDoesNotDelayTakeover(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		standby, proxy := s.getStandby(), s.StartProxy()
+		time.Sleep(time.Second)
+		term := s.getView().Term
+		election := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p == standby && request.Name == cluster.RootName && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect
+		})
+		s.setFirewall([]*Process{s.getActiveController()}, []*Process{standby, proxy.Process}, true)
+		election.waitForHit(standby)
+		s.move(encodeRoute(0), s.nodes[1])
+		election.release()
+		time.Sleep(time.Second)
+		require.Equal(t, term+1, s.getView().Term)
 	})
 }
 
