@@ -26,9 +26,15 @@ type faultRun struct {
 	allNodes   []int
 }
 
-func startFaultRun(t *testing.T, seed uint64, nodeCount int) *faultRun {
+// A node writes a checkpoint when its journal has grown by one segment.
+const (
+	smallSegmentBytes = 128 << 10
+	largeSegmentBytes = 1 << 30
+)
+
+func startFaultRun(t *testing.T, seed uint64, nodeCount int, segmentBytes int64) *faultRun {
 	cluster := s3servertest.NewCluster(t, nodeCount, func(config *s3server.Config) {
-		config.SegmentBytes, config.MaxLatency = 128<<10, 2*time.Millisecond
+		config.SegmentBytes, config.MaxLatency = segmentBytes, 2*time.Millisecond
 		config.Faults = s3server.Faults{SlowDownProbability: 0.002, ConflictProbability: 0.002, LostReplyProbability: 0.002}
 	})
 	r := &faultRun{Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, 0))}
@@ -113,7 +119,7 @@ func (r *faultRun) runFaults(roundCount int) {
 }
 
 func checkRandomFaults(t *testing.T, seed uint64, nodeCount, roundCount int) {
-	run := startFaultRun(t, seed, nodeCount)
+	run := startFaultRun(t, seed, nodeCount, smallSegmentBytes)
 	run.runFaults(roundCount)
 	require.Empty(t, run.history.finish(run.OpenClient()), "seed %d", seed)
 	run.WaitUntilRebuilt()
@@ -126,8 +132,8 @@ func TestLinearizableUnderRandomFaults(t *testing.T) {
 }
 
 // Writes to a name stop when its generation ends, so most final reads depend on durability alone.
-func findViolationsAfterPowerLoss(t *testing.T, skipsSync bool) []string {
-	run := startFaultRun(t, 2, 3)
+func findViolationsAfterPowerLoss(t *testing.T, skipsSync bool, segmentBytes int64) []string {
+	run := startFaultRun(t, 2, 3, segmentBytes)
 	for _, disk := range run.Disks {
 		disk.SkipsSync.Store(skipsSync)
 	}
@@ -143,10 +149,12 @@ func findViolationsAfterPowerLoss(t *testing.T, skipsSync bool) []string {
 
 func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	t.Parallel()
-	require.Empty(t, findViolationsAfterPowerLoss(t, false))
+	require.Empty(t, findViolationsAfterPowerLoss(t, false, smallSegmentBytes))
+	require.Empty(t, findViolationsAfterPowerLoss(t, false, largeSegmentBytes))
 }
 
+// No checkpoint may be written without its fsync: a store that has lost two of three refuses every read.
 func TestCheckerDetectsMissingFsync(t *testing.T) {
 	t.Parallel()
-	require.NotEmpty(t, findViolationsAfterPowerLoss(t, true))
+	require.NotEmpty(t, findViolationsAfterPowerLoss(t, true, largeSegmentBytes))
 }
