@@ -9,5 +9,4 @@ test in `internal/sql/known_bugs_test.go` that asserts both Spate's answer and P
 | `GROUP BY` accepts a whole row whose columns are all grouped; PostgreSQL gives `42803` | A whole row is bound as a row of its columns. The value is unique in its group. No fix was tried. |
 | A statement succeeds, with valid keys, where PostgreSQL gives `23503` between two referential actions on one row | The checks of the rows that an action changes follow the later actions. No fix was tried. |
 | A volatile output runs once per row of a set that has rows | PostgreSQL calls it once more, and discards the value. Following that would repeat the side effects of working queries. |
-| `FOR UPDATE` returns a row that a routine in its select list then changes | PostgreSQL evaluates the outputs before it locks, and omits the row. In that order, `SELECT process(id) ... LIMIT 1 FOR UPDATE` would process every row, without its lock. |
-| `FOR UPDATE` in the `FROM` clause of an `UPDATE` returns rows that this `UPDATE` changes | PostgreSQL omits those that its plan has already changed, so its result depends on the join method. Omitting written rows made Spate's result depend on its batch boundaries. |
+| `FOR UPDATE` in the `FROM` clause of an `UPDATE` returns rows that this `UPDATE` changes | PostgreSQL omits those that its plan has already changed, so its result depends on the join method. Spate gives that of PostgreSQL's hash join, as the test shows. Omitting written rows made Spate's result depend on its batch boundaries. |

@@ -43,16 +43,15 @@ func TestKnownBugVolatileOutputIsNotCalledAfterLastRowOfSet(t *testing.T) {
 	assertKnownDifference(t, "2", "3", "CREATE SEQUENCE numbers", "SELECT nextval('numbers'), generate_series(1, 1)", "SELECT nextval('numbers')")
 }
 
-func TestKnownBugLockReturnsRowChangedByItsOutput(t *testing.T) {
-	assertKnownDifference(t, "1", "0", "CREATE TABLE seats AS SELECT 1 AS id",
-		"CREATE FUNCTION delete_seat() RETURNS bool LANGUAGE sql AS 'DELETE FROM seats RETURNING true'",
-		"SELECT count(*) FROM (SELECT delete_seat() FROM seats FOR UPDATE) s")
-}
-
+// The result of PostgreSQL depends on its join method. Spate's is that of a hash join.
 func TestKnownBugLockReturnsRowChangedByEnclosingUpdate(t *testing.T) {
-	assertKnownDifference(t, "2", "1", "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT generate_series(1, 1000), 0", "ANALYZE seats",
+	statements := []string{
+		"CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT generate_series(1, 1000), 0", "ANALYZE seats",
 		"UPDATE seats SET price = 1 FROM (SELECT * FROM seats WHERE id <= 2 FOR UPDATE) previous WHERE seats.id = previous.id + 1",
-		"SELECT sum(price) FROM seats")
+		"SELECT sum(price) FROM seats",
+	}
+	assertKnownDifference(t, "2", "1", statements...)
+	assertKnownDifference(t, "2", "2", append([]string{"SELECT set_config('enable_nestloop', 'off', false)"}, statements...)...)
 }
 
 // See journal/bug-parse-ignores-cancellation.md.

@@ -149,6 +149,18 @@ func (n *fromNode) getJoinInputs(source *tableSource, rechecks []*expression) sl
 	})...)
 }
 
+// precomputeLockedValues moves the outputs with side effects before the test for changed rows, if a routine may write.
+func (c *compiler) precomputeLockedValues(q *query) {
+	if q.locks == nil || !c.callsVolatileRoutine {
+		return
+	}
+	for index := range q.columns {
+		if value := q.columns[index].value; value.hasSideEffects() {
+			c.precompute(q, value, &q.lockedValues)
+		}
+	}
+}
+
 // planUnchangedRows is planLockedRows for a SELECT. As in PostgreSQL, it omits the rows that a WITH query or a routine has changed.
 func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs slotSet) *plan {
 	locks := filterItems(q.locks, func(lock *rowLock) bool { return lock.followsChange || c.callsVolatileRoutine })
@@ -158,9 +170,9 @@ func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs s
 	var outputs []*expression
 	if c.callsVolatileRoutine {
 		outputs = filterItems(getValues(q.columns), (*expression).hasSideEffects)
-		request.needed = request.needed.union(getInputs(outputs...))
+		request.needed = request.needed.union(getInputs(outputs...), getAssignmentInputs(q.lockedValues))
 	}
-	result := c.planLockedRows(q, request, sortInputs)
+	result := c.planAssignments(c.planLockedRows(q, request, sortInputs), q.lockedValues)
 	if input := result; c.callsVolatileRoutine {
 		result = input.wrap("", func(next step) step {
 			return c.build(input, newRoutineChangeFilter(locks, c.newDiscardingStep(outputs), next))

@@ -327,7 +327,7 @@ func (q *query) acceptsOuterConditions() bool {
 // the conjuncts of request. Where it is valid, those that an index can use also apply inside q. So do all others if q is
 // volatile, so that it locks no row and calls no function for a row that they reject. As in PostgreSQL, subplans then stay outside.
 func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots slotSet, request planRequest) *plan {
-	computed := getAssignedSlots(slices.Concat(q.groupValues, q.sortValues))
+	computed := getAssignedSlots(slices.Concat(q.groupValues, q.sortValues, q.lockedValues))
 	substitutes := filterItems(assignments, func(a assignment) bool {
 		return q.acceptsOuterConditions() && !a.value.isVolatile() && !a.value.inputs.overlaps(computed) &&
 			(!q.isGrouped || slices.ContainsFunc(q.groupKeys, a.value.isEqual))

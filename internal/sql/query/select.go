@@ -35,6 +35,8 @@ type query struct {
 	hasOrderBy   bool
 	order        []sortKey
 	locks        []*rowLock
+	// lockedValues evaluates the outputs that can change a locked row, which is then omitted.
+	lockedValues []assignment
 	// limit and offset may be nil.
 	limit, offset *expression
 	withTies      bool
@@ -149,6 +151,7 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	}
 	s.bindLocking(q, statement.LockingClause)
 	s.precomputeSortKeys(q)
+	s.precomputeLockedValues(q)
 	if catalog.GetProjectedRelation(statement) == nil { // A printed view may group by the key of a projection.
 		for _, source := range s.tableSources[sourceCount:] {
 			source.isInSubquery = true
