@@ -1,17 +1,23 @@
 # strpos and replace matched case if only a later argument was citext
 
-Found by an independent tester (a model). `strpos($1, word)` missed rows. PostgreSQL ignores case there, and the documents
-promise `0A000`.
+Found by an independent tester (a model). `strpos($1, word)` missed rows. PostgreSQL ignores case there.
 
-**Cause.** The refusal looked only at the first argument.
+**Cause.** The refusal of the overloads for `citext` looked only at the first argument.
 
-**Fix.** It looks at the first argument that has a type, which decides the overload in PostgreSQL. Stored text is exempt, so
-that an existing check or index leaves its table writable.
+**Failed.** Refusing these calls too [broke existing routines](bug-upgraded-citext-routine-blocks-writes.md). Stored text was exempt,
+so views and checks still matched case, also new ones.
 
-**Cost.** Such queries, [where case can matter](bug-upgraded-citext-routine-blocks-writes.md), need a cast to `text`, or `lower`.
+**Fix.** A call whose first argument has no type ignores case, by the SQL definitions of PostgreSQL's extension. Printed definitions name
+the extension's schema. An index expression keeps its earlier results, so that its entries stay consistent, and queries read no index
+that can reach such a call.
 
-**Test.** `TestCaselessOverloadsAreRefused` in `internal/sql`.
+**Rejected.** Rebuilding these indexes needs a new catalog format, and can find duplicates.
 
-**Open.** Views, checks and indexes that earlier versions stored still match case. Ignoring case there would contradict their stored
-index entries and the rows that their checks have admitted, and a refusal would make their tables unwritable.
-`TestKnownBugOldViewMatchesCaseOfCitextArgument` in `internal/sql/ddl` shows it.
+**Cost.** Rows that a check has admitted can now violate it, and stored generated values keep their earlier results. If `citext` is
+installed, queries also ignore an index that calls one of these functions on an untyped literal and a `text` column.
+
+**Test.** `internal/sql/testdata/citext_arguments.sql`, with outcomes recorded from PostgreSQL, `TestQueryReadsNoIndexThatMatchesCaseOfCitextArgument`,
+`ddl.TestOldViewIgnoresCaseOfCitextArgument` and `ddl.TestPrintedCitextArguments`.
+
+**Open.** A unique index on such a call matches case. A routine that an index calls gets `0A000` for values whose case can matter.
+`TestKnownBugIndexMatchesCaseOfCitextArgument` shows both.

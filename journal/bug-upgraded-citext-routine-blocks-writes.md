@@ -4,11 +4,7 @@ Found by an independent tester (a model), as a regression of [refusing such call
 
 **Cause.** The refusal depended only on types, so it included calls whose result was right, and two for which PostgreSQL uses `text`.
 
-**Fix.** If only a later argument is `citext`, a call gets `0A000` only where PostgreSQL selects that overload and the case of its values
-can matter. For regular expressions and `translate` that test is conservative.
+**Fix.** Such a call now [ignores case](bug-citext-second-argument-matches-case.md). Within an index expression it gets `0A000`, only for
+values whose case can matter. For regular expressions and `translate` that test is conservative.
 
-**Rejected.** Implementing the overloads would change the results of routines under existing indexes.
-
-**Cost.** Such a call examines its text first, and can fail for some rows only.
-
-**Test.** `TestCaselessOverloadsAreRefused` in `internal/sql`.
+**Test.** `internal/sql/testdata/citext_arguments.sql`.

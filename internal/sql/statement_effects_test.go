@@ -317,20 +317,6 @@ func TestStableRoutineSeesNoRowOfItsCopy(t *testing.T) {
 	})
 }
 
-func TestCaselessOverloadsAreRefused(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word")
-	for _, call := range []string{"strpos(word, 'A')", "strpos('A', word)", "regexp_replace('A', word, '')", "replace('A', 'a', word)"} {
-		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call+" FROM words"), call)
-	}
-	requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT split_part($1, word, 1) FROM words", "A"), "parameter")
-	assert.Equal(t, []string{"0|0|A"}, c.mustRun(t, "SELECT strpos('A'::text, word), pg_catalog.strpos('A', word), translate('A', 'a', word) FROM words"))
-	assert.Equal(t, []string{"Hello a|Hello a|2|A|A"}, c.mustRun(t, `SELECT replace('Hello %', '%', word), replace('Hello NAME', 'NAME', word),
-		strpos('Ba', word), replace('A', word, 'x'::text), regexp_replace('A', word, 'x', 1) FROM words`), "case cannot matter, or PostgreSQL matches it")
-	for _, call := range []string{"regexp_split_to_table('bAb', word)", "translate('A', word, 'x')", "replace('Aaa', 'aa', word)"} {
-		requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT "+call+" FROM words"), call)
-	}
-}
-
 func TestCascadeByRowDoesNotRescanJunctionTable(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE users (id int PRIMARY KEY)", "INSERT INTO users SELECT generate_series(1, 300)",
 		"CREATE TABLE follows (follower int REFERENCES users ON UPDATE CASCADE, followee int REFERENCES users ON UPDATE CASCADE, PRIMARY KEY (follower, followee))",

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -31,18 +32,101 @@ func init() {
 // caselessFunctions have an overload in PostgreSQL that ignores case, and takes citext as the first two arguments.
 var caselessFunctions = strings.Fields("regexp_match regexp_matches regexp_replace regexp_split_to_array regexp_split_to_table replace split_part strpos translate")
 
-// RejectCaselessOverload returns function, the overload for text, unless PostgreSQL would prefer such an overload. None is implemented,
-// so a first argument of type citext gets 0A000. With only a later one, the result gives 0A000 for the values whose case can matter.
-func RejectCaselessOverload(function *Function, arguments []*types.Type) (*Function, error) {
-	name := function.Name
-	switch {
-	case !slices.Contains(caselessFunctions, name):
-		return function, nil
-	case arguments[0].Is(types.Citext):
-		return nil, newCaselessError(name)
-	case !selectsCaselessOverload(name, arguments):
-		return function, nil
+// HasCaselessOverload reports whether the extension citext defines a function called name that ignores case.
+func HasCaselessOverload(name string) bool { return slices.Contains(caselessFunctions, name) }
+
+// CheckCaselessOverload returns 0A000 for such a function with a first argument of type citext.
+func CheckCaselessOverload(name string, arguments []*types.Type) error {
+	if HasCaselessOverload(name) && arguments[0].Is(types.Citext) {
+		return newCaselessError(name)
 	}
+	return nil
+}
+
+// SelectsCaselessOverload reports whether a later argument selects such an overload, because the first has no type.
+func SelectsCaselessOverload(name string, arguments []*types.Type) bool {
+	if !HasCaselessOverload(name) || len(arguments) < 2 || !arguments[0].Is(types.Unknown) ||
+		name == "regexp_replace" && slices.ContainsFunc(arguments, (*types.Type).IsInteger) {
+		return false
+	} else if name != "replace" {
+		arguments = arguments[:2]
+	}
+	return slices.ContainsFunc(arguments, types.Citext.Is) &&
+		!slices.ContainsFunc(arguments, func(t *types.Type) bool { return !t.Is(types.Citext) && !t.Is(types.Unknown) })
+}
+
+// NewCaselessOverload takes the resolved overload for text. The result follows the SQL definition in PostgreSQL's extension,
+// which has the default collation.
+func NewCaselessOverload(function *Function) *Function {
+	caseless := *function
+	caseless.Name, caseless.Call2 = "citext "+function.Name, nil
+	switch function.Name {
+	case "strpos":
+		caseless.Call = func(session Session, values []value) (value, error) {
+			return function.Call(session, []value{mapCase(session, (*locale).convertToLower, values[0]), mapCase(session, (*locale).convertToLower, values[1])})
+		}
+	case "translate":
+		caseless.Call = func(session Session, values []value) (value, error) {
+			text, err := function.Call(session, []value{values[0], mapCase(session, (*locale).convertToLower, values[1]), values[2]})
+			if err != nil {
+				return null, err
+			}
+			return function.Call(session, []value{text, mapCase(session, (*locale).convertToUpper, values[1]), values[2]})
+		}
+	case "replace":
+		caseless.Call = func(session Session, values []value) (value, error) {
+			return replaceMatches(session, []value{values[0], quotePattern(values[1]), values[2], types.NewText("gi")})
+		}
+	case "split_part":
+		caseless.Call = func(session Session, values []value) (value, error) {
+			parts, err := splitAtMatches(session, []value{values[0], quotePattern(values[1]), types.NewText("i")})
+			if number := values[2].Int(); err == nil && number >= 1 && number <= int64(len(parts.Elements())) {
+				return parts.Elements()[number-1], nil
+			}
+			return null, err
+		}
+	default:
+		if function.CallSet != nil {
+			caseless.CallSet = func(session Session, values []value, emit func(row []value) error) error {
+				return function.CallSet(session, addCaselessFlag(function.Name, values), emit)
+			}
+		} else {
+			caseless.Call = func(session Session, values []value) (value, error) {
+				return function.Call(session, addCaselessFlag(function.Name, values))
+			}
+		}
+	}
+	return &caseless
+}
+
+func mapCase(session Session, convert func(*locale, string) string, text value) value {
+	return types.NewText(convert(getLocale(session), text.Text()))
+}
+
+var nonWordCharacter = regexp.MustCompile(`[^a-zA-Z_0-9]`)
+
+func quotePattern(text value) value {
+	return types.NewText(nonWordCharacter.ReplaceAllString(text.Text(), `\$0`))
+}
+
+// addCaselessFlag returns the arguments of the regular expression function called name with the flag i, unless they have the flag c.
+func addCaselessFlag(name string, values []value) []value {
+	index, flags := 2, ""
+	if name == "regexp_replace" {
+		index = 3
+	}
+	if index < len(values) {
+		flags = values[index].Text()
+	}
+	if !strings.Contains(flags, "c") {
+		flags += "i"
+	}
+	return append(values[:index:index], types.NewText(flags))
+}
+
+// RejectCaseDependentValues returns function, the overload for text, with 0A000 for the values whose case can matter.
+func RejectCaseDependentValues(function *Function) *Function {
+	name := function.Name
 	guarded := *function
 	guarded.Call2 = nil
 	if function.CallSet != nil {
@@ -52,7 +136,7 @@ func RejectCaselessOverload(function *Function, arguments []*types.Type) (*Funct
 			}
 			return function.CallSet(session, values, emit)
 		}
-		return &guarded, nil
+		return &guarded
 	}
 	guarded.Call = func(session Session, values []value) (value, error) {
 		if mayDependOnCase(name, values[0].Text(), values[1].Text()) {
@@ -60,17 +144,7 @@ func RejectCaselessOverload(function *Function, arguments []*types.Type) (*Funct
 		}
 		return function.Call(session, values)
 	}
-	return &guarded, nil
-}
-
-func selectsCaselessOverload(name string, arguments []*types.Type) bool {
-	if name == "regexp_replace" && slices.ContainsFunc(arguments, (*types.Type).IsInteger) {
-		return false
-	} else if name != "replace" {
-		arguments = arguments[:2]
-	}
-	return slices.ContainsFunc(arguments, types.Citext.Is) &&
-		!slices.ContainsFunc(arguments, func(t *types.Type) bool { return !t.Is(types.Citext) && !t.Is(types.Unknown) })
+	return &guarded
 }
 
 // mayDependOnCase reports whether the function called name can find other matches of pattern in text if it ignores case.

@@ -173,7 +173,8 @@ func (c *change) castLiterals(root *ast.Node, bindings *catalog.Bindings) error 
 		exempt = append(exempt, cast.Arg)
 	}
 	for _, call := range listNodes[*ast.FuncCall](root) {
-		if call.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX { // A constant may stand for a keyword, as in EXTRACT.
+		// A constant may stand for a keyword, as in EXTRACT. The caseless overloads of citext record theirs as text.
+		if call.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX || bindings.CitextOperators[call.Location] != nil {
 			exempt = append(exempt, call.Args...)
 		}
 	}

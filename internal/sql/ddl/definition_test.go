@@ -298,6 +298,28 @@ func testPrintedCitextJoins(t *testing.T, target runner) {
 	}
 }
 
+// testPrintedCitextArguments creates definitions in target, with an empty search path, that call a caseless overload.
+func testPrintedCitextArguments(t *testing.T, target runner) {
+	setup := []string{"CREATE EXTENSION citext", "CREATE TABLE words (word citext)", "SELECT set_config('search_path', '', false)"}
+	source := newTestSession(t, setup[:2]...)
+	source.mustRun(t, "ALTER TABLE words ADD CHECK (strpos('ABC', word) > 0)", "CREATE VIEW positions AS SELECT strpos('ABC', word), part FROM words, regexp_split_to_table('B', word) part", setup[2])
+	printed := source.mustRun(t, `SELECT 'ALTER TABLE public.words ADD ' || pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'
+		UNION ALL SELECT 'CREATE VIEW public.positions AS ' || definition FROM pg_views`)
+	for _, statement := range slices.Concat(setup, printed, []string{"INSERT INTO public.words VALUES ('b')"}) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	assert.Equal(t, []string{"2|", "2|"}, target.run("TABLE public.positions", ""))
+}
+
+func TestPrintedCitextArguments(t *testing.T) {
+	testPrintedCitextArguments(t, newTestSession(t))
+}
+
+func TestPrintedCitextArgumentsOnPostgres(t *testing.T) {
+	testPrintedCitextArguments(t, connectPostgres(t))
+}
+
 func TestPrintedCitextJoins(t *testing.T) {
 	testPrintedCitextJoins(t, newTestSession(t))
 }

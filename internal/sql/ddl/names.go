@@ -174,7 +174,9 @@ func (w *nameWriter) rewriteCalls() {
 			continue
 		}
 		if w.bindings.CitextOperators[call.Location] != nil {
-			call.Funcname = removeExtensionSchema(call.Funcname)
+			if call.Funcname = removeExtensionSchema(call.Funcname); builtin.HasCaselessOverload(getLastName(call.Funcname)) {
+				continue // pg_catalog has only the overload for text.
+			}
 		}
 		if slices.Contains(definedNames, getLastName(call.Funcname)) && len(call.Funcname) == 1 {
 			call.Funcname = newNameNodes("pg_catalog", getLastName(call.Funcname))

@@ -25,10 +25,9 @@ func TestOldViewGroupsByKeyOfSubquery(t *testing.T) {
 	assert.Equal(t, "7", session.mustRun(t, "ALTER TABLE seats RENAME price TO fee", "TABLE prices")[0])
 }
 
-// PostgreSQL returns 1. See journal/bug-citext-second-argument-matches-case.md.
-func TestKnownBugOldViewMatchesCaseOfCitextArgument(t *testing.T) {
+func TestOldViewIgnoresCaseOfCitextArgument(t *testing.T) {
 	session := newTestSession(t, "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
 		"CREATE VIEW positions AS SELECT strpos('A', lower(word)) FROM words")
 	replaceViewText(t, session, "positions", "lower(word)", "word")
-	assert.Equal(t, "0", session.mustRun(t, "TABLE positions")[0])
+	assert.Equal(t, "1", session.mustRun(t, "TABLE positions")[0])
 }

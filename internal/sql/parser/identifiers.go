@@ -2,6 +2,7 @@ package parser
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
@@ -42,6 +43,25 @@ func ListIdentifiers(text string) (identifiers []Identifier, isComplete bool) {
 		})
 	}
 	return identifiers, true
+}
+
+// ListCallsOnUntypedLiterals returns the lower-case names of the calls in SQL or PL/pgSQL text whose first argument is a quoted
+// literal without a cast.
+func ListCallsOnUntypedLiterals(text string) (names []string) {
+	tokens, _ := scanTokens(text)
+	for index, token := range tokens {
+		if token.Token != ast.Token_SCONST && token.Token != ast.Token_USCONST {
+			continue
+		}
+		start, end := index-1, index+1
+		for start >= 0 && tokens[start].Token == ast.Token_ASCII_40 {
+			start--
+		}
+		if start >= 0 && start < index-1 && end < len(tokens) && tokens[end].Token != ast.Token_TYPECAST {
+			names = append(names, strings.ToLower(strings.Trim(text[tokens[start].Start:tokens[start].End], `"`)))
+		}
+	}
+	return names
 }
 
 // scanTokens returns the tokens of text, without its comments.

@@ -42,6 +42,8 @@ type boundIndex struct {
 	predicate []*expression
 	// hasAmbiguousZone is set if its expressions can have other values in a query. See GetAbbreviationZone.
 	hasAmbiguousZone bool
+	// mayMatchCase has the same effect. See newCaselessFunction.
+	mayMatchCase bool
 }
 
 func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
@@ -125,6 +127,7 @@ func (c *compiler) bindIndex(source *tableSource, index *catalog.Index) *boundIn
 		bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 	}
 	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.RedefinesAbbreviation())
+	bound.mayMatchCase = mayMatchCase(c.namespace.catalog, index)
 	return bound
 }
 
@@ -328,7 +331,7 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
-		if index.hasAmbiguousZone || !c.implies(request.conjuncts, index.predicate) {
+		if index.hasAmbiguousZone || index.mayMatchCase || !c.implies(request.conjuncts, index.predicate) {
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {

@@ -107,6 +107,10 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		arguments, names = arrangeIntervalArguments(arguments, names), nil
 	}
 	s.checkAt(syntax.Location, s.namespace.access.CheckSchemaName(s.namespace.catalog, s.namespace.path, schema))
+	isCaseless := builtin.SelectsCaselessOverload(name, getTypes(arguments))
+	if isCaseless && schema == getCitextSchema(s.namespace.catalog) && len(s.findFunctions(schema, name)) == 0 {
+		schema = ""
+	}
 	var candidates []*builtin.Function
 	for _, definition := range s.findFunctions(schema, name) {
 		if candidate := newCandidate(definition, names, syntax.FuncVariadic); candidate != nil {
@@ -136,8 +140,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	s.checkAt(syntax.Location, err)
 	mapping, isStored := function.Definition.(*argumentMapping)
 	if !isStored && schema == "" && s.stored == nil { // Text of formats up to 4 keeps the overload that computed its stored values.
-		function, err = builtin.RejectCaselessOverload(function, getTypes(arguments))
-		s.checkAt(syntax.Location, err)
+		s.checkAt(syntax.Location, builtin.CheckCaselessOverload(name, getTypes(arguments)))
 	}
 	resolved := s.newResolvedCall(function, arguments)
 	switch {
@@ -150,6 +153,9 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		return s.bindRoutineCall(mapping, resolved, arguments)
 	case isCitextAggregate(name):
 		s.recordOperand(syntax.Location, function.Result)
+	case isCaseless && schema == "":
+		s.recordOperand(syntax.Location, types.Citext)
+		resolved.function = s.newCaselessFunction(function, deriveCollation(resolved.arguments...))
 	}
 	return resolved
 }
@@ -225,7 +231,7 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 			return function.Call(f.runtime, values)
 		}, arguments...)
 	}
-	if isStored {
+	if isStored || function.Definition == (caselessDefinition{}) {
 		e.isCostly = true
 	}
 	if function.IsRandom {

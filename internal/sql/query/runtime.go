@@ -54,6 +54,8 @@ type statementState struct {
 	pinnedCatalog pinnedCatalog
 	// isInImmutableExpression is set while a stored expression runs whose value must be the same in all sessions.
 	isInImmutableExpression bool
+	// isInIndexExpression is set while a key or the predicate of an index is computed for an entry.
+	isInIndexExpression bool
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
 	childCaches           table.ChildCaches

@@ -1,0 +1,37 @@
+package sql_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"spate/internal/sql"
+	"spate/internal/sql/sqlerr"
+)
+
+func TestCitextAsFirstArgumentIsRefused(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE EXTENSION citext")
+	requireCode(t, sqlerr.FeatureNotSupported, c.run("SELECT strpos('a'::citext, 'A')"), "strpos")
+	assert.Equal(t, []string{"2"}, c.run("SELECT split_part($1, 'a'::citext, 2)", "1A2").rows, "an untyped parameter")
+}
+
+func TestQueryReadsNoIndexThatMatchesCaseOfCitextArgument(t *testing.T) {
+	for _, key := range []string{"strpos('A', word)", "find_word(word)"} {
+		c := newClient(t, sql.Options{}, "CREATE EXTENSION citext", "CREATE TABLE words (word citext)", "INSERT INTO words VALUES ('a')",
+			"CREATE FUNCTION find_word(word citext) RETURNS int IMMUTABLE RETURN strpos(('A'), word)",
+			"CREATE INDEX ON words ("+key+")", "CREATE INDEX ON words (word) WHERE "+key+" = 1", "CREATE INDEX by_text ON words (strpos('A'::text, word))")
+		assert.Equal(t, []string{"1"}, c.mustRun(t, "SELECT count(*) FROM words WHERE word = 'a' AND "+key+" = 1"), key)
+		assert.Contains(t, strings.Join(c.mustRun(t, "EXPLAIN SELECT * FROM words WHERE strpos('A'::text, word) = 1"), "\n"), "by_text")
+	}
+}
+
+// See journal/bug-citext-second-argument-matches-case.md.
+func TestKnownBugIndexMatchesCaseOfCitextArgument(t *testing.T) {
+	setup := []string{
+		"CREATE EXTENSION citext", "CREATE TABLE words (word citext)",
+		"CREATE FUNCTION find_word(word citext) RETURNS int IMMUTABLE LANGUAGE sql AS $$SELECT strpos('A', word)$$",
+	}
+	assertKnownDifference(t, "a", "23505", append(setup, "CREATE UNIQUE INDEX ON words (strpos('A', word))", "INSERT INTO words VALUES ('A')", "INSERT INTO words VALUES ('a') RETURNING word")...)
+	assertKnownDifference(t, "0A000", "a", append(setup, "CREATE INDEX ON words (find_word(word))", "INSERT INTO words VALUES ('a') RETURNING word")...)
+}
