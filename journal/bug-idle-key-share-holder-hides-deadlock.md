@@ -1,10 +1,16 @@
-# An idle holder of FOR KEY SHARE delays the detection of a deadlock
+# An idle holder of FOR KEY SHARE delayed the detection of a deadlock
 
 Suspected by an independent tester (a model), and reproduced in the simulator. Two transactions hold `FOR KEY SHARE` on a row that a third deletes. The
-second holder then waits for a lock of the deleter. That deadlock is detected only after the first holder has ended. `FOR SHARE` did not show it. The bug is open.
+second holder then waits for a lock of the deleter. That deadlock was detected only after the first holder had ended.
 
-**Cause.** `findBlockingReader` reports one reader at a time, so deadlock detection does not see the deletion's wait for the second.
+**Cause.** A step reports one blocker, and probes followed only that edge. The waits of schema changes for open transactions, and that for several
+shared session-level advisory locks, had the same mistake.
 
-**Not attempted.** Reporting all blocking readers. The deletion must wait for the first holder anyway, but the second holder keeps its locks meanwhile.
+**Fix.** `listBlockers` lists every reader of the blocked write and every awaited transaction, anew for each probe. A waiter for several advisory grants
+waits for each in turn, for 1.5 s.
 
-**Test.** `sim.TestKnownBugIdleKeyShareHolderDelaysDeadlockDetection` passes while the bug shows.
+**Rejected.** Storing the list at each step leaves stale edges, which would report deadlocks that no longer exist.
+
+**Cost.** A pass over the row's readers, or the node's transactions, per probe. `spate_lock_waits` has a row for each of these blockers.
+
+**Test.** `sim.TestIdleBlockerHidesNoDeadlock`, `proxy.TestIdleSharedSessionLockHidesNoDeadlock`.

@@ -11,6 +11,5 @@ Found by independent testers (models), and by comparisons with PostgreSQL 18 dur
 | The expressions of a cursor without side effects keep the settings of `DECLARE` | Suspending every declared cursor on its node was tried. It gives PostgreSQL's answer, but fails `TestTimeoutExcludesRemainingRowsOfCursor`, and has [the costs](bug-buffered-cursor-ignores-later-statements.md) for which it was rejected. |
 | An error replaces the earlier rows of the same Execute | The node discards the unsent rows of every failed statement, and a failed fetch closes its portal. The statement fails either way. Not attempted. |
 | The domain constraint of `$1::domain` fails at Execute, not at Bind | The check is an expression of the plan, and Bind only parses the value. Not attempted. |
-| A waiter in `pg_advisory_xact_lock` within an open transaction gets `40001` for a deadlock of two others | It is ahead of one of them in the lock's queue, and so part of the cycle. See [the fix for other waiters](bug-session-lock-deadlock-outlasts-retries.md). Not attempted. |
 | Workers that claim one row with `FOR UPDATE` but without `SKIP LOCKED` get `40001` for a deadlock | See [the attempt](bug-retry-lock-deadlocks-queue-worker.md). |
 | Prepared statements and buffered rows are bounded per connection, not per proxy | A shared limit would let idle connections fail the statements of all others, so the rows would have to spill to files. Not attempted. |

@@ -6,8 +6,8 @@ Found by an independent tester (a model). With 60 other waiters it lasted 35 s, 
 session-level locks of the same request, so the cycle formed again. The first waiter for the lock was part of each cycle, and often its youngest.
 
 **Fix.** A request that keeps such locks fails at its third attempt. A victim first waits for the holder outside the lock's queue, where only
-its own locks can close a cycle.
+its own locks can close a cycle. At first a waiter in `pg_advisory_xact_lock` did not do that, and still got `40001`.
 
-**Cost.** Such a victim loses its position in the queue. A waiter in `pg_advisory_xact_lock` within an open transaction keeps the key, and can still get `40001`.
+**Cost.** Such a victim loses its position in the queue.
 
-**Test.** `TestDeadlockThroughSessionLockSparesOtherWaiters` and `TestDeadlockOfSessionLocksOfOneRequestEndsPromptly` in `internal/proxy`.
+**Test.** `TestDeadlockThroughSessionLockSparesOtherWaiters`, `TestDeadlockOfOthersSparesWaiterForTransactionLock` and `TestDeadlockOfSessionLocksOfOneRequestEndsPromptly` in `internal/proxy`.

@@ -53,6 +53,9 @@ type Options struct {
 	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
 	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool
+	// YieldsToRowHolders lets the holder of the first row that the transaction waits for write despite those locks. The transaction
+	// then has a conflict in place of a deadlock, so it can starve.
+	YieldsToRowHolders bool
 	// UpdateIndexes holds the indexes that earlier attempts changed, or tried to.
 	UpdateIndexes IndexSet
 	// ReadsProvisionally lets Confirm succeed before what was read is committed and durable. Commit still waits for that.

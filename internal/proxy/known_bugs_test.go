@@ -2,7 +2,6 @@ package proxy_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -110,48 +109,6 @@ func TestKnownBugDomainParameterFailsAtExecute(t *testing.T) {
 	assertTranscript(t, "CREATE DOMAIN positive AS int CHECK (VALUE > 0)", `> P - select $1::positive | B - - 0 | S | B - - 0 | E - | S
 < ParseComplete BindComplete Ready[I] BindComplete ERROR[23514] Ready[I]
 `)
-}
-
-func TestKnownBugDeadlockOfOthersFailsWaiterForTransactionLock(t *testing.T) {
-	const lock, update = "SELECT pg_advisory_lock(1)", "UPDATE counters SET total = 1 WHERE id = 1"
-	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
-		holder, writer, bystander := p.connect(t), p.connect(t), p.connect(t)
-		createSpreadTable(t, p, holder)
-		execute(t, holder, "BEGIN; "+lock)
-		execute(t, writer, "BEGIN; "+update)
-		execute(t, bystander, "BEGIN; SELECT 1")
-		waited := startStatement(t, bystander, "SELECT pg_advisory_xact_lock(1)")
-		locked, updated := startStatement(t, writer, lock), startStatement(t, holder, update)
-		requireCode(t, "40001", <-locked)
-		require.NoError(t, <-updated)
-		require.NoError(t, holder.Close(t.Context()))
-		requireCode(t, "40001", <-waited)
-	})
-}
-
-// The workers lock one row each, so they cannot deadlock on PostgreSQL.
-func TestKnownBugRetryLockDeadlocksQueueWorker(t *testing.T) {
-	const complete = "UPDATE jobs SET done = true WHERE id = %d; COMMIT"
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		waiter, holders := p.connect(t), []*pgx.Conn{p.connect(t), p.connect(t), p.connect(t)}
-		execute(t, waiter, "CREATE TABLE jobs (id int PRIMARY KEY, done bool); INSERT INTO jobs SELECT generate_series(1, 9), false")
-		var claimed chan error
-		for index, holder := range holders {
-			execute(t, holder, fmt.Sprintf("BEGIN; SELECT FROM jobs WHERE id = %d FOR UPDATE", index+1))
-			if index == 0 {
-				claimed = startStatement(t, waiter, "BEGIN; SELECT id FROM jobs WHERE NOT done ORDER BY id LIMIT 1 FOR UPDATE")
-			}
-		}
-		for index, holder := range holders[:2] {
-			execute(t, holder, fmt.Sprintf(complete, index+1))
-			time.Sleep(100 * time.Millisecond)
-		}
-		_, err := holders[2].Exec(t.Context(), fmt.Sprintf(complete, 3))
-		var report *pgconn.PgError
-		require.ErrorAs(t, err, &report)
-		assert.Contains(t, report.Detail, "deadlock")
-		require.NoError(t, <-claimed)
-	})
 }
 
 // The sum exceeds the 256 MiB that bound the messages of a proxy.

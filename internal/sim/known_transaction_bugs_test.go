@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -132,28 +133,32 @@ func TestKnownBugKeyShareOvertakesWaitingDelete(t *testing.T) {
 	})
 }
 
-// See journal/bug-idle-key-share-holder-hides-deadlock.md.
-func TestKnownBugIdleKeyShareHolderDelaysDeadlockDetection(t *testing.T) {
-	const keyShare, lock = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE", "SELECT FROM counters WHERE id = 2 FOR UPDATE"
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		deleter := s.openSession("BEGIN", lock)
-		idleHolder, waitingHolder := s.openSession("BEGIN", keyShare), s.openSession("BEGIN", keyShare)
-		deletion := deleter.startScript("DELETE FROM counters WHERE id = 1")
-		deletion.requireBlocked(t)
-		deadlockedRequest := waitingHolder.startScript(lock)
-		time.Sleep(10 * time.Second)
-		deadlockedRequest.requireBlocked(t)
-		idleHolder.requireRows("COMMIT")
-		require.Equal(t, "40001", getSQLState(deadlockedRequest.wait(t)))
-		require.NoError(t, deletion.wait(t))
-	})
-}
-
 // See journal/bug-syntax-error-in-failed-transaction.md.
 func TestKnownBugFailedTransactionReportsNoSyntaxError(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		session := s.openSession("BEGIN")
 		session.requireSQLState("22012", "SELECT 1 / 0")
 		session.requireSQLState("25P02", "SELECT (")
+	})
+}
+
+// See journal/bug-retry-lock-deadlocks-queue-worker.md. The abort keeps the waiter from starving.
+func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
+	const toleratedCount = 32
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession("CREATE TABLE jobs (id int PRIMARY KEY, is_done bool)", "INSERT INTO jobs SELECT generate_series(1, 99), false")
+		const lock, complete = "SELECT FROM jobs WHERE id = %d FOR UPDATE", "UPDATE jobs SET is_done = true WHERE id = %d"
+		holder := s.openSession("BEGIN", fmt.Sprintf(lock, 1))
+		claim := s.openSession("BEGIN").startScript("SELECT id FROM jobs WHERE NOT is_done ORDER BY id LIMIT 1 FOR UPDATE")
+		for id := 1; id <= toleratedCount; id++ {
+			time.Sleep(100 * time.Millisecond)
+			nextHolder := s.openSession("BEGIN", fmt.Sprintf(lock, id+1))
+			holder.requireRows(fmt.Sprintf(complete, id))
+			holder.requireRows("COMMIT")
+			holder = nextHolder
+		}
+		claim.requireBlocked(t)
+		holder.requireSQLState("40001", fmt.Sprintf(complete, toleratedCount+1))
+		require.NoError(t, claim.wait(t))
 	})
 }

@@ -490,3 +490,26 @@ func TestRollbackOfSpilledLocksKeepsCatalogLocked(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackWeakensSpilledLock(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key := encodeKey(ledgerIndex, 0, 5)
+		lockKeys := func() error {
+			rival := s.begin(s.nodes[0])
+			defer rival.Rollback()
+			_, err := rival.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence, GuardsKeys: true})
+			return err
+		}
+		large := s.begin(s.nodes[0])
+		defer large.Rollback()
+		large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
+		outer := large.CreateSavepoint()
+		_, err := large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+		require.NoError(t, err)
+		require.NoError(t, large.RollbackTo(s.ctx, large.CreateSavepoint()))
+		require.ErrorIs(t, lockKeys(), kv.ErrLockUnavailable)
+		require.NoError(t, large.RollbackTo(s.ctx, outer))
+		require.NoError(t, lockKeys())
+		require.ErrorIs(t, s.tryLedgerLock(5), kv.ErrLockUnavailable)
+	})
+}

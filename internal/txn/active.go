@@ -50,3 +50,8 @@ func (e *Engine) findActive(matches func(*participant) bool) *participant {
 	}
 	return nil
 }
+
+// filterActive returns the elements of listActive that match.
+func (e *Engine) filterActive(matches func(*participant) bool) []*participant {
+	return slices.DeleteFunc(e.listActive(), func(p *participant) bool { return !matches(p) })
+}

@@ -239,10 +239,7 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 func (p *participant) announceCatalogChanges(changes []*CatalogChange, result *Result) blocker {
 	e := p.engine
 	if len(changes) == 1 && changes[0].IsWait {
-		if len(changes[0].HeldObjects) > 0 {
-			return blocker{other: p.findAwaitedHolder(changes[0], result)}
-		}
-		return blocker{other: p.findAwaitedWriter(changes[0])}
+		return p.runCatalogWait(changes[0], result)
 	}
 	if writer := e.catalog.writer; writer != nil && writer != p {
 		return blocker{other: writer}

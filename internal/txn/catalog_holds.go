@@ -60,7 +60,7 @@ func (t *Txn) HoldCatalog(ctx context.Context, objects []kv.ObjectID) error {
 	return t.conflict
 }
 
-// acquireHolds publishes the holds before it reads the gate, and findAwaitedHolder does the opposite, so one sees the other.
+// acquireHolds publishes the holds before it reads the gate, and runCatalogWait does the opposite, so one sees the other.
 func (t *Txn) acquireHolds(ctx context.Context, held, objects []kv.ObjectID) error {
 	for {
 		t.catalog.held.Store(new(slices.Concat(held, objects)))
@@ -184,31 +184,32 @@ func (t *Txn) excludeHolders(ctx context.Context) (openGates func(), err error) 
 	}
 }
 
-// findAwaitedHolder returns a transaction that must end before wait is complete, or nil.
-func (p *participant) findAwaitedHolder(wait *CatalogChange, result *Result) *participant {
-	e, gateTimeout := p.engine, time.Duration(wait.GateNanos)
-	var objects []kv.ObjectID
+func listHeldObjects(wait *CatalogChange) (objects []kv.ObjectID) {
 	for _, id := range wait.HeldObjects {
 		objects = append(objects, kv.ObjectID(id))
 	}
-	if previous := p.catalogGate; gateTimeout > 0 && (previous == nil || previous.admitsLockHolders != wait.AdmitsLockHolders) {
+	return objects
+}
+
+// closeCatalogGate does nothing if p has closed the gate of wait already.
+func (p *participant) closeCatalogGate(wait *CatalogChange) {
+	e, gateTimeout := p.engine, time.Duration(wait.GateNanos)
+	if previous := p.catalogGate; previous == nil || previous.admitsLockHolders != wait.AdmitsLockHolders {
 		closed, open := context.WithTimeout(e.ctx, gateTimeout+gateCommitTimeout)
 		p.catalogGate = &catalogGate{
-			objects: objects, holderDeadline: time.Now().Add(gateTimeout), admitsLockHolders: wait.AdmitsLockHolders, opened: closed.Done(), open: open,
+			objects: listHeldObjects(wait), holderDeadline: time.Now().Add(gateTimeout), admitsLockHolders: wait.AdmitsLockHolders, opened: closed.Done(), open: open,
 		}
 		e.catalogGate.Store(p.catalogGate)
 		if previous != nil {
 			previous.open()
 		}
 	}
-	awaitsAll := gateTimeout > 0 && !wait.AdmitsLockHolders
-	holder := e.findActive(func(other *participant) bool {
+}
+
+func (p *participant) listAwaitedHolders(wait *CatalogChange) []*participant {
+	objects, awaitsAll := listHeldObjects(wait), wait.GateNanos > 0 && !wait.AdmitsLockHolders
+	return p.engine.filterActive(func(other *participant) bool {
 		return other.txn != nil && (awaitsAll || other.id.Start < wait.WaitStart) && other.owner.Priority != p.owner.Priority &&
 			containsAny(other.txn.catalog.listHeld(), objects)
 	})
-	if holder != nil && gateTimeout > 0 && time.Now().After(p.catalogGate.holderDeadline) {
-		result.Status = Result_LOCK_UNAVAILABLE
-		return nil
-	}
-	return holder
 }

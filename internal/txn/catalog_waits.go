@@ -42,22 +42,40 @@ func (t *Txn) waitForWriters(ctx context.Context, object kv.ObjectID, waitStart 
 	return t.runOnAllNodes(ctx, &Operation{Kind: Operation_CHANGE_CATALOG, CatalogChanges: []*CatalogChange{wait}})
 }
 
-// findAwaitedWriter returns a transaction that must end before wait is complete, or nil.
-func (p *participant) findAwaitedWriter(wait *CatalogChange) *participant {
+func (p *participant) runCatalogWait(wait *CatalogChange, result *Result) blocker {
+	hasGate := wait.GateNanos > 0
+	if hasGate {
+		p.closeCatalogGate(wait)
+	}
+	awaited := p.listAwaitedTransactions(wait)
+	if len(awaited) == 0 {
+		return blocker{}
+	} else if hasGate && time.Now().After(p.catalogGate.holderDeadline) {
+		result.Status = Result_LOCK_UNAVAILABLE
+		return blocker{}
+	}
+	return blocker{other: awaited[0], catalogWait: wait}
+}
+
+// listAwaitedTransactions returns those that must end before wait is complete.
+func (p *participant) listAwaitedTransactions(wait *CatalogChange) []*participant {
+	if len(wait.HeldObjects) > 0 {
+		return p.listAwaitedHolders(wait)
+	}
 	e, object := p.engine, kv.ObjectID(wait.Entry)
 	if wait.WaitStart != 0 {
 		if e.Clock.Now() > wait.WaitStart+openWriterTimeout {
 			return nil
 		}
-		return e.findActive(func(other *participant) bool {
+		return e.filterActive(func(other *participant) bool {
 			return other.txn != nil && other.id.Start < wait.WaitStart && other.owner.Priority != p.owner.Priority &&
 				usesAny(other.txn.catalog.confirmedWrites, func(id kv.ObjectID) bool { return id == object })
 		})
 	}
 	if writer := e.catalog.writer; writer != nil && writer.isPrepared() {
-		return writer // it may be the change that the caller has committed
+		return []*participant{writer} // it may be the change that the caller has committed
 	}
-	return e.findActive(func(other *participant) bool {
+	return e.filterActive(func(other *participant) bool {
 		return other.txn != nil && e.catalog.hasUsedEarlierVersion(other.txn.catalog.confirmedWrites, func(id kv.ObjectID) bool { return id == object })
 	})
 }

@@ -67,14 +67,20 @@ func (p *participant) startProbe() {
 }
 
 func (p *participant) abortDeadlock(probe *Probe) {
-	if p.waitNumber == probe.WaitNumber && p.isOpen() {
+	if p.waitNumber == probe.WaitNumber && p.isOpen() && !p.overtakeReaders() {
 		p.engine.Statistics.Deadlocks.Add(1)
 		p.end(errDeadlock)
 	}
 }
 
+// listBlockers returns every transaction that p waits for, although a step reports only the first. An idle one must not hide a deadlock.
 func (p *participant) listBlockers() (blockers []*participant) {
-	if p.blocker.other != nil {
+	switch {
+	case p.blocker.awaitsReaders:
+		return p.listBlockingReaders()
+	case p.blocker.catalogWait != nil:
+		return p.listAwaitedTransactions(p.blocker.catalogWait)
+	case p.blocker.other != nil:
 		return append(blockers, p.blocker.other)
 	}
 	for _, other := range p.engine.locks.ListBlockers(&p.owner) {

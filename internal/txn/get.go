@@ -312,7 +312,7 @@ func (p *participant) guardKeysOfOwnRow(op *request, target *keyRead, lockReques
 		p.grantLock(entry, key, lockRequest)
 	case !p.spill.findBound(key).excludesKeys:
 		p.engine.mu.latchAllShards()
-		p.spill.findBound(key).excludesKeys = true
+		p.spill.findBound(key).excludeKeys(op.Position)
 	}
 	return value, blocker{}
 }

@@ -19,6 +19,11 @@ const (
 	maxPriorityWrites      = 64
 )
 
+type keyWrite struct {
+	key   []byte
+	write locktable.Write
+}
+
 // priorityWrite keeps younger readers of a key from preparing. An unbroken series of them would outrank every prepare of writer.
 type priorityWrite struct {
 	writer    *participant
@@ -94,7 +99,7 @@ func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, wri
 	e.locks.VisitReaders(&p.owner, entry, key, write, needsPriority, func(other *locktable.Owner) bool {
 		if other.CanPrecede(hlc.Max) {
 			hasPreparedReader = true
-		} else {
+		} else if !p.mayOvertake(getParticipant(other)) {
 			reader = getParticipant(other)
 		}
 		return reader == nil
@@ -105,12 +110,27 @@ func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, wri
 	} else if hasPreparedReader && needsPriority && len(e.priorityWrites) < maxPriorityWrites {
 		e.priorityWrites = append(e.priorityWrites, priorityWrite{p, bytes.Clone(key), *write, time.Now().Add(writerPriorityDuration)})
 	}
-	return blocker{other: reader}
+	return blocker{other: reader, awaitsReaders: reader != nil}
+}
+
+// listBlockingReaders returns the transactions whose locks delay p.blockedWrite.
+func (p *participant) listBlockingReaders() (readers []*participant) {
+	e, blocked, isListed := p.engine, p.blockedWrite, map[*participant]bool{}
+	e.locks.VisitReaders(&p.owner, e.findEntry(blocked.key), blocked.key, &blocked.write, true, func(owner *locktable.Owner) bool {
+		reader := getParticipant(owner)
+		if (reader.isOpen() || reader == p.blocker.other) && !isListed[reader] && !p.mayOvertake(reader) {
+			isListed[reader] = true
+			readers = append(readers, reader)
+		}
+		return true
+	})
+	return readers
 }
 
 // enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
 func (p *participant) enqueueWrite(key []byte, write *locktable.Write) {
 	p.assertCentral()
+	p.blockedWrite = &keyWrite{key, *write}
 	written := locktable.Read{Span: keys.Span{Start: key}, Columns: write.Columns}
 	p.engine.locks.EnqueueRange(&p.owner, locktable.Range{Read: written, Mode: locktable.WriteRequest})
 }

@@ -147,6 +147,11 @@ type participant struct {
 	awaited *WaitDeclaration
 	read    lsm.Read
 	blocker blocker
+	// blockedWrite is the argument of the last enqueueWrite.
+	blockedWrite *keyWrite
+	// yieldsLocks is Operation.YieldsLocks. overtakenReaders holds the transactions that overtakeReaders has chosen.
+	yieldsLocks      bool
+	overtakenReaders []vote.TransactionID
 	// cancelFetch is set while the operation waits for blocks.
 	cancelFetch func()
 	// isCancelled is set once the coordinator has cancelled the running operation.
@@ -274,6 +279,7 @@ func (p *participant) beginOperation(op *request) {
 	p.isCancelled = false
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
+	p.yieldsLocks = op.YieldsLocks
 	p.lastAcquiredAt = 0
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
 	p.hasLocksElsewhere = op.HasLocks

@@ -25,7 +25,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	next := p.validateReads(hlc.Max, result)
 	var preparedReaders []*participant
 	if next.isZero() && result.Status == Result_OK && !p.isLatchOnly {
-		preparedReaders, next.other = p.findReaders()
+		preparedReaders, next = p.findReaders()
 	}
 	switch {
 	case result.Status != Result_OK:
@@ -124,13 +124,15 @@ func (p *participant) mayHaveReaders() bool {
 }
 
 // findReaders returns the prepared transactions that have read what p writes, or else a reader that p must wait for.
-func (p *participant) findReaders() (preparedReaders []*participant, blockingReader *participant) {
+func (p *participant) findReaders() (preparedReaders []*participant, next blocker) {
 	rankLimit := cmp.Or(p.rank, hlc.Max)
+	var blockingReader *participant
 	var youngerReaders []*participant
 	visit := func(owner *locktable.Owner) bool {
 		switch reader := getParticipant(owner); {
 		case owner.CanPrecede(rankLimit):
 			preparedReaders = append(preparedReaders, reader)
+		case p.mayOvertake(reader):
 		case p.txn == nil && reader.isOpen() && owner.Priority > p.owner.Priority && reader.hasImplicitLocks():
 			youngerReaders = append(youngerReaders, reader)
 		default:
@@ -144,13 +146,13 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 			if blockingReader != nil {
 				blockingReader.revokeReadLeases(write.Columns)
 				p.enqueueWrite(lock.GetKey(), write)
-				return nil, blockingReader
+				return nil, blocker{other: blockingReader, awaitsReaders: true}
 			}
 		}
 	}
 	p.visitSpillReaders(visit)
 	if blockingReader != nil {
-		return nil, blockingReader
+		return nil, blocker{other: blockingReader}
 	}
 	// A prepare that cannot wait overrides the implicit locks of younger transactions, so the oldest one finishes (I14).
 	if len(youngerReaders) > 0 {
@@ -159,7 +161,7 @@ func (p *participant) findReaders() (preparedReaders []*participant, blockingRea
 		}
 		return p.findReaders()
 	}
-	return preparedReaders, nil
+	return preparedReaders, blocker{}
 }
 
 // listLoggedWrites yields the writes that go into the log record rather than into files.

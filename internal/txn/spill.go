@@ -241,7 +241,7 @@ func (p *participant) spillLocks() {
 			return false
 		}
 		if lock.ExcludesKeys() {
-			s.findBound(lock.GetKey()).excludesKeys = true
+			s.findBound(lock.GetKey()).excludeKeys(s.firstPosition)
 		}
 		for ; lock.GetWriteCount() > 0; lock.PopWrite() {
 			p.memoryBytes -= int64(len(lock.GetWrite().Value)) + writeOverheadBytes

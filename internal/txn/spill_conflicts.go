@@ -21,10 +21,17 @@ type spillBound struct {
 	// columns is a superset of what the writes change. hasLocks is set if some keys are locked without a write.
 	columns  row.Mask
 	hasLocks bool
-	// excludesKeys is set if locktable.Lock.ExcludesKeys was true for some key.
-	excludesKeys bool
+	// excludesKeys is set if locktable.Lock.ExcludesKeys was true for some key, first at the savepoint keyExclusionPosition.
+	excludesKeys         bool
+	keyExclusionPosition uint32
 	// These are the values of spill.position at the first and the latest key.
 	firstPosition, lastPosition uint32
+}
+
+func (b *spillBound) excludeKeys(position uint32) {
+	if !b.excludesKeys {
+		b.excludesKeys, b.keyExclusionPosition = true, position
+	}
 }
 
 func (s *spill) searchBounds(key []byte) (index int, isFound bool) {
@@ -168,7 +175,14 @@ func (p *participant) listPinnedSpans() []keys.Span {
 // what was read under them. Their partitions were pinned, so the node still owns each.
 func (p *participant) rollBackSpill(savepoint uint32) {
 	e := p.engine
-	if p.spill == nil || p.spill.position < savepoint {
+	if p.spill == nil {
+		return
+	}
+	e.mu.latchAllShards()
+	for _, bound := range p.spill.bounds {
+		bound.excludesKeys = bound.excludesKeys && bound.keyExclusionPosition < savepoint
+	}
+	if p.spill.position < savepoint {
 		return
 	}
 	for _, bound := range p.spill.bounds {

@@ -287,6 +287,8 @@ type Operation struct {
 	HighColumns []uint32 `protobuf:"varint,112,rep,packed,name=high_columns,json=highColumns,proto3" json:"high_columns,omitempty"`
 	// GET: kv.ReadOptions.InheritsLock.
 	InheritsLock bool `protobuf:"varint,114,opt,name=inherits_lock,json=inheritsLock,proto3" json:"inherits_lock,omitempty"`
+	// The transaction has not written, and its implicit locks are learned or have kv.Options.YieldsToRowHolders.
+	YieldsLocks bool `protobuf:"varint,120,opt,name=yields_locks,json=yieldsLocks,proto3" json:"yields_locks,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
 	// PREPARE
@@ -598,6 +600,13 @@ func (x *Operation) GetHighColumns() []uint32 {
 func (x *Operation) GetInheritsLock() bool {
 	if x != nil {
 		return x.InheritsLock
+	}
+	return false
+}
+
+func (x *Operation) GetYieldsLocks() bool {
+	if x != nil {
+		return x.YieldsLocks
 	}
 	return false
 }
@@ -2057,7 +2066,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe3\x13\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x86\x14\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2096,7 +2105,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"guardsKeys\x12)\n" +
 	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12!\n" +
 	"\fhigh_columns\x18p \x03(\rR\vhighColumns\x12#\n" +
-	"\rinherits_lock\x18r \x01(\bR\finheritsLock\x12A\n" +
+	"\rinherits_lock\x18r \x01(\bR\finheritsLock\x12!\n" +
+	"\fyields_locks\x18x \x01(\bR\vyieldsLocks\x12A\n" +
 	"\x0fcatalog_changes\x18\x19 \x03(\v2\x18.spate.txn.CatalogChangeR\x0ecatalogChanges\x12\"\n" +
 	"\fparticipants\x18\x1a \x03(\x04R\fparticipants\x122\n" +
 	"\tpreceding\x18\x1b \x03(\v2\x14.spate.txn.OperationR\tpreceding\x12\"\n" +

@@ -36,6 +36,9 @@ type blocker struct {
 	// other is a transaction that must prepare or end first. With isRangeWait, it holds or waits for a range lock.
 	other       *participant
 	isRangeWait bool
+	// With awaitsReaders, other is one of the readers of participant.blockedWrite. With catalogWait, it is one of those that this awaits.
+	awaitsReaders bool
+	catalogWait   *CatalogChange
 	// isStall waits for Engine.wakeStalled.
 	isStall bool
 	// isMiss waits for the blocks that participant.read lacks.
@@ -101,6 +104,7 @@ func (p *participant) setBlocker(next blocker) {
 func (p *participant) stopWaiting(wait *waitState) {
 	if !p.blocker.isZero() {
 		p.setBlocker(blocker{})
+		p.blockedWrite = nil
 	}
 	if wait.timer != nil {
 		wait.timer.Stop()

@@ -17,10 +17,14 @@ const (
 	maxAttempts = 100
 	// lockReadsAfter is the number of conflicts after which a transaction locks what it reads.
 	lockReadsAfter = 2
+	// maxYieldingConflicts is the number of conflicts from which those locks no longer yield to the holder of a row.
+	maxYieldingConflicts = 32
 	// yieldingAttemptCount is the number of attempts that may end in order to read from another node without their locks.
 	yieldingAttemptCount = 3
 	// waitForOutcomesAfter is the number of attempts after which a transaction no longer risks a cascading abort.
 	waitForOutcomesAfter = 16
+	// No pause follows an attempt of longAttemptDuration. It would only let the younger waiters for a row overtake.
+	longAttemptDuration = 500 * time.Millisecond
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
 	moveRetryWindow = protocol.MaxPartitionWait / 5
@@ -70,6 +74,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 	moveWaitStart, hasSeenHandoff, windowCount := w.arrival.Add(-time.Duration(w.request.WaitedNanos)), false, 0
 	for attemptCount := 1; ; attemptCount++ {
 		var reply *protocol.Reply
+		attemptStart := time.Now()
 		if err == nil {
 			if reply, err = w.runAttempt(); err == nil {
 				return reply
@@ -114,7 +119,9 @@ func (w *worker) runWithRetries() *protocol.Reply {
 			}
 		}
 		w.server.Counters.Retries.Add(1)
-		w.pauseBeforeRetry(attemptCount)
+		if time.Since(attemptStart) < longAttemptDuration {
+			w.pauseBeforeRetry(attemptCount)
+		}
 		if w.canRerun() {
 			w.applyConflictHistory(&options)
 			// A rerun that waits for its remote writes holds its locks for a round trip each.
@@ -162,6 +169,7 @@ func (w *worker) applyConflictHistory(options *kv.Options) {
 	keepsLosing, isWriter := w.conflicts.count >= lockReadsAfter, w.conflicts.isWriter
 	options.UpdateIndexes = w.conflicts.updatedIndexes
 	options.LockReads = keepsLosing && isWriter
+	options.YieldsToRowHolders = options.LockReads && w.conflicts.count < maxYieldingConflicts
 	options.FixesSnapshot = keepsLosing && !isWriter || w.settings.IsReadOnly && !w.request.IsLast
 }
 

@@ -221,6 +221,7 @@ func TestRetryKeepsPriorityAndThenLocksReads(t *testing.T) {
 		expected := []kv.Options{{MayTakeOverLocks: true}, {MayTakeOverLocks: true, Priority: 42}, {MayTakeOverLocks: true, Priority: 42, LockReads: true}}
 		for index := range expected {
 			expected[index].MayYieldLocks = true
+			expected[index].YieldsToRowHolders = expected[index].LockReads
 		}
 		assert.Equal(f, expected, attempts)
 	})

@@ -42,6 +42,8 @@ const (
 	finalCheckInterval = 250 * time.Millisecond
 	// retryDelay separates two attempts after a move, and two checks of an abandoned grant.
 	retryDelay = 25 * time.Millisecond
+	// holderRotationInterval is the wait for one of several holders. It exceeds the interval of deadlock probes.
+	holderRotationInterval = 1500 * time.Millisecond
 )
 
 // NewLostError returns the error of a session whose lock was released without its consent.

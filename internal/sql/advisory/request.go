@@ -43,11 +43,14 @@ func (r Request) LockForTransaction(ctx context.Context) (bool, error) {
 				return false, err
 			}
 		}
-		conflict, err := r.findConflict(ctx)
-		if conflict == nil {
+		conflicts, err := r.listConflicts(ctx)
+		if len(conflicts) == 0 {
 			return err == nil, err
 		}
-		if isLocked, err = r.waitInChild(ctx); err != nil {
+		if isLocked, err = r.waitInChild(ctx); isChildDeadlock(err) {
+			err = r.waitWithoutKey(ctx)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
@@ -105,13 +108,8 @@ func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
 		})
 	}
 	err := runTransaction(ctx, r.DB, r.Txn, addGrant)
-	// The first waiter for the key is in every deadlock of the later ones. It waits without the key until that has ended.
-	if retry, isRetry := errors.AsType[*kv.RetryError](err); isRetry && retry.Reason == kv.ChildDeadlock {
-		var conflict *grant
-		if conflict, err = r.findConflict(ctx); conflict != nil {
-			_, err = r.waitForHolder(ctx, conflict.Token)
-		}
-		if err == nil {
+	if isChildDeadlock(err) {
+		if err = r.waitWithoutKey(ctx); err == nil {
 			err = runTransaction(ctx, r.DB, r.Txn, addGrant)
 		}
 	}
@@ -120,6 +118,34 @@ func (r Request) lockForSession(ctx context.Context) (*Holder, error) {
 		return nil, err
 	}
 	return StartHolder(r.DB, Lock{Target: r.Target, Token: token}), nil
+}
+
+func isChildDeadlock(err error) bool {
+	retry, isRetry := errors.AsType[*kv.RetryError](err)
+	return isRetry && retry.Reason == kv.ChildDeadlock
+}
+
+// waitWithoutKey waits for the present grants. The first waiter for the key is in every deadlock of the later ones, whereas
+// only the locks of r.Txn and its session can close a cycle through this wait.
+func (r Request) waitWithoutKey(ctx context.Context) error {
+	conflicts, err := r.listConflicts(ctx)
+	if len(conflicts) > 0 {
+		_, err = r.waitForAnyHolder(ctx, conflicts)
+	}
+	return err
+}
+
+// waitForAnyHolder is waitForHolder for one of conflicts. It waits for each in turn, so that an idle one hides no deadlock with another.
+func (r Request) waitForAnyHolder(ctx context.Context, conflicts []grant) (isDeleted bool, err error) {
+	if len(conflicts) == 1 || r.Wait == kv.NoWait || r.Timeout > 0 {
+		return r.waitForHolder(ctx, conflicts[0].Token)
+	}
+	r.Timeout = holderRotationInterval
+	for index := 0; ; index++ {
+		if isDeleted, err = r.waitForHolder(ctx, conflicts[index%len(conflicts)].Token); !errors.Is(err, kv.ErrLockUnavailable) {
+			return isDeleted, err
+		}
+	}
 }
 
 func (r Request) isOwn(g grant) bool { return r.Owner.isOwnToken(r.Tuple, g.Token) }
@@ -141,11 +167,11 @@ func (r Request) lock(ctx context.Context, txn kv.Txn) error {
 // waitForGrants returns when no other grant conflicts with r.
 func (r Request) waitForGrants(ctx context.Context) error {
 	for startedAt := time.Now(); ; {
-		conflict, err := r.findConflict(ctx)
-		if conflict == nil {
+		conflicts, err := r.listConflicts(ctx)
+		if len(conflicts) == 0 {
 			return err
 		}
-		isDeleted, err := r.waitForHolder(ctx, conflict.Token)
+		isDeleted, err := r.waitForAnyHolder(ctx, conflicts)
 		switch {
 		case err != nil:
 			return err
@@ -158,18 +184,15 @@ func (r Request) waitForGrants(ctx context.Context) error {
 	}
 }
 
-// findConflict needs no Confirm: the row has the owner at which the caller's transaction locks the key.
-func (r Request) findConflict(ctx context.Context) (*grant, error) {
+// listConflicts needs no Confirm: the row has the owner at which the caller's transaction locks the key.
+func (r Request) listConflicts(ctx context.Context) ([]grant, error) {
 	txn, err := beginChild(ctx, r.DB, r.Txn)
 	if err != nil {
 		return nil, err
 	}
 	defer txn.Rollback()
 	grants, err := r.readGrants(ctx, txn, kv.Shared)
-	if index := slices.IndexFunc(grants, func(g grant) bool { return !r.isOwn(g) && (!g.IsShared || !r.IsShared) }); index >= 0 {
-		return &grants[index], nil
-	}
-	return nil, err
+	return slices.DeleteFunc(grants, func(g grant) bool { return r.isOwn(g) || g.IsShared && r.IsShared }), err
 }
 
 // waitForHolder waits until the grant with token has no holder, and then marks or deletes it. The age of a mark alone

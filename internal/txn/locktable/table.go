@@ -110,6 +110,12 @@ func (o *Owner) HasImplicitLocks() bool {
 		slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return lock.IsImplicit() })
 }
 
+// HasExplicitLocks reports whether Table.ReleaseImplicitLocks would leave something to open o.
+func (o *Owner) HasExplicitLocks() bool {
+	return slices.ContainsFunc(o.locks, func(lock *Lock) bool { return !lock.origin.IsImplicit() }) ||
+		slices.ContainsFunc(o.rangeLocks, func(lock *rangeLock) bool { return !lock.IsImplicit() })
+}
+
 // CanPrecede reports whether a request with rankLimit may follow o instead of waiting for it.
 func (o *Owner) CanPrecede(rankLimit hlc.Timestamp) bool {
 	return o.state == Prepared && o.preparation.Rank < rankLimit
