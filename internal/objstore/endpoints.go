@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -52,28 +53,40 @@ type endpoint struct {
 
 	falseAlarmCount int
 	falseAlarmAt    time.Time
+
+	detour detour
+}
+
+func (e *endpoint) recordProbeLatency(elapsed time.Duration) {
+	e.meanLatency += (elapsed - e.meanLatency) / 16
 }
 
 // call is a request in flight.
 type call struct {
 	endpoint *endpoint
-	isLarge  bool
-	start    time.Time
-	cancel   context.CancelCauseFunc
+	// key is set if the call may take a detour: it is the first attempt at a small object.
+	key     string
+	keyHash uint32
+	isLarge bool
+	start   time.Time
+	cancel  context.CancelCauseFunc
 }
+
+// probeFunc reports whether e answers a request for key, or for the bucket if key is empty.
+type probeFunc func(ctx context.Context, e *endpoint, key string) bool
 
 // endpointSet chooses an endpoint for each request. A paused or cut-off server resets no connection,
 // so a watchdog cancels the calls that wait on a silent one, and their retries go elsewhere.
 type endpointSet struct {
 	endpoints []*endpoint
-	probe     func(context.Context, *endpoint) bool
+	probe     probeFunc
 
 	mu              sync.Mutex
 	watchdogRunning bool
 	idleTicks       int
 }
 
-func newEndpointSet(endpoints []*endpoint, probe func(context.Context, *endpoint) bool) *endpointSet {
+func newEndpointSet(endpoints []*endpoint, probe probeFunc) *endpointSet {
 	for _, e := range endpoints {
 		e.calls = map[*call]struct{}{}
 	}
@@ -96,21 +109,21 @@ func getEndpointOffset(ctx context.Context) int {
 }
 
 // beginCall picks the endpoint of keyHash, which lets a server that partitions by that hash answer without
-// forwarding. The keys of one that is down are spread over all others: its neighbour alone would be overloaded next.
-func (s *endpointSet) beginCall(ctx context.Context, keyHash uint32, isLarge bool) (context.Context, *call) {
+// forwarding, unless that one is down or slow. key is empty for the bucket.
+func (s *endpointSet) beginCall(ctx context.Context, key string, keyHash uint32, isLarge bool) (context.Context, *call) {
 	if len(s.endpoints) == 1 {
 		return ctx, &call{endpoint: s.endpoints[0]}
 	}
 	first := (int(keyHash%uint32(len(s.endpoints))) + getEndpointOffset(ctx)) % len(s.endpoints)
-	c := &call{endpoint: s.endpoints[first], isLarge: isLarge, start: time.Now()}
+	c := &call{endpoint: s.endpoints[first], keyHash: keyHash, isLarge: isLarge, start: time.Now()}
+	if !isLarge && getEndpointOffset(ctx) == 0 {
+		c.key = key
+	}
 	ctx, c.cancel = context.WithCancelCause(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	otherCount := len(s.endpoints) - 1
-	for i, offset := 0, int(keyHash/uint32(len(s.endpoints))); i < otherCount && c.endpoint.isDown; i++ {
-		if e := s.endpoints[(first+1+(offset+i)%otherCount)%len(s.endpoints)]; !e.isDown {
-			c.endpoint = e
-		}
+	if c.endpoint.isDown || c.key != "" && c.endpoint.detour.IsSlow() {
+		c.endpoint = cmp.Or(s.findAlternative(first, keyHash), c.endpoint)
 	}
 	c.endpoint.calls[c] = struct{}{}
 	s.idleTicks = 0
@@ -119,6 +132,22 @@ func (s *endpointSet) beginCall(ctx context.Context, keyHash uint32, isLarge boo
 		go s.runWatchdog()
 	}
 	return ctx, c
+}
+
+// findAlternative returns an endpoint other than that at index, or nil if all are down. It prefers one that is not slow.
+// The keys are spread over all others: the neighbour alone would be overloaded next.
+func (s *endpointSet) findAlternative(index int, keyHash uint32) (slow *endpoint) {
+	otherCount, offset := len(s.endpoints)-1, int(keyHash/uint32(len(s.endpoints)))
+	for i := range otherCount {
+		switch e := s.endpoints[(index+1+(offset+i)%otherCount)%len(s.endpoints)]; {
+		case e.isDown:
+		case e.detour.IsSlow():
+			slow = e
+		default:
+			return e
+		}
+	}
+	return slow
 }
 
 // callOutcome is what a call shows about its endpoint.
@@ -147,6 +176,9 @@ func (s *endpointSet) endCall(c *call, outcome callOutcome) {
 		if !c.isLarge {
 			// The cap keeps one outlier from slowing detection.
 			e.meanLatency += (min(time.Since(c.start), 2*e.meanLatency+watchdogInterval) - e.meanLatency) / 32
+		}
+		if c.key != "" {
+			s.checkDetour(c)
 		}
 	case callFailed:
 		e.isDown = true
@@ -228,10 +260,7 @@ func (s *endpointSet) startProbe(e *endpoint) {
 	e.isProbing = true
 	wasDown := e.isDown
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-		defer cancel()
-		start := time.Now()
-		isUp := s.probe(ctx, e)
+		elapsed, isUp := s.measureProbe(e, "")
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if isUp && e.isDown && !wasDown {
@@ -241,7 +270,7 @@ func (s *endpointSet) startProbe(e *endpoint) {
 		if isUp {
 			e.silentTicks = 0
 			// If the store is slower than the limit, only probes complete, and they must raise it.
-			e.meanLatency += (time.Since(start) - e.meanLatency) / 16
+			e.recordProbeLatency(elapsed)
 		}
 	}()
 }

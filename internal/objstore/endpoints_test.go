@@ -16,10 +16,10 @@ func TestKeysOfDownEndpointSpreadOverAllOthers(t *testing.T) {
 		for index := range endpointCount {
 			endpoints = append(endpoints, &endpoint{isDown: index == downIndex})
 		}
-		set := newEndpointSet(endpoints, func(context.Context, *endpoint) bool { return false })
+		set := newEndpointSet(endpoints, func(context.Context, *endpoint, string) bool { return false })
 		counts := map[*endpoint]int{}
 		for key := range uint32((endpointCount - 1) * keysPerEndpoint) {
-			_, c := set.beginCall(t.Context(), key*endpointCount+downIndex, false)
+			_, c := set.beginCall(t.Context(), "key", key*endpointCount+downIndex, false)
 			counts[c.endpoint]++
 			set.endCall(c, callAnswered)
 		}

@@ -93,7 +93,7 @@ func (r *Reliable) Preconnect(count int) {
 			ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 			defer cancel()
 			// The first response brings a session ticket, with which the other handshakes skip the certificates.
-			isUp := client.probeEndpoint(ctx, e)
+			isUp := client.probeEndpoint(ctx, e, "")
 			if isUp {
 				client.transport.connections.addConnections(e, getShare(count)-1, getShare(preconnectParallelism))
 			}

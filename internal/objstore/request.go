@@ -46,7 +46,7 @@ func (s *S3) send(ctx context.Context, r request) (response, error) {
 		keyHash = s.hashKey(r.key)
 	}
 	location := s.location.Load()
-	callCtx, call := location.endpoints.beginCall(ctx, keyHash, r.isLarge)
+	callCtx, call := location.endpoints.beginCall(ctx, r.key, keyHash, r.isLarge)
 	reply, err := s.sendTo(callCtx, location.region, call.endpoint, &r)
 	if target := s.findRedirectTarget(reply); target != nil {
 		reply, err = s.sendTo(callCtx, location.region, target, &r)
@@ -98,8 +98,8 @@ func (s *S3) signRequest(ctx context.Context, encoder *requestEncoder, region st
 	return encoder.encodeRequest(r, e, r.signingKey)
 }
 
-// probeEndpoint reports whether e answers. A 403 counts, since HEAD on a bucket needs a permission of its own.
-func (s *S3) probeEndpoint(ctx context.Context, e *endpoint) bool {
-	reply, err := s.sendTo(ctx, s.location.Load().region, e, &request{method: http.MethodHead})
+// probeEndpoint is a probeFunc. A 403 counts, since HEAD on a bucket needs a permission of its own.
+func (s *S3) probeEndpoint(ctx context.Context, e *endpoint, key string) bool {
+	reply, err := s.sendTo(ctx, s.location.Load().region, e, &request{method: http.MethodHead, key: key})
 	return err == nil && reply.status < http.StatusInternalServerError
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -49,7 +50,9 @@ func startWriter(t *testing.T, journal *Journal) func(payloads ...string) {
 	synced := make(chan int64, 1000)
 	ctx, cancel := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
-	writer.Go(func() { assert.NoError(t, journal.Run(ctx, func(position int64) { synced <- position })) })
+	writer.Go(func() {
+		assert.NoError(t, journal.Run(ctx, func(position int64, _ time.Duration) { synced <- position }))
+	})
 	t.Cleanup(func() { cancel(); writer.Wait() })
 	return func(payloads ...string) {
 		for _, payload := range payloads {

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -192,8 +193,8 @@ func (j *Journal) Flush() {
 }
 
 // Run writes and syncs queued records, as many at a time as have accumulated, and calls onSync with
-// each position that has become durable. After an error the journal must be reopened.
-func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
+// each position that has become durable, and the time that took. After an error the journal must be reopened.
+func (j *Journal) Run(ctx context.Context, onSync func(position int64, duration time.Duration)) error {
 	syncer, err := newSyncer()
 	if err != nil {
 		return err
@@ -216,6 +217,7 @@ func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
 		if len(writes) == 0 {
 			continue
 		}
+		start := time.Now()
 		for _, write := range writes {
 			if err := writer.writeDurably(write); err != nil {
 				return fmt.Errorf("write journal segment %d: %w", write.segment, err)
@@ -226,7 +228,7 @@ func (j *Journal) Run(ctx context.Context, onSync func(position int64)) error {
 			j.spare = buffer[:0]
 			j.mu.Unlock()
 		}
-		onSync(position)
+		onSync(position, time.Since(start))
 	}
 }
 

@@ -125,7 +125,7 @@ func (s *shard) tickLeader() (neededIndex uint64) {
 	s.chooseStandby(isCurrent)
 	for _, nodeIndex := range s.replicas {
 		if nodeIndex == s.node.options.NodeIndex {
-			if s.node.stalledTicks < stalledDiskTicks {
+			if s.node.stalledTicks < stalledDiskTicks && !s.node.slowdown.IsSlow() {
 				break
 			}
 		} else if isCurrent[nodeIndex] && s.node.peers[nodeIndex].healthyTicks >= stableTicks {

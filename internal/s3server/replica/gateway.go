@@ -144,8 +144,7 @@ func (n *Node) readBlocks(ctx context.Context, shardIndex int, object Object, en
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replicas, outcomes := n.getReplicas(shardIndex), make(chan outcome, replicaCount)
-	firstRank := max(slices.Index(replicas[:], n.options.NodeIndex), 0)
+	replicas, outcomes := n.getReadOrder(shardIndex), make(chan outcome, replicaCount)
 	for startedCount, failedCount := 0, 0; failedCount < replicaCount; {
 		if startedCount < replicaCount {
 			go func(nodeIndex int) {
@@ -156,7 +155,7 @@ func (n *Node) readBlocks(ctx context.Context, shardIndex int, object Object, en
 					read.encoded, read.err = n.readRemoteBlocks(ctx, nodeIndex, shardIndex, object, encodedOffset, encodedLength)
 				}
 				outcomes <- read
-			}(replicas[(firstRank+startedCount)%replicaCount])
+			}(replicas[startedCount])
 			startedCount++
 		}
 		select {
@@ -171,6 +170,20 @@ func (n *Node) readBlocks(ctx context.Context, shardIndex int, object Object, en
 		}
 	}
 	return nil, ErrBodyUnavailable
+}
+
+// getReadOrder returns the replicas of a shard, beginning with this node. An unhealthy peer comes last.
+func (n *Node) getReadOrder(shardIndex int) []int {
+	replicas := n.getReplicas(shardIndex)
+	firstRank := max(slices.Index(replicas[:], n.options.NodeIndex), 0)
+	order := slices.Concat(replicas[firstRank:], replicas[:firstRank])
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if index := slices.IndexFunc(order, func(nodeIndex int) bool { return n.peers[nodeIndex] != nil && !n.peers[nodeIndex].isHealthy }); index >= 0 {
+		unhealthyIndex := order[index]
+		order = append(slices.Delete(order, index, index+1), unhealthyIndex)
+	}
+	return order
 }
 
 // Delete removes objects, atomically within each shard.

@@ -88,6 +88,7 @@ type Node struct {
 	isFlushNeeded  bool // The current update must start an fsync.
 	stalledTicks   int  // Ticks since the journal last made progress on a waiting write.
 	isFull         bool
+	slowdown       slowdown
 
 	liveBytes     map[uint32]int64 // By journal segment.
 	obsoleteFiles []string
@@ -107,7 +108,7 @@ func Open(options Options) (*Node, error) {
 		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
 		runID: generateID(), directoryID: generateID(), handshakeTransport: newPeerTransport(options.PeerTLS),
-		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{},
+		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{}, slowdown: slowdown{startedAt: time.Now()},
 		throttle:   throttle{limit: 4 * minBytesPerTick},
 		writeLimit: newRateLimit(options.MaxWriteRate / float64(nodeCount)), readLimit: newRateLimit(options.MaxReadRate / float64(nodeCount)),
 	}
@@ -257,8 +258,9 @@ func (n *Node) runAfterNextSync(run func()) {
 	}
 }
 
-func (n *Node) finishSync(position int64) {
+func (n *Node) finishSync(position int64, duration time.Duration) {
 	n.update(func() {
+		n.slowdown.recordSync(duration)
 		n.syncedPosition, n.stalledTicks = position, 0
 		for len(n.afterSync) > 0 && n.afterSync[0].position <= position {
 			run := n.afterSync[0].run
@@ -289,6 +291,7 @@ func (n *Node) tick() {
 		n.stalledTicks++
 		n.isFlushNeeded = n.stalledTicks > 1
 	}
+	n.detectSlowdown()
 	for _, p := range n.peers {
 		if p != nil {
 			p.tick()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,7 +31,7 @@ const (
 
 // A frame is a disk record that starts with its kind.
 const (
-	framePing         = iota + 1 // Hears the recipient, disk full, healthy, then a replicaReport per shared shard.
+	framePing         = iota + 1 // Hears the recipient, disk full, healthy, then a replicaReport per shared shard, then a pingTiming.
 	frameRaft                    // Shard index, Raft message.
 	frameDeferredRaft            // As frameRaft. The sender does not wait for the response.
 )
@@ -75,6 +76,7 @@ type stream struct {
 	hasPing  bool
 	// reportRounds holds, in the order of sharedShards, the peer's rounds in its last ping.
 	reportRounds [replicaCount]uint64
+	timing       linkTiming
 }
 
 func newPeer(node *Node, index int) *peer {
@@ -133,7 +135,7 @@ func (p *peer) sendFrame(isUrgent bool, appendPayload func([]byte) []byte) {
 
 func (p *peer) sendPing() {
 	p.sendFrame(true, func(buffer []byte) []byte {
-		isHealthy := p.node.stalledTicks < stalledDiskTicks/2
+		isHealthy := p.node.stalledTicks < stalledDiskTicks/2 && !p.node.slowdown.IsSlow()
 		for _, s := range p.sharedShards {
 			// A leader that lacks many bodies would fetch one for most reads.
 			isHealthy = isHealthy && len(s.missing) < repairBatchSize
@@ -142,7 +144,7 @@ func (p *peer) sendPing() {
 		for i, s := range p.sharedShards {
 			buffer = appendReport(buffer, s.getReport(p.index, p.stream.reportRounds[i]))
 		}
-		return buffer
+		return p.appendPingTiming(buffer)
 	})
 	if len(p.sharedShards) == 0 {
 		p.flush() // Node.update flushes only the peers that share a shard.
@@ -285,7 +287,9 @@ func (p *peer) decodeFrame(payload []byte) (deliver func(), err error) {
 		for i := range p.sharedShards {
 			reports[i] = d.readReport()
 		}
+		timing, receivedAt := d.readPingTiming(), time.Now()
 		return func() {
+			p.receivePingTiming(timing, receivedAt)
 			p.hearsThisNode, p.isFull, p.isHealthy = hearsThisNode, isFull, isHealthy
 			for i, s := range p.sharedShards {
 				if !p.stream.hasPing {

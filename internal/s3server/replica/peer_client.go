@@ -25,7 +25,7 @@ const (
 	// bulkTransferTimeout bounds an upload or a snapshot.
 	bulkTransferTimeout = 5 * time.Minute
 	snapshotRetryDelay  = 100 * time.Millisecond
-	// peerProtocol changes with any message between nodes.
+	// peerProtocol changes with any message between nodes that an earlier build would misread.
 	peerProtocol = "spate-storage/2"
 
 	headerToken        = "Spate-Token"

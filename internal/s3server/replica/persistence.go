@@ -48,12 +48,16 @@ func (s *shard) journalHardState(includeCommit bool) {
 	if next == s.journaledHardState {
 		return
 	}
-	s.appendToJournal(recordHardState, func(buffer []byte) []byte { return appendUvarints(buffer, next.term, next.vote, next.commit) })
+	s.appendHardState(next)
 	if next.term != s.journaledHardState.term || next.vote != s.journaledHardState.vote {
 		s.votePosition = s.node.journal.GetPosition()
 		s.node.journal.Flush()
 	}
 	s.journaledHardState = next
+}
+
+func (s *shard) appendHardState(hard hardState) {
+	s.appendToJournal(recordHardState, func(buffer []byte) []byte { return appendUvarints(buffer, hard.term, hard.vote, hard.commit) })
 }
 
 func (s *shard) journalEntry(entry *raftpb.Entry) (end disk.Location) {

@@ -26,7 +26,7 @@ func (s *shard) chooseStandby(isCurrent map[int]bool) {
 	peers := s.getPeers()
 	s.isSlow = s.applied.index < s.tickedIndex || len(s.confirmingReads) > 0 && s.readRound == s.tickedReadRound
 	s.tickedIndex, s.tickedReadRound = s.log.getLast().index, s.readRound
-	if s.isSlow || s.replicas[0] != s.node.options.NodeIndex || !isCurrent[peers[0].index] || !isCurrent[peers[1].index] {
+	if s.isSlow || s.replicas[0] != s.node.options.NodeIndex || !isCurrent[peers[0].index] || !isCurrent[peers[1].index] || !peers[0].isHealthy {
 		s.remainingEagerTicks = eagerTicks
 	}
 	if s.standbyPeer = peers[1]; s.remainingEagerTicks > 0 {

@@ -37,9 +37,11 @@ func (n *Node) isDiskHung() bool { return n.stalledTicks >= hungDiskTicks }
 type Status struct {
 	NodeIndex int `json:"node_index"`
 	// Serving is true when the node can reach a leader for each shard that it replicates, and its disk is not hung.
-	Serving  bool          `json:"serving"`
-	DiskFull bool          `json:"disk_full"`
-	Shards   []ShardStatus `json:"shards"`
+	Serving  bool `json:"serving"`
+	DiskFull bool `json:"disk_full"`
+	// Slow is true while the node avoids leadership because its disk or links are much slower than those of the other replicas.
+	Slow   bool          `json:"slow"`
+	Shards []ShardStatus `json:"shards"`
 
 	ForwardedRequests int64 `json:"forwarded_requests"`
 	CorruptBodies     int64 `json:"corrupt_bodies"`
@@ -69,7 +71,7 @@ func (n *Node) GetStatus() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := Status{
-		NodeIndex: n.options.NodeIndex, Serving: n.ctx.Err() == nil && !n.isDiskHung(), DiskFull: n.isFull,
+		NodeIndex: n.options.NodeIndex, Serving: n.ctx.Err() == nil && !n.isDiskHung(), DiskFull: n.isFull, Slow: n.slowdown.IsSlow(),
 		ForwardedRequests: n.forwardedRequests.Load(), CorruptBodies: n.corruptBodies.Load(), RepairedBodies: n.repairedBodies.Load(),
 	}
 	for _, s := range n.localShards {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // Client stands for all S3 clients in Network.Cut.
@@ -16,9 +17,12 @@ const Client = -1
 type Network struct {
 	mu       sync.Mutex
 	cutLinks map[[2]int]chan struct{} // Closed by Heal.
+	delays   map[int]time.Duration    // By node.
 }
 
-func newNetwork() *Network { return &Network{cutLinks: map[[2]int]chan struct{}{}} }
+func newNetwork() *Network {
+	return &Network{cutLinks: map[[2]int]chan struct{}{}, delays: map[int]time.Duration{}}
+}
 
 // Cut stops the bytes that sender sends to recipient.
 func (n *Network) Cut(sender, recipient int) {
@@ -35,6 +39,13 @@ func (n *Network) Isolate(node int, others ...int) {
 		n.Cut(node, other)
 		n.Cut(other, node)
 	}
+}
+
+// SetDelay holds the bytes from and to node for one to two times delay.
+func (n *Network) SetDelay(node int, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[node] = delay
 }
 
 // Heal ends every cut.
@@ -54,8 +65,9 @@ func (n *Network) copyBytes(ctx context.Context, link [2]int, source, destinatio
 	for {
 		count, readErr := source.Read(buffer)
 		n.mu.Lock()
-		healed := n.cutLinks[link]
+		healed, delay := n.cutLinks[link], n.delays[link[0]]+n.delays[link[1]]
 		n.mu.Unlock()
+		time.Sleep(delay)
 		if healed != nil {
 			select {
 			case <-healed:

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// latencyPhase gives a node its own measurements and the reports of its peers for tickCount ticks.
+type latencyPhase struct {
+	tickCount     int
+	syncDuration  time.Duration
+	roundTrips    [2]time.Duration
+	peerLatencies [2]time.Duration
+}
+
+// listSlowStates returns whether the node is slow at the end of each phase.
+func listSlowStates(t *testing.T, phases ...latencyPhase) (states []bool) {
+	n := openIdleShard(t).node
+	require.True(t, n.update(func() {
+		for _, phase := range phases {
+			for range phase.tickCount {
+				n.slowdown.recordSync(phase.syncDuration)
+				for index, p := range n.peers[:2] {
+					if p.stream == nil {
+						p.stream, p.isAlive = &stream{}, true
+					}
+					p.stream.timing.roundTrips.add(phase.roundTrips[index])
+					p.stream.timing.lastPing.latency = phase.peerLatencies[index]
+				}
+				n.detectSlowdown()
+			}
+			states = append(states, n.slowdown.IsSlow())
+		}
+		for _, p := range n.peers[:2] {
+			p.stream, p.isAlive = nil, false
+		}
+	}))
+	return states
+}
+
+func TestOnlyANodeFarBehindBothReplicasIsSlow(t *testing.T) {
+	const fast, loaded, slow = time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond
+	type pair = [2]time.Duration
+	for name, test := range map[string]struct {
+		phase  latencyPhase
+		isSlow bool
+	}{
+		"slow disk":             {latencyPhase{stableTicks, slow, pair{fast, fast}, pair{fast, fast}}, true},
+		"slow links":            {latencyPhase{stableTicks, fast, pair{slow, slow}, pair{fast, fast}}, true},
+		"one slow link":         {latencyPhase{1000, fast, pair{slow, fast}, pair{fast, fast}}, false},
+		"all slow":              {latencyPhase{1000, slow, pair{fast, fast}, pair{slow, slow}}, false},
+		"two slow":              {latencyPhase{1000, slow, pair{fast, fast}, pair{fast, slow}}, false},
+		"unevenly loaded":       {latencyPhase{1000, slow, pair{fast, fast}, pair{loaded, loaded}}, false},
+		"within the margin":     {latencyPhase{1000, 10 * fast, pair{fast, fast}, pair{fast / 10, fast / 10}}, false},
+		"short slowdown":        {latencyPhase{slowdownOnsetTicks / 2, slow, pair{fast, fast}, pair{fast, fast}}, false},
+		"peers without timings": {latencyPhase{1000, slow, pair{}, pair{}}, false},
+	} {
+		require.Equal(t, []bool{test.isSlow}, listSlowStates(t, test.phase), name)
+	}
+}
+
+func TestSlowNodeRecoversOnlyAfterALongFastPeriod(t *testing.T) {
+	newPhase := func(tickCount int, syncDuration time.Duration) latencyPhase {
+		return latencyPhase{tickCount: tickCount, syncDuration: syncDuration * time.Millisecond, peerLatencies: [2]time.Duration{time.Millisecond, time.Millisecond}}
+	}
+	require.Equal(t, []bool{false, true, true, true, true, false}, listSlowStates(t,
+		newPhase(1000, 15), newPhase(stableTicks, 100), newPhase(slowdownRecoveryTicks/2, 1), newPhase(1000, 15),
+		newPhase(slowdownRecoveryTicks/2, 1), newPhase(slowdownRecoveryTicks, 1)))
+}
