@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"spate/internal/base/latency"
@@ -11,7 +10,7 @@ import (
 // A key's small requests avoid its endpoint while another endpoint serves the same key much sooner. A key that is slow
 // through every endpoint, because its server is loaded or all are slow, stays. See journal/bug-slow-storage-node-stalls-commits.md.
 const (
-	// A latency is much higher than another if it exceeds 1.5 times that by slowEndpointMargin.
+	// A latency is slow if it exceeds 1.5 times that of another endpoint by slowEndpointMargin.
 	slowEndpointMargin = 15 * time.Millisecond
 	// minSlowCallCount consecutive slow calls start the comparisons.
 	minSlowCallCount = 3
@@ -32,40 +31,36 @@ type detour struct {
 	nextComparisonAt time.Time
 }
 
-func isMuchSlower(latency, other time.Duration) bool { return latency > other*3/2+slowEndpointMargin }
+func getSlowLatency(other time.Duration) time.Duration { return other*3/2 + slowEndpointMargin }
 
-// checkDetour follows an answered first attempt at a small object. The caller holds s.mu.
-func (s *endpointSet) checkDetour(c *call) {
+// checkDetour follows a first attempt at a small object. A hedge or the watchdog may have cancelled it. The caller holds s.mu.
+func (s *endpointSet) checkDetour(c *call, outcome callOutcome) {
 	homeIndex := int(c.keyHash % uint32(len(s.endpoints)))
 	home, alternative := s.endpoints[homeIndex], s.findAlternative(homeIndex, c.keyHash)
-	if alternative == nil || home.isDown {
+	if alternative == nil {
 		return
 	}
 	state := &home.detour
-	if state.slowCallCount++; c.endpoint != home || !isMuchSlower(time.Since(c.start), alternative.meanLatency) {
+	switch {
+	case c.endpoint != home:
+	case time.Since(c.start) > getSlowLatency(alternative.meanLatency):
+		state.slowCallCount++
+	case outcome == callAnswered:
 		state.slowCallCount = 0
 	}
-	if (state.IsSuspected() || state.slowCallCount >= minSlowCallCount) && !state.isComparing && !time.Now().Before(state.nextComparisonAt) {
-		state.isComparing = true
+	isDue := !home.isDown && !state.isComparing && !time.Now().Before(state.nextComparisonAt)
+	if isDue && (state.IsSuspected() || state.slowCallCount >= minSlowCallCount) {
+		state.isComparing, state.slowCallCount = true, 0
 		go s.compareEndpoints(home, alternative, c.key)
 	}
 }
 
-// compareEndpoints probes key through both endpoints at once. It repeats that while home is suspected and not yet avoided.
+// compareEndpoints repeats its comparison while home loses and is not yet avoided.
 func (s *endpointSet) compareEndpoints(home, alternative *endpoint, key string) {
 	for isRepeated := true; isRepeated; {
-		var homeLatency time.Duration
-		var probes sync.WaitGroup
-		probes.Go(func() { homeLatency, _ = s.measureProbe(home, key) })
-		alternativeLatency, isAnswered := s.measureProbe(alternative, key)
-		probes.Wait()
-
+		isSlower := s.probeBoth(home, alternative, key)
 		s.mu.Lock()
 		state := &home.detour
-		if isAnswered {
-			alternative.recordProbeLatency(alternativeLatency) // It may get no other request.
-		}
-		isSlower := isAnswered && isMuchSlower(homeLatency, alternativeLatency)
 		state.Record(isSlower, detourOnsetCount, detourRecoveryCount)
 		isRepeated = isSlower && !state.IsSlow()
 		pause := max(minComparisonInterval, time.Duration(len(s.endpoints))*watchdogInterval)
@@ -74,6 +69,28 @@ func (s *endpointSet) compareEndpoints(home, alternative *endpoint, key string) 
 		}
 		state.isComparing, state.nextComparisonAt = isRepeated, time.Now().Add(pause)
 		s.mu.Unlock()
+	}
+}
+
+// probeBoth requests key through both endpoints at once, and reports whether only alternative answers in time.
+func (s *endpointSet) probeBoth(home, alternative *endpoint, key string) (isHomeSlower bool) {
+	homeEnded := make(chan struct{})
+	go func() {
+		defer close(homeEnded)
+		s.measureProbe(home, key)
+	}()
+	elapsed, isAnswered := s.measureProbe(alternative, key)
+	if !isAnswered {
+		return false
+	}
+	s.mu.Lock()
+	alternative.recordProbeLatency(elapsed) // It may get no other request.
+	s.mu.Unlock()
+	select {
+	case <-homeEnded:
+		return false
+	case <-time.After(getSlowLatency(elapsed) - elapsed):
+		return true
 	}
 }
 

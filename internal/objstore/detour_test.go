@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/ctxtime"
 )
 
 // delayedEndpoints is a set of three in which a request takes 20 ms, and the extra latency of its endpoint.
@@ -22,23 +24,22 @@ type delayedEndpoints struct {
 func runDetourTest(t *testing.T, test func(*testing.T, *delayedEndpoints)) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &delayedEndpoints{}
-		d.endpointSet = newEndpointSet([]*endpoint{{}, {}, {}}, func(_ context.Context, e *endpoint, key string) bool {
-			d.serveRequest(e, key != "")
-			return true
+		d.endpointSet = newEndpointSet([]*endpoint{{}, {}, {}}, func(ctx context.Context, e *endpoint, key string) bool {
+			return d.serveRequest(ctx, e, key != "")
 		})
 		test(t, d)
 		time.Sleep(2 * watchdogIdleTicks * watchdogInterval) // lets the watchdog end
 	})
 }
 
-func (d *delayedEndpoints) serveRequest(e *endpoint, isComparison bool) {
+func (d *delayedEndpoints) serveRequest(ctx context.Context, e *endpoint, isComparison bool) (isAnswered bool) {
 	d.delayMu.Lock()
 	extraLatency := d.extraLatencies[slices.Index(d.endpoints, e)]
 	if isComparison {
 		d.probeCount++
 	}
 	d.delayMu.Unlock()
-	time.Sleep(20*time.Millisecond + extraLatency)
+	return ctxtime.Sleep(ctx, 20*time.Millisecond+extraLatency)
 }
 
 // runPhase requests a key of endpoint 0 for duration, and returns the endpoints that served it, without repetitions.
@@ -47,9 +48,12 @@ func (d *delayedEndpoints) runPhase(ctx context.Context, duration time.Duration,
 	d.extraLatencies = extraLatencies
 	d.delayMu.Unlock()
 	for start := time.Now(); time.Since(start) < duration; {
-		_, c := d.beginCall(ctx, "key", 0, false)
-		d.serveRequest(c.endpoint, false)
-		d.endCall(c, callAnswered)
+		callCtx, c := d.beginCall(ctx, "key", 0, false)
+		outcome := callCancelled
+		if d.serveRequest(callCtx, c.endpoint, false) {
+			outcome = callAnswered
+		}
+		d.endCall(c, outcome)
 		indexes = append(indexes, slices.Index(d.endpoints, c.endpoint))
 	}
 	return slices.Compact(indexes)
@@ -57,7 +61,7 @@ func (d *delayedEndpoints) runPhase(ctx context.Context, duration time.Duration,
 
 func TestKeyAvoidsItsSlowEndpointUntilThatRecovers(t *testing.T) {
 	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
-		fast, slow := [3]time.Duration{}, [3]time.Duration{80 * time.Millisecond}
+		fast, slow := [3]time.Duration{}, [3]time.Duration{60 * time.Millisecond} // The watchdog cancels nothing.
 		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, fast))
 		require.Equal(t, []int{0, 1}, d.runPhase(t.Context(), 2*time.Second, slow))
 		for range 10 {
@@ -69,10 +73,20 @@ func TestKeyAvoidsItsSlowEndpointUntilThatRecovers(t *testing.T) {
 	})
 }
 
+// The watchdog cancels the calls, and marks the endpoint as up again after each probe.
+func TestKeyAvoidsAnEndpointThatAnswersOnlyProbes(t *testing.T) {
+	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
+		slow := [3]time.Duration{400 * time.Millisecond}
+		d.runPhase(t.Context(), time.Minute, [3]time.Duration{})
+		d.runPhase(t.Context(), 3*time.Second, slow)
+		require.Equal(t, []int{1}, d.runPhase(t.Context(), time.Minute, slow))
+	})
+}
+
 func TestKeyThatIsSlowThroughEveryEndpointStays(t *testing.T) {
 	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
 		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, [3]time.Duration{}))
-		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, [3]time.Duration{80 * time.Millisecond, 60 * time.Millisecond, 60 * time.Millisecond}))
+		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, [3]time.Duration{60 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}))
 		d.delayMu.Lock()
 		defer d.delayMu.Unlock()
 		require.Less(t, d.probeCount, 60)

@@ -177,9 +177,6 @@ func (s *endpointSet) endCall(c *call, outcome callOutcome) {
 			// The cap keeps one outlier from slowing detection.
 			e.meanLatency += (min(time.Since(c.start), 2*e.meanLatency+watchdogInterval) - e.meanLatency) / 32
 		}
-		if c.key != "" {
-			s.checkDetour(c)
-		}
 	case callFailed:
 		e.isDown = true
 		s.startProbe(e)
@@ -187,6 +184,9 @@ func (s *endpointSet) endCall(c *call, outcome callOutcome) {
 		e.silentTicks = 0
 		s.startProbe(e)
 	case callCancelled:
+	}
+	if c.key != "" {
+		s.checkDetour(c, outcome)
 	}
 }
 

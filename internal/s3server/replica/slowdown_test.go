@@ -61,6 +61,26 @@ func TestOnlyANodeFarBehindBothReplicasIsSlow(t *testing.T) {
 	}
 }
 
+func TestIdleNodeRepeatsItsSlowMeasurements(t *testing.T) {
+	n := openIdleShard(t).node
+	countProbeBytes := func(peerLatency time.Duration) (byteCount int64) {
+		n.update(func() {
+			p, position := n.peers[0], n.journal.GetPosition()
+			p.stream, p.isAlive = &stream{timing: linkTiming{lastPing: pingTiming{latency: peerLatency}}}, true
+			for range latencySampleCount {
+				n.slowdown.recordSync(time.Second)
+			}
+			for range stableTicks {
+				n.detectSlowdown()
+			}
+			p.stream, p.isAlive, byteCount = nil, false, n.journal.GetPosition()-position
+		})
+		return byteCount
+	}
+	require.Zero(t, countProbeBytes(time.Second))
+	require.Positive(t, countProbeBytes(time.Millisecond))
+}
+
 func TestSlowNodeRecoversOnlyAfterALongFastPeriod(t *testing.T) {
 	newPhase := func(tickCount int, syncDuration time.Duration) latencyPhase {
 		return latencyPhase{tickCount: tickCount, syncDuration: syncDuration * time.Millisecond, peerLatencies: [2]time.Duration{time.Millisecond, time.Millisecond}}
