@@ -1,8 +1,7 @@
 // How the directories of the built-in store get their store ID. Directories 0 to 2 are a deployment, either new or with
 // data and without IDs. Directory 0 may also run with the empty directories 4 and 5, and may be emptied once.
 // Directory 3, of another deployment, may take its place. If 3 has no ID and the deployment is new, it appears only
-// after 1 and 2 have theirs. Directories with different histories have no object in common.
-// Not modelled: a directory without an ID whose every shard a snapshot replaces is exempt from that comparison.
+// after 1 and 2 have theirs. Different histories can be told apart; store_upgrade.pml shows how far.
 // A store ID is the set of its founding directories.
 //
 // variant NO_ID_CHECK violates history_is_own

@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"time"
 )
 
 // storeID identifies a store by the IDs of the directories that founded it, in the order of their node indexes. It is
@@ -21,6 +21,8 @@ func (id storeID) String() string {
 	return fmt.Sprintf("%016x", digest)
 }
 
+var errStoreHasNoID = errors.New("the store has no ID until all of its nodes have started")
+
 // generateID returns a random ID for a directory or a run. It is never 0.
 func generateID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
@@ -32,93 +34,7 @@ type identity struct {
 	// IsEmpty is true if no shard has a log entry.
 	IsEmpty   bool `json:"is_empty"`
 	TrustDisk bool `json:"trust_disk"`
-	// BodySamples and LogRanges are set only without a StoreID. Their keys are shard indexes.
-	BodySamples bodySamples      `json:"body_samples,omitempty"`
-	LogRanges   map[int]logRange `json:"log_ranges,omitempty"`
-}
-
-// logRange holds the position before a log's first entry, and that of its last.
-type logRange struct{ BaseTerm, BaseIndex, LastTerm, LastIndex uint64 }
-
-const (
-	// bodySampleSize lets two replicas find a common object if they share about a thousandth of theirs.
-	bodySampleSize = 1024
-	// bodySampleLifetime matters only with TrustDisk, under which the objects change before the store has an ID.
-	bodySampleLifetime = 10 * time.Second
-)
-
-// bodySamples holds, by shard index, the first 8 bytes of the lowest body IDs, sorted. Those IDs are random, so only
-// directories with a common history share one.
-type bodySamples map[int][]uint64
-
-// sampleBodies requires the lock.
-func (n *Node) sampleBodies() bodySamples {
-	if time.Since(n.sampledAt) < bodySampleLifetime {
-		return n.samples
-	}
-	samples := bodySamples{}
-	for _, s := range n.localShards {
-		var ids []uint64
-		s.objects.Scan(func(object Object) bool {
-			ids = append(ids, binary.LittleEndian.Uint64(object.id[:]))
-			return true
-		})
-		slices.Sort(ids)
-		samples[s.index] = slices.Clone(ids[:min(len(ids), bodySampleSize)])
-	}
-	n.samples, n.sampledAt = samples, time.Now()
-	return samples
-}
-
-// isUnrelated reports whether two directories without a store ID both have objects in a shard, and none in common.
-func (i identity) isUnrelated(other identity) (isUnrelated bool) {
-	for shardIndex, ids := range i.BodySamples {
-		otherIDs := other.BodySamples[shardIndex]
-		for _, id := range ids {
-			if _, isShared := slices.BinarySearch(otherIDs, id); isShared {
-				return false
-			}
-			isUnrelated = isUnrelated || len(otherIDs) > 0
-		}
-	}
-	return isUnrelated
-}
-
-// isOutdated reports whether, in each shard of node nodeIndex, both other replicas have its state or both can send it only a snapshot.
-// No object of its own survives that, so it needs none in common with them. identities is in the order of the node indexes.
-func (n *Node) isOutdated(nodeIndex int, identities []identity) bool {
-	candidate := identities[nodeIndex]
-	for shardIndex, own := range candidate.LogRanges {
-		needsSnapshot, isEqual := true, true
-		for _, replicaIndex := range n.getReplicas(shardIndex) {
-			if replicaIndex == nodeIndex {
-				continue
-			}
-			other := identities[replicaIndex].LogRanges[shardIndex]
-			needsSnapshot = needsSnapshot && own.LastIndex < other.BaseIndex && own.LastTerm <= other.BaseTerm
-			isEqual = isEqual && own.LastIndex == other.LastIndex && own.LastTerm == other.LastTerm &&
-				slices.Equal(candidate.BodySamples[shardIndex], identities[replicaIndex].BodySamples[shardIndex])
-		}
-		if !needsSnapshot && !isEqual {
-			return false
-		}
-	}
-	return true
-}
-
-// hasOneHistory reports whether no two directories are unrelated, apart from outdated ones.
-func (n *Node) hasOneHistory(identities []identity) bool {
-	var current []identity
-	for index, candidate := range identities {
-		if n.isOutdated(index, identities) {
-			continue
-		}
-		if slices.ContainsFunc(current, candidate.isUnrelated) {
-			return false
-		}
-		current = append(current, candidate)
-	}
-	return true
+	history        // Set only without a StoreID.
 }
 
 // getIdentity requires the lock.
@@ -128,11 +44,7 @@ func (n *Node) getIdentity() identity {
 		IsEmpty: !slices.ContainsFunc(n.localShards, func(s *shard) bool { return s.log.getLast() != initialPosition }),
 	}
 	if len(n.storeID) == 0 {
-		local.BodySamples, local.LogRanges = n.sampleBodies(), map[int]logRange{}
-		for _, s := range n.localShards {
-			last := s.log.getLast()
-			local.LogRanges[s.index] = logRange{s.log.base.term, s.log.base.index, last.term, last.index}
-		}
+		local.history = n.getHistory()
 	}
 	return local
 }
@@ -141,15 +53,16 @@ func (n *Node) getIdentity() identity {
 func (p *peer) checkSameStore(remote identity) error {
 	p.node.mu.Lock()
 	local := p.node.getIdentity()
+	_, foundingErr := p.node.listFounders(local)
 	p.node.mu.Unlock()
 	switch {
-	case local.isUnrelated(remote):
-		return fmt.Errorf("this node and node %d have no object in common, so one directory is of another store or outdated; "+
-			"if this lasts once all nodes run, start the node that logs it for each of its peers with its own directory, or an empty one", p.index)
-	case slices.Equal(local.StoreID, remote.StoreID) && (len(local.StoreID) > 0 || local.TrustDisk && remote.TrustDisk):
+	case len(local.StoreID) > 0 && slices.Equal(local.StoreID, remote.StoreID):
 		return nil
 	case len(local.StoreID) == 0 && len(remote.StoreID) == 0:
-		return fmt.Errorf("the store has no ID until all %d nodes have started", len(p.node.peers))
+		if local.TrustDisk && remote.TrustDisk && !local.isUnrelated(remote.history) {
+			return nil
+		}
+		return cmp.Or(foundingErr, errStoreHasNoID)
 	case local.isPendingFounder(remote.StoreID), remote.isPendingFounder(local.StoreID):
 		return fmt.Errorf("this node and node %d belong to one store, whose ID one of them has not stored yet; keep both directories, "+
 			"and if this lasts, check that each node has the address of the other in --peers", p.index)
@@ -178,21 +91,29 @@ func (i identity) describeDirectory() string {
 	}
 }
 
+// listFounders returns the ID of a new store, or the reason that the directories cannot found one. It requires the lock.
+func (n *Node) listFounders(local identity) (storeID, error) {
+	founders, identities := make(storeID, len(n.peers)), make([]identity, len(n.peers))
+	for index, p := range n.peers {
+		if identities[index] = local; p != nil {
+			identities[index] = p.identity
+		}
+		if founders[index] = identities[index].DirectoryID; founders[index] == 0 || len(identities[index].StoreID) > 0 {
+			return nil, errStoreHasNoID
+		}
+	}
+	return founders, n.checkOneHistory(identities)
+}
+
 // chooseStoreID returns the store that the identities of the peers let this directory join, or nil. It requires the lock.
 func (n *Node) chooseStoreID() storeID {
 	local := n.getIdentity()
-	founders, identities := make(storeID, len(n.peers)), make([]identity, len(n.peers))
-	for index, p := range n.peers {
-		switch {
-		case p == nil:
-			founders[index], identities[index] = local.DirectoryID, local
-		case len(p.identity.StoreID) == 0:
-			founders[index], identities[index] = p.identity.DirectoryID, p.identity
-		case slices.Contains(p.identity.StoreID, local.DirectoryID):
+	for _, p := range n.peers {
+		if p != nil && slices.Contains(p.identity.StoreID, local.DirectoryID) {
 			return p.identity.StoreID
 		}
 	}
-	if !slices.Contains(founders, 0) && n.hasOneHistory(identities) {
+	if founders, err := n.listFounders(local); err == nil {
 		return founders
 	}
 	if !local.IsEmpty {
@@ -234,7 +155,12 @@ func (n *Node) joinStore() error {
 	if _, err := n.writeCheckpointOfStore(id); err != nil {
 		return err
 	}
-	n.update(func() { n.storeID = id })
+	n.update(func() {
+		n.storeID = id
+		for _, s := range n.localShards {
+			s.log.trim(s.applied.index, 0) // The founders have compared no earlier entry, so a replica that lacks one gets a snapshot.
+		}
+	})
 	n.logger.Info("the directory has joined a store", "store", id.String())
 	return nil
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -13,13 +12,10 @@ import (
 )
 
 // openVersion1Directory opens node 2 on a checkpoint that has data and no IDs.
-func openVersion1Directory(t *testing.T, fileSystem vfs.FS, bodyIDs ...disk.BodyID) *Node {
+func openVersion1Directory(t *testing.T, fileSystem vfs.FS) *Node {
 	contents := disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendUvarints(buffer, 1, 2, 3, 1) })
 	saved := newState()
 	saved.applied = logPosition{term: 4, index: 9}
-	for _, id := range bodyIDs {
-		saved.objects.Set(Object{Name: string(id[:]), id: id})
-	}
 	for range replicaCount {
 		contents = disk.AppendRecord(contents, 0, func(buffer []byte) []byte { return appendState(buffer, saved, true) })
 	}
@@ -41,7 +37,8 @@ func TestDirectoryWithDataJoinsOnlyAStoreThatItFounded(t *testing.T) {
 	require.NoError(t, err)
 	chooseAmong := func(firstID, secondID storeID) (chosen storeID) {
 		n.update(func() {
-			n.peers[0].identity, n.peers[1].identity = identity{DirectoryID: 1, StoreID: firstID}, identity{DirectoryID: 2, StoreID: secondID}
+			n.peers[0].identity = identity{DirectoryID: 1, StoreID: firstID, history: n.getHistory()}
+			n.peers[1].identity = identity{DirectoryID: 2, StoreID: secondID, history: n.getHistory()}
 			chosen = n.chooseStoreID()
 		})
 		return chosen
@@ -51,63 +48,6 @@ func TestDirectoryWithDataJoinsOnlyAStoreThatItFounded(t *testing.T) {
 	require.Equal(t, own, chooseAmong(foreign, own))
 	require.Nil(t, chooseAmong(foreign, nil))
 	require.Nil(t, chooseAmong(foreign, foreign))
-}
-
-func TestDirectoriesWithoutCommonObjectFoundNoStore(t *testing.T) {
-	fetchIdentity := func(bodyIDs ...disk.BodyID) (remote identity) {
-		response := httptest.NewRecorder()
-		openVersion1Directory(t, vfs.NewMem(), bodyIDs...).writeIdentity(response, nil)
-		require.NoError(t, json.NewDecoder(response.Body).Decode(&remote))
-		return remote
-	}
-	n := openVersion1Directory(t, vfs.NewMem(), disk.BodyID{1}, disk.BodyID{2})
-	chooseAmong := func(first, second identity) (chosen storeID) {
-		n.update(func() {
-			n.peers[0].identity, n.peers[1].identity = first, second
-			chosen = n.chooseStoreID()
-		})
-		return chosen
-	}
-	lagging, foreign, empty := fetchIdentity(disk.BodyID{2}, disk.BodyID{3}), fetchIdentity(disk.BodyID{4}), fetchIdentity()
-	require.Nil(t, chooseAmong(lagging, foreign))
-	require.Nil(t, chooseAmong(foreign, foreign))
-	require.NotNil(t, chooseAmong(lagging, lagging))
-	require.NotNil(t, chooseAmong(lagging, empty))
-	require.ErrorContains(t, n.peers[0].checkSameStore(foreign), "no object in common")
-
-	n = openVersion1Directory(t, vfs.NewMem())
-	require.Nil(t, chooseAmong(lagging, foreign), "a directory without objects must not found a store for the other two")
-}
-
-func TestOutdatedDirectoryNeedsNoCommonObject(t *testing.T) {
-	newIdentity := func(term, index, bodyID uint64) identity {
-		remote := identity{DirectoryID: generateID(), BodySamples: bodySamples{}, LogRanges: map[int]logRange{}}
-		for shardIndex := range replicaCount {
-			remote.BodySamples[shardIndex], remote.LogRanges[shardIndex] = []uint64{bodyID}, logRange{term, index, term, index}
-		}
-		return remote
-	}
-	n, current, partlyAhead := openVersion1Directory(t, vfs.NewMem(), disk.BodyID{1}), newIdentity(4, 9, 1), newIdentity(4, 8, 2)
-	partlyAhead.LogRanges[1] = logRange{4, 8, 4, 10}
-	for name, test := range map[string]struct {
-		first, second identity
-		isFounded     bool
-	}{
-		"behind both":                 {current, newIdentity(4, 8, 2), true},
-		"at the same position":        {current, newIdentity(4, 9, 2), false},
-		"in a later term":             {current, newIdentity(5, 8, 2), false},
-		"ahead of both":               {current, newIdentity(4, 10, 2), false},
-		"ahead in one shard":          {current, partlyAhead, false},
-		"behind only one":             {newIdentity(4, 7, 1), newIdentity(4, 8, 2), false},
-		"behind two unrelated others": {newIdentity(4, 9, 3), newIdentity(4, 8, 2), false},
-	} {
-		var chosen storeID
-		n.update(func() {
-			n.peers[0].identity, n.peers[1].identity = test.first, test.second
-			chosen = n.chooseStoreID()
-		})
-		require.Equal(t, test.isFounded, chosen != nil, name)
-	}
 }
 
 func TestOtherProtocolVersionsAreRefused(t *testing.T) {

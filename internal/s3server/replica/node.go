@@ -52,9 +52,9 @@ type Node struct {
 	handshakeTransport *http.Transport
 
 	runID, directoryID uint64
-	// samples is the cached result of sampleBodies.
-	sampledAt time.Time
-	samples   bodySamples
+	// cachedHistory is the result of getHistory at historyReadAt.
+	cachedHistory history
+	historyReadAt time.Time
 	// checkpointMu is held while a checkpoint or a copy of a body is written. It precedes mu.
 	checkpointMu sync.Mutex
 	// storeID changes under both checkpointMu and mu.
@@ -145,9 +145,6 @@ func (n *Node) start() error {
 	}
 	n.update(func() {
 		for _, s := range n.localShards {
-			if len(n.storeID) == 0 {
-				s.log.trim(s.applied.index, 0) // A replica that lags gets a snapshot, which isOutdated requires.
-			}
 			if n.options.TrustDisk {
 				s.recovery = recovery{}
 				s.startRaft()
