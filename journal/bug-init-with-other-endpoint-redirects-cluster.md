@@ -10,6 +10,9 @@ the cluster IDs must be equal. An unadopted copy has the same ID, so an object w
 
 **Rejected.** Refusing every change of endpoints: storage machines are replaced.
 
-**Cost.** A new cluster on new servers needs another directory, or `store.json` deleted. While the recorded endpoints do not answer, a copy passes: it cannot be told from a store that has moved.
+**Cost.** A new cluster on new servers needs another directory, or `store.json` deleted.
+
+**Second fix.** While the recorded endpoints did not answer, a copy still passed, and `spate dev` never compared the lists. A copy has the same bytes as a store
+that has moved, so both commands now refuse that case unless `--store-moved` is given. Changing every address at once needs that flag.
 
 **Test.** `TestInitAcceptsOtherEndpointsOnlyForTheSameCluster`.

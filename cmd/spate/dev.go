@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/pbnjay/memory"
 	"github.com/spf13/cobra"
@@ -45,6 +46,7 @@ func (f *devFlags) start(ctx context.Context) (_ *dev.Cluster, err error) {
 	config.Store, config.NodeCount, config.NodeStartDelay = f.store.Store, policy.MinNodes, f.scaling.startDelay
 	config.ControllerArguments = slices.Concat(f.scaling.getArguments(), []string{"--provisioner", "local"}, config.ControllerArguments)
 	config.StorageArguments = append(config.StorageArguments, "--latency", f.latency.String())
+	unsetLibpqVariables()
 	return dev.Start(ctx, config)
 }
 
@@ -74,10 +76,21 @@ directory, it has the same data and credentials.`,
 	flags.IntVar(&f.config.Port, "port", 5433, "PostgreSQL port on loopback; 0 picks a free one")
 	flags.IntVar(&f.config.AdminPort, "admin-port", 8433, "HTTP port on loopback; 0 picks a free one")
 	flags.BoolVar(&f.config.IsAdopting, "adopt", false, "first give the stored cluster a new identity, as 'spate init --adopt' does")
+	registerStoreMoved(command, &f.config.IsStoreMoved)
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
 	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness")
 	f.scaling.register(command, "by machine size", "by machine size", "by machine size")
 	f.store.register(command, "s3://bucket/prefix to use in place of the built-in store, with the AWS credential chain")
 	return command
+}
+
+// unsetLibpqVariables keeps PGSERVICE, PGOPTIONS and the like out of this process's connections to its own cluster.
+// The driver has no option to ignore them.
+func unsetLibpqVariables() {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "PG") {
+			_ = os.Unsetenv(name) // fails only for an invalid name
+		}
+	}
 }

@@ -14,7 +14,7 @@ func newInitCommand() *cobra.Command {
 	var directory datadir.Directory
 	var store storeFlags
 	var adminURL string
-	var isAdopting bool
+	var isAdopting, isMoved bool
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster's certificates, credentials and state",
@@ -44,7 +44,7 @@ copy of its objects a separate cluster, or binds a stopped cluster to new creden
 			if err != nil || store.URL == "" {
 				return err
 			}
-			if err := directory.CheckStoreEndpoints(command.Context(), store.Store, isAdopting); err != nil {
+			if err := directory.CheckStoreEndpoints(command.Context(), store.Store, isAdopting, isMoved); err != nil {
 				return err
 			}
 			if isAdopting {
@@ -65,7 +65,12 @@ copy of its objects a separate cluster, or binds a stopped cluster to new creden
 	store.register(command, "s3://bucket/prefix in which to create the cluster")
 	command.Flags().StringVar(&adminURL, "admin-url", "", "URL of a proxy's --admin-listen, recorded as the default of later commands")
 	command.Flags().BoolVar(&isAdopting, "adopt", false, "give the existing state in --store a new identity; no process may be using that store")
+	registerStoreMoved(command, &isMoved)
 	return command
+}
+
+func registerStoreMoved(command *cobra.Command, isMoved *bool) {
+	command.Flags().BoolVar(isMoved, "store-moved", false, "accept --store-endpoint although the recorded endpoints do not answer; it must not be a copy")
 }
 
 func adoptCluster(command *cobra.Command, directory datadir.Directory, store datadir.Store) error {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"spate/internal/objstore"
 	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 	"spate/internal/s3server/s3servertest"
 )
 
@@ -41,7 +44,8 @@ func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
 		command.SetArgs(append([]string{"--data-dir", directory, "--store", "s3://spate", "--store-endpoint", endpoint}, flags...))
 		return command.ExecuteContext(t.Context())
 	}
-	endpoints := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints
+	servers := s3servertest.NewCluster(t, 3, nil)
+	endpoints := servers.GetClientConfig().Endpoints
 	otherEndpoint := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints[0]
 	directory, otherDirectory := t.TempDir(), t.TempDir()
 	_, err := datadir.Directory(directory).CreateCredentials()
@@ -68,6 +72,7 @@ func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.ErrorContains(t, runInit(directory, otherEndpoint), "they hold a copy")
+	require.ErrorContains(t, runInit(directory, otherEndpoint, "--store-moved"), "they hold a copy")
 	for index := range endpoints {
 		mixed := strings.Join(slices.Replace(slices.Clone(endpoints), index, index+1, otherEndpoint), ",")
 		require.Error(t, runInit(directory, mixed))
@@ -82,4 +87,20 @@ func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, endpoints[1:2], recorded.Endpoints)
 	require.NoError(t, runInit(directory, strings.Join(endpoints, ",")))
+
+	for index := range endpoints {
+		servers.StopNode(index)
+	}
+	require.ErrorContains(t, runInit(directory, otherEndpoint), "they may hold a copy")
+	require.NoError(t, datadir.Directory(directory).WriteStore(datadir.Store{URL: "s3://spate", Endpoints: []string{startAbsentStore(t)}}))
+	_, err = dev.Start(t.Context(), dev.Config{Directory: datadir.Directory(directory), Store: datadir.Store{Endpoints: []string{otherEndpoint}}})
+	require.ErrorContains(t, err, "they may hold a copy")
+	require.NoError(t, runInit(directory, otherEndpoint, "--store-moved"))
+}
+
+// startAbsentStore returns an endpoint that has no bucket, and so fails without a timeout.
+func startAbsentStore(t *testing.T) string {
+	server := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(server.Close)
+	return server.URL
 }

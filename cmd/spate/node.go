@@ -99,7 +99,10 @@ func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Networ
 	if err != nil {
 		return nil, nil, err
 	}
-	store, err := f.directory.OpenStore(ctx, location)
+	store, err := f.directory.OpenClusterStore(ctx, location, func(err error) {
+		slog.Error("exiting, because this process may be using a copy of the store", "error", err)
+		os.Exit(1)
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -46,6 +46,17 @@ func (s *S3) followRegion(previous *bucketLocation, failure *ResponseError) bool
 	return true
 }
 
+// SetEndpoints replaces Config.Endpoints for later requests.
+func (s *S3) SetEndpoints(addresses []string) error {
+	for {
+		previous := s.location.Load()
+		endpoints, err := parseEndpoints(addresses, s.addressing, s.bucket, previous.region)
+		if err != nil || s.location.CompareAndSwap(previous, &bucketLocation{previous.region, newEndpointSet(endpoints, s.probeEndpoint)}) {
+			return err
+		}
+	}
+}
+
 // findRedirectTarget returns the host of Amazon S3 to which reply sends its request, or nil. S3 redirects until a
 // new bucket's DNS record has propagated. That holds only for one request.
 func (s *S3) findRedirectTarget(reply response) *endpoint {

@@ -35,6 +35,22 @@ func (s Store) hasEndpoints(endpoints []string) bool {
 	return slices.Equal(slices.Sorted(slices.Values(s.Endpoints)), slices.Sorted(slices.Values(endpoints)))
 }
 
+// splitByEndpoint returns one Store for each endpoint.
+func (s Store) splitByEndpoint() []Store {
+	servers := slices.Repeat([]Store{s}, len(s.Endpoints))
+	for index, endpoint := range s.Endpoints {
+		servers[index].Endpoints = []string{endpoint}
+	}
+	return servers
+}
+
+// canMixStores reports whether store has several endpoints, of which d does not record every one.
+func (d Directory) canMixStores(store Store) bool {
+	recorded, _ := d.ReadStore() // An unreadable record has no endpoints.
+	isUnrecorded := func(endpoint string) bool { return !slices.Contains(recorded.Endpoints, endpoint) }
+	return len(store.Endpoints) > 1 && slices.ContainsFunc(store.Endpoints, isUnrecorded)
+}
+
 // ResolveStore returns requested if it names another URL than d records, and otherwise the recorded store with the
 // fields that requested sets.
 func (d Directory) ResolveStore(requested Store) (Store, error) {
@@ -66,8 +82,9 @@ func (d Directory) CheckStoreURL(storeURL string) error {
 }
 
 // CheckStoreEndpoints returns an error if d records other endpoints than those of store, unless they lead to the existing
-// cluster of d. Stores on different servers can have the same URL.
-func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopting bool) error {
+// cluster of d. Stores on different servers can have the same URL. isMoved is the operator's statement that store is no copy,
+// which counts only if the recorded endpoints do not serve the cluster.
+func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopting, isMoved bool) error {
 	recorded, err := d.ReadStore()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -77,7 +94,7 @@ func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopt
 	case isAdopting:
 		err = errors.New("--adopt creates another cluster")
 	default:
-		err = d.checkSameCluster(ctx, recorded, store)
+		err = d.checkSameCluster(ctx, recorded, store, isMoved)
 	}
 	if err != nil {
 		return fmt.Errorf("use endpoints %v: %w; %s belongs to the cluster at %v; for another cluster use another --data-dir, or stop that cluster and delete %s",
@@ -86,15 +103,19 @@ func (d Directory) CheckStoreEndpoints(ctx context.Context, store Store, isAdopt
 	return nil
 }
 
-// checkSameCluster compares the two stores only if the recorded endpoints still answer.
-func (d Directory) checkSameCluster(ctx context.Context, recorded, requested Store) error {
+// checkSameCluster compares the two stores. Nothing in requested alone distinguishes a copy from a store that has moved.
+func (d Directory) checkSameCluster(ctx context.Context, recorded, requested Store, isMoved bool) error {
 	requestedID, err := d.readClusterID(ctx, requested, storeTimeout)
 	if err != nil {
 		return err
 	}
 	recordedID, err := d.readClusterID(ctx, recorded, dialTimeout)
-	if isAnswering := err == nil; !isAnswering {
-		return nil
+	if err != nil {
+		if isMoved {
+			return nil
+		}
+		return fmt.Errorf("they may hold a copy that lacks later commits, and the recorded endpoints cannot be compared (%w); "+
+			"if the store itself has moved there, pass --store-moved", err)
 	}
 	if recordedID != requestedID {
 		return errors.New("they hold another cluster")
@@ -111,10 +132,7 @@ func (d Directory) CheckSingleStore(ctx context.Context, store Store) error {
 	if recorded, err := d.ReadStore(); len(store.Endpoints) < 2 || err == nil && recorded.hasEndpoints(store.Endpoints) {
 		return nil
 	}
-	servers := slices.Repeat([]Store{store}, len(store.Endpoints))
-	for index, endpoint := range store.Endpoints {
-		servers[index].Endpoints = []string{endpoint}
-	}
+	servers := store.splitByEndpoint()
 	if err := d.checkSameObjects(ctx, servers[0], servers[1:]...); err != nil {
 		return fmt.Errorf("every --store-endpoint must answer and belong to one store: %w", err)
 	}
