@@ -1,13 +1,21 @@
-# Wide rows exceed the memory limit of a small node
+# Wide rows exceeded the memory limit of a small node
 
-Found by an independent tester (a model). Partly fixed. A restore of 60 rows of 3.84 MB took 185 to 203 MiB on a node with a limit of 128 MiB.
+Found by an independent tester (a model). A restore of 60 rows of 3.84 MB took 185 to 203 MiB on a node with a limit of 128 MiB, and consecutive `INSERT`
+statements took up to 189 MiB.
 
-**Cause.** The restore limited its concurrent transactions by count, and cannot divide a row.
+**Cause.** The restore limited its concurrent transactions by count. In the node, a heap profile showed two more causes. A compaction held one block of each
+input run, which is a whole row. Each file writer held up to six copies: in its block, its file, the previous file's upload, a regrown buffer and the cache.
 
-**Fix.** It keeps at most 6 MiB of entries in flight, so such rows are written one at a time. The peak was then 156 MiB (one run).
+**Fix.**
 
-**Open.** The same rows take 150 MiB as consecutive `INSERT` statements, so the rest lies in the node's write path, which was not profiled.
+- A restore keeps at most 6 MiB of entries in flight. Alone, that gave 156 MiB.
+- A block above 1 MiB has one entry in every format version, and the table's tail has its key. A compaction loads it only when it needs that key's versions.
+- An entry above 1/32 of the cache, and at least 1 MiB, starts a file, waits for the previous upload and is not copied to the cache.
 
-**Cost.** Less concurrency for wide rows, whatever the size of the cluster. The time was not measured.
+The peak is now 119 to 122 MiB for inserts, a backup and a restore, with compressible and with random values.
 
-**Test.** `TestWideRowsAreImportedOneAtATime`, and `TestKnownBugWideRowsExceedMemoryLimit` for the rest.
+**Rejected.** Merging fewer runs at once: reclamation must merge all runs of a segment.
+
+**Cost.** Such rows are restored, flushed and compacted one at a time, and the first read after a flush fetches them from storage.
+
+**Tests.** `TestWideRowsAreImportedOneAtATime`, `TestCompactionOfWideRowsLoadsOneAtATime`, `TestWideRowsStayWithinMemoryLimit`.

@@ -57,8 +57,7 @@ func getPeakResidentMiB(t *testing.T, pid int) int {
 	return peakKiB >> 10
 }
 
-// This test passes while its bug shows. See journal/bug-restore-of-wide-rows-exceeds-memory.md.
-func TestKnownBugWideRowsExceedMemoryLimit(t *testing.T) {
+func TestWideRowsStayWithinMemoryLimit(t *testing.T) {
 	const memoryLimitMiB = 128
 	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(memoryLimitMiB, "MiB"))
 	conn := c.Connect()
@@ -68,5 +67,5 @@ func TestKnownBugWideRowsExceedMemoryLimit(t *testing.T) {
 	}
 	peakMiB := getPeakResidentMiB(t, c.ListServing(admin.RoleCompute)[0].PID)
 	t.Logf("peak resident memory: %d MiB", peakMiB)
-	require.Greater(t, peakMiB, memoryLimitMiB)
+	require.LessOrEqual(t, peakMiB, memoryLimitMiB)
 }

@@ -22,6 +22,9 @@ type cursor struct {
 	isCurrent bool
 	// wasCached is set in a background read if the block is in memory for other reasons.
 	wasCached bool
+	// deferredKey is set in a background read while the block is too large to keep one for each layer, and has not been loaded. It is
+	// the block's only key.
+	deferredKey []byte
 
 	memory *memtable
 	row    arenaAddress
@@ -58,7 +61,7 @@ func (m *merger) addCursor(memory *memtable, l *layer) {
 func (m *merger) closeCursors() {
 	for index := range m.cursors {
 		c := &m.cursors[index]
-		c.key, c.memory, c.layer, c.tail, c.data, c.packed, c.records = nil, nil, nil, nil, nil, nil, nil
+		c.key, c.memory, c.layer, c.tail, c.data, c.packed, c.records, c.deferredKey = nil, nil, nil, nil, nil, nil, nil, nil
 	}
 	m.cursors = m.cursors[:0]
 }
@@ -262,7 +265,9 @@ func (m *merger) loadStreamedEntry(c *cursor) []byte {
 
 // loadNextEntry moves c within its block and returns the key there. At the end of the block it returns nil and leaves c unchanged.
 func (m *merger) loadNextEntry(c *cursor) []byte {
-	if c.data != nil {
+	if c.deferredKey != nil {
+		return nil
+	} else if c.data != nil {
 		return c.loadSlot(c.slot + m.getStep())
 	}
 	found := c.stream.next()
@@ -275,6 +280,8 @@ func (m *merger) loadNextEntry(c *cursor) []byte {
 // loadFirstEntry returns the first key of the iteration in c.data, or else in c.packed, or nil if there is none.
 func (m *merger) loadFirstEntry(c *cursor) []byte {
 	switch {
+	case c.deferredKey != nil:
+		return c.deferredKey
 	case m.reverse:
 		return c.loadSlot(c.data.search(m.span.End) - 1)
 	case c.data != nil:
@@ -288,7 +295,7 @@ func (m *merger) loadFirstEntry(c *cursor) []byte {
 	return m.loadStreamedEntry(c)
 }
 
-func (c *cursor) hasBlock() bool { return c.data != nil || c.packed != nil }
+func (c *cursor) hasBlock() bool { return c.data != nil || c.packed != nil || c.deferredKey != nil }
 
 // enterBlock moves c to the first key of the span from the result of findBlock onward.
 func (m *merger) enterBlock(c *cursor) bool {
@@ -308,7 +315,7 @@ func (m *merger) enterBlock(c *cursor) bool {
 // findBlock gives c the first block that may have keys of the span, if any, from c.blockIndex onward; if c.tail is nil,
 // from its table onward. cost is that of reading a packed block.
 func (m *merger) findBlock(c *cursor, cost int) bool {
-	c.key, c.data, c.packed = nil, nil, nil
+	c.key, c.data, c.packed, c.records, c.deferredKey = nil, nil, nil, nil, nil
 	if m.reverse {
 		cost = unpackCost // An entryStream moves only forward.
 	}
@@ -343,18 +350,45 @@ func (m *merger) findBlock(c *cursor, cost int) bool {
 		if m.reverse && c.tail.endsBelow(c.blockIndex, m.span.Start) {
 			return true
 		}
-		c.data, c.packed = m.workspace.findData(m.read, t, c.tail, c.blockIndex, cost)
-		if !c.hasBlock() {
-			m.readAhead(c)
-			return false
+		if m.read.isBackground && c.tail.getPageCount() > 0 && c.getPageAddress().length > maxRangeBytes {
+			c.deferredKey = slices.Concat(c.tail.keyPrefix, c.tail.getKeySuffix(c.blockIndex)) // see maxBlockBytes
+			return true
 		}
-		if m.read.isBackground {
-			pageIndex, _ := c.tail.findPage(c.blockIndex)
-			c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.tail.getPageAddress(t.tail.file, pageIndex), nil) != nil
-		}
-		c.data.prefetch()
+		return m.loadBlock(c, cost)
+	}
+}
+
+// getPageAddress requires a table whose data is not inline.
+func (c *cursor) getPageAddress() blockAddress {
+	pageIndex, _ := c.tail.findPage(c.blockIndex)
+	return c.tail.getPageAddress(c.layer.tables[c.tableIndex].tail.file, pageIndex)
+}
+
+// loadBlock gives c the block at c.blockIndex.
+func (m *merger) loadBlock(c *cursor, cost int) bool {
+	c.data, c.packed = m.workspace.findData(m.read, &c.layer.tables[c.tableIndex], c.tail, c.blockIndex, cost)
+	if !c.hasBlock() {
+		m.readAhead(c)
+		return false
+	}
+	if m.read.isBackground {
+		c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.getPageAddress(), nil) != nil
+	}
+	c.data.prefetch()
+	return true
+}
+
+// loadDeferredBlock must precede openHistory in a background read.
+func (m *merger) loadDeferredBlock(c *cursor) bool {
+	if c.deferredKey == nil {
 		return true
 	}
+	c.deferredKey = nil
+	ok := m.loadBlock(c, seekCost)
+	if ok {
+		c.loadSlot(0)
+	}
+	return ok
 }
 
 // leaveTable moves c to the next table and reports whether that may have keys of the span.

@@ -348,6 +348,9 @@ func (r *rewriter) collectVersions() (wasCached, isComplete bool) {
 		if !c.isCurrent {
 			continue
 		}
+		if !r.merger.loadDeferredBlock(c) {
+			return false, false
+		}
 		wasCached = wasCached || c.memory != nil || c.wasCached
 		for c.openHistory(h); h.next(r.merger.read); {
 			isFolded := h.Commit <= r.combiner.horizon

@@ -75,6 +75,7 @@ type limits struct {
 	fileBytes        int // of compaction and bulk ingest
 	tier             tierRule
 	mergedEntryBytes int64 // of the versions of one key that a compaction keeps
+	oversizedBytes   int   // of an entry; see writer.isOversized
 	scanSteps        int
 	emptyRangeSteps  int   // least work for which an empty range is remembered
 	pinnedBytes      int   // per Read, before blocks that it no longer uses are released
@@ -94,6 +95,7 @@ var defaultLimits = limits{
 	fileBytes:        32 << 20,
 	tier:             tierRule{minRunCount: 4, maxPercent: 40},
 	mergedEntryBytes: 16 << 20,
+	oversizedBytes:   32 << 20,
 	scanSteps:        2000,
 	emptyRangeSteps:  8,
 	pinnedBytes:      4 << 20,
@@ -106,7 +108,7 @@ func (l limits) fitCache(cacheBytes int64) limits {
 	if cacheBytes > 0 {
 		share := max(cacheBytes/16, 2<<20)
 		l.fileBytes, l.flushFileBytes = min(l.fileBytes, int(share)), min(l.flushFileBytes, int(2*share))
-		l.mergedEntryBytes = min(l.mergedEntryBytes, share)
+		l.mergedEntryBytes, l.oversizedBytes = min(l.mergedEntryBytes, share), min(l.oversizedBytes, int(share/2))
 		l.preloadBytes, l.fetchWindowBytes = min(l.preloadBytes, share), min(l.fetchWindowBytes, 6*share)
 	}
 	return l

@@ -24,6 +24,8 @@ const (
 	// maxTableKeys bounds the tail and the filter that a cold read may have to load.
 	maxTableKeys = 64 << 10
 	bulkFileKeys = 64 << 10
+	// tailReserveBytes follow an oversized block in the buffer, so that the tail of its table causes no copy.
+	tailReserveBytes = 32 << 10
 	// maxEntryBytes keeps the offsets of a file within 32 bits.
 	maxEntryBytes = math.MaxInt32
 )
@@ -87,6 +89,10 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	if len(w.block) == 0 && w.fileTableBytes+w.tableBytes >= w.fileBytes || w.isBulk && w.fileKeyCount >= bulkFileKeys {
 		w.finishFile()
 	}
+	if w.isOversized(entryBytes) {
+		w.finishFile()
+		w.waitForUpload()
+	}
 	w.fileKeyCount++
 	if w.reference != nil && (len(w.hashes) >= maxTableKeys || w.hasKeyBounds && keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
 		w.finishTable()
@@ -113,6 +119,13 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	return context.Cause(w.ctx)
 }
 
+// isOversized reports whether byteCount is large compared with the memory of the node. A writer then holds one such entry at a
+// time, and does not copy it to the cache.
+func (w *writer) isOversized(byteCount int) bool { return byteCount > w.store.limits.oversizedBytes }
+
+// waitForUpload relies on the limit of one goroutine in w.uploads.
+func (w *writer) waitForUpload() { w.uploads.Go(func() error { return nil }) }
+
 // growBuffer makes w.data fit byteCount more. It approaches the expected size in steps, because that ignores compression, and
 // touching a buffer of many megabytes takes a core for longer than a time slice.
 func (w *writer) growBuffer(byteCount int) {
@@ -125,6 +138,10 @@ func (w *writer) growBuffer(byteCount int) {
 
 func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) blockAddress {
 	address := blockAddress{w.file, uint32(len(w.data)), uint32(len(payload) + trailerBytes)}
+	if kind != typeTail && w.isOversized(len(payload)) {
+		w.growBuffer(int(address.length) + w.tailBytes + tailReserveBytes)
+		shouldCache = false
+	}
 	w.growBuffer(int(address.length))
 	w.data = appendTrailer(append(w.data, payload...), kind, w.file, address.offset)
 	if shouldCache {
