@@ -14,4 +14,4 @@ controller holds the records of at most two flush periods for each node that it 
 
 **Cost.** One HEAD request in each failover, beside the read of the checkpoint.
 
-**Test.** `TestRecoveryUsesCheckpointsThatNoControllerRecorded`.
+**Test.** `TestRecoveryUsesCheckpointsThatNoControllerRecorded`, and the model `spec/unrecorded_checkpoint.pml`, which was written after the fix and found no violation.
