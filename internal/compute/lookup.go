@@ -9,6 +9,9 @@ import (
 	"spate/internal/engine/wal"
 )
 
+// A lookup fetches up to 1/lookupDivisor of Config.MemoryBytes at a time.
+const lookupDivisor = 8
+
 // lookUpRequests answers I11 from the node's own log. The proxy has made sure that the requests have
 // finished, so all their records precede a proof that starts now.
 func (n *Node) lookUpRequests(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
@@ -19,7 +22,9 @@ func (n *Node) lookUpRequests(ctx context.Context, request *cluster.LookupReques
 	if err := n.Engine.Log.Wait(ctx, wal.Barrier{Stamp: proof}); err != nil {
 		return nil, err
 	}
-	response, err := recovery.LookUpLive(ctx, n.Store, request, n.cluster.GetView().GetNode(n.ID).GetTruncatedSlot(), slot+1)
+	truncated := n.cluster.GetView().GetNode(n.ID).GetTruncatedSlot()
+	maxParallelSlots := n.Engine.Log.CountSlotsWithin(max(request.FirstSlot, truncated), n.config.MemoryBytes/lookupDivisor)
+	response, err := recovery.LookUpLive(ctx, n.Store, request, truncated, slot+1, maxParallelSlots)
 	for index, outcome := range response.GetOutcomes() {
 		if id := request.RequestIds[index]; outcome.Status == cluster.LookupResponse_COMMITTED && n.Engine.IsDeliveringOutcome(id) {
 			return nil, fmt.Errorf("the schema change of request %x has not reached every node", id)

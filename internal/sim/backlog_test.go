@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/objstore"
@@ -25,6 +26,31 @@ func (s *scenario) writeLargeVersions(versionCount int, amount int64) {
 		mutations := []kv.Mutation{{Key: getAccountKey(0), Value: row.AppendBytes(encodeAmount(amount), amountColumn+1, filler)}}
 		s.runAtOwner(0, func(txn kv.Txn) error { return txn.Write(s.ctx, mutations) })
 	}
+}
+
+func TestLookupFetchesFewLargeSlotsAtATime(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		const versionCount = 100
+		firstSlot, requestID := s.nodes[0].GetDurableSlot(), []byte("absent")
+		s.pauseAllControllers() // The log stays whole.
+		s.writeLargeVersions(versionCount, 1)
+		var readCount atomic.Int64
+		isSlotRead := matchObjects(s.nodes[0].Process, objstore.OpGet, layout.Slot, memstore.BeforeEffect)
+		reads := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return isSlotRead(p, request) && readCount.Add(1) > 0
+		})
+		lookup := &cluster.LookupRequest{Node: s.nodes[0].ID, FirstSlot: firstSlot, RequestIds: [][]byte{requestID}}
+		response := &cluster.LookupResponse{}
+		call := startCall(func() error {
+			return s.nodes[1].Engine.Pool.Call(s.ctx, s.getView().GetNode(lookup.Node).GetPeer(), cluster.MethodLookup, lookup, response)
+		})
+		reads.waitForHit(s.nodes[0].Process)
+		time.Sleep(convergenceDelay)
+		require.Less(t, readCount.Load(), int64(versionCount/2))
+		reads.release()
+		require.NoError(t, call.wait(t))
+		require.Equal(t, cluster.LookupResponse_NOT_COMMITTED, response.Outcomes[0].Status)
+	})
 }
 
 func TestRecoveryUsesCheckpointsThatNoControllerRecorded(t *testing.T) {

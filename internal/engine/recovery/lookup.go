@@ -22,14 +22,14 @@ func newLookupResponse(request *cluster.LookupRequest) *cluster.LookupResponse {
 }
 
 // LookUpLive finds the outcomes of finished requests in the log of a live node, all of whose records
-// for them lie in the slots below end.
-func LookUpLive(ctx context.Context, store objstore.Store, request *cluster.LookupRequest, truncated, end uint64) (*cluster.LookupResponse, error) {
-	return lookUp(ctx, store, request, truncated, end, nil)
+// for them lie in the slots below end. It fetches up to maxParallelSlots at a time.
+func LookUpLive(ctx context.Context, store objstore.Store, request *cluster.LookupRequest, truncated, end uint64, maxParallelSlots int) (*cluster.LookupResponse, error) {
+	return lookUp(ctx, store, request, truncated, end, maxParallelSlots, nil)
 }
 
 // lookUp implements I11. A request may have several attempts in the log, of which at most one
 // committed. final, if not nil, decides those that have no outcome record.
-func lookUp(ctx context.Context, store objstore.Store, request *cluster.LookupRequest, truncated, end uint64, final *Final) (*cluster.LookupResponse, error) {
+func lookUp(ctx context.Context, store objstore.Store, request *cluster.LookupRequest, truncated, end uint64, maxParallelSlots int, final *Final) (*cluster.LookupResponse, error) {
 	response := newLookupResponse(request)
 	outcomes := map[string]*cluster.LookupResponse_Outcome{}
 	for index, id := range request.RequestIds {
@@ -44,7 +44,8 @@ func lookUp(ctx context.Context, store objstore.Store, request *cluster.LookupRe
 		outcome.Result = record.Result
 	}
 	undecided := map[vote.TransactionID]*nodestate.Record{}
-	_, err := readRecords(ctx, store, request.Node, max(request.FirstSlot, truncated), end, func(_ hlc.Timestamp, record *nodestate.Record) error {
+	options := wal.ReadOptions{MaxParallelSlots: maxParallelSlots, ReducePayload: removeWrites}
+	_, err := readRecords(ctx, store, request.Node, max(request.FirstSlot, truncated), end, options, func(_ hlc.Timestamp, record *nodestate.Record) error {
 		id := record.GetTransactionID()
 		switch {
 		case record.Kind == nodestate.Record_OUTCOME && undecided[id] != nil:

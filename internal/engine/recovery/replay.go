@@ -17,10 +17,10 @@ import (
 )
 
 // readRecords calls visit for every record in the slots from first up to end, and returns their highest lease.
-func readRecords(ctx context.Context, store objstore.Store, node, first, end uint64,
+func readRecords(ctx context.Context, store objstore.Store, node, first, end uint64, options wal.ReadOptions,
 	visit func(hlc.Timestamp, *nodestate.Record) error,
 ) (lease hlc.Timestamp, err error) {
-	err = wal.Read(ctx, store, node, first, end, func(slot *wal.Slot) error {
+	err = wal.ReadWithOptions(ctx, store, node, first, end, options, func(slot *wal.Slot) error {
 		lease = slot.Lease
 		for _, entry := range slot.Records {
 			record := &nodestate.Record{}
@@ -35,6 +35,17 @@ func readRecords(ctx context.Context, store objstore.Store, node, first, end uin
 		return nil
 	})
 	return lease, err
+}
+
+// removeWrites is a wal.ReadOptions.ReducePayload.
+func removeWrites(payload []byte) []byte {
+	record := &nodestate.Record{}
+	if record.UnmarshalVTUnsafe(payload) != nil {
+		return payload // readRecords reports the error
+	}
+	record.Writes = nil
+	reduced, _ := record.MarshalVT() // proto3 marshalling cannot fail
+	return reduced
 }
 
 // readRecordedCheckpoint returns an empty checkpoint if reference is nil.
@@ -108,7 +119,7 @@ func (l *sealedLog) replaySlots(ctx context.Context, store objstore.Store, node,
 			return err
 		}
 	}
-	lease, err := readRecords(ctx, store, node, l.nextSlot, end, func(stamp hlc.Timestamp, record *nodestate.Record) error {
+	lease, err := readRecords(ctx, store, node, l.nextSlot, end, wal.ReadOptions{}, func(stamp hlc.Timestamp, record *nodestate.Record) error {
 		if stamp <= l.checkpointedThrough {
 			return nil
 		}

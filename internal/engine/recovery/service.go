@@ -257,5 +257,5 @@ func (s *Service) lookUpRequests(ctx context.Context, request *cluster.LookupReq
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(ctx, s.store, request, node.TruncatedSlot, node.EndSlot, final)
+	return lookUp(ctx, s.store, request, node.TruncatedSlot, node.EndSlot, 0, final)
 }

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -87,8 +88,10 @@ type Log struct {
 	headStartedAt time.Time
 	// recentHeads holds the last updates that have started, each at its SlotCount modulo the length.
 	recentHeads [2 * window]head
-	pacer       pacer
-	err         error
+	// endBySizeClass[class] follows the last closed slot whose length has class bits, or is 0.
+	endBySizeClass [bits.UintSize]uint64
+	pacer          pacer
+	err            error
 }
 
 // NewLog returns the log of node, which must be a new node ID.
@@ -245,6 +248,17 @@ func (l *Log) GetDurableSlot() uint64 { return l.durableSlot.Load() }
 // GetDurableClock returns a timestamp up to which every record is durable.
 func (l *Log) GetDurableClock() hlc.Timestamp { return l.durableClock.Load() }
 
+// CountSlotsWithin returns how many of the closed slots from first onward are certain to fit in byteCount, and at least 1.
+func (l *Log) CountSlotsWithin(first uint64, byteCount int64) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	class := len(l.endBySizeClass) - 1
+	for class > 0 && l.endBySizeClass[class] <= first {
+		class--
+	}
+	return max(int(byteCount>>class), 1)
+}
+
 // GetStall returns the age of the oldest write in flight, of a slot or the head, or 0.
 func (l *Log) GetStall() (stall time.Duration) {
 	l.mu.Lock()
@@ -296,6 +310,7 @@ func (l *Log) closeSlot(next *pendingSlot) {
 	slot := l.getOpenSlot()
 	slot.clock, l.isRequested = l.clock.Now(), false
 	next.index = slot.index + 1
+	l.endBySizeClass[bits.Len(uint(len(slot.data)))] = next.index
 	l.pending = append(l.pending, next)
 }
 

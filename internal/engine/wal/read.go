@@ -22,6 +22,23 @@ const readAhead = 256
 // ErrMissingSlot reports a slot below the recorded end that is absent or a seal (I3).
 var ErrMissingSlot = errors.New("log slot below the recorded end holds no data")
 
+// ReadOptions bounds the memory of a read whose caller keeps few of the records.
+type ReadOptions struct {
+	// MaxParallelSlots lowers readAhead, unless it is 0.
+	MaxParallelSlots int
+	// ReducePayload, if not nil, replaces each payload of a slot that waits to be visited. Its result must not alias its argument.
+	// It runs concurrently, and may be omitted for any slot.
+	ReducePayload func([]byte) []byte
+}
+
+func (o ReadOptions) reduceSlot(slot *Slot) {
+	if slot != nil && o.ReducePayload != nil {
+		for index := range slot.Records {
+			slot.Records[index].Payload = o.ReducePayload(slot.Records[index].Payload)
+		}
+	}
+}
+
 type readResult struct {
 	slot *Slot
 	err  error
@@ -36,6 +53,11 @@ func newMissingSlotError(node, index, end uint64) error {
 // It passes over the versions that a reverted machine has written. Such a machine starts at most window slots, so a
 // slot is part of the log if that many successors are chained to it, or all up to the last.
 func Read(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
+	return ReadWithOptions(ctx, store, node, first, end, ReadOptions{}, visit)
+}
+
+// ReadWithOptions is Read with options.
+func ReadWithOptions(ctx context.Context, store objstore.Store, node, first, end uint64, options ReadOptions, visit func(*Slot) error) error {
 	if end == UnknownEnd {
 		if current, err := readHead(ctx, store, node); err != nil {
 			return err
@@ -50,7 +72,7 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, vi
 		}
 		return err
 	}
-	err := fetchSlots(ctx, store, node, first, end, func(slot *Slot) error {
+	err := fetchSlots(ctx, store, node, first, end, options, func(slot *Slot) error {
 		chain = append(chain, slot)
 		if len(chain) > 1 && !slot.canFollow(chain[len(chain)-2].checksum) {
 			if err := repairChain(ctx, store, node, end, chain); err != nil {
@@ -81,11 +103,12 @@ func repairChain(ctx context.Context, store objstore.Store, node, end uint64, ch
 }
 
 // fetchSlots is Read, except that only the slot before end is certain to be the version that is part of the log.
-func fetchSlots(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
+func fetchSlots(ctx context.Context, store objstore.Store, node, first, end uint64, options ReadOptions, visit func(*Slot) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var queue []chan readResult
-	depth := readAhead
+	maxDepth := min(cmp.Or(options.MaxParallelSlots, readAhead), readAhead)
+	depth := maxDepth
 	if end == UnknownEnd {
 		depth = 2 // grows with each slot found, so that a short tail costs few requests
 	}
@@ -99,11 +122,12 @@ func fetchSlots(ctx context.Context, store objstore.Store, node, first, end uint
 					read = resolveSlot
 				}
 				slot, err := read(ctx, store, node, index)
+				options.reduceSlot(slot)
 				fetched <- readResult{slot, err}
 			}(next)
 		}
 		result := <-queue[0]
-		queue, depth = queue[1:], min(depth+1, readAhead)
+		queue, depth = queue[1:], min(depth+1, maxDepth)
 		switch {
 		case result.err != nil:
 			return result.err
