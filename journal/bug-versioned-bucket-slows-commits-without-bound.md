@@ -13,7 +13,12 @@ of these left the most was not measured; the listing covers each.
 
 **Rejected.** Refusing versioned buckets: existing clusters use them.
 
-**Cost.** Two requests per 32 updates on such a bucket, and the permissions `s3:ListBucketVersions` and `s3:DeleteObjectVersion`. Without them, or under
-Object Lock retention, the node logs a warning and versions still accumulate.
+**Cost.** Two requests per 32 updates on such a bucket, and the permissions `s3:ListBucketVersions` and `s3:DeleteObjectVersion`.
 
-**Test.** `TestAllNoncurrentVersionsAndNoOthersAreDiscarded`.
+**Second fix.** Without those permissions, or under Object Lock retention, versions still accumulated. `spate init` and `spate dev` now replace a probe object
+and refuse to create a cluster unless they can delete its earlier version.
+
+**Open.** A bucket that gets such a setting later, or had it before the upgrade, still slows down, and its nodes log a warning. A controller that refused it would
+end all failovers. Moving the head to a new key every few hundred updates would change the fencing protocol.
+
+**Tests.** `TestAllNoncurrentVersionsAndNoOthersAreDiscarded`, `TestInitRefusesBucketWithUndeletableVersions`, and `TestKnownBugUndeletableVersionsAccumulate` for the rest.

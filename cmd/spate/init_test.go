@@ -4,9 +4,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,18 +35,48 @@ func TestInitRefusesTheDirectoryOfAnotherCluster(t *testing.T) {
 	}
 }
 
-func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
+// prepareInit sets the credentials of the test servers, and returns a function that runs `spate init`.
+func prepareInit(t *testing.T) func(directory, endpoint string, flags ...string) error {
 	t.Setenv("AWS_ACCESS_KEY_ID", s3servertest.AccessKeyID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", s3servertest.SecretAccessKey)
 	t.Setenv("AWS_REGION", "us-east-1")
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	runInit := func(directory, endpoint string, flags ...string) error {
+	return func(directory, endpoint string, flags ...string) error {
 		command := newInitCommand()
 		command.SetOut(io.Discard)
 		command.SetErr(io.Discard)
 		command.SetArgs(append([]string{"--data-dir", directory, "--store", "s3://spate", "--store-endpoint", endpoint}, flags...))
 		return command.ExecuteContext(t.Context())
 	}
+}
+
+func TestInitRefusesBucketWithUndeletableVersions(t *testing.T) {
+	runInit := prepareInit(t)
+	target, err := url.Parse(s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints[0])
+	require.NoError(t, err)
+	var listingStatus atomic.Int64
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("versions") {
+			w.WriteHeader(int(listingStatus.Load()))
+			return
+		}
+		w.Header().Set("X-Amz-Version-Id", "version")
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+
+	directory := t.TempDir()
+	listingStatus.Store(http.StatusForbidden)
+	require.ErrorIs(t, runInit(directory, server.URL), objstore.ErrUndeletableVersions)
+	listingStatus.Store(http.StatusNotImplemented)
+	require.NoError(t, runInit(directory, server.URL))
+	listingStatus.Store(http.StatusForbidden)
+	require.NoError(t, runInit(directory, server.URL), "the cluster exists")
+}
+
+func TestInitAcceptsOtherEndpointsOnlyForTheSameCluster(t *testing.T) {
+	runInit := prepareInit(t)
 	servers := s3servertest.NewCluster(t, 3, nil)
 	endpoints := servers.GetClientConfig().Endpoints
 	otherEndpoint := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints[0]

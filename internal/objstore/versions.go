@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -17,7 +18,12 @@ const (
 	// putsPerVersionCleanup is the number of versioned PUTs with DiscardsReplaced between two listings of versions.
 	putsPerVersionCleanup = 32
 	versionCleanupTimeout = time.Minute
+
+	versionRemedy = "suspend versioning, or grant s3:ListBucketVersions and s3:DeleteObjectVersion and remove the Object Lock retention"
 )
+
+// ErrUndeletableVersions reports a bucket in which every update of a log's head would leave a version.
+var ErrUndeletableVersions = errors.New("the bucket keeps replaced versions, which slows commits")
 
 type versionCleanup struct {
 	putCount  atomic.Uint64
@@ -43,9 +49,37 @@ func (s *S3) countVersionedPut(name, versionID string) {
 		ctx, cancel := context.WithTimeout(context.Background(), versionCleanupTimeout)
 		defer cancel()
 		if err := s.deleteNoncurrentVersions(ctx, name); errors.Is(err, ErrRejected) && !s.hasWarnedOfVersions.Swap(true) {
-			slog.Warn("replaced versions accumulate and may slow commits; suspend versioning, or grant s3:ListBucketVersions and s3:DeleteObjectVersion", "error", err)
+			slog.Warn("replaced versions accumulate and may slow commits; "+versionRemedy, "error", err)
 		}
 	}()
+}
+
+// CheckVersionCleanup returns ErrUndeletableVersions if the bucket has versioning and refuses what Condition.DiscardsReplaced needs.
+// It retries transient errors until ctx ends.
+func (s *S3) CheckVersionCleanup(ctx context.Context) error {
+	r, name := NewReliable(s), ProbePrefix+rand.Text()
+	var isVersioned bool
+	for range 2 {
+		reply, err := runWithRetries(ctx, r, OpPut, 0, func(ctx context.Context) (response, error) {
+			return s.sendToObject(ctx, name, request{method: http.MethodPut, body: []byte{0}, hasContentMD5: s.needsContentMD5.Load()})
+		})
+		if err != nil {
+			return err
+		}
+		isVersioned = isUniqueVersion(reply.header.Get(versionIDHeader))
+	}
+	var err error
+	if isVersioned {
+		_, err = runWithRetries(ctx, r, OpDelete, 0, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, s.deleteNoncurrentVersions(ctx, name)
+		})
+	}
+	if failure, ok := errors.AsType[*ResponseError](err); ok && failure.StatusCode == http.StatusNotImplemented {
+		err = nil // The store keeps no versions, although its PUTs have IDs.
+	} else if errors.Is(err, ErrRejected) {
+		err = fmt.Errorf("%w: %w; %s", ErrUndeletableVersions, err, versionRemedy)
+	}
+	return errors.Join(err, r.Delete(ctx, []string{name}))
 }
 
 // deleteNoncurrentVersions deletes up to one page of the noncurrent versions of name.

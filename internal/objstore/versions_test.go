@@ -2,8 +2,11 @@ package objstore
 
 import (
 	"encoding/xml"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +51,26 @@ func TestAllNoncurrentVersionsAndNoOthersAreDiscarded(t *testing.T) {
 		require.Equal(t, []version{{client.prefix + "name", "lost-response"}}, versions)
 	case <-time.After(time.Minute):
 		require.Fail(t, "no version was deleted")
+	}
+}
+
+// This test passes while its bug shows. See journal/bug-versioned-bucket-slows-commits-without-bound.md.
+func TestKnownBugUndeletableVersionsAccumulate(t *testing.T) {
+	var versionCount atomic.Int64
+	client := openTestClient(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if r.Method != http.MethodPut {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		w.Header().Set("ETag", "etag")
+		if strings.HasSuffix(r.URL.Path, "/name") {
+			w.Header().Set("X-Amz-Version-Id", fmt.Sprint(versionCount.Add(1)))
+		}
+	})
+	for putCount := int64(1); putCount <= 2*putsPerVersionCleanup || !client.hasWarnedOfVersions.Load(); putCount++ {
+		_, err := client.Put(t.Context(), "name", []byte("data"), Condition{IfMatch: "etag", DiscardsReplaced: true})
+		require.NoError(t, err)
+		require.Equal(t, putCount, versionCount.Load())
 	}
 }

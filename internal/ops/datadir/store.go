@@ -207,5 +207,11 @@ func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 	if err := d.CheckSingleStore(ctx, store); err != nil {
 		return err
 	}
+	// An existing cluster must be able to change its endpoints whatever its bucket keeps.
+	if _, err := reliable.Head(ctx, cluster.RootName); errors.Is(err, objstore.ErrNotFound) {
+		if err := client.CheckVersionCleanup(ctx); err != nil {
+			return fmt.Errorf("use %s at %v: %w", store.URL, store.Endpoints, err)
+		}
+	}
 	return d.createCluster(ctx, reliable, store.URL)
 }
