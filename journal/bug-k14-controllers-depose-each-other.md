@@ -16,4 +16,7 @@ It costs two HEAD requests a second. While the controllers are cut off from each
 It was up to 4 s while the standby looked at its challenge only at the end of those 2 s. The timeout itself stays: the active controller looks only every 0.5 s, and needs
 two storage requests and a round of heartbeats to answer.
 
-Tests: `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.
+Open: that exceeds the 0.8 s of a standby that is not cut off. A shorter timeout would let every slow storage request during the cut cause a takeover. The
+nodes know sooner that the controller is silent, but no message tells the standby, and adding one needs a new protocol version, which rules out a rolling upgrade.
+
+Tests: `TestKnownBugStandbyBehindCutTakesOverLate`, `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.

@@ -9,4 +9,4 @@ That lost the counts of ended nodes if every controller stopped. So the active c
 commits, and a controller reads it when it starts. That costs up to one PUT a second. What a process has counted since is lost if it ends before a controller returns;
 keeping that would put statistics into the log.
 
-Tests: `TestUsageOfEndedNodesSurvivesTakeover`, `TestUsageOfEndedNodesSurvivesAllControllers`.
+Tests: `TestUsageOfEndedNodesSurvivesTakeover`, `TestUsageOfEndedNodesSurvivesAllControllers`, and `TestKnownBugUsageOfNodeThatEndsWithoutControllerIsLost` for the rest.

@@ -12,7 +12,7 @@ input run, which is a whole row. Each file writer held up to six copies: in its 
 - A block above 1 MiB has one entry in every format version, and the table's tail has its key. A compaction loads it only when it needs that key's versions.
 - An entry above 1/32 of the cache, and at least 1 MiB, starts a file, waits for the previous upload and is not copied to the cache.
 
-The peak is now 119 to 122 MiB for inserts, a backup and a restore, with compressible and with random values.
+The peak is now 119 to 124 MiB for inserts, a backup and a restore, with compressible and with random values.
 
 **Rejected.** Merging fewer runs at once: reclamation must merge all runs of a segment.
 

@@ -414,3 +414,22 @@ func TestUsageOfEndedNodesSurvivesAllControllers(t *testing.T) {
 		require.Equal(t, before.MultiNodeCommits, c.getStatus().Usage.MultiNodeCommits)
 	})
 }
+
+// This test passes while its bug shows. See journal/bug-k20-commit-counters-fall-after-takeover.md.
+func TestKnownBugUsageOfNodeThatEndsWithoutControllerIsLost(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		time.Sleep(3 * time.Second)
+		before := c.getStatus().Usage
+		for _, controller := range c.controllers {
+			controller.kill()
+		}
+		c.writeRows(rowCount, 2)
+		for row := range rowCount {
+			c.getInstance(c.getOwner(row)).kill()
+		}
+		c.startController()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, before.MultiNodeCommits, c.getStatus().Usage.MultiNodeCommits)
+		c.checkRows(rowCount, 2)
+	})
+}

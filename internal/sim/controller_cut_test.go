@@ -242,3 +242,43 @@ func TestStandbyBehindCutNoticesDeathWithinOneTimeout(t *testing.T) {
 		})
 	}
 }
+
+// This test passes while its bug shows. See journal/bug-k14-controllers-depose-each-other.md.
+func TestKnownBugStandbyBehindCutTakesOverLate(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		s.setFirewall([]*Process{s.getActiveController()}, []*Process{s.getStandby()}, true)
+		time.Sleep(5 * time.Second)
+		term, start := s.getView().Term, time.Now()
+		s.getActiveController().Kill(true)
+		WaitUntil(t, "the standby is active", func() bool { return s.getView().Term > term })
+		require.Greater(t, time.Since(start), 1200*time.Millisecond, "0.8 s without the cut")
+		require.Less(t, time.Since(start), 4*time.Second)
+	})
+}
+
+// This test passes while its bug shows. See journal/bug-seal-of-most-nodes-takes-3-s.md.
+func TestKnownBugSealOfMostNodesIsLate(t *testing.T) {
+	hostName, err := os.Hostname() // Every simulated proxy reports it.
+	require.NoError(t, err)
+	options := getScenarioOptions()
+	options.OmitsWitnesses = true
+	// The delay depends on the phases of several timers, and is 1.5 s in some runs.
+	var delay time.Duration
+	for attempt := 0; attempt < 20 && delay <= 2300*time.Millisecond && !t.Failed(); attempt++ {
+		runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
+			proxy := s.StartProxy()
+			for _, controller := range s.ListControllers() {
+				controller.Kill(false)
+				controller.Host = hostName // The next controller inherits it.
+			}
+			controller := s.StartController()
+			time.Sleep(5*time.Second + time.Duration(attempt)*70*time.Millisecond)
+			start := time.Now()
+			s.setFirewall(listNodeProcesses(s.nodes[:2]), []*Process{s.nodes[2].Process, proxy.Process, controller}, true)
+			s.waitForState(s.nodes[0], cluster.NodeState_SEALING)
+			delay = time.Since(start)
+			require.Less(t, delay, 4*time.Second)
+		})
+	}
+	require.Greater(t, delay, 2300*time.Millisecond)
+}
