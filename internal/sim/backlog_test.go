@@ -33,7 +33,7 @@ func TestLookupFetchesFewLargeSlotsAtATime(t *testing.T) {
 		const versionCount = 100
 		firstSlot, requestID := s.nodes[0].GetDurableSlot(), []byte("absent")
 		s.pauseAllControllers() // The log stays whole.
-		s.writeLargeVersions(versionCount, 1)
+		s.writeLargeVersions(versionCount, 2)
 		var readCount atomic.Int64
 		isSlotRead := matchObjects(s.nodes[0].Process, objstore.OpGet, layout.Slot, memstore.BeforeEffect)
 		reads := s.holdRequests(func(p *Process, request memstore.Request) bool {

@@ -47,7 +47,7 @@ func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMism
 			break
 		}
 	}
-	if errors.Is(err, objstore.ErrNotFound) {
+	if errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, ErrMixedEndpoints) {
 		err = fmt.Errorf("%s has no %s at %v; check the location, or run `spate init`: %w", store.URL, cluster.RootName, store.Endpoints, err)
 	}
 	if err != nil {
