@@ -8,7 +8,7 @@ refuses the dumped definition, and the restored view is one row of NULLs.
 **Fix.** The text names the table itself, with an alias for each column, and lists the columns of each `*`. Later columns get unused aliases.
 The column aliases of a join skip them.
 
-**Open.** Inside a join that is used as a whole row the subquery stays, because later columns would change that row. PostgreSQL then still reports 42803
-(`TestKnownBugPrintedGroupedJoinWithWholeRowFailsOnPostgres`).
+Later columns would change the whole row of a join, so the text builds that row in a subquery of the join's own columns. That needs
+distinct column names; otherwise the table's subquery stays, and PostgreSQL reports 42803 (`TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres`).
 
 **Test.** `TestPrintedGroupedViewsOnPostgres`.

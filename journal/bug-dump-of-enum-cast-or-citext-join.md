@@ -10,5 +10,8 @@ Replace the cast with an immutable function first. `TestKnownBugPrintedOldEnumCa
 for the schema of its operator, and PostgreSQL's own dump has the same defect. So the printed text
 uses `ON`, and qualifies each reference to a column of a join. `TestPrintedCitextJoinsOnPostgres` shows it.
 
-It keeps `USING` where a merged column has no qualified name: the join has an alias, an operand has no name or an inner alias hides it, or the merged columns differ in type. Those
-need a subquery or a cast around the join, which hides primary keys from `GROUP BY`. `TestKnownBugPrintedCitextJoinWithAliasIsCaseSensitiveOnPostgres` shows it for both printers.
+A join with an alias becomes a subquery, an unnamed operand gets an alias, and merged columns of two types get a cast.
+
+It keeps `USING` where a merged column still has no qualified name: another relation with the same name hides its operand, a `*` has
+two columns with one name, or the query groups by a primary key inside a join with an alias, which the subquery would hide.
+`TestKnownBugPrintedCitextJoinWithHiddenOperandIsCaseSensitiveOnPostgres` shows it for both printers.

@@ -1,11 +1,14 @@
-# A dumped view with (t).* does not restore after a column name is reused
+# A view with (t).* followed later columns, and its dump did not restore
 
-Found by an independent tester (a model). Open. After a column is renamed and its old name is added again, the dump of a view with `(shows).*` gives
-`42702` in Spate. The view itself gives the right rows, and so does the printed query in PostgreSQL.
+Found by an independent tester (a model): after a column was renamed and its old name was added again, the dump of a view with
+`(shows).*` gave `42702` in Spate, and its printed text `0A000`. The search for the cause found a wrong answer: after `ADD COLUMN`,
+`SELECT (s).*, 5 AS number` returned the new column as `number`, and a `UNION` gave `42601`.
 
-**Cause.** The text [names the table with column aliases](bug-dump-whole-row-lacks-added-column.md), and an enclosing query restores the view's column names.
-Spate expands `(shows).*` to the table's current names, not to the aliases, so the enclosing query sees the reused name twice.
+**Cause.** The whole row of a projection has the table's current columns, and the star selected all of those.
 
-**Not attempted.** Expanding to the aliases would change the output names of existing queries and stored views.
+**Fix.** In stored text, the star selects the columns of that table's projection, under their original names. That also repairs
+existing views. The printed text lists them. A routine that returns the table's rows keeps all current columns.
 
-**Test.** `ddl.TestKnownBugPrintedExpansionOfRowIsAmbiguous`.
+**Cost.** The printed text of such a view has qualified names with any search path.
+
+**Test.** `ddl.TestExpandedRowsKeepTheirColumns`, its variant on PostgreSQL, and `ddl.TestExpandedRowInBodyGainsColumnOnlyAsResult`.

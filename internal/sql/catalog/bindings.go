@@ -28,6 +28,10 @@ type Bindings struct {
 	Qualifiers map[*ast.ColumnRef]Object
 	// Stars holds the columns of each star of a list, if their names are distinct.
 	Stars map[*ast.ColumnRef][]ColumnName
+	// RowStars holds the fields of each (row).* whose type is that of a projected relation.
+	RowStars map[*ast.A_Indirection][]RowField
+	// JoinRows holds the whole-row references to joins whose columns have distinct names.
+	JoinRows map[*ast.ColumnRef]JoinRow
 	// Arguments holds the number of the routine argument that a reference names.
 	Arguments map[*ast.ColumnRef]int
 	// OutputNames holds the column name of each entry of a select list.
@@ -39,7 +43,7 @@ type Bindings struct {
 	// Fields holds the column that each field selection from the row type of a relation names.
 	Fields map[*ast.String]ColumnUse
 	Joins  map[*ast.JoinExpr]Join
-	// JoinReferences holds the unqualified references to the columns of joins.
+	// JoinReferences holds the references to the columns of joins that are unqualified, or qualified by the alias of USING.
 	JoinReferences map[*ast.ColumnRef]JoinReference
 	// JoinAliases holds the table column that each name in the alias list of a join stands for.
 	JoinAliases map[*ast.Node]ColumnUse
@@ -63,12 +67,27 @@ type Literal struct {
 // ColumnName names a column of a FROM clause. Relation is empty for one that a join has merged.
 type ColumnName struct{ Relation, Name string }
 
+// RowField is a column of (row).*. Source has a Relation if row is the whole row of that, and otherwise names a field.
+type RowField struct {
+	Name   string
+	Source ColumnName
+}
+
+// JoinRow is the whole row of Join. IsNullable is set if an outer join can replace it.
+type JoinRow struct {
+	Join        *ast.JoinExpr
+	ColumnNames []string
+	IsNullable  bool
+}
+
 // Join describes the columns of a join.
 type Join struct {
 	// Left and Right name the columns of the operands, and Merged those of USING or NATURAL.
 	Left, Right, Merged []string
-	// ComparesCitext is set if a merged column has the type citext, and HasConversion if its operands differ in type.
-	ComparesCitext, HasConversion bool
+	// ComparesCitext is set if a merged column has the type citext.
+	ComparesCitext bool
+	// ConvertedTypes holds the type of each merged column whose operands differ in type.
+	ConvertedTypes map[string]*types.Type
 }
 
 // JoinReference is a reference to a column of Join. InnerNames holds the relations that hide their namesakes in Join from it.
@@ -89,8 +108,8 @@ func NewBindings() *Bindings {
 		Relations: map[*ast.RangeVar]Object{}, SystemSchemas: map[*ast.RangeVar]string{}, Calls: map[*ast.FuncCall]*Function{},
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
-		JoinAliases: map[*ast.Node]ColumnUse{},
-		Stars:       map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
+		JoinAliases: map[*ast.Node]ColumnUse{}, RowStars: map[*ast.A_Indirection][]RowField{}, JoinRows: map[*ast.ColumnRef]JoinRow{},
+		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}

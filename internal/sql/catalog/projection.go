@@ -6,7 +6,8 @@ import "github.com/sqlc-dev/oliphant/ast"
 //
 // A view is stored as text, whose meaning must survive changes to the columns of its relations. Before
 // such a change, an affected view has the relation replaced by a projection: a subquery that presents the
-// columns as they were. A whole-row reference to a projection has the current columns of the relation.
+// columns as they were. A whole-row reference to a projection has the current columns of the relation, of
+// which (row).* selects those of the projection.
 const ProjectionAlias = "original_columns"
 
 // GetProjectedRelation returns the relation inside subquery if that is a projection, and otherwise nil.

@@ -250,6 +250,11 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 		"SELECT s.*, to_jsonb(s), (s).title AS label FROM shows s",
 		"SELECT a * 10 + e, b FROM (shows CROSS JOIN generate_series(1, 2)) j(a, b, c, d, e) GROUP BY a, e",
 		"SELECT * FROM ((shows JOIN (VALUES (1, 'x')) v(id, note) USING (id)) i(number) CROSS JOIN (VALUES (7)) w) j(a, b, c, d, e, f) GROUP BY a, e, f",
+		"SELECT id, title, count(j.*), json_agg(j ORDER BY n) FROM (shows CROSS JOIN generate_series(1, 2) n) j GROUP BY id",
+		"SELECT (s).*, 5 AS number FROM shows s GROUP BY id",
+	}
+	if _, isSpate := target.(*spateSession); isSpate { // PostgreSQL 18 gives XX000 for this query itself.
+		queries = append(queries, "SELECT number, title, count(j), json_agg(j) FROM (VALUES (1), (3)) v(number) LEFT JOIN (shows CROSS JOIN (VALUES (7)) w(whole_row)) j ON id = number GROUP BY number, id")
 	}
 	source := newTestSession(t, setup...)
 	for index, query := range queries {
@@ -282,6 +287,13 @@ func testPrintedCitextJoins(t *testing.T, target runner) {
 		"SELECT DISTINCT ON (email) email, total FROM users FULL JOIN orders USING (email) ORDER BY email",
 		"SELECT * FROM users FULL JOIN orders USING (region, email) JOIN (VALUES (1, 'x')) v(region, name) USING (region)",
 		"WITH o AS (TABLE orders) SELECT (SELECT email || n FROM generate_series(1, 1) n) FROM users JOIN o USING (email) JOIN o p USING (email), LATERAL (SELECT email AS e) l",
+		"SELECT count(*) FROM (users JOIN orders USING (email)) j", "SELECT j.*, to_json(j) FROM (users NATURAL FULL JOIN orders) j(a, b)",
+		"SELECT j.email, k.id FROM ((users JOIN orders USING (email, region)) i JOIN orders o(r, email, t) USING (email)) j LEFT JOIN (users NATURAL JOIN orders) k USING (email)",
+		"SELECT n, id FROM generate_series(1, 2) n, (users JOIN LATERAL (SELECT email FROM orders WHERE region = n) o USING (email)) j",
+		"SELECT * FROM users JOIN (SELECT email FROM orders) USING (email)", "SELECT id FROM users u(id, unnest) JOIN unnest('{A}'::citext[]) USING (unnest)",
+		"SELECT *, pg_typeof(region) FROM users LEFT JOIN (SELECT region::numeric, email FROM orders) o USING (region, email)",
+		"SELECT region / 2 AS half, count(*) FROM users NATURAL JOIN (SELECT region::numeric, email FROM orders) o GROUP BY region",
+		"SELECT merged.*, merged.email || id AS label FROM users FULL JOIN orders USING (email) AS merged",
 	}
 	source := newTestSession(t, setup...)
 	for index, query := range queries {
@@ -318,6 +330,58 @@ func TestPrintedCitextArguments(t *testing.T) {
 
 func TestPrintedCitextArgumentsOnPostgres(t *testing.T) {
 	testPrintedCitextArguments(t, connectPostgres(t))
+}
+
+// testExpandedRows changes the columns of a table that views expand with (row).*, and creates those views again in target.
+func testExpandedRows(t *testing.T, newTarget func() runner) {
+	setup := []string{"CREATE TABLE shows (id int PRIMARY KEY, title text)", "INSERT INTO shows VALUES (1, 'a')"}
+	changes := []string{"ALTER TABLE shows ADD note int DEFAULT 7", "ALTER TABLE shows RENAME title TO old_title", "ALTER TABLE shows ADD title text"}
+	queries := []string{
+		"SELECT (shows).* FROM shows", "SELECT (a).*, 5 AS number FROM shows a", "SELECT (a.*).*, 5 AS number FROM shows a(x, y)",
+		"SELECT (r).*, 5 AS number FROM (SELECT a AS r FROM shows a) s", "SELECT ROW((a).*)::text FROM shows a",
+		"SELECT (a).* FROM shows a UNION SELECT 2, 'b'", "SELECT (a).*, n FROM generate_series(1, 2) n LEFT JOIN shows a ON id = n",
+		"SELECT s.title FROM shows a, LATERAL (SELECT (a).*) s", "SELECT ((array_agg(a))[1]).*, count(*) FROM shows a",
+	}
+	source, expected := newTestSession(t, setup...), map[string][]string{}
+	for index, query := range queries {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS %s", index, query))
+		statement := fmt.Sprintf("SELECT to_json(v)::text FROM public.view%d v ORDER BY 1", index)
+		expected[statement] = source.mustRun(t, statement)
+	}
+	assertRows := func(session runner, context string) {
+		for statement, rows := range expected {
+			assert.Equal(t, rows, session.run(statement, ""), "%s: %s", context, statement)
+		}
+	}
+	for _, change := range changes {
+		source.mustRun(t, change)
+		assertRows(source, change)
+	}
+	for _, path := range []string{"public", ""} {
+		target, setPath := newTarget(), "SELECT set_config('search_path', '"+path+"', false)"
+		printed := source.mustRun(t, setPath, "SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views")
+		for _, statement := range slices.Concat(setup, changes, []string{setPath}, printed) {
+			outcome := target.run(statement, "")
+			require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+		}
+		assertRows(target, setPath)
+	}
+}
+
+func TestExpandedRowsKeepTheirColumns(t *testing.T) {
+	testExpandedRows(t, func() runner { return newTestSession(t) })
+}
+
+func TestExpandedRowsKeepTheirColumnsOnPostgres(t *testing.T) {
+	testExpandedRows(t, func() runner { return connectPostgres(t) })
+}
+
+func TestExpandedRowInBodyGainsColumnOnlyAsResult(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "INSERT INTO shows VALUES (1, 'a')",
+		"CREATE FUNCTION get_show() RETURNS shows BEGIN ATOMIC SELECT (s).* FROM shows s; END",
+		"CREATE FUNCTION get_label() RETURNS text BEGIN ATOMIC SELECT ROW((s).*)::text FROM shows s; END",
+		"ALTER TABLE shows RENAME title TO name", "ALTER TABLE shows ADD note int DEFAULT 7")
+	assert.Equal(t, []string{"(1,a,7)|(1,a)"}, session.mustRun(t, "SELECT get_show(), get_label()"))
 }
 
 func TestPrintedCitextJoins(t *testing.T) {
@@ -360,34 +424,31 @@ func TestKnownBugPrintedOldEnumCastIsNotImmutable(t *testing.T) {
 	assert.Equal(t, "error 42P17", session.run("CREATE TABLE restored (status state, label text GENERATED ALWAYS AS ("+printed+") STORED)", "")[0])
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
-func TestKnownBugPrintedCitextJoinWithAliasIsCaseSensitiveOnPostgres(t *testing.T) {
-	setup := []string{"CREATE EXTENSION citext", "CREATE TABLE users AS SELECT 'a'::citext AS email", "CREATE TABLE orders AS SELECT 'A'::citext AS email",
-		"CREATE VIEW matches AS SELECT count(*) FROM (users JOIN orders USING (email)) j", "SELECT set_config('search_path', '', false)"}
-	source, target := newTestSession(t, setup...), connectPostgres(t)
-	for _, statement := range setup {
-		require.NotContains(t, target.run(statement, "")[0], "error", statement)
-	}
-	for _, printer := range []runner{source, target} { // PostgreSQL's own text has the same effect.
-		printed := printer.run("SELECT pg_get_viewdef('public.matches'::regclass)", "")
-		assert.Equal(t, []string{"0"}, target.run(strings.Join(printed, "\n"), ""), "the view gives 1")
-	}
-}
-
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-with-json-after-add-column.md.
-func TestKnownBugPrintedGroupedJoinWithWholeRowFailsOnPostgres(t *testing.T) {
+func TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres(t *testing.T) {
 	target := connectPostgres(t)
 	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, title text, note text)", ""))
 	source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)",
-		"CREATE VIEW totals AS SELECT title, count(j.*) FROM (shows CROSS JOIN generate_series(1, 2)) j GROUP BY id", "ALTER TABLE shows ADD note text",
+		"CREATE VIEW totals AS SELECT title, count(j.*) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j GROUP BY id", "ALTER TABLE shows ADD note text",
 		"SELECT set_config('search_path', '', false)")
 	assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0])
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-expanded-row-is-ambiguous.md.
-func TestKnownBugPrintedExpansionOfRowIsAmbiguous(t *testing.T) {
-	session := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW listing AS SELECT (shows).* FROM shows",
-		"ALTER TABLE shows RENAME title TO old_title", "ALTER TABLE shows ADD title text", "SELECT set_config('search_path', '', false)")
-	printed := session.mustRun(t, "SELECT pg_get_viewdef('public.listing'::regclass)")[0]
-	assert.Equal(t, "error 42702", session.run("CREATE VIEW public.restored AS "+printed, "")[0])
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
+func TestKnownBugPrintedCitextJoinWithHiddenOperandIsCaseSensitiveOnPostgres(t *testing.T) {
+	for _, query := range []string{
+		"SELECT count((SELECT email FROM (SELECT 1) users)) FROM users JOIN orders USING (email)",
+		"SELECT count(*) FROM (SELECT email FROM (users JOIN orders USING (email)) j GROUP BY id) s",
+	} {
+		setup := []string{"CREATE EXTENSION citext", "CREATE TABLE users (id int PRIMARY KEY, email citext)", "INSERT INTO users VALUES (1, 'a')",
+			"CREATE TABLE orders AS SELECT 'A'::citext AS email", "CREATE VIEW matches AS " + query, "SELECT set_config('search_path', '', false)"}
+		source, target := newTestSession(t, setup...), connectPostgres(t)
+		for _, statement := range setup {
+			require.NotContains(t, target.run(statement, "")[0], "error", statement)
+		}
+		for _, printer := range []runner{source, target} { // PostgreSQL's own text has the same effect.
+			printed := printer.run("SELECT pg_get_viewdef('public.matches'::regclass)", "")
+			assert.Equal(t, []string{"0"}, target.run(strings.Join(printed, "\n"), ""), "the view gives 1: %s", query)
+		}
+	}
 }

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/types"
 )
 
 // replaceGroupedProjections replaces each projection in item, which is in the FROM clause of query, by its table with column
@@ -26,9 +29,10 @@ func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings
 	expandStars(query, bindings)
 	join, projection := item.GetJoinExpr(), item.GetRangeSubselect()
 	switch {
-	case exposesAllColumns(query, join.GetAlias()):
+	case exposesAllColumns(query, bindings, join):
 		return nil, nil
 	case join != nil:
+		replaceJoinRows(query, bindings, join)
 		return replaceProjectionsOfJoin(query, bindings, join)
 	case !needsTable(projection):
 		return nil, nil
@@ -74,41 +78,77 @@ func replaceProjectionsOfJoin(query *ast.SelectStmt, bindings *catalog.Bindings,
 	return names, addedNames
 }
 
-// exposesAllColumns reports whether a further column in the join called alias, which may be nil, could change the result of query.
-func exposesAllColumns(query *ast.SelectStmt, alias *ast.Alias) bool {
+// exposesAllColumns reports whether a further column in join, which may be nil, could change the result of query, even after replaceJoinRows.
+func exposesAllColumns(query *ast.SelectStmt, bindings *catalog.Bindings, join *ast.JoinExpr) bool {
 	return slices.ContainsFunc(listNodes[*ast.ColumnRef](query), func(reference *ast.ColumnRef) bool {
 		first := reference.Fields[0].GetString_().GetSval()
-		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == alias.GetAliasname()
+		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == join.GetAlias().GetAliasname() &&
+			(join == nil || bindings.JoinRows[reference].Join != join)
 	})
+}
+
+// replaceJoinRows replaces each whole row of join in query by a row of the present columns.
+func replaceJoinRows(query *ast.SelectStmt, bindings *catalog.Bindings, join *ast.JoinExpr) {
+	keepOutputNames(bindings, func(reference *ast.ColumnRef) bool { return bindings.JoinRows[reference].Join == join })
+	for _, node := range listNodes[*ast.Node](query) {
+		row := bindings.JoinRows[node.GetColumnRef()]
+		if row.Join != join {
+			continue
+		}
+		relation, alias := types.QuoteIdentifier(join.Alias.Aliasname), "whole_row"
+		for slices.Contains(row.ColumnNames, alias) || alias == join.Alias.Aliasname {
+			alias += "_"
+		}
+		var columns []string
+		for _, name := range row.ColumnNames {
+			columns = append(columns, relation+"."+types.QuoteIdentifier(name))
+		}
+		text := fmt.Sprintf("(SELECT %[1]s FROM (SELECT %s) %[1]s)", alias, strings.Join(columns, ", "))
+		if row.IsNullable {
+			text = fmt.Sprintf("CASE WHEN %s.* IS DISTINCT FROM NULL THEN %s END", relation, text)
+		}
+		if value, err := parser.ParseExpression(text); err == nil {
+			node.Node = value.Node
+		}
+	}
 }
 
 // expandStars replaces the stars in the select lists, rows and VALUES lists of root by their columns.
 func expandStars(root proto.Message, bindings *catalog.Bindings) {
-	expandList := func(nodes []*ast.Node) (expanded []*ast.Node) {
-		for _, node := range nodes {
-			columns, isStar := bindings.Stars[cmp.Or(node.GetResTarget().GetVal(), node).GetColumnRef()]
-			if !isStar {
-				expanded = append(expanded, node)
+	expandItem := func(node *ast.Node) (expanded []*ast.Node) {
+		columns, isStar := bindings.Stars[cmp.Or(node.GetResTarget().GetVal(), node).GetColumnRef()]
+		if !isStar {
+			return []*ast.Node{node}
+		}
+		for _, column := range columns {
+			value := oliphant.MakeColumnRefNode(newNameNodes(column.Relation, column.Name), 0)
+			if node.GetResTarget() != nil {
+				value = oliphant.MakeResTargetNodeWithVal(value, 0)
 			}
-			for _, column := range columns {
-				value := oliphant.MakeColumnRefNode(newNameNodes(column.Relation, column.Name), 0)
-				if node.GetResTarget() != nil {
-					value = oliphant.MakeResTargetNodeWithVal(value, 0)
-				}
-				expanded = append(expanded, value)
-			}
+			expanded = append(expanded, value)
 		}
 		return expanded
 	}
 	_ = visitTree(root, func(message proto.Message) error {
-		switch message := message.(type) {
-		case *ast.SelectStmt:
-			message.TargetList = expandList(message.TargetList)
-		case *ast.RowExpr:
-			message.Args = expandList(message.Args)
-		case *ast.List:
-			message.Items = expandList(message.Items)
-		}
+		expandListItems(message, expandItem)
 		return nil
 	})
+}
+
+// expandListItems replaces each item by the result of expandItem, if message has a select list, or is a row or a VALUES list.
+func expandListItems(message proto.Message, expandItem func(node *ast.Node) []*ast.Node) {
+	expandList := func(nodes []*ast.Node) (expanded []*ast.Node) {
+		for _, node := range nodes {
+			expanded = append(expanded, expandItem(node)...)
+		}
+		return expanded
+	}
+	switch message := message.(type) {
+	case *ast.SelectStmt:
+		message.TargetList = expandList(message.TargetList)
+	case *ast.RowExpr:
+		message.Args = expandList(message.Args)
+	case *ast.List:
+		message.Items = expandList(message.Items)
+	}
 }

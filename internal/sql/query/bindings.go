@@ -78,29 +78,35 @@ func (c *compiler) recordFieldSelection(rowType *types.Type, field *ast.String) 
 	}
 }
 
-func (c *compiler) recordJoin(syntax *ast.JoinExpr, left, right []column, mergedNames []string) {
+func (c *compiler) recordJoin(syntax *ast.JoinExpr, left, right, merged []column) {
 	if c.bindings == nil {
 		return
 	}
 	getName := func(c column) string { return c.name }
-	join := catalog.Join{Left: mapItems(left, getName), Right: mapItems(right, getName), Merged: mergedNames}
-	for _, name := range mergedNames {
+	join := catalog.Join{Left: mapItems(left, getName), Right: mapItems(right, getName), Merged: mapItems(merged, getName), ConvertedTypes: map[string]*types.Type{}}
+	for index, name := range join.Merged {
 		leftType, rightType := findUsingColumn(left, name, "left").valueType, findUsingColumn(right, name, "right").valueType
 		join.ComparesCitext = join.ComparesCitext || leftType.Is(types.Citext) && rightType.Is(types.Citext)
-		join.HasConversion = join.HasConversion || !leftType.Is(rightType)
+		if !leftType.Is(rightType) {
+			join.ConvertedTypes[name] = merged[index].value.valueType
+		}
 	}
 	c.bindings.Joins[syntax] = join
 }
 
 // recordJoinReference records the join to whose column reference resolves, if any.
 func (s *scope) recordJoinReference(reference *ast.ColumnRef) {
-	if s.bindings == nil || len(reference.Fields) != 1 {
+	if s.bindings == nil || len(reference.Fields) > 2 {
 		return
 	}
 	name := getLastName(reference.Fields)
 	var innerNames []string
 	for owner := s; owner != nil; owner = owner.parent {
-		for _, source := range owner.listUnqualified() {
+		candidates := owner.listUnqualified()
+		if len(reference.Fields) == 2 {
+			candidates = filterItems(owner.relations, func(r *relation) bool { return r.name == getLastName(reference.Fields[:1]) })
+		}
+		for _, source := range candidates {
 			if slices.ContainsFunc(source.columns, func(c column) bool { return c.name == name }) {
 				if source.join != nil {
 					s.bindings.JoinReferences[reference] = catalog.JoinReference{Join: source.join, InnerNames: innerNames}
@@ -110,6 +116,47 @@ func (s *scope) recordJoinReference(reference *ast.ColumnRef) {
 		}
 		innerNames = append(innerNames, mapItems(owner.relations, func(r *relation) string { return r.name })...)
 	}
+}
+
+// findWholeRow returns the relation whose whole row is value, the meaning of reference, or nil.
+func (s *scope) findWholeRow(reference *ast.ColumnRef, value *expression) *relation {
+	names := parser.GetNames(reference.GetFields())
+	if endsWithStar(reference.GetFields()) {
+		names = names[:len(names)-1]
+	} else if len(names) != 1 || value.columnName != "" {
+		return nil
+	}
+	source, _ := s.findRelation(names)
+	return source
+}
+
+// recordJoinRow records reference if value, its meaning, is the whole row of a join.
+func (s *scope) recordJoinRow(reference *ast.ColumnRef, value *expression) {
+	if s.bindings == nil {
+		return
+	}
+	if source := s.findWholeRow(reference, value); source != nil && source.isJoin {
+		names := mapItems(source.columns, func(c column) string { return c.name })
+		if len(slices.Compact(slices.Sorted(slices.Values(names)))) == len(names) {
+			s.bindings.JoinRows[reference] = catalog.JoinRow{Join: source.join, ColumnNames: names, IsNullable: source.presence != nil}
+		}
+	}
+}
+
+// recordRowStar records that syntax, which may be nil, expands to the fields of record that a projection has.
+func (s *scope) recordRowStar(syntax *ast.A_Indirection, record *expression, fields []projectedField) {
+	if s.bindings == nil || syntax == nil {
+		return
+	}
+	source := s.findWholeRow(syntax.Arg.GetColumnRef(), record)
+	isDirect := source != nil && len(syntax.Indirection) == 1 && source.rowColumns != nil && len(source.columns) == len(fields)
+	recorded := make([]catalog.RowField, len(fields))
+	for index, field := range fields {
+		if recorded[index] = (catalog.RowField{Name: field.name, Source: catalog.ColumnName{Name: field.currentName}}); isDirect {
+			recorded[index].Source = catalog.ColumnName{Relation: source.name, Name: source.columns[index].name}
+		}
+	}
+	s.bindings.RowStars[syntax] = recorded
 }
 
 // recordQualifier records the relation that reference names. value is its meaning, or nil for a star.

@@ -55,6 +55,8 @@ type compiler struct {
 	bindings *catalog.Bindings
 	// slotColumns maps the slots of the tables that bindings reports to their columns.
 	slotColumns map[int]catalog.ColumnUse
+	// projectedFields holds the columns of the projections that are bound so far.
+	projectedFields map[projectionKey][]projectedField
 	// isInspecting is set if stored text is compiled only for its bindings. It may use the temporary tables of another session.
 	isInspecting bool
 	// template is set if literals become parameters.

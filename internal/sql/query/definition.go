@@ -125,10 +125,11 @@ func (c *compiler) findFunctions(schema, name string) []*catalog.Function {
 
 // QualifyNames implements pgcatalog.Host.
 func (r *Runtime) QualifyNames(version *catalog.Catalog, definition catalog.Definition) string {
-	if path := r.GetSearchPath().WithoutTemporarySchema(); len(path) > 0 && slices.Equal(path[:1], definition.GetSearchPath()) {
+	expanded, path := ddl.ExpandRowStars(r, version, definition), r.GetSearchPath().WithoutTemporarySchema()
+	if len(path) > 0 && slices.Equal(path[:1], definition.GetSearchPath()) && expanded.Text == definition.Text {
 		return definition.Text
 	}
-	text, err := ddl.QualifyNames(r, version, definition)
+	text, err := ddl.QualifyNames(r, version, expanded)
 	if err != nil {
 		return definition.Text // Every use of the definition reports the error.
 	}

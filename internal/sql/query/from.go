@@ -157,12 +157,36 @@ func (s *scope) bindDerivedTable(syntax *ast.RangeSubselect, isNullable bool) *r
 		// The query uses only those columns of a projection that it names, so these are not recorded.
 		s.withStoredNames(s.stored, func() { projected = s.newLevel().withRelations(result).bindTargets(statement.TargetList) })
 		result.rowColumns, result.columns = result.columns, projected
+		s.declareProjection(result.rowType, statement.TargetList)
 		return result
 	}
 	if !syntax.Lateral {
 		s = s.withRelations()
 	}
 	return s.newSubqueryRelation(s.bindSelect(statement), isNullable)
+}
+
+// projectionKey identifies the projections of one relation, by its row type, in one stored text.
+type projectionKey struct {
+	stored  *catalog.Expression
+	rowType types.OID
+}
+
+// projectedField has the name of a column when the text was stored, and its name in the row type.
+type projectedField struct{ name, currentName string }
+
+// declareProjection makes (row).* select the columns in targets from a row of rowType, which may be nil. A routine that returns
+// such rows needs all current columns.
+func (c *compiler) declareProjection(rowType *types.Type, targets []*ast.Node) {
+	if body, isBody := c.variables.(*argumentScope); rowType == nil || isBody && body.function.Result.Is(rowType) {
+		return
+	}
+	if c.projectedFields == nil {
+		c.projectedFields = map[projectionKey][]projectedField{}
+	}
+	c.projectedFields[projectionKey{c.stored, rowType.OID}] = mapItems(targets, func(node *ast.Node) projectedField {
+		return projectedField{getTargetName(node.GetResTarget()), getBareName(node.GetResTarget().Val)}
+	})
 }
 
 // addPresence returns node with a value that is NULL if an outer join has replaced its row.
@@ -343,7 +367,7 @@ func (s *scope) bindJoin(syntax *ast.JoinExpr, isNullable bool) (*relation, []*r
 		inner.isQualifiedOnly = true
 	}
 	if alias := syntax.JoinUsingAlias; alias != nil {
-		relations = joinRelations(relations, []*relation{{name: alias.Aliasname, columns: merged, isQualifiedOnly: true}})
+		relations = joinRelations(relations, []*relation{{name: alias.Aliasname, columns: merged, isQualifiedOnly: true, join: syntax}})
 	}
 	joined := &relation{columns: slices.Concat(merged, others), isJoin: true, join: syntax}
 	switch syntax.Jointype {
@@ -389,7 +413,7 @@ func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []column) (merged, o
 			merged = append(merged, column{name, values[0]})
 		}
 	}
-	s.recordJoin(syntax, left, right, names)
+	s.recordJoin(syntax, left, right, merged)
 	return merged, filterItems(slices.Concat(left, right), func(c column) bool { return !slices.Contains(names, c.name) }), conditions
 }
 

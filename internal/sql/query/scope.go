@@ -37,7 +37,7 @@ type relation struct {
 	// isScalar makes a whole-row reference the only column, as for a function of a scalar type.
 	isScalar bool
 	isJoin   bool
-	// join is the syntax of a join.
+	// join is the syntax of a join, or of the one whose USING clause has this alias.
 	join *ast.JoinExpr
 	// isWholeRow is set in the copy from which a whole-row reference takes its columns.
 	isWholeRow bool
@@ -291,6 +291,7 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
 		}
 		if source, owner := s.findRelation(names[:len(names)-1]); source != nil {
 			s.recordQualifier(reference, nil)
+			s.recordJoinRow(reference, nil)
 			return s.newWholeRow(owner, source)
 		}
 		if variable := s.findVariable(names[:len(names)-1], nil); variable != nil {
@@ -307,6 +308,7 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
 		panic(s.newUndefinedColumn(names, reference.Location))
 	}
 	s.recordQualifier(reference, found)
+	s.recordJoinRow(reference, found)
 	return found
 }
 
@@ -380,6 +382,13 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 	}
 	if record.valueType.Fields == nil {
 		panic(newFailure(sqlerr.WrongObjectType, "type %s is not composite", record.valueType.GetSQLName()))
+	}
+	if fields, isProjected := s.projectedFields[projectionKey{s.stored, record.valueType.OID}]; isProjected {
+		s.recordRowStar(indirection, record, fields)
+		return mapItems(fields, func(field projectedField) column {
+			s.recordField(record.valueType, field.currentName)
+			return column{field.name, selectField(record, field.currentName)}
+		}), true
 	}
 	for index, field := range record.valueType.Fields {
 		s.recordField(record.valueType, field.Name)
