@@ -18,6 +18,10 @@ and the zone arguments of `date_trunc` and `date_add`.
 **Rejected.** Ignoring every index that calls a routine: ordinary lookups would become scans. Using the default set in all immutable
 routines: their results would be hours off without any index.
 
+**Regression.** An independent tester (a model) noted that no session read an index on a routine with a zone argument, or with the
+word `execute`. Now only a session whose zone can give an abbreviation of the default set another meaning ignores them. In any other, a
+query computes what the index stores. `TestSessionWithDefaultAbbreviationsReadsIndexOnComputedZone` shows it.
+
 **Cost.** Those queries scan the table. The first check of an abbreviation loads every zone, once per process.
 
 **Test.** `TestQueryReadsNoIndexOnAmbiguousZoneAbbreviation`, `TestQueryReadsNoIndexOnComputedZoneAbbreviation` and

@@ -19,8 +19,8 @@ type cacheKey struct {
 	// processID is set only with temporarySchema.
 	processID       uint32
 	temporarySchema string
-	// redefinesAbbreviation decides which indexes a plan may read.
-	redefinesAbbreviation bool
+	// abbreviationConflict decides which indexes a plan may read.
+	abbreviationConflict types.AbbreviationConflict
 	// isTemplate is set if text has placeholders for literals.
 	isTemplate bool
 }
@@ -34,7 +34,7 @@ func newCacheKey(session *Session, text string, parameterOIDs []types.OID) cache
 	}
 	return cacheKey{
 		text, oidBytes, session.GetSearchPath(), session.GetRoleSetting(), session.UserOID, session.DatabaseOID, processID, temporarySchema,
-		session.RedefinesAbbreviation(), false,
+		session.GetAbbreviationConflict(), false,
 	}
 }
 

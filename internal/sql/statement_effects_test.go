@@ -254,6 +254,25 @@ func TestQueryReadsNoIndexOnComputedZoneAbbreviation(t *testing.T) {
 	}
 }
 
+func TestSessionWithDefaultAbbreviationsReadsIndexOnComputedZone(t *testing.T) {
+	const query = "SELECT count(*) FROM shows WHERE convert_time(start, zone) = '2027-01-14 19:30'"
+	c := newClient(t, sql.Options{},
+		"CREATE FUNCTION convert_time(start timestamptz, zone text) RETURNS timestamp IMMUTABLE RETURN start AT TIME ZONE zone",
+		"CREATE TABLE shows (start timestamptz, zone text, execute int)", "INSERT INTO shows VALUES ('2027-01-14 14:00Z', 'IST')",
+		"CREATE INDEX by_local_time ON shows (convert_time(start, zone))", "CREATE INDEX by_execute ON shows ((execute + 1))",
+		"CREATE FUNCTION count_shows() RETURNS bigint LANGUAGE sql AS $$"+query+"$$")
+	require.Contains(t, strings.Join(c.mustRun(t, "EXPLAIN SELECT * FROM shows WHERE execute + 1 = 1"), "\n"), "by_execute")
+	for _, test := range []struct {
+		zone, count string
+		usesIndex   bool
+	}{{"UTC", "0", true}, {"Asia/Kolkata", "1", false}, {"Europe/Berlin", "0", true}, {"IST-5:30", "1", false}, {"America/New_York", "0", true}, {"UTC+3", "0", true}, {"asia/kolkata", "1", false}} {
+		c.mustRun(t, "SELECT set_config('timezone', '"+test.zone+"', false)")
+		assert.Equal(t, test.usesIndex, strings.Contains(strings.Join(c.mustRun(t, "EXPLAIN "+query), "\n"), "by_local_time"), test.zone)
+		assert.Equal(t, []string{test.count}, c.mustRun(t, query), test.zone)
+		assert.Equal(t, []string{test.count}, c.mustRun(t, "SELECT count_shows()"), test.zone)
+	}
+}
+
 func TestSessionThatRedefinesAbbreviationReadsNoIndexOnIt(t *testing.T) {
 	const query = "SELECT count(*) FROM shows WHERE convert_time(start) = '2027-01-14 17:00'"
 	c := newClient(t, sql.Options{},

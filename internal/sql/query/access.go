@@ -126,7 +126,7 @@ func (c *compiler) bindIndex(source *tableSource, index *catalog.Index) *boundIn
 		c.template.fixLiteralsLike(index.Predicate.Text)
 		bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 	}
-	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.RedefinesAbbreviation())
+	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.GetAbbreviationConflict())
 	bound.mayMatchCase = mayMatchCase(c.namespace.catalog, index)
 	return bound
 }

@@ -38,7 +38,7 @@ func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) 
 		if err != nil {
 			return false
 		}
-		later.namespace, later.catalogSource = getNamespace(version, path, version.GetAccess(role), false), source
+		later.namespace, later.catalogSource = getNamespace(version, path, version.GetAccess(role), types.NoConflict), source
 		return isUnchanged(later)
 	})
 }

@@ -95,7 +95,7 @@ func newRecordRelation(name string, record *expression) *relation {
 }
 
 func getStoredNamespace(version *catalog.Catalog, stored *catalog.Expression) *namespace {
-	return getNamespace(version, stored.GetSearchPath(), nil, false)
+	return getNamespace(version, stored.GetSearchPath(), nil, types.NoConflict)
 }
 
 // withStoredNames runs bind in the context of the text of stored.

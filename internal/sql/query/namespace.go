@@ -26,15 +26,15 @@ type namespace struct {
 type namespaceKey struct {
 	path   string
 	access *catalog.Access
-	// redefinesAbbreviation separates the plans of routines. See hasAmbiguousZone.
-	redefinesAbbreviation bool
+	// abbreviationConflict separates the plans of routines. See hasAmbiguousZone.
+	abbreviationConflict types.AbbreviationConflict
 }
 
-func getNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access, redefinesAbbreviation bool) *namespace {
+func getNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access, abbreviationConflict types.AbbreviationConflict) *namespace {
 	usablePath := filterItems(path, func(name string) bool {
 		return name == "pg_catalog" || version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
 	})
-	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), access, redefinesAbbreviation}, func() (*namespace, error) {
+	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), access, abbreviationConflict}, func() (*namespace, error) {
 		return &namespace{catalog: version, path: usablePath, declaredPath: path, access: access}, nil
 	})
 	return result

@@ -113,7 +113,7 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 				return nil, sqlerr.New(sqlerr.InvalidSchemaName, `this session has no temporary schema "%s"`, name).WithHint("Run DISCARD ALL.")
 			}
 		}
-		r.namespace, r.catalogSource = getNamespace(version, path, access, r.session.RedefinesAbbreviation()), source
+		r.namespace, r.catalogSource = getNamespace(version, path, access, r.session.GetAbbreviationConflict()), source
 	}
 	return r.namespace, nil
 }

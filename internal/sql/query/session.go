@@ -150,10 +150,10 @@ func (s *Session) GetTimeZone() *time.Location {
 	return time.UTC
 }
 
-// RedefinesAbbreviation is types.RedefinesAbbreviation for the TimeZone setting.
-func (s *Session) RedefinesAbbreviation() bool {
+// GetAbbreviationConflict is types.GetAbbreviationConflict for the TimeZone setting.
+func (s *Session) GetAbbreviationConflict() types.AbbreviationConflict {
 	name, _ := s.GetSetting("timezone")
-	return types.RedefinesAbbreviation(name)
+	return types.GetAbbreviationConflict(name)
 }
 
 // GetTransactionTime returns the start of the transaction.

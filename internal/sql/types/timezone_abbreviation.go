@@ -44,27 +44,69 @@ func IsAmbiguousAbbreviation(name string) bool {
 	folded := FoldCase(name)
 	if cached, isCached := ambiguousAbbreviations.Load(folded); isCached {
 		return cached.(bool)
-	} else if !mayDependOnSession(folded) || findAbbreviatedZone(folded, nil) == nil {
+	} else if !canRedefine(folded) {
 		return false
 	}
-	minutes, isFixed := abbreviationOffsets[folded]
 	isAmbiguous := false
 	for _, loadZone := range getZoneLoaders() {
-		if own := findOwnAbbreviation(loadZone(), folded); own != nil {
-			isAmbiguous = isAmbiguous || !isFixed || !hasFixedOffset(own) || GetZoneOffset(own, 0) != int64(minutes)*60*MicrosecondsPerSecond
-		}
+		isAmbiguous = isAmbiguous || mayDifferFromDefault(loadZone(), folded)
 	}
 	ambiguousAbbreviations.Store(strings.Clone(folded), isAmbiguous)
 	return isAmbiguous
 }
 
-// RedefinesAbbreviation reports whether name is a POSIX zone, such as EST3, whose abbreviation is in the default set.
-func RedefinesAbbreviation(name string) bool {
-	if name == "" || !isDigit(name[len(name)-1]) {
-		return false
-	}
-	folded := FoldCase(strings.Trim(name, "<>+-:"+decimalDigits))
+// canRedefine reports whether folded is in the default set, and the zone of a session can give it another meaning.
+func canRedefine(folded string) bool {
 	return mayDependOnSession(folded) && findAbbreviatedZone(folded, nil) != nil
+}
+
+// mayDifferFromDefault reports whether zone may give folded, which is in the default set, another meaning.
+func mayDifferFromDefault(zone *time.Location, folded string) bool {
+	own := findOwnAbbreviation(zone, folded)
+	minutes, isFixed := abbreviationOffsets[folded]
+	return own != nil && (!isFixed || !hasFixedOffset(own) || GetZoneOffset(own, 0) != int64(minutes)*60*MicrosecondsPerSecond)
+}
+
+// AbbreviationConflict classifies the names to which the zone of a session may give another meaning than the default set.
+type AbbreviationConflict uint8
+
+const (
+	// NoConflict means that there is no such name.
+	NoConflict AbbreviationConflict = iota
+	// AmbiguousConflict means that IsAmbiguousAbbreviation holds for each.
+	AmbiguousConflict
+	// AnyConflict is that of a POSIX zone, such as EST3.
+	AnyConflict
+)
+
+// zoneConflicts caches GetAbbreviationConflict for each IANA zone.
+var zoneConflicts sync.Map
+
+// GetAbbreviationConflict takes a value of the TimeZone setting.
+func GetAbbreviationConflict(name string) AbbreviationConflict {
+	if name == "" || name == "UTC" {
+		return NoConflict
+	}
+	if isDigit(name[len(name)-1]) {
+		if mayDependOnSession(FoldCase(strings.Trim(name, "<>+-:"+decimalDigits))) {
+			return AnyConflict
+		}
+		return NoConflict
+	}
+	zone := findNamedZone(name)
+	if zone == nil {
+		return NoConflict
+	} else if cached, isCached := zoneConflicts.Load(zone); isCached {
+		return cached.(AbbreviationConflict)
+	}
+	conflict := NoConflict
+	for folded := range listAbbreviations(zone) {
+		if canRedefine(folded) && mayDifferFromDefault(zone, folded) {
+			conflict = AmbiguousConflict
+		}
+	}
+	zoneConflicts.Store(zone, conflict)
+	return conflict
 }
 
 // mayDependOnSession is false for a name that means the same in all sessions, so that its values can be part of a shared plan.
