@@ -10,10 +10,16 @@ finishes, so repeated cancellations cannot accumulate parses.
 
 **Rejected.** Interrupting the grammar needs a fork of the library.
 
-**Open.** The parse of stored text, such as a view or the body of an SQL routine, and planning are bounded by limits but do
-not check for cancellation. `TestKnownBugCancellationDoesNotEndCompilationOfView` shows it.
+The compilation of a statement or of a new definition checks for cancellation as it counts nodes and planning steps. A long view or SQL
+routine that it uses is parsed in a goroutine too. The statement may already hold working memory, so a semaphore bounds those parses.
+A canceled compilation leaves no entry in the caches of templates and variants.
+
+**Open.** A schema change that rewrites stored definitions, and their printing, are bounded by limits but do not check for cancellation
+within one definition. Several callers continue after an error there, and would take a cancellation for an invalid definition.
+`TestKnownBugCancellationDoesNotEndRewriteOfView` shows it.
 
 **Cost.** A canceled parse uses its core until it finishes. `statement_timeout` covers the parse of a whole query string.
 The text of `EXECUTE` waits for working memory as a whole.
 
-**Test.** `TestCancellationEndsParse`, `TestCanceledParseHoldsMemoryUntilItFinishes` and `TestCancellationAndTimeoutEndWaitForParser`.
+**Test.** `TestCancellationEndsCompilation`, `TestCancellationEndsCompilationWithinStatement`, `TestCancellationEndsParse`,
+`TestCanceledParseHoldsMemoryUntilItFinishes` and `TestCancellationAndTimeoutEndWaitForParser`.

@@ -148,7 +148,7 @@ func (e *Engine) Prepare(txn kv.Txn, session *Session, text string, parameterOID
 	return e.PrepareContext(context.Background(), txn, session, text, parameterOIDs)
 }
 
-// PrepareContext is Prepare with a context, which ends the wait of a long statement for memory and for its syntax tree.
+// PrepareContext is Prepare with a context, which ends the wait of a long statement for memory, its parse and its planning.
 func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Session, text string, parameterOIDs []types.OID) (*Statement, error) {
 	key, catalog := newCacheKey(session, text, parameterOIDs), txn.GetCatalog()
 	if cached := e.cache.find(key, catalog); cached != nil {
@@ -164,11 +164,11 @@ func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Sessio
 	// The plan refers to parts of the text, which may alias a buffer of the caller.
 	key = key.clone()
 	if len(parameterOIDs) == 0 {
-		if statement, err := e.prepareFromTemplate(txn, session, key, parse); statement != nil || err != nil {
+		if statement, err := e.prepareFromTemplate(ctx, txn, session, key, parse); statement != nil || err != nil {
 			return statement, err
 		}
 	}
-	statement, err := e.compile(txn, session, key.text, parameterOIDs, parse)
+	statement, err := e.compile(ctx, txn, session, key.text, parameterOIDs, parse)
 	if err != nil {
 		return nil, err
 	}
@@ -201,10 +201,10 @@ func (s *Statement) IsCurrent(txn kv.Txn, session *Session, text string, paramet
 // parseFunc is parser.ParseOne with a context.
 type parseFunc func(text string) (*ast.Node, error)
 
-func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOIDs []types.OID, parse parseFunc) (_ *Statement, err error) {
+func (e *Engine) compile(ctx context.Context, txn kv.Txn, session *Session, text string, parameterOIDs []types.OID, parse parseFunc) (_ *Statement, err error) {
 	defer sqlerr.RecoverPanic(&err)
 	if rows := parser.FindLiteralRows(text); rows != nil && len(parameterOIDs) == 0 {
-		p := e.queries.CompileLiteralRows(txn, session, rows)
+		p := e.queries.CompileLiteralRows(ctx, txn, session, rows)
 		if p != nil {
 			return &Statement{Columns: p.Columns, program: p}, nil
 		}
@@ -213,7 +213,7 @@ func (e *Engine) compile(txn kv.Txn, session *Session, text string, parameterOID
 	if err != nil || node == nil {
 		return &Statement{IsEmpty: true}, err
 	}
-	p, err := e.queries.Compile(txn, session, node, text, parameterOIDs)
+	p, err := e.queries.Compile(ctx, txn, session, node, text, parameterOIDs)
 	if err != nil {
 		return nil, err
 	}

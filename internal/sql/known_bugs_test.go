@@ -32,7 +32,7 @@ func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
 	assertKnownDifference(t, "23514", "-1",
 		"CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
 		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-		"CREATE FUNCTION get_price(amount) RETURNS int RETURN $1", "SELECT get_price(price) FROM seats")
+		"CREATE FUNCTION get_price(amount) RETURNS amount RETURN $1", "SELECT get_price(price) FROM seats")
 }
 
 func TestKnownBugWholeRowOfGroupedColumnsIsAccepted(t *testing.T) {
@@ -55,12 +55,14 @@ func TestKnownBugLockReturnsRowChangedByEnclosingUpdate(t *testing.T) {
 }
 
 // See journal/bug-parse-ignores-cancellation.md.
-func TestKnownBugCancellationDoesNotEndCompilationOfView(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE VIEW numbers AS VALUES (0)"+strings.Repeat(", (0)", 10_000))
-	txn := c.begin()
-	defer txn.Rollback()
-	_, err := c.engine.PrepareContext(newExpiringContext(t, 0), txn, &c.session, "TABLE numbers", nil)
-	assert.NoError(t, err)
+func TestKnownBugCancellationDoesNotEndRewriteOfView(t *testing.T) {
+	countChecks := func(rowCount int) int64 {
+		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE VIEW numbers AS TABLE seats UNION VALUES (0)"+strings.Repeat(", (0)", rowCount))
+		ctx := newExpiringContext(t, 1000)
+		assert.NoError(t, c.execute(ctx, t, "ALTER TABLE seats RENAME TO chairs", func() error { return nil }))
+		return 1000 - ctx.remainingCount.Load()
+	}
+	assert.Equal(t, countChecks(1), countChecks(3000))
 }
 
 // See journal/bug-delete-of-referenced-rows-exceeds-memory.md.

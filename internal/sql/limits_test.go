@@ -135,6 +135,30 @@ func TestCancellationEndsParse(t *testing.T) {
 	assert.ErrorIs(t, err, context.Canceled)
 }
 
+func TestCancellationEndsCompilation(t *testing.T) {
+	values := "VALUES (0)" + strings.Repeat(", (0)", 2000)
+	c := newClient(t, sql.Options{}, "CREATE VIEW numbers AS "+values, "CREATE VIEW long_text AS SELECT '"+strings.Repeat("a", 40_000)+"'")
+	txn := c.begin()
+	defer txn.Rollback()
+	for _, text := range []string{values, "TABLE numbers", "SELECT * FROM numbers WHERE column1 = 1", "TABLE long_text"} {
+		_, err := c.engine.PrepareContext(newExpiringContext(t, 0), txn, &c.session, text, nil)
+		assert.ErrorIs(t, err, context.Canceled, text[:13])
+		assert.Nil(t, c.runIn(txn, text).err, "the cancellation must not be cached")
+	}
+	_, err := c.engine.PrepareContext(newExpiringContext(t, 0), txn, &c.session, "SELECT * FROM numbers WHERE column1 = 3", nil)
+	assert.NoError(t, err, "the statement must share the template of the earlier one")
+}
+
+func TestCancellationEndsCompilationWithinStatement(t *testing.T) {
+	const checkCount = 10 // Without the compilation, each statement makes fewer.
+	empty := "SELECT 1 FROM (VALUES (0)" + strings.Repeat(", (0)", 20_000) + ") v LIMIT 0"
+	c := newClient(t, sql.Options{}, "SELECT set_config('check_function_bodies', 'off', false)", "CREATE FUNCTION find_number() RETURNS int LANGUAGE sql AS '"+empty+"'")
+	for _, text := range []string{"SELECT find_number()", "CREATE VIEW numbers AS " + empty} {
+		assert.ErrorIs(t, c.execute(newExpiringContext(t, checkCount), t, text, func() error { return nil }), context.Canceled, text[:20])
+	}
+	assert.Equal(t, []string{"t"}, c.mustRun(t, "SELECT find_number() IS NULL"))
+}
+
 func TestCancellationEndsOneCall(t *testing.T) {
 	c := newClient(t, sql.Options{})
 	const array = "array_fill(repeat('a', 10000), ARRAY[1000])"

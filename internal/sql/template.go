@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -39,7 +40,7 @@ func newTemplateKey(key cacheKey, literals []query.Literal, isVariable []bool) c
 //
 // The entry for the statement's shape, in which every literal is a placeholder, says which literals are variable.
 // If only some are, another entry holds the template for the values of the others.
-func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey, parse parseFunc) (statement *Statement, err error) {
+func (e *Engine) prepareFromTemplate(ctx context.Context, txn kv.Txn, session *Session, key cacheKey, parse parseFunc) (statement *Statement, err error) {
 	defer sqlerr.RecoverPanic(&err)
 	literals, catalog := query.FindLiterals(key.text), txn.GetCatalog()
 	if len(literals) == 0 || catalog.Uncommitted {
@@ -59,7 +60,9 @@ func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey,
 		if err != nil {
 			return nil, nil //nolint:nilerr // Engine.compile reports the error, unless it can read the text as literal rows.
 		}
-		template = e.compileTemplate(txn, session, node, key.text, literals)
+		if template = e.compileTemplate(ctx, txn, session, node, key.text, literals); template.program == nil && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		e.cache.add(shapeKey, template)
 		if template.program == nil {
 			return nil, nil
@@ -75,9 +78,9 @@ func (e *Engine) prepareFromTemplate(txn kv.Txn, session *Session, key cacheKey,
 }
 
 // compileTemplate returns a statement without a program if no literal can be variable.
-func (e *Engine) compileTemplate(txn kv.Txn, session *Session, node *ast.Node, text string, literals []query.Literal) *Statement {
+func (e *Engine) compileTemplate(ctx context.Context, txn kv.Txn, session *Session, node *ast.Node, text string, literals []query.Literal) *Statement {
 	template := &Statement{catalog: txn.GetCatalog()}
-	if p, isVariable, err := e.queries.CompileTemplate(txn, session, node, text, literals); err == nil && slices.Contains(isVariable, true) {
+	if p, isVariable, err := e.queries.CompileTemplate(ctx, txn, session, node, text, literals); err == nil && slices.Contains(isVariable, true) {
 		template.Columns, template.program, template.isVariable = p.Columns, p, isVariable
 	}
 	return template

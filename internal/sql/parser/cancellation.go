@@ -11,6 +11,9 @@ import (
 // minCancelableBytes is the length from which a parse can take tens of milliseconds.
 const minCancelableBytes = 32 << 10
 
+// IsLong reports whether Cancelable parses text in a goroutine.
+func IsLong(text string) bool { return len(text) >= minCancelableBytes }
+
 // Cancelable parses texts until a context ends. The grammar cannot be interrupted, so a canceled parse finishes in its own
 // goroutine. The zero value is ready for use, with one context.
 type Cancelable struct {
@@ -20,7 +23,7 @@ type Cancelable struct {
 
 // Parse is the function Parse, or returns the cause of the end of ctx.
 func (c *Cancelable) Parse(ctx context.Context, text string) ([]Statement, error) {
-	if len(text) < minCancelableBytes {
+	if !IsLong(text) {
 		return Parse(text)
 	}
 	if ctx.Err() != nil {

@@ -1,12 +1,21 @@
 package query
 
-import "spate/internal/admission"
+import (
+	"context"
+
+	"spate/internal/admission"
+	"spate/internal/kv"
+	"spate/internal/sql/parser"
+)
 
 const (
 	// yieldInterval is the number of steps between two calls of admission.Yield. A step is a row, or stepBytes of the
 	// operands or results of expressions.
 	yieldInterval = 256
 	stepBytes     = 256
+	// nodesPerCheck and workPerCheck are the increments of compiler.nodeCount and compiler.work between two checks.
+	nodesPerCheck = 1 << 10
+	workPerCheck  = 1 << 14
 )
 
 // addSteps returns an error if the statement is canceled, and otherwise lets other statements run from time to time.
@@ -27,4 +36,40 @@ func (f *frame) countBytes(byteCount int) error {
 		return nil
 	}
 	return f.runtime.addSteps(byteCount / stepBytes)
+}
+
+// acquireCompilingRuntime returns a runtime that evaluates only constants, and whose compilations ctx ends.
+func (e *Engine) acquireCompilingRuntime(ctx context.Context, txn kv.Txn, session *Session) *Runtime {
+	r := e.acquireRuntime(foldingContext, txn, session)
+	r.compilationContext = ctx
+	return r
+}
+
+// getCompilationContext returns the context that ends the compilation of a statement, or nil.
+func (r *Runtime) getCompilationContext() context.Context {
+	if r.ctx == foldingContext {
+		return r.compilationContext
+	}
+	return r.ctx
+}
+
+func (c *compiler) checkCancellation() {
+	if c.ctx != nil {
+		raiseIfError(c.ctx.Err())
+	}
+}
+
+// parseStoredText is parser.Parse until ctx, which may be nil, ends. It reserves no memory, because the caller may hold some.
+func (e *Engine) parseStoredText(ctx context.Context, text string) ([]parser.Statement, error) {
+	if ctx == nil || !parser.IsLong(text) {
+		return parser.Parse(text)
+	}
+	select {
+	case e.storedParses <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	var parsing parser.Cancelable
+	defer parsing.ReleaseMemory(func() { <-e.storedParses })
+	return parsing.Parse(ctx, text)
 }

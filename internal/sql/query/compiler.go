@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"time"
 	"unicode/utf8"
 
@@ -22,8 +23,7 @@ const (
 	maxParameters      = 65535
 	// maxNestedFields bounds the time of the functions that visit each field of a row type.
 	maxNestedFields = 1 << 14
-	// maxWork bounds the steps of the searches that take more than linear time, because compilation
-	// cannot be canceled.
+	// maxWork bounds the steps of the searches that take more than linear time.
 	maxWork = 20_000_000
 )
 
@@ -33,6 +33,8 @@ const (
 // a closure. Planning then chooses the operators and links them into closures. Both report an error by
 // panicking with a compileFailure, which catchFailure recovers.
 type compiler struct {
+	// ctx ends the compilation. It is nil for stored text, after whose errors some callers continue.
+	ctx       context.Context
 	runtime   *Runtime
 	namespace *namespace
 	// relationAccess is that of the current role, or of the owner of the view that is being bound.
@@ -68,6 +70,8 @@ type compiler struct {
 	slotCount, stateCount           int
 	depth, nodeCount, relationCount int
 	work                            int
+	// checkedNodeCount is nodeCount at the last check for cancellation.
+	checkedNodeCount int
 	// maxDepth is the highest depth so far, and operatorCount the number of operators built.
 	maxDepth, operatorCount int
 	// foldingDuration is the time that the evaluation of constants has taken.
@@ -173,7 +177,10 @@ func (c *compiler) newFailureAt(location int32, err *sqlerr.Error) compileFailur
 
 // enter counts one level of recursion, which leave ends.
 func (c *compiler) enter() {
-	c.nodeCount++
+	if c.nodeCount++; c.nodeCount-c.checkedNodeCount >= nodesPerCheck {
+		c.checkedNodeCount = c.nodeCount
+		c.checkCancellation()
+	}
 	if c.depth++; c.depth > maxBindDepth {
 		panic(newFailure(sqlerr.StatementTooComplex, "statement nesting exceeds the limit of %d levels", maxBindDepth))
 	}
@@ -185,6 +192,9 @@ func (c *compiler) leave() { c.depth-- }
 
 // addWork counts steps that are about to run.
 func (c *compiler) addWork(steps int) {
+	if (c.work+steps)/workPerCheck > c.work/workPerCheck {
+		c.checkCancellation()
+	}
 	if c.work += steps; c.work > maxWork {
 		panic(newFailure(sqlerr.StatementTooComplex, "statement exceeds the limit of %d planning steps", maxWork))
 	}

@@ -49,6 +49,9 @@ func (r *Runtime) BindDefinition(version *catalog.Catalog, definition catalog.De
 	for index, part := range parts {
 		if _, err := r.compile(names, func(c *compiler, p *Program) {
 			c.stored, c.bindings, c.pinsLiterals, c.isInspecting = definition.Expression, bindings, names == nil, names != nil
+			if names == nil {
+				c.ctx = r.getCompilationContext()
+			}
 			c.slotColumns = map[int]catalog.ColumnUse{}
 			switch definition.Kind {
 			case catalog.QueryDefinition:

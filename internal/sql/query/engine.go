@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,8 @@ type Engine struct {
 	split          table.Splitter
 	runtimes       sync.Pool
 	upgrade        upgradeState
+	// storedParses has an entry for each running parse of a long view or routine, also if its statement was canceled.
+	storedParses chan struct{}
 }
 
 // NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
@@ -52,6 +55,7 @@ func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
 	return &Engine{
 		db: db, split: split, sequences: table.NewSequences(db), memoryLimit: memoryLimit,
 		memory: newPool(), workingMemory: workingMemory, planMemory: newThrottle(), documentMemory: newThrottle(),
+		storedParses: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -117,8 +121,8 @@ var foldingContext = func() context.Context {
 
 // Compile compiles a client's statement, whose text is given for error positions. parameterOIDs declares
 // the types of the first parameters; 0 leaves a type to be inferred.
-func (e *Engine) Compile(txn kv.Txn, session *Session, statement *ast.Node, text string, parameterOIDs []types.OID) (*Program, error) {
-	r := e.acquireRuntime(foldingContext, txn, session)
+func (e *Engine) Compile(ctx context.Context, txn kv.Txn, session *Session, statement *ast.Node, text string, parameterOIDs []types.OID) (*Program, error) {
+	r := e.acquireCompilingRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
 	parameterOIDs = slices.Clone(parameterOIDs)
 	return r.compileAdaptive(nil, func(c *compiler, p *Program) {

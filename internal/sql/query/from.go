@@ -300,7 +300,7 @@ func (c *compiler) bindView(view *catalog.View, isNullable bool) (result *relati
 	readerAccess := c.relationAccess
 	c.activeViews, c.relationAccess = append(c.activeViews, view), c.namespace.catalog.GetAccess(catalog.GetOwner(view))
 	c.withStoredNames(&view.Query, func() {
-		q := c.newRootScope().newLevel().bindStatement(must(parser.ParseOne(view.Query.Text)))
+		q := c.newRootScope().newLevel().bindStatement(must(parser.GetOnlyStatement(c.runtime.engine.parseStoredText(c.ctx, view.Query.Text))))
 		if len(q.columns) < len(view.Columns) {
 			panic(newFailure(sqlerr.InvalidObjectDefinition, `the query of view "%s" has too few columns`, view.Name))
 		}

@@ -137,7 +137,7 @@ func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
 
 func (r *Runtime) compileInnerQuery(node *ast.Node) (*Program, error) {
 	return r.compile(nil, func(c *compiler, p *Program) {
-		p.mayWrite = true
+		c.ctx, p.mayWrite = r.getCompilationContext(), true
 		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
 	})
 }

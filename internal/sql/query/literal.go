@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -103,8 +104,8 @@ func (t *template) fixAllLiterals() {
 
 // CompileTemplate is Compile for a statement without parameters whose literals are given. isVariable marks the
 // literals whose values may differ in the statements that the program runs. An error may differ from that of Compile.
-func (e *Engine) CompileTemplate(txn kv.Txn, session *Session, statement *ast.Node, text string, literals []Literal) (p *Program, isVariable []bool, err error) {
-	r := e.acquireRuntime(foldingContext, txn, session)
+func (e *Engine) CompileTemplate(ctx context.Context, txn kv.Txn, session *Session, statement *ast.Node, text string, literals []Literal) (p *Program, isVariable []bool, err error) {
+	r := e.acquireCompilingRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
 	t := &template{literals: literals, isFixed: make([]bool, len(literals))}
 	for isComplete := false; !isComplete; {

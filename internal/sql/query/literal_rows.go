@@ -1,6 +1,8 @@
 package query
 
 import (
+	"context"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
@@ -15,16 +17,16 @@ const literalItemsPerNode = 8
 
 // CompileLiteralRows is Compile for the INSERT that rows stands for, whose items it converts in place. It returns nil if
 // the statement must be compiled from its whole text, which also reports its errors.
-func (e *Engine) CompileLiteralRows(txn kv.Txn, session *Session, rows *parser.LiteralRows) *Program {
+func (e *Engine) CompileLiteralRows(ctx context.Context, txn kv.Txn, session *Session, rows *parser.LiteralRows) *Program {
 	statement, _ := parser.ParseOne(rows.Statement)
 	source := statement.GetInsertStmt().GetSelectStmt().GetSelectStmt()
 	if !isPlainValuesList(source) || len(source.ValuesLists) != 1 || getFirstLocation(source.ValuesLists[0]) != rows.Offset {
 		return nil
 	}
-	r := e.acquireRuntime(foldingContext, txn, session)
+	r := e.acquireCompilingRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
 	p, _ := r.compile(nil, func(c *compiler, p *Program) {
-		c.text, c.literalRows = rows.Statement, rows
+		c.ctx, c.text, c.literalRows = ctx, rows.Statement, rows
 		c.compileStatement(p, statement)
 	})
 	return p

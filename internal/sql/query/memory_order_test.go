@@ -30,7 +30,7 @@ func TestOlderTransactionGetsStatementMemoryFirst(t *testing.T) {
 		synctest.Wait()
 		measureStatement := func() time.Duration {
 			start := time.Now()
-			_, _, err := e.Execute(ctx, txn, session, must(e.Compile(txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
+			_, _, err := e.Execute(ctx, txn, session, must(e.Compile(t.Context(), txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
 			require.NoError(t, err)
 			return time.Since(start)
 		}
@@ -39,7 +39,7 @@ func TestOlderTransactionGetsStatementMemoryFirst(t *testing.T) {
 		reader := txn
 		txn = must(e.db.Begin(ctx, kv.Options{}))
 		defer txn.Rollback()
-		_, _, err := e.Execute(ctx, txn, session, must(e.Compile(txn, session, must(parser.ParseOne("CREATE TABLE written ()")), "", nil)), Request{})
+		_, _, err := e.Execute(ctx, txn, session, must(e.Compile(t.Context(), txn, session, must(parser.ParseOne("CREATE TABLE written ()")), "", nil)), Request{})
 		require.NoError(t, err)
 		require.Less(t, measureStatement(), time.Second, "virtual time of the youngest transaction, with locks")
 		txn = reader

@@ -208,11 +208,11 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 	return body, err
 }
 
-func (t *routine) getStatements() ([]routineStatement, error) {
+func (t *routine) getStatements(r *Runtime) ([]routineStatement, error) {
 	if statements := t.statements.Load(); statements != nil {
 		return *statements, nil
 	}
-	parsed, err := parser.Parse(t.definition.Body)
+	parsed, err := r.engine.parseStoredText(r.getCompilationContext(), t.definition.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +228,7 @@ func (t *routine) getStatements() ([]routineStatement, error) {
 
 // runStatements runs a body in the language SQL. The last statement sends the result to sink.
 func (t *routine) runStatements(r *Runtime, arguments []types.Value, sink plpgsql.RowSink) error {
-	statements, err := t.getStatements()
+	statements, err := t.getStatements(r)
 	if err != nil {
 		return err
 	}
@@ -366,7 +366,7 @@ func (r *Runtime) ValidateFunction(definition *catalog.Function) error {
 		_, err := t.getProcedural(r)
 		return err
 	}
-	statements, err := t.getStatements()
+	statements, err := t.getStatements(r)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (e *Engine) CompileRoutine(ctx context.Context, txn kv.Txn, session *Sessio
 		}
 		return body.CompileEmbedded(r)
 	}
-	statements, err := t.getStatements()
+	statements, err := t.getStatements(r)
 	if err != nil {
 		return []error{err}
 	}
@@ -60,7 +60,7 @@ func (e *Engine) ParseRoutine(txn kv.Txn, session *Session, oid types.OID) (node
 		}
 		return body.ParseEmbedded()
 	}
-	statements, err := t.getStatements()
+	statements, err := t.getStatements(r)
 	for _, statement := range statements {
 		nodes = append(nodes, proto.CloneOf(statement.node))
 	}

@@ -34,6 +34,8 @@ type statementState struct {
 	txn     kv.Txn
 	session *Session
 	request Request
+	// compilationContext may be set if ctx is foldingContext.
+	compilationContext context.Context
 	// command is the tag of the last schema change.
 	command       string
 	splitRoutes   table.SplitRoutes

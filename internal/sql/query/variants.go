@@ -49,6 +49,7 @@ type variantSet struct {
 // compileAdaptive is compile for a program that may get variants. bind may run again, in any session.
 func (r *Runtime) compileAdaptive(names *namespace, bind func(c *compiler, p *Program)) (*Program, error) {
 	return r.compile(names, func(c *compiler, p *Program) {
+		c.ctx = r.getCompilationContext()
 		bind(c, p)
 		c.runDeferred()
 		if len(c.estimatedTables) > 0 {
@@ -126,9 +127,12 @@ func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
 	}
 	variant, err := r.compile(p.namespace, func(c *compiler, variant *Program) {
 		c.planningFrame, c.readSites = &frame{runtime: r, parameters: parameters}, v.readSites
+		c.ctx = r.getCompilationContext()
 		v.bind(c, variant)
 	})
-	if err != nil { // Other choices can exceed a limit of the planner. p has no assumptions, so it serves from now on.
+	if err != nil && r.ctx.Err() != nil {
+		return p
+	} else if err != nil { // Other choices can exceed a limit of the planner. p has no assumptions, so it serves from now on.
 		variant = p
 	}
 	v.compiledAt = time.Now()

@@ -17,7 +17,7 @@ import (
 func runStatement(ctx context.Context, e *Engine, text string) error {
 	txn, session := must(e.db.Begin(ctx, kv.Options{})), &Session{UserOID: catalog.BootstrapRoleOID}
 	defer txn.Rollback()
-	_, _, err := e.Execute(ctx, txn, session, must(e.Compile(txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
+	_, _, err := e.Execute(ctx, txn, session, must(e.Compile(ctx, txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
 	return err
 }
 
