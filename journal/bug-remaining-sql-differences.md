@@ -5,7 +5,7 @@ test in `internal/sql/known_bugs_test.go` that asserts both Spate's answer and P
 
 | Symptom | Why it is open |
 |---|---|
-| A stored value that violates a `NOT VALID` domain check gives `23514` when it is passed to a routine | See [the partial fix](bug-stored-value-fails-unvalidated-domain-check.md). |
+| A stored value that violates a `NOT VALID` domain check gives `23514` when a routine assigns or returns it | See [the partial fix](bug-stored-value-fails-unvalidated-domain-check.md). |
 | `GROUP BY` accepts a whole row whose columns are all grouped; PostgreSQL gives `42803` | A whole row is bound as a row of its columns. The value is unique in its group. No fix was tried. |
 | A statement succeeds, with valid keys, where PostgreSQL gives `23503` between two referential actions on one row | The checks of the rows that an action changes follow the later actions. No fix was tried. |
 | A volatile output runs once per row of a set that has rows | PostgreSQL calls it once more, and discards the value. Following that would repeat the side effects of working queries. |

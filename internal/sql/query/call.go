@@ -301,6 +301,7 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call, sour
 		c.callsVolatileRoutine = true
 	}
 	var arguments []*expression
+	unconverted := make([]*expression, len(mapping.declared))
 	for position, declared := range mapping.declared {
 		index := slices.Index(mapping.positions, position)
 		switch {
@@ -314,10 +315,11 @@ func (c *compiler) bindRoutineCall(mapping *argumentMapping, resolved call, sour
 			arguments = append(arguments, c.newArray(declared.Type, c.coerceAll(resolved.arguments[index:], declared.Type.Element.WithoutOwnModifier(), builtin.Implicit)))
 		default: // A domain has the modifier of its base type.
 			converted := c.coerce(resolved.arguments[index], declared.Type.WithoutOwnModifier(), builtin.Implicit)
+			unconverted[len(arguments)] = sources[index]
 			arguments = append(arguments, c.withNullCheck(converted, sources[index], declared.Type))
 		}
 	}
-	return call{c.namespace.getRoutine(definition).function, arguments}
+	return call{c.omitChecksOfColumns(c.namespace.getRoutine(definition), unconverted), arguments}
 }
 
 // rowSource calls a function in FROM, or a set-returning function.

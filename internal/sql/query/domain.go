@@ -83,10 +83,13 @@ func (c *compiler) isColumnOfType(e *expression, target *types.Type) bool {
 }
 
 // omitChecksOfCopies exempts from a domain with a NOT VALID check the columns that rows and m.assignments fill only from columns
-// of that domain.
+// of that domain, unless a trigger can assign them.
 func (m *modification) omitChecksOfCopies(rows [][]*expression) {
+	if slices.ContainsFunc(m.writer.Table.Triggers, func(trigger *catalog.RowTrigger) bool { return trigger.IsBefore && trigger.Events != catalog.OnDelete }) {
+		return
+	}
 	for position, target := range m.writer.Table.Columns {
-		if target.Generated != nil || m.writer.HasTriggers() || !hasUnvalidatedCheck(m.namespace.catalog, target.Type) {
+		if target.Generated != nil || !hasUnvalidatedCheck(m.namespace.catalog, target.Type) {
 			continue
 		}
 		if allItems(rows, func(row []*expression) bool { return m.isColumnOfType(row[position], target.Type) }) &&
@@ -177,20 +180,37 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 	return nil
 }
 
-// addDomainChecks makes a routine check its arguments and results, if any of them has a domain. NULL is checked only
-// where it is converted.
-func addDomainChecks(function *builtin.Function) {
+// omitChecksOfColumns returns the function that calls t. It exempts from a domain with a NOT VALID check each argument whose
+// entry in sources is a column of that domain. An entry may be nil.
+func (c *compiler) omitChecksOfColumns(t *routine, sources []*expression) *builtin.Function {
+	checkedTypes := slices.Clone(t.function.Arguments)
+	for index, declared := range checkedTypes {
+		if sources[index] != nil && hasUnvalidatedCheck(c.namespace.catalog, declared) && c.isColumnOfType(sources[index], declared) {
+			checkedTypes[index] = declared.WithoutDomain()
+		}
+	}
+	if slices.Equal(checkedTypes, t.function.Arguments) {
+		return t.function
+	}
+	function := t.unchecked
+	addDomainChecks(&function, checkedTypes)
+	return &function
+}
+
+// addDomainChecks makes a routine check its arguments as argumentTypes, and its results, if any of them has a domain. NULL is
+// checked only where it is converted.
+func addDomainChecks(function *builtin.Function, argumentTypes []*types.Type) {
 	results := []*types.Type{function.Result}
 	isComposite := function.Result.Fields != nil
 	if isComposite {
 		results = mapItems(function.Result.Fields, func(field types.Field) *types.Type { return field.Type })
 	}
-	if !slices.ContainsFunc(slices.Concat(function.Arguments, results), (*types.Type).HasDomain) {
+	if !slices.ContainsFunc(slices.Concat(argumentTypes, results), (*types.Type).HasDomain) {
 		return
 	}
 	if callSet := function.CallSet; callSet != nil {
 		function.CallSet = func(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {
-			if err := checkDomains(session, function.Arguments, arguments); err != nil {
+			if err := checkDomains(session, argumentTypes, arguments); err != nil {
 				return err
 			}
 			return callSet(session, arguments, func(row []types.Value) error {
@@ -204,7 +224,7 @@ func addDomainChecks(function *builtin.Function) {
 	}
 	call := function.Call
 	function.Call = func(session builtin.Session, arguments []types.Value) (types.Value, error) {
-		if err := checkDomains(session, function.Arguments, arguments); err != nil {
+		if err := checkDomains(session, argumentTypes, arguments); err != nil {
 			return types.Null, err
 		}
 		result, err := call(session, arguments)

@@ -101,6 +101,7 @@ func (m *merge) bindAction(s *scope, clause *ast.MergeWhenClause, sources []*rel
 			action.assignments = append(action.assignments, assignment{m.after.slots[position], value})
 		}
 	}
+	action.omitChecksOfCopies(nil)
 	s.requirePrivilege(s.relationAccess, m.writer.Table, cmp.Or(catalog.ParsePrivilege(action.command), catalog.Select))
 }
 

@@ -25,7 +25,9 @@ const maxCallDepth = 1000
 type routine struct {
 	definition *catalog.Function
 	// function calls the routine with its input arguments.
-	function   *builtin.Function
+	function *builtin.Function
+	// unchecked is function without the checks of domains.
+	unchecked  builtin.Function
 	isTrigger  bool
 	procedural atomic.Pointer[proceduralBody]
 	statements atomic.Pointer[[]routineStatement]
@@ -68,7 +70,8 @@ func newRoutine(definition *catalog.Function) *routine {
 	} else {
 		created.function.Call = created.call
 	}
-	addDomainChecks(created.function)
+	created.unchecked = *created.function
+	addDomainChecks(created.function, created.function.Arguments)
 	return created
 }
 

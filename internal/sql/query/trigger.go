@@ -22,7 +22,7 @@ func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routin
 		definition.Arguments = append(definition.Arguments, &catalog.Argument{Name: variable.Name, Typed: catalog.Typed{Type: variable.Type}, Mode: catalog.In})
 	}
 	created := newRoutine(&definition)
-	created.isTrigger = true
+	created.isTrigger, created.function = true, &created.unchecked // The writer checks the domains of the row that it stores.
 	return created
 }
 

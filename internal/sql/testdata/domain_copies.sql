@@ -53,3 +53,62 @@ DO $$DECLARE seat record; BEGIN FOR seat IN TABLE seats LOOP UPDATE seats SET pr
     DO
 DO $$DECLARE converted int := -1; BEGIN UPDATE seats SET price = converted; END$$
     error 23514
+
+-- MERGE copies such a value, and a routine receives it.
+MERGE INTO seats USING seats source ON seats.id = source.id + 1 WHEN MATCHED THEN UPDATE SET price = source.price WHEN NOT MATCHED THEN INSERT (id, price) VALUES (source.id + 1, source.price)
+    MERGE 2
+MERGE INTO seats USING seats source ON seats.id = source.id + 1 WHEN MATCHED THEN UPDATE SET price = source.price WHEN NOT MATCHED THEN INSERT (id, price) VALUES (source.id + 1, -7)
+    error 23514
+MERGE INTO seats USING seats source ON seats.id = source.id + 1 WHEN MATCHED THEN UPDATE SET price = -7 WHEN NOT MATCHED THEN INSERT (id, price) VALUES (source.id + 1, source.price)
+    error 23514
+CREATE FUNCTION add_prices(first amount, second amount DEFAULT 1) RETURNS int RETURN first + second
+    CREATE FUNCTION
+CREATE FUNCTION list_prices(price amount) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN NEXT price; END'
+    CREATE FUNCTION
+CREATE FUNCTION get_fee(price amount) RETURNS amount RETURN price + 0
+    CREATE FUNCTION
+SELECT add_prices(price), add_prices(second => price, first => 5), list_prices(price) FROM seats WHERE id = 1
+    SELECT 1: add_prices integer, add_prices integer, list_prices integer
+    0|4|-1
+SELECT add_prices(price, plain) FROM seats WHERE id = 1
+    error 23514
+SELECT add_prices(price + 0) FROM seats WHERE id = 1
+    error 23514
+SELECT get_fee(price) FROM seats WHERE id = 1
+    error 23514
+SELECT list_prices(-1)
+    error 23514
+
+-- A trigger passes it on, but cannot store a new one.
+CREATE FUNCTION return_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF tg_op = ''DELETE'' THEN RETURN old; END IF; RETURN new; END'
+    CREATE FUNCTION
+CREATE TRIGGER after_change AFTER INSERT OR UPDATE OR DELETE ON seats FOR EACH ROW EXECUTE FUNCTION return_row()
+    CREATE TRIGGER
+INSERT INTO seats (id, price) SELECT 4, price FROM seats WHERE id = 1
+    INSERT 0 1
+UPDATE seats SET old_price = price WHERE id = 4
+    UPDATE 1
+CREATE TRIGGER before_change BEFORE UPDATE OR DELETE ON seats FOR EACH ROW EXECUTE FUNCTION return_row()
+    CREATE TRIGGER
+UPDATE seats SET plain = -9 WHERE id = 4 RETURNING price
+    UPDATE 1: price integer
+    -1
+UPDATE seats SET price = plain WHERE id = 4
+    error 23514
+CREATE FUNCTION assign_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF new.plain = 1 THEN new.price := -8; ELSIF new.plain = 2 THEN RETURN ROW(new.id, -8, 1, 1, 1, NULL)::seats; END IF; RETURN new; END'
+    CREATE FUNCTION
+CREATE TRIGGER assign_price BEFORE INSERT OR UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION assign_price()
+    CREATE TRIGGER
+UPDATE seats SET plain = 1 WHERE id = 4
+    error 23514
+UPDATE seats SET plain = 2 WHERE id = 4
+    error 23514
+INSERT INTO seats (id, price, plain) VALUES (5, 1, 1)
+    error 23514
+INSERT INTO seats (id, price, plain) VALUES (5, 1, 2)
+    error 23514
+INSERT INTO seats (id, price) VALUES (5, -1)
+    error 23514
+DELETE FROM seats WHERE id = 4 RETURNING price
+    DELETE 1: price integer
+    -1
