@@ -2,6 +2,7 @@
 // catalog. Any message may be lost, and the coordinator and P may be fenced at any time.
 //
 // variant NO_DELIVERY_WAIT violates catalog_is_fresh
+// variant NO_RECORD_CHECK violates catalog_is_fresh
 // variant NO_LOOKUP_CHECK violates catalog_is_fresh
 // variant NO_COORDINATOR_CHECK violates catalog_is_fresh
 // variant NO_OWN_CHECK violates catalog_is_fresh
@@ -9,9 +10,12 @@
 // Assertion name. It stays false, and only labels the verifier's message.
 bool catalog_is_fresh;
 
-bool is_applied, is_delivered, is_acknowledged, is_coordinator_fenced, is_coordinator_recovered, is_p_fenced;
+bool is_applied, is_recorded, is_delivered, is_acknowledged, is_coordinator_fenced, is_coordinator_recovered, is_p_fenced;
 
 active proctype Network() { is_applied = true }
+
+// The coordinator's write of the outcome may take effect at any time, or never.
+active proctype Storage() { is_recorded = true }
 
 active proctype Controller() {
 end:
@@ -24,7 +28,7 @@ end:
 
 active proctype Coordinator() {
 #ifndef NO_DELIVERY_WAIT
-  is_applied || is_p_fenced;
+  is_applied || is_p_fenced || is_recorded;
 #endif
   is_delivered = true;
   is_acknowledged = true
@@ -49,6 +53,9 @@ active proctype Transaction() {
 #endif
 #ifndef NO_OWN_CHECK
      has_proof = has_proof && !is_p_fenced;
+#endif
+#ifndef NO_RECORD_CHECK
+     has_proof = has_proof && !is_recorded;
 #endif
      assert(catalog_is_fresh || !(has_proof && was_acknowledged))
   fi

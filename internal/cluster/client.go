@@ -52,10 +52,7 @@ type Client struct {
 	// identity is the first one that the client read.
 	identity atomic.Pointer[Identity]
 
-	// readLock is held during a read from storage, and guards lastCompletedRead.
-	readLock          chan struct{}
-	lastStartedRead   atomic.Uint64
-	lastCompletedRead uint64
+	stateRead *SharedRead
 
 	// The times of the last read from storage and the last reply of a controller, as durations since created.
 	created            time.Time
@@ -65,7 +62,7 @@ type Client struct {
 // NewClient returns a client whose view is version 0, with one unowned range, until Run or Refresh
 // loads the state. pool may be nil if neither Run nor CallController is used.
 func NewClient(store objstore.Store, pool *rpc.Pool) *Client {
-	c := &Client{store: objstore.NewReliable(store), pool: pool, readLock: make(chan struct{}, 1), created: time.Now()}
+	c := &Client{store: objstore.NewReliable(store), pool: pool, stateRead: NewSharedRead(), created: time.Now()}
 	c.readAt.Store(-int64(maxRefreshInterval))
 	initial := &routing{view: newEmptyView(), changed: make(chan struct{})}
 	initial.term, initial.endTerm = context.WithCancel(context.Background())
@@ -157,22 +154,16 @@ func (c *Client) disconnectFenced() {
 // Refresh returns a view that reflects every update completed before the call. Concurrent calls share
 // reads from storage.
 func (c *Client) Refresh(ctx context.Context) (*View, error) {
-	startedBeforeCall := c.lastStartedRead.Load()
-	select {
-	case c.readLock <- struct{}{}:
-		defer func() { <-c.readLock }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	if c.lastCompletedRead <= startedBeforeCall {
-		read := c.lastStartedRead.Add(1)
+	err := c.stateRead.Run(ctx, func() error {
 		c.recordTime(&c.readAt)
 		stored, err := c.readOwnState(ctx)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			c.publishView(stored.view)
 		}
-		c.publishView(stored.view)
-		c.lastCompletedRead = read
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return c.GetView(), nil
 }
@@ -180,7 +171,7 @@ func (c *Client) Refresh(ctx context.Context) (*View, error) {
 // refreshInBackground starts a Refresh unless one is running or began less than interval ago. It does
 // not wait, so a slow store never delays a call to a working controller.
 func (c *Client) refreshInBackground(ctx context.Context, interval time.Duration) {
-	if len(c.readLock) == 0 && c.getAge(&c.readAt) >= interval {
+	if !c.stateRead.isRunning() && c.getAge(&c.readAt) >= interval {
 		c.recordTime(&c.readAt)
 		go func() { _, _ = c.Refresh(ctx) }() // a later call repeats a failed read
 	}

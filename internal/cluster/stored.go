@@ -143,6 +143,21 @@ func WriteObject(ctx context.Context, store objstore.Store, name string, message
 	return err
 }
 
+// UpdateObject stores replacement under name, unless an object exists there and isCurrent returns true once that has been decoded into existing.
+func UpdateObject(ctx context.Context, store objstore.Store, name string, existing, replacement rpc.Message, isCurrent func() bool) error {
+	for {
+		etag, err := readObject(ctx, store, name, existing)
+		isAbsent := errors.Is(err, objstore.ErrNotFound)
+		if !isAbsent && (err != nil || isCurrent()) {
+			return err
+		}
+		_, err = store.Put(ctx, name, encodeObject(name, replacement), objstore.Condition{IfAbsent: isAbsent, IfMatch: etag})
+		if !errors.Is(err, objstore.ErrPreconditionFailed) {
+			return err
+		}
+	}
+}
+
 // ReadObject decodes what WriteObject has stored under name.
 func ReadObject(ctx context.Context, store objstore.Store, name string, message rpc.Message) error {
 	_, err := readObject(ctx, store, name, message)

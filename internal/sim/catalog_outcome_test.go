@@ -9,6 +9,7 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/kv"
+	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
 )
 
@@ -47,8 +48,42 @@ func TestUndecidedSchemaChangeBlocksOnlyUsersOfItsObjects(t *testing.T) {
 	}
 }
 
+// rejectStoredOutcome fails the write by which a coordinator acknowledges a schema change without some node.
+func (s *scenario) rejectStoredOutcome() {
+	s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+		if request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect && request.Name == "cluster/schema-outcome" {
+			return objstore.ErrRejected
+		}
+		return nil
+	})
+}
+
+func TestSchemaChangeIsAcknowledgedWithoutNodeThatFailsAfterItsVote(t *testing.T) {
+	runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {
+		coordinator, participant, others := s.nodes[0], s.nodes[1], []*Process{s.nodes[0].Process, s.nodes[2].Process}
+		for _, data := range []string{"first", "second"} { // The second outcome replaces the first.
+			change := s.begin(coordinator)
+			require.NoError(t, change.LockCatalog(s.ctx))
+			require.NoError(t, change.WriteCatalog(s.ctx, changedObject, []byte(data)))
+			prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.BeforeEffect, isPrepare))
+			commit := startCall(change.commit)
+			prepare.waitForHit(nil)
+			time.Sleep(100 * time.Millisecond) // the other votes arrive
+			participant.Process.SetTwoWayCuts(others, true)
+			prepare.release()
+			time.Sleep(time.Second)
+			require.Len(t, commit, 1, "the commit must not wait for the participant")
+			require.NoError(t, commit.wait(t))
+			require.Equal(t, data, string(s.begin(participant).GetCatalog().Objects[changedObject]))
+			participant.Process.SetTwoWayCuts(others, false)
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
 func TestSchemaChangeIsAcknowledgedOnlyAfterEveryNodeHasAppliedIt(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
+		s.rejectStoredOutcome()
 		coordinator, participant, requestID := s.nodes[0], s.nodes[1], []byte("request")
 		s.pauseAllControllers()
 		prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.BeforeEffect, isPrepare))
@@ -115,6 +150,7 @@ func TestUndecidedSchemaChangeOfPartlySealedCoordinatorBlocksNoOtherTransaction(
 
 func TestSchemaChangeOfRecoveredCoordinatorIsDecidedWithoutController(t *testing.T) {
 	runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {
+		s.rejectStoredOutcome()
 		coordinator, participant := s.nodes[0], s.nodes[1]
 		prepare := s.holdRequests(matchRecords(coordinator.Process, memstore.BeforeEffect, isPrepare))
 		startCall(s.beginSchemaChange().commit)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -10,10 +11,15 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
 	"spate/internal/kv"
+	"spate/internal/objstore"
 )
 
-// A live coordinator acknowledges a schema change only after every other node has applied it or is fenced. So a live node on
-// which the change is undecided may go on starting transactions with the previous catalog (I10). See spec/catalog_outcome.pml.
+// A live coordinator acknowledges a schema change only after every other node has applied it or is fenced, or it has stored the outcome.
+// Until then a live node on which the change is undecided may go on starting transactions with the previous catalog (I10). See
+// spec/catalog_outcome.pml.
+
+// storedOutcomeName is the object with the Outcome of the latest schema change that a node was slow to apply.
+const storedOutcomeName = "cluster/schema-outcome"
 
 // undecidedChangeTimeout is how long a prepared schema change delays new transactions.
 const undecidedChangeTimeout = time.Second
@@ -24,15 +30,42 @@ func (t *Txn) mayUsePreviousCatalog(writer *participant) bool {
 	return isOverdue && !t.catalog.isLocking && !t.catalog.needsOutcome && !t.options.Deferrable
 }
 
-// verifyUnacknowledged follows a readCatalog that has left out an undecided schema change of coordinator. Unless a later
-// cluster state proves that change unacknowledged, it reads the catalog again.
+// verifyUnacknowledged follows a readCatalog that has left out an undecided schema change of coordinator. Unless later
+// reads of storage prove that change unacknowledged, it reads the catalog again.
 func (t *Txn) verifyUnacknowledged(ctx context.Context, coordinator uint64) error {
-	view, err := t.engine.Cluster.Refresh(ctx)
-	if err == nil && !isRecovered(view, coordinator) && !view.IsFenced(t.engine.Node) {
+	e := t.engine
+	view, err := e.Cluster.Refresh(ctx)
+	if err == nil {
+		err = e.storedOutcomeRead.Run(ctx, func() error { return e.applyStoredOutcome(ctx) })
+	}
+	if err == nil && !isRecovered(view, coordinator) && !view.IsFenced(e.Node) && e.storedCommit.Load() <= t.catalog.stamp {
 		return nil
 	}
 	t.catalog.needsOutcome = true
 	return t.refreshCatalog(ctx)
+}
+
+// applyStoredOutcome sets e.storedCommit, and commits the stored schema change if it is undecided on this node.
+func (e *Engine) applyStoredOutcome(ctx context.Context) error {
+	outcome := &Outcome{}
+	if err := cluster.ReadObject(ctx, e.Store, storedOutcomeName, outcome); errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	e.storedCommit.Store(outcome.CommitTimestamp)
+	e.runLocked(func() {
+		if writer := e.catalog.writer; writer != nil && writer.id == (vote.TransactionID{Coordinator: outcome.Coordinator, Start: outcome.Start}) {
+			writer.applyOutcome(outcome.CommitTimestamp, errEnded)
+		}
+	})
+	return nil
+}
+
+// storeOutcome never lowers the stored commit timestamp, so a late write cannot hide a later change.
+func (e *Engine) storeOutcome(ctx context.Context, outcome *Outcome) error {
+	stored := &Outcome{}
+	return cluster.UpdateObject(ctx, e.Store, storedOutcomeName, stored, outcome, func() bool { return stored.CommitTimestamp >= outcome.CommitTimestamp })
 }
 
 // isRecovered reports whether the controller may have answered a lookup for node.
@@ -85,11 +118,7 @@ func (t *Txn) completeSchemaChange(done func(error)) func(error) {
 		}
 		timer := time.AfterFunc(voteTimeout, func() { done(kv.ErrVoteTimeout) })
 		go func() {
-			var deliveries sync.WaitGroup
-			for _, r := range remotes {
-				deliveries.Go(func() { e.deliverOutcome(r.node, outcome) })
-			}
-			deliveries.Wait()
+			e.publishOutcome(remotes, outcome)
 			if e.ctx.Err() != nil {
 				failure = kv.ErrInDoubt
 			} else {
@@ -99,6 +128,25 @@ func (t *Txn) completeSchemaChange(done func(error)) func(error) {
 				done(failure)
 			}
 		}()
+	}
+}
+
+// publishOutcome returns once outcome is in storage or deliverOutcome has returned for each of remotes.
+func (e *Engine) publishOutcome(remotes []*remote, outcome *Outcome) {
+	ctx, finish := context.WithCancel(e.ctx)
+	defer finish()
+	var deliveries sync.WaitGroup
+	for _, r := range remotes {
+		deliveries.Go(func() { e.deliverOutcome(r.node, outcome) })
+	}
+	go func() {
+		deliveries.Wait()
+		finish()
+	}()
+	for ctxtime.Sleep(ctx, releaseTimeout) {
+		if e.storeOutcome(ctx, outcome) == nil {
+			return
+		}
 	}
 }
 

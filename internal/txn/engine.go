@@ -119,6 +119,9 @@ type Engine struct {
 	// undeliveredRequests holds the request IDs of IsDeliveringOutcome.
 	undeliveredRequests sync.Map
 	lastHashedCatalog   atomic.Pointer[hashedCatalog]
+	// storedCommit is the commit timestamp that storedOutcomeRead has last found.
+	storedCommit      atomic.Uint64
+	storedOutcomeRead *cluster.SharedRead
 	// highestPeer is ClockReading.HighestPeer. It changes under the central mutex.
 	highestPeer atomic.Uint64
 	outages     atomic.Pointer[[]uint64]
@@ -186,6 +189,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 	e.mu.engine = e
 	e.locks = locktable.New(e.mu.latchShards)
 	e.directory.Store(e.state.Clone())
+	e.storedOutcomeRead = cluster.NewSharedRead()
 	for index := range e.shards {
 		e.shards[index].index = index
 		e.shards[index].locks = locktable.NewShard(index)
