@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -71,6 +72,7 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	if config.Listener, err = net.Listen("tcp", c.node.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	config.SpillDirectories, config.GetMemoryUsage = []string{string(c.node.directory), os.TempDir()}, configureProxyHeap()
 	config.Counters = &proxy.Counters{}
 	c.node.monitor.WatchProxy(config.Counters)
 	group, ctx := errgroup.WithContext(ctx)

@@ -142,8 +142,9 @@ spec:
             timeoutSeconds: 10
           resources: {requests: {cpu: 2, memory: 1Gi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
-          volumeMounts: [{name: data, mountPath: /etc/spate, readOnly: true}]
+          volumeMounts: [{name: data, mountPath: /etc/spate, readOnly: true}, {name: temporary, mountPath: /tmp}]
       volumes:
+        - {name: temporary, emptyDir: {}}
         - name: data
           secret:
             secretName: spate

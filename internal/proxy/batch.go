@@ -335,10 +335,18 @@ func (c *client) retractFailedStep(reply *protocol.Reply) {
 
 // sendBufferedNotices sends the notices of a failed fetch, whose error closes p.
 func (c *client) sendBufferedNotices(p *portal) {
-	for rest := p.buffered; len(rest) > 0; {
-		var message []byte
-		if message, rest = pgwire.SplitMessage(rest); message[0] == pgwire.NoticeResponse {
-			c.output = append(c.output, message...)
+	sendNotices := func(messages []byte) ([]byte, error) {
+		for len(messages) > 0 {
+			var message []byte
+			if message, messages = pgwire.SplitMessage(messages); message[0] == pgwire.NoticeResponse {
+				c.output = append(c.output, message...)
+			}
+		}
+		return nil, nil
+	}
+	for p.buffered.Len() > 0 {
+		if c.portals.consumeBuffered(p, sendNotices) != nil {
+			return // the error of the fetch follows
 		}
 	}
 }

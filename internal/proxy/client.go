@@ -68,14 +68,14 @@ type client struct {
 	statements map[string]*preparedStatement
 	// recentStatements caches entries of statements by the hash of their name.
 	recentStatements [32]*preparedStatement
-	// statementBytes estimates the memory of statements.
-	statementBytes int
-	portals        portalSet
-	transaction    transaction
-	batch          batch
-	exchange       exchange
-	memory         messageMemory
-	pipeline       pipelineLog
+	// statementBytes estimates the memory of statements, and statementTreeBytes that of their syntax trees.
+	statementBytes, statementTreeBytes int
+	portals                            portalSet
+	transaction                        transaction
+	batch                              batch
+	exchange                           exchange
+	memory                             messageMemory
+	pipeline                           pipelineLog
 	// binding is a decoding buffer.
 	binding pgwire.Binding
 	inline  inlineStorage
@@ -102,6 +102,7 @@ func getErrorCode(err error) sqlerr.Code {
 func newClient(p *proxy, socket net.Conn) *client {
 	c := &client{proxy: p, socket: socket, stream: socket, input: reader{source: socket}, statements: map[string]*preparedStatement{}}
 	c.initializeInlineStorage()
+	c.portals.memory = p.retainedMemory
 	c.locks.owner.ID = rand.Uint64()
 	c.storageFailed = make(chan struct{}, 1)
 	c.state.Store(clientRunning)
@@ -181,6 +182,7 @@ func (c *client) close(value any) {
 	c.rollBackOnNode()
 	c.releaseNodeMemory()
 	c.releaseMemory()
+	c.portals.removeFunc(func(*portal) bool { return true })
 	c.releaseLocks()
 	c.dropTemporarySchema()
 	if c.isCounted {

@@ -32,6 +32,10 @@ type Config struct {
 	Verifier string
 	// MaxConnections bounds the client connections. 0 selects DefaultMaxConnections.
 	MaxConnections int
+	// SpillDirectories lists, in order of preference, where rows that wait for a fetch may be written. Without one they stay in memory.
+	SpillDirectories []string
+	// GetMemoryUsage returns the live heap as a fraction of the memory of the process. nil stands for unlimited memory.
+	GetMemoryUsage func() float64
 	// Logger may be nil, which selects slog.Default.
 	Logger *slog.Logger
 	// Counters, if not nil, is updated while the proxy runs.

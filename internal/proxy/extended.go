@@ -72,6 +72,13 @@ func (c *client) addStatement(name string, q *query, typeNames map[int]string) e
 	case c.statementBytes+statement.getSize() > maxStatementBytes:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "prepared statements exceed the limit of %d bytes per connection", maxStatementBytes)
 	}
+	retainedBytes := statement.getSize() + q.treeBytes
+	if name != "" { // the unnamed statement only replaces the previous one
+		retainedBytes += c.statementBytes + c.statementTreeBytes
+	}
+	if err := c.proxy.retainedMemory.checkGrowth(retainedBytes); err != nil {
+		return err
+	}
 	c.registerStatement(statement)
 	return c.queueParse(statement)
 }
@@ -80,6 +87,7 @@ func (c *client) registerStatement(statement *preparedStatement) {
 	c.pipeline.recordChange(statement)
 	c.statements[statement.name] = statement
 	c.statementBytes += statement.getSize()
+	c.statementTreeBytes += statement.query.treeBytes
 }
 
 // closeStatement is removeStatement for a message that the server must ignore if a queued step fails.
@@ -94,6 +102,7 @@ func (c *client) removeStatement(name string) {
 	if statement := c.statements[name]; statement != nil {
 		c.pipeline.recordChange(statement)
 		c.statementBytes -= statement.getSize()
+		c.statementTreeBytes -= statement.query.treeBytes
 		delete(c.statements, name)
 		*c.getRecentSlot(maphash.String(requestHashSeed, name)) = nil
 	}

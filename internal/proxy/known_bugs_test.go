@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,24 +112,16 @@ func TestKnownBugDomainParameterFailsAtExecute(t *testing.T) {
 `)
 }
 
-// The sum exceeds the 256 MiB that bound the messages of a proxy.
-func TestKnownBugIdleConnectionsRetainPortalsWithoutBoundInSum(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		conns := []*pgx.Conn{p.connect(t), p.connect(t), p.connect(t)}
-		for _, conn := range conns {
-			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 100000) FROM generate_series(1, 1000)")
-		}
-		for _, conn := range conns {
-			tag, err := conn.Exec(t.Context(), "MOVE ALL held")
-			require.NoError(t, err)
-			assert.EqualValues(t, 1000, tag.RowsAffected())
-		}
-	})
-}
-
 func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
 		requireCode(t, "57014", sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
+	})
+}
+
+func TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder(t *testing.T) {
+	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
+		usagePercent.Store(30)
+		requireCode(t, "53200", sendBesideLockWaiters(t, p))
 	})
 }

@@ -17,7 +17,17 @@ const (
 	// Beyond messageMemoryBytes, reservations succeed only while the others make no progress, up to maxMessageMemoryBytes.
 	messageMemoryBytes    = 64 << 20
 	maxMessageMemoryBytes = 256 << 20
+	// Below maxAdmittedUsage of Config.GetMemoryUsage, the requests that nodes have admitted do not count toward that. They may wait
+	// for locks, and their nodes bound them.
+	maxAdmittedUsage = 0.25
 )
+
+func (p *proxy) getMaxMessageMemory() int64 {
+	if p.GetMemoryUsage() > maxAdmittedUsage {
+		return maxMessageMemoryBytes
+	}
+	return maxMessageMemoryBytes + p.admittedBytes.Load()
+}
 
 // messageMemory holds the reservations for a client's batch and current message.
 type messageMemory struct {
@@ -27,6 +37,8 @@ type messageMemory struct {
 	// link is nil unless its node holds the reservation with id.
 	link *link
 	id   uint64
+	// admittedBytes is the size of that reservation once the node has granted it.
+	admittedBytes int64
 }
 
 func (c *client) mayHoldLocks() bool { return c.transaction.link != nil || len(c.locks.held) > 0 }
@@ -66,6 +78,9 @@ func (c *client) reserveNodeMemory(l *link) error {
 			l.close()
 		case result.IsExhausted:
 			return quota.ErrExhausted
+		default:
+			c.memory.admittedBytes = reservation.ByteCount
+			c.proxy.admittedBytes.Add(reservation.ByteCount)
 		}
 		return nil
 	})
@@ -74,6 +89,7 @@ func (c *client) reserveNodeMemory(l *link) error {
 func (c *client) releaseNodeMemory() {
 	if m := &c.memory; m.link != nil {
 		m.link.conn.Send(protocol.MethodReleaseMemory, &protocol.Reservation{Id: m.id})
-		m.link = nil
+		c.proxy.admittedBytes.Add(-m.admittedBytes)
+		m.link, m.admittedBytes = nil, 0
 	}
 }

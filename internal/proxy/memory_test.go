@@ -1,26 +1,38 @@
 package proxy_test
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"net"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/protocol"
+	"spate/internal/proxy"
 	"spate/internal/rpc"
+	"spate/internal/sql/types"
 )
 
 // exhaustMessageMemory opens connections that announce a message of the maximum size, and never send it.
 func exhaustMessageMemory(t *testing.T, p *testProxy) (release func()) {
+	return announceMessages(t, p, 64<<20, 5)
+}
+
+// announceMessages opens connectionCount connections that each announce a message of byteCount bytes, and never send it.
+func announceMessages(t *testing.T, p *testProxy, byteCount uint32, connectionCount int) (release func()) {
 	var sockets []net.Conn
-	for range 5 {
+	for range connectionCount {
 		socket := p.connect(t).PgConn().Conn()
-		_, err := socket.Write(binary.BigEndian.AppendUint32([]byte{'B'}, 64<<20))
+		_, err := socket.Write(binary.BigEndian.AppendUint32([]byte{'B'}, byteCount))
 		require.NoError(t, err)
 		sockets = append(sockets, socket)
 	}
@@ -92,6 +104,96 @@ func TestLargeRequestsShareMemoryOfNode(t *testing.T) {
 		execute(t, conn, "ROLLBACK TO before_request; TABLE kept")
 		assert.EqualValues(t, len(value), queryInteger(t, conn, selectLength, value))
 	})
+}
+
+func TestRowsOfIdleCursorsLeaveMemory(t *testing.T) {
+	measureHeap := func() int64 {
+		runtime.GC()
+		runtime.GC() // the first one keeps the contents of each sync.Pool
+		return types.GetLiveHeapSize()
+	}
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conns, initialBytes := []*pgx.Conn{p.connect(t), p.connect(t)}, measureHeap()
+		for _, conn := range conns {
+			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 20000) || n FROM generate_series(1, 4000) n")
+		}
+		assert.Less(t, measureHeap()-initialBytes, int64(100<<20), "the rows have 160 MB")
+		for _, conn := range conns {
+			for _, rowNumber := range []int{1000, 2000, 3000, 4000} {
+				execute(t, conn, "MOVE 999 held")
+				require.Equal(t, fmt.Sprint(strings.Repeat("x", 20000), rowNumber), queryText(t, conn, "FETCH held"))
+			}
+		}
+	})
+}
+
+// runWithMemoryUsage runs test with a proxy whose heap takes usagePercent of its memory.
+func runWithMemoryUsage(t *testing.T, nodeCount int, test func(t *testing.T, p *testProxy, usagePercent *atomic.Int64)) {
+	runWithProxy(t, nodeCount, func(t *testing.T, p *testProxy) {
+		var usagePercent atomic.Int64
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{GetMemoryUsage: func() float64 { return float64(usagePercent.Load()) / 100 }})
+		defer limited.stop()
+		test(t, limited, &usagePercent)
+	})
+}
+
+func TestProxyWithoutMemoryRefusesOnlyLargeRetention(t *testing.T) {
+	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
+		conn, value := p.connect(t), strings.Repeat("x", 200_000)
+		prepare := func(name, text string) error {
+			_, err := conn.PgConn().Prepare(t.Context(), name, text, nil)
+			return err
+		}
+		const declare = "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 200000)"
+		usagePercent.Store(70)
+		requireCode(t, "53200", prepare("text", "SELECT '"+value+"'"))
+		requireCode(t, "53200", prepare("tree", "PREPARE list AS SELECT 1 IN (1"+strings.Repeat(",1", 1000)+")"))
+		requireFailure(t, "53200", conn, "SELECT length($1::text)", value)
+		requireFailure(t, "53200", conn, declare)
+		assert.EqualValues(t, 5, queryInteger(t, conn, "SELECT length($1::text)", "small"))
+
+		usagePercent.Store(60)
+		require.NoError(t, prepare("text", "SELECT '"+value+"'"))
+		execute(t, conn, declare)
+		usagePercent.Store(70)
+		requireCode(t, "53200", prepare("small", "SELECT 1"))
+		require.NoError(t, prepare("", "SELECT 1"))
+		execute(t, conn, "MOVE ALL held; CLOSE held; DEALLOCATE text")
+		require.NoError(t, prepare("small", "SELECT 1"))
+	})
+}
+
+// sendBesideLockWaiters returns the error of a lock holder's large statement, while older transactions wait for its lock with
+// more parameters than the pool of messages has left.
+func sendBesideLockWaiters(t *testing.T, p *testProxy) error {
+	const lockWithValue = "SELECT pg_advisory_xact_lock(1) WHERE $1::bytea IS NOT NULL"
+	defer announceMessages(t, p, 62<<20, 4)()
+	value := make([]byte, 4<<20)
+	var waiters []*pgx.Conn
+	for range 5 {
+		waiters = append(waiters, p.connect(t))
+		execute(t, waiters[len(waiters)-1], "BEGIN; SELECT 1")
+	}
+	time.Sleep(time.Second)
+	holder, results := p.connect(t), make(chan error, len(waiters))
+	execute(t, holder, "BEGIN; SELECT pg_advisory_xact_lock(1)")
+	for _, waiter := range waiters {
+		go func() {
+			_, err := waiter.Exec(t.Context(), lockWithValue, value)
+			results <- cmp.Or(err, waiter.Close(t.Context()))
+		}()
+		time.Sleep(2 * time.Second)
+	}
+	_, err := holder.Exec(t.Context(), lockWithValue, value[:2<<20])
+	execute(t, holder, "ROLLBACK")
+	for range waiters {
+		require.NoError(t, <-results)
+	}
+	return err
+}
+
+func TestLockWaitersLeaveMemoryForLargeMessages(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) { require.NoError(t, sendBesideLockWaiters(t, p)) })
 }
 
 // sortBesideSuspendedPortals returns the error of a sort that must not wait for statement memory. Two other sessions

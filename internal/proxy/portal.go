@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 
+	"spate/internal/base/spill"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
@@ -56,7 +57,7 @@ type portal struct {
 	// deferredErr follows the last row.
 	deferredErr error
 	// buffered holds the messages that wait to be fetched.
-	buffered []byte
+	buffered spill.Queue
 	// The current fetch has delivered rowCount of rowLimit rows. A limit of 0 is none.
 	rowLimit, rowCount int
 	isSuspended        bool
@@ -79,6 +80,7 @@ type portalSet struct {
 	lastSequence uint64
 	usedBytes    int
 	open         openPortals
+	memory       *retainedMemory
 }
 
 func (s *portalSet) find(name []byte) (*portal, error) {
@@ -124,6 +126,9 @@ func (s *portalSet) reserve(size int) error {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "open portals and cursors exceed the limit of %d bytes per connection", maxPortalBytes).
 			WithHint("Fetch or close a large result before running another statement in its transaction.")
 	}
+	if err := s.memory.checkGrowth(s.usedBytes + s.open.listedBytes + size); err != nil {
+		return err
+	}
 	s.usedBytes += size
 	return nil
 }
@@ -150,8 +155,9 @@ func (s *portalSet) remove(name string) {
 }
 
 func (s *portalSet) close(p *portal) {
-	s.usedBytes -= len(p.buffered)
-	p.buffered, p.isClosed = nil, true
+	s.usedBytes -= p.buffered.Len()
+	p.buffered.Clear(&s.memory.rows)
+	p.isClosed = true
 	s.setRelations(p, nil)
 }
 
@@ -190,13 +196,27 @@ func (s *portalSet) removeFunc(matches func(*portal) bool) {
 
 // bufferOutput keeps messages of p for a later fetch.
 func (s *portalSet) bufferOutput(p *portal, messages []byte) error {
-	if p.isClosed {
+	if p.isClosed || len(messages) == 0 {
 		return nil
 	}
 	err := s.reserve(len(messages))
-	if err == nil {
-		p.buffered = append(p.buffered, messages...)
+	for err == nil && len(messages) > 0 {
+		var message []byte
+		message, messages = pgwire.SplitMessage(messages)
+		p.buffered.Append(&s.memory.rows, message)
 	}
+	return err
+}
+
+// consumeBuffered passes the first buffered messages of p to consume, and removes those that it takes.
+func (s *portalSet) consumeBuffered(p *portal, consume rowConsumer) error {
+	messages, err := p.buffered.Peek()
+	if err != nil {
+		return sqlerr.New(sqlerr.IOError, "could not read the rows of a portal from a temporary file: %v", err)
+	}
+	rest, err := consume(messages)
+	s.usedBytes -= len(messages) - len(rest)
+	p.buffered.Discard(&s.memory.rows, len(messages)-len(rest))
 	return err
 }
 

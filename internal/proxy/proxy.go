@@ -45,6 +45,9 @@ type proxy struct {
 	tasks  *taskQueue
 	// messageMemory bounds the sum of the clients' accounts.
 	messageMemory *quota.Pool
+	// admittedBytes is the sum of messageMemory.admittedBytes.
+	admittedBytes  atomic.Int64
+	retainedMemory *retainedMemory
 	// connections counts the entries of clients.
 	connections      sync.WaitGroup
 	parserSemaphores parserSemaphores
@@ -64,8 +67,12 @@ func Run(ctx context.Context, config Config) error {
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Counters = cmp.Or(config.Counters, &Counters{})
+	if config.GetMemoryUsage == nil {
+		config.GetMemoryUsage = func() float64 { return 0 }
+	}
 	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), tasks: newTaskQueue(), clients: map[uint32]*client{}}
-	p.messageMemory = quota.NewBoundedThrottle(messageMemoryBytes, maxMessageMemoryBytes)
+	p.messageMemory = quota.NewBoundedThrottle(messageMemoryBytes, p.getMaxMessageMemory)
+	p.retainedMemory = newRetainedMemory(config)
 	p.parserSemaphores = newParserSemaphores()
 	p.id = mathrand.Uint64()
 	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.

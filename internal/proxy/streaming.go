@@ -26,12 +26,13 @@ func (c *client) fetchRows(p *portal, rowLimit int, consume rowConsumer) error {
 
 func (c *client) consumeRows(p *portal, rowLimit int, consume rowConsumer) error {
 	for {
-		rest, err := consume(p.buffered)
-		c.portals.usedBytes -= len(p.buffered) - len(rest)
-		p.buffered = rest
+		err := c.portals.consumeBuffered(p, consume)
 		switch {
 		case err != nil || p.isSuspended:
 			return err
+		case p.buffered.Len() > 0:
+			c.flushOutputIfFull()
+			err = c.fatalErr
 		case p == c.portals.streaming:
 			c.flushOutput()
 			err = c.receiveChunk()

@@ -17,7 +17,7 @@ func reserveWithoutWait(pool *Pool, account *Account, byteCount int64) bool {
 
 func TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewBoundedThrottle(64<<20, 256<<20)
+		pool := NewBoundedThrottle(64<<20, func() int64 { return 256 << 20 })
 		for range 64 {
 			require.NoError(t, pool.Reserve(t.Context(), &Account{}, 4<<20+1))
 		}
@@ -39,7 +39,7 @@ func TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes(t *testing.T) {
 
 func TestMessagesReuseOverdraftUntilStallEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, stalled, account := NewBoundedThrottle(64<<20, 256<<20), &Account{}, &Account{}
+		pool, stalled, account := NewBoundedThrottle(64<<20, func() int64 { return 256 << 20 }), &Account{}, &Account{}
 		require.NoError(t, pool.Reserve(t.Context(), stalled, 80<<20))
 		require.NoError(t, pool.Reserve(t.Context(), account, 4<<20))
 		pool.Release(account)

@@ -94,10 +94,11 @@ func NewMessageThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
 	return p
 }
 
-// NewBoundedThrottle is NewMessageThrottle for a process without a memory limit. It has free memory below maxBytes of reservations.
-func NewBoundedThrottle(capacity, maxBytes int64) *Pool {
+// NewBoundedThrottle is NewMessageThrottle for a process without a memory limit. It has free memory while the reservations are
+// below the result of getMaxBytes.
+func NewBoundedThrottle(capacity int64, getMaxBytes func() int64) *Pool {
 	p := NewMessageThrottle(capacity, nil)
-	p.hasFreeMemory = func() bool { return p.usedBytes < maxBytes }
+	p.hasFreeMemory = func() bool { return p.usedBytes < getMaxBytes() }
 	return p
 }
 

@@ -30,7 +30,7 @@ func TestLockHolderPassesItsWaiters(t *testing.T) {
 
 func TestStalledLockHoldersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, start := NewBoundedThrottle(capacity, capacity), time.Now()
+		pool, start := NewBoundedThrottle(capacity, func() int64 { return capacity }), time.Now()
 		require.NoError(t, pool.Reserve(t.Context(), new(Account), 2*capacity))
 		reserveAsHolder := func(transactionTime time.Time) error {
 			return pool.Reserve(t.Context(), &Account{HoldsLocks: true, TransactionTime: transactionTime}, capacity)

@@ -79,23 +79,24 @@ func CheckRowSize(size int) error {
 // CheckHeap returns an error if the process has no memory for size further bytes. It bounds the sum of the values that no
 // statement counts, such as variables and the operands of expressions.
 func CheckHeap(size int64) error {
-	if size < LargeValueSize || maxHeapSize == 0 || getLiveHeapSize()+size <= maxHeapSize {
+	if size < LargeValueSize || maxHeapSize == 0 || GetLiveHeapSize()+size <= maxHeapSize {
 		return nil
 	}
 	runtime.GC() // The last collection may have counted the values of a statement that has since ended.
-	if getLiveHeapSize()+size <= maxHeapSize {
+	if GetLiveHeapSize()+size <= maxHeapSize {
 		return nil
 	}
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "value of %d bytes exceeds the free memory of the node", size)
 }
 
 // HasFreeMemory reports whether the live heap is far enough below the limit of the process for another large statement.
-func HasFreeMemory() bool { return maxHeapSize == 0 || getLiveHeapSize() <= maxHeapSize*2/3 }
+func HasFreeMemory() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*2/3 }
 
 // HasMemoryForRequest reports whether the live heap is far enough below the limit of CheckHeap for another request.
-func HasMemoryForRequest() bool { return maxHeapSize == 0 || getLiveHeapSize() <= maxHeapSize*8/9 }
+func HasMemoryForRequest() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*8/9 }
 
-func getLiveHeapSize() int64 {
+// GetLiveHeapSize returns the bytes that the last garbage collection found reachable.
+func GetLiveHeapSize() int64 {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples[:])
 	return int64(samples[0].Value.Uint64())

@@ -1,0 +1,176 @@
+// Package spill queues records in memory and, beyond a bound that the queues share, in one temporary file.
+package spill
+
+import (
+	"os"
+	"slices"
+	"sync"
+)
+
+// blockBytes is the unit of the file, and the size up to which records are combined into a chunk.
+const blockBytes = 64 << 10
+
+// Pool holds the chunks of queues. It is safe for concurrent use. A chunk that the file cannot take stays in memory.
+type Pool struct {
+	// Directories lists the locations of the file in order of preference.
+	Directories []string
+	// MaxMemoryBytes bounds the chunks in memory, apart from the last of each queue. MaxFileBytes bounds the file.
+	MaxMemoryBytes, MaxFileBytes int
+
+	mu          sync.Mutex
+	memoryBytes int
+	// file has no name, and is nil while no block is in use.
+	file       *os.File
+	blockCount int
+	freeBlocks []int
+}
+
+// Queue is a sequence of records. The zero value is empty. All calls must pass the same pool, and Clear must follow the last.
+type Queue struct {
+	chunks []chunk
+	length int
+}
+
+// chunk holds whole records in data or in blocks of file. Those from offset start to end are unread.
+type chunk struct {
+	data       []byte
+	file       *os.File
+	blocks     []int
+	start, end int
+	// isSealed is set once the chunk is in the file or counts as memory of the pool.
+	isSealed bool
+}
+
+// Len returns the number of unread bytes.
+func (q *Queue) Len() int { return q.length }
+
+// Append adds a copy of record.
+func (q *Queue) Append(pool *Pool, record []byte) {
+	if count := len(q.chunks); count == 0 || q.chunks[count-1].end+len(record) > blockBytes {
+		if count > 0 {
+			pool.sealChunk(&q.chunks[count-1])
+		}
+		q.chunks = append(q.chunks, chunk{})
+	}
+	last := &q.chunks[len(q.chunks)-1]
+	last.data = append(last.data, record...)
+	last.end += len(record)
+	q.length += len(record)
+	if last.end >= blockBytes {
+		pool.sealChunk(last)
+	}
+}
+
+// Peek returns the first records, which are at least one unless q is empty.
+func (q *Queue) Peek() ([]byte, error) {
+	if len(q.chunks) == 0 {
+		return nil, nil
+	}
+	first := &q.chunks[0]
+	if first.file == nil {
+		return first.data[first.start:], nil
+	}
+	data := make([]byte, len(first.blocks)*blockBytes)[:first.end]
+	for index, block := range first.blocks {
+		if _, err := first.file.ReadAt(getBlock(data, index), int64(block)*blockBytes); err != nil {
+			return nil, err
+		}
+	}
+	return data[first.start:], nil
+}
+
+// Discard removes byteCount bytes of the result of the last Peek.
+func (q *Queue) Discard(pool *Pool, byteCount int) {
+	if byteCount == 0 {
+		return
+	}
+	first := &q.chunks[0]
+	first.start += byteCount
+	q.length -= byteCount
+	if first.start == first.end {
+		pool.releaseChunk(first)
+		q.chunks = q.chunks[1:]
+	}
+}
+
+// Clear removes all records.
+func (q *Queue) Clear(pool *Pool) {
+	for index := range q.chunks {
+		pool.releaseChunk(&q.chunks[index])
+	}
+	*q = Queue{}
+}
+
+func getBlock(data []byte, index int) []byte {
+	return data[index*blockBytes : min((index+1)*blockBytes, len(data))]
+}
+
+func (p *Pool) sealChunk(c *chunk) {
+	if c.isSealed {
+		return
+	}
+	c.isSealed = true
+	p.placeChunk(c)
+	for index, block := range c.blocks {
+		if _, err := c.file.WriteAt(getBlock(c.data, index), int64(block)*blockBytes); err != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.releaseBlocks(c)
+			p.memoryBytes += c.end
+			return
+		}
+	}
+	if c.file != nil {
+		c.data = nil
+	}
+}
+
+// placeChunk allocates blocks for c, or counts it as memory.
+func (p *Pool) placeChunk(c *chunk) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	neededCount := (c.end + blockBytes - 1) / blockBytes
+	if p.memoryBytes+c.end <= p.MaxMemoryBytes || (p.blockCount-len(p.freeBlocks)+neededCount)*blockBytes > p.MaxFileBytes || !p.openFile() {
+		p.memoryBytes += c.end
+		return
+	}
+	for ; len(p.freeBlocks) < neededCount; p.blockCount++ {
+		p.freeBlocks = append(p.freeBlocks, p.blockCount)
+	}
+	remainingCount := len(p.freeBlocks) - neededCount
+	c.file, c.blocks, p.freeBlocks = p.file, slices.Clone(p.freeBlocks[remainingCount:]), p.freeBlocks[:remainingCount]
+}
+
+// openFile requires p.mu.
+func (p *Pool) openFile() (isOpen bool) {
+	for index := 0; p.file == nil && index < len(p.Directories); index++ {
+		if file, err := os.CreateTemp(p.Directories[index], "spate-spill-"); err == nil {
+			_ = os.Remove(file.Name()) // the file then ends with the process
+			p.file = file
+		}
+	}
+	return p.file != nil
+}
+
+func (p *Pool) releaseChunk(c *chunk) {
+	if c.isSealed {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if c.file == nil {
+			p.memoryBytes -= c.end
+		} else {
+			p.releaseBlocks(c)
+		}
+	}
+	*c = chunk{}
+}
+
+// releaseBlocks requires p.mu.
+func (p *Pool) releaseBlocks(c *chunk) {
+	p.freeBlocks = append(p.freeBlocks, c.blocks...)
+	c.file, c.blocks = nil, nil
+	if len(p.freeBlocks) == p.blockCount {
+		go p.file.Close() //nolint:errcheck // Freeing a large file takes long, and its contents are not needed.
+		p.file, p.blockCount, p.freeBlocks = nil, 0, nil
+	}
+}

@@ -1,0 +1,55 @@
+package proxy
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"spate/internal/base/spill"
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	// The rows that wait for a fetch take maxRowMemoryBytes of memory in sum, and then maxRowFileBytes of a file.
+	maxRowMemoryBytes = 64 << 20
+	maxRowFileBytes   = 8 << 30
+	// Beyond maxRetentionUsage of Config.GetMemoryUsage, a connection's statements and its portals may each take uncheckedRetainedBytes.
+	maxRetentionUsage      = 2.0 / 3
+	uncheckedRetainedBytes = 128 << 10
+	// minCollectionInterval separates the garbage collections that precede a refusal.
+	minCollectionInterval = time.Second
+)
+
+// retainedMemory bounds the sum of what connections keep between their requests.
+type retainedMemory struct {
+	rows     spill.Pool
+	getUsage func() float64
+
+	mu          sync.Mutex
+	collectedAt time.Time
+}
+
+func newRetainedMemory(config Config) *retainedMemory {
+	return &retainedMemory{
+		rows:     spill.Pool{Directories: config.SpillDirectories, MaxMemoryBytes: maxRowMemoryBytes, MaxFileBytes: maxRowFileBytes},
+		getUsage: config.GetMemoryUsage,
+	}
+}
+
+// checkGrowth returns an error if the statements or the portals of a connection may not grow to totalBytes.
+func (m *retainedMemory) checkGrowth(totalBytes int) error {
+	if totalBytes <= uncheckedRetainedBytes || m.getUsage() <= maxRetentionUsage {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.collectedAt) >= minCollectionInterval {
+		runtime.GC() // The last collection may have counted the memory of connections that have since ended.
+		m.collectedAt = time.Now()
+	}
+	if m.getUsage() <= maxRetentionUsage {
+		return nil
+	}
+	return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory for further prepared statements, portals or cursors").
+		WithHint("Close those that are not needed, on this or other connections.")
+}
