@@ -333,12 +333,12 @@ func (c *client) retractFailedStep(reply *protocol.Reply) {
 	}
 }
 
-// sendBufferedNotices sends the notices of a failed fetch, whose error closes p.
+// sendBufferedNotices sends the notices of a failed fetch, whose error closes p. An Execute message also gets the rows.
 func (c *client) sendBufferedNotices(p *portal) {
 	sendNotices := func(messages []byte) ([]byte, error) {
 		for len(messages) > 0 {
 			var message []byte
-			if message, messages = pgwire.SplitMessage(messages); message[0] == pgwire.NoticeResponse {
+			if message, messages = pgwire.SplitMessage(messages); message[0] == pgwire.NoticeResponse || p.isResumed {
 				c.output = append(c.output, message...)
 			}
 		}

@@ -122,7 +122,7 @@ func (c *client) handleParse(body []byte) error {
 	}
 	q, err := c.getQuery(text, body[2:])
 	if err == nil {
-		err = c.checkRunnable(q)
+		err = c.checkNewQuery(q)
 	}
 	if err == nil {
 		err = c.addStatement(string(name), q, nil)

@@ -98,25 +98,11 @@ func TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
 	})
 }
 
-// PostgreSQL sends two rows before the error.
-func TestKnownBugErrorReplacesEarlierRowsOfExecute(t *testing.T) {
-	assertTranscript(t, "CREATE SEQUENCE numbers", `> P - select 6 / (3 - nextval('numbers')) from generate_series(1, 9) | B - - | E - 5 | S
-< ParseComplete BindComplete ERROR[22012] Ready[I]
-`)
-}
-
 // PostgreSQL sends the error in place of BindComplete.
 func TestKnownBugDomainParameterFailsAtExecute(t *testing.T) {
 	assertTranscript(t, "CREATE DOMAIN positive AS int CHECK (VALUE > 0)", `> P - select $1::positive | B - - 0 | S | B - - 0 | E - | S
 < ParseComplete BindComplete Ready[I] BindComplete ERROR[23514] Ready[I]
 `)
-}
-
-func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
-		requireCode(t, "57014", sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
-	})
 }
 
 func TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder(t *testing.T) {

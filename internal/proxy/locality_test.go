@@ -26,7 +26,7 @@ func TestPooledReplyKeepsNothingOfEarlierReplies(t *testing.T) {
 }
 
 func TestRemovedStatementsLeaveTheCache(t *testing.T) {
-	c := newClient(nil, nil)
+	c := newClient(&proxy{}, nil)
 	q, err := c.newQuery("BEGIN")
 	require.NoError(t, err)
 	for index := range 4 * len(c.recentStatements) {

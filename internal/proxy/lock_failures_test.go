@@ -223,3 +223,45 @@ func TestDeadlockOfSessionLocksOfOneRequestEndsPromptly(t *testing.T) {
 		require.NoError(t, <-older)
 	})
 }
+
+// isLockedAfterProxyError reports whether a lock that follows a savepoint outlasts a syntax error while a portal streams.
+func isLockedAfterProxyError(t *testing.T, p *testProxy, query string, isBoundBeforeSavepoint bool) bool {
+	conn := p.connect(t)
+	exchange := func(request, expectedSuffix string) {
+		frontend := conn.PgConn().Frontend()
+		for _, message := range parseRequest(t, "> "+request) {
+			frontend.Send(message)
+		}
+		require.NoError(t, frontend.Flush())
+		answer := readAnswer(conn.PgConn().Conn(), frontend, time.Second)
+		require.True(t, strings.HasSuffix(answer, expectedSuffix), answer)
+	}
+	const lock = "Q SAVEPOINT outer_point; SELECT pg_advisory_xact_lock(1)"
+	requests := []string{lock, "P - " + query + " | B rows - | E rows 1 | S"}
+	if isBoundBeforeSavepoint {
+		requests = []string{requests[1], lock, "E rows 1 | S"}
+	}
+	exchange("Q BEGIN; SELECT pg_advisory_xact_lock(2)", "Ready[T]")
+	for _, request := range requests {
+		exchange(request, "Ready[T]")
+	}
+	exchange("Q SET (", "ERROR[42601] Ready[E]")
+	other := p.connect(t)
+	isLocked := !queryBoolean(t, other, "pg_try_advisory_xact_lock(1)")
+	assert.False(t, queryBoolean(t, other, "pg_try_advisory_xact_lock(2)"))
+	exchange("Q ROLLBACK TO outer_point; SELECT 1", "Done[SELECT 1] Ready[T]")
+	if isBoundBeforeSavepoint {
+		exchange("E rows 9 | S", "Done[SELECT 7] Ready[T]")
+	}
+	exchange("Q COMMIT", "Done[COMMIT] Ready[I]")
+	return isLocked
+}
+
+func TestProxyErrorReleasesLocksOfStreamingSubtransaction(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		const volatileQuery = "SELECT repeat('x', 300000), clock_timestamp() FROM generate_series(1, 9)"
+		assert.False(t, isLockedAfterProxyError(t, p, "SELECT repeat('x', 1000) FROM generate_series(1, 1000000000000)", false))
+		assert.False(t, isLockedAfterProxyError(t, p, volatileQuery, false))
+		assert.False(t, isLockedAfterProxyError(t, p, volatileQuery, true))
+	})
+}

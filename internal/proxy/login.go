@@ -14,6 +14,7 @@ import (
 	"spate/internal/base/scramverifier"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 )
@@ -38,6 +39,21 @@ func (p *proxy) findLogin(user, database string) (*protocol.Login, error) {
 		login.Verifier = p.Verifier
 	}
 	return login, nil
+}
+
+// resolveRoleParameter adds the OID to the start-up parameter "role", as SET ROLE does. A node checks the membership for each statement.
+func (p *proxy) resolveRoleParameter(initial *settings.Settings) (*settings.Settings, error) {
+	name, _ := initial.Get("role")
+	if name == "" || name == "none" {
+		return initial, nil
+	}
+	login, err := p.findLogin(name, initial.Database)
+	if err != nil || login.RoleId == 0 {
+		return initial, err
+	}
+	role := &catalog.Role{}
+	role.OID, role.Name = login.RoleId, name
+	return initial.With("role", catalog.FormatRoleSetting(role))
 }
 
 // newMockCredentials returns credentials that no password matches, with a salt that is constant for user.

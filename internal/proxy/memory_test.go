@@ -221,3 +221,10 @@ func TestPortalWithRandomValuesReleasesStatementMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestPortalWithSideEffectsLeavesStatementMemory(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
+		require.NoError(t, sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
+	})
+}

@@ -61,6 +61,8 @@ type portal struct {
 	// The current fetch has delivered rowCount of rowLimit rows. A limit of 0 is none.
 	rowLimit, rowCount int
 	isSuspended        bool
+	// isResumed is set while a further Execute message fetches rows.
+	isResumed bool
 }
 
 // portalSet holds the portals of a connection.
@@ -306,6 +308,7 @@ func (c *client) resumePortal(p *portal, rowLimit int) error {
 	}
 	p.rowLimit = rowLimit
 	p.rowCount = 0
-	p.isSuspended = false
+	p.isSuspended, p.isResumed = false, true
+	defer func() { p.isResumed = false }()
 	return c.fetchRows(p, cmp.Or(rowLimit, math.MaxInt), func(messages []byte) ([]byte, error) { return c.deliverRows(p, messages, true), nil })
 }

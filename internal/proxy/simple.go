@@ -134,7 +134,7 @@ func (c *client) getSimpleQuery(text []byte) (*query, error) {
 }
 
 func (c *client) executeSimple(q *query, positionOffset int) error {
-	if err := c.checkRunnable(q); err != nil {
+	if err := c.checkNewQuery(q); err != nil {
 		return err
 	}
 	return c.startPortal(&portal{statement: &preparedStatement{query: q}, isSimple: true, positionOffset: positionOffset})

@@ -56,6 +56,9 @@ func (c *client) logIn() error {
 			return err
 		}
 	}
+	if c.initialSettings, err = c.proxy.resolveRoleParameter(c.initialSettings); err != nil {
+		return err
+	}
 	c.initialSettings = c.initialSettings.WithResetValues()
 	c.committedSettings = c.initialSettings
 	c.settings = settings.State{Current: c.initialSettings, Session: c.initialSettings}

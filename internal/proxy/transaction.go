@@ -11,6 +11,7 @@ import (
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -82,6 +83,17 @@ func (c *client) checkRunnable(q *query) error {
 		return t.getLossError()
 	}
 	return nil
+}
+
+// checkNewQuery is checkRunnable for the text of a Query or Parse message, whose syntax error comes first.
+func (c *client) checkNewQuery(q *query) error {
+	err := c.checkRunnable(q)
+	if err != nil && c.transaction.isFailed && q.isRemote() {
+		if _, parseErr := parseText(c, q.definition.Text, (*parser.Cancelable).ParseOne); getErrorCode(parseErr) == sqlerr.SyntaxError {
+			return parseErr
+		}
+	}
+	return err
 }
 
 // isCleanupCommand reports whether drivers may send command after an error, and then ignore its own. It must not report the
@@ -166,10 +178,19 @@ func (c *client) failTransaction() {
 	}
 }
 
-// rollBackSubtransaction releases the locks since the last savepoint, as the node does after its own errors. The error is
-// not delayed by a streaming query, whose locks last until ROLLBACK TO.
+// rollBackSubtransaction releases the locks since the last savepoint, as the node does after its own errors.
 func (c *client) rollBackSubtransaction() {
-	if t := &c.transaction; t.link != nil && len(t.savepoints) > 0 && t.keptSavepoints == len(t.savepoints) && c.portals.streaming == nil {
+	t := &c.transaction
+	if t.link == nil || len(t.savepoints) == 0 || t.keptSavepoints != len(t.savepoints) {
+		return
+	}
+	if p := c.portals.streaming; p != nil {
+		if !c.precedesSavepoint(p) {
+			c.portals.close(p)
+		}
+		t.deferLoss(c.finishStreaming(false))
+	}
+	if t.link != nil && c.portals.streaming == nil {
 		t.restoresSavepoint = true
 		t.deferLoss(c.runBatch(false))
 	}

@@ -158,6 +158,26 @@ func TestProxyWithoutStorageCatchesUpBeyondDeltaHistory(t *testing.T) {
 	}
 }
 
+// This test is expected to fail: it passes while its bug shows. See journal/bug-proxy-without-storage-misses-takeover.md.
+func TestKnownBugProxyWithoutStorageLosesEveryAddress(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		const selectTotal = "SELECT total FROM counters WHERE id = 0"
+		session := s.openSession(selectTotal)
+		s.proxy.SetCutFromStorage(true)
+		for _, controller := range s.ListControllers() {
+			controller.Kill(false)
+		}
+		s.KillNodes()
+		s.StartController()
+		time.Sleep(time.Minute)
+		s.requireAmounts(0, 0, 0)
+		session.requireSQLState("40001", selectTotal)
+		s.proxy.SetCutFromStorage(false)
+		time.Sleep(10 * time.Second)
+		session.requireRows(selectTotal)
+	})
+}
+
 func TestControllerWithoutStandbyAndProxiesYields(t *testing.T) {
 	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
 		others := []*Process{s.getStandby(), s.StartProxy().Process}

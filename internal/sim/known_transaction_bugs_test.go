@@ -133,15 +133,6 @@ func TestKnownBugKeyShareOvertakesWaitingDelete(t *testing.T) {
 	})
 }
 
-// See journal/bug-syntax-error-in-failed-transaction.md.
-func TestKnownBugFailedTransactionReportsNoSyntaxError(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		session := s.openSession("BEGIN")
-		session.requireSQLState("22012", "SELECT 1 / 0")
-		session.requireSQLState("25P02", "SELECT (")
-	})
-}
-
 // See journal/bug-retry-lock-deadlocks-queue-worker.md. The abort keeps the waiter from starving.
 func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
 	const toleratedCount = 32

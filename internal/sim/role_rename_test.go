@@ -27,8 +27,7 @@ func TestSetRoleSurvivesRename(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-role-rename-breaks-set-role.md.
-func TestKnownBugRenameBreaksRoleOfStartupParameter(t *testing.T) {
+func TestRoleOfStartupParameterSurvivesRename(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		administrator := s.openSession("CREATE ROLE clerk")
 		config, err := pgconn.ParseConfig(connectionString + " role=clerk")
@@ -38,7 +37,13 @@ func TestKnownBugRenameBreaksRoleOfStartupParameter(t *testing.T) {
 		require.NoError(t, err)
 		defer session.Close(t.Context())
 		require.NoError(t, session.Exec(t.Context(), "SELECT current_user").Close())
-		administrator.requireRows("ALTER ROLE clerk RENAME TO cashier")
-		require.Equal(t, "22023", getSQLState(session.Exec(t.Context(), "SELECT current_user").Close()))
+		administrator.requireRows("ALTER ROLE clerk RENAME TO cashier; CREATE ROLE clerk")
+		for _, prefix := range []string{"", "SET ROLE clerk; RESET ROLE;", "SET ROLE NONE; RESET SESSION AUTHORIZATION;"} {
+			require.NoError(t, session.Exec(t.Context(), prefix).Close())
+			results, err := session.Exec(t.Context(), "SELECT current_user || ' ' || current_setting('role'); SHOW role").ReadAll()
+			require.NoError(t, err)
+			require.Equal(t, "cashier clerk", string(results[0].Rows[0][0]), prefix)
+			require.Equal(t, "clerk", string(results[1].Rows[0][0]), prefix)
+		}
 	})
 }

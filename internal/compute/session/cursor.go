@@ -66,7 +66,7 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 	if isSuspended && step.RowLimit > 0 {
 		w.configureTransaction(prepared)
 		c.firstFetch, c.remainingRowCount = w.requestNumber, uint64(step.RowLimit)
-		w.output.portalState = portalState{isLimited: true, rowLimit: c.remainingRowCount}
+		w.output.portalState = portalState{isLimited: true, rowLimit: c.remainingRowCount, keepsFailedRows: true}
 		if isSuspended = c.runOn(w); !isSuspended {
 			defer w.closeCursor(step.Cursor)
 		}
@@ -113,7 +113,7 @@ func (w *worker) fetchFromCursor(step *protocol.Step) error {
 		w.restart.isValid = false // the client has seen rows of the statement
 	}
 	c.remainingRowCount = step.FetchCount
-	w.output.portalState = portalState{isLimited: true} // the proxy applies statement_timeout after the first chunk
+	w.output.portalState = portalState{isLimited: true, keepsFailedRows: true} // the proxy applies statement_timeout after the first chunk
 	return w.reportCursor(step.Cursor, c.runOn(w))
 }
 

@@ -60,6 +60,8 @@ type output struct {
 type portalState struct {
 	// isQuery is set if the statement changes rows only through routines.
 	isQuery bool
+	// keepsFailedRows is set for a query, whose rows precede its error as in PostgreSQL.
+	keepsFailedRows bool
 	// With isLimited, the proxy suspends the portal after rowLimit rows.
 	isLimited          bool
 	rowLimit, rowCount uint64
@@ -127,9 +129,9 @@ func (o *output) completeResult() error {
 }
 
 // discardFailedRows removes the rows of a statement that has failed, such as those of RETURNING, unless
-// the client is already receiving the result in parts.
+// it is a query or the client is already receiving the result in parts.
 func (o *output) discardFailedRows() {
-	if o.resultCount == 0 || o.getCurrentResult().IsComplete || o.hasSent && o.resultCount == 1 {
+	if o.resultCount == 0 || o.keepsFailedRows || o.getCurrentResult().IsComplete || o.hasSent && o.resultCount == 1 {
 		return
 	}
 	rest := o.buffer[o.starts[o.resultCount-1]:]

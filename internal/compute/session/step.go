@@ -179,6 +179,7 @@ func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) erro
 	out.formats = w.binding.ResultFormats
 	out.portalState = portalState{isLimited: step.RowLimit > 0 || step.Cursor != 0, rowLimit: uint64(step.RowLimit), sideEffects: getSideEffects(prepared)}
 	out.isQuery = prepared.IsQuery() || prepared.Copy != nil && prepared.Copy.IsQuery
+	out.keepsFailedRows = prepared.IsQuery()
 	ctx := w.ctx
 	if out.isLimited && out.sideEffects == protocol.SideEffects_NONE {
 		ctx, out.stop = context.WithCancel(ctx)

@@ -16,7 +16,7 @@ func FormatRoleSetting(role *Role) string {
 	return fmt.Sprintf("%s%d%[1]s%[3]s", roleOIDDelimiter, role.OID, role.Name)
 }
 
-// ParseRoleSetting returns the name that SHOW prints for value. oid is 0 for "none" and for a start-up parameter.
+// ParseRoleSetting returns the name that SHOW prints for value. oid is 0 for "none" and for a start-up parameter that names no role.
 func ParseRoleSetting(value string) (name string, oid types.OID) {
 	if rest, hasOID := strings.CutPrefix(value, roleOIDDelimiter); hasOID {
 		digits, name, _ := strings.Cut(rest, roleOIDDelimiter)
