@@ -20,7 +20,7 @@ request of 256 KiB or more at its node before it sends that. Older transactions 
 proxy: it knows neither the node's memory nor the other proxies. Pausing a link: the commit that frees memory is behind the large request.
 
 **Cost.** One round trip per large request. The second load takes 25 s instead of 7 s. Four clients that stall within messages of 64 MiB make
-other large messages fail with `53200`. What an idle connection retains, such as prepared statements, is bounded only per connection.
+other large messages fail with `53200`. What an idle connection retains, such as prepared statements, has [its own bound](bug-idle-connections-exceed-proxy-memory.md).
 
 **Test.** `TestLargeMessagesShareMemoryOfProxy` and `TestLargeRequestsShareMemoryOfNode` in `proxy`,
 `TestOversizedReservationsRunOneAtATime` in `base/quota`.

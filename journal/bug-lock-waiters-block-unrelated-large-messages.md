@@ -13,9 +13,17 @@ waiters of one size leave room for smaller messages. Memory that was admitted in
 
 **Rejected.** Releasing a reservation once its request is sent: the proxy keeps the parameters for a retry, and the node for the statement.
 
-**Cost.** Each bound is up to 16 MiB higher. Waiters that hold all 256 MiB of a proxy still make messages of 1 MiB or more wait, and get
-`53200` after 30 s, as `TestLargeMessagesShareMemoryOfProxy` requires of a full pool. The proxy cannot know that a message is unrelated before it has read it.
+**Cost.** Each bound is up to 16 MiB higher.
 A burst gets nearer to the bounds: 200 transactions with 3 MB and `pg_sleep(1)` take 7 s instead of 22 s, with a peak of 616 MiB instead of 475 at
 the proxy, and 230 instead of 228 at a node of 256 MiB (one run each).
 
-**Test.** `TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOverdraftUntilStallEnds` in `base/quota`.
+**Second fix.** Waiters that held all 256 MiB of a proxy still blocked messages of 1 MiB or more, even those of the lock's holder if two older
+transactions had taken the exemptions. Requests that a node has admitted no longer count toward that constant while the proxy's heap is under a quarter of
+its memory. Beside 80 waiters with 4 MB, another such statement takes 0.2 s, and the proxy peaks at 813 MiB.
+
+**Open.** Waiters that fill that quarter, or two thirds of a node, still block large messages, which get `53200` after 30 s
+(`TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder`). Neither pool knows which transaction the waiters wait for, and exempting every one that
+may hold a lock would remove the bound.
+
+**Test.** `TestLockWaitersLeaveMemoryForLargeMessages` in `internal/proxy`, and
+`TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOverdraftUntilStallEnds` in `base/quota`.

@@ -6,7 +6,6 @@ Found by an independent tester (a model). Their statements gave 22023, and ran a
 
 **Fix.** `SET ROLE` stores the OID with the name. As in PostgreSQL, `SHOW role` keeps the old name. It costs nothing.
 
-**Open.** A start-up parameter `role` still holds only the name, because the proxy that accepts it has no catalog
-(`sim.TestKnownBugRenameBreaksRoleOfStartupParameter`). Resolving it would add a field to the login request; that was not attempted.
+The proxy looks up the OID of a start-up parameter `role` at the login. That costs one call, so such a login needs a node even for the bootstrap superuser.
 
-**Test.** `sim.TestSetRoleSurvivesRename`.
+**Test.** `sim.TestSetRoleSurvivesRename`, `sim.TestRoleOfStartupParameterSurvivesRename`.

@@ -8,7 +8,8 @@ transaction ended.
 **Fix.** Each mode of a lock records its savepoint. The `ROLLBACK TO` of a client releases the later modes, and tracks the
 rows for validation instead. Exception handlers and statement retries keep their locks, and the catalog stays
 locked. A statement that fails after a savepoint releases those locks at once, as in PostgreSQL. After an error of its own,
-the proxy asks the node for that, unless a suspended portal is still streaming from it.
+the proxy asks the node for that. It first ends a portal that is still streaming, as `ROLLBACK TO` would, which can delay the error
+(`proxy.TestProxyErrorReleasesLocksOfStreamingSubtransaction`).
 
 **Rejected.** Releasing without validation breaks serializability, because the client has seen the rows.
 

@@ -1,8 +1,9 @@
-# A syntax error in a failed transaction gives 25P02
+# A syntax error in a failed transaction gave 25P02
 
-Suspected by an independent tester (a model), and reproduced in the simulator. In a failed transaction, a statement with a syntax error gets `25P02`.
-PostgreSQL 18 reports the syntax error, `42601`. Neither runs the statement. The bug is open, and no fix was attempted.
+Suspected by an independent tester (a model), and reproduced in the simulator. PostgreSQL 18 reports the syntax error, `42601`.
 
-**Cause.** The error for the transaction's state takes precedence over that of the parser.
+**Cause.** Only a node parsed most statements, and those of a failed transaction reach none.
 
-**Test.** `sim.TestKnownBugFailedTransactionReportsNoSyntaxError` passes while the bug shows.
+**Fix.** The proxy parses a Query or Parse message before it reports `25P02`. The cost is that parse.
+
+**Test.** `internal/proxy/testdata/failed_transactions.txt`, recorded from PostgreSQL.
