@@ -53,6 +53,8 @@ A store that allows one write a second to a key is unusable.
 | p99.67 with 1% of slow requests, virtual time | 59 ms | 102 ms |
 | PUT/s of all logs, 60 nodes; upper bound | 3,750; 6,000 | 6,800; 12,000 |
 
+The built-in store has since learned to [avoid a slow server](bug-slow-storage-node-stalls-commits.md), which removes the cost of the second and third rows.
+
 At first a read without witnesses paid the same, and 2,500 serial queries exceeded a test's timeout. Under a lease it only reads the head, which must be unsealed and
 one that the process wrote (`wal.HeadWitness`). That takes one round; the first read after 300 ms without any takes two.
 
