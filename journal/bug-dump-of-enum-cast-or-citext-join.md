@@ -2,9 +2,10 @@
 
 Partly open. Found by an independent tester (a model).
 
-**A generated column or index of an earlier version that casts an enum to text** gives 42P17 at the restore, here and in PostgreSQL, because the
-cast is not immutable. Printing a `CASE` over the labels would restore, but silently give NULL for each label that is added later. The error is safer.
-Replace the cast with an immutable function first. `TestKnownBugPrintedOldEnumCastIsNotImmutable` shows it.
+**A generated column or index of an earlier version that casts an enum to text** gave 42P17 at the restore, here and in PostgreSQL, because the
+cast is not immutable. The dump now has a `CASE` over the labels. It gives 22P02 for a label that is added later, where a plain `CASE` would
+silently give NULL. A query with the cast does not read the restored index. `TestPrintedOldEnumCasts` shows it.
+A cast in the other direction, or of a domain or an array, still gives 42P17 (`TestKnownBugPrintedOldCastToEnumIsNotImmutable`).
 
 **A view with `JOIN ... USING` on `citext`** compares case-sensitively once PostgreSQL has restored it with an empty search path. `USING` has no syntax
 for the schema of its operator, and PostgreSQL's own dump has the same defect. So the printed text

@@ -22,6 +22,8 @@ type Bindings struct {
 	// Constraints holds the index that each ON CONFLICT ON CONSTRAINT names.
 	Constraints map[*ast.InferClause]*Index
 	Types       map[*ast.TypeName]*types.Type
+	// EnumCasts holds the enum of each cast from one to a string type.
+	EnumCasts map[*ast.TypeCast]*types.Type
 	// Literals holds the quoted constants that have been converted to a type.
 	Literals map[*ast.String]Literal
 	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
@@ -109,7 +111,7 @@ func NewBindings() *Bindings {
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
 		JoinAliases: map[*ast.Node]ColumnUse{}, RowStars: map[*ast.A_Indirection][]RowField{}, JoinRows: map[*ast.ColumnRef]JoinRow{},
-		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
+		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{}, EnumCasts: map[*ast.TypeCast]*types.Type{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}

@@ -384,6 +384,35 @@ func TestExpandedRowInBodyGainsColumnOnlyAsResult(t *testing.T) {
 	assert.Equal(t, []string{"(1,a,7)|(1,a)"}, session.mustRun(t, "SELECT get_show(), get_label()"))
 }
 
+// testPrintedOldEnumCasts restores in target a generated column and an index of an earlier version that cast an enum to text.
+func testPrintedOldEnumCasts(t *testing.T, target runner) {
+	setup := []string{"CREATE TYPE state AS ENUM ('free', 'it''s sold')", "SELECT set_config('search_path', '', false)"}
+	source := newTestSession(t, setup[0], "CREATE TABLE seats (status state CHECK (status::text <> ''), label text GENERATED ALWAYS AS ((status IS NULL)::text) STORED)",
+		"CREATE UNIQUE INDEX labels ON seats (((status IS NULL)::text)) WHERE status IS NOT NULL")
+	storeOldFormat(t, source, "'seats'::regclass", func(table *catalog.Table) {
+		table.FindColumn("label").Generated.Text = "upper(status::text)"
+		table.Indexes[0].Keys[0].Expression.Text, table.Indexes[0].Predicate.Text = "status::varchar(2)::text", "status::text <> 'free'"
+	})
+	printed := source.mustRun(t, setup[1], `SELECT format('CREATE TABLE public.seats (status public.state, label text GENERATED ALWAYS AS (%s) STORED)', pg_get_expr(adbin, adrelid))
+		FROM pg_attrdef UNION ALL SELECT pg_get_indexdef('public.labels'::regclass)`)
+	assert.NotContains(t, source.mustRun(t, "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'")[0], "CASE", "a check need not be immutable")
+	for _, statement := range slices.Concat(setup, printed, []string{"INSERT INTO public.seats VALUES ('free'), ('free'), ('it''s sold'), (NULL)", "ALTER TYPE public.state ADD VALUE 'held'"}) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	assert.Equal(t, []string{"FREE,FREE,IT'S SOLD|4"}, target.run("SELECT string_agg(label, ',' ORDER BY status), count(*) FROM public.seats", ""))
+	assert.Equal(t, "error 23505", target.run("INSERT INTO public.seats VALUES ('it''s sold')", "")[0])
+	assert.Equal(t, "error 22P02", target.run("INSERT INTO public.seats VALUES ('held')", "")[0], "a later label must not give NULL")
+}
+
+func TestPrintedOldEnumCasts(t *testing.T) {
+	testPrintedOldEnumCasts(t, newTestSession(t))
+}
+
+func TestPrintedOldEnumCastsOnPostgres(t *testing.T) {
+	testPrintedOldEnumCasts(t, connectPostgres(t))
+}
+
 func TestPrintedCitextJoins(t *testing.T) {
 	testPrintedCitextJoins(t, newTestSession(t))
 }
@@ -417,11 +446,11 @@ func TestSystemTablesOrderAndFilterADump(t *testing.T) {
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
-func TestKnownBugPrintedOldEnumCastIsNotImmutable(t *testing.T) {
-	session := newTestSession(t, "CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (status state, label text GENERATED ALWAYS AS ((status IS NULL)::text) STORED)")
-	storeOldFormat(t, session, "'seats'::regclass", func(table *catalog.Table) { table.FindColumn("label").Generated.Text = "status::text" })
-	printed := session.mustRun(t, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")[0]
-	assert.Equal(t, "error 42P17", session.run("CREATE TABLE restored (status state, label text GENERATED ALWAYS AS ("+printed+") STORED)", "")[0])
+func TestKnownBugPrintedOldCastToEnumIsNotImmutable(t *testing.T) {
+	session := newTestSession(t, "CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (label text, status state GENERATED ALWAYS AS (CASE WHEN label = '' THEN 'free'::state END) STORED)")
+	storeOldFormat(t, session, "'seats'::regclass", func(table *catalog.Table) { table.FindColumn("status").Generated.Text = "label::state" })
+	printed := session.mustRun(t, "SELECT set_config('search_path', '', false)", "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")[0]
+	assert.Equal(t, "error 42P17", session.run("CREATE TABLE public.restored (label text, status public.state GENERATED ALWAYS AS ("+printed+") STORED)", "")[0])
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-with-json-after-add-column.md.

@@ -32,6 +32,11 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 			qualifier.qualifyNode(node)
 		}
 	}
+	if mustBeImmutable(definition) {
+		if err := expandEnumCasts(root, bindings); err != nil {
+			return "", err
+		}
+	}
 	return definition.DeparseTree(root)
 }
 

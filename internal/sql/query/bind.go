@@ -153,7 +153,9 @@ func (s *scope) bindCast(cast *ast.TypeCast) *expression {
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.Element != nil {
 		return s.withDomainCheck(s.coerce(s.bindArray(array, target.Element.GetArrayType()), target, builtin.Explicit), target)
 	}
-	return s.castExplicitly(s.bind(cast.Arg), target)
+	argument := s.bind(cast.Arg)
+	s.recordEnumCast(cast, argument.valueType, target)
+	return s.castExplicitly(argument, target)
 }
 
 // evaluateOnce returns the expression that body builds from a reference to the value of operand.

@@ -187,6 +187,12 @@ func (c *compiler) recordCall(syntax *ast.FuncCall, function *catalog.Function, 
 	}
 }
 
+func (c *compiler) recordEnumCast(cast *ast.TypeCast, source, target *types.Type) {
+	if c.bindings != nil && source.Category == types.CategoryEnum && source.Domain == 0 && target.Category == types.CategoryString {
+		c.bindings.EnumCasts[cast] = source
+	}
+}
+
 func (c *compiler) recordConstraint(target *ast.InferClause, index *catalog.Index) {
 	if c.bindings != nil && target.Conname != "" {
 		c.bindings.Constraints[target] = index
