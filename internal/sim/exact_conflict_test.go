@@ -40,6 +40,21 @@ func TestColumnsBeyond62ConflictOnlyWithThemselves(t *testing.T) {
 	})
 }
 
+func TestAbandonedReductionConflictsOnColumnBeyond62(t *testing.T) {
+	var columns []string
+	for number := 2; number <= 70; number++ {
+		columns = append(columns, fmt.Sprintf("c%d int", number))
+	}
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)", // takes the index IDs of the scenario's rows
+			"CREATE TABLE wide (id int PRIMARY KEY, "+strings.Join(columns, ", ")+")",
+			"INSERT INTO wide (id, c64, c65) SELECT id, 1, id FROM generate_series(1, 300) id", "SELECT spate_split('wide', '280')")
+		for _, aggregate := range []string{"sum", "max", "count"} {
+			s.requireConflict(true, "SELECT c65, "+aggregate+"(c64) FROM wide GROUP BY c65", "UPDATE wide SET c64 = c64 * 2 WHERE id = 300")
+		}
+	})
+}
+
 func TestScanConflictsOnlyWithRowsWithinItsComparison(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		s.openSession("CREATE TABLE items (price numeric, cost numeric(10, 2), weight float8)", "ALTER TABLE items ADD quantity int DEFAULT 200")

@@ -162,6 +162,7 @@ func (s *tableScan) planReduction(r *reduction) *reducedScan {
 		reduced.fieldIndexes = append(reduced.fieldIndexes, slices.Index(reduced.Fields, kv.ReducedField{Column: partial.column.ID, Role: partial.role}))
 		s.options.Columns |= row.GetMask(partial.column.ID)
 	}
+	s.options.HighColumns = nil // That list lacks the aggregated columns, which decodeSingleRow reads from whole rows.
 	reduced.isOptional = allItems(s.source.table.Columns, func(column *catalog.Column) bool {
 		return column.Type.Size > 0 || slices.Contains(columns, column.ID)
 	})
