@@ -437,6 +437,13 @@ func TestPrintedDefinitionsKeepTheirMeaningOnPostgres(t *testing.T) {
 	testPrintedDefinitions(t, connectPostgres(t))
 }
 
+func TestViewThatCallsFunctionHasRuleForDump(t *testing.T) {
+	session := newTestSession(t, "CREATE VIEW seats AS SELECT 1 AS id", "CREATE FUNCTION list_seats() RETURNS SETOF seats LANGUAGE sql AS 'SELECT 1'",
+		"CREATE OR REPLACE VIEW seats AS SELECT id FROM list_seats()")
+	assert.Equal(t, []string{"pg_rewrite"}, session.mustRun(t, "SELECT classid::regclass FROM pg_depend WHERE refobjid = 'list_seats'::regproc"),
+		"pg_dump can break the cycle only at the rule")
+}
+
 func TestSystemTablesOrderAndFilterADump(t *testing.T) {
 	session := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW titles AS SELECT title FROM shows GROUP BY id")
 	assert.Equal(t, []string{"titles|shows_pkey"}, session.mustRun(t, `SELECT ev_class::regclass, conname FROM pg_rewrite r

@@ -75,13 +75,16 @@ func (b *builder) withGroupingKeys(definition catalog.Definition) *catalog.Expre
 	return completed
 }
 
-// getRule returns the rule of view and its query. Only a view that depends on an index has a row in pg_rewrite, which lets pg_dump
-// define it after the data.
+// getRule returns the rule of view and its query. Only a view that depends on an index or a function has a row in pg_rewrite, which
+// lets pg_dump define it after the data, or after a function that needs its row type.
 func (b *builder) getRule(view *catalog.View) (rule objectAddress, query *catalog.Expression, isListed bool) {
 	query = b.withGroupingKeys(view.GetQuery())
 	return objectAddress{"pg_rewrite", view.OID}, query, slices.ContainsFunc(query.Dependencies, func(oid types.OID) bool {
-		_, isIndex := b.Catalog.GetObject(oid).(*catalog.Index)
-		return isIndex
+		switch b.Catalog.GetObject(oid).(type) {
+		case *catalog.Index, *catalog.Function:
+			return true
+		}
+		return false
 	})
 }
 
