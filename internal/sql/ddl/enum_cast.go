@@ -13,9 +13,12 @@ import (
 
 // mustBeImmutable reports whether definition belongs to a generated column or an index.
 func mustBeImmutable(definition catalog.Definition) bool {
+	isGenerated := func(column *catalog.Column) bool { return column.Generated == definition.Expression }
+	isIndexed := func(index *catalog.Index) bool {
+		return slices.Contains(index.ListExpressions(), definition.Expression)
+	}
 	owner := definition.Table
-	return owner != nil && (slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool { return column.Generated == definition.Expression }) ||
-		slices.ContainsFunc(owner.Indexes, func(index *catalog.Index) bool { return slices.Contains(index.ListExpressions(), definition.Expression) }))
+	return owner != nil && (slices.ContainsFunc(owner.Columns, isGenerated) || slices.ContainsFunc(owner.Indexes, isIndexed))
 }
 
 // expandEnumCasts makes the casts from enums to strings immutable, as formats up to 3 took them to be. Each gets a CASE over the
