@@ -1,6 +1,6 @@
 # Wide rows exceeded the memory limit of a small node
 
-Found by an independent tester (a model). A restore of 60 rows of 3.84 MB took 185 to 203 MiB on a node with a limit of 128 MiB, and consecutive `INSERT`
+Found by an independent tester (a model). Fixed for restores and for consecutive inserts. A restore of 60 rows of 3.84 MB took 185 to 203 MiB on a node with a limit of 128 MiB, and consecutive `INSERT`
 statements took up to 189 MiB.
 
 **Cause.** The restore limited its concurrent transactions by count. In the node, a heap profile showed two more causes. A compaction held one block of each
@@ -16,6 +16,10 @@ The peak is now 119 to 124 MiB for inserts, a backup and a restore, with compres
 
 **Rejected.** Merging fewer runs at once: reclamation must merge all runs of a segment.
 
+**Open.** Eight clients that insert such rows at once take 172 MiB (211 before), and consecutive updates of one such row 133 MiB (153 before); one run each. A statement
+that computes a wide value is admitted by the size of its request, and holds several copies of the value while it waits for a flush.
+
 **Cost.** Such rows are restored, flushed and compacted one at a time, and the first read after a flush fetches them from storage.
 
-**Tests.** `TestWideRowsAreImportedOneAtATime`, `TestCompactionOfWideRowsLoadsOneAtATime`, `TestWideRowsStayWithinMemoryLimit`.
+**Tests.** `TestWideRowsAreImportedOneAtATime`, `TestCompactionOfWideRowsLoadsOneAtATime`, `TestWideRowsStayWithinMemoryLimit`, and
+`TestKnownBugConcurrentWideRowsExceedMemoryLimit` for the rest.

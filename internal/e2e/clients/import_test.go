@@ -5,13 +5,16 @@ package clients
 import (
 	"bufio"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"spate/internal/e2e"
 	"spate/internal/ops/admin"
@@ -68,4 +71,28 @@ func TestWideRowsStayWithinMemoryLimit(t *testing.T) {
 	peakMiB := getPeakResidentMiB(t, c.ListServing(admin.RoleCompute)[0].PID)
 	t.Logf("peak resident memory: %d MiB", peakMiB)
 	require.LessOrEqual(t, peakMiB, memoryLimitMiB*11/10) // The limit of Go's collector is soft.
+}
+
+// This test passes while its bug shows. See journal/bug-restore-of-wide-rows-exceeds-memory.md.
+func TestKnownBugConcurrentWideRowsExceedMemoryLimit(t *testing.T) {
+	const memoryLimitMiB = 128
+	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(memoryLimitMiB, "MiB"))
+	execute(t, c.Connect(), "CREATE TABLE documents (id serial PRIMARY KEY, body text)")
+	var writers errgroup.Group
+	for range 8 {
+		conn := c.Connect()
+		writers.Go(func() error {
+			for range 8 {
+				_, err := conn.Exec(t.Context(), "INSERT INTO documents (body) VALUES (repeat('x', 4000000))")
+				if failure, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || failure.Code != "40001" && failure.Code != "53200") {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writers.Wait())
+	peakMiB := getPeakResidentMiB(t, c.ListServing(admin.RoleCompute)[0].PID)
+	t.Logf("peak resident memory: %d MiB", peakMiB)
+	require.Greater(t, peakMiB, memoryLimitMiB)
 }
