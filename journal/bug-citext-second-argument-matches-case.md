@@ -14,10 +14,10 @@ that can reach such a call.
 **Rejected.** Rebuilding these indexes needs a new catalog format, and can find duplicates.
 
 **Cost.** Rows that a check has admitted can now violate it, and stored generated values keep their earlier results. If `citext` is
-installed, queries also ignore an index that calls one of these functions on an untyped literal and a `text` column.
+installed, queries also ignore an index that calls one of these functions on an untyped literal and a `text` column, and one on a routine with dynamic SQL.
 
 **Test.** `internal/sql/testdata/citext_arguments.sql`, with outcomes recorded from PostgreSQL, `TestQueryReadsNoIndexThatMatchesCaseOfCitextArgument`,
 `ddl.TestOldViewIgnoresCaseOfCitextArgument` and `ddl.TestPrintedCitextArguments`.
 
-**Open.** A unique index on such a call matches case. A routine that an index calls gets `0A000` for values whose case can matter.
+**Open.** A unique index on such a call matches case. A routine that a unique index calls gets `0A000` for values whose case can matter.
 `TestKnownBugIndexMatchesCaseOfCitextArgument` shows both.

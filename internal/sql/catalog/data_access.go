@@ -93,6 +93,12 @@ func (c *Catalog) ListReachable(text string) []any {
 	return sources
 }
 
+// MayRunDynamicSQL reports whether text can use objects that ListReachable omits.
+func (c *Catalog) MayRunDynamicSQL(text string) bool {
+	_, isComplete := c.listNamedObjects(text)
+	return !isComplete
+}
+
 // listReached returns the objects and texts that source can use directly. isComplete is false if they are unknown.
 func (c *Catalog) listReached(source any) (reached []any, isComplete bool) {
 	switch source := source.(type) {

@@ -38,18 +38,21 @@ func isCitextAggregate(name string) bool { return name == "min" || name == "max"
 type caselessDefinition struct{}
 
 // newCaselessFunction returns the overload for citext of function, which is that for text. Within an index expression it matches
-// case, as it did for the entries that earlier versions have stored, and a routine gets 0A000 where that can matter.
+// case, as it did for the entries that earlier versions have stored, and under a unique index a routine gets 0A000 where that
+// can matter.
 func (c *compiler) newCaselessFunction(function *builtin.Function, collation types.Collation) *builtin.Function {
-	caseless, indexed := builtin.NewCaselessOverload(function).WithCollation(collation), function
+	caseless, indexed := builtin.NewCaselessOverload(function).WithCollation(collation), function.WithCollation(collation)
+	unique := indexed
 	if c.stored == nil {
-		indexed = builtin.RejectCaseDependentValues(function)
+		unique = builtin.RejectCaseDependentValues(indexed)
 	}
-	indexed = indexed.WithCollation(collation)
 	selectOverload := func(session builtin.Session) *builtin.Function {
-		if session.(*Runtime).isInIndexExpression {
-			return indexed
+		if index := session.(*Runtime).encodedIndex; index == nil {
+			return caseless
+		} else if index.IsDeclaredUnique() {
+			return unique
 		}
-		return caseless
+		return indexed
 	}
 	result := *caseless
 	if result.Definition = (caselessDefinition{}); result.CallSet != nil {
@@ -64,16 +67,20 @@ func (c *compiler) newCaselessFunction(function *builtin.Function, collation typ
 	return &result
 }
 
-type caselessCallKey string
+type caselessCallKey struct{ *catalog.Expression }
 
 // mayMatchCase reports whether index, or a routine that it can call, may have a call of newCaselessFunction. Its entries can
 // then differ from the values in a query.
 func mayMatchCase(version *catalog.Catalog, index *catalog.Index) bool {
 	return getCitextSchema(version) != "" && slices.ContainsFunc(index.ListExpressions(), func(stored *catalog.Expression) bool {
-		isFound, _ := catalog.Memoize(version, caselessCallKey(stored.Text), func() (bool, error) {
+		isFound, _ := catalog.Memoize(version, caselessCallKey{stored}, func() (bool, error) {
+			callsRoutine := slices.ContainsFunc(stored.Dependencies, func(oid types.OID) bool {
+				_, isFunction := version.GetObject(oid).(*catalog.Function)
+				return isFunction
+			})
 			return slices.ContainsFunc(version.ListReachable(stored.Text), func(source any) bool {
 				text, _ := source.(string)
-				return slices.ContainsFunc(parser.ListCallsOnUntypedLiterals(text), builtin.HasCaselessOverload)
+				return callsRoutine && version.MayRunDynamicSQL(text) || slices.ContainsFunc(parser.ListCallsOnUntypedLiterals(text), builtin.HasCaselessOverload)
 			}), nil
 		})
 		return isFound
@@ -83,16 +90,19 @@ func mayMatchCase(version *catalog.Catalog, index *catalog.Index) bool {
 // CompileIndexExpression implements table.Compiler.
 func (r *Runtime) CompileIndexExpression(version *catalog.Catalog, index *catalog.Index, stored *catalog.Expression, target *types.Type) (table.Expression, error) {
 	compiled, err := r.CompileStoredExpression(version, index.Table, stored, target)
-	return indexExpression{compiled}, err
+	return indexExpression{compiled, index}, err
 }
 
-type indexExpression struct{ table.Expression }
+type indexExpression struct {
+	table.Expression
+	index *catalog.Index
+}
 
 func (e indexExpression) Evaluate(session builtin.Session, row []types.Value) (types.Value, error) {
 	r := session.(*Runtime)
-	enclosing := r.isInIndexExpression
-	r.isInIndexExpression = true
+	enclosing := r.encodedIndex
+	r.encodedIndex = e.index
 	value, err := e.Expression.Evaluate(r, row)
-	r.isInIndexExpression = enclosing
+	r.encodedIndex = enclosing
 	return value, err
 }

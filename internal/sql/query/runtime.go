@@ -56,8 +56,8 @@ type statementState struct {
 	pinnedCatalog pinnedCatalog
 	// isInImmutableExpression is set while a stored expression runs whose value must be the same in all sessions.
 	isInImmutableExpression bool
-	// isInIndexExpression is set while a key or the predicate of an index is computed for an entry.
-	isInIndexExpression bool
+	// encodedIndex is set while one of its keys or its predicate is computed for an entry.
+	encodedIndex *catalog.Index
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
 	childCaches           table.ChildCaches
