@@ -293,6 +293,8 @@ func testPrintedCitextJoins(t *testing.T, target runner) {
 		"SELECT * FROM users JOIN (SELECT email FROM orders) USING (email)", "SELECT id FROM users u(id, unnest) JOIN unnest('{A}'::citext[]) USING (unnest)",
 		"SELECT *, pg_typeof(region) FROM users LEFT JOIN (SELECT region::numeric, email FROM orders) o USING (region, email)",
 		"SELECT region / 2 AS half, count(*) FROM users NATURAL JOIN (SELECT region::numeric, email FROM orders) o GROUP BY region",
+		"SELECT email, id, total FROM (users JOIN orders USING (email)) j FOR SHARE", "SELECT to_json(j) FROM (users a JOIN users b USING (email)) j",
+		"SELECT (u).*, total FROM users u JOIN orders USING (email)",
 		"SELECT merged.*, merged.email || id AS label FROM users FULL JOIN orders USING (email) AS merged",
 	}
 	source := newTestSession(t, setup...)
