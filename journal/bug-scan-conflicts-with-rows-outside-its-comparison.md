@@ -7,12 +7,14 @@ holds for floats, `IN` lists, and a column that was added with a default.
 not ordered by their bytes, and an absent field may mean the default.
 
 **Fix.** A condition carries the encoding of its column, the scale of its integer fields and its result for an absent field. The
-owner compares floats and decimals with them.
+owner compares floats, decimals, intervals, `char(n)` and `citext` with them. An `IN` list on a field goes to the owner too, and the executor still tests it.
 
 **Rejected.** Comparing numerics as floats cannot decide values that round alike, and so not `price > 100` for a price of 100.
 
-**Cost.** Three fields of the condition message. `IN` lists, intervals, `char(n)` and `citext` are still evaluated by the
-coordinator, so every row counts for them.
+**Cost.** Four fields of the condition message.
+
+**Open.** Every row counts for a list of over 64 values, which the owner would search linearly, and for one on a key column that does not bound the scan.
 
 **Test.** `sim.TestScanConflictsOnlyWithRowsWithinItsComparison`, `sql.TestComparisonAtOwnerEqualsComparisonInExecutor`.
-`sim.TestKnownBugSomeComparisonsConflictWithEveryRow` passes while the open part shows.
+`sim.TestScanWithListOrTextComparisonConflictsOnlyWithMatchingRows`, `sql.TestListsAndTextComparisonsAtOwnerEqualThoseInExecutor`.
+`sim.TestKnownBugSomeListsConflictWithEveryRow` passes while the open part shows.

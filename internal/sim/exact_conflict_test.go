@@ -67,3 +67,14 @@ func TestScanConflictsOnlyWithRowsWithinItsComparison(t *testing.T) {
 		}
 	})
 }
+
+func TestScanWithListOrTextComparisonConflictsOnlyWithMatchingRows(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE EXTENSION citext", "CREATE TABLE items (quantity int, duration interval, code char(2), name citext)")
+		for _, condition := range []string{"quantity IN (1, 2)", "duration > '1 day'", "code = 'a'", "name = 'a'", "name IN ('a', 'b')"} {
+			s.requireConflict(false, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (9, '1 hour', 'zz', 'z')")
+			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (2, '25 hours', 'a ', 'A')")
+			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "UPDATE items SET (quantity, duration, code, name) = (9, '0', 'z', 'z')")
+		}
+	})
+}

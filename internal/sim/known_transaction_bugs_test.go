@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,13 +96,11 @@ func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 }
 
 // See journal/bug-scan-conflicts-with-rows-outside-its-comparison.md.
-func TestKnownBugSomeComparisonsConflictWithEveryRow(t *testing.T) {
+func TestKnownBugSomeListsConflictWithEveryRow(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("CREATE EXTENSION citext", "CREATE TABLE items (quantity int, duration interval, code char(2), name citext)")
-		const insert = "INSERT INTO items VALUES (9, '1 hour', 'zz', 'z')"
-		s.requireConflict(false, "SELECT FROM items WHERE quantity = 1", insert)
-		for _, condition := range []string{"quantity IN (1, 2)", "duration > '1 day'", "code = 'a'", "name = 'a'"} {
-			s.requireConflict(true, "SELECT FROM items WHERE "+condition, insert)
+		s.openSession("CREATE TABLE items (id serial, part int, quantity int, PRIMARY KEY (id, part))")
+		for _, condition := range []string{"part IN (1, 2)", "quantity IN (" + strings.Repeat("1, ", 64) + "2)"} {
+			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (DEFAULT, 9, 9)")
 		}
 	})
 }

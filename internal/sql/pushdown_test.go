@@ -30,3 +30,30 @@ func TestComparisonAtOwnerEqualsComparisonInExecutor(t *testing.T) {
 		}
 	}
 }
+
+func TestListsAndTextComparisonsAtOwnerEqualThoseInExecutor(t *testing.T) {
+	texts := []string{"''", "' '", "'a'", "'A'", "'a '", "' a'", "E'a\\t'", "'ab'", "'B'", "'_'", "'İ'", "'i'", "'É'", "'é'"}
+	numbers := []string{"0", "1", "-1", "1.0", "1.5", "1.50", "100"}
+	for columnType, values := range map[string][]string{
+		"char(3)": texts, "bpchar": texts, "citext": texts, "text": texts, "varchar(3)": texts,
+		"int": numbers, "bigint": numbers, "numeric": numbers, "numeric(9, 2)": numbers, "float4": numbers, "float8": append(numbers, "'NaN'", "'-0'"),
+		"date": {"'2020-01-01'", "'2020-01-02'", "timestamp '2020-01-01'", "timestamp '2020-01-01 01:00'"},
+		"interval": {
+			"'0'", "'1 day'", "'24 hours'", "'-1 hour'", "'-1 day 23 hours'", "'1 month'", "'30 days'", "'31 days'", "'-1 month'", "'1 month -1 second'",
+			"'infinity'", "'-infinity'", "'178000000 years'", "'-2000000000 hours'",
+		},
+	} {
+		c := newClient(t, sql.Options{}, "CREATE EXTENSION citext", "CREATE TABLE items (id serial PRIMARY KEY)", "INSERT INTO items DEFAULT VALUES",
+			"ALTER TABLE items ADD item "+columnType+" DEFAULT "+values[1], "INSERT INTO items (item) VALUES (NULL), ("+strings.Join(values, "), (")+")")
+		conditions := []string{"IS NULL", "IS NOT NULL", "= ANY ('{}')", "IN (" + strings.Repeat(values[0]+", ", 70) + values[2] + ")"}
+		for index, value := range values {
+			list := value + ", " + values[(index+3)%len(values)]
+			conditions = append(conditions, "< "+value, "= "+value, "> "+value, "IN ("+list+")", "IN (NULL, "+list+")", "NOT IN ("+list+")")
+		}
+		for _, condition := range conditions {
+			const query = "SELECT id FROM items WHERE %s ORDER BY id"
+			expected := c.mustRun(t, fmt.Sprintf(query, "item "+condition+" OR id < 0"))
+			require.Equal(t, expected, c.mustRun(t, fmt.Sprintf(query, "item "+condition)), "%s %s", columnType, condition)
+		}
+	}
+}

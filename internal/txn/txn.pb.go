@@ -852,6 +852,7 @@ type Condition struct {
 	Encoding      uint32                 `protobuf:"varint,5,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	Scale         uint32                 `protobuf:"varint,6,opt,name=scale,proto3" json:"scale,omitempty"`
 	Missing       uint32                 `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
+	IsList        bool                   `protobuf:"varint,8,opt,name=is_list,json=isList,proto3" json:"is_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +934,13 @@ func (x *Condition) GetMissing() uint32 {
 		return x.Missing
 	}
 	return 0
+}
+
+func (x *Condition) GetIsList() bool {
+	if x != nil {
+		return x.IsList
+	}
+	return false
 }
 
 // Delta is a kv.Delta.
@@ -2167,7 +2175,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fImplicitLock\x12\v\n" +
 	"\aNO_LOCK\x10\x00\x12\x0f\n" +
 	"\vSHARED_LOCK\x10\x01\x12\x0f\n" +
-	"\vUPDATE_LOCK\x10\x02\"\xbb\x01\n" +
+	"\vUPDATE_LOCK\x10\x02\"\xd4\x01\n" +
 	"\tCondition\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x18\n" +
@@ -2175,7 +2183,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\fR\x05bytes\x12\x1a\n" +
 	"\bencoding\x18\x05 \x01(\rR\bencoding\x12\x14\n" +
 	"\x05scale\x18\x06 \x01(\rR\x05scale\x12\x18\n" +
-	"\amissing\x18\a \x01(\rR\amissing\"\xbf\x01\n" +
+	"\amissing\x18\a \x01(\rR\amissing\x12\x17\n" +
+	"\ais_list\x18\b \x01(\bR\x06isList\"\xbf\x01\n" +
 	"\x05Delta\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12#\n" +

@@ -27,7 +27,7 @@ func (r *request) encode() {
 		operand := condition.Operand
 		r.Conditions = append(r.Conditions, &Condition{
 			Column: operand.Column, Accepted: uint32(condition.Accepted), Integer: operand.Integer, Bytes: operand.Bytes,
-			Encoding: uint32(condition.Encoding), Scale: uint32(condition.Scale), Missing: uint32(condition.Missing),
+			Encoding: uint32(condition.Encoding), Scale: uint32(condition.Scale), Missing: uint32(condition.Missing), IsList: condition.IsList,
 		})
 	}
 	for _, delta := range r.deltas {
@@ -87,7 +87,7 @@ func (r *request) decode() {
 	for _, condition := range r.Conditions {
 		r.conditions = append(r.conditions, row.Condition{
 			Operand: row.Field{Column: condition.Column, Integer: condition.Integer, Bytes: condition.Bytes}, Accepted: row.Ordering(condition.Accepted),
-			Encoding: row.Encoding(condition.Encoding), Scale: uint8(condition.Scale), Missing: row.Ordering(condition.Missing),
+			Encoding: row.Encoding(condition.Encoding), Scale: uint8(condition.Scale), Missing: row.Ordering(condition.Missing), IsList: condition.IsList,
 		})
 	}
 	for _, condition := range r.KeyConditions {

@@ -30,6 +30,11 @@ const (
 	Float
 	// Decimal fields are text without an exponent, or integers in units of 10^-Condition.Scale.
 	Decimal
+	// Padded fields are text whose trailing spaces do not count, and Caseless fields compare in lower case.
+	Padded
+	Caseless
+	// Interval fields are big-endian microseconds (8 bytes), days and months (4 bytes each). A month equals 30 days.
+	Interval
 )
 
 // Condition compares the field Operand.Column with Operand. For example, Less|Equal is <=, and Less|Equal|Greater is IS NOT NULL.
@@ -41,6 +46,8 @@ type Condition struct {
 	Scale    uint8
 	// Missing is the result for an absent field. 0 stands for IsNull.
 	Missing Ordering
+	// With IsList, Operand.Bytes holds one field for each operand. The result is Equal if one of them is, and otherwise Greater.
+	IsList bool
 }
 
 // Matches reports whether encoded satisfies every condition.
@@ -57,25 +64,55 @@ func Matches(encoded []byte, conditions []Condition) bool {
 func (c *Condition) CompareRow(encoded []byte) Ordering {
 	var field Field
 	field.AdvanceTo(encoded, c.Operand.Column)
-	var order int
 	switch {
 	case field.Column != c.Operand.Column:
 		return cmp.Or(c.Missing, IsNull)
 	case field.Kind == Null:
 		return IsNull
+	case !c.IsList:
+		return Less << (1 + c.compareFields(&field, &c.Operand))
+	}
+	var operand Field
+	for rest := c.Operand.Bytes; len(rest) > 0; {
+		if rest = operand.Decode(rest); c.compareFields(&field, &operand) == 0 {
+			return Equal
+		}
+	}
+	return Greater
+}
+
+func (c *Condition) compareFields(field, operand *Field) int {
+	switch {
 	case c.Encoding == Decimal && field.Kind == Integer:
 		var buffer [48]byte
-		order = compareDecimals(appendUnits(buffer[:0], field.Integer, int(c.Scale)), c.Operand.Bytes)
+		return compareDecimals(appendUnits(buffer[:0], field.Integer, int(c.Scale)), operand.Bytes)
 	case c.Encoding == Decimal:
-		order = compareDecimals(field.Bytes, c.Operand.Bytes)
+		return compareDecimals(field.Bytes, operand.Bytes)
 	case field.Kind == Integer:
-		order = cmp.Compare(field.Integer, c.Operand.Integer)
-	case c.Encoding == Float && len(field.Bytes) == 8 && len(c.Operand.Bytes) == 8:
-		order = cmp.Compare(-decodeFloat(c.Operand.Bytes), -decodeFloat(field.Bytes)) // cmp.Compare puts NaN first
-	default:
-		order = bytes.Compare(field.Bytes, c.Operand.Bytes)
+		return cmp.Compare(field.Integer, operand.Integer)
+	case c.Encoding == Float && len(field.Bytes) == 8 && len(operand.Bytes) == 8:
+		return cmp.Compare(-decodeFloat(operand.Bytes), -decodeFloat(field.Bytes)) // cmp.Compare puts NaN first
+	case c.Encoding == Padded:
+		return bytes.Compare(bytes.TrimRight(field.Bytes, " "), bytes.TrimRight(operand.Bytes, " "))
+	case c.Encoding == Caseless:
+		return bytes.Compare(bytes.ToLower(field.Bytes), bytes.ToLower(operand.Bytes))
+	case c.Encoding == Interval && len(field.Bytes) == 16 && len(operand.Bytes) == 16:
+		days, microseconds := decodeInterval(field.Bytes)
+		operandDays, operandMicroseconds := decodeInterval(operand.Bytes)
+		return cmp.Or(cmp.Compare(days, operandDays), cmp.Compare(microseconds, operandMicroseconds))
 	}
-	return Less << (1 + order)
+	return bytes.Compare(field.Bytes, operand.Bytes)
+}
+
+// decodeInterval returns whole days, and the microseconds of less than one more day.
+func decodeInterval(encoded []byte) (days, microseconds int64) {
+	const microsecondsPerDay, daysPerMonth = 86_400_000_000, 30
+	total := int64(binary.BigEndian.Uint64(encoded))
+	days, microseconds = total/microsecondsPerDay, total%microsecondsPerDay
+	if microseconds < 0 {
+		days, microseconds = days-1, microseconds+microsecondsPerDay
+	}
+	return days + int64(int32(binary.BigEndian.Uint32(encoded[8:]))) + daysPerMonth*int64(int32(binary.BigEndian.Uint32(encoded[12:]))), microseconds
 }
 
 func decodeFloat(encoded []byte) float64 {

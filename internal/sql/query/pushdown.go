@@ -17,6 +17,8 @@ type pushedCondition struct {
 	accepted row.Ordering
 	// value is nil in a test for NULL.
 	value *expression
+	// list, unless it is nil, replaces accepted and value. The executor tests its conjunct too.
+	list *membership
 	// If isInKey, column is the key element at index element, and otherwise a field.
 	isInKey, isDescending bool
 	element               int
@@ -44,11 +46,38 @@ func (p *accessPath) pushCondition(source *tableSource, conjunct *expression) (c
 	return condition, true
 }
 
+// maxPushedListLength bounds the comparisons per row at the owner. A longer list excludes no row there.
+const maxPushedListLength = 64
+
+// pushList returns a condition on a field that conjunct implies, if that is IN or = ANY with a list of constants and parameters.
+func (p *accessPath) pushList(source *tableSource, conjunct *expression) (condition pushedCondition, isPushed bool) {
+	list := conjunct.membership
+	if list == nil || len(list.operands) != 1 || len(list.inputs) > 0 || conjunct.semiJoin != nil || conjunct.isCostly || conjunct.isVolatile() {
+		return pushedCondition{}, false
+	}
+	column := source.getColumn(list.operands[0])
+	return pushedCondition{column: column, list: list}, column != nil && table.CanCompare(p.index.Index, column)
+}
+
+// evaluateList accepts every row after an error, which the executor then meets.
+func (c pushedCondition) evaluateList(f *frame) row.Condition {
+	values, err := c.list.list(f)
+	hasOtherKind := func(value types.Value) bool { return !value.IsNull() && value.Kind() != c.column.Type.Kind }
+	if err != nil || len(values) > maxPushedListLength || slices.ContainsFunc(values, hasOtherKind) {
+		return table.EncodeCondition(c.column, types.Null, row.Less|row.Equal|row.Greater|row.IsNull)
+	}
+	return table.EncodeListCondition(c.column, values)
+}
+
 // evaluateConditions sets the conditions of s.request. isEmpty is set if no row can match, and with an error.
 func (s *scanState) evaluateConditions(f *frame, conditions []pushedCondition) (isEmpty bool, err error) {
 	request := &s.request
 	request.Conditions, request.KeyConditions, s.operandBuffer = request.Conditions[:0], request.KeyConditions[:0], s.operandBuffer[:0]
 	for _, pushed := range conditions {
+		if pushed.list != nil {
+			request.Conditions = append(request.Conditions, pushed.evaluateList(f))
+			continue
+		}
 		value := types.Null
 		if pushed.value != nil {
 			value, err = pushed.value.evaluate(f)

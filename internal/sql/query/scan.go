@@ -105,6 +105,9 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 		condition, isPushed := path.pushCondition(source, conjunct)
 		if !isPushed || path.isPoint {
 			s.filter = append(s.filter, conjunct)
+			condition, isPushed = path.pushList(source, conjunct)
+		}
+		if !isPushed || path.isPoint {
 			continue
 		}
 		s.pushed = append(s.pushed, condition)

@@ -94,6 +94,23 @@ func EncodeCondition(column *catalog.Column, value types.Value, accepted row.Ord
 	return condition
 }
 
+// EncodeListCondition returns a condition that column equals one of values, which are of its kind or NULL.
+func EncodeListCondition(column *catalog.Column, values []types.Value) row.Condition {
+	condition := column.Type.EncodeCondition(column.ID, types.Null, row.Equal)
+	condition.IsList = true
+	for _, value := range values {
+		switch field := column.Type.EncodeField(column.ID, value); {
+		case value.IsNull():
+		case field.Kind == row.Integer:
+			condition.Operand.Bytes = row.AppendInteger(condition.Operand.Bytes, column.ID, field.Integer)
+		default:
+			condition.Operand.Bytes = row.AppendBytes(condition.Operand.Bytes, column.ID, field.Bytes)
+		}
+	}
+	condition.Missing = condition.CompareRow(column.Missing)
+	return condition
+}
+
 // GetUniqueKeyMask returns row.Existence and the columns of the unique keys that a foreign key could reference.
 func GetUniqueKeyMask(table *catalog.Table) row.Mask {
 	mask := row.Existence

@@ -68,20 +68,22 @@ func (t *Type) IsKeyDecodable() bool {
 // IsFieldOrdered reports whether the order of row.Ordered on fields of t agrees with Compare.
 func (t *Type) IsFieldOrdered() bool { return t.IsKeyDecodable() }
 
+// fieldEncodings holds the kinds whose fields a row.Condition compares in another order than row.Ordered.
+var fieldEncodings = map[Kind]row.Encoding{
+	KindFloat: row.Float, KindNumeric: row.Decimal, KindPaddedText: row.Padded, KindCaselessText: row.Caseless, KindInterval: row.Interval,
+}
+
 // IsFieldComparable reports whether EncodeCondition supports t.
 func (t *Type) IsFieldComparable() bool {
-	return t.IsFieldOrdered() || t.Kind == KindFloat || t.Kind == KindNumeric
+	return t.IsFieldOrdered() || fieldEncodings[t.Kind] != row.Ordered
 }
 
 // EncodeCondition returns a condition that compares the fields of column with value as Compare does. value is of type t, or NULL
 // in a test for NULL.
 func (t *Type) EncodeCondition(column row.ColumnID, value Value, accepted row.Ordering) row.Condition {
-	condition := row.Condition{Operand: t.EncodeField(column, value), Accepted: accepted}
-	if t.Kind == KindFloat {
-		condition.Encoding = row.Float
-	}
+	condition := row.Condition{Operand: t.EncodeField(column, value), Accepted: accepted, Encoding: fieldEncodings[t.Kind]}
 	if t.Kind == KindNumeric {
-		condition.Encoding, condition.Scale = row.Decimal, uint8(t.getUnitScale()) // only fixed-point types have integer fields
+		condition.Scale = uint8(t.getUnitScale()) // only fixed-point types have integer fields
 	}
 	return condition
 }
