@@ -105,18 +105,6 @@ func TestKnownBugSomeListsConflictWithEveryRow(t *testing.T) {
 	})
 }
 
-// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
-func TestKnownBugFailedReadOnlySubtransactionIsLostWithItsNode(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0", "SAVEPOINT nested")
-		reader.requireSQLState("22012", "SELECT 1 / 0")
-		s.nodes[0].Leave()
-		WaitUntil(t, "the node has left", s.nodes[0].Process.IsDead)
-		reader.requireRows("ROLLBACK TO nested")
-		reader.requireSQLState("40001", "SELECT total FROM counters")
-	})
-}
-
 // See journal/bug-key-share-stream-starves-delete.md.
 func TestKnownBugKeyShareOvertakesWaitingDelete(t *testing.T) {
 	const lock = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
@@ -150,5 +138,13 @@ func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
 		claim.requireBlocked(t)
 		holder.requireSQLState("40001", fmt.Sprintf(complete, toleratedCount+1))
 		require.NoError(t, claim.wait(t))
+	})
+}
+
+// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
+func TestKnownBugReadOnlyTransactionWithLockIsLostWithItsNode(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		reader, _ := s.loseReaderCoordinator("SELECT pg_advisory_xact_lock(1)")
+		reader.requireSQLState("40001", "SELECT total FROM counters")
 	})
 }

@@ -74,3 +74,26 @@ func TestIdleReadOnlyTransactionKeepsVersionsWithoutItsNode(t *testing.T) {
 		require.Equal(t, "[0][0][0]", reader.requireRows("SELECT total FROM counters"))
 	})
 }
+
+func TestFailedReadOnlySubtransactionContinuesOnAnotherNode(t *testing.T) {
+	for name, script := range map[string]string{"no lock": "SELECT", "advisory lock": "SELECT pg_advisory_xact_lock(1)"} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0", script, "SAVEPOINT nested")
+				time.Sleep(time.Second) // its clock round is verified
+				reader.requireSQLState("22012", "SELECT 1 / total FROM counters")
+				s.openSession("UPDATE counters SET total = 1")
+				s.nodes[0].Leave()
+				WaitUntil(t, "the node has left", s.nodes[0].Process.IsDead)
+				reader.requireSQLState("25P02", "SELECT total FROM counters")
+				reader.requireRows("ROLLBACK TO nested")
+				if name == "advisory lock" {
+					reader.requireSQLState("40001", "SELECT total FROM counters")
+					return
+				}
+				require.Equal(t, "[0][0][0]", reader.requireRows("SELECT total FROM counters"))
+				reader.requireRows("COMMIT")
+			})
+		})
+	}
+}

@@ -215,7 +215,11 @@ func (w *worker) runAttempt() (*protocol.Reply, error) {
 	switch {
 	case stepErr != nil:
 		w.output.discardFailedRows()
-		return w.setError(w.buildReply(protocol.Reply_OPEN), stepErr), nil
+		reply := w.setError(w.buildReply(protocol.Reply_OPEN), stepErr)
+		if reply.State == protocol.Reply_OPEN {
+			reply.Snapshot = w.getResumableSnapshot()
+		}
+		return reply, nil
 	case w.request.IsLast:
 		return w.buildReply(protocol.Reply_COMMITTED), nil
 	}
