@@ -16,7 +16,8 @@ It costs two HEAD requests a second. While the controllers are cut off from each
 It was up to 4 s while the standby looked at its challenge only at the end of those 2 s. The timeout itself stays: the active controller looks only every 0.5 s, and needs
 two storage requests and a round of heartbeats to answer.
 
-Open: that exceeds the 0.8 s of a standby that is not cut off. A shorter timeout would let every slow storage request during the cut cause a takeover. The
-nodes know sooner that the controller is silent, but no message tells the standby, and adding one needs a new protocol version, which rules out a rolling upgrade.
+A standby in that state therefore also asks the nodes every 0.1 s how long the controller has been silent, first the sentinels and then all. If most report
+0.75 s, the controller could not delete a challenge, and the standby takes over. Nodes that it cannot reach count against that, so a standby that is also cut off
+from half of the nodes still needs 2.5 s, as does one in the first 2 s of a cut or a term. It costs a field in a message, and up to 80 requests a second during a cut.
 
-Tests: `TestKnownBugStandbyBehindCutTakesOverLate`, `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.
+Tests: `TestStandbyBehindCutTakesOverOnceNodesLoseController`, `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.

@@ -323,6 +323,8 @@ type Heartbeat struct {
 	UnreachableNodes []uint64 `protobuf:"varint,17,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// A slot that the node started about one HeartbeatInterval ago or earlier. It advances while the log stalls.
 	ProofSlot uint64 `protobuf:"varint,18,opt,name=proof_slot,json=proofSlot,proto3" json:"proof_slot,omitempty"`
+	// One past the highest slot whose PUT the node has seen succeed, or 0.
+	AnsweredSlotEnd uint64 `protobuf:"varint,23,opt,name=answered_slot_end,json=answeredSlotEnd,proto3" json:"answered_slot_end,omitempty"`
 	// How late the process last woke from a timer. It shows a lack of CPU time, in the process or on its machine.
 	TimerDelayNanos int64    `protobuf:"varint,19,opt,name=timer_delay_nanos,json=timerDelayNanos,proto3" json:"timer_delay_nanos,omitempty"`
 	Usage           *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -487,6 +489,13 @@ func (x *Heartbeat) GetUnreachableNodes() []uint64 {
 func (x *Heartbeat) GetProofSlot() uint64 {
 	if x != nil {
 		return x.ProofSlot
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAnsweredSlotEnd() uint64 {
+	if x != nil {
+		return x.AnsweredSlotEnd
 	}
 	return 0
 }
@@ -1821,9 +1830,11 @@ type WatchResponse struct {
 	// Consecutive versions after the requested one.
 	Deltas []*Delta `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// The whole state, if the controller does not have those deltas.
-	State         *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Only from a compute node: the time since a controller last answered it.
+	ControllerSilenceNanos int64 `protobuf:"varint,4,opt,name=controller_silence_nanos,json=controllerSilenceNanos,proto3" json:"controller_silence_nanos,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -1868,6 +1879,13 @@ func (x *WatchResponse) GetState() *State {
 		return x.State
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetControllerSilenceNanos() int64 {
+	if x != nil {
+		return x.ControllerSilenceNanos
+	}
+	return 0
 }
 
 // Proxy to controller, every ProxyHeartbeatInterval.
@@ -2165,7 +2183,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xc7\a\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xf3\a\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2192,6 +2210,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x11 \x03(\x04R\x10unreachableNodes\x12\x1d\n" +
 	"\n" +
 	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
+	"\x11answered_slot_end\x18\x17 \x01(\x04R\x0fansweredSlotEnd\x12*\n" +
 	"\x11timer_delay_nanos\x18\x13 \x01(\x03R\x0ftimerDelayNanos\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12\x1b\n" +
@@ -2295,10 +2314,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rNOT_COMMITTED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"o\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa9\x01\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
-	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05stateJ\x04\b\x02\x10\x03\"\x92\x02\n" +
+	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x128\n" +
+	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\x92\x02\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +

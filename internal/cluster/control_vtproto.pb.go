@@ -102,6 +102,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.EngineStallNanos = m.EngineStallNanos
 	r.RoundTripNanos = m.RoundTripNanos
 	r.ProofSlot = m.ProofSlot
+	r.AnsweredSlotEnd = m.AnsweredSlotEnd
 	r.TimerDelayNanos = m.TimerDelayNanos
 	r.Usage = m.Usage.CloneVT()
 	r.HasProxy = m.HasProxy
@@ -706,6 +707,7 @@ func (m *WatchResponse) CloneVT() *WatchResponse {
 	}
 	r := new(WatchResponse)
 	r.State = m.State.CloneVT()
+	r.ControllerSilenceNanos = m.ControllerSilenceNanos
 	if rhs := m.Deltas; rhs != nil {
 		tmpContainer := make([]*Delta, len(rhs))
 		for k, v := range rhs {
@@ -960,6 +962,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.AnsweredSlotEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredSlotEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasProxy {
 		i--
@@ -2483,6 +2492,11 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ControllerSilenceNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControllerSilenceNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.State != nil {
 		size, err := m.State.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2805,6 +2819,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.HasProxy {
 		n += 3
+	}
+	if m.AnsweredSlotEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnsweredSlotEnd))
 	}
 	if len(m.Transactions) > 0 {
 		for _, e := range m.Transactions {
@@ -3318,6 +3335,9 @@ func (m *WatchResponse) SizeVT() (n int) {
 	if m.State != nil {
 		l = m.State.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ControllerSilenceNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControllerSilenceNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4305,6 +4325,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasProxy = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredSlotEnd", wireType)
+			}
+			m.AnsweredSlotEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredSlotEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
@@ -7403,6 +7442,25 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerSilenceNanos", wireType)
+			}
+			m.ControllerSilenceNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControllerSilenceNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8807,6 +8865,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasProxy = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredSlotEnd", wireType)
+			}
+			m.AnsweredSlotEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnsweredSlotEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
@@ -11891,6 +11968,25 @@ func (m *WatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerSilenceNanos", wireType)
+			}
+			m.ControllerSilenceNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControllerSilenceNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,8 +31,9 @@ func (c *Client) fetchStateFrom(ctx context.Context, node *Node) error {
 
 // ServeState is the handler of MethodGetState.
 func (c *Client) ServeState(_ context.Context, request *WatchRequest) (*WatchResponse, error) {
+	response := &WatchResponse{ControllerSilenceNanos: int64(c.GetControllerSilence())}
 	if view := c.GetView(); view.Version > request.Version {
-		return &WatchResponse{State: view.State}, nil
+		response.State = view.State
 	}
-	return &WatchResponse{}, nil
+	return response, nil
 }

@@ -141,6 +141,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.UnreachableNodes = *n.evidence.unreachable.Load()
 	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()
 	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
+	heartbeat.AnsweredSlotEnd = log.GetAnsweredSlotEnd()
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
 	heartbeat.HasProxy = n.sessions.HasProxy()
 	heartbeat.IsReady = n.isReady.Load()

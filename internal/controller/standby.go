@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,7 +80,7 @@ func (s *standby) waitForTakeover(ctx context.Context) (term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { s.client.Run(ctx) })
-	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForSilence, s.waitForIsolation}
+	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForSilence, s.waitForSilenceAtNodes, s.waitForIsolation}
 	terms := make(chan uint64, len(waits))
 	for _, wait := range waits {
 		background.Go(func() { terms <- wait(ctx) })
@@ -147,6 +149,34 @@ func (s *standby) challengeController(ctx context.Context, timeout time.Duration
 	return isDeleted
 }
 
+// waitForSilenceAtNodes returns a term whose controller answers neither this standby nor most nodes. Such a controller would not
+// delete a challenge, so a standby that has long been cut off from it need not wait for its longer timeout.
+func (s *standby) waitForSilenceAtNodes(ctx context.Context) (term uint64) {
+	watchedSince := time.Now()
+	for ctxtime.Sleep(ctx, cluster.HeartbeatInterval) {
+		view := s.client.GetView()
+		if view.Term != term {
+			term, watchedSince = view.Term, time.Now()
+		}
+		// The nodes get as long to find the controller of a new term as it gets to delete a challenge.
+		timeout := s.getResponseTimeout()
+		if timeout < minContestedTimeout || min(s.client.GetControllerSilence(), time.Since(watchedSince)) < timeout {
+			continue
+		}
+		hasLostController := func(ctx context.Context, node *cluster.Node) bool {
+			response := &cluster.WatchResponse{}
+			err := s.pool.Call(ctx, node.GetPeer(), cluster.MethodGetState, &cluster.WatchRequest{Version: math.MaxUint64}, response)
+			return err == nil && time.Duration(response.ControllerSilenceNanos) >= challengeDelay+minResponseTimeout
+		}
+		liveNodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(node *cluster.Node) bool { return !node.IsLive() })
+		if holdsForMostNodes(ctx, view.ListSentinels(), hasLostController) && holdsForMostNodes(ctx, liveNodes, hasLostController) &&
+			s.client.GetView().Term == term {
+			break
+		}
+	}
+	return term
+}
+
 // waitForIsolation sends heartbeats, and returns a term whose controller is isolated, while this standby reaches most nodes.
 func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
 	for {
@@ -164,20 +194,26 @@ func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
 }
 
 func (s *standby) reachesMostNodes(ctx context.Context) bool {
+	return holdsForMostNodes(ctx, s.client.GetView().ListSentinels(), func(ctx context.Context, node *cluster.Node) bool {
+		return s.pool.Ping(ctx, node.GetPeer()) == nil
+	})
+}
+
+// holdsForMostNodes runs test for all nodes in parallel, within sentinelPingTimeout.
+func holdsForMostNodes(ctx context.Context, nodes []*cluster.Node, test func(context.Context, *cluster.Node) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, sentinelPingTimeout)
 	defer cancel()
-	var pings sync.WaitGroup
-	var answerCount atomic.Int64
-	sentinels := s.client.GetView().ListSentinels()
-	for _, node := range sentinels {
-		pings.Go(func() {
-			if s.pool.Ping(ctx, node.GetPeer()) == nil {
-				answerCount.Add(1)
+	var tests sync.WaitGroup
+	var passedCount atomic.Int64
+	for _, node := range nodes {
+		tests.Go(func() {
+			if test(ctx, node) {
+				passedCount.Add(1)
 			}
 		})
 	}
-	pings.Wait()
-	return 2*int(answerCount.Load()) > len(sentinels)
+	tests.Wait()
+	return 2*int(passedCount.Load()) > len(nodes)
 }
 
 // runChallengeResponses looks for a challenge every termCheckInterval, and more often while a standby's heartbeat is late.

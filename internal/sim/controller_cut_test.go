@@ -263,16 +263,14 @@ func TestStandbyBehindCutNoticesDeathWithinOneTimeout(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/bug-k14-controllers-depose-each-other.md.
-func TestKnownBugStandbyBehindCutTakesOverLate(t *testing.T) {
+func TestStandbyBehindCutTakesOverOnceNodesLoseController(t *testing.T) {
 	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
 		s.setFirewall([]*Process{s.getActiveController()}, []*Process{s.getStandby()}, true)
 		time.Sleep(5 * time.Second)
 		term, start := s.getView().Term, time.Now()
 		s.getActiveController().Kill(true)
 		WaitUntil(t, "the standby is active", func() bool { return s.getView().Term > term })
-		require.Greater(t, time.Since(start), 1200*time.Millisecond, "0.8 s without the cut")
-		require.Less(t, time.Since(start), 4*time.Second)
+		require.Less(t, time.Since(start), 1300*time.Millisecond, "0.8 s of silence, and the election")
 	})
 }
 

@@ -259,3 +259,16 @@ func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
 		require.Empty(t, status.HeadOutageNodes)
 	})
 }
+
+func TestNodeWithoutResponsesFromStorageIsReplaced(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		node := s.nodes[0]
+		responses := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p == node.Process && request.Phase == memstore.AfterEffect
+		})
+		defer responses.release()
+		startCall(s.begin(node).put(0, 1).commit)
+		s.requireFailover(0, 3*time.Second)
+		require.EqualValues(t, 1, s.getView().Counters.GetSeals())
+	})
+}

@@ -27,10 +27,10 @@ const (
 
 // logEvidence describes the progress of a node's log.
 type logEvidence struct {
-	durableSlot, proofSlot uint64
-	slotRate               float64
-	stall                  time.Duration
-	advancedAt, stalledAt  time.Time
+	durableSlot, proofSlot, answeredSlotEnd uint64
+	slotRate                                float64
+	stall                                   time.Duration
+	advancedAt, stalledAt                   time.Time
 	// probedAt is the start of the last probe, and foundAt the end of the last one that found its slot.
 	probedAt, foundAt time.Time
 	isProbing         bool
@@ -52,7 +52,7 @@ func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *clust
 		l.advancedAt = now
 		l.isStorageFast = false
 	}
-	l.proofSlot = heartbeat.ProofSlot
+	l.proofSlot, l.answeredSlotEnd = heartbeat.ProofSlot, heartbeat.AnsweredSlotEnd
 	l.stall = time.Duration(heartbeat.LogStallNanos)
 	if l.stall >= lateThreshold {
 		l.stalledAt = now
@@ -149,6 +149,9 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 		n.silence.observeProbe(now, probe, result)
 	case !probe.isSilent && n.log.durableSlot == probe.Slots[0]:
 		n.log.isStorageFast = result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold
+		if end := n.log.answeredSlotEnd; end > 0 && end <= probe.Slots[len(probe.Slots)-1] {
+			return // The node's requests may arrive while the responses do not.
+		}
 	default:
 		return
 	}
@@ -228,7 +231,7 @@ func countLogs(now time.Time, nodes []*node) (counts logCounts) {
 }
 
 // diagnoseStall returns why n has lost storage, or "". A seal would not help if storage is slow with the stalled slot,
-// which the seal must replace, or if the node's later slots arrive.
+// which the seal must replace, or if the node's later slots arrive and are answered.
 func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) string {
 	l := &n.log
 	if l.stall < stallTimeout {

@@ -84,6 +84,8 @@ type Log struct {
 	pending      []*pendingSlot
 	startedCount int
 	isRequested  bool // the open slot must be written
+	// answeredSlotEnd follows the highest slot that is known to be stored.
+	answeredSlotEnd uint64
 	// headStartedAt is the start of the running update of the head, or zero.
 	headStartedAt time.Time
 	// recentHeads holds the last updates that have started, each at its SlotCount modulo the length.
@@ -245,6 +247,13 @@ func (l *Log) Notify(barrier Barrier, callback func(error)) {
 // GetDurableSlot returns the index below which every slot is durable.
 func (l *Log) GetDurableSlot() uint64 { return l.durableSlot.Load() }
 
+// GetAnsweredSlotEnd returns one past the highest slot whose PUT has been answered with success, or 0.
+func (l *Log) GetAnsweredSlotEnd() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.answeredSlotEnd
+}
+
 // GetDurableClock returns a timestamp up to which every record is durable.
 func (l *Log) GetDurableClock() hlc.Timestamp { return l.durableClock.Load() }
 
@@ -348,7 +357,7 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, fail func(error)
 		return
 	}
 	l.mu.Lock()
-	slot.isStored = true
+	slot.isStored, l.answeredSlotEnd = true, max(l.answeredSlotEnd, slot.index+1)
 	l.mu.Unlock()
 	wakeup.Send(l.slotStored)
 }
