@@ -81,3 +81,9 @@ func TestKnownBugLaterCascadeRepairsInvalidDefault(t *testing.T) {
 		"CREATE TABLE players (team int DEFAULT 2 REFERENCES teams ON UPDATE SET DEFAULT REFERENCES teams ON UPDATE CASCADE)", "INSERT INTO players VALUES (1)",
 		"WITH u AS (UPDATE teams SET id = id - 1 RETURNING id) SELECT count(*) FROM u")
 }
+
+// See journal/bug-postfix-test-chain-is-syntax-error.md.
+func TestKnownBugPostfixTestChainIsSyntaxError(t *testing.T) {
+	assertKnownDifference(t, "42601", "f", "SELECT 1 IS NULL IS TRUE")
+	assertKnownDifference(t, "42601", "t", "SELECT 1 IN (1, 2) IN (true)")
+}

@@ -219,6 +219,9 @@ func (c *Catalog) ResolveType(path SearchPath, syntax *ast.TypeName) (*types.Typ
 		}
 	}
 	if len(syntax.ArrayBounds) > 0 {
+		if resolved.Domain != 0 && resolved.GetArrayType() == nil {
+			return nil, sqlerr.NewUnsupported("an array of domain %s, whose base type is an array,", name)
+		}
 		if resolved = resolved.GetArrayType(); resolved == nil {
 			return nil, sqlerr.New(sqlerr.UndefinedObject, `type "%s[]" does not exist`, name)
 		}

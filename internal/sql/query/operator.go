@@ -362,16 +362,18 @@ func (c *compiler) evaluateOnceIf(isShared bool, operand *expression, body func(
 }
 
 func (s *scope) bindBetween(syntax *ast.A_Expr, operand *expression) *expression {
-	bounds := mapItems(syntax.Rexpr.GetList().GetItems(), s.bind)
-	newRangeTest := func(lower, upper *expression) *expression {
-		return newJunction(andKind, []*expression{
-			s.applyOperator(">=", operand, lower, syntax.Location), s.applyOperator("<=", operand, upper, syntax.Location),
-		})
+	compare := func(name string, bound *expression) *expression {
+		return s.applyOperator(name, operand, bound, syntax.Location)
 	}
+	bounds := syntax.Rexpr.GetList().GetItems()
+	lower := s.bind(bounds[0])
+	isAbove := compare(">=", lower) // It can infer the type of a parameter that the upper bound uses.
+	upper := s.bind(bounds[1])
+	test := newJunction(andKind, []*expression{isAbove, compare("<=", upper)})
 	if syntax.Kind == ast.A_Expr_Kind_AEXPR_BETWEEN || syntax.Kind == ast.A_Expr_Kind_AEXPR_NOT_BETWEEN {
-		return newRangeTest(bounds[0], bounds[1])
+		return test
 	}
-	return newJunction(orKind, []*expression{newRangeTest(bounds[0], bounds[1]), newRangeTest(bounds[1], bounds[0])})
+	return newJunction(orKind, []*expression{test, newJunction(andKind, []*expression{compare(">=", upper), compare("<=", lower)})})
 }
 
 func (c *compiler) newDistinctTest(left, right *expression, location int32) *expression {

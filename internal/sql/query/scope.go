@@ -344,6 +344,13 @@ func (s *scope) newUndefinedColumn(names []string, location int32) compileFailur
 	if slices.Contains([]string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}, names[last]) {
 		return newUnsupported("system column %s", names[last])
 	}
+	if source, _ := s.findRelation(names[:1]); source == nil && last <= 1 && (names[0] == "old" || names[0] == "new") {
+		for owner := s; owner != nil; owner = owner.parent {
+			if owner.clause == "RETURNING" {
+				return newUnsupported("%s in the RETURNING list of MERGE or within a routine", names[0])
+			}
+		}
+	}
 	err := sqlerr.New(sqlerr.UndefinedColumn, `column "%s" does not exist`, names[last])
 	if last > 0 {
 		err = sqlerr.New(sqlerr.UndefinedTable, `missing FROM-clause entry for table "%s"`, names[last-1])
