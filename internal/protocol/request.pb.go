@@ -1302,10 +1302,12 @@ func (x *Description) GetColumnsHash() uint64 {
 
 // Sequences holds the results of currval and lastval.
 type Sequences struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Values        []int64                `protobuf:"zigzag64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
-	LastId        uint32                 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ids    []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Values []int64                `protobuf:"zigzag64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	LastId uint32                 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// The catalog.Sequence.CreationID of each of ids.
+	CreationIds   []int64 `protobuf:"fixed64,4,rep,packed,name=creation_ids,json=creationIds,proto3" json:"creation_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1359,6 +1361,13 @@ func (x *Sequences) GetLastId() uint32 {
 		return x.LastId
 	}
 	return 0
+}
+
+func (x *Sequences) GetCreationIds() []int64 {
+	if x != nil {
+		return x.CreationIds
+	}
+	return nil
 }
 
 // AdvisoryLock is a session-level advisory lock, as in package advisory.
@@ -2305,11 +2314,12 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\vDescription\x12'\n" +
 	"\x0fparameter_types\x18\x01 \x01(\fR\x0eparameterTypes\x12\x18\n" +
 	"\acolumns\x18\x02 \x01(\fR\acolumns\x12!\n" +
-	"\fcolumns_hash\x18\x03 \x01(\x06R\vcolumnsHash\"N\n" +
+	"\fcolumns_hash\x18\x03 \x01(\x06R\vcolumnsHash\"q\n" +
 	"\tSequences\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x12R\x06values\x12\x17\n" +
-	"\alast_id\x18\x03 \x01(\rR\x06lastId\"m\n" +
+	"\alast_id\x18\x03 \x01(\rR\x06lastId\x12!\n" +
+	"\fcreation_ids\x18\x04 \x03(\x10R\vcreationIds\"m\n" +
 	"\fAdvisoryLock\x12\x14\n" +
 	"\x05tuple\x18\x01 \x01(\fR\x05tuple\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x14\n" +

@@ -66,6 +66,26 @@ func TestRetryRestoresSequenceState(t *testing.T) {
 	}
 }
 
+func TestSessionHasNoValueOfSequenceThatReusesOID(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn, other := p.connect(t), p.connect(t)
+		execute(t, conn, "BEGIN; CREATE SEQUENCE staging START 50; SELECT nextval('staging')")
+		oid := queryInteger(t, conn, "SELECT 'staging'::regclass::oid::int8")
+		execute(t, conn, "ROLLBACK")
+		execute(t, other, "CREATE SEQUENCE orders")
+		require.Equal(t, oid, queryInteger(t, conn, "SELECT 'orders'::regclass::oid::int8"))
+		requireFailure(t, "55000", conn, "SELECT currval('orders')")
+		requireFailure(t, "55000", conn, "SELECT lastval()")
+		execute(t, conn, "SELECT setval('orders', 5)")
+		requireFailure(t, "55000", conn, "SELECT lastval()")
+		execute(t, conn, "SELECT nextval('orders')")
+		execute(t, other, "ALTER SEQUENCE orders RESTART")
+		assert.EqualValues(t, 12, queryInteger(t, conn, "SELECT currval('orders') + lastval()"), "a restart keeps both")
+		execute(t, other, "DROP SEQUENCE orders")
+		requireFailure(t, "55000", conn, "SELECT lastval()")
+	})
+}
+
 func TestStatementAfterFailedSpeculationHasNoEffect(t *testing.T) {
 	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
 		conn, other := p.connect(t), p.connect(t)

@@ -32,6 +32,8 @@ type (
 	Settings = query.Settings
 	// SequenceState holds the results of currval and lastval.
 	SequenceState = query.SequenceState
+	// SequenceValue is an entry of SequenceState.
+	SequenceValue = query.SequenceValue
 	// Request holds the inputs and outputs of one execution. See GetEnvironment for its parameters.
 	Request = query.Request
 	// Argument is an argument of an EXECUTE statement.

@@ -68,11 +68,11 @@ func loadSequences(state *sql.SequenceState, saved *protocol.Sequences) {
 	clear(state.Values)
 	state.Last = saved.GetLastId()
 	state.IsChanged = false
-	for index := range min(len(saved.GetIds()), len(saved.GetValues())) {
+	for index := range min(len(saved.GetIds()), len(saved.GetValues()), len(saved.GetCreationIds())) {
 		if state.Values == nil {
-			state.Values = map[types.OID]int64{}
+			state.Values = map[types.OID]sql.SequenceValue{}
 		}
-		state.Values[saved.Ids[index]] = saved.Values[index]
+		state.Values[saved.Ids[index]] = sql.SequenceValue{Value: saved.Values[index], CreationID: saved.CreationIds[index]}
 	}
 }
 
@@ -83,7 +83,8 @@ func saveSequences(state *sql.SequenceState) *protocol.Sequences {
 	saved := &protocol.Sequences{LastId: state.Last}
 	for id, value := range state.Values {
 		saved.Ids = append(saved.Ids, id)
-		saved.Values = append(saved.Values, value)
+		saved.Values = append(saved.Values, value.Value)
+		saved.CreationIds = append(saved.CreationIds, value.CreationID)
 	}
 	return saved
 }

@@ -126,6 +126,8 @@ type Sequence struct {
 	Cycles                                    bool `json:",omitempty"`
 	// CounterID is the random key of the counter. A restart takes a new one, which makes it transactional.
 	CounterID int64
+	// CreationID is random, or 0 in a sequence of an earlier version. It tells the sequence from a rolled-back one with the same OID.
+	CreationID int64 `json:",omitempty"`
 	// Initial is the state of the counter before its row exists.
 	Initial SequenceState
 	// OwnerTable and OwnerColumn name the column with which the sequence is dropped, if any.

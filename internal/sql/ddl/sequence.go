@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
@@ -48,7 +49,7 @@ func (e *editor) createColumnSequence(column *catalog.Column, nodes []*ast.Node)
 }
 
 func (c *change) storeNewSequence(sequence *catalog.Sequence, options map[string]*ast.DefElem) error {
-	sequence.Increment, sequence.Cache = 1, 1
+	sequence.Increment, sequence.Cache, sequence.CreationID = 1, 1, rand.Int64()
 	// An option without an argument selects the default.
 	for _, name := range []string{"minvalue", "maxvalue", "start", "restart"} {
 		if options[name] == nil {

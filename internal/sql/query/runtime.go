@@ -233,36 +233,56 @@ func (r *Runtime) AdvanceIdentity(sequence types.OID) (int64, error) {
 	if err := r.checkReadOnly("nextval()"); err != nil {
 		return 0, err
 	}
-	previous, isCalled := r.session.Sequences.Values[sequence]
-	value, err := r.engine.sequences.Advance(r, sequence, catalog.SequenceState{Value: previous, IsCalled: isCalled}, &r.sequenceUsage)
+	previous, isCalled, err := r.findSequenceValue(sequence)
+	if err != nil {
+		return 0, err
+	}
+	value, err := r.engine.sequences.Advance(r, sequence, catalog.SequenceState{Value: previous.Value, IsCalled: isCalled}, &r.sequenceUsage)
 	if err == nil {
-		r.session.Sequences.setValue(sequence, value)
+		r.session.Sequences.setValue(sequence, SequenceValue{value, previous.CreationID})
 		r.session.Sequences.Last = sequence
 	}
 	return value, err
 }
 
-func (s *SequenceState) setValue(sequence types.OID, value int64) {
+// findSequenceValue returns the currval of the sequence that has oid now. Without one, the result has only its CreationID.
+func (r *Runtime) findSequenceValue(oid types.OID) (_ SequenceValue, found bool, _ error) {
+	version, err := r.LoadCatalog()
+	if err != nil {
+		return SequenceValue{}, false, err
+	}
+	sequence, exists := version.GetObject(oid).(*catalog.Sequence)
+	if !exists {
+		return SequenceValue{}, false, nil
+	}
+	if value, found := r.session.Sequences.Values[oid]; found && value.CreationID == sequence.CreationID {
+		return value, true, nil
+	}
+	return SequenceValue{CreationID: sequence.CreationID}, false, nil
+}
+
+func (s *SequenceState) setValue(sequence types.OID, value SequenceValue) {
 	if s.Values == nil {
-		s.Values = map[types.OID]int64{}
+		s.Values = map[types.OID]SequenceValue{}
+	}
+	if s.Last == sequence && s.Values[sequence].CreationID != value.CreationID {
+		s.Last = 0
 	}
 	s.Values[sequence], s.IsChanged = value, true
 }
 
 // GetSequenceValue implements builtin.Session.
 func (r *Runtime) GetSequenceValue(sequence types.OID) (int64, error) {
-	state := &r.session.Sequences
-	if sequence == 0 && state.Last == 0 {
+	oid := cmp.Or(sequence, r.session.Sequences.Last)
+	value, found, err := r.findSequenceValue(oid)
+	if err == nil && !found && sequence == 0 {
+		if oid != 0 {
+			r.UseWholeCatalog() // The absence of the sequence must be validated.
+		}
 		return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 	}
-	if sequence == 0 {
-		sequence = state.Last
-	}
-	if err := r.checkSequence(sequence, catalog.Usage|catalog.Select); err != nil {
-		return 0, err
-	}
-	if value, found := state.Values[sequence]; found {
-		return value, nil
+	if err = cmp.Or(err, r.checkSequence(oid, catalog.Usage|catalog.Select)); err != nil || found {
+		return value.Value, err
 	}
 	return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
 		`currval of sequence "%s" is not yet defined in this session`, r.LookupObjectName(types.RegClass, sequence))
@@ -275,8 +295,12 @@ func (r *Runtime) SetSequenceValue(sequence types.OID, value int64, isCalled boo
 	}
 	r.declareRunningWriters()
 	err := table.SetSequenceValue(r, r.engine.sequences, sequence, value, isCalled)
-	if err == nil && isCalled {
-		r.session.Sequences.setValue(sequence, value)
+	if err != nil || !isCalled {
+		return err
+	}
+	previous, _, err := r.findSequenceValue(sequence)
+	if err == nil {
+		r.session.Sequences.setValue(sequence, SequenceValue{value, previous.CreationID})
 	}
 	return err
 }

@@ -33,10 +33,13 @@ type Portals interface {
 	ReadsRelation(oid types.OID) bool
 }
 
+// SequenceValue is a value of the sequence that has CreationID.
+type SequenceValue struct{ Value, CreationID int64 }
+
 // SequenceState holds the results of currval and lastval. The zero value is ready.
 type SequenceState struct {
 	// Values maps each sequence that the session has used to its currval.
-	Values map[types.OID]int64
+	Values map[types.OID]SequenceValue
 	// Last is the sequence of lastval, or 0.
 	Last types.OID
 	// IsChanged is set by the engine whenever it modifies the state.
