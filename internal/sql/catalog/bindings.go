@@ -53,7 +53,7 @@ type Bindings struct {
 	GroupingKeys []*Index
 	// GroupedProjections lists the projections of the tables of GroupingKeys.
 	GroupedProjections []*ast.RangeSubselect
-	// WholeRowProjections lists the projections of tables that are used as whole rows.
+	// WholeRowProjections lists the projections of tables and views that are used as whole rows.
 	WholeRowProjections []*ast.RangeSubselect
 	// CitextOperators has an entry for each pair of values that the operator at a location compares, and for the argument of
 	// min and max. It is true if the extension citext defines that overload.

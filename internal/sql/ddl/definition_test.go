@@ -271,6 +271,41 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 	}
 }
 
+// testPrintedWholeRowsOfView creates views in target that use the whole row of a view, which has gained a column since.
+func testPrintedWholeRowsOfView(t *testing.T, target runner) {
+	setup := []string{"CREATE TABLE orders AS SELECT 1 AS id", "CREATE VIEW tickets AS SELECT id FROM orders"}
+	changes := []string{"CREATE OR REPLACE VIEW tickets AS SELECT id, 50 AS price FROM orders", "SELECT set_config('search_path', '', false)"}
+	queries := []string{
+		"SELECT *, to_jsonb(t) FROM tickets t", "SELECT t.*, tickets::text FROM tickets t, tickets", "SELECT to_jsonb(t), number FROM tickets t(number)",
+		"SELECT *, (SELECT jsonb_agg(t) FROM tickets t WHERE t.id = orders.id) FROM orders", "SELECT *, to_jsonb(t.*) FROM tickets t JOIN orders USING (id)",
+		"SELECT jsonb_agg(a), jsonb_agg(b) AS other FROM tickets a NATURAL JOIN tickets b", "SELECT *, row_to_json(t) FROM orders LEFT JOIN tickets t(number) ON number > id",
+		"SELECT (t).*, 5 AS number FROM tickets t",
+	}
+	source := newTestSession(t, setup...)
+	for index, query := range queries {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS %s", index, query))
+	}
+	source.mustRun(t, changes...)
+	definitions := source.mustRun(t, "SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views WHERE viewname LIKE 'view%'")
+	for _, statement := range slices.Concat(setup, changes, definitions) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	assert.NotContains(t, definitions[0], catalog.ProjectionAlias, "to PostgreSQL, the row of a projection lacks the later columns")
+	for index, query := range queries {
+		statement := fmt.Sprintf("TABLE public.view%d", index)
+		assert.Equal(t, source.mustRun(t, statement), target.run(statement, ""), query)
+	}
+}
+
+func TestPrintedWholeRowsOfView(t *testing.T) {
+	testPrintedWholeRowsOfView(t, newTestSession(t))
+}
+
+func TestPrintedWholeRowsOfViewOnPostgres(t *testing.T) {
+	testPrintedWholeRowsOfView(t, connectPostgres(t))
+}
+
 // testPrintedCitextJoins creates views in target, with an empty search path, that merge columns of the type citext.
 func testPrintedCitextJoins(t *testing.T, target runner) {
 	setup := []string{

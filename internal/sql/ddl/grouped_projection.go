@@ -15,7 +15,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// replaceGroupedProjections replaces each projection in item, which is in the FROM clause of query, by its table with column
+// replaceGroupedProjections replaces each projection in item, which is in the FROM clause of query, by its relation with column
 // aliases, if the query groups by its primary key or uses its whole row. To PostgreSQL a projection is a subquery, whose key
 // determines no other column, and whose row lacks the later ones.
 // If it changes item, it returns the names of all its columns, and those among them that it has added.
@@ -38,9 +38,13 @@ func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings
 		return nil, nil
 	}
 	relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())
-	for _, column := range bindings.Relations[relation].(*catalog.Table).GetVisibleColumns() {
+	rowType := catalog.GetDefinedType(bindings.Relations[relation])
+	if rowType == nil {
+		return nil, nil
+	}
+	for position, column := range rowType.Fields {
 		// The location keeps NATURAL JOIN from matching the later columns of two tables.
-		name := fmt.Sprintf("unused_%d_%d", relation.Location, column.ID)
+		name := fmt.Sprintf("unused_%d_%d", relation.Location, position+1)
 		switch targets, index := findProjectedColumn(projection, column.Name); {
 		case index >= len(projection.Alias.Colnames):
 			name = cmp.Or(targets[index].GetResTarget().Name, column.Name)

@@ -151,8 +151,9 @@ func (s *scope) bindDerivedTable(syntax *ast.RangeSubselect, isNullable bool) *r
 	if name := catalog.GetProjectedRelation(statement); name != nil && s.stored != nil {
 		result := s.bindNamedRelation(name, isNullable)
 		if source := result.node.table; source != nil {
-			source.projection, result.projection = syntax, syntax
+			source.projection = syntax
 		}
+		result.projection = syntax
 		var projected []column
 		// The query uses only those columns of a projection that it names, so these are not recorded.
 		s.withStoredNames(s.stored, func() { projected = s.newLevel().withRelations(result).bindTargets(statement.TargetList) })

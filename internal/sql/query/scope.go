@@ -32,7 +32,7 @@ type relation struct {
 	rowType *types.Type
 	// rowColumns, if not nil, replaces columns in a whole-row reference.
 	rowColumns []column
-	// projection is the syntax of a projection of a table.
+	// projection is the syntax of a projection of a table or a view.
 	projection *ast.RangeSubselect
 	// isScalar makes a whole-row reference the only column, as for a function of a scalar type.
 	isScalar bool
