@@ -26,13 +26,15 @@ func (c *compiler) withDomainCheck(e *expression, target *types.Type) *expressio
 func (c *compiler) newDomainCheck(e *expression, target *types.Type, check func(builtin.Session, *types.Type, types.Value) error) *expression {
 	evaluate := e.evaluate
 	c.callsVolatileRoutine = c.callsVolatileRoutine || c.namespace.catalog.TypeHasVolatileAccess(target)
-	return c.addVolatility(newExpression(callKind, "domain "+strconv.Itoa(int(target.GetDeclaredOID())), target, func(f *frame) (types.Value, error) {
+	checked := newExpression(callKind, "domain "+strconv.Itoa(int(target.GetDeclaredOID())), target, func(f *frame) (types.Value, error) {
 		value, err := evaluate(f)
 		if err != nil {
 			return types.Null, err
 		}
 		return callLimits{}.runCall(f, value.GetSize(), func() (types.Value, error) { return value, check(f.runtime, target, value) })
-	}, e), builtin.Stable)
+	}, e)
+	checked.volatility = max(checked.volatility, builtin.Stable) // ALTER DOMAIN can change the outcome, but not the value.
+	return checked
 }
 
 // mayBeInferred reports whether e is a client's parameter, which can take a domain from its context without a check.

@@ -43,6 +43,9 @@ type expression struct {
 	// inputs holds the slots that evaluate reads.
 	inputs     slotSet
 	volatility builtin.Volatility
+	// declaredVolatility comes only from functions, casts and subqueries. It decides whether an index or a generated column may
+	// store the value. volatility is weaker where a part must not be folded, such as the check of a domain.
+	declaredVolatility builtin.Volatility
 	// nodeCount counts a shared subexpression once per use.
 	nodeCount int
 	// isCostly is set if evaluate runs a subquery or a stored routine.
@@ -90,7 +93,7 @@ func newExpression(kind expressionKind, name string, valueType *types.Type, eval
 		inputs: getInputs(arguments...), nodeCount: 1,
 	}
 	for _, argument := range arguments {
-		e.volatility = max(e.volatility, argument.volatility)
+		e.volatility, e.declaredVolatility = max(e.volatility, argument.volatility), max(e.declaredVolatility, argument.declaredVolatility)
 		e.nodeCount += argument.nodeCount
 		e.isCostly = e.isCostly || argument.isCostly
 		e.hasVolatileSubquery = e.hasVolatileSubquery || argument.hasVolatileSubquery
@@ -155,7 +158,7 @@ func (c *compiler) addVolatility(e *expression, volatility builtin.Volatility) *
 	if volatility == builtin.Volatile {
 		c.volatileCount++
 	}
-	e.volatility = max(e.volatility, volatility)
+	e.volatility, e.declaredVolatility = max(e.volatility, volatility), max(e.declaredVolatility, volatility)
 	return e
 }
 

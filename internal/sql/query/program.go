@@ -274,7 +274,7 @@ func (p *Program) runFrame(f *frame, sink plpgsql.RowSink) (rowCount int64, err 
 func (p *Program) GetType() *types.Type { return p.value.valueType }
 
 // GetVolatility implements table.Expression.
-func (p *Program) GetVolatility() builtin.Volatility { return p.value.volatility }
+func (p *Program) GetVolatility() builtin.Volatility { return p.value.declaredVolatility }
 
 // Evaluate implements plpgsql.Expression. host is a *Runtime.
 func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.Value, error) {

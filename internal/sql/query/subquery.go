@@ -93,6 +93,7 @@ func (c *compiler) addSubplan(q *query, needed slotSet, demand demand, consume s
 func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluator) *expression {
 	e := newExpression(subqueryKind, "", valueType, evaluate)
 	e.index, e.inputs, e.isCostly, e.volatility = c.allocateSlots(1), q.level.outerInputs, true, builtin.Stable
+	e.declaredVolatility = builtin.Stable
 	if e.outerColumns = q.level.outerColumns; q.identity != nil {
 		e.index = *q.identity
 	}
@@ -100,7 +101,7 @@ func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluat
 		return c.cacheValue(e)
 	}
 	if q.isVolatile {
-		e.volatility = builtin.Volatile
+		e.volatility, e.declaredVolatility = builtin.Volatile, builtin.Volatile
 	}
 	return e
 }
