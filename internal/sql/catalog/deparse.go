@@ -15,7 +15,37 @@ import (
 // DeparseStatement returns SQL text that parses to statement again. It verifies that, because a
 // missing pair of parentheses would silently change a stored expression.
 func DeparseStatement(statement *ast.Node) (string, error) {
-	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: statement}}})
+	text, err := deparseAndVerify(statement, statement)
+	if err == nil {
+		return text, nil
+	}
+	parenthesized := proto.CloneOf(statement)
+	parenthesizeLeftOperands(parenthesized)
+	return deparseAndVerify(parenthesized, statement)
+}
+
+// parenthesizeLeftOperands makes the deparser enclose each left operand within message that is an operation or a subquery. It omits
+// the parentheses of (a IN (1)) IN (true), which the parser needs.
+func parenthesizeLeftOperands(message proto.Message) {
+	_ = VisitChildren(message, func(child proto.Message) error {
+		parenthesizeLeftOperands(child)
+		return nil
+	})
+	var operand *ast.Node
+	switch message := message.(type) {
+	case *ast.A_Expr:
+		operand = message.Lexpr
+	case *ast.SubLink:
+		operand = message.Testexpr
+	}
+	if operand.GetAExpr() != nil || operand.GetSubLink() != nil {
+		operand.Node = &ast.Node_AIndirection{AIndirection: &ast.A_Indirection{Arg: &ast.Node{Node: operand.Node}}}
+	}
+}
+
+// deparseAndVerify returns the text of printed, which must parse to statement.
+func deparseAndVerify(printed, statement *ast.Node) (string, error) {
+	text, err := oliphant.Deparse(&ast.ParseResult{Stmts: []*ast.RawStmt{{Stmt: printed}}})
 	if err != nil {
 		return "", sqlerr.NewUnsupported("storing this expression").WithDetail("%v", err)
 	}
