@@ -11,3 +11,6 @@ Found by an independent tester (a model).
 **Cost.** None.
 
 **Test.** `TestSystemTablesOrderAndFilterADump`.
+
+**A limit of `pg_restore`.** An independent tester (a model) lost a column default that calls a routine whose standard body groups by a primary key. It happens
+with `pg_restore --jobs`, which runs the default in its first pass, and also between two PostgreSQL 18 databases. `psql` restores both dumps whole.
