@@ -106,3 +106,31 @@ func TestKnownBugRestoreRefusesClusterWithFunction(t *testing.T) {
 		require.ErrorContains(t, err, `it has the function "get_one"`)
 	})
 }
+
+func TestRestoreOmitsUnfinishedIndex(t *testing.T) {
+	var objects map[string][]byte
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession("CREATE TABLE seats AS SELECT 7 AS id", "CREATE INDEX CONCURRENTLY finished ON seats (id)", "BEGIN", "INSERT INTO seats VALUES (8)")
+		s.openSession().startScript("CREATE UNIQUE INDEX CONCURRENTLY unfinished ON seats (id)")
+		time.Sleep(time.Second)
+		require.Equal(t, "[f]", s.openSession("INSERT INTO seats VALUES (9)").requireRows("SELECT indisvalid FROM pg_index WHERE indexrelid = 'unfinished'::regclass"))
+		store := memstore.New(StoreOptions)
+		_, err := newBackupClient(s.Cluster, store).Create(t.Context())
+		require.NoError(t, err)
+		objects = readObjects(t, store)
+		writer.requireRows("COMMIT")
+	})
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		const listIndexes = "SELECT indexrelid::regclass, indisvalid FROM pg_index WHERE indrelid = 'seats'::regclass ORDER BY indexrelid"
+		_, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		client := startSQLClient(t, c)
+		require.Equal(t, "finished|t\n", queryText(client, listIndexes))
+
+		client.mustRunScript("CREATE UNIQUE INDEX IF NOT EXISTS unfinished ON seats (id)")
+		_, err = restorer.Restore(t.Context())
+		require.ErrorContains(t, err, "is complete")
+		require.Equal(t, "finished|t\nunfinished|t\n", queryText(client, listIndexes))
+		require.Equal(t, "7\n9\n", queryText(client, "SELECT id FROM seats WHERE id > 0 ORDER BY 1"))
+	})
+}

@@ -52,3 +52,9 @@ func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, na
 	defer sqlerr.RecoverPanic(&err)
 	return e.queries.DropTemporarySchema(ctx, database, name)
 }
+
+// DropUnfinishedIndex drops the index with oid, if CREATE INDEX CONCURRENTLY has not finished it.
+func (e *Engine) DropUnfinishedIndex(ctx context.Context, database, oid types.OID) (err error) {
+	defer sqlerr.RecoverPanic(&err)
+	return e.queries.DropUnfinishedIndex(ctx, database, oid)
+}

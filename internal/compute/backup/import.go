@@ -92,8 +92,8 @@ func (s *server) checkSessions(ctx context.Context, merge *catalogMerge) error {
 	return nil
 }
 
-// dropTemporarySchemas removes the restored schemas that belonged to sessions of the original cluster.
-func (s *server) dropTemporarySchemas(ctx context.Context, request *Request) error {
+// dropSessionObjects removes the temporary schemas of the original cluster's sessions, and the indexes that they had not finished.
+func (s *server) dropSessionObjects(ctx context.Context, request *Request) error {
 	source, err := catalog.Decode(convertCatalog(request.Catalog), nil)
 	if err != nil {
 		return err
@@ -104,6 +104,15 @@ func (s *server) dropTemporarySchemas(ctx context.Context, request *Request) err
 		}
 		err := s.engine.DropTemporarySchema(ctx, source.GetContainingDatabase(schema), schema.Name)
 		if err != nil && sqlerr.GetCode(err) != sqlerr.DependentObjectsStillExist { // the end of its session would also leave it
+			return err
+		}
+	}
+	for _, index := range catalog.List[*catalog.Index](source) {
+		if !index.IsBuilding {
+			continue
+		}
+		err := s.engine.DropUnfinishedIndex(ctx, source.GetContainingDatabase(index.Table), index.OID)
+		if err != nil && sqlerr.GetCode(err) != sqlerr.DependentObjectsStillExist {
 			return err
 		}
 	}
@@ -135,7 +144,7 @@ func (s *server) beginImport(ctx context.Context, request *Request) (*Response, 
 		return replaceCatalog(ctx, transaction, objects, running)
 	})
 	if errors.Is(err, errAlreadyRestored) { // finishImport may have been interrupted after its commit
-		err = cmp.Or(s.dropTemporarySchemas(ctx, request), err)
+		err = cmp.Or(s.dropSessionObjects(ctx, request), err)
 	}
 	return response, err
 }
@@ -194,5 +203,5 @@ func (s *server) finishImport(ctx context.Context, request *Request) (*Response,
 	if err != nil {
 		return nil, err
 	}
-	return response, s.dropTemporarySchemas(ctx, request)
+	return response, s.dropSessionObjects(ctx, request)
 }

@@ -63,6 +63,16 @@ func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.Index
 	return err
 }
 
+// DropUnfinishedIndex drops the index with oid, if CreateIndexConcurrently has published it and not made it valid.
+func DropUnfinishedIndex(host Host, oid types.OID) error {
+	return runChange(host, true, func(c *change) error {
+		if index, isIndex := c.schema.GetObject(oid).(*catalog.Index); isIndex && index.IsBuilding {
+			return c.dropObjects([]catalog.Object{index}, false)
+		}
+		return nil
+	})
+}
+
 // commitStep commits one transaction in which step modifies a copy of the state.
 func (b *indexBuild) commitStep(step func(*buildState, Host) error) error {
 	var next buildState

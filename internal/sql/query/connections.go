@@ -73,6 +73,16 @@ func (r *Runtime) SetTemporarySchema(name string) error {
 
 // DropTemporarySchema drops the temporary schema of a session that has ended.
 func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, name string) error {
+	return e.commitCleanup(ctx, database, func(host ddl.Host) error { return ddl.DropTemporarySchema(host, name) })
+}
+
+// DropUnfinishedIndex drops the index with oid, if CREATE INDEX CONCURRENTLY has not finished it.
+func (e *Engine) DropUnfinishedIndex(ctx context.Context, database, oid types.OID) error {
+	return e.commitCleanup(ctx, database, func(host ddl.Host) error { return ddl.DropUnfinishedIndex(host, oid) })
+}
+
+// commitCleanup runs dropObjects in a transaction of its own, unless database no longer exists.
+func (e *Engine) commitCleanup(ctx context.Context, database types.OID, dropObjects func(ddl.Host) error) error {
 	txn, err := e.db.Begin(ctx, kv.Options{})
 	if err != nil {
 		return err
@@ -80,7 +90,7 @@ func (e *Engine) DropTemporarySchema(ctx context.Context, database types.OID, na
 	defer txn.Rollback()
 	r := e.acquireRuntime(ctx, txn, &Session{DatabaseOID: database})
 	defer e.releaseRuntime(r)
-	switch err := ddl.DropTemporarySchema(r, name); {
+	switch err := dropObjects(r); {
 	case sqlerr.GetCode(err) == sqlerr.InvalidCatalogName:
 		return nil
 	case err != nil:
