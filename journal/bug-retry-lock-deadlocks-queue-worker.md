@@ -15,7 +15,7 @@ failed with conflicts in the claim, against none.
 **Rejected.** Locking the range from the first execution would block the writers of rows that are never fetched.
 
 **Fix.** The reads under an implicit lock are validated too. So the write of an interactive transaction ignores the locks of one that waits for
-its row and has neither written nor locked anything explicitly. That one then has a conflict, which the server retries. If the two waits are on different nodes,
+its row and has neither written, nor locked anything explicitly, nor sent its client a result. That one then has a conflict, which the server retries. If the two waits are on different nodes,
 the deadlock probe makes this choice in place of the abort. The range stays locked, so the other waiters keep their order. A retry no longer pauses after
 an attempt of 500 ms, which had let younger waiters overtake.
 

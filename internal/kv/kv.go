@@ -53,8 +53,8 @@ type Options struct {
 	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
 	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool
-	// YieldsToRowHolders lets the holder of the first row that the transaction waits for write despite those locks. The transaction
-	// then has a conflict in place of a deadlock, so it can starve.
+	// YieldsToRowHolders lets the holder of the first row that the transaction waits for write despite those locks, until the first
+	// Confirm. The transaction then has a conflict in place of a deadlock, so it can starve.
 	YieldsToRowHolders bool
 	// UpdateIndexes holds the indexes that earlier attempts changed, or tried to.
 	UpdateIndexes IndexSet

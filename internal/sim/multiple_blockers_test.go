@@ -32,3 +32,45 @@ func TestIdleBlockerHidesNoDeadlock(t *testing.T) {
 		})
 	}
 }
+
+// The counter update is older than the waiter for its row, and waits for the range lock of a retry on another node.
+func TestCounterUpdateBesideQueuedWriterIsProbed(t *testing.T) {
+	const decrement = "UPDATE counters SET total = total - 1 WHERE id = 0"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		retried := s.openSession()
+		for range 2 {
+			retried.requireRows("BEGIN; SELECT total FROM counters WHERE id = 2")
+			retried.requireRows("INSERT INTO counters VALUES (9, 0)")
+			s.openSession("UPDATE counters SET total = total + 1 WHERE id = 2")
+			retried.requireSQLState("40001", "COMMIT")
+		}
+		s.openSession("BEGIN", decrement)
+		buyer := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 1 FOR UPDATE")
+		retried.requireRows("BEGIN; SELECT sum(total) FROM counters WHERE id < 1")
+		retried.requireRows("INSERT INTO counters VALUES (9, 0)")
+		lock := retried.startScript("SELECT FROM counters WHERE id = 1 FOR UPDATE")
+		s.openSession().startScript("SELECT FROM counters WHERE id = 0 FOR UPDATE")
+		time.Sleep(100 * time.Millisecond)
+		purchase := buyer.startScript(decrement)
+		time.Sleep(500 * time.Millisecond)
+		require.Len(t, purchase, 1, "the deadlock must have been detected")
+		require.Equal(t, "40001", getSQLState(purchase.wait(t)))
+		require.NoError(t, lock.wait(t))
+	})
+}
+
+func TestLockTimeoutEndsWaitForChangingHolders(t *testing.T) {
+	const lock = "BEGIN; SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder, nextHolder := s.openSession(lock), s.openSession()
+		deletion := s.openSession("SET lock_timeout = '1s'").startScript("DELETE FROM counters WHERE id = 1")
+		for range 10 {
+			time.Sleep(200 * time.Millisecond)
+			nextHolder.requireRows(lock)
+			holder.requireRows("COMMIT")
+			holder, nextHolder = nextHolder, holder
+		}
+		require.Len(t, deletion, 1, "the lock_timeout must have expired")
+		require.Equal(t, "55P03", getSQLState(deletion.wait(t)))
+	})
+}

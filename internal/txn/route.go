@@ -68,7 +68,7 @@ func (t *Txn) fillHeader(op *request) {
 	t.recordOperation()
 	t.local.hasOperatedElsewhere.Store(true)
 	op.LocksReads = t.options.LockReads
-	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites
+	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites && !t.hasConfirmed
 	op.HasLocks = t.hasLocks
 	op.ReadsLatest = t.readsLatest()
 	op.IsInteractive = t.options.ReadsProvisionally

@@ -287,7 +287,7 @@ type Operation struct {
 	HighColumns []uint32 `protobuf:"varint,112,rep,packed,name=high_columns,json=highColumns,proto3" json:"high_columns,omitempty"`
 	// GET: kv.ReadOptions.InheritsLock.
 	InheritsLock bool `protobuf:"varint,114,opt,name=inherits_lock,json=inheritsLock,proto3" json:"inherits_lock,omitempty"`
-	// The transaction has not written, and its implicit locks are learned or have kv.Options.YieldsToRowHolders.
+	// The transaction has neither written nor confirmed a result, and its implicit locks are learned or have kv.Options.YieldsToRowHolders.
 	YieldsLocks bool `protobuf:"varint,120,opt,name=yields_locks,json=yieldsLocks,proto3" json:"yields_locks,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`

@@ -51,6 +51,8 @@ type blocker struct {
 
 func (b blocker) isZero() bool { return b == blocker{} }
 
+func (b blocker) isTransactionWait() bool { return b.entry != nil || b.other != nil }
+
 // isLockWait is false for a stall, and if op asks for no lock and awaits the outcome of a prepared transaction.
 func (b blocker) isLockWait(op *request) bool {
 	asksForLock := op.Kind == Operation_WRITE || op.Kind == Operation_ADD || kv.ReadMode(op.Mode) != kv.Snapshot
@@ -62,8 +64,11 @@ type waitState struct {
 	timer               *time.Timer
 	probeDelay          time.Duration
 	startedAt, probedAt time.Time
-	missingFileCount    int
-	overtaking          overtakingState
+	// request and doneCount identify the key whose wait began at startedAt.
+	request          *request
+	doneCount        uint32
+	missingFileCount int
+	overtaking       overtakingState
 }
 
 // Wake implements locktable.Transaction.
@@ -131,15 +136,18 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		return nil
 	}
 	if next != p.blocker {
+		// A wait for one key continues while its blockers change, or they could postpone the timeout and the probes for ever.
+		if !p.blocker.isTransactionWait() || !next.isTransactionWait() || wait.request != op || wait.doneCount != result.DoneCount {
+			wait.startedAt, wait.request, wait.doneCount = time.Now(), op, result.DoneCount
+		}
 		p.setBlocker(next)
 		wait.probeDelay = firstProbeDelay
-		wait.startedAt = time.Now()
 		if op.LockTimeoutNanos == 0 && p.isQueuedWithoutLocks() {
 			wait.probeDelay = queuedProbeDelay
 		} else if next.isStall {
 			wait.probeDelay = scalePollDelay(firstProbeDelay, len(e.stalled))
 		}
-		if next.entry != nil || next.other != nil {
+		if next.isTransactionWait() {
 			p.isContended = true
 			e.Statistics.LockWaits.Add(1)
 		}
@@ -156,6 +164,10 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
+	}
+	if wait.isProbeOverdue() {
+		wait.probedAt = time.Now()
+		p.startProbe()
 	}
 	if wait.timer == nil {
 		wait.timer = time.NewTimer(wait.probeDelay)
@@ -206,6 +218,11 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 // isProbeDue spaces out the probes of a long wait, which behind an idle transaction would otherwise keep every node busy.
 func (w *waitState) isProbeDue() bool {
 	return time.Since(w.probedAt) >= min(time.Since(w.startedAt)/4, maxProbeInterval)
+}
+
+// isProbeOverdue is true if the waiter has always been woken before its timer.
+func (w *waitState) isProbeOverdue() bool {
+	return min(time.Since(w.probedAt), time.Since(w.startedAt)) >= 2*maxProbeInterval
 }
 
 // waitForStorage fetches or spills. Storage requests are retried until their context ends, so it ends with the engine.

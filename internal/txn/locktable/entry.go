@@ -225,8 +225,8 @@ func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 	for _, waiter := range e.waiters {
 		ahead := waiter.request
 		switch {
-		case waiter == owner:
-			return false
+		case waiter == owner, owner.waitingAt != e && e.isOlderRequest(owner, waiter) && !e.hasLockOf(waiter):
+			return false // as it would be after insertWaiter
 		case request.Mode == Exclusive:
 			return ahead.Mode != Exclusive || ahead.RankLimit == 0 && request.RankLimit != 0
 		case ahead.Mode == Exclusive, (ahead.Mode != request.Mode || waiter.refusesOvertaking) && ahead.Columns&request.Columns != 0:
@@ -333,12 +333,12 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 // insertWaiter orders the queue of a row by Priority, so a transaction keeps its position when it is retried or requests another mode.
 // System keys keep arrival order, because old transactions can take and release an advisory lock without end.
 func (e *Entry) insertWaiter(owner *Owner) {
-	index, hasLock, isRow := len(e.waiters), owner.FindLock(e) != nil, keys.GetIndex(e.key) >= keys.FirstUserID
+	index, hasLock := len(e.waiters), owner.FindLock(e) != nil
 	precedesWaiter := func(other *Owner) bool {
 		if hasLock != (other.FindLock(e) != nil) {
 			return hasLock
 		}
-		return isRow && owner.Priority < other.Priority
+		return e.isOlderRequest(owner, other)
 	}
 	for index > 0 && precedesWaiter(e.waiters[index-1]) {
 		index--
@@ -347,6 +347,15 @@ func (e *Entry) insertWaiter(owner *Owner) {
 	if index < len(e.waiters)-1 && !e.IsBlocked(owner, owner.request) {
 		owner.Transaction.Wake()
 	}
+}
+
+func (e *Entry) isOlderRequest(owner, other *Owner) bool {
+	return owner.Priority < other.Priority && keys.GetIndex(e.key) >= keys.FirstUserID
+}
+
+// hasLockOf differs from Owner.FindLock in that the latch of e suffices for any owner.
+func (e *Entry) hasLockOf(owner *Owner) bool {
+	return slices.ContainsFunc(e.locks, func(lock *Lock) bool { return lock.owner == owner })
 }
 
 // SetOvertakingRefused says whether later requests for the same mode and columns must wait behind owner, which is in
