@@ -140,8 +140,18 @@ type (
 	domainObjectsKey types.OID
 )
 
+// RunWithoutDomainChecks implements table.Host.
+func (r *Runtime) RunWithoutDomainChecks(run func() error) error {
+	defer func(enclosing int) { r.uncheckedDepth = enclosing }(r.uncheckedDepth)
+	r.uncheckedDepth = r.callDepth + 1
+	return run()
+}
+
 // CheckDomain implements builtin.DomainChecker.
 func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
+	if r.uncheckedDepth == r.callDepth+1 {
+		return nil
+	}
 	if t.Element != nil && t.Element.HasDomain() && !value.IsNull() {
 		for _, element := range value.Elements() {
 			if err := r.CheckDomain(t.Element, element); err != nil {

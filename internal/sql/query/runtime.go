@@ -56,6 +56,8 @@ type statementState struct {
 	pinnedCatalog pinnedCatalog
 	// isInImmutableExpression is set while a stored expression runs whose value must be the same in all sessions.
 	isInImmutableExpression bool
+	// uncheckedDepth is callDepth+1 of the running call of RunWithoutDomainChecks, or 0.
+	uncheckedDepth int
 	// encodedIndex is set while one of its keys or its predicate is computed for an entry.
 	encodedIndex *catalog.Index
 	// usesZoneAbbreviations is set by GetAbbreviationZone.

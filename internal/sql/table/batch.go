@@ -255,6 +255,25 @@ func (b *Batch) buildKey(index *indexEncoder, values []types.Value) (key []byte,
 	return slices.Clip(b.buffer[start:]), canCollide, err
 }
 
+// buildOldKey is buildKey for a stored row. The expressions of index may convert it to a domain that has become stricter since.
+func (b *Batch) buildOldKey(index *indexEncoder, values []types.Value) ([]byte, bool, error) {
+	if key, canCollide, err := b.buildKey(index, values); err == nil || !isDomainViolation(err) {
+		return key, canCollide, err
+	}
+	var key []byte
+	var canCollide bool
+	err := b.host.RunWithoutDomainChecks(func() (err error) {
+		key, canCollide, err = b.buildKey(index, values)
+		return err
+	})
+	return key, canCollide, err
+}
+
+func isDomainViolation(err error) bool {
+	code := sqlerr.GetCode(err)
+	return code == sqlerr.CheckViolation || code == sqlerr.NotNullViolation
+}
+
 func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) error {
 	key, canCollide, err := b.buildKey(index, values)
 	if err != nil || len(key) == 0 {
@@ -265,7 +284,7 @@ func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) e
 }
 
 func (b *Batch) deleteEntry(w *Writer, index *indexEncoder, values []types.Value) error {
-	key, canCollide, err := b.buildKey(index, values)
+	key, canCollide, err := b.buildOldKey(index, values)
 	if err != nil || len(key) == 0 {
 		return err
 	}
@@ -290,7 +309,7 @@ func (b *Batch) ownsEntry(index *indexEncoder, key []byte, values []types.Value)
 }
 
 func (b *Batch) replaceEntry(w *Writer, index *indexEncoder, oldValues, newValues []types.Value, changed row.Mask) error {
-	oldKey, _, err := b.buildKey(index, oldValues)
+	oldKey, _, err := b.buildOldKey(index, oldValues)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,8 @@ type Host interface {
 	GetAccess() *catalog.Access
 	// RunAsOwner makes the owner of object the current role during run, which cannot set another.
 	RunAsOwner(object catalog.Object, run func() error) error
+	// RunWithoutDomainChecks skips the constraints of domains during run, except in the bodies of routines, which can catch a violation.
+	RunWithoutDomainChecks(run func() error) error
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.
 	AdvanceIdentity(sequence types.OID) (int64, error)
 	// StartNestedStatement creates a savepoint, and lets STABLE routines see the writes before it until end is called.

@@ -1,0 +1,13 @@
+# A row that an index converts to a stricter domain could not be deleted
+
+Found while testing [casts to domains in indexes](bug-domain-cast-not-immutable.md). After `ALTER DOMAIN ... ADD CHECK`, correcting or deleting a row
+gave 23514 if an index passed its old value to a parameter of that domain.
+
+**Cause.** To remove an entry, Spate computes the key of the old row, which PostgreSQL never does. That ran the domain's present constraints.
+
+**Fix.** After such a violation, the old key is computed again without them. They cannot change a value, except in the body of a routine that catches the
+error, so bodies keep their checks. A routine whose body itself converts the value to the domain has stopped being immutable, and still fails.
+
+**Cost.** A second evaluation, only for those rows.
+
+**Test.** `ddl/testdata/indexes_on_domains.sql`, with outcomes recorded from PostgreSQL.
