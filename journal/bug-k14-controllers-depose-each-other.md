@@ -20,4 +20,4 @@ A standby in that state therefore also asks the nodes every 0.1 s how long the c
 0.75 s, the controller could not delete a challenge, and the standby takes over. Nodes that it cannot reach count against that, so a standby that is also cut off
 from half of the nodes still needs 2.5 s, as does one in the first 2 s of a cut or a term. It costs a field in a message, and up to 80 requests a second during a cut.
 
-Tests: `TestStandbyBehindCutTakesOverOnceNodesLoseController`, `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.
+Tests: `TestKnownBugStandbyWithoutMostNodesTakesOverLate`, `TestStandbyBehindCutTakesOverOnceNodesLoseController`, `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.

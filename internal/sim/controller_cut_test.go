@@ -300,3 +300,16 @@ func TestKnownBugSealOfMostNodesIsLate(t *testing.T) {
 	}
 	require.Greater(t, delay, 2300*time.Millisecond)
 }
+
+// This test passes while its bug shows. See journal/bug-k14-controllers-depose-each-other.md.
+func TestKnownBugStandbyWithoutMostNodesTakesOverLate(t *testing.T) {
+	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
+		s.setFirewall([]*Process{s.getStandby()}, append(listNodeProcesses(s.nodes[:2]), s.getActiveController()), true)
+		time.Sleep(5 * time.Second)
+		term, start := s.getView().Term, time.Now()
+		s.getActiveController().Kill(true)
+		WaitUntil(t, "the standby is active", func() bool { return s.getView().Term > term })
+		require.Greater(t, time.Since(start), 1300*time.Millisecond)
+		require.Less(t, time.Since(start), 4*time.Second)
+	})
+}
