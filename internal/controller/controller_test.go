@@ -277,6 +277,14 @@ func TestScaleOutWithSlowAndHungStarts(t *testing.T) {
 	})
 }
 
+func TestNodeThatTakesOverAMinuteToStartJoins(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		c.startDelay.Store(int64(65 * time.Second))
+		require.NoError(t, c.admin.Scale(c.ctx, 4))
+		c.waitUntil("a fourth node has registered", func() bool { return len(c.getStatus().Nodes) >= 4 })
+	})
+}
+
 func TestLoadScalesOutSplitsAndReturns(t *testing.T) {
 	config := controller.Policy{MinNodes: 2, MaxNodes: 8, ScaleInDelay: 10 * time.Second, TargetUtilization: 0.25}
 	runCluster(t, config, func(_ *testing.T, c *testCluster) {

@@ -17,9 +17,11 @@ import (
 
 const (
 	// An instance that has not registered is overdue after twice the start time plus overdueMargin, and
-	// then gets a substitute. It is stopped after twice that time, but not before minStartTimeout.
+	// then gets a substitute. It is stopped after twice that time, but not before minStartTimeout. Each such stop doubles
+	// the timeout, up to maxStartTimeout, until a start succeeds.
 	overdueMargin   = 5 * time.Second
 	minStartTimeout = time.Minute
+	maxStartTimeout = 16 * time.Minute
 	// joinMargin is how much the start times of instances that were started together may differ.
 	joinMargin = 500 * time.Millisecond
 	// After an instance fails to start, the next starts wait for a delay that doubles between these bounds.
@@ -50,8 +52,10 @@ type instanceSet struct {
 	// startTime follows slow starts at once and fast ones gradually.
 	startTime           time.Duration
 	isStartTimeMeasured bool
-	startBackoff        time.Duration
-	nextStartAt         time.Time
+	// extendedStartTimeout is 0 unless an instance has timed out since the last successful start.
+	extendedStartTimeout time.Duration
+	startBackoff         time.Duration
+	nextStartAt          time.Time
 	// startErr is the provisioner's error in the last start, or nil.
 	startErr error
 }
@@ -120,6 +124,7 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 	previous := s.instances
 	s.instances = map[string]*instance{}
 	var obsolete []string
+	startTimeout := max(minStartTimeout, 2*s.getOverdueAge(), s.extendedStartTimeout)
 	for _, running := range listed {
 		tracked, node := previous[running.Name], nodes[running.Name]
 		if tracked == nil {
@@ -143,7 +148,8 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 			if !now.Before(tracked.stopAt) && (node == nil || node.State == cluster.NodeState_RECOVERED) {
 				obsolete = append(obsolete, running.Name)
 			}
-		case age >= max(minStartTimeout, 2*s.getOverdueAge()):
+		case age >= startTimeout:
+			s.extendedStartTimeout = min(2*startTimeout, maxStartTimeout)
 			s.recordDecision("stop instance "+running.Name, fmt.Sprintf("it has not registered after %s", age.Round(time.Second)))
 			obsolete = append(obsolete, running.Name)
 		}
@@ -171,7 +177,7 @@ func (s *instanceSet) recordStartTime(measured time.Duration) {
 	}
 	s.startTime = measured
 	s.isStartTimeMeasured = true
-	s.startBackoff = 0
+	s.startBackoff, s.extendedStartTimeout = 0, 0
 }
 
 func (s *instanceSet) delayStarts(cause error) {
