@@ -319,3 +319,18 @@ func BenchmarkSecondOfThousandNodes(b *testing.B) {
 		}
 	}
 }
+
+func TestNodeWhosePathsBreakInTurnsIsTheFaultyEnd(t *testing.T) {
+	s := startScript(t)
+	breakPath := func(peer uint64, duration time.Duration) []uint64 {
+		s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+			if heartbeat.Node == 1 {
+				heartbeat.UnreachableNodes = []uint64{peer}
+			}
+		}
+		return s.advanceTime(duration)
+	}
+	require.Empty(t, s.advanceTime(longSilenceTimeout))
+	require.Empty(t, breakPath(2, reportTimeout/2))
+	require.Equal(t, []uint64{1}, breakPath(3, 2*reportTimeout))
+}

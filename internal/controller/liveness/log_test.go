@@ -84,3 +84,20 @@ func TestStallBeforeTheTermDoesNotCount(t *testing.T) {
 	require.Empty(t, s.advanceTime(stallTimeout), "the node is in its back-off")
 	require.Equal(t, []uint64{1}, s.advanceTime(time.Second))
 }
+
+// This test passes while its bug shows. See journal/bug-lossy-storage-link-never-replaced.md.
+func TestKnownBugNodeWithRepeatedStallsIsNeverReplaced(t *testing.T) {
+	const stallLength = 3 * time.Second
+	s := startScript(t)
+	start := s.now
+	s.setProbeResult(SlotFound)
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		elapsed := s.now.Sub(start)
+		heartbeat.DurableSlot, heartbeat.LogStallNanos = uint64(elapsed/tickInterval), int64(20*time.Millisecond)
+		if heartbeat.Node == 1 {
+			heartbeat.DurableSlot, heartbeat.LogStallNanos = uint64(elapsed/stallLength), int64(elapsed%stallLength)
+		}
+	}
+	require.Empty(t, s.advanceTime(10*stallLength-tickInterval))
+	require.False(t, s.IsHealthy(s.now, 1))
+}

@@ -14,6 +14,8 @@ const (
 	reportTimeout = 800 * time.Millisecond
 	// maxSuspectCount bounds the nodes that each node pings.
 	maxSuspectCount = 16
+	// brokenPathMemory is how long a path that has worked again counts against its ends. Lossy paths break in turns.
+	brokenPathMemory = 10 * time.Second
 )
 
 // peerEvidence describes a node's paths to the other nodes and to the proxies.
@@ -22,10 +24,22 @@ type peerEvidence struct {
 	unreachable []uint64
 	// suspectSince and proxySuspectSince are zero unless a path to a node, or to a proxy, is broken.
 	suspectSince, proxySuspectSince time.Time
+	// pathBrokenAt holds, by peer, the last time within brokenPathMemory at which the path to it was broken.
+	pathBrokenAt map[uint64]time.Time
 	// isSuspected means that the node is the faulty end of its broken paths.
 	isSuspected bool
 	// isOnProbation is set for a node that may have started on a faulty machine, until the others have pinged it.
 	isOnProbation bool
+}
+
+func (e *peerEvidence) recordBrokenPaths(now time.Time, peers map[*node]bool) {
+	maps.DeleteFunc(e.pathBrokenAt, func(_ uint64, brokenAt time.Time) bool { return now.Sub(brokenAt) >= brokenPathMemory })
+	for peer := range peers {
+		if e.pathBrokenAt == nil {
+			e.pathBrokenAt = map[uint64]time.Time{}
+		}
+		e.pathBrokenAt[peer.id] = now
+	}
 }
 
 // getReportTimeout is longer for an overloaded node, whose replies are late too.
@@ -61,9 +75,11 @@ func (p brokenPaths) addPath(from, to *node) {
 	p[from][to] = true
 }
 
-// compareSuspicion orders first the nodes whose own network is slow or lossy, then those with more broken paths, then the newer.
+// compareSuspicion orders first the nodes whose own network is slow or lossy, then those with more broken paths, then those with
+// more recently broken ones, then the newer.
 func (p brokenPaths) compareSuspicion(a, b *node) int {
-	return cmp.Or(cmp.Compare(b.delays.outlierTime, a.delays.outlierTime), cmp.Compare(len(p[b]), len(p[a])), cmp.Compare(b.id, a.id))
+	return cmp.Or(cmp.Compare(b.delays.outlierTime, a.delays.outlierTime), cmp.Compare(len(p[b]), len(p[a])),
+		cmp.Compare(len(b.peers.pathBrokenAt), len(a.peers.pathBrokenAt)), cmp.Compare(b.id, a.id))
 }
 
 func (p brokenPaths) removeNode(n *node) {
@@ -105,6 +121,7 @@ func (d *Detector) updateSuspects(now time.Time, nodes []*node, paths brokenPath
 	for _, n := range nodes {
 		evidence := &n.peers
 		evidence.isSuspected = false
+		evidence.recordBrokenPaths(now, paths[n])
 		if paths[n] == nil && !evidence.isOnProbation {
 			evidence.suspectSince = time.Time{}
 			continue
