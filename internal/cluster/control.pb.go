@@ -321,6 +321,8 @@ type Heartbeat struct {
 	RoundTripNanos int64 `protobuf:"varint,16,opt,name=round_trip_nanos,json=roundTripNanos,proto3" json:"round_trip_nanos,omitempty"`
 	// Live nodes that have left a ping unanswered.
 	UnreachableNodes []uint64 `protobuf:"varint,17,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// Live nodes that have left a ping unanswered for the time of one retransmission. It includes unreachable_nodes.
+	DelayedNodes []uint64 `protobuf:"varint,24,rep,packed,name=delayed_nodes,json=delayedNodes,proto3" json:"delayed_nodes,omitempty"`
 	// A slot that the node started about one HeartbeatInterval ago or earlier. It advances while the log stalls.
 	ProofSlot uint64 `protobuf:"varint,18,opt,name=proof_slot,json=proofSlot,proto3" json:"proof_slot,omitempty"`
 	// One past the highest slot whose PUT the node has seen succeed, or 0.
@@ -482,6 +484,13 @@ func (x *Heartbeat) GetRoundTripNanos() int64 {
 func (x *Heartbeat) GetUnreachableNodes() []uint64 {
 	if x != nil {
 		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetDelayedNodes() []uint64 {
+	if x != nil {
+		return x.DelayedNodes
 	}
 	return nil
 }
@@ -1901,6 +1910,8 @@ type ProxyHeartbeat struct {
 	// The proxy has a link to every live node up to highest_node, except for unreachable_nodes and connecting_nodes.
 	HighestNode     uint64   `protobuf:"varint,6,opt,name=highest_node,json=highestNode,proto3" json:"highest_node,omitempty"`
 	ConnectingNodes []uint64 `protobuf:"varint,7,rep,packed,name=connecting_nodes,json=connectingNodes,proto3" json:"connecting_nodes,omitempty"`
+	// As in Heartbeat, for the time since the previous heartbeat.
+	DelayedNodes []uint64 `protobuf:"varint,8,rep,packed,name=delayed_nodes,json=delayedNodes,proto3" json:"delayed_nodes,omitempty"`
 	// As in activity.SessionReport.
 	ProxyId       uint64 `protobuf:"fixed64,15,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1982,6 +1993,13 @@ func (x *ProxyHeartbeat) GetHighestNode() uint64 {
 func (x *ProxyHeartbeat) GetConnectingNodes() []uint64 {
 	if x != nil {
 		return x.ConnectingNodes
+	}
+	return nil
+}
+
+func (x *ProxyHeartbeat) GetDelayedNodes() []uint64 {
+	if x != nil {
+		return x.DelayedNodes
 	}
 	return nil
 }
@@ -2183,7 +2201,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thost_name\x18\n" +
 	" \x01(\tR\bhostName\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xf3\a\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\x98\b\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2207,7 +2225,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x16open_transaction_count\x18\x0e \x01(\rR\x14openTransactionCount\x12,\n" +
 	"\x12engine_stall_nanos\x18\x0f \x01(\x03R\x10engineStallNanos\x12(\n" +
 	"\x10round_trip_nanos\x18\x10 \x01(\x03R\x0eroundTripNanos\x12+\n" +
-	"\x11unreachable_nodes\x18\x11 \x03(\x04R\x10unreachableNodes\x12\x1d\n" +
+	"\x11unreachable_nodes\x18\x11 \x03(\x04R\x10unreachableNodes\x12#\n" +
+	"\rdelayed_nodes\x18\x18 \x03(\x04R\fdelayedNodes\x12\x1d\n" +
 	"\n" +
 	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
 	"\x11answered_slot_end\x18\x17 \x01(\x04R\x0fansweredSlotEnd\x12*\n" +
@@ -2318,7 +2337,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x128\n" +
-	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\x92\x02\n" +
+	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\xb7\x02\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
@@ -2326,7 +2345,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12!\n" +
 	"\fhighest_node\x18\x06 \x01(\x04R\vhighestNode\x12)\n" +
-	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\x12\x19\n" +
+	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\x12#\n" +
+	"\rdelayed_nodes\x18\b \x03(\x04R\fdelayedNodes\x12\x19\n" +
 	"\bproxy_id\x18\x0f \x01(\x06R\aproxyId\"\xb0\x01\n" +
 	"\rStorageHealth\x12D\n" +
 	"\tcondition\x18\x01 \x01(\x0e2&.spate.cluster.StorageHealth.ConditionR\tcondition\x12\x18\n" +

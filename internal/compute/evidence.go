@@ -18,8 +18,8 @@ const (
 // evidence is what the node contributes to the controller's failure detector, besides its heartbeats.
 type evidence struct {
 	// requests is the controller's last response.
-	requests    atomic.Pointer[cluster.HeartbeatResponse]
-	unreachable atomic.Pointer[[]uint64]
+	requests atomic.Pointer[cluster.HeartbeatResponse]
+	peers    atomic.Pointer[peerReport]
 	// proofSlot is a slot that started at least one tick ago.
 	proofSlot       atomic.Uint64
 	timerDelayNanos atomic.Int64

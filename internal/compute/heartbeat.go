@@ -138,7 +138,8 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.Clock = clock.Now()
 	heartbeat.DurableSlot = log.GetDurableSlot()
 	heartbeat.LogStallNanos = int64(log.GetStall())
-	heartbeat.UnreachableNodes = *n.evidence.unreachable.Load()
+	peers := n.evidence.peers.Load()
+	heartbeat.DelayedNodes, heartbeat.UnreachableNodes = peers.delayed, peers.unreachable
 	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()
 	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
 	heartbeat.AnsweredSlotEnd = log.GetAnsweredSlotEnd()

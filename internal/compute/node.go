@@ -127,7 +127,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.overloadedAt.Store(&time.Time{})
 	n.lossProbes.needed = make(chan struct{}, 1)
-	n.evidence.unreachable.Store(new([]uint64))
+	n.evidence.peers.Store(&peerReport{})
 	handlers := &rpc.Handlers{}
 	n.Handlers = handlers
 	pool := rpc.NewPool(n.ctx, config.Network, handlers)

@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// After delayedTickCount ticks, a ping has waited for a retransmission, and the spare connection has not answered either.
+	delayedTickCount = 2
 	// unreachableTickCount ticks without an answer to a ping, or any other frame, make a peer unreachable.
 	unreachableTickCount = 4
 	// outageTickCount, the ticks before the ping and the polls of a lock wait stay within the 2 s of I12.
@@ -21,6 +23,9 @@ const (
 	// maxBacklogDuration is how long a connection may be silent while its peer answers on another.
 	maxBacklogDuration = 10 * time.Second
 )
+
+// peerReport holds DelayedNodes and UnreachableNodes of cluster.Heartbeat.
+type peerReport struct{ delayed, unreachable []uint64 }
 
 // ping is a test of the path to one peer.
 type ping struct {
@@ -47,13 +52,16 @@ func (n *Node) runPeerPings() {
 				pings[id] = &ping{}
 			}
 		}
-		var unreachable, outages []uint64
+		var delayed, unreachable, outages []uint64
 		for id, p := range pings {
 			peer, err := view.FindLivePeer(id)
 			conn := pinger.pool.FindConn(peer)
 			if err != nil || conn != nil && conn.HasReceivedWithin(2*peerTickInterval) {
 				delete(pings, id)
 				continue
+			}
+			if p.silentTickCount >= delayedTickCount {
+				delayed = append(delayed, id)
 			}
 			if p.silentTickCount >= unreachableTickCount {
 				unreachable = append(unreachable, id)
@@ -63,7 +71,7 @@ func (n *Node) runPeerPings() {
 			}
 			pinger.advancePing(p, peer)
 		}
-		n.evidence.unreachable.Store(&unreachable)
+		n.evidence.peers.Store(&peerReport{delayed, unreachable})
 		n.Engine.SetOutages(outages)
 	}
 }

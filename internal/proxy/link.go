@@ -21,6 +21,8 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// idleTicks is how long a link may be unused before a ping refreshes its durable slot.
 	idleTicks = int(protocol.MaxPingInterval / tickInterval / 2)
+	// A ping that is unanswered for delayedTicks has waited for a retransmission.
+	delayedTicks = 2
 	// A node that leaves a ping unanswered for suspectTicks is reported to the controller. After closeTicks,
 	// its link is closed.
 	suspectTicks = 4
@@ -161,8 +163,8 @@ func (l *link) getCallCount() uint64 {
 }
 
 // watch returns when the link has ended. It pings a node from which no reply has come, and reports
-// through setSuspected whether that node is silent. While hasSuspects, it pings an idle node too, which may share the fault.
-func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
+// through reportSilence for how long that node is silent. While hasSuspects, it pings an idle node too, which may share the fault.
+func (l *link) watch(reportSilence func(silentTicks int), hasSuspects *atomic.Bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var (
@@ -192,7 +194,7 @@ func (l *link) watch(setSuspected func(bool), hasSuspects *atomic.Bool) {
 			}
 		}
 		l.silenceNanos.Store(int64(silentTicks+undetectedTicks) * int64(tickInterval))
-		setSuspected(silentTicks >= suspectTicks)
+		reportSilence(silentTicks)
 		if silentTicks >= closeTicks {
 			l.close()
 		}

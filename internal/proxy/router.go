@@ -60,6 +60,8 @@ type node struct {
 	isSuspected atomic.Bool
 	// suspectedAt is when isSuspected was last set.
 	suspectedAt atomic.Pointer[time.Time]
+	// wasDelayed is set if a ping has been unanswered for delayedTicks since the last heartbeat.
+	wasDelayed atomic.Bool
 }
 
 // GetId implements cluster.Identified.
@@ -136,11 +138,18 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			wakeup.Send(r.heartbeatNeeded)
 			r.notifyChanged()
 			stop := context.AfterFunc(ctx, l.close)
-			l.watch(func(isSuspected bool) { r.setSuspected(n, isSuspected) }, &r.hasSuspects)
+			l.watch(func(silentTicks int) { r.recordSilence(n, silentTicks) }, &r.hasSuspects)
 			stop()
 		}
 		ctxtime.Sleep(ctx, redialDelay)
 	}
+}
+
+func (r *router) recordSilence(n *node, silentTicks int) {
+	if silentTicks >= delayedTicks {
+		n.wasDelayed.Store(true)
+	}
+	r.setSuspected(n, silentTicks >= suspectTicks)
 }
 
 func (r *router) setSuspected(n *node, isSuspected bool) {
@@ -231,6 +240,9 @@ func (r *router) sendHeartbeats() {
 		var linkedCount int64
 		for _, n := range *r.nodes.Load() {
 			heartbeat.HighestNode = n.peer.Node
+			if n.wasDelayed.Swap(false) || n.isSuspected.Load() {
+				heartbeat.DelayedNodes = append(heartbeat.DelayedNodes, n.peer.Node)
+			}
 			switch {
 			case n.isSuspected.Load():
 				heartbeat.UnreachableNodes = append(heartbeat.UnreachableNodes, n.peer.Node)
@@ -241,7 +253,7 @@ func (r *router) sendHeartbeats() {
 			}
 		}
 		r.counters.LinkedNodes.Store(linkedCount)
-		r.hasSuspects.Store(len(heartbeat.UnreachableNodes) > 0)
+		r.hasSuspects.Store(len(heartbeat.DelayedNodes) > 0)
 		ctx, cancel := context.WithTimeout(r.ctx, cluster.ProxyHeartbeatInterval)
 		_ = r.cluster.CallController(ctx, cluster.MethodProxyHeartbeat, heartbeat, nil) // the next one replaces it
 		cancel()

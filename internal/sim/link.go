@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,17 +16,32 @@ type degradedLink struct {
 	delay           time.Duration
 	lossProbability float64
 	random          *rand.Rand
+	// receivers, if not nil, limits the link to the writes to those processes.
+	receivers []*Process
 }
 
 // DegradeLink delays what the process sends, and loses each transmission with lossProbability.
 func (p *Process) DegradeLink(delay time.Duration, lossProbability float64) {
 	p.network.update(func() {
-		p.link = degradedLink{delay, lossProbability, rand.New(rand.NewPCG(xxhash.Sum64String(p.Name), 0))}
+		p.link = degradedLink{delay, lossProbability, rand.New(rand.NewPCG(xxhash.Sum64String(p.Name), 0)), nil}
 	})
 }
 
-// drawLinkDelay returns the extra time that one write takes, retransmissions included. It requires network.mu.
-func (p *Process) drawLinkDelay() time.Duration {
+// SetTwoWayLoss loses each transmission between the process and others with lossProbability.
+func (p *Process) SetTwoWayLoss(others []*Process, lossProbability float64, random *rand.Rand) {
+	p.network.update(func() {
+		for _, other := range others {
+			p.link = degradedLink{0, lossProbability, random, append(p.link.receivers, other)}
+			other.link = degradedLink{0, lossProbability, random, append(other.link.receivers, p)}
+		}
+	})
+}
+
+// drawLinkDelay returns the extra time that one write takes, retransmissions included. receiver is nil for storage. It requires network.mu.
+func (p *Process) drawLinkDelay(receiver *Process) time.Duration {
+	if p.link.receivers != nil && !slices.Contains(p.link.receivers, receiver) {
+		return 0
+	}
 	delay := p.link.delay
 	for timeout := minRetransmissionTimeout + delay; p.link.lossProbability > 0 && p.link.random.Float64() < p.link.lossProbability; timeout *= 2 {
 		delay += timeout
@@ -35,7 +51,7 @@ func (p *Process) drawLinkDelay() time.Duration {
 
 func (p *Process) waitForLinkDelay() {
 	p.network.mu.Lock()
-	delay := p.drawLinkDelay()
+	delay := p.drawLinkDelay(nil)
 	p.network.mu.Unlock()
 	time.Sleep(delay)
 }

@@ -228,7 +228,7 @@ func (s *stream) Write(data []byte) (int, error) {
 // send requires network.mu.
 func (s *stream) send(data []byte) {
 	if peer := s.peer; !peer.isClosed {
-		peer.inbound = append(peer.inbound, segment{data, time.Now().Add(s.process.network.getLatency() + s.process.drawLinkDelay())})
+		peer.inbound = append(peer.inbound, segment{data, time.Now().Add(s.process.network.getLatency() + s.process.drawLinkDelay(peer.process))})
 		peer.readable.Broadcast()
 	}
 }

@@ -62,7 +62,7 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 		e := &n.delays
 		// An overloaded node needs fewer ranges, not a replacement. Its means then take a while to fall.
 		wasOverloaded := n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory+delayWindow
-		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay)) {
+		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay) && !n.peers.isLossy) {
 			e.outlierTime = max(e.outlierTime-elapsed, 0)
 			continue
 		}
@@ -73,6 +73,9 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 		if e.outlierTime >= slowTimeout && !n.isSlow || e.outlierTime >= slowTimeout+drainTimeout {
 			reason := fmt.Sprintf("its round trips take %d ms and its log writes wait %d ms, against medians of %d and %d ms",
 				e.roundTrip.Milliseconds(), e.logDelay.Milliseconds(), medianRoundTrip.Milliseconds(), medianLogDelay.Milliseconds())
+			if n.peers.isLossy {
+				reason += fmt.Sprintf(", and its paths to %d other nodes lose packets", len(n.peers.history))
+			}
 			failures = append(failures, Failure{Node: n.id, Reason: reason, CanDrain: !n.isSlow})
 		}
 	}

@@ -137,7 +137,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	n.heartbeatAt = now
 	n.silence = silenceEvidence{}
 	n.engineStall = time.Duration(heartbeat.EngineStallNanos)
-	n.peers.unreachable = heartbeat.UnreachableNodes
+	d.observePeers(now, n, heartbeat)
 	isSaturated := float64(heartbeat.CpuNanos) > overloadUtilization*n.cores*float64(heartbeat.IntervalNanos)
 	if isSaturated || time.Duration(heartbeat.TimerDelayNanos) >= overloadTimerDelay || time.Duration(heartbeat.Requests.GetQueueDelayNanos()) >= overloadQueueDelay {
 		n.overloadedAt = now

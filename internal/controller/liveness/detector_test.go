@@ -66,7 +66,7 @@ func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 			s.ObservePing(s.now, entry.Id, true)
 		}
 		for index, unreachable := range s.proxyReports {
-			s.ObserveProxy(s.now, fmt.Sprint(index), &cluster.ProxyHeartbeat{UnreachableNodes: unreachable, HighestNode: s.view.NextNodeId - 1}, index < s.localProxyCount)
+			s.ObserveProxy(s.now, fmt.Sprint(index), &cluster.ProxyHeartbeat{UnreachableNodes: unreachable, DelayedNodes: unreachable, HighestNode: s.view.NextNodeId - 1}, index < s.localProxyCount)
 		}
 		failures, probes := s.Check(s.now, s.view)
 		for _, failure := range failures {
@@ -325,7 +325,7 @@ func TestNodeWhosePathsBreakInTurnsIsTheFaultyEnd(t *testing.T) {
 	breakPath := func(peer uint64, duration time.Duration) []uint64 {
 		s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
 			if heartbeat.Node == 1 {
-				heartbeat.UnreachableNodes = []uint64{peer}
+				heartbeat.DelayedNodes, heartbeat.UnreachableNodes = []uint64{peer}, []uint64{peer}
 			}
 		}
 		return s.advanceTime(duration)

@@ -6,39 +6,52 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"spate/internal/cluster"
 )
 
 const (
 	// reportTimeout is how long a node must be reported before it is replaced. In that time every other node learns that
 	// it is a suspect, pings it, and reports the result.
 	reportTimeout = 800 * time.Millisecond
+	// tieTimeout is added if the evidence against both ends of a path is equal. Pings may still show that one loses packets.
+	tieTimeout = 400 * time.Millisecond
 	// maxSuspectCount bounds the nodes that each node pings.
 	maxSuspectCount = 16
-	// brokenPathMemory is how long a path that has worked again counts against its ends. Lossy paths break in turns.
-	brokenPathMemory = 10 * time.Second
 )
 
 // peerEvidence describes a node's paths to the other nodes and to the proxies.
 type peerEvidence struct {
-	// unreachable is the node's last report.
-	unreachable []uint64
+	// delayed and unreachable are the node's last report.
+	delayed, unreachable []uint64
+	// history has the paths that the node reported, and those on which it was reported.
+	history pathHistory
+	// isLossy is the result of isLossyEnd.
+	isLossy bool
 	// suspectSince and proxySuspectSince are zero unless a path to a node, or to a proxy, is broken.
 	suspectSince, proxySuspectSince time.Time
-	// pathBrokenAt holds, by peer, the last time within brokenPathMemory at which the path to it was broken.
-	pathBrokenAt map[uint64]time.Time
 	// isSuspected means that the node is the faulty end of its broken paths.
 	isSuspected bool
 	// isOnProbation is set for a node that may have started on a faulty machine, until the others have pinged it.
 	isOnProbation bool
 }
 
-func (e *peerEvidence) recordBrokenPaths(now time.Time, peers map[*node]bool) {
-	maps.DeleteFunc(e.pathBrokenAt, func(_ uint64, brokenAt time.Time) bool { return now.Sub(brokenAt) >= brokenPathMemory })
-	for peer := range peers {
-		if e.pathBrokenAt == nil {
-			e.pathBrokenAt = map[uint64]time.Time{}
+func (d *Detector) observePeers(now time.Time, n *node, heartbeat *cluster.Heartbeat) {
+	for _, id := range listRecoveredNodes(n.peers.delayed, heartbeat.DelayedNodes) {
+		if peer := d.nodes[id]; peer != nil {
+			n.peers.history.recordRecovery(now, id)
+			peer.peers.history.recordRecovery(now, n.id)
 		}
-		e.pathBrokenAt[peer.id] = now
+	}
+	n.peers.delayed, n.peers.unreachable = heartbeat.DelayedNodes, heartbeat.UnreachableNodes
+}
+
+func (d *Detector) updateLossyNodes(now time.Time, nodes []*node) {
+	for _, n := range nodes {
+		d.pruneHistory(now, n.peers.history)
+	}
+	for _, n := range nodes {
+		n.peers.isLossy = d.isLossyEnd(now, n.peers.history, len(n.peers.history), len(nodes)-1)
 	}
 }
 
@@ -75,11 +88,15 @@ func (p brokenPaths) addPath(from, to *node) {
 	p[from][to] = true
 }
 
-// compareSuspicion orders first the nodes whose own network is slow or lossy, then those with more broken paths, then those with
-// more recently broken ones, then the newer.
+// compareEvidence orders first the nodes whose own network is slow or lossy, then those with more broken paths, then those
+// with more paths that have recovered.
+func (p brokenPaths) compareEvidence(a, b *node) int {
+	return cmp.Or(cmp.Compare(b.delays.outlierTime, a.delays.outlierTime), cmp.Compare(len(p[b]), len(p[a])), cmp.Compare(len(b.peers.history), len(a.peers.history)))
+}
+
+// compareSuspicion is compareEvidence, and then orders the newer node first.
 func (p brokenPaths) compareSuspicion(a, b *node) int {
-	return cmp.Or(cmp.Compare(b.delays.outlierTime, a.delays.outlierTime), cmp.Compare(len(p[b]), len(p[a])),
-		cmp.Compare(len(b.peers.pathBrokenAt), len(a.peers.pathBrokenAt)), cmp.Compare(b.id, a.id))
+	return cmp.Or(p.compareEvidence(a, b), cmp.Compare(b.id, a.id))
 }
 
 func (p brokenPaths) removeNode(n *node) {
@@ -94,6 +111,7 @@ func (p brokenPaths) removeNode(n *node) {
 
 // diagnosePeers returns few nodes without which no path between nodes is broken: a greedy vertex cover.
 func (d *Detector) diagnosePeers(now time.Time, nodes []*node) (failures []Failure) {
+	d.updateLossyNodes(now, nodes)
 	paths := d.findBrokenPaths(now, nodes)
 	d.updateSuspects(now, nodes, paths)
 	// Traffic finds only some broken paths. Until all have pinged a suspect, its count is too low to compare.
@@ -104,6 +122,10 @@ func (d *Detector) diagnosePeers(now time.Time, nodes []*node) (failures []Failu
 		// No peer can have more broken paths than a node that has lost most of the cluster.
 		if 2*len(paths[worst]) <= len(nodes) {
 			isComplete = isComplete && !slices.ContainsFunc(slices.Collect(maps.Keys(paths[worst])), isRecent)
+		}
+		for peer := range paths[worst] {
+			isTied := len(nodes) > 2 && paths.compareEvidence(worst, peer) == 0
+			isComplete = isComplete && (!isTied || now.Sub(worst.peers.suspectSince) >= d.getReportTimeout(now, worst)+tieTimeout)
 		}
 		if !isComplete {
 			break
@@ -117,13 +139,23 @@ func (d *Detector) diagnosePeers(now time.Time, nodes []*node) (failures []Failu
 
 // updateSuspects chooses the nodes that all others ping, and ends the probation of those that all have reached.
 func (d *Detector) updateSuspects(now time.Time, nodes []*node, paths brokenPaths) {
-	var suspects []*node
+	isDelayed := map[uint64]bool{}
+	for _, n := range nodes {
+		for _, id := range n.peers.delayed {
+			if peer := d.nodes[id]; peer != nil && !peer.isLate(now) {
+				isDelayed[n.id], isDelayed[id] = true, true
+			}
+		}
+	}
+	var suspects, delayed []*node
 	for _, n := range nodes {
 		evidence := &n.peers
 		evidence.isSuspected = false
-		evidence.recordBrokenPaths(now, paths[n])
 		if paths[n] == nil && !evidence.isOnProbation {
 			evidence.suspectSince = time.Time{}
+			if !n.isOverloaded() && !n.isLate(now) && (isDelayed[n.id] || d.hasRecentRecovery(now, evidence.history, isAnyNode)) {
+				delayed = append(delayed, n)
+			}
 			continue
 		}
 		evidence.suspectSince = cmp.Or(evidence.suspectSince, now)
@@ -133,6 +165,8 @@ func (d *Detector) updateSuspects(now time.Time, nodes []*node, paths brokenPath
 		}
 	}
 	slices.SortFunc(suspects, paths.compareSuspicion)
+	slices.SortFunc(delayed, paths.compareSuspicion)
+	suspects = append(suspects, delayed...)
 	d.requests.Suspects = nil
 	for _, n := range suspects[:min(len(suspects), maxSuspectCount)] {
 		d.requests.Suspects = append(d.requests.Suspects, n.id)

@@ -15,6 +15,8 @@ const (
 	// fell silent together with a node may still be using it.
 	proxyReportTimeout = 4 * cluster.ProxyHeartbeatInterval
 	proxyMemory        = 10 * time.Minute
+	// A gap of proxyLateThreshold between two heartbeats suggests a retransmission.
+	proxyLateThreshold = cluster.ProxyHeartbeatInterval + 150*time.Millisecond
 	// proxyDialTimeout bounds the wait for a proxy's first dial of a node. A proxy with a stale view never makes it.
 	proxyDialTimeout = 5 * time.Second
 )
@@ -24,11 +26,19 @@ type proxyReport struct {
 	// unreachable and connecting are ascending.
 	unreachable, connecting []uint64
 	highestNode             uint64
+	delayed                 []uint64
+	// history and lateAt, the arrival of the last late heartbeat, pass from one report to the next.
+	history pathHistory
+	lateAt  time.Time
+	// isLossy is the result of isLossyEnd.
+	isLossy bool
 	// isLocal means that the proxy runs on the controller's machine, and so shares its network faults.
 	isLocal bool
 }
 
 func (r proxyReport) isCurrent(now time.Time) bool { return now.Sub(r.receivedAt) < proxyReportTimeout }
+
+func (r proxyReport) isLate(now time.Time) bool { return now.Sub(r.receivedAt) >= proxyLateThreshold }
 
 func (r proxyReport) isReporting(now time.Time, id uint64) bool {
 	_, isFound := slices.BinarySearch(r.unreachable, id)
@@ -38,16 +48,36 @@ func (r proxyReport) isReporting(now time.Time, id uint64) bool {
 // ObserveProxy records the heartbeat of the proxy with the given name. isLocal means that it runs on the controller's machine.
 func (d *Detector) ObserveProxy(now time.Time, name string, heartbeat *cluster.ProxyHeartbeat, isLocal bool) {
 	d.proxyLoss.heartbeatAt = now
-	d.proxies[name] = proxyReport{
-		receivedAt: now, highestNode: heartbeat.HighestNode, isLocal: isLocal,
+	previous := d.proxies[name]
+	report := proxyReport{
+		receivedAt: now, highestNode: heartbeat.HighestNode, isLocal: isLocal, delayed: heartbeat.DelayedNodes,
+		history: previous.history, lateAt: previous.lateAt,
 		unreachable: slices.Compact(slices.Sorted(slices.Values(heartbeat.UnreachableNodes))),
 		connecting:  slices.Sorted(slices.Values(heartbeat.ConnectingNodes)),
 	}
+	for _, id := range listRecoveredNodes(previous.delayed, report.delayed) {
+		report.history.recordRecovery(now, id)
+	}
+	d.pruneHistory(now, report.history)
+	if !previous.receivedAt.IsZero() && previous.isLate(now) {
+		report.lateAt = now
+	}
+	delayedCount := report.history.countPaths(report.delayed)
+	if now.Sub(report.lateAt) < pathMemory {
+		delayedCount++ // the path to the controller
+	}
+	report.isLossy = d.isLossyEnd(now, report.history, delayedCount, len(d.nodes)+1)
+	d.proxies[name] = report
 }
 
-// isCredible reports whether the proxy reaches at least half of the nodes. Otherwise the fault is its own.
+// isCredible reports whether the proxy reaches at least half of the nodes without loss. Otherwise the fault is its own.
 func (d *Detector) isCredible(now time.Time, report proxyReport) bool {
-	return report.isCurrent(now) && 2*len(report.unreachable) <= len(d.nodes)
+	return report.isCurrent(now) && 2*len(report.unreachable) <= len(d.nodes) && !report.isLossy
+}
+
+// mayBeLossy reports whether the proxy has had a delay within delayWindow that its unreachable nodes do not explain.
+func (d *Detector) mayBeLossy(now time.Time, report proxyReport) bool {
+	return len(report.delayed) > len(report.unreachable) || now.Sub(report.lateAt) < delayWindow || d.hasRecentRecovery(now, report.history, isAnyNode)
 }
 
 // updateProxyLinks sets n.isLinked once every credible proxy has connected to n, and at least one that reaches any node.
@@ -103,14 +133,18 @@ func (d *Detector) IsUnreachableForAllProxies(now time.Time, id uint64) (isRepor
 }
 
 // diagnoseProxies returns the nodes that a proxy cannot reach, although it reaches at least half of the cluster. A minority
-// of the proxies must report a node for twice as long.
+// of the proxies must report a node for twice as long, and so must proxies that may turn out to be lossy.
 func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Failure) {
 	maps.DeleteFunc(d.proxies, func(_ string, report proxyReport) bool { return now.Sub(report.receivedAt) >= proxyMemory })
-	isReported := map[uint64]bool{}
+	isReported, isConfirmed, isConfirmedWithoutLoss := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	for _, report := range d.proxies {
 		if d.isCredible(now, report) {
 			for _, id := range report.unreachable {
 				isReported[id] = true
+				if !report.isLate(now) {
+					isConfirmed[id] = true
+					isConfirmedWithoutLoss[id] = isConfirmedWithoutLoss[id] || !d.mayBeLossy(now, report)
+				}
 			}
 		}
 	}
@@ -122,7 +156,7 @@ func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Fai
 		}
 		n.peers.proxySuspectSince = cmp.Or(n.peers.proxySuspectSince, now)
 		duration, timeout := now.Sub(n.peers.proxySuspectSince), d.getReportTimeout(now, n)
-		if duration >= 2*timeout || duration >= timeout && d.isUnreachableForMostProxies(now, n) {
+		if duration >= 2*timeout && isConfirmed[n.id] || duration >= timeout && isConfirmedWithoutLoss[n.id] && d.isUnreachableForMostProxies(now, n) {
 			failures = append(failures, Failure{Node: n.id, Reason: fmt.Sprintf("proxies have not reached it for %s", duration.Round(time.Millisecond))})
 		}
 	}

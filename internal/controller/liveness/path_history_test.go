@@ -1,0 +1,61 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+)
+
+// delayPaths makes the paths for which isLossy holds stall for half of each second, in turns.
+func (s *script) delayPaths(isLossy func(a, b uint64) bool, queueDelay time.Duration) {
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		heartbeat.Requests = &cluster.RequestLoad{QueueDelayNanos: int64(queueDelay)}
+		for peer := heartbeat.Node + 1; peer < s.view.NextNodeId; peer++ {
+			if isLossy(heartbeat.Node, peer) && (uint64(s.now.UnixMilli()/500)+peer)%2 == 0 {
+				heartbeat.DelayedNodes = append(heartbeat.DelayedNodes, peer)
+			}
+		}
+	}
+}
+
+func TestOnlyCommonEndOfLossyPathsIsDrained(t *testing.T) {
+	for name, test := range map[string]struct {
+		isLossy    func(a, b uint64) bool
+		queueDelay time.Duration
+		expected   []uint64
+	}{
+		"one node":  {isLossy: func(a, _ uint64) bool { return a == 1 }, expected: []uint64{1}},
+		"two nodes": {isLossy: func(a, _ uint64) bool { return a <= 2 }, expected: []uint64{1, 2}},
+		"one path":  {isLossy: func(a, b uint64) bool { return a == 1 && b == 2 }},
+		"all paths": {isLossy: func(_, _ uint64) bool { return true }},
+		"overload":  {isLossy: func(a, _ uint64) bool { return a == 1 }, queueDelay: overloadQueueDelay},
+	} {
+		s := newScript(4)
+		s.advanceTime(delayWindow)
+		s.delayPaths(test.isLossy, test.queueDelay)
+		require.Equal(t, test.expected, s.advanceTime(slowTimeout+1500*time.Millisecond), name)
+	}
+}
+
+func TestOneDelayOfAllPathsOfNodeReplacesNoNode(t *testing.T) {
+	s := startScript(t)
+	s.delayPaths(func(a, _ uint64) bool { return a == 1 }, 0)
+	require.Empty(t, s.advanceTime(time.Second))
+	s.editHeartbeat = nil
+	require.Empty(t, s.advanceTime(20*time.Second))
+}
+
+func TestProxyIsCredibleAgainOnceItsDelaysEnd(t *testing.T) {
+	s := startScript(t)
+	for range 20 {
+		for _, report := range [][]uint64{{1, 2, 3, 4}, {1, 5, 6, 7}} {
+			s.proxyReports = [][]uint64{report}
+			require.Empty(t, s.advanceTime(500*time.Millisecond))
+		}
+	}
+	s.proxyReports = [][]uint64{{1}}
+	require.Equal(t, []uint64{1}, s.advanceTime(delayWindow+reportTimeout+2*tickInterval))
+}
