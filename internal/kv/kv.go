@@ -158,8 +158,8 @@ type Txn interface {
 	// UseCatalogResult is UseCatalog for a result that most changes of objects leave as it is. RestartFrom, LockCatalog and Commit
 	// accept a later catalog for which isUnchanged returns true. isUnchanged must not use the transaction.
 	UseCatalogResult(objects []ObjectID, isUnchanged func(context.Context, *Catalog) bool)
-	// HoldCatalog is UseCatalog that also makes WaitForHolders wait until the transaction ends, unless that can run again or has a
-	// fixed snapshot. It waits for a change of objects that is committing, and returns *RetryError if they are outdated.
+	// HoldCatalog makes WaitForHolders wait until the transaction ends, unless that can run again or has a fixed snapshot. It waits
+	// for a change of objects that is committing, and returns *RetryError if they are outdated. It does not replace UseCatalog.
 	HoldCatalog(ctx context.Context, objects []ObjectID) error
 	// WaitForHolders waits for the transactions that hold object. If the caller then writes object, Commit waits for later holders.
 	WaitForHolders(ctx context.Context, object ObjectID) error

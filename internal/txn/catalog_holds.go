@@ -44,7 +44,6 @@ func (u *catalogUse) listHeld() []kv.ObjectID {
 
 // HoldCatalog implements kv.Txn.
 func (t *Txn) HoldCatalog(ctx context.Context, objects []kv.ObjectID) error {
-	defer t.UseCatalog(objects)
 	held := t.catalog.listHeld()
 	// A change fails none of these in a way that the client sees.
 	isUnaffected := t.options.IsRerunnable || t.catalog.isLocked || t.options.FixesSnapshot && !t.hasLocks && !t.statistics.HasWrites

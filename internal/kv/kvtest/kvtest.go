@@ -459,10 +459,7 @@ func (t *transaction) UseCatalogResult(objects []kv.ObjectID, _ func(context.Con
 	t.UseCatalog(objects)
 }
 
-func (t *transaction) HoldCatalog(_ context.Context, objects []kv.ObjectID) error {
-	t.UseCatalog(objects)
-	return nil
-}
+func (*transaction) HoldCatalog(context.Context, []kv.ObjectID) error { return nil }
 
 func (*transaction) WaitForHolders(context.Context, kv.ObjectID) error { return nil }
 

@@ -32,6 +32,8 @@ type change struct {
 	// isAdditive is set if the statement only adds privileges, comments, columns or indexes, and has read no row.
 	// See kv.Txn.ExtendCatalog.
 	isAdditive bool
+	// isAnnotation is set if running statements stay valid under an additive change too, as under GRANT and COMMENT.
+	isAnnotation bool
 	// allowsPendingChecks permits a change of a table that has deferred foreign-key checks.
 	allowsPendingChecks bool
 	// hasPermanentChange is set once an object that is not temporary has changed, and hasReplacement if that was not additive.
@@ -146,7 +148,7 @@ func (c *change) checkTableUnused(target *catalog.Table) error {
 
 func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive bool) (err error) {
 	header, before := object.GetHeader(), c.schema
-	if isAdditive && (c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
+	if isAdditive && (c.isAnnotation || c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
 		err = c.host.GetTransaction().AnnotateCatalog(c.host.GetContext(), header.GetObjectID(), data)
 	} else {
 		err = c.writeEntry(header.GetObjectID(), data, isAdditive)

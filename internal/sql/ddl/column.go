@@ -280,18 +280,27 @@ func waitForRowTypeHolders(host Host, statement *ast.AlterTableStmt) error {
 	if statement == nil {
 		return nil
 	}
-	schema, err := host.LoadCatalog()
-	if err != nil {
-		return err
-	}
-	target, isTable := schema.FindRelation(host.GetSearchPath(), statement.Relation.Schemaname, statement.Relation.Relname).(*catalog.Table)
-	if !isTable || !host.GetAccess().Inherits(catalog.GetOwner(target)) || !slices.ContainsFunc(statement.Cmds, func(node *ast.Node) bool {
+	_, target, err := findOwnedTable(host, statement.Relation)
+	if target == nil || !slices.ContainsFunc(statement.Cmds, func(node *ast.Node) bool {
 		command := node.GetAlterTableCmd()
 		return command.Subtype == ast.AlterTableType_AT_AddColumn && target.FindColumn(command.Def.GetColumnDef().Colname) == nil
 	}) {
-		return nil
+		return err
 	}
 	return host.GetTransaction().WaitForHolders(host.GetContext(), catalog.GetRowTypeObjectID(target.OID))
+}
+
+// findOwnedTable returns no table unless name is one that the current role may alter.
+func findOwnedTable(host Host, name *ast.RangeVar) (*catalog.Catalog, *catalog.Table, error) {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return nil, nil, err
+	}
+	target, isTable := schema.FindRelation(host.GetSearchPath(), name.Schemaname, name.Relname).(*catalog.Table)
+	if !isTable || !host.GetAccess().Inherits(catalog.GetOwner(target)) {
+		return schema, nil, nil
+	}
+	return schema, target, nil
 }
 
 // fillColumn gives the existing rows their value of a new column, and stores the table.

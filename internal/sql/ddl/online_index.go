@@ -44,7 +44,12 @@ func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.Index
 	if len(resumeToken) > 0 {
 		err = json.Unmarshal(resumeToken, &b.committed)
 	} else {
-		err = b.commitChange(func(state *buildState, c *change) error { return state.publishIndex(c, statement) })
+		err = b.commitStep(func(state *buildState, host Host) error {
+			if err := waitForLoads(host, statement); err != nil {
+				return err
+			}
+			return runChange(host, true, func(c *change) error { return state.publishIndex(c, statement) })
+		})
 	}
 	if err != nil || b.committed.OID == 0 {
 		return err
@@ -94,6 +99,16 @@ func (b *indexBuild) commitChange(step func(*buildState, *change) error) error {
 	return b.commitStep(func(state *buildState, host Host) error {
 		return runChange(host, true, func(c *change) error { return step(state, c) })
 	})
+}
+
+// waitForLoads lets the loads end whose routines would write the table of statement without the new index. Like
+// waitForRowTypeHolders, it precedes kv.Txn.LockCatalog.
+func waitForLoads(host Host, statement *ast.IndexStmt) error {
+	schema, target, err := findOwnedTable(host, statement.Relation)
+	if target == nil || schema.FindRelation(host.GetSearchPath(), schema.GetSchemaName(target.Schema), statement.Idxname) != nil {
+		return err
+	}
+	return host.GetTransaction().WaitForHolders(host.GetContext(), target.GetObjectID())
 }
 
 func (s *buildState) publishIndex(c *change, statement *ast.IndexStmt) error {
@@ -192,7 +207,7 @@ func (s *buildState) backfillRows(host Host, rowKeys [][]byte) (skipped [][]byte
 }
 
 func (s *buildState) markValid(c *change) error {
-	c.isAdditive = true
+	c.isAdditive, c.isAnnotation = true, true // A running statement maintains the write-only index.
 	index, _ := c.schema.GetObject(s.OID).(*catalog.Index)
 	if index == nil {
 		return sqlerr.New(sqlerr.UndefinedObject, "index with OID %d was dropped while it was being built", s.OID)

@@ -59,18 +59,54 @@ func (c *compiler) holdTriggerRowType(target *catalog.Table) {
 	}
 }
 
-// holdRowTypesOfTriggerBodies keeps a new column of a table that the triggers of target use from failing a load, which cannot run again.
-func (c *compiler) holdRowTypesOfTriggerBodies(target *catalog.Table) {
+// holdTablesOfLoad keeps a new column or a concurrent index from failing a load into target, which cannot run again. It covers
+// the tables that the routines of target can use, since those declare their dependencies only when they run.
+func (c *compiler) holdTablesOfLoad(target *catalog.Table) {
 	version := c.namespace.catalog
+	holdTable := func(used *catalog.Table) {
+		c.holdRowType(used.RowType)
+		c.heldTables = appendMissing(c.heldTables, used.GetObjectID())
+	}
+	callers := []*catalog.Table{target}
+	for next := 0; next < len(callers); next++ {
+		for _, used := range listTablesOfRoutines(version, callers[next]) {
+			holdTable(used)
+			for _, key := range used.ForeignKeys {
+				holdTable(version.GetTable(key.Parent))
+			}
+			if !slices.Contains(callers, used) {
+				callers = append(callers, used)
+			}
+		}
+	}
+}
+
+// listTablesOfRoutines returns the tables that the triggers, defaults and checks of target can use other than through dynamic SQL.
+func listTablesOfRoutines(version *catalog.Catalog, target *catalog.Table) (tables []*catalog.Table) {
+	var oids []types.OID
 	for _, trigger := range target.Triggers {
-		if function, exists := version.GetObject(trigger.Function).(*catalog.Function); exists && !trigger.IsDisabled {
+		if !trigger.IsDisabled {
+			oids = append(oids, trigger.Function)
+		}
+	}
+	for _, column := range target.Columns {
+		if column.Default != nil {
+			oids = append(oids, column.Default.Dependencies...)
+		}
+	}
+	for _, check := range target.Checks {
+		oids = append(oids, check.Expression.Dependencies...)
+	}
+	for _, oid := range oids {
+		if function, isFunction := version.GetObject(oid).(*catalog.Function); isFunction {
 			for _, reached := range version.ListReachable(function.Body) {
 				if used, isTable := reached.(*catalog.Table); isTable {
-					c.holdRowType(used.RowType)
+					tables = append(tables, used)
 				}
 			}
 		}
 	}
+	return tables
 }
 
 // pinnedCatalog caches the result of getPlanCatalog for one catalog and savepoint.

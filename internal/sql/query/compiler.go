@@ -91,6 +91,7 @@ type compiler struct {
 	callsVolatileRoutine bool
 	dependencies         []kv.ObjectID
 	heldRowTypes         []kv.ObjectID
+	heldTables           []kv.ObjectID
 	usedRelations        []types.OID
 	activeViews          []*catalog.View
 

@@ -45,6 +45,7 @@ type Program struct {
 	namespace             *namespace
 	dependencies          []kv.ObjectID
 	heldRowTypes          []kv.ObjectID
+	heldObjects           []kv.ObjectID
 	slotCount, stateCount int
 	nodeCount             int
 	stackBytes            int64
@@ -92,6 +93,7 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
 	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
 	p.hasBatch, p.denial, p.heldRowTypes = c.modificationCount > 0, c.denial, c.heldRowTypes
+	p.heldObjects = slices.Concat(c.heldRowTypes, c.heldTables)
 	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
 	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
 	p.isPlainDelete = p.command == "DELETE" && c.modificationCount == 1 && !c.callsVolatileRoutine
@@ -189,9 +191,10 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 		}
 	}
 	if len(p.heldRowTypes) > 0 && p.denial == nil {
-		if err := r.txn.HoldCatalog(r.ctx, p.heldRowTypes); err != nil {
+		if err := r.txn.HoldCatalog(r.ctx, p.heldObjects); err != nil {
 			return nil, err
 		}
+		r.txn.UseCatalog(p.heldRowTypes)
 	}
 	r.txn.UseCatalog(p.dependencies)
 	if p.denial != nil {

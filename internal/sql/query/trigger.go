@@ -50,9 +50,11 @@ func (r *Runtime) getTriggerNamespace(call table.TriggerCall) (*namespace, error
 
 // EvaluateTriggerCondition implements table.Host.
 func (r *Runtime) EvaluateTriggerCondition(call table.TriggerCall) (bool, error) {
-	if err := r.txn.HoldCatalog(r.ctx, []kv.ObjectID{catalog.GetRowTypeObjectID(call.Table.OID)}); err != nil {
+	rowTypes := []kv.ObjectID{catalog.GetRowTypeObjectID(call.Table.OID)}
+	if err := r.txn.HoldCatalog(r.ctx, rowTypes); err != nil {
 		return false, err
 	}
+	r.txn.UseCatalog(rowTypes)
 	if call.Trigger.Condition == nil {
 		return true, nil
 	}

@@ -117,7 +117,7 @@ func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 		c.requirePrivilege(c.relationAccess, relation, privilege)
 		if target, isTable := relation.(*catalog.Table); isTable && statement.IsFrom {
 			c.holdTriggerRowType(target)
-			c.holdRowTypesOfTriggerBodies(target)
+			c.holdTablesOfLoad(target)
 		} else if isTable && len(statement.Attlist) == 0 {
 			c.holdRowType(target.RowType)
 		}
