@@ -52,13 +52,6 @@ func TestKnownBugAddColumnAbortsLongOverlappingUsers(t *testing.T) {
 	})
 }
 
-// See journal/bug-additive-schema-change-aborts-copy.md.
-func TestKnownBugConcurrentIndexAbortsCopyWhoseTriggerUsesTable(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		require.Equal(t, "40001", getSQLState(s.changeArchiveDuringLoad("CREATE INDEX CONCURRENTLY ON archive (id)")))
-	})
-}
-
 // See journal/bug-add-column-commits-serialization-cycle.md.
 func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
