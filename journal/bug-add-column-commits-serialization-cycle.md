@@ -25,9 +25,14 @@ transaction stop all writers. Gates without a timeout would need edges in deadlo
 
 **Open.** After the fourth attempt (2 s) the change commits, and the remaining holders get `40001`
 (`sim.TestKnownBugAddColumnAbortsLongOverlappingUsers`). While long holders always overlap, a serializable change must either stop
-them for as long as they last, abort one, or never commit.
+them for as long as they last, abort one, or never commit. Doubling the gate's timeout without a limit was tried: with transactions of 12 s nothing
+was aborted, and the change took 81 s. It was not kept, because the delay of every new holder then grows with the longest transactions, even if those only read and would not fail.
+
+A gate opens 1 s after its timeout, so a commit that takes longer can abort short holders too. That was not reproduced: a pause of a node for 0.5 s aborted nothing,
+and one of 1 s or more aborted the change itself.
 
 A writer that has only listed the columns in a system table holds nothing, and [gets `40001`](bug-list-of-columns-lacks-added-column.md)
 (`sim.TestKnownBugAddColumnAbortsWriterThatListedColumns`). Waiting for it would hang a tool that inspects on one connection and migrates on another.
+Letting it commit is the anomaly of that entry, so it must be either awaited or aborted.
 
 **Test.** `sim/add_column_test.go`.

@@ -17,8 +17,16 @@ written. A load [holds](bug-add-column-commits-serialization-cycle.md) the table
 
 `GRANT` and `COMMENT` fail a running statement only so that its restart sees them, so they exempt one that is streaming.
 
-**Open.** `CREATE INDEX CONCURRENTLY` on such a table still fails the load (`sim.TestKnownBugConcurrentIndexAbortsCopyWhoseTriggerUsesTable`), whose rows would lack entries.
-Making it wait as well would add two rounds, and hang a tool that runs one on a second connection before it commits the load.
+`CREATE INDEX CONCURRENTLY` on such a table still failed the load, whose rows would have lacked entries. So did `ADD COLUMN` on a table that the load
+reached through a default, a check, a second trigger or a foreign key of a trigger's table. The load now holds all those tables, and the
+build waits for it before it publishes the index. That wait was first rejected for a tool that builds on a second connection before it commits the load,
+but the build already waited for a load whose trigger had run. Marking the index valid exempts a streaming statement, which maintains it already.
+
+**Cost.** Two more rounds to every node for each concurrent build. Both changes wait for a load whose routines only name the table.
+
+**Open.** A table that only dynamic SQL, a domain's check or a referential action reaches is not held, and loads that last over 2 s and
+[always overlap](bug-add-column-commits-serialization-cycle.md) are not awaited (`sim.TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable`).
 
 **Test.** `sim.TestAdditiveSchemaChangeAbortsNoCopy`, which also reads through the new index; `sim.TestAdditiveSchemaChangeAbortsNoStreamedQueryOfWriter`;
-`sim.TestAddColumnAbortsNoCopyWhoseTriggerUsesTable`; `sim.TestGrantAndCommentAbortNoCopyWhoseTriggerUsesTable`.
+`sim.TestAddColumnAbortsNoCopyWhoseTriggerUsesTable`; `sim.TestGrantAndCommentAbortNoCopyWhoseTriggerUsesTable`;
+`sim/load_schema_change_test.go`.

@@ -326,3 +326,6 @@ func newRowType(header *Header, columns []*Column) *types.Type {
 	}
 	return types.NewCompositeType(header.OID+1, header.OID+2, header.Name, fields)
 }
+
+// SystemColumnNames lists the columns that every table has in PostgreSQL.
+var SystemColumnNames = []string{"tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"}

@@ -22,7 +22,7 @@ var serialTypes = map[string]*types.Type{
 }
 
 func checkColumnName(name string) error {
-	if slices.Contains([]string{"tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"}, name) {
+	if slices.Contains(catalog.SystemColumnNames, name) {
 		return sqlerr.New(sqlerr.DuplicateColumn, `column name "%s" conflicts with a system column name`, name)
 	}
 	return nil

@@ -60,16 +60,20 @@ func (c *change) vacuum(statement *ast.VacuumStmt) error {
 // lockTables accepts the modes that conflict only with schema changes and with the stronger modes. It does not delay a
 // schema change, but makes this transaction depend on the tables.
 func (c *change) lockTables(statement *ast.LockStmt) error {
-	const rowExclusiveMode = 3
+	const accessShareMode, rowExclusiveMode = 1, 3
 	if statement.Mode > rowExclusiveMode {
 		return sqlerr.NewUnsupported("LOCK TABLE in a mode stronger than ROW EXCLUSIVE").WithHint("Every transaction is serializable. To exclude others, use pg_advisory_xact_lock.")
+	}
+	sufficient := catalog.Insert | catalog.Update | catalog.Delete | catalog.Truncate | catalog.Maintain
+	if statement.Mode == accessShareMode {
+		sufficient |= catalog.Select
 	}
 	for _, node := range statement.Relations {
 		relation, err := c.resolveRelation(node.GetRangeVar())
 		if err != nil {
 			return err
 		}
-		if err := c.access.Check(relation, catalog.GetAllPrivileges("table")); err != nil {
+		if err := c.access.Check(relation, sufficient); err != nil {
 			return err
 		}
 		c.host.GetTransaction().UseCatalog([]kv.ObjectID{relation.GetHeader().GetObjectID()})

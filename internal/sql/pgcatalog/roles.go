@@ -126,8 +126,18 @@ func (r registry) defineRoleFunctions() {
 		}, "text text", "oid text")
 	}
 	r.definePrivilegeTest("has_column_privilege", func(c call, access *catalog.Access, isNamed bool) any {
-		return c.testPrivileges(access, "table", isNamed)
-	}, "text text text", "text int2 text", "oid text text", "oid int2 text")
+		name := c.arguments[1].Text()
+		return c.testColumnPrivileges(access, isNamed, slices.Contains(catalog.SystemColumnNames, name),
+			func(column *catalog.Column) bool { return column.Name == name },
+			func(relation string) any {
+				return sqlerr.New(sqlerr.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, relation)
+			})
+	}, "text text text", "oid text text")
+	r.definePrivilegeTest("has_column_privilege", func(c call, access *catalog.Access, isNamed bool) any {
+		number := int(c.arguments[1].Int())
+		return c.testColumnPrivileges(access, isNamed, number < 0 && -number <= len(catalog.SystemColumnNames),
+			func(column *catalog.Column) bool { return int(column.ID) == number }, func(string) any { return nil })
+	}, "text int2 text", "oid int2 text")
 	r.definePrivilegeTest("pg_has_role", call.testRole, "name text", "oid text")
 }
 
@@ -179,6 +189,25 @@ func (c call) testPrivileges(access *catalog.Access, kind string, isNamed bool) 
 		}
 	}
 	return chooseValue(object != nil || findTableByOID(oid) != nil || kind == "type" && c.Catalog.GetType(oid) != nil, isGranted, nil)
+}
+
+// testColumnPrivileges returns the result of reportMissing for a user's table or view in which no column matches.
+func (c call) testColumnPrivileges(access *catalog.Access, isNamed, isSystemColumn bool, matches func(*catalog.Column) bool, reportMissing func(relation string) any) any {
+	oid, err := c.resolvePrivilegeTarget("table", isNamed)
+	if err != nil {
+		return err
+	}
+	switch object := c.Catalog.GetObject(oid).(type) {
+	case *catalog.Table:
+		if !isSystemColumn && !slices.ContainsFunc(object.GetVisibleColumns(), matches) {
+			return reportMissing(object.Name)
+		}
+	case *catalog.View:
+		if !slices.ContainsFunc(object.Columns, matches) {
+			return reportMissing(object.Name)
+		}
+	}
+	return c.testPrivileges(access, "table", isNamed)
 }
 
 func (c call) resolvePrivilegeTarget(kind string, isNamed bool) (types.OID, error) {

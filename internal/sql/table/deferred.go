@@ -13,8 +13,10 @@ import (
 // examines the rows as they are when it runs, so rolling back to a savepoint need not remove any.
 type DeferredChecks struct {
 	checks []referenceCheck
-	// pending holds the constraints whose checks have not run, each with the table whose change caused them.
-	pending map[pendingCheck]bool
+	// pending holds the constraints whose checks have not run, each with the table whose change caused them, and the
+	// position of the first such change. completed lists the entries that SetMode has removed, oldest first.
+	pending   map[pendingCheck]kv.Savepoint
+	completed []completedCheck
 	// modes holds the results of SET CONSTRAINTS by constraint OID, with 0 for ALL. True is DEFERRED.
 	modes map[types.OID]bool
 	// history holds the earlier values of modes, oldest first.
@@ -26,8 +28,12 @@ type pendingCheck struct {
 	table      types.OID
 }
 
-// IsPending reports whether a change of the table with oid awaits a check. After a rollback to a savepoint, it
-// considers only later changes.
+type completedCheck struct {
+	check                         pendingCheck
+	changePosition, checkPosition kv.Savepoint
+}
+
+// IsPending reports whether a change of the table with oid awaits a check.
 func (d *DeferredChecks) IsPending(oid types.OID) bool {
 	for check := range d.pending {
 		if check.table == oid {
@@ -42,9 +48,12 @@ type modeChange struct {
 	previous map[types.OID]bool
 }
 
-// RollBackTo undoes the calls of SetMode since savepoint.
+// RollBackTo undoes the calls of SetMode since savepoint, and restores the result of IsPending.
 func (d *DeferredChecks) RollBackTo(savepoint kv.Savepoint) {
-	clear(d.pending)
+	for last := len(d.completed) - 1; last >= 0 && d.completed[last].checkPosition >= savepoint; last-- {
+		d.pending[d.completed[last].check], d.completed = d.completed[last].changePosition, d.completed[:last]
+	}
+	maps.DeleteFunc(d.pending, func(_ pendingCheck, position kv.Savepoint) bool { return position >= savepoint })
 	for last := len(d.history) - 1; last >= 0 && d.history[last].position > savepoint; last-- {
 		d.modes, d.history = d.history[last].previous, d.history[:last]
 	}
@@ -66,7 +75,7 @@ func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
 }
 
 // add keeps a copy of check if its constraint is deferred at present, and reports whether it is.
-func (d *DeferredChecks) add(check referenceCheck) bool {
+func (d *DeferredChecks) add(check referenceCheck, position kv.Savepoint) bool {
 	if !d.isDeferred(check.reference.ForeignKey) {
 		return false
 	}
@@ -77,9 +86,11 @@ func (d *DeferredChecks) add(check referenceCheck) bool {
 		cause.table = check.reference.Parent
 	}
 	if d.pending == nil {
-		d.pending = map[pendingCheck]bool{}
+		d.pending = map[pendingCheck]kv.Savepoint{}
 	}
-	d.pending[cause] = true
+	if _, isPending := d.pending[cause]; !isPending {
+		d.pending[cause] = position
+	}
 	return true
 }
 
@@ -106,7 +117,12 @@ func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) e
 	if err := runDeferred(host, due); err != nil {
 		return err
 	}
-	maps.DeleteFunc(d.pending, func(check pendingCheck, _ bool) bool { return !updated.isDeferred(check.foreignKey) })
+	for check, position := range d.pending {
+		if !updated.isDeferred(check.foreignKey) {
+			d.completed = append(d.completed, completedCheck{check, position, host.GetTransaction().GetSavepoint()})
+			delete(d.pending, check)
+		}
+	}
 	if !maps.Equal(d.modes, updated.modes) {
 		d.modes, d.history = updated.modes, append(d.history, modeChange{host.GetTransaction().CreateSavepoint(), d.modes})
 	}

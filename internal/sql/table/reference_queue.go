@@ -273,7 +273,7 @@ func (b *Batch) enforceReferences(lastRow int64) error {
 		return nil
 	}
 	queue.checks = slices.DeleteFunc(queue.checks, func(check referenceCheck) bool {
-		return check.reference.Deferrable && b.host.GetDeferredChecks().add(check)
+		return check.reference.Deferrable && b.host.GetDeferredChecks().add(check, b.host.GetTransaction().GetSavepoint())
 	})
 	if b.afterCalls != nil {
 		// Most checks end here, in one read. A later change to their parent queues its own check.

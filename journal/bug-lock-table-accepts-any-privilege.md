@@ -1,0 +1,11 @@
+# LOCK TABLE accepted any privilege
+
+Found by an independent tester (a model). A role with only `SELECT` could lock a table in `ROW EXCLUSIVE` mode, where PostgreSQL gives 42501.
+
+**Cause.** The check did not depend on the mode.
+
+**Fix.** As in PostgreSQL, `SELECT` permits only `ACCESS SHARE`, and `REFERENCES` and `TRIGGER` permit no mode.
+
+**Cost.** Such a role now gets 42501.
+
+**Test.** `ddl/testdata/lock_and_column_privileges.sql`.
