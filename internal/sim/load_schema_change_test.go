@@ -93,3 +93,11 @@ func TestCopyDelaysOnlyChangesThatWouldAbortIt(t *testing.T) {
 		reader.requireRows("COMMIT")
 	})
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-concurrent-index-ignores-lock-timeout.md.
+func TestKnownBugConcurrentIndexIgnoresLockTimeout(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
+		s.openSession("SET lock_timeout = '1s'", "SET statement_timeout = '5s'").requireSQLState("57014", "CREATE INDEX CONCURRENTLY ON counters (total)")
+	})
+}
