@@ -14,7 +14,7 @@ grow past 128 KiB.
 **Rejected.** A fixed limit on the sum: connections share their queries, so their nominal sizes say little, and a large pool with a statement
 cache would be refused on a machine with free memory. A file per portal: it could use up the descriptors that connections need.
 
-**Cost.** A proxy writes up to 8 GiB to its data directory or `TMPDIR`, and a fetch of spilled rows reads at least 64 KiB. While the heap is full, any
-connection's large statements and results get `53200`.
+**Cost.** A proxy writes up to 8 GiB to its data directory or `TMPDIR`, and a fetch of spilled rows reads at least 64 KiB. While the heap is full, further
+statements and cursors get `53200`. The first version [refused too much](bug-full-proxy-refuses-rollback-and-close.md).
 
 **Test.** `TestRowsOfIdleCursorsLeaveMemory` and `TestProxyWithoutMemoryRefusesOnlyLargeRetention` in `internal/proxy`; the tests of `base/spill`.

@@ -8,13 +8,11 @@ Found by an independent tester (a model). It was a regression of [stopping at th
 
 **Fix.** A portal whose only volatile functions return random values runs like one without volatile functions: to its end, or until its rows fill a chunk.
 
-**Second fix.** A portal with row locks, `nextval`, clock readings or volatile routines must keep its memory until it is closed. Such cursors have a pool
-of their own, which stops growing an eighth of the memory earlier, so no other statement waits for them. On a node of 256 MiB, five open cursors
-with sorts of 20 MB leave six concurrent sorts 0.7 s, at a peak of 227 MiB. A sixth such cursor waits for memory, and gets `53200` after 30 s.
+**Open.** A portal with row locks, `nextval`, clock readings or volatile routines must keep its memory until it is closed, so other sorts can get `53200`.
+A separate pool for such cursors let those sorts run, but [exceeded the node's memory](bug-cursor-pool-exceeds-node-memory-limit.md) and was removed.
 
 **Rejected.** Running the portal to its end causes side effects for rows that are never fetched. Releasing only its reservation breaks the bound.
 
 **Cost.** The expressions of a portal with random values keep the settings of its first Execute, like those of any buffered portal.
-Cursors and other statements can together take twice the memory that they shared before.
 
-**Test.** `TestPortalWithRandomValuesReleasesStatementMemory` and `TestPortalWithSideEffectsLeavesStatementMemory` in `internal/proxy`.
+**Test.** `TestPortalWithRandomValuesReleasesStatementMemory` and `TestKnownBugPortalWithSideEffectsHoldsStatementMemory` in `internal/proxy`.

@@ -72,7 +72,8 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	if config.Listener, err = net.Listen("tcp", c.node.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	config.SpillDirectories, config.GetMemoryUsage = []string{string(c.node.directory), os.TempDir()}, configureProxyHeap()
+	config.SpillDirectories = []string{string(c.node.directory), os.TempDir()}
+	config.MemoryBytes, config.GetMemoryUsage = configureProxyHeap()
 	config.Counters = &proxy.Counters{}
 	c.node.monitor.WatchProxy(config.Counters)
 	group, ctx := errgroup.WithContext(ctx)

@@ -34,7 +34,9 @@ type Config struct {
 	MaxConnections int
 	// SpillDirectories lists, in order of preference, where rows that wait for a fetch may be written. Without one they stay in memory.
 	SpillDirectories []string
-	// GetMemoryUsage returns the live heap as a fraction of the memory of the process. nil stands for unlimited memory.
+	// MemoryBytes is the memory limit of the process, from which its budgets are derived. 0 stands for unlimited memory.
+	MemoryBytes int64
+	// GetMemoryUsage returns the live heap as a fraction of MemoryBytes. nil stands for unlimited memory.
 	GetMemoryUsage func() float64
 	// Logger may be nil, which selects slog.Default.
 	Logger *slog.Logger

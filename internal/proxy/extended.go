@@ -76,8 +76,10 @@ func (c *client) addStatement(name string, q *query, typeNames map[int]string) e
 	if name != "" { // the unnamed statement only replaces the previous one
 		retainedBytes += c.statementBytes + c.statementTreeBytes
 	}
-	if err := c.proxy.retainedMemory.checkGrowth(retainedBytes); err != nil {
-		return err
+	if !q.releasesMemory() {
+		if err := c.proxy.retainedMemory.checkGrowth(retainedBytes); err != nil {
+			return err
+		}
 	}
 	c.registerStatement(statement)
 	return c.queueParse(statement)

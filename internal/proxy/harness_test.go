@@ -60,7 +60,10 @@ func startProxy(t *testing.T, cluster *sim.Cluster, name string, config proxy.Co
 	if config.Network == nil {
 		config.Network = p.process
 	}
-	config.Store, config.SpillDirectories = p.process.Store, []string{t.TempDir()}
+	if config.SpillDirectories == nil {
+		config.SpillDirectories = []string{t.TempDir()}
+	}
+	config.Store = p.process.Store
 	config.Counters, config.Logger = &p.counters, slog.New(slog.DiscardHandler)
 	p.address = config.Listener.Addr().String()
 	ctx, cancel := context.WithCancel(p.process.Context())

@@ -104,6 +104,13 @@ func TestKnownBugDomainParameterFailsAtExecute(t *testing.T) {
 `)
 }
 
+func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
+		requireCode(t, "57014", sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
+	})
+}
+
 func TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder(t *testing.T) {
 	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
 		usagePercent.Store(30)

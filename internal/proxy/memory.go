@@ -13,20 +13,11 @@ import (
 // A client reserves the memory of a large message before it reads that, and that of a large batch at its node before it sends that.
 // Meanwhile the data stays with its sender. See journal/bug-large-messages-exceed-memory.md.
 
-const (
-	// Beyond messageMemoryBytes, reservations succeed only while the others make no progress, up to maxMessageMemoryBytes.
-	messageMemoryBytes    = 64 << 20
-	maxMessageMemoryBytes = 256 << 20
-	// Below maxAdmittedUsage of Config.GetMemoryUsage, the requests that nodes have admitted do not count toward that. They may wait
-	// for locks, and their nodes bound them.
-	maxAdmittedUsage = 0.25
-)
-
 func (p *proxy) getMaxMessageMemory() int64 {
 	if p.GetMemoryUsage() > maxAdmittedUsage {
-		return maxMessageMemoryBytes
+		return p.budget.maxMessageBytes
 	}
-	return maxMessageMemoryBytes + p.admittedBytes.Load()
+	return p.budget.maxMessageBytes + p.admittedBytes.Load()
 }
 
 // messageMemory holds the reservations for a client's batch and current message.

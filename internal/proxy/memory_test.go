@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -106,12 +107,13 @@ func TestLargeRequestsShareMemoryOfNode(t *testing.T) {
 	})
 }
 
+func measureHeap() int64 {
+	runtime.GC()
+	runtime.GC() // the first one keeps the contents of each sync.Pool
+	return types.GetLiveHeapSize()
+}
+
 func TestRowsOfIdleCursorsLeaveMemory(t *testing.T) {
-	measureHeap := func() int64 {
-		runtime.GC()
-		runtime.GC() // the first one keeps the contents of each sync.Pool
-		return types.GetLiveHeapSize()
-	}
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conns, initialBytes := []*pgx.Conn{p.connect(t), p.connect(t)}, measureHeap()
 		for _, conn := range conns {
@@ -148,8 +150,6 @@ func TestProxyWithoutMemoryRefusesOnlyLargeRetention(t *testing.T) {
 		usagePercent.Store(70)
 		requireCode(t, "53200", prepare("text", "SELECT '"+value+"'"))
 		requireCode(t, "53200", prepare("tree", "PREPARE list AS SELECT 1 IN (1"+strings.Repeat(",1", 1000)+")"))
-		requireFailure(t, "53200", conn, "SELECT length($1::text)", value)
-		requireFailure(t, "53200", conn, declare)
 		assert.EqualValues(t, 5, queryInteger(t, conn, "SELECT length($1::text)", "small"))
 
 		usagePercent.Store(60)
@@ -160,6 +160,70 @@ func TestProxyWithoutMemoryRefusesOnlyLargeRetention(t *testing.T) {
 		require.NoError(t, prepare("", "SELECT 1"))
 		execute(t, conn, "MOVE ALL held; CLOSE held; DEALLOCATE text")
 		require.NoError(t, prepare("small", "SELECT 1"))
+	})
+}
+
+// sendRequest sends messages in the format of TestTranscripts and Sync, and returns the answer.
+func sendRequest(t *testing.T, conn *pgx.Conn, messages string) string {
+	frontend := conn.PgConn().Frontend()
+	for _, message := range parseRequest(t, "> "+messages+" | S") {
+		frontend.Send(message)
+	}
+	require.NoError(t, frontend.Flush())
+	return readAnswer(conn.PgConn().Conn(), frontend, time.Second)
+}
+
+func TestProxyWithoutMemoryRunsCommandsThatReleaseIt(t *testing.T) {
+	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
+		for _, command := range []string{"FETCH held", "CLOSE held", "CLOSE ALL", "DEALLOCATE ALL", "DISCARD ALL", "ROLLBACK", "COMMIT"} {
+			usagePercent.Store(0)
+			conn := p.connect(t)
+			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR SELECT 1 AS n, repeat('x', 1000) FROM generate_series(1, 200)")
+			execute(t, conn, "PREPARE large AS SELECT '"+strings.Repeat("x", 200_000)+"'")
+			usagePercent.Store(70)
+			assert.Contains(t, sendRequest(t, conn, "P named SELECT 1"), "ERROR[53200]")
+			assert.Contains(t, sendRequest(t, conn, "P - SELECT 1 | B named -"), "ERROR[53200]")
+			assert.Contains(t, sendRequest(t, conn, "P - SELECT 1 | B - - | E -"), "Done[SELECT 1]")
+			assert.Contains(t, sendRequest(t, conn, "P named "+command+" | B named named | E named"), "Done[", command)
+		}
+	})
+}
+
+func TestProxyWithoutMemoryAcceptsParametersAndSpillsRows(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{MemoryBytes: 8 << 20, GetMemoryUsage: func() float64 { return 0.7 }})
+		defer limited.stop()
+		conn, value := limited.connect(t), strings.Repeat("x", 200_000)
+		assert.EqualValues(t, len(value), queryInteger(t, conn, "SELECT length($1::text)", value))
+		initialBytes := measureHeap()
+		execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR SELECT repeat('x', 20000) FROM generate_series(1, 2000)")
+		assert.Less(t, measureHeap()-initialBytes, int64(20<<20), "the rows have 40 MB")
+	})
+}
+
+func TestProxyWithoutMemoryOrFileRefusesOnlyAccumulatedRows(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{
+			MemoryBytes: 64 << 10, GetMemoryUsage: func() float64 { return 0.7 }, SpillDirectories: []string{filepath.Join(t.TempDir(), "missing")},
+		})
+		defer limited.stop()
+		const query = " FOR SELECT repeat('x', 20000) FROM generate_series(1, 500)"
+		conn := limited.connect(t)
+		requireFailure(t, "53200", conn, "DECLARE held CURSOR WITH HOLD"+query)
+		execute(t, conn, "BEGIN; DECLARE streamed CURSOR"+query)
+		execute(t, conn, "MOVE ALL streamed; COMMIT")
+	})
+}
+
+func TestMessageMemoryFollowsMemoryOfProxy(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{MemoryBytes: 64 << 20})
+		defer limited.stop()
+		conn, value := limited.connectWith(t, "statement_timeout=2s"), strings.Repeat("x", 1<<20)
+		release := announceMessages(t, limited, 4<<20, 3)
+		requireFailure(t, "57014", conn, "SELECT length($1::text)", value)
+		release()
+		assert.EqualValues(t, len(value), queryInteger(t, conn, "SELECT length($1::text)", value))
 	})
 }
 
@@ -203,12 +267,8 @@ func sortBesideSuspendedPortals(t *testing.T, p *testProxy, expression string) e
 	for range 2 {
 		conn := p.connect(t)
 		execute(t, conn, "BEGIN")
-		frontend := conn.PgConn().Frontend()
-		for _, message := range parseRequest(t, "> P - SELECT "+expression+" IS NULL"+source+" | B - - | E - 1 | S") {
-			frontend.Send(message)
-		}
-		require.NoError(t, frontend.Flush())
-		require.Equal(t, ` ParseComplete BindComplete ["f"] PortalSuspended Ready[T]`, readAnswer(conn.PgConn().Conn(), frontend, time.Second))
+		require.Equal(t, ` ParseComplete BindComplete ["f"] PortalSuspended Ready[T]`,
+			sendRequest(t, conn, "P - SELECT "+expression+" IS NULL"+source+" | B - - | E - 1"))
 	}
 	_, err := p.connectWith(t, "statement_timeout=500").Exec(t.Context(), "SELECT 1"+source)
 	return err
@@ -219,12 +279,5 @@ func TestPortalWithRandomValuesReleasesStatementMemory(t *testing.T) {
 		for _, expression := range []string{"random()", "random(1, 6)", "gen_random_uuid()"} {
 			require.NoError(t, sortBesideSuspendedPortals(t, p, expression), expression)
 		}
-	})
-}
-
-func TestPortalWithSideEffectsLeavesStatementMemory(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
-		require.NoError(t, sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
 	})
 }

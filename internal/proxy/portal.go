@@ -103,6 +103,12 @@ func (s *portalSet) add(name []byte, statement *preparedStatement, binding []byt
 	} else if s.named[string(name)] != nil {
 		return nil, sqlerr.New(sqlerr.DuplicateCursor, `cursor "%s" already exists`, name)
 	}
+	// Only named portals accumulate. messageMemory covers binding, which releaseParameters frees after the execution.
+	if len(name) > 0 && !statement.query.releasesMemory() {
+		if err := s.memory.checkGrowth(s.usedBytes + s.open.listedBytes); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.reserve(portalOverheadBytes + len(name) + len(binding)); err != nil {
 		return nil, err
 	}
@@ -127,9 +133,6 @@ func (s *portalSet) reserve(size int) error {
 	if s.usedBytes+s.open.listedBytes+size > maxPortalBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "open portals and cursors exceed the limit of %d bytes per connection", maxPortalBytes).
 			WithHint("Fetch or close a large result before running another statement in its transaction.")
-	}
-	if err := s.memory.checkGrowth(s.usedBytes + s.open.listedBytes + size); err != nil {
-		return err
 	}
 	s.usedBytes += size
 	return nil
@@ -200,6 +203,12 @@ func (s *portalSet) removeFunc(matches func(*portal) bool) {
 func (s *portalSet) bufferOutput(p *portal, messages []byte) error {
 	if p.isClosed || len(messages) == 0 {
 		return nil
+	}
+	// A fetch empties p.buffered before it receives further rows, so it is not refused.
+	if s.memory.rows.IsOverflowing() {
+		if err := s.memory.checkGrowth(p.buffered.Len()); err != nil {
+			return err
+		}
 	}
 	err := s.reserve(len(messages))
 	for err == nil && len(messages) > 0 {

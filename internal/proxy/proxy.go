@@ -43,6 +43,7 @@ type proxy struct {
 	poller *epoll.Poller
 	pacer  pacer
 	tasks  *taskQueue
+	budget memoryBudget
 	// messageMemory bounds the sum of the clients' accounts.
 	messageMemory *quota.Pool
 	// admittedBytes is the sum of messageMemory.admittedBytes.
@@ -70,9 +71,10 @@ func Run(ctx context.Context, config Config) error {
 	if config.GetMemoryUsage == nil {
 		config.GetMemoryUsage = func() float64 { return 0 }
 	}
-	p := &proxy{Config: config, stopping: ctx, queries: newQueryCache(), tasks: newTaskQueue(), clients: map[uint32]*client{}}
-	p.messageMemory = quota.NewBoundedThrottle(messageMemoryBytes, p.getMaxMessageMemory)
-	p.retainedMemory = newRetainedMemory(config)
+	p := &proxy{Config: config, stopping: ctx, budget: newMemoryBudget(config.MemoryBytes), tasks: newTaskQueue(), clients: map[uint32]*client{}}
+	p.queries = newQueryCache(p.budget.cacheBytes)
+	p.messageMemory = quota.NewBoundedThrottle(p.budget.messageBytes, p.getMaxMessageMemory)
+	p.retainedMemory = newRetainedMemory(config, p.budget.rowBytes)
 	p.parserSemaphores = newParserSemaphores()
 	p.id = mathrand.Uint64()
 	p.lastProcessID = mathrand.Uint32() // Different proxies should use different IDs.

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	queryCacheBytes = 32 << 20
 	// queryOverheadBytes estimates the memory of a query beside its text.
 	queryOverheadBytes = 1 << 10
 	// maxCachedTextBytes bounds the statements that the proxy shares and that nodes remember.
@@ -51,6 +50,15 @@ type statementClass struct {
 
 func (q *query) isRemote() bool { return q.command == nil && !q.isEmpty }
 
+// releasesMemory reports whether q is a command with which a client frees its statements, portals or cursors.
+func (q *query) releasesMemory() bool {
+	switch q.command.GetNode().(type) {
+	case *ast.Node_TransactionStmt, *ast.Node_FetchStmt, *ast.Node_ClosePortalStmt, *ast.Node_DeallocateStmt, *ast.Node_DiscardStmt:
+		return true
+	}
+	return false
+}
+
 // queryCache is keyed by the part of a Parse message after the name.
 type queryCache struct {
 	entries *otter.Cache[string, *query]
@@ -59,13 +67,16 @@ type queryCache struct {
 	lastID atomic.Uint64
 }
 
-func newQueryCache() *queryCache {
-	return &queryCache{entries: newTextCache(func(q *query) int { return q.treeBytes }), shapes: newTextCache(func(*routeLearner) int { return 0 })}
+func newQueryCache(maxBytes int64) *queryCache {
+	return &queryCache{
+		entries: newTextCache(maxBytes, func(q *query) int { return q.treeBytes }),
+		shapes:  newTextCache(maxBytes, func(*routeLearner) int { return 0 }),
+	}
 }
 
-func newTextCache[V any](getSize func(V) int) *otter.Cache[string, V] {
+func newTextCache[V any](maxBytes int64, getSize func(V) int) *otter.Cache[string, V] {
 	return otter.Must(&otter.Options[string, V]{
-		MaximumWeight: queryCacheBytes,
+		MaximumWeight: uint64(maxBytes),
 		Weigher:       func(key string, value V) uint32 { return uint32(len(key) + getSize(value) + queryOverheadBytes) },
 		Executor:      func(task func()) { task() },
 	})

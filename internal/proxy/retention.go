@@ -10,11 +10,9 @@ import (
 )
 
 const (
-	// The rows that wait for a fetch take maxRowMemoryBytes of memory in sum, and then maxRowFileBytes of a file.
-	maxRowMemoryBytes = 64 << 20
-	maxRowFileBytes   = 8 << 30
-	// Beyond maxRetentionUsage of Config.GetMemoryUsage, a connection's statements and its portals may each take uncheckedRetainedBytes.
-	maxRetentionUsage      = 2.0 / 3
+	// maxRowFileBytes bounds the file of the rows that wait for a fetch.
+	maxRowFileBytes = 8 << 30
+	// uncheckedRetainedBytes is the size that checkGrowth always permits.
 	uncheckedRetainedBytes = 128 << 10
 	// minCollectionInterval separates the garbage collections that precede a refusal.
 	minCollectionInterval = time.Second
@@ -29,14 +27,14 @@ type retainedMemory struct {
 	collectedAt time.Time
 }
 
-func newRetainedMemory(config Config) *retainedMemory {
+func newRetainedMemory(config Config, rowBytes int64) *retainedMemory {
 	return &retainedMemory{
-		rows:     spill.Pool{Directories: config.SpillDirectories, MaxMemoryBytes: maxRowMemoryBytes, MaxFileBytes: maxRowFileBytes},
+		rows:     spill.Pool{Directories: config.SpillDirectories, MaxMemoryBytes: int(rowBytes), MaxFileBytes: maxRowFileBytes},
 		getUsage: config.GetMemoryUsage,
 	}
 }
 
-// checkGrowth returns an error if the statements or the portals of a connection may not grow to totalBytes.
+// checkGrowth returns an error if the heap is too full for more statements, portals or rows of a connection, which take totalBytes.
 func (m *retainedMemory) checkGrowth(totalBytes int) error {
 	if totalBytes <= uncheckedRetainedBytes || m.getUsage() <= maxRetentionUsage {
 		return nil

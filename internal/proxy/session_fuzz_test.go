@@ -32,7 +32,7 @@ func FuzzSession(f *testing.F) {
 	} {
 		f.Add([]byte(seed))
 	}
-	queries := newQueryCache()
+	queries := newQueryCache(newMemoryBudget(0).cacheBytes)
 	f.Fuzz(func(t *testing.T, lines []byte) {
 		var input []byte
 		for line := range bytes.SplitSeq(lines, []byte("\n")) {
@@ -45,7 +45,7 @@ func FuzzSession(f *testing.F) {
 			r.nodes.Store(new([]*node))
 			r.changed.Store(new(make(chan struct{})))
 			p := &proxy{Config: Config{Counters: &Counters{}}, stopping: t.Context(), queries: queries, router: r, parserSemaphores: newParserSemaphores()}
-			p.retainedMemory = newRetainedMemory(Config{GetMemoryUsage: func() float64 { return 0 }})
+			p.retainedMemory = newRetainedMemory(Config{GetMemoryUsage: func() float64 { return 0 }}, 0)
 			c := newClient(p, replayConn{input: bytes.NewReader(input)})
 			c.initialSettings = settings.New("user", "database")
 			c.committedSettings = c.initialSettings

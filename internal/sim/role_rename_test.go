@@ -38,7 +38,8 @@ func TestRoleOfStartupParameterSurvivesRename(t *testing.T) {
 		defer session.Close(t.Context())
 		require.NoError(t, session.Exec(t.Context(), "SELECT current_user").Close())
 		administrator.requireRows("ALTER ROLE clerk RENAME TO cashier; CREATE ROLE clerk")
-		for _, prefix := range []string{"", "SET ROLE clerk; RESET ROLE;", "SET ROLE NONE; RESET SESSION AUTHORIZATION;"} {
+		for _, prefix := range []string{"", "SET ROLE clerk; RESET ROLE;", "SET ROLE NONE; RESET SESSION AUTHORIZATION;",
+			"SET ROLE clerk; SELECT set_config('role', NULL, false)"} {
 			require.NoError(t, session.Exec(t.Context(), prefix).Close())
 			results, err := session.Exec(t.Context(), "SELECT current_user || ' ' || current_setting('role'); SHOW role").ReadAll()
 			require.NoError(t, err)

@@ -105,6 +105,13 @@ func getBlock(data []byte, index int) []byte {
 	return data[index*blockBytes : min((index+1)*blockBytes, len(data))]
 }
 
+// IsOverflowing reports whether chunks that the file could not take exceed MaxMemoryBytes.
+func (p *Pool) IsOverflowing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.memoryBytes > p.MaxMemoryBytes
+}
+
 func (p *Pool) sealChunk(c *chunk) {
 	if c.isSealed {
 		return

@@ -31,7 +31,6 @@ type Engine struct {
 	db             kv.DB
 	memoryLimit    int64
 	memory         *quota.Pool
-	cursorMemory   *quota.Pool
 	workingMemory  *quota.Pool
 	planMemory     *quota.Pool
 	documentMemory *quota.Pool
@@ -45,7 +44,7 @@ type Engine struct {
 }
 
 // NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
-// together twice as much. Cursors share the same amount.
+// together twice as much.
 func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
 	newPool := func() *quota.Pool { return quota.NewPool(memoryLimit, types.HasFreeMemory) }
 	workingMemory := newPool()
@@ -57,7 +56,6 @@ func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
 		db: db, split: split, sequences: table.NewSequences(db), memoryLimit: memoryLimit,
 		memory: newPool(), workingMemory: workingMemory, planMemory: newThrottle(), documentMemory: newThrottle(),
 		storedParses: make(chan struct{}, runtime.GOMAXPROCS(0)),
-		cursorMemory: quota.NewPool(memoryLimit, func() bool { return types.HasFreeMemoryAfter(memoryLimit) }),
 	}
 }
 

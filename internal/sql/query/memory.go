@@ -32,16 +32,8 @@ type resourceUsage struct {
 	parsing          parser.Cancelable
 }
 
-// getMemoryPool returns the pool of r.account. A cursor keeps its memory while its client is idle, so no other statement may wait for it.
-func (r *Runtime) getMemoryPool() *quota.Pool {
-	if r.request.WaitForFetch != nil {
-		return r.engine.cursorMemory
-	}
-	return r.engine.memory
-}
-
 func (r *Runtime) releaseAccounts() {
-	r.getMemoryPool().Release(&r.account)
+	r.engine.memory.Release(&r.account)
 	r.engine.documentMemory.Release(&r.documentAccount)
 }
 
@@ -86,5 +78,5 @@ func (r *Runtime) reserveFromPool(byteCount int64) error {
 	if r.account.TransactionTime.IsZero() {
 		r.account.TransactionTime, r.account.HoldsLocks = r.session.TransactionTime, r.txn.GetStatistics().HoldsLocks()
 	}
-	return r.getMemoryPool().Reserve(r.ctx, &r.account, byteCount)
+	return r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
 }

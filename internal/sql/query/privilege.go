@@ -8,6 +8,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -64,8 +65,8 @@ func (r *Runtime) resolveRoleSetting(version *catalog.Catalog, name string, oid 
 	return version.GetAccess(role.OID), nil
 }
 
-// checkRoleSetting returns the value to store for SET ROLE to name.
-func (r *Runtime) checkRoleSetting(name string) (string, error) {
+// checkRoleSetting returns the value to store for SET ROLE to value, which is a name or the stored value that RESET restores.
+func (r *Runtime) checkRoleSetting(value string) (string, error) {
 	if r.definer != 0 {
 		return "", sqlerr.New(sqlerr.InsufficientPrivilege, `cannot set parameter "role" within security-definer function`)
 	}
@@ -73,10 +74,14 @@ func (r *Runtime) checkRoleSetting(name string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	name, oid := value, types.OID(0)
+	if resetValue, _ := r.session.GetSetting(builtin.ResetValuePrefix + roleSetting); value == resetValue {
+		name, oid = catalog.ParseRoleSetting(value)
+	}
 	r.declareRoleSetting(version, name)
-	access, err := r.resolveRoleSetting(version, name, 0)
-	if err != nil || name == "" || name == "none" {
-		return name, err
+	access, err := r.resolveRoleSetting(version, name, oid)
+	if err != nil || name == "" || name == "none" || oid != 0 {
+		return value, err
 	}
 	return catalog.FormatRoleSetting(access.Role), nil
 }

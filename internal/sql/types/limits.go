@@ -90,12 +90,7 @@ func CheckHeap(size int64) error {
 }
 
 // HasFreeMemory reports whether the live heap is far enough below the limit of the process for another large statement.
-func HasFreeMemory() bool { return HasFreeMemoryAfter(0) }
-
-// HasFreeMemoryAfter is HasFreeMemory for a heap with byteCount further bytes.
-func HasFreeMemoryAfter(byteCount int64) bool {
-	return maxHeapSize == 0 || GetLiveHeapSize()+byteCount <= maxHeapSize*2/3
-}
+func HasFreeMemory() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*2/3 }
 
 // HasMemoryForRequest reports whether the live heap is far enough below the limit of CheckHeap for another request.
 func HasMemoryForRequest() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*8/9 }
