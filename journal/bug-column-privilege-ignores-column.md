@@ -4,9 +4,9 @@ Found by an independent tester (a model). It returned true for a column that doe
 
 **Cause.** Privileges belong to whole tables, so the function never read that argument.
 
-**Fix.** For a user's table or view, an unknown name gives 42703 and an unknown number gives NULL. System tables are not checked, because they lack some of
+**Fix.** For a user's table or view, an unknown name or number gives NULL. System tables are not checked, because they lack some of
 PostgreSQL's columns.
 
-**Cost.** None.
+**Cost.** PostgreSQL gives 42703 for an unknown name; [that broke catalog queries](bug-column-privilege-fails-on-dropped-column.md).
 
 **Test.** `ddl/testdata/lock_and_column_privileges.sql`.

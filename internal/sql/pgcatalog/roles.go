@@ -128,15 +128,12 @@ func (r registry) defineRoleFunctions() {
 	r.definePrivilegeTest("has_column_privilege", func(c call, access *catalog.Access, isNamed bool) any {
 		name := c.arguments[1].Text()
 		return c.testColumnPrivileges(access, isNamed, slices.Contains(catalog.SystemColumnNames, name),
-			func(column *catalog.Column) bool { return column.Name == name },
-			func(relation string) any {
-				return sqlerr.New(sqlerr.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, relation)
-			})
+			func(column *catalog.Column) bool { return column.Name == name })
 	}, "text text text", "oid text text")
 	r.definePrivilegeTest("has_column_privilege", func(c call, access *catalog.Access, isNamed bool) any {
 		number := int(c.arguments[1].Int())
 		return c.testColumnPrivileges(access, isNamed, number < 0 && -number <= len(catalog.SystemColumnNames),
-			func(column *catalog.Column) bool { return int(column.ID) == number }, func(string) any { return nil })
+			func(column *catalog.Column) bool { return int(column.ID) == number })
 	}, "text int2 text", "oid int2 text")
 	r.definePrivilegeTest("pg_has_role", call.testRole, "name text", "oid text")
 }
@@ -191,23 +188,23 @@ func (c call) testPrivileges(access *catalog.Access, kind string, isNamed bool) 
 	return chooseValue(object != nil || findTableByOID(oid) != nil || kind == "type" && c.Catalog.GetType(oid) != nil, isGranted, nil)
 }
 
-// testColumnPrivileges returns the result of reportMissing for a user's table or view in which no column matches.
-func (c call) testColumnPrivileges(access *catalog.Access, isNamed, isSystemColumn bool, matches func(*catalog.Column) bool, reportMissing func(relation string) any) any {
+// testColumnPrivileges returns NULL for a user's table or view in which no column matches. PostgreSQL's error for an unknown
+// name would fail queries that rely on its planner to filter the catalog's rows by table first.
+func (c call) testColumnPrivileges(access *catalog.Access, isNamed, isSystemColumn bool, matches func(*catalog.Column) bool) any {
 	oid, err := c.resolvePrivilegeTarget("table", isNamed)
 	if err != nil {
 		return err
 	}
+	hasColumn := true
 	switch object := c.Catalog.GetObject(oid).(type) {
 	case *catalog.Table:
-		if !isSystemColumn && !slices.ContainsFunc(object.GetVisibleColumns(), matches) {
-			return reportMissing(object.Name)
-		}
+		hasColumn = isSystemColumn || slices.ContainsFunc(object.GetVisibleColumns(), matches)
 	case *catalog.View:
-		if !slices.ContainsFunc(object.Columns, matches) {
-			return reportMissing(object.Name)
-		}
+		hasColumn = slices.ContainsFunc(object.Columns, matches)
 	}
-	return c.testPrivileges(access, "table", isNamed)
+	result := c.testPrivileges(access, "table", isNamed)
+	_, isError := result.(error)
+	return chooseValue(hasColumn || isError, result, nil)
 }
 
 func (c call) resolvePrivilegeTarget(kind string, isNamed bool) (types.OID, error) {

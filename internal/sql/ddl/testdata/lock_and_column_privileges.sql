@@ -21,12 +21,14 @@ SELECT n, has_column_privilege('seats', n::int2, 'select'), has_column_privilege
     2|null|null
     3|t|null
     4|null|null
-SELECT has_column_privilege('seats', 'removed', 'select')
-    error 42703
-SELECT has_column_privilege(current_user, 'labels'::regclass, 'id', 'select')
-    error 42703
-SELECT has_column_privilege('labels', 'ctid', 'select')
-    error 42703
+SELECT attnum, has_column_privilege(attrelid, attname, 'select') FROM pg_attribute WHERE attrelid = 'seats'::regclass AND attnum > 0 ORDER BY 1
+    1|t
+    2|null
+    3|t
+SELECT attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname = 'labels' AND attnum > 0 AND has_column_privilege('labels', attname, 'select')
+    label
+SELECT has_column_privilege('seats', 77::int2, 'bogus')
+    error 22023
 SELECT has_column_privilege(1::oid, 'id', 'select')
     null
 REVOKE ALL ON seats FROM lock_reader
