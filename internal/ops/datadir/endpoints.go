@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// The timeout of a request to one endpoint starts at minEndpointTimeout, and doubles in each round up to maxEndpointTimeout.
+	// The timeout of a request to one endpoint starts at minEndpointTimeout, and doubles after each failed round up to maxEndpointTimeout.
 	minEndpointTimeout = 500 * time.Millisecond
 	maxEndpointTimeout = 8 * time.Second
 	endpointRetryDelay = 200 * time.Millisecond
+	// endpointVerifyInterval separates the rounds in the background.
+	endpointVerifyInterval = 500 * time.Millisecond
 )
 
 // ErrMixedEndpoints reports endpoints that all hold a cluster state, but not the same objects.
@@ -33,7 +35,7 @@ func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMism
 	if err != nil || !d.canMixStores(store) {
 		return client, err
 	}
-	v := &endpointVerifier{client: client, addresses: store.Endpoints, isVerified: make([]bool, len(store.Endpoints)), timeout: minEndpointTimeout}
+	v := &endpointVerifier{client: client, addresses: store.Endpoints, timeout: minEndpointTimeout}
 	for _, server := range store.splitByEndpoint() {
 		serverClient, err := d.OpenStore(ctx, server)
 		if err != nil {
@@ -51,25 +53,31 @@ func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMism
 		err = fmt.Errorf("%s has no %s at %v; check the location, or run `spate init`: %w", store.URL, cluster.RootName, store.Endpoints, err)
 	}
 	if err != nil {
+		if v.probeName != "" {
+			deleteProbeObject(ctx, client, v.probeName)
+		}
 		return nil, err
 	}
 	go v.verifyRemainingEndpoints(ctx, reportMismatch)
 	return client, nil
 }
 
-// endpointVerifier adds endpoints to a client as they prove to belong to one store.
+// endpointVerifier gives a client the endpoints that have proved to belong to one store.
 type endpointVerifier struct {
 	client *objstore.S3
 	// These have one element for each endpoint.
-	addresses  []string
-	servers    []*objstore.S3
-	isVerified []bool
+	addresses []string
+	servers   []*objstore.S3
 
-	timeout time.Duration
+	// verified holds the sorted indexes of the endpoints that client uses.
+	verified []int
+	// probeName is the last object that client has written for the test, or "" before the first.
+	probeName string
+	timeout   time.Duration
 }
 
 func (v *endpointVerifier) verifyRemainingEndpoints(ctx context.Context, reportMismatch func(error)) {
-	for slices.Contains(v.isVerified, false) && ctxtime.Sleep(ctx, endpointRetryDelay) {
+	for len(v.verified) < len(v.servers) && ctxtime.Sleep(ctx, endpointVerifyInterval) {
 		if err := v.verifyEndpoints(ctx); errors.Is(err, ErrMixedEndpoints) {
 			reportMismatch(err)
 			break
@@ -78,44 +86,74 @@ func (v *endpointVerifier) verifyRemainingEndpoints(ctx context.Context, reportM
 	for _, server := range v.servers {
 		server.Close()
 	}
+	deleteProbeObject(ctx, v.client, v.probeName)
 }
 
-// verifyEndpoints makes one attempt at each endpoint that is not verified. It returns nil only if at least one is verified.
-func (v *endpointVerifier) verifyEndpoints(ctx context.Context) error {
-	defer func() { v.timeout = min(2*v.timeout, maxEndpointTimeout) }()
-	var unverified []int
-	for index, isVerified := range v.isVerified {
-		if !isVerified {
-			unverified = append(unverified, index)
+// verifyEndpoints makes one attempt at each endpoint. It returns nil only if at least one is verified and answers.
+//
+// An endpoint joins the verified ones if it finds an object that they have just written. If none of them answers, those that find
+// the last such object replace them. That object is renewed in every round, so an earlier copy lacks it.
+func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
+	defer func() {
+		if v.timeout = min(2*v.timeout, maxEndpointTimeout); err == nil {
+			v.timeout = minEndpointTimeout
 		}
+	}()
+	indexes := make([]int, len(v.servers))
+	for index := range indexes {
+		indexes[index] = index
 	}
-	answering, failures := v.findObject(ctx, cluster.RootName, unverified)
+	answering, failures := v.findObject(ctx, cluster.RootName, indexes)
 	if len(answering) == 0 {
 		return errors.Join(failures...)
 	}
-	writer := v.client
-	if len(unverified) == len(v.servers) {
-		writer = v.servers[answering[0]]
-	}
-	name := objstore.ProbePrefix + rand.Text()
-	putCtx, cancel := context.WithTimeout(ctx, v.timeout)
-	defer cancel()
-	defer func() { go deleteProbeObject(ctx, writer, name) }()
-	if _, err := writer.Put(putCtx, name, []byte{0}, objstore.Condition{}); err != nil {
-		return err
-	}
-	verified, failures := v.findObject(ctx, name, answering)
-	if err := errors.Join(failures...); errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("%w, but some of %v serve a copy or another cluster: %w", ErrMixedEndpoints, v.addresses, err)
-	} else if len(verified) == 0 {
-		return err
-	}
-	var addresses []string
-	for index, address := range v.addresses {
-		if v.isVerified[index] = v.isVerified[index] || slices.Contains(verified, index); v.isVerified[index] {
-			addresses = append(addresses, address)
+	if v.probeName == "" {
+		if err := v.setVerified(answering[:1]); err != nil {
+			return err
 		}
 	}
+	var retained []int
+	if slices.ContainsFunc(answering, func(index int) bool { return slices.Contains(v.verified, index) }) {
+		if err := v.renewProbeObject(ctx); err != nil {
+			return err
+		}
+		retained = v.verified
+	}
+	found, failures := v.findObject(ctx, v.probeName, answering)
+	if err := errors.Join(failures...); errors.Is(err, objstore.ErrNotFound) {
+		return fmt.Errorf("%w, but some of %v serve a copy or another cluster: %w", ErrMixedEndpoints, v.addresses, err)
+	} else if len(found) == 0 {
+		return err
+	}
+	return v.setVerified(slices.Compact(slices.Sorted(slices.Values(slices.Concat(retained, found)))))
+}
+
+// renewProbeObject keeps the previous object if the write fails.
+func (v *endpointVerifier) renewProbeObject(ctx context.Context) error {
+	putCtx, cancel := context.WithTimeout(ctx, v.timeout)
+	defer cancel()
+	name := objstore.ProbePrefix + rand.Text()
+	_, err := v.client.Put(putCtx, name, []byte{0}, objstore.Condition{})
+	obsoleteName := name
+	if err == nil {
+		obsoleteName, v.probeName = v.probeName, name
+	}
+	if obsoleteName != "" {
+		go deleteProbeObject(ctx, v.client, obsoleteName)
+	}
+	return err
+}
+
+func (v *endpointVerifier) setVerified(indexes []int) error {
+	if slices.Equal(indexes, v.verified) {
+		return nil // The client keeps its connections and what it knows of each endpoint.
+	}
+	var addresses []string
+	for _, index := range indexes {
+		addresses = append(addresses, v.addresses[index])
+	}
+	slog.Info("verified the endpoints of object storage", "in_use", addresses, "configured", v.addresses)
+	v.verified = indexes
 	return v.client.SetEndpoints(addresses)
 }
 

@@ -79,3 +79,57 @@ func TestClientNeverWritesToStoreAndCopy(t *testing.T) {
 	writeObjects()
 	require.Zero(t, copied.putCount.Load())
 }
+
+// openWithOneEndpoint returns a client that has verified only the first of two endpoints.
+func openWithOneEndpoint(t *testing.T, first, second *testEndpoint) (_ *objstore.S3, mismatches chan error) {
+	second.isDown.Store(true)
+	mismatches = make(chan error, 1)
+	store := Store{URL: "s3://bucket", Endpoints: []string{first.url, second.url}, IsBuiltInStore: true}
+	client, err := newDirectory(t).OpenClusterStore(t.Context(), store, func(err error) { mismatches <- err })
+	require.NoError(t, err)
+	return client, mismatches
+}
+
+func TestUnverifiedEndpointReplacesDeadOne(t *testing.T) {
+	t.Parallel()
+	names := &sync.Map{}
+	first, second := startEndpoint(t, names), startEndpoint(t, names)
+	client, mismatches := openWithOneEndpoint(t, first, second)
+	first.isDown.Store(true)
+	second.isDown.Store(false)
+	require.Eventually(t, func() bool {
+		_, err := client.Put(t.Context(), "object", nil, objstore.Condition{})
+		return err == nil
+	}, time.Minute, endpointRetryDelay/10)
+	require.Empty(t, mismatches)
+}
+
+func TestCopyMadeAfterTheStartReplacesNoDeadEndpoint(t *testing.T) {
+	t.Parallel()
+	original, copiedNames := &sync.Map{}, &sync.Map{}
+	first, copied := startEndpoint(t, original), startEndpoint(t, copiedNames)
+	client, mismatches := openWithOneEndpoint(t, first, copied)
+	for name := range original.Range {
+		copiedNames.Store(name, nil)
+	}
+	require.Eventually(t, func() bool {
+		newNameCount := 0
+		for name := range original.Range {
+			if _, isCopied := copiedNames.Load(name); !isCopied {
+				newNameCount++
+			}
+		}
+		return newNameCount > 1 // The client has seen the outcome of the first.
+	}, time.Minute, endpointRetryDelay/10)
+	first.isDown.Store(true)
+	copied.isDown.Store(false)
+	select {
+	case err := <-mismatches:
+		require.ErrorIs(t, err, ErrMixedEndpoints)
+	case <-time.After(time.Minute):
+		t.Fatal("no mismatch was reported")
+	}
+	_, err := client.Put(t.Context(), "object", nil, objstore.Condition{})
+	require.Error(t, err)
+	require.Zero(t, copied.putCount.Load())
+}
