@@ -25,7 +25,7 @@ the entry, not with its holders. The model showed that it refuses a store's own 
 **A lead that did not reproduce.** A founder that restarts cannot send old entries to a foreign directory: its log then begins at the checkpoint that holds the ID. Eight restarts
 during an upgrade changed nothing, before or after this fix.
 
-**Cost.** If one replica has lost part of its disk and another lags, the third looks like a copy that is ahead, and the upgrade waits until it is started with `--trust-disk`. The log says so.
+**Cost.** [One old disk can make the upgrade wait](bug-upgrade-refused-with-one-old-disk.md) for `--trust-disk`.
 
 **What remains.** In these cases the directories are exactly those that one store can have, so no rule can refuse them.
 

@@ -156,13 +156,13 @@ func (n *Node) checkOneHistory(identities []identity) error {
 		// Two replicas have synced each applied entry, but one of them may have been emptied.
 		if holderCount < 2 && (!hasEmptyLog || hasUnrelated) && !identities[newestIndex].TrustDisk {
 			unconfirmedErr = fmt.Errorf("only node %d has entry %d of shard %d, so one directory is a copy, an old one or of another store; "+
-				"start each node with its own directory or an empty one, or, if node %[1]d has its own, start it once with --trust-disk",
+				"keep every directory; if node %[1]d has its own, start it once with --trust-disk, and otherwise with its own",
 				newestIndex, newest.BaseIndex, shardIndex)
 		}
 	}
 	if slices.Sort(differences); len(differences) > 0 {
 		return fmt.Errorf("the directories of nodes %s have different histories, so one is a copy or of another store; "+
-			"start that node with its own directory, or an empty one", strings.Join(slices.Compact(differences), ", and of "))
+			"keep every directory, and start that node with its own", strings.Join(slices.Compact(differences), ", and of "))
 	}
 	return unconfirmedErr
 }

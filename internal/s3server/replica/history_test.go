@@ -14,8 +14,8 @@ import (
 )
 
 // openWithLogs opens a node without a store ID on logs, which describes those of all shards, or of each, separated by commas. A
-// digit sets the term. A letter is a PUT with that body ID: a capital one of its own name, any other of one common name. The
-// entries before "|" are applied. The prefix "!" sets TrustDisk.
+// digit sets the term. A letter is a PUT with that body ID: a capital one of its own name, any other of one common name. "+"
+// advances the epoch. The entries before "|" are applied. The prefix "!" sets TrustDisk.
 func openWithLogs(t *testing.T, logs string) *Node {
 	n, err := openLastNode(t, vfs.NewMem())
 	require.NoError(t, err)
@@ -29,10 +29,12 @@ func openWithLogs(t *testing.T, logs string) *Node {
 			switch {
 			case symbol == '|':
 				s.applyUpTo(s.log.getLast().index)
-			case symbol <= '9':
+			case symbol >= '0' && symbol <= '9':
 				term = uint64(symbol - '0')
 			default:
-				if symbol <= 'Z' {
+				if symbol == '+' {
+					op = &operation{kind: opAdvanceEpoch}
+				} else if symbol <= 'Z' {
 					op.object.Name = string(symbol)
 				}
 				s.log.append(logEntry{Entry: &raftpb.Entry{Term: new(term), Index: new(s.log.getLast().index + 1), Data: newEntryData(op)}})
@@ -62,6 +64,7 @@ func TestReplicasOfOneStoreFoundIt(t *testing.T) {
 	for name, logs := range map[string][replicaCount]string{
 		"new":                            {"", "", ""},
 		"equal":                          {"Aab|", "Aab|", "Aab|"},
+		"unapplied epoch":                {"Aa+b|", "A|a+b", "Aa+|b"},
 		"unapplied entries":              {"AabBc|", "A|abBc", "Aa|b"},
 		"lagging without common object":  {"a|", "abcd|", "abc|d"},
 		"two lagging in turn":            {"a|,abcd|,abcd|", "abcd|,a|,abcd|", "abcd|,abcd|,abcd|e"},
@@ -86,6 +89,8 @@ func TestDivergedOrForeignDirectoryFoundsNoStore(t *testing.T) {
 		"copy that differs in one shard":  {[...]string{"Aab|,Aab|,AaX|", "Aab|", "Aab|"}, differs},
 		"copy within unapplied entries":   {[...]string{"Ax|", "A|abc", "Aabc|"}, "nodes 0 and 1 have"},
 		"copy with other unapplied ones":  {[...]string{"A|xyz", "Aab|", "Aab|"}, differs},
+		"copy with another epoch":         {[...]string{"A+b|", "Aab|", "Aab|"}, differs},
+		"copy with an unapplied epoch":    {[...]string{"A|+b", "Aab|", "Aab|"}, differs},
 		"copy that is ahead":              {[...]string{"Axyz|", "Aab|", "Aab|"}, isAlone},
 		"shorter copy of a later term":    {[...]string{"A3x|", "Aab|", "Aab|"}, differs},
 		"copy of an earlier term":         {[...]string{"Axy|", "A3ab|", "A3ab|"}, "different histories"},
@@ -96,8 +101,25 @@ func TestDivergedOrForeignDirectoryFoundsNoStore(t *testing.T) {
 		"foreign, beside an empty one":    {[...]string{"Xxyz|", "Aab|", ""}, isAlone},
 		"two foreign ones":                {[...]string{"Xxy|", "Xxy|", "Aab|"}, "nodes 0 and 2, and of 1 and 2"},
 	} {
-		require.ErrorContains(t, tryFounding(t, test.logs), test.expected, name)
+		err := tryFounding(t, test.logs)
+		require.ErrorContains(t, err, test.expected, name)
+		require.NotContains(t, err.Error(), "empty", "emptying the wrong directory loses writes")
 	}
+}
+
+func TestTrustedDirectoriesConnectOnlyWithACommonObject(t *testing.T) {
+	p := openWithLogs(t, "!Aab|").peers[0]
+	require.NoError(t, p.checkSameStore(openWithLogs(t, "!Aa|").getIdentity()))
+	require.ErrorIs(t, p.checkSameStore(openWithLogs(t, "!Xxy|").getIdentity()), errStoreHasNoID)
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-refused-with-one-old-disk.md.
+func TestKnownBugUpgradeWaitsWithOneOldDisk(t *testing.T) {
+	const leader, oldDisk, standby = "Aabc|", "A|", "Aab|"
+	require.ErrorContains(t, tryFounding(t, [...]string{leader, oldDisk, standby}), "only node 0 has entry")
+	require.NoError(t, tryFounding(t, [...]string{"!" + leader, oldDisk, standby}), "the logged remedy")
+	// A copy that has replaced the acknowledged write b reports the same as the leader, so accepting one accepts both.
+	require.Equal(t, openWithLogs(t, leader).getHistory(), openWithLogs(t, "Aaxc|").getHistory())
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-accepts-diverged-directory.md.

@@ -70,7 +70,8 @@ func (p *peer) checkSameStore(remote identity) error {
 		return fmt.Errorf("this node has %s and node %d has %s; an empty directory joins once both other replicas of a shard report one store; "+
 			"if two replicas are lost, start the third with --trust-disk", local.describeDirectory(), p.index, remote.describeDirectory())
 	default:
-		return fmt.Errorf("this node has %s and node %d has %s; start the node whose directory is not of this store with an empty one",
+		return fmt.Errorf("this node has %s and node %d has %s; keep both, and start the node whose directory is not of this store with its own, "+
+			"or replace it like a dead machine if its own is lost",
 			local.describeDirectory(), p.index, remote.describeDirectory())
 	}
 }

@@ -99,8 +99,8 @@ func TestFounderWithoutStoreIDIsNotReportedAsForeign(t *testing.T) {
 	n := openVersion1Directory(t, vfs.NewMem())
 	p, directoryID := n.peers[0], n.directoryID
 	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, directoryID}}), "keep both directories")
-	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, 3}}), "with an empty one")
+	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, 3}}), "is not of this store")
 	n.update(func() { n.storeID = storeID{1, 2, directoryID} })
 	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1}), "keep both directories")
-	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 4}), "with an empty one")
+	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 4}), "is not of this store")
 }
