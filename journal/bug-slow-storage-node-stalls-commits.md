@@ -7,7 +7,7 @@ Found by an independent tester (a model), who saw 925 commits/s fall to 108. A r
 **Fix.** Two independent parts, which change timing only.
 
 - A node's latency is the median of its last five fsyncs plus the round trip to its nearest replica. Pings carry it. A node is slow once it has exceeded three times that of both
-  other replicas, plus 15 ms, for 400 ms. It then hands over its shards and is read from last, until it has been below half that limit for 10 s (`replica/slowdown.go`).
+  other replicas, plus 15 ms, for 400 ms. It then hands over [its shards with two healthy replicas](bug-slow-and-dead-storage-nodes-elect-no-leader.md) and is read from last, until it has been below half that limit for 10 s (`replica/slowdown.go`).
 - After three slow requests to an endpoint, the client sends a HEAD for the same key to it and to another. After four lost comparisons, small requests use the others, which
   forward them, until the endpoint has won for 10 s (`objstore/detour.go`). A loaded leader is as slow through every endpoint, so its keys stay, and [no cascade](endpoint-cascade.md) starts.
 

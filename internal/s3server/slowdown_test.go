@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/placement"
 	"spate/internal/objstore"
 	"spate/internal/s3server/replica"
 	"spate/internal/s3server/s3servertest"
@@ -35,4 +36,24 @@ func TestSlowNodeGivesUpItsLeadership(t *testing.T) {
 			requireObjects(t, cluster.OpenClient(), objects)
 		})
 	}
+}
+
+// The round trip exceeds the election timeout of fast links.
+func TestElectionSettlesOverSlowLinks(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	cluster.Network.SetDelay(0, 250*time.Millisecond)
+	cluster.WaitUntil("node 0 is slow and node 1 leads shard 1", func() bool {
+		return cluster.GetStatus(0).Slow && cluster.GetStatus(2).Shards[1].Leader == 1
+	})
+	cluster.StopNode(1)
+	client, name := cluster.OpenClient(2), "a"
+	for placement.Hash("bucket/test/"+name)%3 != 1 {
+		name += "a"
+	}
+	cluster.WaitUntil("shard 1 accepts a write", func() bool {
+		_, err := client.Put(t.Context(), name, nil, objstore.Condition{})
+		return err == nil
+	})
+	cluster.WaitUntil("node 2 has applied it", func() bool { return cluster.GetStatus(2).Shards[1].ObjectCount == 1 })
 }

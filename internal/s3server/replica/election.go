@@ -14,12 +14,15 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// failureTicks is the silence after which a peer is dead and its shards elect another leader.
 	failureTicks = 5
-	// campaignDelayTicks separates the campaigns of the two survivors, so that they do not split the vote.
+	// campaignDelayTicks, plus a round trip, separates the campaigns of the two survivors, so that they do not split the vote.
 	campaignDelayTicks = 2
 	// heartbeatTicks can exceed one because pings, not heartbeats, detect failures.
 	heartbeatTicks = 3
 	// raftElectionTicks is Raft's randomized timeout, for the cases that the fast election misses.
 	raftElectionTicks = 20
+	// Raft gets only every nth tick on slow links, so that its timeout exceeds minElectionRoundTrips round trips. n is at most maxRaftTickDivisor.
+	minElectionRoundTrips = 2
+	maxRaftTickDivisor    = 20
 	// stalledDiskTicks is the duration of one fsync after which a node gives up its leaderships.
 	stalledDiskTicks = 10
 	// stableTicks is how long a preferred leader must be healthy before it gets its shard back.
@@ -44,6 +47,8 @@ type election struct {
 	loggedTerm       uint64
 	leaderlessTicks  int
 	leaderTicks      int
+	// ticksSinceRaftTick counts up to getRaftTickDivisor.
+	ticksSinceRaftTick int
 	// votePosition is the journal position at which the latest term and vote are durable.
 	votePosition int64
 }
@@ -64,7 +69,8 @@ func (s *shard) tick() {
 		return
 	}
 	// A timeout during the fsync of a vote would restart the election, on a slow disk forever.
-	if s.isLeader() || s.votePosition <= s.node.syncedPosition {
+	if s.ticksSinceRaftTick++; s.ticksSinceRaftTick >= s.getRaftTickDivisor() && (s.isLeader() || s.votePosition <= s.node.syncedPosition) {
+		s.ticksSinceRaftTick = 0
 		s.raft.Tick()
 	}
 	// A former leader learns the outcome of its proposals only through its own disk.
@@ -86,6 +92,33 @@ func (s *shard) tick() {
 	s.log.trim(s.applied.index, maxRetainedLogBytes)
 }
 
+// getRaftTickDivisor uses the nearest live replica on a leader and the farthest on any other, so
+// no follower's timeout grows less than its leader's heartbeat interval. Of two candidates, the less preferred waits twice as long.
+func (s *shard) getRaftTickDivisor() int {
+	peers := s.getPeers()
+	first, second := peers[0].getRoundTripTicks(), peers[1].getRoundTripTicks()
+	roundTripTicks := max(first, second)
+	if s.isLeader() && peers[0].isAlive && peers[1].isAlive {
+		roundTripTicks = min(first, second)
+	} else if !s.isLeader() && s.getCampaignDelay() > 0 {
+		roundTripTicks *= 2
+	}
+	return min(1+minElectionRoundTrips*roundTripTicks/raftElectionTicks, maxRaftTickDivisor)
+}
+
+// getCampaignDelay returns the ticks that this replica leaves to the live ones that precede it in preference.
+func (s *shard) getCampaignDelay() (delay int) {
+	for _, nodeIndex := range s.replicas {
+		if nodeIndex == s.node.options.NodeIndex {
+			break
+		}
+		if p := s.node.peers[nodeIndex]; p.isAlive {
+			delay += campaignDelayTicks + p.getRoundTripTicks()
+		}
+	}
+	return delay
+}
+
 func (s *shard) tickFollower() {
 	if s.leader != noLeader {
 		s.fastElectionTerm, s.leaderlessTicks = s.hardState.term, 0
@@ -94,16 +127,7 @@ func (s *shard) tickFollower() {
 		}
 		_ = s.raft.ForgetLeader() // Otherwise this replica would refuse pre-votes for a whole timeout.
 	}
-	delay := 0
-	for _, nodeIndex := range s.replicas {
-		if nodeIndex == s.node.options.NodeIndex {
-			break
-		}
-		if s.node.peers[nodeIndex].isAlive {
-			delay += campaignDelayTicks
-		}
-	}
-	if s.leaderlessTicks >= delay && s.hardState.term == s.fastElectionTerm && !s.isBehindFloor() {
+	if s.leaderlessTicks >= s.getCampaignDelay() && s.hardState.term == s.fastElectionTerm && !s.isBehindFloor() {
 		_ = s.raft.Campaign()
 	}
 	s.leaderlessTicks++
@@ -123,15 +147,24 @@ func (s *shard) tickLeader() (neededIndex uint64) {
 		}
 	})
 	s.chooseStandby(isCurrent)
-	for _, nodeIndex := range s.replicas {
-		if nodeIndex == s.node.options.NodeIndex {
-			if s.node.stalledTicks < stalledDiskTicks && !s.node.slowdown.IsSlow() {
-				break
-			}
-		} else if isCurrent[nodeIndex] && s.node.peers[nodeIndex].healthyTicks >= stableTicks {
-			s.raft.TransferLeader(getRaftID(nodeIndex))
-			break
-		}
+	if successor := s.chooseSuccessor(isCurrent); successor != nil {
+		s.raft.TransferLeader(getRaftID(successor.index))
 	}
 	return neededIndex
+}
+
+// chooseSuccessor returns the peer that should lead the shard, or nil if this node should go on.
+func (s *shard) chooseSuccessor(isCurrent map[int]bool) *peer {
+	canLead := func(p *peer) bool { return isCurrent[p.index] && p.healthyTicks >= stableTicks }
+	// A slow leader's successor gains nothing if its quorum needs this node or another slow one.
+	peers := s.getPeers()
+	shouldResign := s.node.stalledTicks >= stalledDiskTicks || s.node.slowdown.IsSlow() && canLead(peers[0]) && canLead(peers[1])
+	for _, nodeIndex := range s.replicas {
+		if p := s.node.peers[nodeIndex]; p == nil && !shouldResign {
+			break
+		} else if p != nil && canLead(p) {
+			return p
+		}
+	}
+	return nil
 }

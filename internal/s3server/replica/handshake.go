@@ -101,8 +101,8 @@ func (n *Node) writeIdentity(w http.ResponseWriter, _ *http.Request) {
 func formatRunID(runID uint64) string { return strconv.FormatUint(runID, 16) }
 
 func (p *peer) dialStream(runID uint64) (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(p.node.ctx, handshakeTimeout)
-	defer cancel() // The connection outlives ctx once it is upgraded.
+	ctx, cancel := context.WithTimeout(p.node.ctx, 2*handshakeTimeout) // The peer calls fetchIdentity before it answers.
+	defer cancel()                                                     // The connection outlives ctx once it is upgraded.
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {peerProtocol}, headerRecipientRun: {formatRunID(runID)}}
 	response, err := p.sendRequest(ctx, p.node.handshakeTransport, "/stream", header, nil)
 	if err != nil {

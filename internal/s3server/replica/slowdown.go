@@ -8,7 +8,7 @@ import (
 )
 
 // A node whose disk or links are much slower than those of the other replicas of a shard reports itself as unhealthy, and so
-// leads no shard while another replica can. That changes timing only. See journal/bug-slow-storage-node-stalls-commits.md.
+// leads no shard whose other replicas are both healthy. That changes timing only. See journal/bug-slow-storage-node-stalls-commits.md.
 const (
 	// A node is slow if its latency exceeds slowdownRatio times that of the other replicas by slowdownMargin.
 	// It has recovered below half of that.
@@ -83,6 +83,14 @@ func (p *peer) receivePingTiming(timing pingTiming, receivedAt time.Time) {
 	if timing.echo != 0 {
 		link.roundTrips.add(max(receivedAt.Sub(p.node.slowdown.startedAt)-timing.echo, 0))
 	}
+}
+
+// getRoundTripTicks rounds down, and returns 0 for a dead peer.
+func (p *peer) getRoundTripTicks() int {
+	if !p.isAlive || p.stream == nil {
+		return 0
+	}
+	return int(p.stream.timing.roundTrips.getMedian() / tickInterval)
 }
 
 func (s *slowdown) recordSync(duration time.Duration) {

@@ -89,3 +89,58 @@ func TestSlowNodeRecoversOnlyAfterALongFastPeriod(t *testing.T) {
 		newPhase(1000, 15), newPhase(stableTicks, 100), newPhase(slowdownRecoveryTicks/2, 1), newPhase(1000, 15),
 		newPhase(slowdownRecoveryTicks/2, 1), newPhase(slowdownRecoveryTicks, 1)))
 }
+
+// openStoppedShard returns the shard that its node prefers to lead, with two healthy peers. No goroutine changes them.
+func openStoppedShard(t *testing.T) (s *shard, isCurrent map[int]bool) {
+	n := openIdleShard(t).node
+	n.Close()
+	for _, p := range n.peers[:2] {
+		p.stream, p.isAlive, p.isHealthy, p.healthyTicks = &stream{}, true, true, stableTicks
+	}
+	return n.shards[2], map[int]bool{0: true, 1: true}
+}
+
+func TestSlowLeaderResignsOnlyToAQuorumWithoutSlowReplica(t *testing.T) {
+	s, isCurrent := openStoppedShard(t)
+	peers := s.getPeers()
+	require.Nil(t, s.chooseSuccessor(isCurrent))
+	s.node.slowdown.Record(true, 1, 1)
+	require.Same(t, peers[0], s.chooseSuccessor(isCurrent))
+	require.True(t, s.chooseSuccessor(map[int]bool{0: true}) == nil, "the third replica is dead or lags")
+	peers[1].healthyTicks = 0
+	require.True(t, s.chooseSuccessor(isCurrent) == nil, "the third replica is unhealthy")
+	s.node.stalledTicks = stalledDiskTicks
+	require.Same(t, peers[0], s.chooseSuccessor(isCurrent))
+}
+
+func TestOnlyLeaderIgnoresItsFartherPeerInRaftTimeouts(t *testing.T) {
+	s, _ := openStoppedShard(t)
+	peers := s.getPeers()
+	require.Equal(t, 1, s.getRaftTickDivisor())
+	for range latencySampleCount {
+		peers[0].stream.timing.roundTrips.add(400 * time.Millisecond)
+	}
+	require.Equal(t, 3, s.getRaftTickDivisor())
+	require.Equal(t, 5, s.node.shards[0].getRaftTickDivisor(), "a preferred replica is alive")
+	require.Equal(t, campaignDelayTicks+20, s.node.shards[0].getCampaignDelay()-s.node.shards[1].getCampaignDelay())
+	s.leader = s.node.options.NodeIndex
+	require.Equal(t, 1, s.getRaftTickDivisor())
+	peers[1].isAlive = false
+	require.Equal(t, 3, s.getRaftTickDivisor())
+}
+
+func TestUnhealthyReplicaIsReadLast(t *testing.T) {
+	s, _ := openStoppedShard(t)
+	require.Equal(t, []int{2, 0, 1}, s.node.getReadOrder(s.index))
+	s.node.peers[0].isHealthy = false
+	require.Equal(t, []int{2, 1, 0}, s.node.getReadOrder(s.index))
+}
+
+func TestLeaderHasNoStandbyWhileItsFirstFollowerIsUnhealthy(t *testing.T) {
+	s, isCurrent := openStoppedShard(t)
+	s.chooseStandby(isCurrent)
+	require.Same(t, s.getPeers()[1], s.standbyPeer)
+	s.getPeers()[0].isHealthy = false
+	s.chooseStandby(isCurrent)
+	require.True(t, s.standbyPeer == nil)
+}

@@ -3,6 +3,7 @@ package s3servertest
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,7 +42,7 @@ func (n *Network) Isolate(node int, others ...int) {
 	}
 }
 
-// SetDelay holds the bytes from and to node for one to two times delay.
+// SetDelay holds the bytes from and to node for delay.
 func (n *Network) SetDelay(node int, delay time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -59,15 +60,15 @@ func (n *Network) Heal() {
 }
 
 // copyBytes returns when either connection fails.
-func (n *Network) copyBytes(ctx context.Context, link [2]int, source, destination net.Conn) {
-	defer destination.Close()
+func (n *Network) copyBytes(ctx context.Context, link [2]int, source, connection net.Conn) {
+	destination := &delayedWriter{connection: connection}
+	defer destination.close()
 	buffer := make([]byte, 32<<10)
 	for {
 		count, readErr := source.Read(buffer)
 		n.mu.Lock()
 		healed, delay := n.cutLinks[link], n.delays[link[0]]+n.delays[link[1]]
 		n.mu.Unlock()
-		time.Sleep(delay)
 		if healed != nil {
 			select {
 			case <-healed:
@@ -75,9 +76,45 @@ func (n *Network) copyBytes(ctx context.Context, link [2]int, source, destinatio
 				return
 			}
 		}
-		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+		if err := destination.write(buffer[:count], delay); err != nil || readErr != nil {
 			return
 		}
+	}
+}
+
+// delayedWriter adds latency to a connection without limiting how often it is written.
+type delayedWriter struct {
+	connection net.Conn
+	queue      chan func() // nil until the first delay
+}
+
+func (w *delayedWriter) write(data []byte, delay time.Duration) error {
+	if w.queue == nil {
+		if delay == 0 {
+			_, err := w.connection.Write(data)
+			return err
+		}
+		w.queue = make(chan func(), 1024)
+		go func() {
+			defer w.connection.Close()
+			for writeChunk := range w.queue {
+				writeChunk()
+			}
+		}()
+	}
+	chunk, dueAt := slices.Clone(data), time.Now().Add(delay)
+	w.queue <- func() {
+		time.Sleep(time.Until(dueAt))
+		_, _ = w.connection.Write(chunk) // The opposite direction notices a failure too.
+	}
+	return nil
+}
+
+func (w *delayedWriter) close() {
+	if w.queue != nil {
+		close(w.queue)
+	} else {
+		_ = w.connection.Close()
 	}
 }
 
