@@ -8,16 +8,16 @@ Found by an independent tester (a model). `strpos($1, word)` missed rows. Postgr
 so views and checks still matched case, also new ones.
 
 **Fix.** A call whose first argument has no type ignores case, by the SQL definitions of PostgreSQL's extension. Printed definitions name
-the extension's schema. An index expression keeps its earlier results, so that its entries stay consistent, and queries read no index
-that can reach such a call.
+the extension's schema. A routine that an index calls keeps its earlier results, so that the entries stay consistent, and queries read no index
+that can reach such a call. So do [the expressions of earlier versions](bug-upgraded-citext-check-empties-restored-table.md).
 
 **Rejected.** Rebuilding these indexes needs a new catalog format, and can find duplicates.
 
-**Cost.** Rows that a check has admitted can now violate it, and stored generated values keep their earlier results. If `citext` is
+**Cost.** If `citext` is
 installed, queries also ignore an index that calls one of these functions on an untyped literal and a `text` column, and one on a routine with dynamic SQL.
 
 **Test.** `internal/sql/testdata/citext_arguments.sql`, with outcomes recorded from PostgreSQL, `TestQueryReadsNoIndexThatMatchesCaseOfCitextArgument`,
 `ddl.TestOldViewIgnoresCaseOfCitextArgument` and `ddl.TestPrintedCitextArguments`.
 
-**Open.** A unique index on such a call matches case. A routine that a unique index calls gets `0A000` for values whose case can matter.
-`TestKnownBugIndexMatchesCaseOfCitextArgument` shows both.
+**Open.** A routine that a unique index calls gets `0A000` for values whose case can matter.
+`TestKnownBugIndexMatchesCaseOfCitextArgument` shows it.

@@ -23,6 +23,10 @@ func TestUnsupportedFormsAreNotReportedAsUndefined(t *testing.T) {
 		requireCode(t, code, c.run(text), text)
 	}
 	c.mustRun(t, "INSERT INTO excluded VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET seats = 2 RETURNING excluded.seats")
+	const upsert = "INSERT INTO excluded VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET seats = public.excluded.seats + 1 RETURNING seats"
+	assert.Equal(t, []string{"2"}, c.mustRun(t, upsert))
+	c.mustRun(t, "CREATE FUNCTION add_seat() RETURNS int BEGIN ATOMIC "+upsert+"; END")
+	assert.Equal(t, []string{"3"}, c.mustRun(t, "SELECT add_seat()"))
 }
 
 func TestUpperBoundOfBetweenHasParameterTypeOfLowerBound(t *testing.T) {

@@ -43,16 +43,22 @@ func CheckCaselessOverload(name string, arguments []*types.Type) error {
 	return nil
 }
 
-// SelectsCaselessOverload reports whether a later argument selects such an overload, because the first has no type.
+// SelectsCaselessOverload reports whether PostgreSQL prefers such an overload to that for text.
 func SelectsCaselessOverload(name string, arguments []*types.Type) bool {
-	if !HasCaselessOverload(name) || len(arguments) < 2 || !arguments[0].Is(types.Unknown) ||
-		name == "regexp_replace" && slices.ContainsFunc(arguments, (*types.Type).IsInteger) {
+	if !HasCaselessOverload(name) || len(arguments) < 2 || name == "regexp_replace" && slices.ContainsFunc(arguments, (*types.Type).IsInteger) {
 		return false
-	} else if name != "replace" {
-		arguments = arguments[:2]
 	}
+	arguments = arguments[:min(len(arguments), CountCaselessArguments(name))]
 	return slices.ContainsFunc(arguments, types.Citext.Is) &&
 		!slices.ContainsFunc(arguments, func(t *types.Type) bool { return !t.Is(types.Citext) && !t.Is(types.Unknown) })
+}
+
+// CountCaselessArguments returns the number of leading arguments of type citext in the overload called name.
+func CountCaselessArguments(name string) int {
+	if name == "replace" {
+		return 3
+	}
+	return 2
 }
 
 // NewCaselessOverload takes the resolved overload for text. The result follows the SQL definition in PostgreSQL's extension,

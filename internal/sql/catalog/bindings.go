@@ -22,8 +22,11 @@ type Bindings struct {
 	// Constraints holds the index that each ON CONFLICT ON CONSTRAINT names.
 	Constraints map[*ast.InferClause]*Index
 	Types       map[*ast.TypeName]*types.Type
-	// EnumCasts holds the enum of each cast from one to a string type.
-	EnumCasts map[*ast.TypeCast]*types.Type
+	// HasCaselessCall is that of Expression. CaseSensitiveCalls holds the calls that match case only because the text lacks it.
+	HasCaselessCall    bool
+	CaseSensitiveCalls []*ast.FuncCall
+	// ValueTypes holds the type of each expression.
+	ValueTypes map[*ast.Node]*types.Type
 	// Literals holds the quoted constants that have been converted to a type.
 	Literals map[*ast.String]Literal
 	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
@@ -32,6 +35,8 @@ type Bindings struct {
 	Stars map[*ast.ColumnRef][]ColumnName
 	// RowStars holds the fields of each (row).* whose type is that of a projected relation.
 	RowStars map[*ast.A_Indirection][]RowField
+	// UnprojectedStars holds the row type of each other (row).* and variable.*.
+	UnprojectedStars map[*ast.Node]*types.Type
 	// JoinRows holds the whole-row references to joins whose columns have distinct names.
 	JoinRows map[*ast.ColumnRef]JoinRow
 	// Arguments holds the number of the routine argument that a reference names.
@@ -111,8 +116,9 @@ func NewBindings() *Bindings {
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
 		JoinAliases: map[*ast.Node]ColumnUse{}, RowStars: map[*ast.A_Indirection][]RowField{}, JoinRows: map[*ast.ColumnRef]JoinRow{},
-		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{}, EnumCasts: map[*ast.TypeCast]*types.Type{},
+		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
+		ValueTypes: map[*ast.Node]*types.Type{}, UnprojectedStars: map[*ast.Node]*types.Type{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}
 }

@@ -85,6 +85,9 @@ type Expression struct {
 	// HasExactDependencies is false in formats up to 3, which list unused overloads, and omit primary keys and the objects that
 	// most literals name.
 	HasExactDependencies bool `json:",omitempty"`
+	// HasCaselessCall is set if Text calls an overload for citext that a later argument selects. Earlier versions stored such calls
+	// without it, and those match case, except in a view.
+	HasCaselessCall bool `json:",omitempty"`
 	// SearchPath replaces StoredSearchPath in a routine body of formats up to 3.
 	SearchPath SearchPath `json:",omitempty"`
 	// HasASCIIResults is set if stored rows or index entries were computed with the ASCII case mappings of version 1.

@@ -36,6 +36,7 @@ func (c *change) setText(definition catalog.Definition, root *ast.Node, bindings
 		return err
 	}
 	definition.Dependencies, definition.HasExactDependencies, definition.SearchPath = listDependencies(c.schema, bindings), true, nil
+	definition.HasCaselessCall = bindings.HasCaselessCall
 	definition.Text, err = definition.DeparseTree(root)
 	return err
 }

@@ -425,19 +425,23 @@ func TestExpandedRowInBodyGainsColumnOnlyAsResult(t *testing.T) {
 func testPrintedOldEnumCasts(t *testing.T, target runner) {
 	setup := []string{"CREATE TYPE state AS ENUM ('free', 'it''s sold')", "SELECT set_config('search_path', '', false)"}
 	source := newTestSession(t, setup[0], "CREATE TABLE seats (status state CHECK (status::text <> ''), label text GENERATED ALWAYS AS ((status IS NULL)::text) STORED)",
+		"ALTER TABLE seats ADD note text GENERATED ALWAYS AS ((status IS NULL)::text) STORED, ADD name text GENERATED ALWAYS AS ((status IS NULL)::text) STORED",
 		"CREATE UNIQUE INDEX labels ON seats (((status IS NULL)::text)) WHERE status IS NOT NULL")
 	storeOldFormat(t, source, "'seats'::regclass", func(table *catalog.Table) {
 		table.FindColumn("label").Generated.Text = "upper(status::text)"
+		table.FindColumn("note").Generated.Text, table.FindColumn("name").Generated.Text = "'is ' || status || (status || text(status))", "status"
 		table.Indexes[0].Keys[0].Expression.Text, table.Indexes[0].Predicate.Text = "status::varchar(2)::text", "status::text <> 'free'"
 	})
-	printed := source.mustRun(t, setup[1], `SELECT format('CREATE TABLE public.seats (status public.state, label text GENERATED ALWAYS AS (%s) STORED)', pg_get_expr(adbin, adrelid))
-		FROM pg_attrdef UNION ALL SELECT pg_get_indexdef('public.labels'::regclass)`)
+	printed := source.mustRun(t, setup[1], `SELECT format('CREATE TABLE public.seats (status public.state, %s)',
+		string_agg(format('%s text GENERATED ALWAYS AS (%s) STORED', attname, pg_get_expr(adbin, adrelid)), ','))
+		FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) UNION ALL SELECT pg_get_indexdef('public.labels'::regclass)`)
 	assert.NotContains(t, source.mustRun(t, "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'")[0], "CASE", "a check need not be immutable")
 	for _, statement := range slices.Concat(setup, printed, []string{"INSERT INTO public.seats VALUES ('free'), ('free'), ('it''s sold'), (NULL)", "ALTER TYPE public.state ADD VALUE 'held'"}) {
 		outcome := target.run(statement, "")
 		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
 	}
 	assert.Equal(t, []string{"FREE,FREE,IT'S SOLD|4"}, target.run("SELECT string_agg(label, ',' ORDER BY status), count(*) FROM public.seats", ""))
+	assert.Equal(t, []string{"is freefreefree|free"}, target.run("SELECT DISTINCT note, name FROM public.seats WHERE status = 'free'", ""))
 	assert.Equal(t, "error 23505", target.run("INSERT INTO public.seats VALUES ('it''s sold')", "")[0])
 	assert.Equal(t, "error 22P02", target.run("INSERT INTO public.seats VALUES ('held')", "")[0], "a later label must not give NULL")
 }

@@ -21,12 +21,33 @@ func mustBeImmutable(definition catalog.Definition) bool {
 	return owner != nil && (slices.ContainsFunc(owner.Columns, isGenerated) || slices.ContainsFunc(owner.Indexes, isIndexed))
 }
 
+// listConvertedOperands returns the nodes that node converts to its own type if that is a string type.
+func listConvertedOperands(node *ast.Node, bindings *catalog.Bindings) []*ast.Node {
+	operation, call := node.GetAExpr(), node.GetFuncCall()
+	switch {
+	case node.GetTypeCast() != nil:
+		return []*ast.Node{node.GetTypeCast().Arg}
+	case getLastName(operation.GetName()) == "||":
+		return []*ast.Node{operation.Lexpr, operation.Rexpr}
+	case call != nil && bindings.Calls[call] == nil && types.LookupName(getLastName(call.Funcname)) != nil:
+		return call.Args
+	}
+	return nil
+}
+
 // expandEnumCasts makes the casts from enums to strings immutable, as formats up to 3 took them to be. Each gets a CASE over the
-// present labels, which fails for any other.
-func expandEnumCasts(root *ast.Node, bindings *catalog.Bindings) error {
-	for _, cast := range slices.Backward(listNodes[*ast.TypeCast](root)) {
-		enum := bindings.EnumCasts[cast]
-		if enum == nil || len(enum.Members) == 0 {
+// present labels, which fails for any other. root is assigned to target, which may be nil.
+func expandEnumCasts(root *ast.Node, target *types.Type, bindings *catalog.Bindings) error {
+	isString := func(t *types.Type) bool { return t != nil && t.Category == types.CategoryString }
+	nodes, converted := listNodes[*ast.Node](root), map[*ast.Node]bool{root: isString(target)}
+	for _, node := range nodes {
+		for _, operand := range listConvertedOperands(node, bindings) {
+			converted[operand] = isString(bindings.ValueTypes[node])
+		}
+	}
+	for _, operand := range slices.Backward(nodes) {
+		enum := bindings.ValueTypes[operand]
+		if !converted[operand] || enum == nil || enum.Category != types.CategoryEnum || enum.Domain != 0 || len(enum.Members) == 0 {
 			continue
 		}
 		text := "CASE $1"
@@ -39,10 +60,10 @@ func expandEnumCasts(root *ast.Node, bindings *catalog.Bindings) error {
 		}
 		for _, node := range listNodes[*ast.Node](labels) {
 			if node.GetParamRef() != nil {
-				node.Node = proto.CloneOf(cast.Arg).Node
+				node.Node = proto.CloneOf(operand).Node
 			}
 		}
-		cast.Arg = labels
+		operand.Node = labels.Node
 	}
 	return nil
 }

@@ -103,6 +103,8 @@ func (w *nameWriter) distinguishRelation(relation catalog.Object) error {
 			}
 		case *ast.CommonTableExpr:
 			otherNames = append(otherNames, message.Ctename)
+		case *ast.OnConflictClause:
+			otherNames = append(otherNames, "excluded")
 		case *ast.Alias:
 			otherNames = append(otherNames, message.Aliasname)
 		case *ast.FuncCall:

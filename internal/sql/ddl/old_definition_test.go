@@ -25,6 +25,26 @@ func TestOldViewGroupsByKeyOfSubquery(t *testing.T) {
 	assert.Equal(t, "7", session.mustRun(t, "ALTER TABLE seats RENAME price TO fee", "TABLE prices")[0])
 }
 
+func TestOldExpressionsMatchCaseOfCitextArgument(t *testing.T) {
+	source := newTestSession(t, "CREATE EXTENSION citext",
+		"CREATE FUNCTION find_name(name citext) RETURNS int IMMUTABLE RETURN strpos('admin', name)",
+		"CREATE TABLE accounts (name citext CHECK (strpos('admin', name) + find_name(name) = 0), rank int GENERATED ALWAYS AS (strpos('admin', name)) STORED)",
+		"CREATE UNIQUE INDEX ranks ON accounts (strpos('Admin', name))")
+	storeOldFormat(t, source, "'find_name'::regproc", func(function *catalog.Function) { function.StandardBody.HasCaselessCall = false })
+	storeOldFormat(t, source, "'accounts'::regclass", func(table *catalog.Table) {
+		table.Checks[0].Expression.HasCaselessCall, table.FindColumn("rank").Generated.HasCaselessCall = false, false
+		table.Indexes[0].Keys[0].Expression.HasCaselessCall = false
+	})
+	const insert = "INSERT INTO public.accounts VALUES ('Admin'), ('ADMIN') RETURNING rank"
+	assert.Equal(t, []string{"0", "0"}, source.mustRun(t, "ALTER FUNCTION find_name RENAME TO locate_name", insert))
+	assert.Equal(t, []string{"2"}, source.mustRun(t, "INSERT INTO accounts VALUES ('Admin') ON CONFLICT (strpos('Admin', name)) DO NOTHING",
+		"SELECT count(*) FROM accounts WHERE strpos('Admin', name) = 1"))
+	printed := source.mustRun(t, "SELECT set_config('search_path', '', false)", `SELECT pg_get_functiondef('public.locate_name'::regproc)
+		UNION ALL SELECT format('CREATE TABLE public.accounts (name public.citext %s, rank int GENERATED ALWAYS AS (%s) STORED)', pg_get_constraintdef(c.oid), pg_get_expr(adbin, adrelid))
+		FROM pg_constraint c, pg_attrdef WHERE contype = 'c' UNION ALL SELECT pg_get_indexdef('public.ranks'::regclass)`)
+	assert.Equal(t, []string{"0", "0"}, newTestSession(t, append([]string{"CREATE EXTENSION citext"}, printed...)...).mustRun(t, insert))
+}
+
 func TestOldViewIgnoresCaseOfCitextArgument(t *testing.T) {
 	session := newTestSession(t, "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
 		"CREATE VIEW positions AS SELECT strpos('A', lower(word)) FROM words")

@@ -23,6 +23,11 @@ var errFound = errors.New("found")
 // mayReadColumn reports whether a column called name can affect the meaning of node.
 func mayReadColumn(node *ast.Node, name string) bool {
 	names := []string{name, ""} // The empty name is a star.
+	for _, join := range listNodes[*ast.JoinExpr](node) {
+		if join.Alias != nil {
+			names = append(names, join.Alias.Aliasname) // The whole row of a join keeps its columns.
+		}
+	}
 	return visitTree(node, func(message proto.Message) error {
 		var isFound bool
 		switch message := message.(type) {
@@ -180,6 +185,11 @@ func (q *storedQuery) checkRowTypeUnused() error {
 
 // hideNewColumn keeps a column that relation is about to gain out of the stored queries.
 func (c *change) hideNewColumn(relation catalog.Object, name string) error {
+	return c.hideColumnName(relation, name, true)
+}
+
+// hideColumnName keeps name, which a column of relation is about to get, out of the stored queries. isAdded is set if the column is new.
+func (c *change) hideColumnName(relation catalog.Object, name string, isAdded bool) error {
 	return c.visitQueriesOf(relation, name, func(q *storedQuery) error {
 		if err := q.checkRowTypeUnused(); err != nil {
 			return err
@@ -190,14 +200,21 @@ func (c *change) hideNewColumn(relation catalog.Object, name string) error {
 		isNamed := slices.ContainsFunc(listNodes[*ast.ColumnRef](q.root), func(reference *ast.ColumnRef) bool {
 			return len(reference.Fields) == 1 && getLastName(reference.Fields) == name
 		})
-		if function := q.definition.Function; function != nil && q.returnsRowType(function) && !isNamed {
-			return nil // A routine that returns the rows of the relation needs its * to include the column.
+		// A routine that returns the rows of the relation needs the stars of its result to include the column.
+		function := q.definition.Function
+		keepsTables := function != nil && q.returnsRowType(function) && !isNamed
+		if keepsTables && (!isAdded || !q.hasInputStar()) {
+			return nil
 		}
 		if err := q.convertOldBody(); err != nil {
 			return err
 		}
-		q.requireValidBody()
-		q.projectRelation()
+		if q.requireValidBody(); !keepsTables {
+			q.projectRelation()
+		}
+		if isAdded {
+			q.expandInputStars(keepsTables)
+		}
 		return q.storeQuery()
 	})
 }
@@ -242,7 +259,7 @@ func (q *storedQuery) convertOldBody() (err error) {
 
 // hideRenamedColumn lets the stored queries keep using oldName, before the column is renamed.
 func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName string) error {
-	if err := c.hideNewColumn(relation, newName); err != nil {
+	if err := c.hideColumnName(relation, newName, false); err != nil {
 		return err
 	}
 	return c.visitQueriesOf(relation, oldName, func(q *storedQuery) error {

@@ -33,7 +33,7 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 		}
 	}
 	if mustBeImmutable(definition) {
-		if err := expandEnumCasts(root, bindings); err != nil {
+		if err := expandEnumCasts(root, definition.Type, bindings); err != nil {
 			return "", err
 		}
 	}
@@ -42,7 +42,14 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 
 // qualifyTree rewrites root to identify the user-defined objects and overloads that bindings reports.
 func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bindings) error {
+	for _, call := range bindings.CaseSensitiveCalls {
+		call.Args[0] = newTextCast(call.Args[0])
+	}
 	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames())
+}
+
+func newTextCast(argument *ast.Node) *ast.Node {
+	return newCastNode(argument, &ast.TypeName{Names: newNameNodes("text"), Typemod: types.NoModifier})
 }
 
 // citextQualifier keeps comparisons of citext case-insensitive where the extension's schema is not in the search path, as during a

@@ -46,7 +46,7 @@ func ListIdentifiers(text string) (identifiers []Identifier, isComplete bool) {
 }
 
 // ListCallsOnUntypedLiterals returns the lower-case names of the calls in SQL or PL/pgSQL text whose first argument is a quoted
-// literal without a cast.
+// literal without a type.
 func ListCallsOnUntypedLiterals(text string) (names []string) {
 	tokens, _ := scanTokens(text)
 	for index, token := range tokens {
@@ -57,7 +57,8 @@ func ListCallsOnUntypedLiterals(text string) (names []string) {
 		for start >= 0 && tokens[start].Token == ast.Token_ASCII_40 {
 			start--
 		}
-		if start >= 0 && start < index-1 && end < len(tokens) && tokens[end].Token != ast.Token_TYPECAST {
+		hasType := end+1 < len(tokens) && tokens[end].Token == ast.Token_TYPECAST && tokens[end+1].Token != ast.Token_UNKNOWN
+		if start >= 0 && start < index-1 && end < len(tokens) && !hasType {
 			names = append(names, strings.ToLower(strings.Trim(text[tokens[start].Start:tokens[start].End], `"`)))
 		}
 	}

@@ -89,7 +89,9 @@ func (s *tableSource) getPositions(slots slotSet) []int {
 // bindStored compiles an expression from the catalog over the row of source.
 func (c *compiler) bindStored(source *tableSource, stored *catalog.Expression) (e *expression) {
 	c.withStoredNames(stored, func() {
-		e = c.newRootScope().withRelations(c.newTableRelation(source)).bind(must(parser.ParseExpression(stored.Text)))
+		s := c.newRootScope().withRelations(c.newTableRelation(source))
+		s.isStored = true
+		e = s.bind(must(parser.ParseExpression(stored.Text)))
 	})
 	return e
 }

@@ -20,6 +20,9 @@ func (s *scope) bind(node *ast.Node) *expression {
 	s.enter()
 	defer s.leave()
 	e := s.bindNode(node)
+	if s.bindings != nil {
+		s.bindings.ValueTypes[node] = e.valueType
+	}
 	for _, key := range s.level.groupValues {
 		if s.features&allowsAggregates != 0 && e.isEqual(key.value) {
 			return newSlot(key.slot, e.valueType)
@@ -153,9 +156,7 @@ func (s *scope) bindCast(cast *ast.TypeCast) *expression {
 	if array := cast.Arg.GetAArrayExpr(); array != nil && target.Element != nil {
 		return s.withDomainCheck(s.coerce(s.bindArray(array, target.Element.GetArrayType()), target, builtin.Explicit), target)
 	}
-	argument := s.bind(cast.Arg)
-	s.recordEnumCast(cast, argument.valueType, target)
-	return s.castExplicitly(argument, target)
+	return s.castExplicitly(s.bind(cast.Arg), target)
 }
 
 // evaluateOnce returns the expression that body builds from a reference to the value of operand.

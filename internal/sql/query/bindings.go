@@ -187,12 +187,6 @@ func (c *compiler) recordCall(syntax *ast.FuncCall, function *catalog.Function, 
 	}
 }
 
-func (c *compiler) recordEnumCast(cast *ast.TypeCast, source, target *types.Type) {
-	if c.bindings != nil && source.Category == types.CategoryEnum && source.Domain == 0 && target.Category == types.CategoryString {
-		c.bindings.EnumCasts[cast] = source
-	}
-}
-
 func (c *compiler) recordConstraint(target *ast.InferClause, index *catalog.Index) {
 	if c.bindings != nil && target.Conname != "" {
 		c.bindings.Constraints[target] = index
@@ -208,6 +202,17 @@ func (c *compiler) recordArgument(reference *ast.ColumnRef, variable *expression
 func (c *compiler) recordOperand(location int32, operandType *types.Type) {
 	if c.bindings != nil {
 		c.bindings.CitextOperators[location] = append(c.bindings.CitextOperators[location], operandType.Is(types.Citext))
+	}
+}
+
+func (c *compiler) recordCaselessCall(syntax *ast.FuncCall, matchesCase bool) {
+	switch {
+	case c.bindings == nil:
+	case matchesCase:
+		c.bindings.CaseSensitiveCalls = append(c.bindings.CaseSensitiveCalls, syntax)
+	default:
+		c.bindings.HasCaselessCall = true
+		c.recordOperand(syntax.Location, types.Citext)
 	}
 }
 

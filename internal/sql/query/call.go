@@ -107,7 +107,9 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 		arguments, names = arrangeIntervalArguments(arguments, names), nil
 	}
 	s.checkAt(syntax.Location, s.namespace.access.CheckSchemaName(s.namespace.catalog, s.namespace.path, schema))
-	isCaseless := builtin.SelectsCaselessOverload(name, getTypes(arguments))
+	// A parameter gets the type citext from its first such call.
+	startsWithParameter := len(arguments) > 0 && s.infersParameters && arguments[0].kind == parameterKind
+	isCaseless := builtin.SelectsCaselessOverload(name, getTypes(arguments)) && (startsWithParameter || arguments[0].isUnknown())
 	if isCaseless && schema == getCitextSchema(s.namespace.catalog) && len(s.findFunctions(schema, name)) == 0 {
 		schema = ""
 	}
@@ -139,8 +141,11 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	}
 	s.checkAt(syntax.Location, err)
 	mapping, isStored := function.Definition.(*argumentMapping)
-	if !isStored && schema == "" && s.stored == nil { // Text of formats up to 4 keeps the overload that computed its stored values.
+	if !isStored && schema == "" && s.stored == nil && !startsWithParameter { // Text of formats up to 4 keeps the overload that computed its stored values.
 		s.checkAt(syntax.Location, builtin.CheckCaselessOverload(name, getTypes(arguments)))
+	}
+	if !isStored && isCaseless && schema == "" {
+		s.inferCitextParameters(arguments[:builtin.CountCaselessArguments(name)])
 	}
 	resolved := s.newResolvedCall(function, arguments)
 	switch {
@@ -154,8 +159,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) call {
 	case isCitextAggregate(name):
 		s.recordOperand(syntax.Location, function.Result)
 	case isCaseless && schema == "":
-		s.recordOperand(syntax.Location, types.Citext)
-		resolved.function = s.newCaselessFunction(function, deriveCollation(resolved.arguments...))
+		resolved.function = s.newCaselessFunction(syntax, function, deriveCollation(resolved.arguments...))
 	}
 	return resolved
 }

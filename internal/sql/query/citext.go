@@ -37,13 +37,29 @@ func isCitextAggregate(name string) bool { return name == "min" || name == "max"
 // caselessDefinition marks the results of newCaselessFunction, which must not be folded.
 type caselessDefinition struct{}
 
-// newCaselessFunction returns the overload for citext of function, which is that for text. Within an index expression it matches
-// case, as it did for the entries that earlier versions have stored, and under a unique index a routine gets 0A000 where that
-// can matter.
-func (c *compiler) newCaselessFunction(function *builtin.Function, collation types.Collation) *builtin.Function {
+// inferCitextParameters gives the type citext to the untyped parameters among arguments, which it replaces.
+func (c *compiler) inferCitextParameters(arguments []*expression) {
+	for index, argument := range arguments {
+		if argument = c.refreshParameter(argument); argument.kind == parameterKind && argument.isUnknown() {
+			arguments[index] = c.inferParameter(argument, types.Citext)
+		}
+	}
+}
+
+// newCaselessFunction returns the overload for citext of function, which is that for text. The rows and index entries of earlier
+// versions were computed with function. So it matches case in an expression or a standard body that those have stored, and in
+// any body that an index calls. Under a unique index a quoted body gets 0A000 where case can matter.
+func (s *scope) newCaselessFunction(syntax *ast.FuncCall, function *builtin.Function, collation types.Collation) *builtin.Function {
 	caseless, indexed := builtin.NewCaselessOverload(function).WithCollation(collation), function.WithCollation(collation)
-	unique := indexed
-	if c.stored == nil {
+	result, unique := *caseless, indexed
+	matchesCase := s.stored != nil && !s.stored.HasCaselessCall && (s.isStored || s.variables != nil)
+	s.recordCaselessCall(syntax, matchesCase)
+	switch {
+	case matchesCase:
+		caseless = indexed
+	case s.isStored:
+		indexed, unique = caseless, caseless
+	case s.stored == nil:
 		unique = builtin.RejectCaseDependentValues(indexed)
 	}
 	selectOverload := func(session builtin.Session) *builtin.Function {
@@ -54,7 +70,6 @@ func (c *compiler) newCaselessFunction(function *builtin.Function, collation typ
 		}
 		return indexed
 	}
-	result := *caseless
 	if result.Definition = (caselessDefinition{}); result.CallSet != nil {
 		result.CallSet = func(session builtin.Session, values []types.Value, emit func(row []types.Value) error) error {
 			return selectOverload(session).CallSet(session, values, emit)

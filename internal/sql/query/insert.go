@@ -160,11 +160,11 @@ func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	n.candidate, n.upsertTables = s.newTableSource(n.writer.Table), append(n.upsertTables, n.writer.Table)
 	excluded := n.newTargetRelation(n.candidate)
 	excluded.name, excluded.schema = "excluded", ""
-	target := *n.target
-	if target.name == excluded.name {
-		target.recordRead = func() { panic(newFailure(sqlerr.AmbiguousAlias, `table reference "excluded" is ambiguous`)) }
+	if s = s.withRelations(n.target, excluded); n.target.name == excluded.name {
+		// A qualifier without a schema finds the first relation.
+		excluded.recordRead = func() { panic(newFailure(sqlerr.AmbiguousAlias, `table reference "excluded" is ambiguous`)) }
+		s = s.withRelations(excluded, n.target)
 	}
-	s = s.withRelations(&target, excluded)
 	n.bindAssignments(s, clause.TargetList)
 	n.condition = s.bindCondition(clause.WhereClause, "WHERE", 0)
 }

@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -149,14 +150,22 @@ func (n *fromNode) getJoinInputs(source *tableSource, rechecks []*expression) sl
 	})...)
 }
 
-// precomputeLockedValues moves the outputs with side effects before the test for changed rows, if a routine may write.
+// precomputeLockedValues moves the outputs with side effects before the test for changed rows, if a routine may write. The
+// earlier outputs that can observe those effects move with them.
 func (c *compiler) precomputeLockedValues(q *query) {
 	if q.locks == nil || !c.callsVolatileRoutine {
 		return
 	}
-	for index := range q.columns {
+	count := len(q.columns)
+	for count > 0 && !q.columns[count-1].value.hasSideEffects() {
+		count--
+	}
+	for index := range count {
 		if value := q.columns[index].value; value.hasSideEffects() {
 			c.precompute(q, value, &q.lockedValues)
+		} else if value.volatility != builtin.Immutable { // It can be a sort key, which is needed before the lock.
+			q.columns[index].value = newSlot(c.allocateSlots(1), value.valueType)
+			q.lockedValues = append(q.lockedValues, assignment{q.columns[index].value.index, value})
 		}
 	}
 }

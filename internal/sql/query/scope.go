@@ -231,7 +231,7 @@ func (s *scope) newWholeRow(owner *scope, source *relation) *expression {
 
 func (s *scope) newOwnWholeRow(source *relation) *expression {
 	whole := *source
-	whole.isWholeRow = source.rowType != nil
+	whole.isWholeRow = source.rowType != nil || source.isJoin
 	if source.rowColumns != nil {
 		whole.columns = source.rowColumns
 	}
@@ -396,6 +396,9 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 			s.recordField(record.valueType, field.currentName)
 			return column{field.name, selectField(record, field.currentName)}
 		}), true
+	}
+	if s.bindings != nil {
+		s.bindings.UnprojectedStars[node] = record.valueType
 	}
 	for index, field := range record.valueType.Fields {
 		s.recordField(record.valueType, field.Name)

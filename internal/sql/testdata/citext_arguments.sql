@@ -127,3 +127,11 @@ ALTER TABLE grades ALTER points TYPE bigint
     ALTER TABLE
 INSERT INTO grades VALUES ('b', 2)
     INSERT 0 1
+CREATE TABLE unique_words (word citext)
+    CREATE TABLE
+CREATE UNIQUE INDEX ON unique_words (strpos('A', word))
+    CREATE INDEX
+INSERT INTO unique_words VALUES ('A'), ('a')
+    error 23505
+INSERT INTO unique_words VALUES ('A'), ('a') ON CONFLICT (strpos('A', word)) DO NOTHING
+    INSERT 0 1

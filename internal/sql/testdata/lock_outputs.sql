@@ -82,3 +82,26 @@ SELECT *, currval('calls') FROM jobs ORDER BY id
     1|10|61
     2|8|61
     3|13|61
+CREATE FUNCTION set_tenant(id int) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.tenant', id::text, true)$$
+    CREATE FUNCTION
+SELECT set_config('app.tenant', '0', false)
+    SELECT 1: set_config text
+    0
+SELECT current_setting('app.tenant'), (SELECT current_setting('app.tenant') || id), set_tenant(id), current_setting('app.tenant') FROM jobs ORDER BY id FOR UPDATE
+    SELECT 3: current_setting text, ?column? text, set_tenant text, current_setting text
+    0|01|1|1
+    1|12|2|2
+    2|23|3|3
+SELECT id + length(current_setting('app.tenant')), set_tenant(id) FROM jobs ORDER BY 1 DESC FOR UPDATE
+    SELECT 3: ?column? integer, set_tenant text
+    4|3
+    3|2
+    2|1
+SELECT update_job(id * 0) FROM jobs ORDER BY update_job(id * 0) FOR UPDATE
+    SELECT 3: update_job bigint
+    62
+    63
+    64
+SELECT currval('calls')
+    SELECT 1: currval bigint
+    64
