@@ -3,8 +3,11 @@ package spill
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // blockBytes is the unit of the file, and the size up to which records are combined into a chunk.
@@ -16,6 +19,8 @@ type Pool struct {
 	Directories []string
 	// MaxMemoryBytes bounds the chunks in memory, apart from the last of each queue. MaxFileBytes bounds the file.
 	MaxMemoryBytes, MaxFileBytes int
+	// getDiskUsage may be nil, which selects the file system of the process.
+	getDiskUsage func(directory string) (vfs.DiskUsage, error)
 
 	mu          sync.Mutex
 	memoryBytes int
@@ -137,7 +142,7 @@ func (p *Pool) placeChunk(c *chunk) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	neededCount := (c.end + blockBytes - 1) / blockBytes
-	if p.memoryBytes+c.end <= p.MaxMemoryBytes || (p.blockCount-len(p.freeBlocks)+neededCount)*blockBytes > p.MaxFileBytes || !p.openFile() {
+	if p.memoryBytes+c.end <= p.MaxMemoryBytes || !p.prepareFile(neededCount-len(p.freeBlocks)) {
 		p.memoryBytes += c.end
 		return
 	}
@@ -148,9 +153,26 @@ func (p *Pool) placeChunk(c *chunk) {
 	c.file, c.blocks, p.freeBlocks = p.file, slices.Clone(p.freeBlocks[remainingCount:]), p.freeBlocks[:remainingCount]
 }
 
-// openFile requires p.mu.
-func (p *Pool) openFile() (isOpen bool) {
+// canGrow reports whether a file in directory may grow by addedCount blocks. It must leave its own size free, because a storage node
+// may use the same disk. canGrow requires p.mu.
+func (p *Pool) canGrow(directory string, addedCount int) bool {
+	getDiskUsage, fileBytes := p.getDiskUsage, (p.blockCount+addedCount)*blockBytes
+	if getDiskUsage == nil {
+		getDiskUsage = vfs.Default.GetDiskUsage
+	}
+	usage, err := getDiskUsage(directory)
+	return fileBytes <= p.MaxFileBytes && (err != nil || uint64(fileBytes+addedCount*blockBytes) <= usage.AvailBytes)
+}
+
+// prepareFile reports whether the file is open and may grow by addedCount blocks. It requires p.mu.
+func (p *Pool) prepareFile(addedCount int) bool {
+	if p.file != nil {
+		return addedCount <= 0 || p.canGrow(filepath.Dir(p.file.Name()), addedCount)
+	}
 	for index := 0; p.file == nil && index < len(p.Directories); index++ {
+		if !p.canGrow(p.Directories[index], addedCount) {
+			continue
+		}
 		if file, err := os.CreateTemp(p.Directories[index], "spate-spill-"); err == nil {
 			_ = os.Remove(file.Name()) // the file then ends with the process
 			p.file = file

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -69,4 +70,23 @@ func TestRecordStaysInMemoryIfWriteFails(t *testing.T) {
 	assert.Equal(t, record, records)
 	_, err = spilled.Peek()
 	assert.Error(t, err)
+}
+
+func TestFileLeavesHalfOfFreeDiskSpace(t *testing.T) {
+	pool, record := &Pool{Directories: []string{t.TempDir()}, MaxFileBytes: 1 << 30}, bytes.Repeat([]byte{1}, blockBytes)
+	var freeBlockCount int
+	pool.getDiskUsage = func(string) (vfs.DiskUsage, error) {
+		return vfs.DiskUsage{AvailBytes: uint64((freeBlockCount - pool.blockCount) * blockBytes)}, nil
+	}
+	for _, freeBlockCount = range []int{0, 10} {
+		var queue Queue
+		for range 20 {
+			queue.Append(pool, record)
+		}
+		assert.Equal(t, freeBlockCount/2, pool.blockCount)
+		assert.Equal(t, 20*blockBytes, queue.Len())
+		assert.True(t, pool.IsOverflowing())
+		queue.Clear(pool)
+		assert.Nil(t, pool.file)
+	}
 }
