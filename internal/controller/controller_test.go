@@ -277,6 +277,23 @@ func TestScaleOutWithSlowAndHungStarts(t *testing.T) {
 	})
 }
 
+func TestProvisionerOutageDoesNotCountAsStartTime(t *testing.T) {
+	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
+		c.startDelay.Store(int64(2 * time.Second))
+		require.NoError(t, c.admin.Scale(c.ctx, 4))
+		c.waitUntil("a fourth instance runs", func() bool { return c.countInstances() == 4 })
+		c.listGate.setClosed(true)
+		time.Sleep(50 * time.Second)
+		c.listGate.setClosed(false)
+		c.waitForNodes(4)
+		c.hungStartCount.Store(1)
+		start := time.Now()
+		require.NoError(t, c.admin.Scale(c.ctx, 5))
+		c.waitUntil("the hung instance has a substitute", func() bool { return len(c.getStatus().Nodes) == 5 })
+		require.Less(t, time.Since(start), 30*time.Second)
+	})
+}
+
 func TestNodeThatTakesOverAMinuteToStartJoins(t *testing.T) {
 	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
 		c.startDelay.Store(int64(65 * time.Second))

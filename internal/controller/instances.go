@@ -39,6 +39,8 @@ type instance struct {
 	// isStarting is true from when the instance is seen without a node until that node is ready.
 	isStarting    bool
 	hasRegistered bool
+	// hasMetOutage means that the age includes an outage of the provisioner, and so does not measure the start time.
+	hasMetOutage bool
 	// stopAt is when an instance whose node has been fenced may be stopped.
 	stopAt time.Time
 }
@@ -137,7 +139,10 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 			tracked.stopAt = time.Time{}
 			if tracked.isStarting && s.monitor.getHealth(node.Id).isReady {
 				tracked.isStarting = false
-				s.recordStartTime(age)
+				s.startBackoff = 0
+				if !tracked.hasMetOutage {
+					s.recordStartTime(age)
+				}
 			}
 		case tracked.hasRegistered:
 			if s.monitor.getHealth(node.GetId()).isDrained {
@@ -177,7 +182,14 @@ func (s *instanceSet) recordStartTime(measured time.Duration) {
 	}
 	s.startTime = measured
 	s.isStartTimeMeasured = true
-	s.startBackoff, s.extendedStartTimeout = 0, 0
+	s.extendedStartTimeout = 0
+}
+
+// recordOutage follows a call of Provisioner.List that failed or took over overdueMargin.
+func (s *instanceSet) recordOutage() {
+	for _, tracked := range s.instances {
+		tracked.hasMetOutage = true
+	}
 }
 
 func (s *instanceSet) delayStarts(cause error) {

@@ -37,9 +37,13 @@ func newScaler(l *leader, random *rand.Rand) *scaler {
 func (s *scaler) updateNodeCount() {
 	if s.Provisioner != nil && time.Since(s.listedAt) >= listInterval {
 		ctx, cancel := context.WithTimeout(s.ctx, provisionTimeout)
+		start := time.Now()
 		listed, err := s.Provisioner.List(ctx)
 		cancel()
 		s.listedAt = time.Now()
+		if err != nil || s.listedAt.Sub(start) > overdueMargin {
+			s.recordOutage()
+		}
 		// A deposed controller must not judge its successor's instances by an old view.
 		s.isListed = err == nil && s.isTermConfirmed()
 		if s.isListed {
