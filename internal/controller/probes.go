@@ -88,13 +88,14 @@ func (l *leader) probeIsolationReport(node uint64) {
 func (l *leader) probeHead(node uint64) {
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
-	name := wal.GetHeadName(node)
+	name, start := wal.GetHeadName(node), time.Now()
 	_, err := l.Store.Head(ctx, name)
 	if err == nil { // A store limits the reads and the writes of a prefix separately.
 		writeCtx, cancelWrite := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 		defer cancelWrite()
 		err = l.writeProbeObject(writeCtx, name+"-")
 	}
+	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadLatency(node, time.Since(start)) })
 	if objstore.IsTransient(err) {
 		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadOutage(time.Now(), node) })
 	}

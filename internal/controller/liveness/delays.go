@@ -62,7 +62,7 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 		e := &n.delays
 		// An overloaded node needs fewer ranges, not a replacement. Its means then take a while to fall.
 		wasOverloaded := n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory+delayWindow
-		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay) && !n.peers.isLossy) {
+		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay) && !n.peers.isLossy && !n.log.series.isLossy) {
 			e.outlierTime = max(e.outlierTime-elapsed, 0)
 			continue
 		}
@@ -75,6 +75,9 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 				e.roundTrip.Milliseconds(), e.logDelay.Milliseconds(), medianRoundTrip.Milliseconds(), medianLogDelay.Milliseconds())
 			if n.peers.isLossy {
 				reason += fmt.Sprintf(", and its paths to %d other nodes lose packets", len(n.peers.history))
+			}
+			if n.log.series.isLossy {
+				reason += fmt.Sprintf(", and its log has stalled %d times in a row", n.log.series.count)
 			}
 			failures = append(failures, Failure{Node: n.id, Reason: reason, CanDrain: !n.isSlow})
 		}

@@ -168,7 +168,7 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 	d.updateIsolation(now)
 	d.updateProxyLoss(now, nodes)
 	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
-	d.requests.NeedsSlot = logs.stalledCount > 0
+	d.requests.NeedsSlot = updateStallSeries(now, nodes) || logs.stalledCount > 0
 	d.writes.observeLogs(now, nodes)
 	for _, n := range nodes {
 		reason := cmp.Or(d.diagnoseSilence(now, n, silences), d.diagnoseStall(now, n, logs))

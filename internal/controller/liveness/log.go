@@ -38,6 +38,7 @@ type logEvidence struct {
 	isStorageFast bool
 	// headOutageAt is when storage last failed to answer the controller for the head.
 	headOutageAt time.Time
+	series       stallSeries
 }
 
 // observe returns the length of the stall that has ended, or 0.
@@ -48,6 +49,7 @@ func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *clust
 	}
 	if slotCount > 0 {
 		endedStall = l.stall
+		l.series.recordEnd(now, l)
 		l.durableSlot = heartbeat.DurableSlot
 		l.advancedAt = now
 		l.isStorageFast = false
@@ -66,7 +68,7 @@ type Probe struct {
 	Slots []uint64
 	// NeedsWrite also asks for a write of any object, and then a call of ObserveWrite.
 	NeedsWrite bool
-	// NeedsHead also asks for a read of the log's head, and a call of ObserveHeadOutage if storage does not answer.
+	// NeedsHead also asks for a read of the log's head, a call of ObserveHeadLatency, and one of ObserveHeadOutage if storage does not answer.
 	NeedsHead bool
 	// NeedsIsolationReport also asks for a call of ObserveIsolationReport.
 	NeedsIsolationReport bool
@@ -92,12 +94,13 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	if !n.isSentinel {
 		interval *= time.Duration(1 + probedNodeCount/probesPerInterval)
 	}
-	if l.isProbing || now.Sub(l.probedAt) < interval || !n.isLate(now) && l.stall < stallTimeout/2 {
+	continuesSeries := l.series.count > 0 && l.stall >= lateThreshold
+	if l.isProbing || now.Sub(l.probedAt) < interval || !n.isLate(now) && l.stall < stallTimeout/2 && !continuesSeries {
 		return Probe{}, false
 	}
 	l.isProbing = true
 	l.probedAt = now
-	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsHead: l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
+	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsHead: continuesSeries || l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
 	switch {
 	case probe.isSilent && n.silence.foundSlot > 0:
 		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}
@@ -141,6 +144,10 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 		return
 	}
 	n.log.isProbing = false
+	isFast := result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold
+	if n.log.series.count > 0 && !probe.isSilent {
+		n.log.series.observeProbe(isFast)
+	}
 	switch {
 	case probe.isSilent && n.heartbeatAt.Before(probe.startedAt):
 		if n.silence.search.absentSlot > 0 || n.isSentinel && !d.isolation.since.IsZero() {
@@ -148,7 +155,7 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 		}
 		n.silence.observeProbe(now, probe, result)
 	case !probe.isSilent && n.log.durableSlot == probe.Slots[0]:
-		n.log.isStorageFast = result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold
+		n.log.isStorageFast = isFast
 		if end := n.log.answeredSlotEnd; end > 0 && end <= probe.Slots[len(probe.Slots)-1] {
 			return // The node's requests may arrive while the responses do not.
 		}

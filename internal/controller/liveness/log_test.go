@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -85,9 +86,46 @@ func TestStallBeforeTheTermDoesNotCount(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.advanceTime(time.Second))
 }
 
+func TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain(t *testing.T) {
+	const shortStall = 500 * time.Millisecond
+	for name, test := range map[string]struct {
+		// The logs up to stalledCount stall stallCount times for stallLength, and advance by slotGap in between.
+		stalledCount, stallCount, slotGap uint64
+		stallLength, headLatency          time.Duration
+		result                            ProbeResult
+		expected                          []uint64
+	}{
+		"long stalls":              {1, 10, 1, 3 * time.Second, 0, SlotFound, []uint64{1}},
+		"short stalls":             {1, 30, 10, shortStall, 0, SlotFound, []uint64{1}},
+		"one long stall":           {1, 1, 1, 6 * time.Second, 0, SlotFound, nil},
+		"two stalls":               {1, 2, 1, time.Second, 0, SlotFound, nil},
+		"latency tail of busy log": {1, 30, 100, shortStall, 0, SlotFound, nil},
+		"slow shard":               {1, 30, 10, shortStall, 0, NoAnswer, nil},
+		"slow head":                {1, 30, 10, shortStall, shortStall, SlotFound, nil},
+		"most logs stall":          {6, 30, 10, shortStall, 0, SlotFound, nil},
+	} {
+		s := startScript(t)
+		start := s.now
+		s.answerProbe = func(probe Probe) ProbeResult {
+			if probe.NeedsHead {
+				s.ObserveHeadLatency(probe.Node, test.headLatency)
+			}
+			return test.result
+		}
+		s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+			elapsed := s.now.Sub(start)
+			heartbeat.DurableSlot, heartbeat.LogStallNanos = uint64(elapsed/tickInterval), int64(20*time.Millisecond)
+			if endedCount := uint64(elapsed / test.stallLength); heartbeat.Node <= test.stalledCount && endedCount < test.stallCount {
+				heartbeat.DurableSlot, heartbeat.LogStallNanos = endedCount*test.slotGap, int64(elapsed%test.stallLength)
+			}
+		}
+		require.Equal(t, test.expected, slices.Compact(s.advanceTime(10*time.Second)), name)
+	}
+}
+
 // This test passes while its bug shows. See journal/bug-lossy-storage-link-never-replaced.md.
-func TestKnownBugNodeWithRepeatedStallsIsNeverReplaced(t *testing.T) {
-	const stallLength = 3 * time.Second
+func TestKnownBugNodeWithLongRepeatedStallsIsReplacedLate(t *testing.T) {
+	const stallLength = 5 * time.Second
 	s := startScript(t)
 	start := s.now
 	s.setProbeResult(SlotFound)
@@ -98,6 +136,6 @@ func TestKnownBugNodeWithRepeatedStallsIsNeverReplaced(t *testing.T) {
 			heartbeat.DurableSlot, heartbeat.LogStallNanos = uint64(elapsed/stallLength), int64(elapsed%stallLength)
 		}
 	}
-	require.Empty(t, s.advanceTime(10*stallLength-tickInterval))
-	require.False(t, s.IsHealthy(s.now, 1))
+	require.Empty(t, s.advanceTime(10*time.Second), "the promised bound")
+	require.Equal(t, []uint64{1}, s.advanceTime(slowTimeout+time.Second))
 }
