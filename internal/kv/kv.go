@@ -129,7 +129,7 @@ type Txn interface {
 	// other transactions' deltas on that row.
 	Add(ctx context.Context, key []byte, deltas []Delta) (AddResult, error)
 
-	// CreateSavepoint returns the current position in the transaction. It costs nothing.
+	// CreateSavepoint returns the current position in the transaction, which is greater than the savepoints in use. It costs nothing.
 	CreateSavepoint() Savepoint
 	// GetSavepoint returns the latest savepoint that has not been released.
 	GetSavepoint() Savepoint

@@ -93,7 +93,7 @@ type transaction struct {
 	views                [keys.FirstUserID]view
 	catalog, baseCatalog *kv.Catalog
 	usedObjects          []kv.ObjectID
-	// undo has one record per change; savepoint n is the state before undo[n-1].
+	// undo has one record per change and savepoint; savepoint n is the state before undo[n-1].
 	undo []undoRecord
 	// history lists the indexes in undo of the changes to each key.
 	history map[string][]int
@@ -113,10 +113,12 @@ type view struct {
 
 // undoRecord holds the previous row of key, or the previous catalog, or an index to drop at commit.
 type undoRecord struct {
-	key     string
-	value   []byte
-	catalog *kv.Catalog
-	dropped keys.IndexID
+	// isSavepoint marks a record without a change, which makes the next savepoint greater.
+	isSavepoint bool
+	key         string
+	value       []byte
+	catalog     *kv.Catalog
+	dropped     keys.IndexID
 }
 
 var errFinished = errors.New("kvtest: transaction has ended")
@@ -401,14 +403,21 @@ func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta) (k
 	return result, t.Write(ctx, []kv.Mutation{{Key: key, Value: row.AppendSum([]byte{}, value, amounts)}})
 }
 
-func (t *transaction) CreateSavepoint() kv.Savepoint { return kv.Savepoint(len(t.undo) + 1) }
+func (t *transaction) CreateSavepoint() kv.Savepoint {
+	t.undo = append(t.undo, undoRecord{isSavepoint: true})
+	return kv.Savepoint(len(t.undo))
+}
 
-func (t *transaction) GetSavepoint() kv.Savepoint { return t.CreateSavepoint() }
+func (t *transaction) GetSavepoint() kv.Savepoint { return kv.Savepoint(len(t.undo) + 1) }
+
+func (t *transaction) hasWrites() bool {
+	return slices.ContainsFunc(t.undo, func(record undoRecord) bool { return !record.isSavepoint })
+}
 
 func (t *transaction) ReleaseSavepoints(kv.Savepoint) {}
 
 func (t *transaction) RollbackTo(_ context.Context, savepoint kv.Savepoint) error {
-	for len(t.undo) >= int(savepoint) {
+	for len(t.undo) > int(savepoint) || len(t.undo) == int(savepoint) && !t.undo[savepoint-1].isSavepoint {
 		record := t.undo[len(t.undo)-1]
 		t.undo = t.undo[:len(t.undo)-1]
 		if record.catalog != nil {
@@ -526,7 +535,7 @@ func (t *transaction) GetPriority() uint64 { return max(t.options.Priority, 1) }
 func (t *transaction) GetAnchorRoute() []byte { return t.anchorRoute }
 
 func (t *transaction) GetStatistics() kv.Statistics {
-	return kv.Statistics{NodeCount: 1, PartitionCount: 1, HasWrites: len(t.undo) > 0}
+	return kv.Statistics{NodeCount: 1, PartitionCount: 1, HasWrites: t.hasWrites()}
 }
 
 func (t *transaction) Confirm(context.Context) error { return nil }
@@ -545,7 +554,7 @@ func (t *transaction) Commit(context.Context, kv.RequestRecord) error {
 		return errFinished
 	}
 	defer t.Rollback()
-	if len(t.undo) == 0 {
+	if !t.hasWrites() {
 		return nil
 	}
 	t.db.mutex.Lock()

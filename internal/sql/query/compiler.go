@@ -107,6 +107,8 @@ type compiler struct {
 	// mergeActionName is set while the RETURNING list of the MERGE at mergeLevel is bound.
 	mergeActionName *expression
 	mergeLevel      *queryLevel
+	// changedTables holds the targets of UPDATE, DELETE and MERGE.
+	changedTables []*catalog.Table
 	// upsertTables holds the targets of ON CONFLICT DO UPDATE.
 	upsertTables []*catalog.Table
 	// earlierTargets holds the targets of the data changes that are completely bound.

@@ -52,6 +52,9 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 	s.holdTriggerRowType(definition)
 	s.modificationCount++
 	s.targetTables = append(s.targetTables, definition)
+	if command != "INSERT" {
+		s.changedTables = append(s.changedTables, definition)
+	}
 	m := &modification{
 		compiler: s.compiler, command: command, writer: must(table.GetWriter(s.runtime, s.namespace.catalog, definition)),
 		before: s.newTableSource(definition), after: s.newTableSource(definition),

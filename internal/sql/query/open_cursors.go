@@ -41,6 +41,48 @@ func (r *Runtime) hasOpenCursor(target *catalog.Table) bool {
 		slices.ContainsFunc(r.getTransactionState().cursors.programs, func(p *Program) bool { return slices.Contains(p.usedRelations, target.OID) })
 }
 
+// trackedTargets holds the tables whose rows a statement is changing. depth is the length of Runtime.running in that statement.
+type trackedTargets struct {
+	tables []*catalog.Table
+	depth  int
+}
+
+// TrackRoutineChanges implements table.Host.
+func (r *Runtime) TrackRoutineChanges(targets ...*catalog.Table) (stop func()) {
+	r.trackedTargets = append(r.trackedTargets, trackedTargets{targets, len(r.running)})
+	return func() {
+		r.trackedTargets = r.trackedTargets[:len(r.trackedTargets)-1]
+		if r.session.transaction != nil {
+			r.discardTrackedChanges()
+		}
+	}
+}
+
+// IsChangedByRoutine implements table.Host. The statement's own changes have the savepoint r.before.
+func (r *Runtime) IsChangedByRoutine(target *catalog.Table, values []types.Value) bool {
+	cursors := &r.getTransactionState().cursors
+	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, target, values), r.before+1)
+}
+
+// hasChangingCaller reports whether a statement that encloses the running one is updating or deleting rows of target.
+func (r *Runtime) hasChangingCaller(target *catalog.Table) bool {
+	return slices.ContainsFunc(r.trackedTargets, func(tracked trackedTargets) bool {
+		return tracked.depth < len(r.running) && slices.ContainsFunc(tracked.tables, func(other *catalog.Table) bool { return other.OID == target.OID })
+	})
+}
+
+// withChangeTracking returns run, during which the changes that routines make to existing rows of its targets are recorded.
+func (c *compiler) withChangeTracking(run step) step {
+	targets := c.changedTables
+	if !c.callsVolatileRoutine || targets == nil {
+		return run
+	}
+	return func(f *frame) error {
+		defer f.runtime.TrackRoutineChanges(targets...)()
+		return run(f)
+	}
+}
+
 // RecordRowChange implements table.Host.
 func (r *Runtime) RecordRowChange(target *catalog.Table, oldValues []types.Value) error {
 	if !r.tracksChanges(target) {
@@ -59,7 +101,7 @@ func (r *Runtime) RecordNewRow(target *catalog.Table, values []types.Value) erro
 
 // tracksChanges reports whether an unfinished statement must learn which rows of target the running one changes.
 func (r *Runtime) tracksChanges(target *catalog.Table) bool {
-	return r.hasLockingCaller(target) || r.hasLockingCursor(target)
+	return r.hasLockingCaller(target) || r.hasChangingCaller(target) || r.hasLockingCursor(target)
 }
 
 // hasLockingCaller reports whether a statement that encloses the running one has an upsert or a locking clause on target.
@@ -76,7 +118,7 @@ func (f *frame) isChangedByRoutine(source *tableSource) bool {
 // discardTrackedChanges frees the recorded changes unless an unfinished statement can need them.
 func (r *Runtime) discardTrackedChanges() {
 	cursors := &r.getTransactionState().cursors
-	if len(cursors.programs) == 0 && !slices.ContainsFunc(r.running, func(p *Program) bool { return len(p.trackedTables) > 0 }) {
+	if len(cursors.programs)+len(r.trackedTargets) == 0 && !slices.ContainsFunc(r.running, func(p *Program) bool { return len(p.trackedTables) > 0 }) {
 		cursors.updates, cursors.undoLog = nil, nil
 	}
 }

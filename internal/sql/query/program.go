@@ -151,11 +151,15 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 	})
 	run = c.withConstantCheck(q, run)
 	finalizers := c.finalizers
-	p.run = func(f *frame) error {
+	runAll := c.withChangeTracking(func(f *frame) error {
 		err := ignoreSignal(run(f), isFull)
 		for index := 0; err == nil && index < len(finalizers); index++ {
 			err = finalizers[index](f)
 		}
+		return err
+	})
+	p.run = func(f *frame) error {
+		err := runAll(f)
 		if f.batch == nil {
 			return err
 		}

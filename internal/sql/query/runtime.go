@@ -63,6 +63,8 @@ type statementState struct {
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
 	childCaches           table.ChildCaches
+	// trackedTargets holds the running calls of TrackRoutineChanges, outermost first.
+	trackedTargets []trackedTargets
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
 

@@ -58,6 +58,10 @@ type Host interface {
 	RunTrigger(call TriggerCall) (types.Value, error)
 	// RecordRowChange tells unfinished statements that the row oldValues is updated, even to the same values, or deleted.
 	RecordRowChange(target *catalog.Table, oldValues []types.Value) error
+	// TrackRoutineChanges records, until stop is called, the rows of targets that routines of the running statement change.
+	TrackRoutineChanges(targets ...*catalog.Table) (stop func())
+	// IsChangedByRoutine reports whether that has happened to the row values since the innermost statement or action began.
+	IsChangedByRoutine(target *catalog.Table, values []types.Value) bool
 	// RecordNewRow tells enclosing upserts that the row values is inserted, or is the result of an update.
 	RecordNewRow(target *catalog.Table, values []types.Value) error
 	// GetDeferredChecks returns the same value for the whole transaction.

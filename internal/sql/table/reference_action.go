@@ -69,6 +69,9 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 	before, end := b.host.StartNestedStatement()
 	defer end()
 	runsRoutines := w.runsRoutines(changes[group[0]])
+	if runsRoutines {
+		defer b.host.TrackRoutineChanges(r.Table)()
+	}
 	b.references.dueChanges = changes[group[len(group)-1]+1:]
 	err := b.references.findChildren(b.host, r, tuples, before, func(match int, values []types.Value) error {
 		change := changes[group[match]]

@@ -73,6 +73,10 @@ func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 		if err := b.Flush(); err != nil {
 			return false, err
 		}
+		// A trigger must not act on an outdated row, even if it suppresses the change.
+		if !hasFired && change.Old != nil && b.host.IsChangedByRoutine(w.Table, change.Old) {
+			return false, newTriggeredChangeError()
+		}
 		for _, generated := range w.generated {
 			// As in PostgreSQL, only an insertion passes one trigger's assignment on to the next.
 			if change.Event == catalog.OnUpdate || change.New != nil && !hasFired {
@@ -110,11 +114,14 @@ func (b *Batch) CheckUnchanged(w *Writer, locked []types.Value) error {
 	if err == nil && stored != nil {
 		latest, err = w.decodeEntry(w.indexes[0], key, stored)
 	}
-	if err == nil && (latest == nil || b.findChanges(w.Table, locked, latest) != 0) {
-		return sqlerr.New(sqlerr.TriggeredDataChangeViolation,
-			"tuple to be updated was already modified by an operation triggered by the current command")
+	if err == nil && (latest == nil || b.findChanges(w.Table, locked, latest) != 0 || b.host.IsChangedByRoutine(w.Table, locked)) {
+		return newTriggeredChangeError()
 	}
 	return err
+}
+
+func newTriggeredChangeError() error {
+	return sqlerr.New(sqlerr.TriggeredDataChangeViolation, "tuple to be updated was already modified by an operation triggered by the current command")
 }
 
 // QueueAfterTriggers records a change that has been made. Finish runs its triggers.

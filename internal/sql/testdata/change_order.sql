@@ -201,3 +201,61 @@ SELECT * FROM players ORDER BY id
     SELECT 2: id integer, team integer
     1|0
     2|1
+
+-- That includes a change to the same values, and a row whose BEFORE trigger would suppress the change.
+CREATE TABLE venues (id int PRIMARY KEY)
+    CREATE TABLE
+CREATE TABLE stalls (id int PRIMARY KEY, venue int REFERENCES venues ON DELETE CASCADE, visits int)
+    CREATE TABLE
+INSERT INTO venues VALUES (1)
+    INSERT 0 1
+INSERT INTO stalls VALUES (1, 1, 0), (2, 1, 0)
+    INSERT 0 2
+CREATE FUNCTION rewrite_stall(int) RETURNS int LANGUAGE sql AS 'UPDATE stalls SET visits = visits WHERE id = $1; SELECT 1'
+    CREATE FUNCTION
+CREATE FUNCTION add_zero(int) RETURNS int LANGUAGE sql AS 'UPDATE stalls SET visits = visits + 0 WHERE id = $1; SELECT 1'
+    CREATE FUNCTION
+CREATE FUNCTION undo_rewrite(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN rewrite_stall($1) / 0; EXCEPTION WHEN division_by_zero THEN RETURN 1; END'
+    CREATE FUNCTION
+UPDATE stalls SET visits = rewrite_stall(id + 1)
+    error 27000
+UPDATE stalls SET visits = add_zero(id) WHERE id = 1
+    error 27000
+DELETE FROM stalls WHERE rewrite_stall(id) = 1
+    error 27000
+MERGE INTO stalls USING venues ON true WHEN MATCHED THEN UPDATE SET visits = rewrite_stall(stalls.id)
+    error 27000
+UPDATE stalls SET visits = rewrite_stall(id - 1)
+    UPDATE 2
+UPDATE stalls SET visits = visits + undo_rewrite(id)
+    UPDATE 2
+DO 'BEGIN PERFORM rewrite_stall(1); UPDATE stalls SET visits = rewrite_stall(0); PERFORM rewrite_stall(2); END'
+    DO
+CREATE FUNCTION visit_stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE stalls SET visits = old.visits + 1 WHERE id = old.id + tg_argv[0]::int; RETURN NULL; END'
+    CREATE FUNCTION
+CREATE TRIGGER visit BEFORE DELETE ON stalls FOR EACH ROW EXECUTE FUNCTION visit_stall(1)
+    CREATE TRIGGER
+DELETE FROM stalls
+    error 27000
+DELETE FROM venues
+    error 27000
+CREATE OR REPLACE TRIGGER visit BEFORE DELETE ON stalls FOR EACH ROW EXECUTE FUNCTION visit_stall(0)
+    CREATE TRIGGER
+DELETE FROM stalls USING generate_series(1, 2)
+    error 27000
+DELETE FROM stalls
+    DELETE 0
+SELECT * FROM stalls ORDER BY id
+    SELECT 2: id integer, venue integer, visits integer
+    1|1|2
+    2|1|2
+CREATE FUNCTION rewrite_next() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM rewrite_stall(old.id + 1); RETURN old; END'
+    CREATE FUNCTION
+CREATE OR REPLACE TRIGGER visit BEFORE DELETE ON stalls FOR EACH ROW EXECUTE FUNCTION rewrite_next()
+    CREATE TRIGGER
+DELETE FROM venues
+    error 27000
+CREATE OR REPLACE TRIGGER visit AFTER DELETE ON stalls FOR EACH ROW EXECUTE FUNCTION rewrite_next()
+    CREATE TRIGGER
+DELETE FROM venues
+    DELETE 1
