@@ -8,14 +8,18 @@ Found by an independent tester (a model).
 
 **Fix.** A plain `DELETE` runs its actions and checks whenever they take an eighth of the node's memory. Its own reads keep their
 savepoint, and do not see them. That needs an order which cannot matter: no trigger or volatile routine, no foreign key back to
-the table, and no changed table that is reached twice except by cascades. Any other statement gets `54000` once the node has no
-memory for more keys.
+the table, and no changed table that is reached twice except by cascades.
+
+Any other statement at first got `54000`. It now writes its checks, actions and `AFTER` trigger calls to a temporary file, in segments of
+consecutive rows, and runs them at its end in the same order. Events that an action queues join the end of that file. Deferred checks use a file of
+their own. The fixed limit of 32 MiB of trigger rows is gone.
 
 **Rejected.** The limit alone refused ordinary purges. Rounds for every statement would let actions see, and change, a
 half-applied one.
 
-**Cost.** A child table without an index on its foreign key is scanned once per round.
+**Cost.** A child table without an index on its foreign key is scanned once per round or segment. A compute node now uses local disk.
+What triggers write in small statements still counts toward the transaction's memory.
 
 **Test.** `TestLargeDeleteEnforcesForeignKeysInRounds`, `TestLargeCascadeEnforcesForeignKeysInRounds`,
 `TestLargeDeleteFromSelfReferencingTableHasOneRound` and `TestReferentialActionsCountAsStatementMemory` in `sql`.
-`sql.TestKnownBugLargeDeleteWithTriggerExceedsMemory` passes while a `DELETE` with a trigger gets `54000`.
+`TestLargeDeleteSpillsPendingWork` and `TestSpilledEventsKeepTheirOrderAndValues` cover the file.

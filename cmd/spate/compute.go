@@ -105,6 +105,7 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	if config.WaitForIdle, err = cpu.NewIdleWaiter(ctx); err != nil {
 		return err
 	}
+	config.SpillDirectories = []string{string(flags.directory), os.TempDir()}
 	surges := make(chan struct{}, 1)
 	config.ReportSurge = func() { wakeup.Send(surges) }
 	go cpu.RunGovernor(ctx, cpu.Limits{MinCount: 1, MaxCount: int(config.Cores), MaxUtilization: maxProcessorUtilization}, surges)

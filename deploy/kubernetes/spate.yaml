@@ -45,8 +45,9 @@ template:
         # No probes: the controller detects a failed node sooner, and proxies do not reach nodes through a Service.
         resources: {requests: {cpu: 2, memory: 2Gi}, limits: {memory: 2560Mi}}
         securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
-        volumeMounts: [{name: data, mountPath: /etc/spate, readOnly: true}]
+        volumeMounts: [{name: data, mountPath: /etc/spate, readOnly: true}, {name: temporary, mountPath: /tmp}]
     volumes:
+      - {name: temporary, emptyDir: {}}
       - name: data
         secret:
           secretName: spate

@@ -70,6 +70,8 @@ type Config struct {
 	OmitsPeerReports bool
 	// MemoryBytes is the memory limit of the process, caches included.
 	MemoryBytes int64
+	// SpillDirectories is that of sql.Options.
+	SpillDirectories []string
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
 	SlotInterval, CheckpointInterval time.Duration
 	// WaitForIdle and SimulateWork are those of admission.Config.
@@ -157,7 +159,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{
 		StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
-		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx,
+		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx, SpillDirectories: config.SpillDirectories,
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,

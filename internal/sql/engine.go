@@ -49,6 +49,9 @@ type Options struct {
 	StatementMemoryBytes int64
 	// PlanCacheBytes bounds the estimated size of cached statements. The default is 32 MiB.
 	PlanCacheBytes int64
+	// SpillDirectories lists, in order of preference, where pending foreign-key work and AFTER triggers may be written. Without one
+	// they stay in memory.
+	SpillDirectories []string
 	// Split makes routes partition boundaries, for spate_split. Without it that function does nothing.
 	Split func(ctx context.Context, routes [][]byte) error
 	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
@@ -69,7 +72,7 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
-	e.queries.Activity = options.Activity
+	e.queries.Activity, e.queries.SpillDirectories = options.Activity, options.SpillDirectories
 	if options.Context != nil {
 		e.queries.Statistics = statistics.NewCache(options.Context, db)
 	}

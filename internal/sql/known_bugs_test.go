@@ -65,17 +65,6 @@ func TestKnownBugCancellationDoesNotEndRewriteOfView(t *testing.T) {
 	assert.Equal(t, countChecks(1), countChecks(3000))
 }
 
-// See journal/bug-delete-of-referenced-rows-exceeds-memory.md.
-func TestKnownBugLargeDeleteWithTriggerExceedsMemory(t *testing.T) {
-	c := newClient(t, sql.Options{StatementMemoryBytes: 384 << 10},
-		"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 30000)", "CREATE TABLE items (order_id int REFERENCES orders ON DELETE CASCADE)",
-		"CREATE FUNCTION return_old() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'",
-		"CREATE TRIGGER after_delete AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION return_old()")
-	requireCode(t, "54000", c.run("DELETE FROM orders"), "with the trigger")
-	c.mustRun(t, "DROP TRIGGER after_delete ON items")
-	assert.Equal(t, "DELETE 30000", c.run("DELETE FROM orders").tag)
-}
-
 func TestKnownBugLaterCascadeRepairsInvalidDefault(t *testing.T) {
 	assertKnownDifference(t, "2", "23503", "CREATE TABLE teams (id int PRIMARY KEY)", "INSERT INTO teams VALUES (1), (2)",
 		"CREATE TABLE players (team int DEFAULT 2 REFERENCES teams ON UPDATE SET DEFAULT REFERENCES teams ON UPDATE CASCADE)", "INSERT INTO players VALUES (1)",

@@ -1,6 +1,8 @@
 package sql_test
 
 import (
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +47,77 @@ func TestLargeCascadeEnforcesForeignKeysInRounds(t *testing.T) {
 func TestLargeDeleteFromSelfReferencingTableHasOneRound(t *testing.T) {
 	c := newClientWithOrders(t, "ALTER TABLE orders ADD parent_id int REFERENCES orders", "UPDATE orders SET parent_id = 1 WHERE id = 10000")
 	require.Equal(t, "DELETE 10000", c.run("DELETE FROM orders WHERE id <= 10000").tag)
+}
+
+func TestLargeDeleteSpillsPendingWork(t *testing.T) {
+	for name, schema := range map[string][]string{
+		"trigger": {
+			"CREATE TABLE items (order_id int REFERENCES orders ON DELETE CASCADE)", "INSERT INTO items VALUES (1), (20000)",
+			"CREATE FUNCTION return_old() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'",
+			"CREATE TRIGGER after_delete AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION return_old()",
+		},
+		"cycle":    {"ALTER TABLE orders ADD parent_id int REFERENCES orders"},
+		"deferred": {"CREATE TABLE items (order_id int REFERENCES orders INITIALLY DEFERRED)", "CREATE TABLE notes (order_id int REFERENCES orders)", "ALTER TABLE orders ADD parent_id int REFERENCES orders"},
+	} {
+		c := newClient(t, sql.Options{StatementMemoryBytes: 128 << 10, SpillDirectories: []string{t.TempDir()}},
+			append([]string{"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 20000)"}, schema...)...)
+		result := c.run("DELETE FROM orders")
+		require.Nil(t, result.err, name)
+		require.Equal(t, "DELETE 20000", result.tag, name)
+	}
+}
+
+func TestSpilledEventsKeepTheirOrderAndValues(t *testing.T) {
+	const logOrders = "CREATE TRIGGER log AFTER INSERT OR UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION log_row()"
+	const logOrdersEarly = `CREATE TRIGGER "A" AFTER UPDATE OR DELETE ON orders FOR EACH ROW EXECUTE FUNCTION log_row()`
+	const logItems = "CREATE TRIGGER log AFTER UPDATE OR DELETE ON items FOR EACH ROW EXECUTE FUNCTION log_row()"
+	const addNotes = "CREATE TABLE notes (order_id bigint REFERENCES orders"
+	schema := []string{
+		"CREATE TABLE orders (id int PRIMARY KEY, dropped int, total numeric(8, 2), tags text[], code char(3), parent_id int)",
+		"ALTER TABLE orders DROP dropped",
+		"INSERT INTO orders SELECT g, nullif(g % 7, 0) / 4.0, ARRAY[g::text, NULL], 'a', nullif(g - 700, least(g - 700, 0)) FROM generate_series(1, 1500) g",
+		"CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE ON UPDATE CASCADE)", "CREATE INDEX ON items (order_id)",
+		"INSERT INTO items SELECT g, CASE WHEN g <= 500 THEN 2 ELSE g END FROM generate_series(1, 1500) g",
+		"CREATE TABLE log (id serial PRIMARY KEY, entry text)",
+		`CREATE FUNCTION log_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			INSERT INTO log (entry) VALUES (concat(tg_name, tg_table_name, tg_op, old, new, (SELECT order_id FROM items WHERE id = old.id))); RETURN NULL; END$$`,
+	}
+	for name, testCase := range map[string]struct {
+		expectedCode string
+		statements   []string
+	}{
+		"triggers": {"", []string{logOrders, logOrdersEarly, logItems, "UPDATE orders SET id = -id WHERE id < 800", "DELETE FROM orders"}},
+		"fan-out":  {"", []string{logItems, "DELETE FROM orders WHERE id IN (2, 600)"}},
+		"cycle":    {"", []string{"ALTER TABLE orders ADD FOREIGN KEY (parent_id) REFERENCES orders ON DELETE CASCADE", "DELETE FROM orders WHERE id < 690"}},
+		"check precedes later action": {sqlerr.ForeignKeyViolation, []string{
+			addNotes + ", owner_id int REFERENCES orders ON DELETE CASCADE)", "INSERT INTO notes VALUES (1, 1500)", "DELETE FROM orders"}},
+		"action precedes later check": {"", []string{
+			addNotes + ", owner_id int REFERENCES orders ON DELETE CASCADE)", "INSERT INTO notes VALUES (1500, 1)", "DELETE FROM orders"}},
+		"child check": {sqlerr.ForeignKeyViolation, []string{
+			"ALTER TABLE orders ADD FOREIGN KEY (parent_id) REFERENCES orders ON UPDATE CASCADE", "UPDATE orders SET id = -id, parent_id = CASE id WHEN 3 THEN 0 END"}},
+		"deferred violation": {sqlerr.ForeignKeyViolation, []string{addNotes + " INITIALLY DEFERRED)", "INSERT INTO notes VALUES (700)", logOrders, "DELETE FROM orders"}},
+		"immediate violation": {sqlerr.ForeignKeyViolation, []string{
+			addNotes + " INITIALLY DEFERRED)", "INSERT INTO notes VALUES (1)", "DO 'BEGIN DELETE FROM orders; SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM notes; END'"}},
+		"deferred repair": {"", []string{addNotes + " INITIALLY DEFERRED)", "INSERT INTO notes VALUES (1)", "DO 'BEGIN DELETE FROM orders; DELETE FROM notes; END'"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCase := func(options sql.Options) []string {
+				last := len(testCase.statements) - 1
+				c := newClient(t, options, slices.Concat(schema, testCase.statements[:last])...)
+				result := c.run(testCase.statements[last])
+				if testCase.expectedCode != "" {
+					requireCode(t, testCase.expectedCode, result, name)
+					return []string{result.err.Message, result.err.Detail}
+				}
+				require.Nil(t, result.err)
+				return slices.Concat(c.mustRun(t, "TABLE log"), c.mustRun(t, "TABLE orders"), c.mustRun(t, "TABLE items"))
+			}
+			expected := runCase(sql.Options{})
+			directory := t.TempDir()
+			if name == "cycle" {
+				directory = filepath.Join(directory, "missing") // The segments then stay in memory.
+			}
+			require.Equal(t, expected, runCase(sql.Options{StatementMemoryBytes: 128 << 10, SpillDirectories: []string{directory}}))
+		})
+	}
 }

@@ -71,30 +71,53 @@ func (q *Queue) Peek() ([]byte, error) {
 	if len(q.chunks) == 0 {
 		return nil, nil
 	}
-	first := &q.chunks[0]
-	if first.file == nil {
-		return first.data[first.start:], nil
+	return q.chunks[0].readRecords()
+}
+
+func (c *chunk) readRecords() ([]byte, error) {
+	if c.file == nil {
+		return c.data[c.start:], nil
 	}
-	data := make([]byte, len(first.blocks)*blockBytes)[:first.end]
-	for index, block := range first.blocks {
-		if _, err := first.file.ReadAt(getBlock(data, index), int64(block)*blockBytes); err != nil {
+	data := make([]byte, len(c.blocks)*blockBytes)[:c.end]
+	for index, block := range c.blocks {
+		if _, err := c.file.ReadAt(getBlock(data, index), int64(block)*blockBytes); err != nil {
 			return nil, err
 		}
 	}
-	return data[first.start:], nil
+	return data[c.start:], nil
 }
 
-// Discard removes byteCount bytes of the result of the last Peek.
-func (q *Queue) Discard(pool *Pool, byteCount int) {
-	if byteCount == 0 {
-		return
+// VisitRange passes the byteCount unread bytes from offset to visit, in parts that end with a record. visit may retain them.
+func (q *Queue) VisitRange(offset, byteCount int, visit func(records []byte) error) error {
+	for index := 0; byteCount > 0; index++ {
+		c := &q.chunks[index]
+		if offset >= c.end-c.start {
+			offset -= c.end - c.start
+			continue
+		}
+		records, err := c.readRecords()
+		if err != nil {
+			return err
+		}
+		records = records[offset:min(len(records), offset+byteCount)]
+		if err := visit(records); err != nil {
+			return err
+		}
+		offset, byteCount = 0, byteCount-len(records)
 	}
-	first := &q.chunks[0]
-	first.start += byteCount
-	q.length -= byteCount
-	if first.start == first.end {
-		pool.releaseChunk(first)
-		q.chunks = q.chunks[1:]
+	return nil
+}
+
+// Discard removes the first byteCount bytes.
+func (q *Queue) Discard(pool *Pool, byteCount int) {
+	for q.length -= byteCount; byteCount > 0; {
+		first := &q.chunks[0]
+		count := min(byteCount, first.end-first.start)
+		first.start, byteCount = first.start+count, byteCount-count
+		if first.start == first.end {
+			pool.releaseChunk(first)
+			q.chunks = q.chunks[1:]
+		}
 	}
 }
 
@@ -104,6 +127,13 @@ func (q *Queue) Clear(pool *Pool) {
 		pool.releaseChunk(&q.chunks[index])
 	}
 	*q = Queue{}
+}
+
+// GetMemoryBytes returns the size of the chunks in memory, apart from the last of each queue.
+func (p *Pool) GetMemoryBytes() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.memoryBytes
 }
 
 func getBlock(data []byte, index int) []byte {

@@ -66,6 +66,7 @@ func (p *plan) loadRows(host Host, source io.Reader) (rowCount int64, err error)
 		l.reader = newTextReader(&p.options, input)
 	}
 	l.batch.StartLoad(host, l.writer)
+	defer l.batch.Close()
 	if err := l.insertRecords(); err != nil {
 		return 0, l.addContext(l.batch.PreferEarlierError(err))
 	}

@@ -24,9 +24,10 @@ import (
 
 // Engine holds what the statements of one node share. It is safe for concurrent use.
 type Engine struct {
-	// Activity and Statistics may be set before the first statement.
-	Activity   pgcatalog.Activity
-	Statistics *statistics.Cache
+	// Activity, Statistics and SpillDirectories may be set before the first statement.
+	SpillDirectories []string
+	Activity         pgcatalog.Activity
+	Statistics       *statistics.Cache
 
 	db             kv.DB
 	memoryLimit    int64
@@ -184,8 +185,7 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 	}
 	r := e.acquireRuntime(ctx, txn, session)
 	err := r.hideRowValues(r.GetDeferredChecks().Run(r))
-	if err == nil && session.GetTemporarySchema() != "" {
-		r.GetDeferredChecks().Reset()
+	if r.GetDeferredChecks().Reset(); err == nil && session.GetTemporarySchema() != "" {
 		r.getTransactionState().cursors = openCursors{}
 		err = ddl.RunCommitActions(r)
 	}

@@ -4,6 +4,7 @@ import (
 	"spate/internal/base/quota"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -58,11 +59,16 @@ func (a *memoryAccount) release(f *frame) {
 	a.bytes = 0
 }
 
+// GetSpillOptions implements table.Host. A statement holds up to two segments, and its transaction one of deferred checks.
+func (r *Runtime) GetSpillOptions() table.SpillOptions {
+	return table.SpillOptions{Directories: r.engine.SpillDirectories, ThresholdBytes: r.engine.memoryLimit / 2}
+}
+
 // ReserveWriteMemory implements table.Host.
 func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 	if limit := queueMemoryFactor * r.engine.memoryLimit; queuedBytes > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "pending foreign-key checks and actions exceed the limit of %d bytes", limit).
-			WithHint("Change fewer rows per statement.")
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "pending foreign-key checks, actions and AFTER triggers exceed the limit of %d bytes", limit).
+			WithHint("Change fewer rows per statement, or give the node space for temporary files.")
 	}
 	if queuedBytes < types.LargeValueSize {
 		queuedBytes = 0 // largeWriteBytes covers them.

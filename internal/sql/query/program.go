@@ -248,6 +248,9 @@ func (p *Program) releaseFrame(f *frame) {
 	for _, state := range f.resettables {
 		state.reset(f)
 	}
+	if f.batch != nil {
+		f.batch.Close()
+	}
 	clear(f.slots)
 	f.runtime.before = f.callerBefore
 	f.runtime, f.parameters, f.sink, f.awaitedVariants = nil, nil, nil, nil

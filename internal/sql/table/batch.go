@@ -46,6 +46,11 @@ type Batch struct {
 	conflicts           conflictState
 	afterCalls          []TriggerCall
 	afterBytes          int64
+	// hasAfterCalls is set once the statement has queued one.
+	hasAfterCalls bool
+	// isInAction is set during runAsOwner.
+	isInAction bool
+	spill      spillState
 }
 
 type mutationSource struct {
@@ -60,7 +65,8 @@ func (b *Batch) Start(host Host) {
 	b.clearMutations()
 	b.references.reset()
 	b.prefetchesParents = false
-	b.conflicts, b.afterCalls, b.afterBytes = conflictState{}, nil, 0
+	b.conflicts, b.afterBytes, b.hasAfterCalls = conflictState{}, 0, false
+	b.Close()
 }
 
 // StartLoad is Start for a statement that counts as a writer of the table of w while it waits for its first row.
@@ -358,15 +364,17 @@ func (b *Batch) flushIfFull() error {
 		}
 	}
 	if len(b.mutations) < flushMutationCount && len(b.buffer) < flushSize {
-		return nil
+		return b.limitEventMemory()
 	}
-	if err := b.host.ReserveWriteMemory(b.references.estimateSize(b.host.GetDeferredChecks())); err != nil {
+	if err := b.host.ReserveWriteMemory(b.estimateEventSize()); err != nil {
 		return err
 	}
 	if err := b.Flush(); err != nil {
 		return err
 	}
-	return b.references.discardSatisfied(b.host)
+	err := b.references.discardSatisfied(b.host)
+	b.spill.checkedBytes = min(b.spill.checkedBytes, b.references.addedBytes)
+	return err
 }
 
 // Flush writes the collected changes, so that reads see them.

@@ -12,7 +12,10 @@ import (
 // DeferredChecks holds a transaction's deferred foreign-key checks. The zero value is empty. A check
 // examines the rows as they are when it runs, so rolling back to a savepoint need not remove any.
 type DeferredChecks struct {
-	checks []referenceCheck
+	// checks follows the segments of file, and takes byteCount bytes.
+	checks    []referenceCheck
+	byteCount int64
+	file      *eventFile
 	// pending holds the constraints whose checks have not run, each with the table whose change caused them, and the
 	// position of the first such change. completed lists the entries that SetMode has removed, oldest first.
 	pending   map[pendingCheck]kv.Savepoint
@@ -60,10 +63,43 @@ func (d *DeferredChecks) RollBackTo(savepoint kv.Savepoint) {
 }
 
 // Reset prepares d for another transaction.
-func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
+func (d *DeferredChecks) Reset() {
+	d.file.close()
+	*d = DeferredChecks{}
+}
 
 // IsEmpty reports whether Run has nothing to do.
-func (d *DeferredChecks) IsEmpty() bool { return len(d.checks) == 0 }
+func (d *DeferredChecks) IsEmpty() bool { return len(d.checks) == 0 && d.file.isEmpty() }
+
+func (d *DeferredChecks) estimateSize() int64 { return d.byteCount + d.file.getMemoryBytes() }
+
+// limitMemory must follow add.
+func (d *DeferredChecks) limitMemory(host Host) error {
+	options := host.GetSpillOptions()
+	if options.Directories == nil || d.byteCount < options.ThresholdBytes {
+		return nil
+	}
+	if d.file == nil {
+		d.file = newEventFile(options)
+	}
+	d.file.appendSegment(eventSegment{checks: d.checks}, 0)
+	d.checks, d.byteCount = nil, 0
+	return reserveEventMemory(host, d.estimateSize())
+}
+
+// runChecks performs the checks, in their order, except those whose constraints isOmitted accepts.
+func (d *DeferredChecks) runChecks(host Host, isOmitted func(*catalog.ForeignKey) bool) error {
+	for index := 0; d.file != nil && index < len(d.file.headers); index++ {
+		segment, err := d.file.readSegment(index)
+		if err == nil {
+			err = runDeferred(host, segment.checks, isOmitted)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return runDeferred(host, d.checks, isOmitted)
+}
 
 func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
 	for _, oid := range [...]types.OID{foreignKey.OID, 0} {
@@ -80,7 +116,7 @@ func (d *DeferredChecks) add(check referenceCheck, position kv.Savepoint) bool {
 		return false
 	}
 	check.tuple, check.parentKey = slices.Clone(check.tuple), nil
-	d.checks = append(d.checks, check)
+	d.checks, d.byteCount = append(d.checks, check), d.byteCount+eventBytes+estimateTupleSize(check.tuple)
 	cause := pendingCheck{check.reference.ForeignKey, check.reference.Table.OID}
 	if check.isParentChange {
 		cause.table = check.reference.Parent
@@ -96,10 +132,10 @@ func (d *DeferredChecks) add(check referenceCheck, position kv.Savepoint) bool {
 
 // Run performs the checks. Call it before kv.Txn.Commit.
 func (d *DeferredChecks) Run(host Host) error {
-	if len(d.checks) == 0 {
+	if d.IsEmpty() {
 		return nil
 	}
-	return runDeferred(host, d.checks)
+	return d.runChecks(host, func(*catalog.ForeignKey) bool { return false })
 }
 
 // SetMode is SET CONSTRAINTS for the constraints with oids, or for all if oids is nil.
@@ -113,8 +149,7 @@ func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) e
 		}
 	}
 	// The checks that run now are kept, because a rollback to a savepoint can undo what satisfied them.
-	due := slices.DeleteFunc(slices.Clone(d.checks), func(check referenceCheck) bool { return updated.isDeferred(check.reference.ForeignKey) })
-	if err := runDeferred(host, due); err != nil {
+	if err := d.runChecks(host, updated.isDeferred); err != nil {
 		return err
 	}
 	for check, position := range d.pending {
@@ -129,7 +164,7 @@ func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) e
 	return nil
 }
 
-func runDeferred(host Host, checks []referenceCheck) error {
+func runDeferred(host Host, checks []referenceCheck, isOmitted func(*catalog.ForeignKey) bool) error {
 	schema, err := host.LoadCatalog()
 	if err != nil {
 		return err
@@ -142,7 +177,7 @@ func runDeferred(host Host, checks []referenceCheck) error {
 			r = findCurrentReference(schema, check.reference)
 			current[check.reference] = r
 		}
-		if r != nil {
+		if r != nil && !isOmitted(check.reference.ForeignKey) {
 			queue.checks = append(queue.checks, referenceCheck{r, check.tuple, r.appendParentKey(nil, check.tuple), check.isParentChange, 0})
 		}
 	}

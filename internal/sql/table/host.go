@@ -68,7 +68,8 @@ type Host interface {
 	GetDeferredChecks() *DeferredChecks
 	// GetChildCaches returns the same address for a statement and all statements nested in it.
 	GetChildCaches() *ChildCaches
+	GetSpillOptions() SpillOptions
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.
-	// queuedBytes is the size of the pending foreign-key work, which it also limits.
+	// queuedBytes is the size of the pending foreign-key work and AFTER triggers, which it also limits.
 	ReserveWriteMemory(queuedBytes int64) error
 }

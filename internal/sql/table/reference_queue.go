@@ -16,6 +16,8 @@ const (
 	linearSearchLimit = 8
 	// lookupBatchSize bounds the parent keys of one read.
 	lookupBatchSize = 4096
+	// eventBytes is the memory of a check, an action or a trigger call, without its values.
+	eventBytes = 112
 )
 
 // referenceCheck demands that the parent row of tuple exists, or that no child references it. A tuple with a NULL, which
@@ -68,6 +70,8 @@ type referenceQueue struct {
 	firstParent *reference
 	// tupleCount counts the entries that were ever queued, and tupleBytes their values.
 	tupleCount, tupleBytes int64
+	// addedBytes is the size of the events, trigger calls included, that were queued since the last spill and not discarded.
+	addedBytes int64
 	// tuples, keyBuffer and lookups are reused storage.
 	tuples    []types.Value
 	keyBuffer []byte
@@ -80,19 +84,28 @@ func (q *referenceQueue) reset() {
 
 func (q *referenceQueue) isEmpty() bool { return len(q.checks)+len(q.changes)+len(q.postponed) == 0 }
 
-// estimateSize returns the bytes of the pending work, with the checks that earlier statements have deferred.
-func (q *referenceQueue) estimateSize(deferred *DeferredChecks) int64 {
-	const entryBytes = 112
-	averageTupleBytes := q.tupleBytes / max(1, q.tupleCount)
-	return int64(len(q.checks)+len(q.changes)+len(deferred.checks)) * (entryBytes + averageTupleBytes)
+// estimateSize returns the bytes of the pending work in memory.
+func (q *referenceQueue) estimateSize() int64 {
+	return int64(len(q.checks)+len(q.changes)+len(q.postponed)) * q.getAverageEntrySize()
 }
 
-// retainTuple detaches the values of a new entry from their row, and counts them.
-func (q *referenceQueue) retainTuple(tuple []types.Value) {
-	types.CloneValues(tuple)
+func (q *referenceQueue) getAverageEntrySize() int64 {
+	return eventBytes + q.tupleBytes/max(1, q.tupleCount)
+}
+
+func estimateTupleSize(tuple []types.Value) (byteCount int64) {
 	for _, value := range tuple {
-		q.tupleBytes += int64(value.GetSize())
+		byteCount += int64(value.GetSize())
 	}
+	return byteCount
+}
+
+// retainTuples detaches the values of a new entry from their row, and counts them. newTuple may be nil.
+func (q *referenceQueue) retainTuples(tuple, newTuple []types.Value) {
+	types.CloneValues(tuple)
+	types.CloneValues(newTuple)
+	byteCount := estimateTupleSize(tuple) + estimateTupleSize(newTuple)
+	q.tupleCount, q.tupleBytes, q.addedBytes = q.tupleCount+1, q.tupleBytes+byteCount, q.addedBytes+eventBytes+byteCount
 }
 
 func (q *referenceQueue) addChildRow(r *reference, values []types.Value, rowNumber int64) {
@@ -104,8 +117,7 @@ func (q *referenceQueue) addChildRow(r *reference, values []types.Value, rowNumb
 	keyBuffer := r.appendParentKey(q.keyBuffer, tuples[tupleStart:])
 	check := referenceCheck{reference: r, tuple: tuples[tupleStart:], parentKey: slices.Clip(keyBuffer[keyStart:]), rowNumber: rowNumber}
 	if q.markQueued(&check) {
-		q.tupleCount++
-		q.retainTuple(check.tuple)
+		q.retainTuples(check.tuple, nil)
 		q.tuples, q.keyBuffer, q.checks = tuples, keyBuffer, append(q.checks, check)
 	} else {
 		q.tuples, q.keyBuffer = tuples[:tupleStart], keyBuffer[:keyStart]
@@ -148,9 +160,7 @@ func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types
 			return
 		}
 	}
-	q.tupleCount++
-	q.retainTuple(change.oldTuple)
-	q.retainTuple(change.newTuple)
+	q.retainTuples(change.oldTuple, change.newTuple)
 	if change.action != catalog.NoAction {
 		q.changes = append(q.changes, change)
 	}
@@ -168,7 +178,9 @@ func (q *referenceQueue) discardSatisfied(host Host) error {
 	if len(q.checks) < 2*q.unsatisfiedCount+lookupBatchSize {
 		return nil
 	}
+	checkCount := len(q.checks)
 	err := q.keepOrphans(host)
+	q.addedBytes = max(0, q.addedBytes-int64(checkCount-len(q.checks))*q.getAverageEntrySize())
 	q.queued, q.unsatisfiedCount, q.tuples, q.keyBuffer = nil, len(q.checks), nil, nil
 	return err
 }
@@ -258,24 +270,36 @@ func groupIndexes[T any, K comparable](items []T, getKey func(T) K) [][]int {
 	return groups
 }
 
+// deferChecks passes the checks of deferred constraints to the transaction.
+func (q *referenceQueue) deferChecks(host Host) error {
+	checkCount := len(q.checks)
+	q.checks = slices.DeleteFunc(q.checks, func(check referenceCheck) bool {
+		return check.reference.Deferrable && host.GetDeferredChecks().add(check, host.GetTransaction().GetSavepoint())
+	})
+	if len(q.checks) == checkCount {
+		return nil
+	}
+	return host.GetDeferredChecks().limitMemory(host)
+}
+
 // enforceReferences runs the referential actions and NO ACTION checks of the rows up to lastRow. The checks of child rows precede
 // the next AFTER trigger. Without triggers, they follow once no action is left, which could still remove a child.
 func (b *Batch) enforceReferences(lastRow int64) error {
 	queue := &b.references
 	changes := queue.changes[:sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].rowNumber > lastRow })]
-	if len(changes) > 0 {
+	if len(changes) > 0 || !b.hasAfterCalls && b.spill.file.hasChanges() {
 		queue.changes, queue.childrenMayHaveChanged = queue.changes[len(changes):], true
 		if err := b.runParentEvents(changes, queue.takeParentChecks(b.host, lastRow)); err != nil {
 			return err
 		}
 	}
-	if queue.dueChanges = nil; len(queue.changes) > 0 && b.afterCalls == nil {
+	if queue.dueChanges = nil; !b.hasAfterCalls && (len(queue.changes) > 0 || b.spill.file.hasChanges()) {
 		return nil
 	}
-	queue.checks = slices.DeleteFunc(queue.checks, func(check referenceCheck) bool {
-		return check.reference.Deferrable && b.host.GetDeferredChecks().add(check, b.host.GetTransaction().GetSavepoint())
-	})
-	if b.afterCalls != nil {
+	if err := queue.deferChecks(b.host); err != nil {
+		return err
+	}
+	if b.hasAfterCalls {
 		// Most checks end here, in one read. A later change to their parent queues its own check.
 		if err := queue.keepOrphans(b.host); err != nil {
 			return err

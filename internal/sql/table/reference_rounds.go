@@ -22,18 +22,25 @@ func (b *Batch) EnableReferenceRounds(thresholdBytes int64, before *kv.Savepoint
 	b.references.rounds = referenceRounds{batch: b, thresholdBytes: thresholdBytes, before: before}
 }
 
-// runRoundIfDue must follow a Flush. An action of an earlier round may be running.
-func (q *referenceQueue) runRoundIfDue() (err error) {
-	rounds, b := q.rounds, q.rounds.batch
-	if b == nil || q.estimateSize(&DeferredChecks{}) < rounds.thresholdBytes {
-		return nil
-	}
-	if !rounds.isVerified {
-		if rounds.isVerified, err = isOrderIrrelevant(b.host, q.firstParent); !rounds.isVerified {
-			q.rounds.batch = nil
-			return err
+// verifyRounds disables the rounds if they could change the result.
+func (q *referenceQueue) verifyRounds() (err error) {
+	if rounds := &q.rounds; rounds.batch != nil && !rounds.isVerified {
+		if rounds.isVerified, err = isOrderIrrelevant(rounds.batch.host, q.firstParent); !rounds.isVerified {
+			rounds.batch = nil
 		}
 	}
+	return err
+}
+
+// runRoundIfDue must follow a Flush. An action of an earlier round may be running.
+func (q *referenceQueue) runRoundIfDue() (err error) {
+	if q.rounds.batch == nil || q.estimateSize() < q.rounds.thresholdBytes {
+		return nil
+	}
+	if err := q.verifyRounds(); q.rounds.batch == nil {
+		return err
+	}
+	rounds, b := q.rounds, q.rounds.batch
 	transaction := b.host.GetTransaction()
 	defer transaction.ReleaseSavepoints(transaction.GetSavepoint())
 	before, dueChanges, dueChecks := *rounds.before, q.dueChanges, q.dueChecks

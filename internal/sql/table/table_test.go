@@ -55,6 +55,10 @@ func (*testHost) RecordNewRow(*catalog.Table, []types.Value) error { return nil 
 func (h *testHost) GetTransaction() kv.Txn      { return h.transaction }
 func (h *testHost) GetContext() context.Context { return context.Background() }
 
+func (*testHost) GetSpillOptions() SpillOptions { return SpillOptions{} }
+
+func (*testHost) GetDeferredChecks() *DeferredChecks { return &DeferredChecks{} }
+
 func (h *testHost) GetChildCaches() *ChildCaches { return &h.childCaches }
 
 // newTestWriter returns the writer of (show int, seat numeric, holder text, price int) with primary key

@@ -10,9 +10,6 @@ import (
 	"spate/internal/sql/types"
 )
 
-// maxAfterTriggerBytes bounds the rows that wait for the AFTER triggers of one statement.
-const maxAfterTriggerBytes = 32 << 20
-
 // referentialTriggerName places the actions and checks of a row among its AFTER triggers, which run in the order of their
 // names. PostgreSQL implements them as triggers whose names start so.
 const referentialTriggerName = "RI_ConstraintTrigger"
@@ -35,8 +32,23 @@ type TriggerCall struct {
 	Old, New types.Value
 	// runsAsOwner is set if a referential action has queued the call.
 	runsAsOwner bool
-	// lastEnforcedRow is the number of the last row whose referential actions and checks precede an AFTER trigger.
-	lastEnforcedRow int64
+	// rowNumber is Batch.rowCount of the change that has queued an AFTER trigger.
+	rowNumber int64
+}
+
+// getLastEnforcedRow returns the number of the last row whose referential actions and checks precede an AFTER trigger.
+func (c *TriggerCall) getLastEnforcedRow() int64 {
+	if c.Trigger.Name < referentialTriggerName {
+		return c.rowNumber - 1
+	}
+	return c.rowNumber
+}
+
+func estimateCallSize(calls ...TriggerCall) (byteCount int64) {
+	for index := range calls {
+		byteCount += eventBytes + int64(calls[index].Old.GetSize()+calls[index].New.GetSize())
+	}
+	return byteCount
 }
 
 // HasTriggers reports whether the callers of a Batch must use RunBeforeTriggers and QueueAfterTriggers.
@@ -52,14 +64,16 @@ func (c *RowChange) firesTrigger(trigger *catalog.RowTrigger, isBefore bool) boo
 }
 
 func (c *RowChange) newCall(trigger *catalog.RowTrigger) TriggerCall {
-	rowType := c.Writer.Table.RowType
-	newRecord := func(values []types.Value) types.Value {
-		if values == nil {
-			return types.Null
-		}
-		return types.NewRecord(rowType, slices.Clone(values[:len(rowType.Fields)]))
+	target := c.Writer.Table
+	return TriggerCall{Table: target, Trigger: trigger, Event: c.Event, Old: newRowRecord(target, c.Old), New: newRowRecord(target, c.New)}
+}
+
+// newRowRecord returns a copy of the visible columns of values, or NULL for nil.
+func newRowRecord(target *catalog.Table, values []types.Value) types.Value {
+	if values == nil {
+		return types.Null
 	}
-	return TriggerCall{Table: c.Writer.Table, Trigger: trigger, Event: c.Event, Old: newRecord(c.Old), New: newRecord(c.New)}
+	return types.NewRecord(target.RowType, slices.Clone(values[:len(target.RowType.Fields)]))
 }
 
 // RunBeforeTriggers lets the triggers modify change.New, and reports whether the change is to be made.
@@ -136,41 +150,53 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 		} else if !isMet {
 			continue
 		}
-		if call.lastEnforcedRow = b.rowCount; trigger.Name < referentialTriggerName {
-			call.lastEnforcedRow--
-		}
-		b.afterCalls = append(b.afterCalls, call)
-		if b.afterBytes += int64(call.Old.GetSize() + call.New.GetSize()); b.afterBytes > maxAfterTriggerBytes {
-			return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows for the AFTER triggers of a statement exceed the limit of %d bytes", maxAfterTriggerBytes).
-				WithHint("Change fewer rows per statement, or disable the trigger.")
-		}
+		call.rowNumber, call.runsAsOwner = b.rowCount, b.isInAction
+		byteCount := estimateCallSize(call)
+		b.afterCalls, b.afterBytes, b.hasAfterCalls = append(b.afterCalls, call), b.afterBytes+byteCount, true
+		b.references.addedBytes += byteCount
 	}
-	return nil
+	return b.limitEventMemory()
 }
 
 // runQueuedEvents runs referential actions, foreign-key checks and AFTER triggers, row by row as far as a trigger can tell.
 func (b *Batch) runQueuedEvents() error {
 	queue := &b.references
 	defer queue.releaseChildCaches(b.host)
-	for callCount := 0; callCount < len(b.afterCalls) || !queue.isEmpty(); {
-		hasCall, lastRow := callCount < len(b.afterCalls), b.rowCount
-		if hasCall {
-			lastRow = b.afterCalls[callCount].lastEnforcedRow
-		}
-		if err := b.enforceReferences(lastRow); err != nil {
-			return err
-		}
-		if hasCall {
-			queue.childrenMayHaveChanged = true
-			if err := b.runAfterTrigger(b.afterCalls[callCount]); err != nil {
+	for isLoaded := false; len(b.afterCalls) > 0 || !queue.isEmpty() || !b.spill.file.isEmpty(); {
+		if !isLoaded && !b.spill.file.isEmpty() {
+			if err := b.loadNextSegment(); err != nil {
 				return err
 			}
-			callCount++
+		}
+		if b.spill.file.isEmpty() {
+			b.spill.lastLoadedRow = b.rowCount
+		}
+		var err error
+		if isLoaded = len(b.afterCalls) > 0 && b.afterCalls[0].rowNumber <= b.spill.lastLoadedRow; isLoaded {
+			err = b.runNextCall()
+		} else {
+			err = b.enforceReferences(b.spill.lastLoadedRow)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	b.afterCalls = nil
+	b.Close()
+	b.hasAfterCalls = false
 	queue.reset()
 	return nil
+}
+
+// runNextCall runs the first of the AFTER triggers, and the actions and checks that precede it.
+func (b *Batch) runNextCall() error {
+	call := b.afterCalls[0]
+	b.afterCalls[0] = TriggerCall{}
+	b.afterCalls, b.afterBytes = b.afterCalls[1:], b.afterBytes-estimateCallSize(call)
+	if err := b.enforceReferences(call.getLastEnforcedRow()); err != nil {
+		return err
+	}
+	b.references.childrenMayHaveChanged = true
+	return b.runAfterTrigger(call)
 }
 
 func (b *Batch) runAfterTrigger(call TriggerCall) error {
@@ -186,12 +212,10 @@ func (b *Batch) runAfterTrigger(call TriggerCall) error {
 
 // runAsOwner is Host.RunAsOwner for changes of the rows of target. It also covers the AFTER triggers that run queues.
 func (b *Batch) runAsOwner(target *catalog.Table, run func() error) error {
-	first := len(b.afterCalls)
-	err := b.host.RunAsOwner(target, run)
-	for index := first; index < len(b.afterCalls); index++ {
-		b.afterCalls[index].runsAsOwner = true
-	}
-	return err
+	wasInAction := b.isInAction
+	b.isInAction = true
+	defer func() { b.isInAction = wasInAction }()
+	return b.host.RunAsOwner(target, run)
 }
 
 // Apply makes a change, with its triggers. It reports false if a trigger has suppressed it.
