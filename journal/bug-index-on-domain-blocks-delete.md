@@ -6,8 +6,10 @@ gave 23514 if an index passed its old value to a parameter of that domain.
 **Cause.** To remove an entry, Spate computes the key of the old row, which PostgreSQL never does. That ran the domain's present constraints.
 
 **Fix.** After such a violation, the old key is computed again without them. They cannot change a value, except in the body of a routine that catches the
-error, so bodies keep their checks. A routine whose body itself converts the value to the domain has stopped being immutable, and still fails.
+error, so bodies have their checks from the first exception block on.
+
+**Open.** A conversion in or after such a block still fails if nothing catches it. The old key would need the constraints of the time of the insertion.
 
 **Cost.** A second evaluation, only for those rows.
 
-**Test.** `ddl/testdata/indexes_on_domains.sql`, with outcomes recorded from PostgreSQL.
+**Test.** `ddl/testdata/indexes_on_domains.sql`, with outcomes recorded from PostgreSQL. `sql.TestKnownBugIndexedRoutineWithHandlerBlocksDelete` shows what is open.

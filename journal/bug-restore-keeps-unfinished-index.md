@@ -10,4 +10,4 @@ made invalid stays, because it may still enforce uniqueness. Backups of f724672 
 
 **Cost.** One schema change per unfinished index.
 
-**Test.** `TestRestoreOmitsUnfinishedIndex`.
+**Test.** `TestRestoreOmitsUnfinishedIndex`. `sql.TestKnownBugUnfinishedIndexOfOldBackupIsKept` shows the case of old backups.

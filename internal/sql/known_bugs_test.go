@@ -1,12 +1,16 @@
 package sql_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"spate/internal/kv"
 	"spate/internal/sql"
+	"spate/internal/sql/catalog"
 )
 
 // These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-sql-differences.md.
@@ -75,4 +79,30 @@ func TestKnownBugLaterCascadeRepairsInvalidDefault(t *testing.T) {
 func TestKnownBugPostfixTestChainIsSyntaxError(t *testing.T) {
 	assertKnownDifference(t, "42601", "f", "SELECT 1 IS NULL IS TRUE")
 	assertKnownDifference(t, "42601", "t", "SELECT 1 IN (1, 2) IN (true)")
+}
+
+// See journal/bug-index-on-domain-blocks-delete.md.
+func TestKnownBugIndexedRoutineWithHandlerBlocksDelete(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats AS SELECT -1 AS price",
+		"CREATE FUNCTION invert(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT AS 'BEGIN RETURN 1 / $1::amount; EXCEPTION WHEN division_by_zero THEN RETURN 0; END'",
+		"CREATE INDEX ON seats (invert(price))", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats RETURNING price")
+}
+
+// See journal/bug-restore-keeps-unfinished-index.md. Releases up to f724672 store no IsBuilding.
+func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
+	for fields, expected := range map[string][]string{`"WriteOnly":true,`: {"f"}, `"WriteOnly":true,"IsBuilding":true,`: nil} {
+		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE INDEX unfinished ON seats (id)")
+		txn := c.begin()
+		require.NoError(t, txn.LockCatalog(t.Context()))
+		for id, data := range txn.GetCatalog().Objects {
+			require.NoError(t, txn.WriteCatalog(t.Context(), id, bytes.ReplaceAll(data, []byte(`"Name":"unfinished"`), []byte(fields+`"Name":"unfinished"`))))
+		}
+		version, err := catalog.Decode(txn.GetCatalog(), nil)
+		require.NoError(t, err)
+		require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
+		for _, index := range catalog.List[*catalog.Index](version) {
+			require.NoError(t, c.engine.DropUnfinishedIndex(t.Context(), catalog.DatabaseOID, index.OID))
+		}
+		assert.Equal(t, expected, c.mustRun(t, "SELECT indisvalid FROM pg_index WHERE indrelid = 'seats'::regclass"))
+	}
 }

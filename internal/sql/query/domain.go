@@ -142,14 +142,14 @@ type (
 
 // RunWithoutDomainChecks implements table.Host.
 func (r *Runtime) RunWithoutDomainChecks(run func() error) error {
-	defer func(enclosing int) { r.uncheckedDepth = enclosing }(r.uncheckedDepth)
-	r.uncheckedDepth = r.callDepth + 1
+	defer func(enclosing int) { r.uncheckedDepth, r.areBodiesUnchecked = enclosing, false }(r.uncheckedDepth)
+	r.uncheckedDepth, r.areBodiesUnchecked = r.callDepth+1, true
 	return run()
 }
 
 // CheckDomain implements builtin.DomainChecker.
 func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
-	if r.uncheckedDepth == r.callDepth+1 {
+	if r.areBodiesUnchecked || r.uncheckedDepth == r.callDepth+1 {
 		return nil
 	}
 	if t.Element != nil && t.Element.HasDomain() && !value.IsNull() {

@@ -249,8 +249,10 @@ func (c *compiler) fold(e *expression) *expression {
 	f.runtime, f.isFolding = c.runtime, true
 	f.slots = append(f.slots, make([]types.Value, c.slotCount-len(f.slots))...)
 	c.runtime.usesZoneAbbreviations = false // AT TIME ZONE is immutable, but sessions share the plan.
-	start := time.Now()
+	start, wereUnchecked := time.Now(), c.runtime.areBodiesUnchecked
+	c.runtime.areBodiesUnchecked = false // The plan also serves later statements.
 	value, err := e.evaluate(f)
+	c.runtime.areBodiesUnchecked = wereUnchecked
 	c.foldingDuration += min(time.Since(start), maxFoldingDuration/8) // One pause of the process must not end the folding.
 	if err == nil && value.GetSize() <= maxFoldedSize && !c.runtime.usesZoneAbbreviations {
 		return newConstant(value, e.valueType)

@@ -58,6 +58,8 @@ type statementState struct {
 	isInImmutableExpression bool
 	// uncheckedDepth is callDepth+1 of the running call of RunWithoutDomainChecks, or 0.
 	uncheckedDepth int
+	// areBodiesUnchecked extends that call to the routines that it runs, until one enters an exception block.
+	areBodiesUnchecked bool
 	// encodedIndex is set while one of its keys or its predicate is computed for an entry.
 	encodedIndex *catalog.Index
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
@@ -380,7 +382,10 @@ func (r *Runtime) GetCatalogVersion() any {
 }
 
 // CreateSavepoint implements plpgsql.Host.
-func (r *Runtime) CreateSavepoint() kv.Savepoint { return r.txn.CreateSavepoint() }
+func (r *Runtime) CreateSavepoint() kv.Savepoint {
+	r.areBodiesUnchecked = false // The result of the block can depend on a violation.
+	return r.txn.CreateSavepoint()
+}
 
 // RollbackTo implements plpgsql.Host.
 func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {

@@ -46,7 +46,7 @@ type Host interface {
 	GetAccess() *catalog.Access
 	// RunAsOwner makes the owner of object the current role during run, which cannot set another.
 	RunAsOwner(object catalog.Object, run func() error) error
-	// RunWithoutDomainChecks skips the constraints of domains during run, except in the bodies of routines, which can catch a violation.
+	// RunWithoutDomainChecks skips the constraints of domains during run, except in routines once an exception block could catch a violation.
 	RunWithoutDomainChecks(run func() error) error
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.
 	AdvanceIdentity(sequence types.OID) (int64, error)

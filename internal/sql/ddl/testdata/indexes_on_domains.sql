@@ -39,3 +39,30 @@ TABLE customers ORDER BY id
     -1|a@|b@
     3|e|f
     5|a|b
+
+-- The body of a routine converts the value.
+CREATE FUNCTION get_domain_length(text) RETURNS int LANGUAGE sql IMMUTABLE SET search_path FROM CURRENT AS 'SELECT length($1::email)'
+    CREATE FUNCTION
+CREATE FUNCTION copy_address(text) RETURNS text LANGUAGE plpgsql IMMUTABLE SET search_path FROM CURRENT AS 'DECLARE address email := $1; BEGIN RETURN address; END'
+    CREATE FUNCTION
+CREATE TABLE contacts (address text)
+    CREATE TABLE
+CREATE UNIQUE INDEX ON contacts (get_domain_length(address))
+    CREATE INDEX
+CREATE UNIQUE INDEX ON contacts (copy_address(address))
+    CREATE INDEX
+INSERT INTO contacts VALUES ('a'), ('bb')
+    INSERT 0 2
+ALTER DOMAIN email ADD CONSTRAINT has_host CHECK (VALUE LIKE '%@%') NOT VALID
+    ALTER DOMAIN
+UPDATE contacts SET address = 'a@a' WHERE address = 'a'
+    UPDATE 1
+DELETE FROM contacts WHERE address = 'bb'
+    DELETE 1
+INSERT INTO contacts VALUES ('cccc')
+    error 23514
+    value for domain email violates check constraint "has_host" / 
+ALTER DOMAIN email DROP CONSTRAINT has_host
+    ALTER DOMAIN
+INSERT INTO contacts VALUES ('a'), ('bb')
+    INSERT 0 2
