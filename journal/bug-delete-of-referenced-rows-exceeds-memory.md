@@ -12,14 +12,19 @@ the table, and no changed table that is reached twice except by cascades.
 
 Any other statement at first got `54000`. It now writes its checks, actions and `AFTER` trigger calls to a temporary file, in segments of
 consecutive rows, and runs them at its end in the same order. Events that an action queues join the end of that file. Deferred checks use a file of
-their own. The fixed limit of 32 MiB of trigger rows is gone.
+their own. The fixed limit of 32 MiB of trigger rows is gone. Actions and checks release their savepoints, as routines do: each had counted as a
+small statement, whose writes cannot leave the transaction's memory.
+
+**Open.** Writes of nested statements move to files only at a write of the enclosing one, and none need follow an `AFTER` trigger. They then reach
+the transaction's limit, as `TestKnownBugWritesOfAfterTriggersExceedTransactionMemory` shows. A fix must tell the participants which savepoints are in use.
 
 **Rejected.** The limit alone refused ordinary purges. Rounds for every statement would let actions see, and change, a
 half-applied one.
 
 **Cost.** A child table without an index on its foreign key is scanned once per round or segment. A compute node now uses local disk.
-What triggers write in small statements still counts toward the transaction's memory.
+On a node of 128 MiB, deleting 600,000 rows with two such keys took 82 s.
 
 **Test.** `TestLargeDeleteEnforcesForeignKeysInRounds`, `TestLargeCascadeEnforcesForeignKeysInRounds`,
 `TestLargeDeleteFromSelfReferencingTableHasOneRound` and `TestReferentialActionsCountAsStatementMemory` in `sql`.
-`TestLargeDeleteSpillsPendingWork` and `TestSpilledEventsKeepTheirOrderAndValues` cover the file.
+`TestLargeDeleteSpillsPendingWork` and `TestSpilledEventsKeepTheirOrderAndValues` cover the file, and
+`TestCascadeBetweenTriggersExceedsTransactionMemory` the savepoints.

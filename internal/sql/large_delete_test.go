@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/sim"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
 )
@@ -120,4 +121,24 @@ func TestSpilledEventsKeepTheirOrderAndValues(t *testing.T) {
 			require.Equal(t, expected, runCase(sql.Options{StatementMemoryBytes: 128 << 10, SpillDirectories: []string{directory}}))
 		})
 	}
+}
+
+func TestCascadeBetweenTriggersExceedsTransactionMemory(t *testing.T) {
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
+		c := openClient(t, cluster.PickNode().Engine, sql.Options{StatementMemoryBytes: 128 << 10, SpillDirectories: []string{t.TempDir()}})
+		for _, statement := range []string{
+			"CREATE TABLE orders (id int PRIMARY KEY)", "INSERT INTO orders SELECT generate_series(1, 600)",
+			"CREATE TABLE items (order_id int REFERENCES orders ON DELETE SET NULL, body text)", "CREATE INDEX ON items (order_id)",
+			"INSERT INTO items SELECT id, repeat('x', 10000) FROM orders", // in a transaction of at most 4 MiB
+			"CREATE FUNCTION return_old() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'",
+			"CREATE TRIGGER after_delete AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION return_old()",
+		} {
+			c.mustRun(t, statement)
+		}
+		const countRows = "SELECT count(*), count(order_id), (SELECT count(*) FROM orders) FROM items"
+		c.mustRun(t, "DO 'BEGIN DELETE FROM orders; PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN NULL; END'")
+		require.Equal(t, []string{"600|600|600"}, c.mustRun(t, countRows))
+		c.mustRun(t, "DELETE FROM orders")
+		require.Equal(t, []string{"600|0|0"}, c.mustRun(t, countRows))
+	})
 }

@@ -66,6 +66,7 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 	for member, index := range group {
 		tuples[member] = changes[index].oldTuple
 	}
+	enclosing := transaction.GetSavepoint()
 	before, end := b.host.StartNestedStatement()
 	defer end()
 	runsRoutines := w.runsRoutines(changes[group[0]])
@@ -93,7 +94,8 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 		}
 		return b.runAction(w, change, oldValues)
 	})
-	if err != nil {
+	// The last write then belongs to the enclosing statement, and can move the writes of earlier actions to files.
+	if transaction.ReleaseSavepoints(enclosing); err != nil {
 		return err
 	}
 	return b.Flush()

@@ -244,11 +244,13 @@ func (q *referenceQueue) findReferenced(host Host, checks []referenceCheck, visi
 		for member, index := range group {
 			tuples[member] = checks[index].tuple
 		}
-		err := q.findChildren(host, checks[group[0]].reference, tuples, host.GetTransaction().CreateSavepoint(), func(match int, _ []types.Value) error {
+		transaction := host.GetTransaction()
+		enclosing := transaction.GetSavepoint()
+		err := q.findChildren(host, checks[group[0]].reference, tuples, transaction.CreateSavepoint(), func(match int, _ []types.Value) error {
 			visit(group[match])
 			return nil
 		})
-		if err != nil {
+		if transaction.ReleaseSavepoints(enclosing); err != nil {
 			return err
 		}
 	}
