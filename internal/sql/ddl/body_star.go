@@ -13,6 +13,12 @@ import (
 
 // This file keeps a new column out of the stars of an SQL-standard body that no projection covers.
 
+// dataChange is an INSERT, UPDATE, DELETE or MERGE.
+type dataChange interface {
+	GetRelation() *ast.RangeVar
+	GetReturningClause() *ast.ReturningClause
+}
+
 // listInputs returns the parts of a body whose stars must keep their columns: all but those that can supply rows of the relation
 // as its result.
 func (q *storedQuery) listInputs() (inputs []proto.Message) {
@@ -93,6 +99,12 @@ func (q *storedQuery) expandInputStars(keepsTables bool) {
 			expandStars(input, bindings)
 		}
 		for _, message := range slices.Backward(listNodes[proto.Message](input)) {
+			if change, ok := message.(dataChange); ok && change.GetReturningClause() != nil && q.isRelation(change.GetRelation()) {
+				outputs := &ast.SelectStmt{TargetList: change.GetReturningClause().Exprs}
+				expandStars(outputs, bindings)
+				expandListItems(outputs, expandRowStar)
+				change.GetReturningClause().Exprs = outputs.TargetList
+			}
 			expandListItems(message, expandRowStar)
 		}
 	}

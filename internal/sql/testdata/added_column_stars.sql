@@ -15,6 +15,10 @@ CREATE FUNCTION archive_argument(given shows) RETURNS void BEGIN ATOMIC INSERT I
     CREATE FUNCTION
 CREATE FUNCTION archive_in_query() RETURNS shows BEGIN ATOMIC WITH archived AS (INSERT INTO archive SELECT * FROM shows) SELECT s FROM shows s; END
     CREATE FUNCTION
+CREATE FUNCTION archive_updated() RETURNS void BEGIN ATOMIC WITH updated AS (UPDATE shows SET id = id RETURNING *) INSERT INTO archive TABLE updated; END
+    CREATE FUNCTION
+CREATE FUNCTION list_updated() RETURNS TABLE (id int, title text) BEGIN ATOMIC UPDATE shows s SET id = s.id RETURNING (s).*; END
+    CREATE FUNCTION
 CREATE VIEW listing AS SELECT j::text FROM (shows JOIN (VALUES (1, 5, 6)) orders(id, total, tax) USING (id)) j
     CREATE VIEW
 ALTER TABLE shows RENAME title TO name
@@ -29,6 +33,12 @@ SELECT archive_rows(), archive_results(), archive_argument(get_show()), archive_
 SELECT *, count(*) FROM archive GROUP BY 1, 2, 3
     SELECT 1: id integer, title text, refund integer, count bigint
     1|x|0|8
+SELECT archive_updated(), list_updated()::text
+    SELECT 1: archive_updated void, list_updated text
+    null|(1,x)
+SELECT max(refund) FROM archive
+    SELECT 1: max integer
+    0
 TABLE listing
     SELECT 1: j text
     (1,x,5,6)
@@ -39,7 +49,7 @@ SELECT archive_rows(), archive_results(), archive_argument(get_show()), archive_
     (1,x,78)|null|null|(1,x,78)
 SELECT *, count(*) FROM archive GROUP BY 1, 2, 3
     SELECT 1: id integer, title text, refund integer, count bigint
-    1|x|0|16
+    1|x|0|17
 CREATE TABLE seats (id int, label text)
     CREATE TABLE
 INSERT INTO seats VALUES (1, 'a')
