@@ -60,23 +60,36 @@ func getPeakResidentMiB(t *testing.T, pid int) int {
 	return peakKiB >> 10
 }
 
-func TestWideRowsStayWithinMemoryLimit(t *testing.T) {
-	const memoryLimitMiB = 128
-	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(memoryLimitMiB, "MiB"))
+const wideRowMemoryLimitMiB = 128
+
+// measureWideRowPeakMiB returns a node's peak resident memory after 60 inserts of 4 MB and scanCount scans.
+func measureWideRowPeakMiB(t *testing.T, scanCount int) int {
+	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(wideRowMemoryLimitMiB, "MiB"))
 	conn := c.Connect()
 	execute(t, conn, "CREATE TABLE documents (id serial PRIMARY KEY, body text)")
 	for range 60 {
 		execute(t, conn, "INSERT INTO documents (body) VALUES (repeat('x', 4000000))")
 	}
+	for range scanCount {
+		execute(t, conn, "SELECT sum(length(body)) FROM documents")
+	}
 	peakMiB := getPeakResidentMiB(t, c.ListServing(admin.RoleCompute)[0].PID)
 	t.Logf("peak resident memory: %d MiB", peakMiB)
-	require.LessOrEqual(t, peakMiB, memoryLimitMiB*11/10) // The limit of Go's collector is soft.
+	return peakMiB
+}
+
+func TestWideRowsStayNearMemoryLimit(t *testing.T) {
+	require.LessOrEqual(t, measureWideRowPeakMiB(t, 0), wideRowMemoryLimitMiB*11/10) // The limit of Go's collector is soft.
+}
+
+// This test passes while its bug shows. See journal/bug-wide-row-scan-exceeds-memory-limit.md.
+func TestKnownBugScanOfWideRowsExceedsMemoryLimit(t *testing.T) {
+	require.Greater(t, measureWideRowPeakMiB(t, 8), wideRowMemoryLimitMiB)
 }
 
 // This test passes while its bug shows. See journal/bug-restore-of-wide-rows-exceeds-memory.md.
 func TestKnownBugConcurrentWideRowsExceedMemoryLimit(t *testing.T) {
-	const memoryLimitMiB = 128
-	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(memoryLimitMiB, "MiB"))
+	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(wideRowMemoryLimitMiB, "MiB"))
 	execute(t, c.Connect(), "CREATE TABLE documents (id serial PRIMARY KEY, body text)")
 	var writers errgroup.Group
 	for range 8 {
@@ -94,5 +107,5 @@ func TestKnownBugConcurrentWideRowsExceedMemoryLimit(t *testing.T) {
 	require.NoError(t, writers.Wait())
 	peakMiB := getPeakResidentMiB(t, c.ListServing(admin.RoleCompute)[0].PID)
 	t.Logf("peak resident memory: %d MiB", peakMiB)
-	require.Greater(t, peakMiB, memoryLimitMiB)
+	require.Greater(t, peakMiB, wideRowMemoryLimitMiB)
 }

@@ -1,0 +1,8 @@
+# A scan of wide rows exceeds the memory limit of a small node
+
+Found by an independent tester (a model). Open. On a node with a limit of 128 MiB, one scan of 60 rows of 4 MB raised the peak to 132 to 165 MiB, and three to 184 MiB.
+The same bytes in rows of 100 KB stay at 119 MiB.
+
+**Cause.** Not established. [The fix for wide rows](bug-restore-of-wide-rows-exceeds-memory.md) changed only flushes and compactions.
+
+**Test.** `TestKnownBugScanOfWideRowsExceedsMemoryLimit`.
