@@ -54,6 +54,8 @@ const (
 	FailedSpeculation
 	// ChildDeadlock means that a deadlock has aborted only a child of the transaction, which keeps its locks.
 	ChildDeadlock
+	// CatalogHeld means that transactions still hold an object that the commit would change. See Options.HolderAttempt.
+	CatalogHeld
 )
 
 // RetryError reports that the transaction did not and will not commit, and that a retry may succeed.

@@ -77,6 +77,9 @@ type Options struct {
 	RedirectDeadline time.Time
 	// IsRerunnable says that the caller repeats the transaction after a *RetryError, so a move need not wait for it.
 	IsRerunnable bool
+	// HolderAttempt, unless it is 0, makes Commit fail with reason CatalogHeld in place of a long wait for later holders, which would
+	// block other schema changes. It starts at 1, and the caller increments it after each such failure.
+	HolderAttempt int
 	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already
 	// waited elsewhere (I12).
 	OwnerDeadline time.Time

@@ -22,8 +22,9 @@ const createLoadTables = `CREATE TABLE kinds (id int PRIMARY KEY); INSERT INTO k
 	CREATE TRIGGER audit_row AFTER INSERT ON archive FOR EACH ROW EXECUTE FUNCTION audit_row()`
 
 // startLoad begins a COPY into the table loaded. finishLoad sends it the row 7.
-func (s *sqlScenario) startLoad() (finishLoad func() error) {
-	loader := s.openSession()
+func (s *sqlScenario) startLoad() (finishLoad func() error) { return s.startLoadIn(s.openSession()) }
+
+func (s *sqlScenario) startLoadIn(loader sqlSession) (finishLoad func() error) {
 	frontend := loader.conn.Frontend() // CopyFrom blocks on a mutex, which stops virtual time
 	results := loader.conn.Exec(s.ctx, "COPY loaded (id) FROM STDIN")
 	time.Sleep(convergenceDelay)
@@ -94,10 +95,163 @@ func TestCopyDelaysOnlyChangesThatWouldAbortIt(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-concurrent-index-ignores-lock-timeout.md.
-func TestKnownBugConcurrentIndexIgnoresLockTimeout(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
-		s.openSession("SET lock_timeout = '1s'", "SET statement_timeout = '5s'").requireSQLState("57014", "CREATE INDEX CONCURRENTLY ON counters (total)")
+const createArchiveIndex = "CREATE INDEX CONCURRENTLY ON archive (id)"
+
+// openLoad returns a session whose open transaction has loaded one row.
+func (s *sqlScenario) openLoad() sqlSession {
+	loader := s.openSession("BEGIN")
+	require.NoError(s.t, s.startLoadIn(loader)())
+	return loader
+}
+
+func TestConcurrentIndexAwaitsLaterLoadWithoutCatalogLock(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables)
+		first := s.openLoad()
+		build := migrator.startScript(createArchiveIndex)
+		build.requireBlocked(t)
+		second := s.openLoad()
+		first.requireRows("COMMIT")
+		time.Sleep(10 * time.Second)
+		s.openSession("SET statement_timeout = '1s'", "CREATE TEMP TABLE report (id int)")
+		second.requireRows("CREATE TEMP TABLE staging (id int); COMMIT")
+		require.NoError(t, build.wait(t))
+		require.Equal(t, "[2]", migrator.requireRows("SELECT count(*) FROM archive WHERE id = 7"))
+	})
+}
+
+func TestLoadCreatesTemporaryTableWhileGateIsClosed(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables)
+		first := s.openLoad()
+		build := migrator.startScript(createArchiveIndex)
+		build.requireBlocked(t)
+		second := s.openLoad()
+		first.requireRows("COMMIT")
+		time.Sleep(100 * time.Millisecond)
+		second.requireRows("CREATE TEMP TABLE staging (id int); COMMIT")
+		require.NoError(t, build.wait(t))
+	})
+}
+
+func TestConcurrentIndexEndsUnderOverlappingLoads(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables)
+		earlier := s.openLoad()
+		build := migrator.startScript(createArchiveIndex)
+		for range 6 {
+			time.Sleep(10 * time.Second)
+			later := s.openLoad()
+			earlier.requireRows("ROLLBACK")
+			earlier = later
+		}
+		require.NoError(t, build.wait(t))
+	})
+}
+
+func TestConcurrentIndexObeysLockTimeout(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const listIndexes = "SELECT count(*), bool_or(indisvalid) FROM pg_index WHERE indrelid = 'archive'::regclass"
+		migrator := s.openSession(createLoadTables, "SET lock_timeout = '1s'", "SET statement_timeout = '20s'")
+		loader := s.openLoad()
+		migrator.requireSQLState("55P03", createArchiveIndex)
+		loader.requireRows("COMMIT")
+		writer := s.openSession("BEGIN", "INSERT INTO archive VALUES (5)")
+		migrator.requireSQLState("55P03", createArchiveIndex)
+		writer.requireRows("COMMIT")
+		require.Equal(t, "[1 f]", migrator.requireRows(listIndexes))
+		migrator.requireRows("DROP INDEX archive_id_idx")
+		migrator.requireRows(createArchiveIndex)
+		s.requireIndexedRow("archive", 5)
+	})
+}
+
+func TestLockTimeoutBoundsBackfillButNotFinalStep(t *testing.T) {
+	for statement, expectedState := range map[string]string{
+		"UPDATE archive SET id = 2 WHERE id = 1": "55P03", "INSERT INTO archive VALUES (1)": "55P03", "CREATE TEMP TABLE staging (id int)": "",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				writer := s.openSession(createLoadTables, "INSERT INTO archive VALUES (1)", "BEGIN", "INSERT INTO archive VALUES (5)")
+				build := s.openSession("SET lock_timeout = '20s'").startScript("CREATE UNIQUE INDEX CONCURRENTLY ON archive (id)")
+				build.requireBlocked(t)
+				blocker := s.openSession("BEGIN", statement)
+				writer.requireRows("COMMIT")
+				time.Sleep(25 * time.Second)
+				blocker.requireRows("COMMIT")
+				require.Equal(t, expectedState, getSQLState(build.wait(t)))
+			})
+		})
+	}
+}
+
+func TestDoNothingSkipsDuplicateInUnfinishedIndex(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession("CREATE TABLE orders (id int PRIMARY KEY, token int)", "BEGIN", "INSERT INTO orders VALUES (0, 0)")
+		build := s.openSession().startScript("CREATE UNIQUE INDEX CONCURRENTLY ON orders (token)")
+		build.requireBlocked(t)
+		client := s.openSession("INSERT INTO orders VALUES (1, 5)", "INSERT INTO orders VALUES (2, 5) ON CONFLICT DO NOTHING",
+			"INSERT INTO orders VALUES (3, 5), (4, 6), (5, 6), (6, NULL), (7, NULL) ON CONFLICT DO NOTHING",
+			"UPDATE orders SET token = 7 WHERE id = 1", "INSERT INTO orders VALUES (8, 5), (9, 7) ON CONFLICT DO NOTHING")
+		client.requireSQLState("42P10", "INSERT INTO orders VALUES (2, 5) ON CONFLICT (token) DO NOTHING")
+		client.requireSQLState("23505", "INSERT INTO orders VALUES (2, 5) ON CONFLICT (id) DO NOTHING")
+		writer.requireRows("COMMIT")
+		require.NoError(t, build.wait(t))
+		require.Equal(t, "[{0,1,4,6,7,8}]", client.requireRows("SELECT array_agg(id ORDER BY id) FROM orders"))
+	})
+}
+
+func TestLoadHoldsOnlyTablesOfSchemasThatItCanName(t *testing.T) {
+	const createTenant = `CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.history (id int);
+		CREATE FUNCTION %[1]s.record(id int) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO %[1]s.history VALUES (id); END'`
+	for _, test := range []struct{ statement, functionClause, sessionPath string }{
+		{"INSERT INTO tenant_a.history VALUES (7)", "", "public"},
+		{"INSERT INTO history VALUES (7)", "", "public, tenant_a"},
+		{"INSERT INTO history VALUES (7)", "SET search_path = tenant_a", "public"},
+		{"PERFORM record(7)", "", "public, tenant_a"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				migrator := s.openSession(createLoadTables, fmt.Sprintf(createTenant, "tenant_a"), fmt.Sprintf(createTenant, "tenant_b"),
+					fmt.Sprintf("CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql %s AS 'BEGIN %s; RETURN NEW; END'",
+						test.functionClause, test.statement))
+				finishLoad := s.startLoadIn(s.openSession("SET search_path = " + test.sessionPath))
+				s.openSession("SET statement_timeout = '5s'", "CREATE INDEX CONCURRENTLY ON tenant_b.history (id)", "ALTER TABLE tenant_b.history ADD note text")
+				build := migrator.startScript("CREATE INDEX CONCURRENTLY ON tenant_a.history (id)")
+				build.requireBlocked(t)
+				require.NoError(t, finishLoad())
+				require.NoError(t, build.wait(t))
+				require.Equal(t, "[1]", migrator.requireRows("SELECT count(*) FROM tenant_a.history WHERE id = 7"))
+			})
+		})
+	}
+}
+
+func TestLoadHoldsTableOfPathThatItsTriggerSets(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, `CREATE SCHEMA tenant; CREATE TABLE tenant.history (id int);
+			CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS
+			$$BEGIN PERFORM set_config('search_path', 'tenant, public', true); INSERT INTO history VALUES (7); RETURN NEW; END$$`)
+		finishLoad := s.startLoad()
+		build := migrator.startScript("CREATE INDEX CONCURRENTLY ON tenant.history (id)")
+		build.requireBlocked(t)
+		require.NoError(t, finishLoad())
+		require.NoError(t, build.wait(t))
+	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-concurrent-index-holds-catalog-lock-during-load.md.
+func TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables)
+		first := s.openLoad()
+		migration := migrator.startScript("ALTER TABLE archive ADD note text")
+		migration.requireBlocked(t)
+		second := s.openLoad()
+		first.requireRows("COMMIT")
+		time.Sleep(time.Second)
+		s.openSession("SET lock_timeout = '10s'").requireSQLState("55P03", "CREATE TEMP TABLE report (id int)")
+		second.requireRows("COMMIT")
+		require.NoError(t, migration.wait(t))
 	})
 }

@@ -158,7 +158,7 @@ func (t *Txn) excludeHolders(ctx context.Context) (openGates func(), err error) 
 		return func() {}, nil
 	}
 	t.takeDeferralPermission() // the gates must stay closed until the outcome
-	for timeout := firstGateTimeout; ; timeout *= 2 {
+	for timeout := firstGateTimeout << max(t.options.HolderAttempt-1, 0); ; timeout *= 2 {
 		child, err := t.beginWaitingChild(ctx)
 		if err != nil {
 			return nil, err
@@ -174,7 +174,9 @@ func (t *Txn) excludeHolders(ctx context.Context) (openGates func(), err error) 
 			return child.Rollback, nil
 		}
 		child.Rollback()
-		if hasHolders {
+		if hasHolders && t.options.HolderAttempt > 0 {
+			err = &kv.RetryError{Cause: kv.SchemaChange, Reason: kv.CatalogHeld, Detail: "open transactions hold a changed object"}
+		} else if hasHolders {
 			err = t.waitForEarlierHolders(ctx, objects)
 		}
 		if err != nil {

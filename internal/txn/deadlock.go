@@ -78,6 +78,8 @@ func (p *participant) listBlockers() (blockers []*participant) {
 	switch {
 	case p.blocker.awaitsReaders:
 		return p.listBlockingReaders()
+	case p.blocker.catalogWait.GetGateNanos() > 0:
+		return nil // The gate's timeout ends this wait, so no transaction needs to abort.
 	case p.blocker.catalogWait != nil:
 		return p.listAwaitedTransactions(p.blocker.catalogWait)
 	case p.blocker.other != nil:

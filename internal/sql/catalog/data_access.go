@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/parser"
@@ -81,10 +83,57 @@ func (c *Catalog) findVolatileAccess(source any) bool {
 
 // ListReachable returns text, and the objects and texts that it can use other than through dynamic SQL.
 func (c *Catalog) ListReachable(text string) []any {
-	sources, isVisited := []any{text}, map[any]bool{text: true}
+	return listTransitively(text, func(source any) []any {
+		reached, _ := c.listReached(source)
+		return reached
+	})
+}
+
+// ListReachableWithPath is ListReachable for a call of function with path. It omits the objects that only share a name with a
+// used one: those whose schema is in no search path and in no text.
+func (c *Catalog) ListReachableWithPath(function *Function, path SearchPath) []any {
+	schemas := map[string]bool{}
+	addSchemas := func(names ...string) {
+		for _, name := range names {
+			schemas[name] = true
+		}
+	}
+	addSchemas(slices.Concat(path, StoredSearchPath)...)
+	isPathUnknown := false
+	for {
+		schemaCount := len(schemas)
+		sources := listTransitively(function, func(source any) []any {
+			reached, _ := c.listReached(source)
+			switch source := source.(type) {
+			case *Function:
+				addSchemas(source.SearchPath...)
+				isPathUnknown = isPathUnknown || slices.Contains(source.SearchPath, userAlias)
+				if source.IsSecurityDefiner {
+					addSchemas(c.GetRoleName(source.Owner)) // $user
+				}
+			case string:
+				isPathUnknown = isPathUnknown || strings.Contains(strings.ToLower(source), "search_path")
+				return slices.DeleteFunc(reached, func(named any) bool {
+					if schema, isSchema := named.(*Schema); isSchema {
+						addSchemas(schema.Name)
+					}
+					return !schemas[c.GetSchemaName(named.(Object).GetHeader().Schema)]
+				})
+			}
+			return reached
+		})
+		if isPathUnknown {
+			return c.ListReachable(function.Body)
+		} else if len(schemas) == schemaCount {
+			return sources
+		}
+	}
+}
+
+func listTransitively(root any, listNext func(source any) []any) []any {
+	sources, isVisited := []any{root}, map[any]bool{root: true}
 	for next := 0; next < len(sources); next++ {
-		reached, _ := c.listReached(sources[next])
-		for _, source := range reached {
+		for _, source := range listNext(sources[next]) {
 			if !isVisited[source] {
 				isVisited[source], sources = true, append(sources, source)
 			}

@@ -60,6 +60,8 @@ func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.Index
 	}
 	if err == nil {
 		return b.commitChange((*buildState).markValid)
+	} else if errors.Is(err, kv.ErrLockUnavailable) {
+		return err // Dropping the index would abort the awaited writer. It stays invalid, as after a cancellation.
 	}
 	// If this fails too, the index stays invalid until DROP INDEX, as in PostgreSQL.
 	if dropErr := b.commitChange((*buildState).dropIndex); errors.Is(dropErr, kv.ErrInDoubt) {
@@ -94,9 +96,10 @@ func (b *indexBuild) commitStep(step func(*buildState, Host) error) error {
 	return err
 }
 
-// commitChange is commitStep with the catalog locked.
+// commitChange is commitStep with the catalog locked. It ignores lock_timeout, or an unrelated schema change could leave the index invalid.
 func (b *indexBuild) commitChange(step func(*buildState, *change) error) error {
 	return b.commitStep(func(state *buildState, host Host) error {
+		host.GetTransaction().SetLockTimeout(0)
 		return runChange(host, true, func(c *change) error { return step(state, c) })
 	})
 }

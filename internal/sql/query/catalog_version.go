@@ -69,7 +69,7 @@ func (c *compiler) holdTablesOfLoad(target *catalog.Table) {
 	}
 	callers := []*catalog.Table{target}
 	for next := 0; next < len(callers); next++ {
-		for _, used := range listTablesOfRoutines(version, callers[next]) {
+		for _, used := range listTablesOfRoutines(version, c.namespace.declaredPath, callers[next]) {
 			holdTable(used)
 			for _, key := range used.ForeignKeys {
 				holdTable(version.GetTable(key.Parent))
@@ -82,7 +82,7 @@ func (c *compiler) holdTablesOfLoad(target *catalog.Table) {
 }
 
 // listTablesOfRoutines returns the tables that the triggers, defaults and checks of target can use other than through dynamic SQL.
-func listTablesOfRoutines(version *catalog.Catalog, target *catalog.Table) (tables []*catalog.Table) {
+func listTablesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (tables []*catalog.Table) {
 	var oids []types.OID
 	for _, trigger := range target.Triggers {
 		if !trigger.IsDisabled {
@@ -99,7 +99,7 @@ func listTablesOfRoutines(version *catalog.Catalog, target *catalog.Table) (tabl
 	}
 	for _, oid := range oids {
 		if function, isFunction := version.GetObject(oid).(*catalog.Function); isFunction {
-			for _, reached := range version.ListReachable(function.Body) {
+			for _, reached := range version.ListReachableWithPath(function, path) {
 				if used, isTable := reached.(*catalog.Table); isTable {
 					tables = append(tables, used)
 				}

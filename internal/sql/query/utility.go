@@ -70,13 +70,16 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, e
 	const maxRetryDelay = 64 * time.Millisecond
 	// A deadlock through a session-level lock recurs in every attempt.
 	const maxDeadlockCount = 8
-	options, deadlockCount := kv.Options{Priority: r.txn.GetPriority()}, 0
+	options, deadlockCount := kv.Options{Priority: r.txn.GetPriority(), HolderAttempt: 1}, 0
+	lockTimeout := r.session.Locks.Timeout
+	var firstDeadlockAt time.Time
 	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
 		txn, err := r.engine.db.Begin(r.ctx, options)
 		if err != nil {
 			return err
 		}
 		r.engine.db.DeclareChild(txn)
+		txn.SetLockTimeout(lockTimeout)
 		options.LockReads = true
 		err = r.commitStep(txn, step)
 		retry, isRetryable := errors.AsType[*kv.RetryError](err)
@@ -85,6 +88,15 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, e
 		}
 		if !isRetryable || deadlockCount == maxDeadlockCount {
 			return err
+		}
+		switch {
+		case retry.Reason == kv.CatalogHeld:
+			options.HolderAttempt++
+		case retry.Cause != kv.Deadlock:
+		case firstDeadlockAt.IsZero():
+			firstDeadlockAt = time.Now()
+		case lockTimeout > 0 && time.Since(firstDeadlockAt) >= lockTimeout: // A backfill waits for a unique key through retries.
+			return kv.ErrLockUnavailable
 		}
 		if !ctxtime.Sleep(r.ctx, delay+rand.N(delay)) {
 			return r.ctx.Err()

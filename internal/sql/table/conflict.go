@@ -121,7 +121,9 @@ func (c *conflictState) recordMutation(mutation *kv.Mutation) {
 }
 
 func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool {
-	return index.IsDeclaredUnique() && (!index.WriteOnly || index.IsEnforcedByScan()) && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
+	// An index that is being built lacks entries, but has those on which the insertion would fail.
+	isEnforced := !index.WriteOnly || index.IsBuilding || index.IsEnforcedByScan()
+	return index.IsDeclaredUnique() && isEnforced && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
 }
 
 // FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
