@@ -33,6 +33,12 @@ func assertKnownDifference(t *testing.T, symptom, expectedOfPostgres string, sta
 	t.Run("postgres", func(t *testing.T) { assertOutcome(t, connectPostgres(t), expectedOfPostgres) })
 }
 
+func TestKnownBugBeforeTriggerPrecedesDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "1", "23514", "CREATE DOMAIN amount AS int CHECK (VALUE > 0)", "CREATE TABLE seats (price amount)",
+		"CREATE FUNCTION set_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price = 1; RETURN NEW; END'",
+		"CREATE TRIGGER set_price BEFORE INSERT ON seats FOR EACH ROW EXECUTE FUNCTION set_price()", "INSERT INTO seats VALUES (-1) RETURNING price")
+}
+
 func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
 	assertKnownDifference(t, "23514", "-1",
 		"CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",

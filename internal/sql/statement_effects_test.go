@@ -273,6 +273,15 @@ func TestSessionWithDefaultAbbreviationsReadsIndexOnComputedZone(t *testing.T) {
 	}
 }
 
+func TestStatementThatSetsZoneReadsNoIndexOnComputedZone(t *testing.T) {
+	for _, call := range []string{"set_config('timezone', 'Asia/Kolkata', true)", "set_zone()"} {
+		c := newClient(t, sql.Options{}, "CREATE TABLE shows (start timestamptz, zone text)", "INSERT INTO shows VALUES ('2027-01-14 14:00Z', 'IST')",
+			"CREATE INDEX ON shows ((start AT TIME ZONE zone))",
+			"CREATE FUNCTION set_zone() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN set_config('timezone', 'Asia/Kolkata', true); END$$")
+		assert.Equal(t, []string{"Asia/Kolkata|1"}, c.mustRun(t, "SELECT "+call+", (SELECT count(*) FROM shows WHERE start AT TIME ZONE zone = '2027-01-14 19:30')"), call)
+	}
+}
+
 func TestSessionThatRedefinesAbbreviationReadsNoIndexOnIt(t *testing.T) {
 	const query = "SELECT count(*) FROM shows WHERE convert_time(start) = '2027-01-14 17:00'"
 	c := newClient(t, sql.Options{},

@@ -333,7 +333,7 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
-		if index.hasAmbiguousZone || index.mayMatchCase || !c.implies(request.conjuncts, index.predicate) {
+		if index.hasAmbiguousZone || c.mayRedefineZoneOf(index.Index) || index.mayMatchCase || !c.implies(request.conjuncts, index.predicate) {
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {

@@ -13,6 +13,11 @@ type ambiguousZoneKey struct {
 	abbreviationConflict types.AbbreviationConflict
 }
 
+// mayRedefineZoneOf reports whether the statement can set a time zone in which index has an ambiguous one.
+func (c *compiler) mayRedefineZoneOf(index *catalog.Index) bool {
+	return (c.callsSetConfig || c.callsVolatileRoutine) && hasAmbiguousZone(c.namespace.catalog, index, types.AmbiguousConflict)
+}
+
 // hasAmbiguousZone reports whether index, or a routine that it can call, converts to a zone that may be an abbreviation with
 // another meaning in a session that has abbreviationConflict.
 func hasAmbiguousZone(version *catalog.Catalog, index *catalog.Index, abbreviationConflict types.AbbreviationConflict) bool {

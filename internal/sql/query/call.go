@@ -238,6 +238,7 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 	if isStored || function.Definition == (caselessDefinition{}) {
 		e.isCostly = true
 	}
+	c.callsSetConfig = c.callsSetConfig || function.Name == "set_config"
 	if function.IsRandom {
 		c.randomCount++
 	}

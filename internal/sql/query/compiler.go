@@ -86,7 +86,8 @@ type compiler struct {
 	targetTables, lockedTables []*catalog.Table
 	readSites                  map[readSiteKey]kv.ReadSite
 	// writeCommand names the first operation that a read-only transaction refuses.
-	writeCommand string
+	writeCommand   string
+	callsSetConfig bool
 	// callsVolatileRoutine is set if a stored routine may write while the statement runs.
 	callsVolatileRoutine bool
 	dependencies         []kv.ObjectID
