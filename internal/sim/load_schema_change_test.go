@@ -255,3 +255,22 @@ func TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad(t *testing.T) {
 		require.NoError(t, migration.wait(t))
 	})
 }
+
+func TestLoadHoldsTablesNamedBesideUpsertOrDynamicSQL(t *testing.T) {
+	for _, statements := range []string{"INSERT INTO audit (id) VALUES (7) ON CONFLICT DO NOTHING", "EXECUTE 'SELECT 1'; INSERT INTO audit (id) VALUES (7)"} {
+		t.Run(statements, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				migrator := s.openSession(createLoadTables,
+					"CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN "+statements+"; RETURN NEW; END$$")
+				for _, change := range []string{"ALTER TABLE audit ADD note text", "CREATE INDEX CONCURRENTLY ON audit (id)"} {
+					finishLoad := s.startLoad()
+					migration := migrator.startScript(change)
+					time.Sleep(2 * time.Second)
+					require.NoError(t, finishLoad())
+					require.NoError(t, migration.wait(t))
+				}
+				require.Equal(t, "[2]", migrator.requireRows("SELECT count(*) FROM audit WHERE id = 7"))
+			})
+		})
+	}
+}

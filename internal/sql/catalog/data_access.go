@@ -148,7 +148,7 @@ func (c *Catalog) MayRunDynamicSQL(text string) bool {
 	return !isComplete
 }
 
-// listReached returns the objects and texts that source can use directly. isComplete is false if they are unknown.
+// listReached returns the objects and texts that source can use directly. isComplete is false if there may be others.
 func (c *Catalog) listReached(source any) (reached []any, isComplete bool) {
 	switch source := source.(type) {
 	case string:
@@ -191,7 +191,7 @@ func (c *Catalog) listNamedObjects(text string) (named []any, isComplete bool) {
 	identifiers, isComplete := parser.ListIdentifiers(text)
 	for _, identifier := range identifiers {
 		if identifier.Name == "execute" || identifier.Name == "do" { // They run text that is not scanned.
-			return nil, false
+			isComplete = false
 		}
 		for _, object := range objects[identifier.Name] {
 			if _, isFunction := object.(*Function); identifier.IsCall || !isFunction {
