@@ -127,3 +127,12 @@ func TestKnownBugWritesOfAfterTriggersExceedTransactionMemory(t *testing.T) {
 		assert.Contains(t, result.err.Message, "the size of a transaction")
 	})
 }
+
+// See journal/bug-index-on-domain-blocks-delete.md.
+func TestKnownBugIndexOnRoutineThatCatchesViolationKeepsDeletedRow(t *testing.T) {
+	assertKnownDifference(t, "1", "0", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats VALUES (1, -1)",
+		`CREATE FUNCTION is_amount(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT
+			AS 'BEGIN PERFORM $1::amount; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END'`,
+		"CREATE INDEX ON seats (id) WHERE is_amount(price)", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats",
+		"SELECT count(id) FROM seats WHERE is_amount(price)")
+}

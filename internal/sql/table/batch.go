@@ -263,7 +263,7 @@ func (b *Batch) buildKey(index *indexEncoder, values []types.Value) (key []byte,
 
 // buildOldKey is buildKey for a stored row. The expressions of index may convert it to a domain that has become stricter since.
 func (b *Batch) buildOldKey(index *indexEncoder, values []types.Value) ([]byte, bool, error) {
-	if key, canCollide, err := b.buildKey(index, values); err == nil || !isDomainViolation(err) {
+	if key, canCollide, err := b.buildKey(index, values); err == nil || !mayBeDomainViolation(err) {
 		return key, canCollide, err
 	}
 	var key []byte
@@ -275,9 +275,10 @@ func (b *Batch) buildOldKey(index *indexEncoder, values []types.Value) ([]byte, 
 	return key, canCollide, err
 }
 
-func isDomainViolation(err error) bool {
-	code := sqlerr.GetCode(err)
-	return code == sqlerr.CheckViolation || code == sqlerr.NotNullViolation
+// mayBeDomainViolation accepts any error that a check can raise: all but conflicts, limits, cancellations and failures below SQL.
+func mayBeDomainViolation(err error) bool {
+	converted := sqlerr.Convert(err)
+	return converted.Unwrap() == nil && !slices.Contains([]sqlerr.Code{"40", "53", "54", "57"}, converted.Code[:2])
 }
 
 func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) error {

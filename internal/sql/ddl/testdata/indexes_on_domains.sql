@@ -66,3 +66,23 @@ ALTER DOMAIN email DROP CONSTRAINT has_host
     ALTER DOMAIN
 INSERT INTO contacts VALUES ('a'), ('bb')
     INSERT 0 2
+
+-- The new check raises an error, or the result of a routine becomes NOT NULL.
+CREATE DOMAIN code AS text
+    CREATE DOMAIN
+CREATE FUNCTION get_code(text) RETURNS code LANGUAGE sql IMMUTABLE AS 'SELECT $1'
+    CREATE FUNCTION
+CREATE TABLE coupons (label text)
+    CREATE TABLE
+CREATE INDEX ON coupons (get_code(label))
+    CREATE INDEX
+INSERT INTO coupons VALUES ('a'), ('b'), (NULL)
+    INSERT 0 3
+ALTER DOMAIN code ADD CHECK (VALUE::int > 0)
+    ALTER DOMAIN
+ALTER DOMAIN code SET NOT NULL
+    ALTER DOMAIN
+UPDATE coupons SET label = '1' WHERE label = 'a'
+    UPDATE 1
+DELETE FROM coupons
+    DELETE 3
