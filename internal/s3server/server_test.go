@@ -76,25 +76,20 @@ func TestMalformedRequestsGetErrors(t *testing.T) {
 		{method: "GET", target: "/bucket?list-type=2&max-keys=-1", expected: "InvalidArgument"},
 		{method: "GET", target: "/?status=", expected: `"node_index":0`},
 	} {
-		var body []byte
-		// On a loaded machine a node can take its peers for dead, and then answers 503.
-		cluster.WaitUntil("the response is not 503", func() bool {
-			request, err := http.NewRequest(c.method, cluster.GetClientConfig(0).Endpoints[0]+c.target, strings.NewReader(c.body))
-			require.NoError(t, err)
-			request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
-			if c.header != "" {
-				request.Header.Set(c.header, c.value)
-			}
-			if !c.isUnsigned {
-				payloadHash := request.Header.Get("X-Amz-Content-Sha256")
-				require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "any", time.Now().Add(-c.age)))
-			}
-			response, err := http.DefaultClient.Do(request)
-			require.NoError(t, err)
-			body, err = io.ReadAll(response.Body)
-			require.NoError(t, errors.Join(err, response.Body.Close()))
-			return response.StatusCode != http.StatusServiceUnavailable
-		})
+		request, err := http.NewRequest(c.method, cluster.GetClientConfig(0).Endpoints[0]+c.target, strings.NewReader(c.body))
+		require.NoError(t, err)
+		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+		if c.header != "" {
+			request.Header.Set(c.header, c.value)
+		}
+		if !c.isUnsigned {
+			payloadHash := request.Header.Get("X-Amz-Content-Sha256")
+			require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "any", time.Now().Add(-c.age)))
+		}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
 		require.Contains(t, string(body), c.expected, "%s %.40s", c.method, c.target)
 	}
 	requireObjects(t, cluster.OpenClient(0), objects)

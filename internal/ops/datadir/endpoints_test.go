@@ -133,3 +133,22 @@ func TestCopyMadeAfterTheStartReplacesNoDeadEndpoint(t *testing.T) {
 	require.Error(t, err)
 	require.Zero(t, copied.putCount.Load())
 }
+
+// This test passes while its bug shows. See journal/bug-copy-made-during-outage-replaces-store.md.
+func TestKnownBugCopyMadeDuringOutageReplacesDeadEndpoint(t *testing.T) {
+	t.Parallel()
+	original, copiedNames := &sync.Map{}, &sync.Map{}
+	first, copied := startEndpoint(t, original), startEndpoint(t, copiedNames)
+	client, mismatches := openWithOneEndpoint(t, first, copied)
+	first.isDown.Store(true)
+	for name := range original.Range {
+		copiedNames.Store(name, nil)
+	}
+	copied.isDown.Store(false)
+	require.Eventually(t, func() bool {
+		_, err := client.Put(t.Context(), "object", nil, objstore.Condition{})
+		return err == nil
+	}, time.Minute, endpointRetryDelay/10)
+	require.Positive(t, copied.putCount.Load())
+	require.Empty(t, mismatches)
+}
