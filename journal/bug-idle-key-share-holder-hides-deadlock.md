@@ -6,8 +6,8 @@ second holder then waits for a lock of the deleter. That deadlock was detected o
 **Cause.** A step reports one blocker, and probes followed only that edge. The waits of schema changes for open transactions, and that for several
 shared session-level advisory locks, had the same mistake.
 
-**Fix.** `listBlockers` lists every reader of the blocked write and every awaited transaction, anew for each probe. A waiter for several advisory grants
-waits for each in turn, for 1.5 s.
+**Fix.** `listBlockers` lists every reader of the blocked write and every awaited transaction, anew for each probe. Advisory locks needed
+[another fix](bug-idle-advisory-holder-hides-deadlock.md).
 
 **Rejected.** Storing the list at each step leaves stale edges, which would report deadlocks that no longer exist.
 

@@ -94,7 +94,11 @@ func (p *participant) listBlockers() (blockers []*participant) {
 // followWaits reports whether p waits for the initiator of probe through this node alone, and forwards
 // probe wherever the chain leaves the node.
 func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) bool {
-	for _, next := range p.listBlockers() {
+	blockers := p.listBlockers()
+	if len(blockers) > 0 && p.blocker.entry != nil {
+		blockers = append(blockers, p.listOtherAdvisoryHolders()...)
+	}
+	for _, next := range blockers {
 		next = next.findInnermostChild()
 		age := cmp.Or(cmp.Compare(next.owner.Priority, probe.InitiatorPriority),
 			cmp.Compare(next.id.Coordinator, probe.InitiatorCoordinator), cmp.Compare(next.id.Start, probe.InitiatorStart))

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/rpc"
+	"spate/internal/txn/locktable"
 )
 
 // declarationInterval is how often DeclareWaiters repeats its messages, which may be lost or reach a former owner.
@@ -75,4 +77,41 @@ func (e *Engine) handleWaitDeclaration(_ rpc.Request, declaration *WaitDeclarati
 			getParticipant(holder).awaited = declaration
 		}
 	}
+}
+
+// listOtherAdvisoryHolders returns the holders for which p has to wait after those of p.blocker.entry, if that belongs to an advisory lock.
+// A request waits for the transaction-level holders and for each session-level one in turn, and an idle one must not hide a deadlock.
+func (p *participant) listOtherAdvisoryHolders() (holders []*participant) {
+	e, entry := p.engine, p.blocker.entry
+	index, route := keys.GetIndex(entry.GetKey()), keys.GetRoute(entry.GetKey())
+	// An exclusive owner of the lock's key excludes other holders, or waits for them itself. An exclusive request for a liveness key is a holder's.
+	awaitsTransactions := index == keys.AdvisoryLockIndex && entry.GetExclusiveOwner() == nil
+	awaitsSession := index >= keys.FirstLivenessIndex && p.blocker.request.Mode == locktable.Shared
+	if !awaitsTransactions && !awaitsSession {
+		return nil
+	}
+	sharedHolders := e.findEntry(keys.Join(keys.SharedHoldersIndex, route))
+	for owner := range sharedHolders.ListOwners {
+		if holder := getParticipant(owner); holder.awaited != nil {
+			holders = append(holders, holder)
+		}
+	}
+	if awaitsTransactions || sharedHolders == nil {
+		return holders
+	}
+	// After a deadlock, p waits without the lock's key. An owner that has not pinned it is another waiter.
+	e.mu.latchAllShards()
+	lockKey := keys.Join(keys.AdvisoryLockIndex, route)
+	for owner := range e.findEntry(lockKey).ListOwners {
+		holder := getParticipant(owner)
+		if !p.isParentOrChildOf(holder) && slices.ContainsFunc(holder.pinnedKeys, func(key []byte) bool { return bytes.Equal(key, lockKey) }) {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
+}
+
+// isParentOrChildOf is also true for p itself.
+func (p *participant) isParentOrChildOf(other *participant) bool {
+	return other.owner.Priority == p.owner.Priority && other.id.Coordinator == p.id.Coordinator
 }

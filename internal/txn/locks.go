@@ -186,7 +186,7 @@ func (p *participant) releaseMatchingLocks(savepoint uint32, isReleased func(key
 func (p *participant) releaseInheritedLock(entry *locktable.Entry) bool {
 	for owner := range entry.ListOwners {
 		other := getParticipant(owner)
-		if other == p || owner.Priority != p.owner.Priority || other.id.Coordinator != p.id.Coordinator {
+		if other == p || !p.isParentOrChildOf(other) {
 			continue
 		}
 		other.excludeLatchOnlySteps()

@@ -30,8 +30,14 @@ const (
 	CatalogIndex IndexID = 1
 	// SequenceCounterIndex holds one row per sequence counter.
 	SequenceCounterIndex IndexID = 2
+	// AdvisoryLockIndex holds no rows. A transaction-level advisory lock is a pinned lock there, and a session-level request locks it briefly.
+	AdvisoryLockIndex IndexID = 3
 	// SequenceLockIndex holds no rows. A transaction that alters a sequence locks its key there.
 	SequenceLockIndex IndexID = 5
+	// SharedHoldersIndex holds no rows. The holders of a shared session-level advisory lock share a lock there, by which deadlock detection lists them.
+	SharedHoldersIndex IndexID = 6
+	// FirstLivenessIndex starts a range of indexes that no table reaches. The holder of a session-level advisory lock locks a key in one of them.
+	FirstLivenessIndex IndexID = 1 << 31
 )
 
 // FirstUserID is the lowest index or group ID that the SQL layer allocates.

@@ -26,10 +26,10 @@ import (
 
 // The keys of one lock differ only in their index. They have one route, and so one owner.
 const (
-	lockIndex  keys.IndexID = 3
+	lockIndex               = keys.AdvisoryLockIndex
 	grantIndex keys.IndexID = 4
-	// firstLivenessIndex starts a range of indexes that no table reaches. The token of a grant selects one.
-	firstLivenessIndex keys.IndexID = 1 << 31
+	// The token of a grant selects one of the indexes from firstLivenessIndex.
+	firstLivenessIndex = keys.FirstLivenessIndex
 
 	grantsColumn row.ColumnID = 1
 )
@@ -42,8 +42,6 @@ const (
 	finalCheckInterval = 250 * time.Millisecond
 	// retryDelay separates two attempts after a move, and two checks of an abandoned grant.
 	retryDelay = 25 * time.Millisecond
-	// holderRotationInterval is the wait for one of several holders. It exceeds the interval of deadlock probes.
-	holderRotationInterval = 1500 * time.Millisecond
 )
 
 // NewLostError returns the error of a session whose lock was released without its consent.
@@ -70,7 +68,7 @@ func (t Target) getLivenessKey(token uint64) []byte {
 // IsLockKey reports whether key is one of the keys of a lock.
 func IsLockKey(key []byte) bool {
 	index := keys.GetIndex(key)
-	return index == lockIndex || index == grantIndex || index >= firstLivenessIndex
+	return index == lockIndex || index == grantIndex || index == keys.SharedHoldersIndex || index >= firstLivenessIndex
 }
 
 // grant is the stored form of a session-level lock.

@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 )
 
 // checkInterval is how often a Holder verifies that it still has its liveness key.
@@ -52,6 +53,11 @@ func (h *Holder) hold(ctx context.Context) error {
 	defer txn.Rollback()
 	if _, err := txn.Get(ctx, h.Lock.getLivenessKey(h.Lock.Token), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
 		return err
+	}
+	if h.Lock.IsShared {
+		if _, err := txn.Get(ctx, h.Lock.getKey(keys.SharedHoldersIndex), kv.ReadOptions{Mode: kv.Shared}); err != nil {
+			return err
+		}
 	}
 	var exists bool
 	err = runTransaction(ctx, h.db, nil, func(renewal kv.Txn) error {

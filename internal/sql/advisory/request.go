@@ -130,22 +130,9 @@ func isChildDeadlock(err error) bool {
 func (r Request) waitWithoutKey(ctx context.Context) error {
 	conflicts, err := r.listConflicts(ctx)
 	if len(conflicts) > 0 {
-		_, err = r.waitForAnyHolder(ctx, conflicts)
+		_, err = r.waitForHolder(ctx, conflicts[0].Token)
 	}
 	return err
-}
-
-// waitForAnyHolder is waitForHolder for one of conflicts. It waits for each in turn, so that an idle one hides no deadlock with another.
-func (r Request) waitForAnyHolder(ctx context.Context, conflicts []grant) (isDeleted bool, err error) {
-	if len(conflicts) == 1 || r.Wait == kv.NoWait || r.Timeout > 0 {
-		return r.waitForHolder(ctx, conflicts[0].Token)
-	}
-	r.Timeout = holderRotationInterval
-	for index := 0; ; index++ {
-		if isDeleted, err = r.waitForHolder(ctx, conflicts[index%len(conflicts)].Token); !errors.Is(err, kv.ErrLockUnavailable) {
-			return isDeleted, err
-		}
-	}
 }
 
 func (r Request) isOwn(g grant) bool { return r.Owner.isOwnToken(r.Tuple, g.Token) }
@@ -164,14 +151,14 @@ func (r Request) lock(ctx context.Context, txn kv.Txn) error {
 	return r.waitForGrants(ctx)
 }
 
-// waitForGrants returns when no other grant conflicts with r.
+// waitForGrants returns when no other grant conflicts with r. Deadlock detection also follows the holders that it has not reached yet.
 func (r Request) waitForGrants(ctx context.Context) error {
 	for startedAt := time.Now(); ; {
 		conflicts, err := r.listConflicts(ctx)
 		if len(conflicts) == 0 {
 			return err
 		}
-		isDeleted, err := r.waitForAnyHolder(ctx, conflicts)
+		isDeleted, err := r.waitForHolder(ctx, conflicts[0].Token)
 		switch {
 		case err != nil:
 			return err
