@@ -11,6 +11,7 @@ Each of these changes restarted the timeout, and invalidated the probes on their
 
 **Rejected.** Staying in the queue while waiting for the reader adds a wait of the later waiters that probes do not follow.
 
-**Cost.** `lock_timeout` can expire sooner than in PostgreSQL, which restarts it for each holder of a row.
+**Cost.** `lock_timeout` can expire sooner than in PostgreSQL, which restarts it for each holder of a row. A later test by an independent tester (a model) confirmed
+that for a `DELETE` behind two `FOR KEY SHARE` holders. It stays, because a restart would let overlapping holders postpone the timeout for ever.
 
 **Test.** `sim.TestCounterUpdateBesideQueuedWriterIsProbed`, `sim.TestLockTimeoutEndsWaitForChangingHolders`.

@@ -68,8 +68,8 @@ type Config struct {
 	ReportSurge func()
 	// OmitsPeerReports is for scripted tests, in which a cut between two nodes must last although no seal ends it.
 	OmitsPeerReports bool
-	// MemoryBytes is the memory limit of the process, caches included.
-	MemoryBytes int64
+	// MemoryBytes covers caches and requests. With FixedMemoryBytes, it is the memory limit of the process.
+	MemoryBytes, FixedMemoryBytes int64
 	// SpillDirectories is that of sql.Options.
 	SpillDirectories []string
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
@@ -155,6 +155,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		Files:               lsm.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
+		MaxIdleHistoryBytes: config.MemoryBytes + config.FixedMemoryBytes,
 	})
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{

@@ -34,6 +34,8 @@ type Options struct {
 	NodeCount int
 	// MemoryBytes is the memory limit of a compute node. The default is 256 MiB.
 	MemoryBytes int64
+	// FixedMemoryBytes is that of every compute node.
+	FixedMemoryBytes int64
 	// LogRetention defaults to 5 s, so that short runs collect logs.
 	LogRetention time.Duration
 	// MaxNetworkLatency bounds the random delay of a write. The default is 2 ms.
@@ -291,8 +293,8 @@ func (c provisioner) Start(_ context.Context, name string) error {
 	config := compute.Config{
 		Store: p.Store, Network: p, Listener: listener, Instance: name, HostName: p.Host, Cores: 1, Seed: c.drawSeed(),
 		MemoryBytes: cmp.Or(c.options.MemoryBytes, 256<<20), CheckpointInterval: time.Second, Logger: c.logger,
-		OmitsPeerReports: c.options.OmitsPeerReports,
-		ReadWallClock:    p.ReadWallClock, ReadCPUTime: func() time.Duration { return time.Duration(cpuNanos.Load()) },
+		OmitsPeerReports: c.options.OmitsPeerReports, FixedMemoryBytes: c.options.FixedMemoryBytes,
+		ReadWallClock: p.ReadWallClock, ReadCPUTime: func() time.Duration { return time.Duration(cpuNanos.Load()) },
 	}
 	if cost := c.options.RequestCost; cost > 0 {
 		config.SimulateWork = func() {

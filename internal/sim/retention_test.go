@@ -102,3 +102,21 @@ func TestFetchEndsWithItsTransaction(t *testing.T) {
 		require.Zero(t, owner.Engine.Files.GetFetchingBytes())
 	})
 }
+
+func TestIdleTransactionKeepsVersionsUpToWholeMemoryLimit(t *testing.T) {
+	options := getScenarioOptions()
+	options.FixedMemoryBytes = 48 << 20
+	runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
+		reader := s.begin(s.nodes[1])
+		defer reader.Rollback()
+		reader.read(0, kv.Snapshot)
+		// 100 MiB of superseded versions, on nodes of 112 MiB.
+		mutations := []kv.Mutation{{Key: getAccountKey(0), Value: row.AppendBytes(encodeAmount(1), amountColumn+1, make([]byte, 128<<10))}}
+		for range 800 {
+			s.runAtOwner(0, func(txn kv.Txn) error { return txn.Write(s.ctx, mutations) })
+		}
+		value, err := reader.Get(s.ctx, getAccountKey(0), kv.ReadOptions{})
+		require.NoError(t, err)
+		require.Zero(t, decodeAmount(value))
+	})
+}

@@ -59,6 +59,8 @@ type Config struct {
 	MaxTransactionBytes int64
 	// MaxUnflushedBytes bounds committed data that is not in files yet. Writes wait above it.
 	MaxUnflushedBytes int64
+	// MaxIdleHistoryBytes bounds the superseded versions that storage keeps for an idle transaction.
+	MaxIdleHistoryBytes int64
 	// Fail stops the node after a violated invariant, which leaves its log to recovery.
 	Fail func(error)
 }

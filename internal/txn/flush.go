@@ -40,11 +40,9 @@ func (e *Engine) GetLastRecord() hlc.Timestamp {
 }
 
 const (
-	// An idle transaction loses its snapshot once commits have superseded idleHistoryFactor × MaxUnflushedBytes of
-	// versions, which is the node's memory limit, and minIdleRetention has passed.
-	idleHistoryFactor = 6
-	minIdleRetention  = 10 * time.Second
-	historyMarkCount  = 16
+	// An idle transaction loses its snapshot once commits have superseded MaxIdleHistoryBytes of versions, and minIdleRetention has passed.
+	minIdleRetention = 10 * time.Second
+	historyMarkCount = 16
 )
 
 // historyEstimate estimates the size of the versions that a participant supersedes, from the rows that it has read in order to
@@ -89,7 +87,7 @@ func (m historyMark) getBytesSince(earlier historyMark) int64 {
 
 // getIdleCutoff returns the time after which a transaction must have been used to keep its snapshot. It requires the exclusive level.
 func (e *Engine) getIdleCutoff() (cutoff time.Time) {
-	marks, limit := e.retention.historyMarks, idleHistoryFactor*e.MaxUnflushedBytes
+	marks, limit := e.retention.historyMarks, e.MaxIdleHistoryBytes
 	current := historyMark{time.Now(), e.Files.Counters.FlushedHistoryBytes.Load(), e.supersededBytes.Load()}
 	if len(marks) == 0 || current.getBytesSince(marks[len(marks)-1]) > limit/historyMarkCount {
 		marks = append(marks, current)
