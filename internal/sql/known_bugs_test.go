@@ -136,3 +136,40 @@ func TestKnownBugIndexOnRoutineThatCatchesViolationKeepsDeletedRow(t *testing.T)
 		"CREATE INDEX ON seats (id) WHERE is_amount(price)", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats",
 		"SELECT count(id) FROM seats WHERE is_amount(price)")
 }
+
+func TestKnownBugExpandedRowIgnoresColumnAliases(t *testing.T) {
+	assertKnownDifference(t, `{"id":1}`, `{"seat":1}`, "CREATE TABLE seats AS SELECT 1 AS id", "SELECT to_json(q) FROM (SELECT (x).* FROM seats x(seat)) q")
+}
+
+func TestKnownBugSelectedStableSortKeyIsCalledTwice(t *testing.T) {
+	for _, lockingClause := range []string{"", " FOR UPDATE"} {
+		assertKnownDifference(t, "2", "1", "CREATE TABLE seats AS SELECT 1 AS id", "CREATE SEQUENCE calls",
+			"CREATE FUNCTION count_call(int) RETURNS bigint STABLE LANGUAGE plpgsql AS $$BEGIN RETURN nextval('calls'); END$$",
+			"SELECT count_call(id) FROM seats ORDER BY count_call(id)"+lockingClause, "SELECT currval('calls')")
+	}
+}
+
+// See journal/bug-citext-second-argument-matches-case.md.
+func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
+	assertKnownDifference(t, "1|t", "0|f", "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
+		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
+}
+
+// See journal/bug-lock-table-accepts-any-privilege.md.
+func TestKnownBugLockOfViewSkipsPrivilegesOfItsTables(t *testing.T) {
+	// The error rolls back the role, which would otherwise outlive the database on PostgreSQL.
+	assertKnownDifference(t, "P0001", "42501", "CREATE TABLE seats (id int)", "CREATE VIEW listing AS TABLE seats", `DO $$BEGIN
+		CREATE ROLE listing_owner; ALTER VIEW listing OWNER TO listing_owner; LOCK listing IN ACCESS SHARE MODE; RAISE 'locked'; END$$`)
+}
+
+// See journal/bug-lock-table-accepts-any-privilege.md.
+func TestKnownBugLockAcceptsWrongKindsOfRelation(t *testing.T) {
+	assertLockOutcome := func(relation, symptom, expectedOfPostgres string) {
+		assertKnownDifference(t, symptom, expectedOfPostgres, "CREATE TABLE seats (id serial PRIMARY KEY)",
+			"CREATE FUNCTION lock_relation() RETURNS text LANGUAGE plpgsql AS $$BEGIN LOCK "+relation+" IN ACCESS SHARE MODE; RETURN 'locked'; END$$",
+			"SELECT lock_relation()")
+	}
+	assertLockOutcome("seats_id_seq", "locked", "42809")
+	assertLockOutcome("seats_pkey", "locked", "42809")
+	assertLockOutcome("pg_class", "42501", "locked")
+}

@@ -51,3 +51,52 @@ func TestOldViewIgnoresCaseOfCitextArgument(t *testing.T) {
 	replaceViewText(t, session, "positions", "lower(word)", "word")
 	assert.Equal(t, "1", session.mustRun(t, "TABLE positions")[0])
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-old-enum-concatenation-not-restorable.md.
+func TestKnownBugConflictTargetMissesRestoredOldEnumIndex(t *testing.T) {
+	setup := []string{"CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (status state)"}
+	source := newTestSession(t, append(setup, "CREATE UNIQUE INDEX labels ON seats (((status IS NULL)::text))")...)
+	storeOldFormat(t, source, "'seats'::regclass", func(table *catalog.Table) { table.Indexes[0].Keys[0].Expression.Text = "status::text" })
+	const upsert = "INSERT INTO seats VALUES ('free'), ('free') ON CONFLICT ((status::text)) DO NOTHING RETURNING status"
+	require.Equal(t, []string{"free"}, source.mustRun(t, upsert))
+	printed := source.mustRun(t, "SELECT set_config('search_path', '', false)", "SELECT pg_get_indexdef('public.labels'::regclass)")
+	assert.Equal(t, "error 42P10", newTestSession(t, append(setup, printed...)...).run(upsert, "")[0])
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-upgraded-citext-check-empties-restored-table.md.
+func TestKnownBugOldCheckOnQuotedBodyRejectsItsRows(t *testing.T) {
+	const createFunction = "CREATE FUNCTION find_name(name citext) RETURNS int IMMUTABLE LANGUAGE sql AS $$SELECT strpos('admin', name::text)$$"
+	source := newTestSession(t, "CREATE EXTENSION citext", createFunction,
+		"CREATE TABLE accounts (name citext CHECK (find_name(name) = 0))", "INSERT INTO accounts VALUES ('Admin')")
+	// Earlier versions matched case without the cast.
+	storeOldFormat(t, source, "'find_name'::regproc", func(function *catalog.Function) { function.Body = "SELECT strpos('admin', name)" })
+	assert.Equal(t, "error 23514", source.run("UPDATE accounts SET name = name", "")[0])
+	printed := source.mustRun(t, "SELECT set_config('search_path', '', false)", `SELECT pg_get_functiondef('public.find_name'::regproc)
+		UNION ALL SELECT format('CREATE TABLE public.accounts (name public.citext %s)', pg_get_constraintdef(oid)) FROM pg_constraint WHERE contype = 'c'`)
+	target := newTestSession(t, append([]string{"CREATE EXTENSION citext"}, printed...)...)
+	assert.Equal(t, "error 23514", target.run("COPY accounts FROM STDIN", "Admin\n")[0])
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-row-star-in-routine-writes-added-column.md.
+func TestKnownBugOldBodyWritesAddedColumn(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE shows AS SELECT 1 AS id", "CREATE TABLE archive (id int, refund int DEFAULT 0)",
+		"CREATE FUNCTION archive_show(given shows) RETURNS int BEGIN ATOMIC INSERT INTO archive SELECT (given).* RETURNING refund; END")
+	var original catalog.Function
+	storeOldFormat(t, session, "'archive_show'::regproc", func(function *catalog.Function) { original = *function })
+	require.Equal(t, []string{"0"}, session.mustRun(t, "ALTER TABLE shows ADD price int DEFAULT 7", "SELECT archive_show(shows) FROM shows"))
+	// ADD COLUMN of earlier versions left the body unchanged.
+	storeOldFormat(t, session, "'archive_show'::regproc", func(function *catalog.Function) { *function = original })
+	assert.Equal(t, []string{"7"}, session.mustRun(t, "SELECT archive_show(shows) FROM shows"))
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-join-row-in-view-gains-added-column.md.
+func TestKnownBugOldViewKeepsAddedColumnInRowOfJoin(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE shows AS SELECT 1 AS id", "CREATE TABLE orders AS SELECT 1 AS id",
+		"CREATE VIEW listing AS SELECT j::text FROM (shows JOIN orders USING (id)) j")
+	var original catalog.Expression
+	storeOldFormat(t, session, "'listing'::regclass", func(view *catalog.View) { original = view.Query })
+	require.Equal(t, []string{"(1)"}, session.mustRun(t, "ALTER TABLE shows ADD price int DEFAULT 7", "TABLE listing"))
+	// ADD COLUMN of earlier versions left the query unchanged.
+	storeOldFormat(t, session, "'listing'::regclass", func(view *catalog.View) { view.Query = original })
+	assert.Equal(t, []string{"(1,7)"}, session.mustRun(t, "TABLE listing"))
+}
