@@ -21,3 +21,6 @@ installed, queries also ignore an index that calls one of these functions on an 
 
 **Open.** A routine that a unique index calls gets `0A000` for values whose case can matter.
 `TestKnownBugIndexMatchesCaseOfCitextArgument` shows it.
+
+The overloads, like `=`, also apply if the search path lacks the extension's schema, where PostgreSQL matches case. No fix was tried.
+`TestKnownBugCitextIgnoresCaseOutsideSearchPath` shows it.

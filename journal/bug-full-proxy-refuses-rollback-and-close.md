@@ -12,3 +12,7 @@ exempt, also under a name, since drivers prepare them. Rows are not refused whil
 **Cost.** The parameters of one portal that a client binds and never executes are bounded only per connection, as are prepared commands that free memory.
 
 **Test.** `TestProxyWithoutMemoryRunsCommandsThatReleaseIt` and `TestProxyWithoutMemoryOrFileRefusesOnlyAccumulatedRows` in `internal/proxy`.
+
+**Open.** A pipeline binds a portal, sets a savepoint, executes the portal with a row limit and commits. The proxy buffers the remaining rows, since
+such a portal can outlive an error. If it is full and has no usable file, it can refuse those of the reply that reports the commit. The client then gets `40003`, whose
+detail says that the transaction committed. No fix was tried. `TestKnownBugFullProxyReportsCommittedPipelineAsUnknown` shows it.

@@ -6,6 +6,6 @@ Found by an independent tester (a model). `SELECT j::text FROM (a JOIN b USING (
 
 **Fix.** It treats the alias of a join as a star. As in PostgreSQL, such a row does not keep a column from being dropped.
 
-**Cost.** A view whose table an earlier version has extended keeps those columns.
+**Cost.** A view whose table an earlier version has extended keeps those columns. `ddl.TestKnownBugOldViewKeepsAddedColumnInRowOfJoin` shows it.
 
 **Test.** `internal/sql/testdata/added_column_stars.sql`.

@@ -11,6 +11,7 @@ matches case, and its dump casts the first argument to `text`. Views have no sto
 **Rejected.** Validating the checks again: rows that stay invalid cannot be updated, and new generated values can be duplicates.
 
 **Cost.** Those definitions differ from PostgreSQL until they are created again. A quoted body is resolved at each call, so it ignores case, also
-under an old check. Rows that dab598b refused there with 0A000 can therefore violate that check.
+under an old check. Rows that dab598b refused there with 0A000 can therefore violate that check, at an `UPDATE` or a restore.
+`ddl.TestKnownBugOldCheckOnQuotedBodyRejectsItsRows` shows it.
 
 **Test.** `ddl.TestOldExpressionsMatchCaseOfCitextArgument`.

@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"context"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+
+	"spate/internal/proxy"
 )
 
 // These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-session-differences.md.
@@ -115,5 +118,22 @@ func TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder(t *testing.T) {
 	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
 		usagePercent.Store(30)
 		requireCode(t, "53200", sendBesideLockWaiters(t, p))
+	})
+}
+
+// See journal/bug-full-proxy-refuses-rollback-and-close.md.
+func TestKnownBugFullProxyReportsCommittedPipelineAsUnknown(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{
+			MemoryBytes: 64 << 10, GetMemoryUsage: func() float64 { return 0.7 }, SpillDirectories: []string{filepath.Join(t.TempDir(), "missing")},
+		})
+		defer limited.stop()
+		conn := limited.connect(t)
+		execute(t, conn, "CREATE TABLE events (id int)")
+		// The rows take two replies, of which the second also reports the commit.
+		answer := sendRequest(t, conn, formatPipeline("begin")+" | P - insert into events select generate_series(1, 400) returning repeat('x', 1000) | B named - | "+
+			formatPipeline("savepoint a")+" | E named 1 | "+formatPipeline("commit"))
+		assert.Contains(t, answer, "PortalSuspended ERROR[40003] Ready[I]")
+		assert.EqualValues(t, 400, queryInteger(t, p.connect(t), "SELECT count(*) FROM events"))
 	})
 }

@@ -163,7 +163,7 @@ func TestKnownBugLockOfViewSkipsPrivilegesOfItsTables(t *testing.T) {
 }
 
 // See journal/bug-lock-table-accepts-any-privilege.md.
-func TestKnownBugLockAcceptsWrongKindsOfRelation(t *testing.T) {
+func TestKnownBugLockAcceptsSequenceAndIndexButNoSystemTable(t *testing.T) {
 	assertLockOutcome := func(relation, symptom, expectedOfPostgres string) {
 		assertKnownDifference(t, symptom, expectedOfPostgres, "CREATE TABLE seats (id serial PRIMARY KEY)",
 			"CREATE FUNCTION lock_relation() RETURNS text LANGUAGE plpgsql AS $$BEGIN LOCK "+relation+" IN ACCESS SHARE MODE; RETURN 'locked'; END$$",

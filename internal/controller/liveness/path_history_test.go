@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,4 +59,35 @@ func TestProxyIsCredibleAgainOnceItsDelaysEnd(t *testing.T) {
 	}
 	s.proxyReports = [][]uint64{{1}}
 	require.Equal(t, []uint64{1}, s.advanceTime(delayWindow+reportTimeout+2*tickInterval))
+}
+
+// This test passes while its bug shows. See journal/bug-lossy-peer-links-seal-healthy-node.md.
+func TestKnownBugNodeWithLightLossToPeersIsReplacedLate(t *testing.T) {
+	s := newScript(4)
+	s.advanceTime(delayWindow)
+	// Once in each period, one of the three paths of node 1 stalls for 400 ms, in turns.
+	start, period := s.now, 4*time.Second
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		if elapsed := s.now.Sub(start); heartbeat.Node == 1 && elapsed%period < 400*time.Millisecond {
+			heartbeat.DelayedNodes = []uint64{2 + uint64(elapsed/period)%3}
+		}
+	}
+	require.Empty(t, s.advanceTime(30*time.Second), "the promised bound is 10 s")
+	period = time.Second
+	require.Equal(t, []uint64{1}, slices.Compact(s.advanceTime(5*time.Second)))
+}
+
+// This test passes while its bug shows. See journal/bug-lossy-peer-links-seal-healthy-node.md.
+func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
+	s := startScript(t)
+	for range 30 { // The paths from two proxies to node 1 stall in turns.
+		for _, reports := range [][][]uint64{{{1}, nil}, {nil, {1}}} {
+			s.proxyReports = reports
+			require.Empty(t, s.advanceTime(500*time.Millisecond))
+			s.proxyReports = [][]uint64{nil, nil}
+			require.Empty(t, s.advanceTime(100*time.Millisecond))
+		}
+	}
+	s.proxyReports = [][]uint64{{1}, {1}}
+	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay silent")
 }
