@@ -6,12 +6,9 @@ Found by an independent tester (a model). A counter update waited for the range 
 **Cause.** Outside the row's queue the update counted as behind the younger waiter. Inside it, it was first, passed, met the range lock and left the queue.
 Each of these changes restarted the timeout, and invalidated the probes on their way.
 
-**Fix.** A request is behind only the waiters that it would follow in the queue. The timeout now belongs to the key, whatever its blockers, so it also ends a
-`DELETE` behind overlapping `FOR KEY SHARE` locks. A waiter that is always woken before its timer probes every 2 s.
+**Fix.** A request is behind only the waiters that it would follow in the queue. The timeout now continues while the blockers of a key change,
+unless [an awaited reader has ended](bug-lock-timeout-sums-key-share-holders.md). A waiter that is always woken before its timer probes every 2 s.
 
 **Rejected.** Staying in the queue while waiting for the reader adds a wait of the later waiters that probes do not follow.
 
-**Cost.** `lock_timeout` can expire sooner than in PostgreSQL, which restarts it for each holder of a row. A later test by an independent tester (a model) confirmed
-that for a `DELETE` behind two `FOR KEY SHARE` holders. It stays, because a restart would let overlapping holders postpone the timeout for ever.
-
-**Test.** `sim.TestCounterUpdateBesideQueuedWriterIsProbed`, `sim.TestLockTimeoutEndsWaitForChangingHolders`.
+**Test.** `sim.TestCounterUpdateBesideQueuedWriterIsProbed`.

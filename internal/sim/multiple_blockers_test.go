@@ -59,7 +59,7 @@ func TestCounterUpdateBesideQueuedWriterIsProbed(t *testing.T) {
 	})
 }
 
-func TestLockTimeoutEndsWaitForChangingHolders(t *testing.T) {
+func TestLockTimeoutAppliesToEachKeyShareHolder(t *testing.T) {
 	const lock = "BEGIN; SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder, nextHolder := s.openSession(lock), s.openSession()
@@ -70,6 +70,9 @@ func TestLockTimeoutEndsWaitForChangingHolders(t *testing.T) {
 			holder.requireRows("COMMIT")
 			holder, nextHolder = nextHolder, holder
 		}
+		time.Sleep(800 * time.Millisecond)
+		require.Empty(t, deletion, "no holder has delayed the DELETE for the lock_timeout")
+		time.Sleep(400 * time.Millisecond)
 		require.Len(t, deletion, 1, "the lock_timeout must have expired")
 		require.Equal(t, "55P03", getSQLState(deletion.wait(t)))
 	})

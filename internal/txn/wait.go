@@ -64,6 +64,8 @@ type waitState struct {
 	timer               *time.Timer
 	probeDelay          time.Duration
 	startedAt, probedAt time.Time
+	// timeoutStartedAt is startedAt, or the later end of an awaited reader: as in PostgreSQL, the lock timeout applies to each.
+	timeoutStartedAt time.Time
 	// request and doneCount identify the key whose wait began at startedAt.
 	request          *request
 	doneCount        uint32
@@ -139,6 +141,9 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		// A wait for one key continues while its blockers change, or they could postpone the timeout and the probes for ever.
 		if !p.blocker.isTransactionWait() || !next.isTransactionWait() || wait.request != op || wait.doneCount != result.DoneCount {
 			wait.startedAt, wait.request, wait.doneCount = time.Now(), op, result.DoneCount
+			wait.timeoutStartedAt = wait.startedAt
+		} else if reader := p.blocker.other; p.blocker.awaitsReaders && (reader.hasEnded() || reader.isPrepared()) {
+			wait.timeoutStartedAt = time.Now()
 		}
 		p.setBlocker(next)
 		wait.probeDelay = firstProbeDelay
@@ -188,7 +193,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		err = context.Cause(ctx)
 	}
 	e.mu.LockCentral()
-	hasTimedOut := hasTimeout && time.Since(wait.startedAt) >= time.Duration(op.LockTimeoutNanos)
+	hasTimedOut := hasTimeout && time.Since(wait.timeoutStartedAt) >= time.Duration(op.LockTimeoutNanos)
 	switch {
 	case err != nil:
 		return err
