@@ -58,7 +58,7 @@ func TestProxyIsCredibleAgainOnceItsDelaysEnd(t *testing.T) {
 		}
 	}
 	s.proxyReports = [][]uint64{{1}}
-	require.Equal(t, []uint64{1}, s.advanceTime(delayWindow+reportTimeout+2*tickInterval))
+	require.Equal(t, []uint64{1}, s.advanceTime(2*reportTimeout+2*tickInterval))
 }
 
 // This test passes while its bug shows. See journal/bug-lossy-peer-links-seal-healthy-node.md.

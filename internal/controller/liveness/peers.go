@@ -30,6 +30,8 @@ type peerEvidence struct {
 	isLossy bool
 	// suspectSince and proxySuspectSince are zero unless a path to a node, or to a proxy, is broken.
 	suspectSince, proxySuspectSince time.Time
+	// proxyReportedSince is like proxySuspectSince, but includes the reports of lossy proxies.
+	proxyReportedSince time.Time
 	// isSuspected means that the node is the faulty end of its broken paths.
 	isSuspected bool
 	// isOnProbation is set for a node that may have started on a faulty machine, until the others have pinged it.
@@ -88,10 +90,21 @@ func (p brokenPaths) addPath(from, to *node) {
 	p[from][to] = true
 }
 
-// compareEvidence orders first the nodes whose own network is slow or lossy, then those with more broken paths, then those
-// with more paths that have recovered.
+// countAttributablePaths returns the number of broken paths of n, or 0 if each leads to a peer with a greater outlierTime.
+func (p brokenPaths) countAttributablePaths(n *node) int {
+	for peer := range p[n] {
+		if peer.delays.outlierTime <= n.delays.outlierTime {
+			return len(p[n])
+		}
+	}
+	return 0
+}
+
+// compareEvidence orders first the nodes with more broken paths, unless slow or lossy peers explain all of them, then those
+// whose own network is slow or lossy, then those with more paths that have recovered.
 func (p brokenPaths) compareEvidence(a, b *node) int {
-	return cmp.Or(cmp.Compare(b.delays.outlierTime, a.delays.outlierTime), cmp.Compare(len(p[b]), len(p[a])), cmp.Compare(len(b.peers.history), len(a.peers.history)))
+	return cmp.Or(cmp.Compare(p.countAttributablePaths(b), p.countAttributablePaths(a)),
+		cmp.Compare(b.delays.outlierTime, a.delays.outlierTime), cmp.Compare(len(b.peers.history), len(a.peers.history)))
 }
 
 // compareSuspicion is compareEvidence, and then orders the newer node first.

@@ -40,6 +40,16 @@ func (r proxyReport) isCurrent(now time.Time) bool { return now.Sub(r.receivedAt
 
 func (r proxyReport) isLate(now time.Time) bool { return now.Sub(r.receivedAt) >= proxyLateThreshold }
 
+// hasOtherDelay reports whether the proxy has had a delay within window that its unreachable nodes do not explain.
+func (r proxyReport) hasOtherDelay(now time.Time, window time.Duration) bool {
+	for _, recoveredAt := range r.history {
+		if now.Sub(recoveredAt) < window {
+			return true
+		}
+	}
+	return len(r.delayed) > len(r.unreachable) || r.isLate(now) || now.Sub(r.lateAt) < window
+}
+
 func (r proxyReport) isReporting(now time.Time, id uint64) bool {
 	_, isFound := slices.BinarySearch(r.unreachable, id)
 	return isFound && r.isCurrent(now)
@@ -72,12 +82,11 @@ func (d *Detector) ObserveProxy(now time.Time, name string, heartbeat *cluster.P
 
 // isCredible reports whether the proxy reaches at least half of the nodes without loss. Otherwise the fault is its own.
 func (d *Detector) isCredible(now time.Time, report proxyReport) bool {
-	return report.isCurrent(now) && 2*len(report.unreachable) <= len(d.nodes) && !report.isLossy
+	return d.reachesHalfOfNodes(now, report) && !report.isLossy
 }
 
-// mayBeLossy reports whether the proxy has had a delay within delayWindow that its unreachable nodes do not explain.
-func (d *Detector) mayBeLossy(now time.Time, report proxyReport) bool {
-	return len(report.delayed) > len(report.unreachable) || now.Sub(report.lateAt) < delayWindow || d.hasRecentRecovery(now, report.history, isAnyNode)
+func (d *Detector) reachesHalfOfNodes(now time.Time, report proxyReport) bool {
+	return report.isCurrent(now) && 2*len(report.unreachable) <= len(d.nodes)
 }
 
 // updateProxyLinks sets n.isLinked once every credible proxy has connected to n, and at least one that reaches any node.
@@ -134,31 +143,42 @@ func (d *Detector) IsUnreachableForAllProxies(now time.Time, id uint64) (isRepor
 
 // diagnoseProxies returns the nodes that a proxy cannot reach, although it reaches at least half of the cluster. A minority
 // of the proxies must report a node for twice as long, and so must proxies that may turn out to be lossy.
+// One interruption also makes a proxy lossy, so a lossy proxy counts once it has had no other delay for that long.
 func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Failure) {
 	maps.DeleteFunc(d.proxies, func(_ string, report proxyReport) bool { return now.Sub(report.receivedAt) >= proxyMemory })
-	isReported, isConfirmed, isConfirmedWithoutLoss := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
+	isReported, isSuspect := map[uint64]bool{}, map[uint64]bool{}
+	isConfirmed, isConfirmedWithoutLoss, isConfirmedAfterLoss := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	for _, report := range d.proxies {
-		if d.isCredible(now, report) {
-			for _, id := range report.unreachable {
-				isReported[id] = true
-				if !report.isLate(now) {
-					isConfirmed[id] = true
-					isConfirmedWithoutLoss[id] = isConfirmedWithoutLoss[id] || !d.mayBeLossy(now, report)
-				}
-			}
+		if !d.reachesHalfOfNodes(now, report) {
+			continue
+		}
+		for _, id := range report.unreachable {
+			isReported[id] = true
+			isSuspect[id] = isSuspect[id] || !report.isLossy
+			isConfirmed[id] = isConfirmed[id] || !report.isLossy && !report.isLate(now)
+			isConfirmedWithoutLoss[id] = isConfirmedWithoutLoss[id] || !report.isLossy && !report.hasOtherDelay(now, delayWindow)
+			isConfirmedAfterLoss[id] = isConfirmedAfterLoss[id] || !report.hasOtherDelay(now, 2*reportTimeout)
 		}
 	}
 	for _, n := range nodes {
 		d.updateProxyLinks(now, n)
-		if !isReported[n.id] || n.isLate(now) {
-			n.peers.proxySuspectSince = time.Time{}
-			continue
-		}
-		n.peers.proxySuspectSince = cmp.Or(n.peers.proxySuspectSince, now)
-		duration, timeout := now.Sub(n.peers.proxySuspectSince), d.getReportTimeout(now, n)
-		if duration >= 2*timeout && isConfirmed[n.id] || duration >= timeout && isConfirmedWithoutLoss[n.id] && d.isUnreachableForMostProxies(now, n) {
+		duration := updateDuration(now, &n.peers.proxyReportedSince, isReported[n.id] && !n.isLate(now))
+		suspectDuration := updateDuration(now, &n.peers.proxySuspectSince, isSuspect[n.id] && !n.isLate(now))
+		timeout := d.getReportTimeout(now, n)
+		if duration >= 2*timeout && isConfirmedAfterLoss[n.id] || suspectDuration >= 2*timeout && isConfirmed[n.id] ||
+			suspectDuration >= timeout && isConfirmedWithoutLoss[n.id] && d.isUnreachableForMostProxies(now, n) {
 			failures = append(failures, Failure{Node: n.id, Reason: fmt.Sprintf("proxies have not reached it for %s", duration.Round(time.Millisecond))})
 		}
 	}
 	return failures
+}
+
+// updateDuration returns how long isActive has held without a break. since holds the start of that time, or zero.
+func updateDuration(now time.Time, since *time.Time, isActive bool) time.Duration {
+	if !isActive {
+		*since = time.Time{}
+		return 0
+	}
+	*since = cmp.Or(*since, now)
+	return now.Sub(*since)
 }
