@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"spate/internal/proxy"
 )
@@ -135,5 +136,23 @@ func TestKnownBugFullProxyReportsCommittedPipelineAsUnknown(t *testing.T) {
 			formatPipeline("savepoint a")+" | E named 1 | "+formatPipeline("commit"))
 		assert.Contains(t, answer, "PortalSuspended ERROR[40003] Ready[I]")
 		assert.EqualValues(t, 400, queryInteger(t, p.connect(t), "SELECT count(*) FROM events"))
+	})
+}
+
+// See journal/bug-advisory-queue-order-reported-as-deadlock.md.
+func TestKnownBugOrderOfAdvisoryQueueIsReportedAsDeadlock(t *testing.T) {
+	const lockShared, update = "SELECT pg_advisory_xact_lock_shared(1)", "UPDATE counters SET total = 1 WHERE id = 1"
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		holder, exclusiveWaiter, sharedWaiter := p.connect(t), p.connect(t), p.connect(t)
+		createSpreadTable(t, p, holder)
+		execute(t, holder, "BEGIN; "+lockShared)
+		locked := startStatement(t, exclusiveWaiter, "SELECT pg_advisory_xact_lock(1)")
+		execute(t, sharedWaiter, "BEGIN; "+update)
+		queued := startStatement(t, sharedWaiter, lockShared)
+		updated := startStatement(t, holder, update)
+		requireCode(t, "40001", <-queued)
+		require.NoError(t, <-updated)
+		execute(t, holder, "COMMIT")
+		require.NoError(t, <-locked)
 	})
 }

@@ -240,6 +240,20 @@ func TestLoadHoldsTableOfPathThatItsTriggerSets(t *testing.T) {
 	})
 }
 
+func TestLoadHoldsTableOfPathThatNestedTriggerInherits(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, `CREATE SCHEMA tenant; CREATE TABLE tenant.history (id int);
+			CREATE FUNCTION record_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO history VALUES (7); RETURN NEW; END$$;
+			CREATE TRIGGER record_row AFTER INSERT ON archive FOR EACH ROW EXECUTE FUNCTION record_row();
+			ALTER FUNCTION archive_row() SET search_path = tenant, public`)
+		finishLoad := s.startLoad()
+		build := migrator.startScript("CREATE INDEX CONCURRENTLY ON tenant.history (id)")
+		build.requireBlocked(t)
+		require.NoError(t, finishLoad())
+		require.NoError(t, build.wait(t))
+	})
+}
+
 // This test is expected to fail: it passes while its bug shows. See journal/bug-concurrent-index-holds-catalog-lock-during-load.md.
 func TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -77,3 +77,24 @@ func TestLockTimeoutAppliesToEachKeyShareHolder(t *testing.T) {
 		require.Equal(t, "55P03", getSQLState(deletion.wait(t)))
 	})
 }
+
+func TestShortKeyShareHoldersDoNotPostponeLockTimeoutBehindIdleOne(t *testing.T) {
+	const lock = "BEGIN; SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		for range 8 { // The holders are visited in no fixed order.
+			holder, nextHolder := s.openSession(lock), s.openSession()
+			idleHolder := s.openSession(lock)
+			deletion := s.openSession("SET lock_timeout = '1s'").startScript("DELETE FROM counters WHERE id = 1")
+			for range 7 {
+				time.Sleep(200 * time.Millisecond)
+				nextHolder.requireRows(lock)
+				holder.requireRows("COMMIT")
+				holder, nextHolder = nextHolder, holder
+			}
+			require.Len(t, deletion, 1, "the lock_timeout must have expired")
+			require.Equal(t, "55P03", getSQLState(deletion.wait(t)))
+			holder.requireRows("COMMIT")
+			idleHolder.requireRows("COMMIT")
+		}
+	})
+}

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"spate/internal/admission"
@@ -64,7 +65,7 @@ type waitState struct {
 	timer               *time.Timer
 	probeDelay          time.Duration
 	startedAt, probedAt time.Time
-	// timeoutStartedAt is startedAt, or the later end of an awaited reader: as in PostgreSQL, the lock timeout applies to each.
+	// timeoutStartedAt is startedAt, or the later end of the oldest awaited reader: as in PostgreSQL, the lock timeout applies to each.
 	timeoutStartedAt time.Time
 	// request and doneCount identify the key whose wait began at startedAt.
 	request          *request
@@ -130,6 +131,15 @@ func scalePollDelay(delay time.Duration, waiterCount int) time.Duration {
 	return max(delay, min(time.Duration(waiterCount)*pollDelayPerWaiter, queuedProbeDelay))
 }
 
+// hasOldestReaderEnded reports whether the reader that p awaited before next has ended or prepared, and no older one remains.
+func (p *participant) hasOldestReaderEnded(next blocker) bool {
+	reader := p.blocker.other
+	if !p.blocker.awaitsReaders || !reader.hasEnded() && !reader.isPrepared() {
+		return false
+	}
+	return !next.awaitsReaders || !slices.ContainsFunc(p.listBlockingReaders(), func(other *participant) bool { return other.id.Start < reader.id.Start })
+}
+
 // waitFor releases the central mutex until next may have changed.
 func (p *participant) waitFor(ctx context.Context, next blocker, op *request, result *Result, wait *waitState) error {
 	e := p.engine
@@ -142,7 +152,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		if !p.blocker.isTransactionWait() || !next.isTransactionWait() || wait.request != op || wait.doneCount != result.DoneCount {
 			wait.startedAt, wait.request, wait.doneCount = time.Now(), op, result.DoneCount
 			wait.timeoutStartedAt = wait.startedAt
-		} else if reader := p.blocker.other; p.blocker.awaitsReaders && (reader.hasEnded() || reader.isPrepared()) {
+		} else if op.LockTimeoutNanos != 0 && p.hasOldestReaderEnded(next) {
 			wait.timeoutStartedAt = time.Now()
 		}
 		p.setBlocker(next)

@@ -2,8 +2,9 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
+	"regexp"
 	"slices"
-	"strings"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/parser"
@@ -90,8 +91,8 @@ func (c *Catalog) ListReachable(text string) []any {
 }
 
 // ListReachableWithPath is ListReachable for a call of function with path. It omits the objects that only share a name with a
-// used one: those whose schema is in no search path and in no text.
-func (c *Catalog) ListReachableWithPath(function *Function, path SearchPath) []any {
+// used one: those whose schema is in no search path and in no text. nestedPath has every schema that a trigger can inherit from the call.
+func (c *Catalog) ListReachableWithPath(function *Function, path SearchPath) (_ []any, nestedPath SearchPath) {
 	schemas := map[string]bool{}
 	addSchemas := func(names ...string) {
 		for _, name := range names {
@@ -112,7 +113,7 @@ func (c *Catalog) ListReachableWithPath(function *Function, path SearchPath) []a
 					addSchemas(c.GetRoleName(source.Owner)) // $user
 				}
 			case string:
-				isPathUnknown = isPathUnknown || strings.Contains(strings.ToLower(source), "search_path")
+				isPathUnknown = isPathUnknown || pathChangePattern.MatchString(source)
 				return slices.DeleteFunc(reached, func(named any) bool {
 					if schema, isSchema := named.(*Schema); isSchema {
 						addSchemas(schema.Name)
@@ -123,12 +124,18 @@ func (c *Catalog) ListReachableWithPath(function *Function, path SearchPath) []a
 			return reached
 		})
 		if isPathUnknown {
-			return c.ListReachable(function.Body)
+			for _, schema := range List[*Schema](c) {
+				addSchemas(schema.Name)
+			}
+			return c.ListReachable(function.Body), slices.Sorted(maps.Keys(schemas))
 		} else if len(schemas) == schemaCount {
-			return sources
+			return sources, slices.Sorted(maps.Keys(schemas))
 		}
 	}
 }
+
+// pathChangePattern matches a text that can change the search path, or the role that $user stands for.
+var pathChangePattern = regexp.MustCompile(`(?i)search_path|'role'|\bset\s+(local\s+|session\s+)?(role|authorization)\b`)
 
 func listTransitively(root any, listNext func(source any) []any) []any {
 	sources, isVisited := []any{root}, map[any]bool{root: true}

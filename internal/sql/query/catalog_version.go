@@ -67,9 +67,11 @@ func (c *compiler) holdTablesOfLoad(target *catalog.Table) {
 		c.holdRowType(used.RowType)
 		c.heldTables = appendMissing(c.heldTables, used.GetObjectID())
 	}
-	callers := []*catalog.Table{target}
+	callers, path := []*catalog.Table{target}, c.namespace.declaredPath
 	for next := 0; next < len(callers); next++ {
-		for _, used := range listTablesOfRoutines(version, c.namespace.declaredPath, callers[next]) {
+		var tables []*catalog.Table
+		tables, path = listTablesOfRoutines(version, path, callers[next])
+		for _, used := range tables {
 			holdTable(used)
 			for _, key := range used.ForeignKeys {
 				holdTable(version.GetTable(key.Parent))
@@ -82,7 +84,8 @@ func (c *compiler) holdTablesOfLoad(target *catalog.Table) {
 }
 
 // listTablesOfRoutines returns the tables that the triggers, defaults and checks of target can use other than through dynamic SQL.
-func listTablesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (tables []*catalog.Table) {
+// nestedPath extends path by the schemas that the triggers of those tables can inherit.
+func listTablesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (tables []*catalog.Table, nestedPath catalog.SearchPath) {
 	var oids []types.OID
 	for _, trigger := range target.Triggers {
 		if !trigger.IsDisabled {
@@ -99,14 +102,16 @@ func listTablesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, tar
 	}
 	for _, oid := range oids {
 		if function, isFunction := version.GetObject(oid).(*catalog.Function); isFunction {
-			for _, reached := range version.ListReachableWithPath(function, path) {
+			var sources []any
+			sources, path = version.ListReachableWithPath(function, path)
+			for _, reached := range sources {
 				if used, isTable := reached.(*catalog.Table); isTable {
 					tables = append(tables, used)
 				}
 			}
 		}
 	}
-	return tables
+	return tables, path
 }
 
 // pinnedCatalog caches the result of getPlanCatalog for one catalog and savepoint.
