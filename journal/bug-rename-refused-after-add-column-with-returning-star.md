@@ -1,0 +1,11 @@
+# RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *
+
+Open. Found by an independent tester (a model). With a `BEGIN ATOMIC` routine that has `DELETE ... RETURNING *` in a `WITH` clause, `ADD COLUMN`
+and then `RENAME COLUMN` give `0A000`. PostgreSQL and dab598b accept it. Dropping the routine first avoids it.
+
+**Cause.** `expandInputStars` writes the column names into `RETURNING`, and a rename does not rewrite them.
+
+**Not fixed,** for lack of time to test that rewrite. The expansion stays, because without it the routine
+[writes the added column into another table](bug-row-star-in-routine-writes-added-column.md).
+
+**Test.** `sql.TestKnownBugRenameIsRefusedAfterAddColumnWithReturningStar`.
