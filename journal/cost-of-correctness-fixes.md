@@ -1,7 +1,9 @@
 # Cost of the correctness fixes
 
-Two series compare a commit with `e172df4`, which precedes the fixes. Fixes after `7263d9d` are not measured.
+Three series compare a commit with `e172df4`, which precedes the fixes. Fixes after `3646363` are not measured.
 
+- `3646363` has about the latency and rates of `7263d9d`. Its spike takes more CPU and more nodes, and the longest gap after a pause is about 80 ms longer.
+  The host was busier, so these differences may not come from the code.
 - `7263d9d` has the [second storage round of a commit](bug-log-has-no-head-object.md). Median and p99 latency of the on-sale more than double, and a request costs 7 to 12% more CPU.
   With the same 4,000 connections, the hot row loses 46% of its rate. The longest gap of a failover is no worse.
 - `84e0eae` precedes that round. At 40,000 requests/s, the median request takes 7 ms longer and a request costs 7% more CPU.
@@ -21,6 +23,68 @@ Under `taskset -c 16-31`:
     scripts/run-benchmark spate --max-nodes 4 --node-cores 2 -- hotrow --duration 30s --connections 4000
     scripts/run-benchmark spate --max-nodes 4 --node-cores 2 --controller-flag=--balance=false -- hotrow --duration 30s --connections 4000 --span
     go test -tags faults ./internal/e2e -run TestMeasureOutages -v -measure-count 1
+
+## Results of `3646363`
+
+The method is the same, on another virtual machine of that kind, with `--connections 4832` in the steady run of both commits.
+A cell lists every run in order. All 30 workload runs passed their checkers. In the spike, steady and hot-row runs, every request
+completed and no node was sealed under load. Clients retried only in the `--span` runs of `e172df4`: 3,034, 48,845 and 14,152 times.
+
+| | `e172df4` | `3646363` |
+|---|---|---|
+| **Spike to 30,000/s** | | |
+| p50, ms | 25.8, 27.2, 24.5 | 63.8, 57.7, 56.1 |
+| p99, ms | 53.0, 49.0, 43.5 | 155.9, 101.3, 97.2 |
+| Worst 5 s p99 of any class, ms | 161, 96, 55 | 249, 123, 124 |
+| Worst p99 in the second after a hot shift, ms | 80, 74, 76 | 240, 163, 183 |
+| Longest time after a hot shift until the show's p99 is below 100 ms, ms | 0, 0, 0 | 17,430, 3,460, 120 |
+| CPU per request, µs | 155, 158, 134 | 181, 166, 189 |
+| Node-seconds | 404, 392, 380 | 437, 413, 704 |
+| Most nodes | 5, 5, 4 | 6, 5, 8 |
+| **Steady 40,000/s** | | |
+| CPU per request, µs | 101.2, 104.6, 104.3 | 132.0, 111.7, 100.2 |
+| p50, ms | 29.1, 31.1, 29.9 | 68.8, 60.3, 57.6 |
+| p99, ms | 49.4, 50.3, 48.1 | 127.6, 105.2, 96.3 |
+| Worst 5 s p99 of any class, ms | 60.5, 70.9, 74.2 | 151.5, 129.0, 105.9 |
+| p50 of a hold, ms | 32.8, 33.2, 32.9 | 80.5, 71.6, 68.6 |
+| p50 of a seat map, ms | 18.5, 21.7, 19.8 | 46.4, 40.2, 38.7 |
+| **Hot row** | | |
+| Decrements per second on one node | 88,894, 82,643, 92,427 | 46,873, 48,770, 48,383 |
+| p50, ms | 43.9, 47.4, 42.7 | 84.0, 81.0, 82.4 |
+| CPU per decrement, µs | 41.5, 51.7, 41.7 | 58.3, 46.0, 52.1 |
+| Decrements per second with `--span` | 54,087, 48,874, 56,161 | 33,876, 39,392, 39,249 |
+| p50 then, ms | 72.8, 80.4, 70.5 | 116.3, 99.3, 100.5 |
+| CPU per decrement then, µs | 90.3, 100.0, 84.8 | 123.1, 100.0, 102.1 |
+| **Gaps of 128 probed partitions, ms** | | |
+| Owner killed, longest | 472, 434, 450 | 558, 492, 537 |
+| Owner killed, median | 68, 65, 62 | 159, 167, 213 |
+| Owner paused, longest | 1,260, 1,180, 827 | 988, 955, 968 |
+| Owner paused, median | 240, 49, 49 | 211, 186, 139 |
+| Storage replica killed, longest | 63, 69, 77 | 168, 102, 127 |
+| Active controller killed, longest | 44, 48, 42 | 174, 108, 99 |
+| No fault, longest | 43, 46, 48 | 126, 99, 102 |
+| **CPU time that the host withheld, s** | 23, 118, 3 | 305, 20, 61 |
+
+### Interpretation
+
+- Against `e172df4`, every figure is worse without an overlap of the ranges, except the spike's worst window and most nodes, the CPU time of the steady and
+  hot-row runs, and both gaps after a pause. By medians, the on-sale's p50 and p99 double, and the hot row loses 46% of its rate, or 27% with `--span`.
+- Against `7263d9d`, four figures lie beyond the ranges, and all are worse:
+
+  | | `7263d9d` | `3646363` |
+  |---|---|---|
+  | Spike, CPU per request, µs | 151 to 158 | 166 to 189 |
+  | Spike, node-seconds | 380 to 410 | 413 to 704 |
+  | Decrements per second on one node | 48,786 to 50,580 | 46,873 to 48,770 |
+  | Owner paused, longest gap, ms | 884 to 933 | 955 to 988 |
+
+- Against `2ec5b84`, every range of the steady run overlaps. That series ran the steady command alone. The steady run of `7263d9d` had half the connections, so it is not compared.
+- Those commits ran on other virtual machines, and the host withheld 1 s per run in the series of `7263d9d`. `e172df4` is slower here too: its median CPU per request in the spike
+  rose from 137 to 155 µs, and its rate with `--span` fell below its earlier range. Relative to `e172df4`, the spike's median CPU per request is 17% higher, and was 12% higher at `7263d9d`.
+  So these runs neither show nor exclude a cost of the later fixes.
+- The first run of `3646363` lost 305 s to the host, and is its worst in most figures. The spike's p99 of 156 ms is above the threshold of 100 ms for the recovery from a hot shift,
+  so the 17,430 ms need not be a stall: the slowest request of that spike took 570 ms.
+- The third spike of `3646363` scaled out to eight nodes, with ordinary latency. The cause is not known. The spike to 100,000/s was not repeated.
 
 ## Results of `7263d9d`
 
