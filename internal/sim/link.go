@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"spate/internal/base/ctxtime"
 )
 
 // minRetransmissionTimeout is that of Linux. It doubles with each loss of the same segment.
@@ -53,7 +55,9 @@ func (p *Process) waitForLinkDelay() {
 	p.network.mu.Lock()
 	delay := p.drawLinkDelay(nil)
 	p.network.mu.Unlock()
-	time.Sleep(delay)
+	if delay > 0 {
+		ctxtime.Sleep(p.ctx, delay) // A process that is killed awaits no retransmission.
+	}
 }
 
 // delayUntilRetransmission postpones the overdue bytes from sender to receiver. It requires n.mu.
