@@ -7,7 +7,7 @@ named servers of both was not always refused, and wrote to both.
 
 **Fix.** Unless the data directory records every endpoint, the client starts with those that hold the cluster state and find a new object written through the
 first (`OpenClusterStore`). The others are tested in the background, each time with a new object, and added when they pass. A mismatch ends the process.
-[They can also replace dead ones](bug-unverified-endpoints-never-used.md).
+[The first ones must include a recorded endpoint, or be a majority](bug-copy-made-during-outage-replaces-store.md).
 
 **Rejected.** Requiring every endpoint to answer, as `spate init` does: no node could start while a storage node is down. Ignoring an endpoint that
 fails the test later: the process may be the one that uses the copy.

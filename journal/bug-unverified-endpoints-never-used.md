@@ -5,12 +5,12 @@ A regression from [the verification of endpoints](bug-node-endpoints-mix-store-a
 
 **Cause.** An endpoint had to find an object that was written through the verified ones after it had answered. None could pass once those were dead.
 
-**Fix.** While an endpoint is unverified, the process writes a new object every 0.5 s and keeps the last. If no verified endpoint answers, those that find that object replace them,
-and the former ones must pass the test again. So the client still uses one store at a time, and an endpoint that lacks the object ends the process. Each change is logged.
+**Failed attempt.** The process wrote a new object every 0.5 s, and endpoints that found the last one replaced dead ones.
+[A copy passed that test and took commits](bug-copy-made-during-outage-replaces-store.md), so it was removed.
 
-**Rejected.** One object written at the start would accept a backup that is restored at a listed address hours later. Exiting needs a supervisor, and the new process compares nothing.
+**Fix.** A process without a recorded endpoint starts only once a majority of its list is verified, so it has at least two. Recorded endpoints need no test.
 
-**Cost.** While an endpoint is unverified, a round takes one PUT, one DELETE and up to two HEADs for each endpoint. A process that ends meanwhile leaves an object of one byte.
-A copy passes if it was made after the last such write and answers at a listed address while no verified endpoint does, as it would at a start.
+**What remains.** An unrecorded endpoint that is down from the start of a process until all verified ones have died is not used. It answers as a copy would, so
+the process logs `waiting for object storage` until a verified one returns.
 
-**Test.** `TestUnverifiedEndpointReplacesDeadOne`, `TestCopyMadeAfterTheStartReplacesNoDeadEndpoint`.
+**Test.** `TestRecordedEndpointReplacesDeadOne`, `TestMajorityOfUnrecordedEndpointsVerifiesTheOthers`; `TestKnownBugUnverifiedEndpointReplacesNoDeadOne`.

@@ -27,15 +27,19 @@ const (
 // ErrMixedEndpoints reports endpoints that all hold a cluster state, but not the same objects.
 var ErrMixedEndpoints = errors.New("every --store-endpoint must belong to one store")
 
+var errUnverifiedEndpoints = errors.New("the endpoints that answer may serve a copy of the store")
+
 // OpenClusterStore returns a client of the cluster's store that never writes to two stores. Unless d records all endpoints of
-// store, the client uses only those that have found an object written through the others. It returns ErrMixedEndpoints if one
-// does not. Endpoints that do not answer are verified in the background until ctx ends; reportMismatch then receives that error.
+// store, it waits for a recorded one, or for a majority if store has none. The client uses an unrecorded endpoint only after that
+// has found an object written through those, and ErrMixedEndpoints reports one that does not. Endpoints that do not answer are
+// verified in the background until ctx ends; reportMismatch then receives that error.
 func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMismatch func(error)) (*objstore.S3, error) {
 	client, err := d.OpenStore(ctx, store)
-	if err != nil || !d.canMixStores(store) {
+	recorded := d.findRecordedEndpoints(store)
+	if err != nil || len(store.Endpoints) < 2 || len(recorded) == len(store.Endpoints) {
 		return client, err
 	}
-	v := &endpointVerifier{client: client, addresses: store.Endpoints, timeout: minEndpointTimeout}
+	v := &endpointVerifier{client: client, addresses: store.Endpoints, recorded: recorded, timeout: minEndpointTimeout}
 	for _, server := range store.splitByEndpoint() {
 		serverClient, err := d.OpenStore(ctx, server)
 		if err != nil {
@@ -53,9 +57,6 @@ func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMism
 		err = fmt.Errorf("%s has no %s at %v; check the location, or run `spate init`: %w", store.URL, cluster.RootName, store.Endpoints, err)
 	}
 	if err != nil {
-		if v.probeName != "" {
-			deleteProbeObject(ctx, client, v.probeName)
-		}
 		return nil, err
 	}
 	go v.verifyRemainingEndpoints(ctx, reportMismatch)
@@ -71,9 +72,9 @@ type endpointVerifier struct {
 
 	// verified holds the sorted indexes of the endpoints that client uses.
 	verified []int
-	// probeName is the last object that client has written for the test, or "" before the first.
-	probeName string
-	timeout   time.Duration
+	// recorded holds the indexes of the endpoints that the data directory records, which `spate init` has tested.
+	recorded []int
+	timeout  time.Duration
 }
 
 func (v *endpointVerifier) verifyRemainingEndpoints(ctx context.Context, reportMismatch func(error)) {
@@ -81,18 +82,18 @@ func (v *endpointVerifier) verifyRemainingEndpoints(ctx context.Context, reportM
 		if err := v.verifyEndpoints(ctx); errors.Is(err, ErrMixedEndpoints) {
 			reportMismatch(err)
 			break
+		} else if errors.Is(err, errUnverifiedEndpoints) {
+			slog.Warn("waiting for object storage", "cause", err)
 		}
 	}
 	for _, server := range v.servers {
 		server.Close()
 	}
-	deleteProbeObject(ctx, v.client, v.probeName)
 }
 
 // verifyEndpoints makes one attempt at each endpoint. It returns nil only if at least one is verified and answers.
 //
-// An endpoint joins the verified ones if it finds an object that they have just written. If none of them answers, those that find
-// the last such object replace them. That object is renewed in every round, so an earlier copy lacks it.
+// An endpoint joins the verified ones if it finds an object that was written after it had answered. A copy can have any earlier one.
 func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
 	defer func() {
 		if v.timeout = min(2*v.timeout, maxEndpointTimeout); err == nil {
@@ -107,41 +108,46 @@ func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
 	if len(answering) == 0 {
 		return errors.Join(failures...)
 	}
-	if v.probeName == "" {
-		if err := v.setVerified(answering[:1]); err != nil {
-			return err
-		}
+	trusted := mergeIndexes(v.recorded, v.verified)
+	writers := slices.DeleteFunc(slices.Clone(answering), func(index int) bool { return !slices.Contains(trusted, index) })
+	requiredCount := 1
+	if len(trusted) == 0 {
+		// Majorities intersect, so all processes with this list choose the same store.
+		writers, requiredCount = answering, len(v.servers)/2+1
 	}
-	var retained []int
-	if slices.ContainsFunc(answering, func(index int) bool { return slices.Contains(v.verified, index) }) {
-		if err := v.renewProbeObject(ctx); err != nil {
-			return err
-		}
-		retained = v.verified
+	if len(writers) == 0 || len(answering) < requiredCount {
+		// The failures are not wrapped, because a permanent one of a single endpoint must not end the wait.
+		return fmt.Errorf("%w; if they serve the store itself, remove the others from --store-endpoint: %s", errUnverifiedEndpoints, fmt.Sprint(failures))
 	}
-	found, failures := v.findObject(ctx, v.probeName, answering)
-	if err := errors.Join(failures...); errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("%w, but some of %v serve a copy or another cluster: %w", ErrMixedEndpoints, v.addresses, err)
-	} else if len(found) == 0 {
+	if len(v.verified) > 0 && len(writers) == len(answering) {
+		return nil
+	}
+	found, err := v.findNewObject(ctx, v.servers[writers[0]], answering)
+	if errors.Is(err, ErrMixedEndpoints) || len(found) < requiredCount {
 		return err
 	}
-	return v.setVerified(slices.Compact(slices.Sorted(slices.Values(slices.Concat(retained, found)))))
+	return v.setVerified(mergeIndexes(trusted, found))
 }
 
-// renewProbeObject keeps the previous object if the write fails.
-func (v *endpointVerifier) renewProbeObject(ctx context.Context) error {
+func mergeIndexes(first, second []int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+// findNewObject writes a temporary object through writer, and returns those of indexes whose servers find it.
+func (v *endpointVerifier) findNewObject(ctx context.Context, writer *objstore.S3, indexes []int) ([]int, error) {
+	name := objstore.ProbePrefix + rand.Text()
+	defer v.deleteProbeObject(ctx, writer, name)
 	putCtx, cancel := context.WithTimeout(ctx, v.timeout)
 	defer cancel()
-	name := objstore.ProbePrefix + rand.Text()
-	_, err := v.client.Put(putCtx, name, []byte{0}, objstore.Condition{})
-	obsoleteName := name
-	if err == nil {
-		obsoleteName, v.probeName = v.probeName, name
+	if _, err := writer.Put(putCtx, name, []byte{0}, objstore.Condition{}); err != nil {
+		return nil, err
 	}
-	if obsoleteName != "" {
-		go deleteProbeObject(ctx, v.client, obsoleteName)
+	found, failures := v.findObject(ctx, name, indexes)
+	err := errors.Join(failures...)
+	if errors.Is(err, objstore.ErrNotFound) {
+		err = fmt.Errorf("%w, but some of %v serve a copy or another cluster: %w", ErrMixedEndpoints, v.addresses, err)
 	}
-	return err
+	return found, err
 }
 
 func (v *endpointVerifier) setVerified(indexes []int) error {
@@ -178,8 +184,8 @@ func (v *endpointVerifier) findObject(ctx context.Context, name string, indexes 
 	return found, failures
 }
 
-func deleteProbeObject(ctx context.Context, store objstore.Store, name string) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+func (v *endpointVerifier) deleteProbeObject(ctx context.Context, store objstore.Store, name string) {
+	ctx, cancel := context.WithTimeout(ctx, v.timeout)
 	defer cancel()
 	_ = objstore.NewReliable(store).Delete(ctx, []string{name}) // A failure leaves one byte.
 }

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -21,6 +22,8 @@ type testEndpoint struct {
 	url      string
 	isDown   atomic.Bool
 	putCount atomic.Int64
+	// roundCount counts the requests for cluster.RootName, of which each round of verification makes one.
+	roundCount atomic.Int64
 }
 
 func startEndpoint(t *testing.T, names *sync.Map) *testEndpoint {
@@ -28,6 +31,9 @@ func startEndpoint(t *testing.T, names *sync.Map) *testEndpoint {
 	e := &testEndpoint{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Etag", `"1"`)
+		if strings.HasSuffix(r.URL.Path, cluster.RootName) {
+			e.roundCount.Add(1)
+		}
 		switch _, isFound := names.Load(r.URL.Path); {
 		case e.isDown.Load():
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -58,6 +64,7 @@ func TestClientNeverWritesToStoreAndCopy(t *testing.T) {
 	_, err = openStore(copied.url, first.url)
 	require.ErrorIs(t, err, ErrMixedEndpoints)
 
+	require.NoError(t, directory.WriteStore(newTestStore(first)))
 	second.isDown.Store(true)
 	copied.isDown.Store(true)
 	client, err := openStore(copied.url, second.url, first.url)
@@ -80,75 +87,127 @@ func TestClientNeverWritesToStoreAndCopy(t *testing.T) {
 	require.Zero(t, copied.putCount.Load())
 }
 
-// openWithOneEndpoint returns a client that has verified only the first of two endpoints.
-func openWithOneEndpoint(t *testing.T, first, second *testEndpoint) (_ *objstore.S3, mismatches chan error) {
-	second.isDown.Store(true)
-	mismatches = make(chan error, 1)
-	store := Store{URL: "s3://bucket", Endpoints: []string{first.url, second.url}, IsBuiltInStore: true}
-	client, err := newDirectory(t).OpenClusterStore(t.Context(), store, func(err error) { mismatches <- err })
-	require.NoError(t, err)
-	return client, mismatches
+func newTestStore(endpoints ...*testEndpoint) Store {
+	store := Store{URL: "s3://bucket", IsBuiltInStore: true}
+	for _, e := range endpoints {
+		store.Endpoints = append(store.Endpoints, e.url)
+	}
+	return store
 }
 
-func TestUnverifiedEndpointReplacesDeadOne(t *testing.T) {
+// openStoreInBackground calls OpenClusterStore. errs receives its error, or a later mismatch.
+func openStoreInBackground(t *testing.T, recorded, requested Store) (clients chan *objstore.S3, errs chan error) {
+	directory := newDirectory(t)
+	require.NoError(t, directory.WriteStore(recorded))
+	clients, errs = make(chan *objstore.S3, 1), make(chan error, 1)
+	go func() {
+		if client, err := directory.OpenClusterStore(t.Context(), requested, func(err error) { errs <- err }); err != nil {
+			errs <- err
+		} else {
+			clients <- client
+		}
+	}()
+	return clients, errs
+}
+
+// waitForRound returns when a whole round of verification has passed, or isDone holds.
+func (e *testEndpoint) waitForRound(t *testing.T, isDone func() bool) {
+	expectedCount := e.roundCount.Load() + 3
+	require.Eventually(t, func() bool { return isDone() || e.roundCount.Load() >= expectedCount }, time.Minute, endpointRetryDelay/10)
+}
+
+func canWrite(t *testing.T, client *objstore.S3) bool {
+	_, err := client.Put(t.Context(), rand.Text(), nil, objstore.Condition{})
+	return err == nil
+}
+
+func TestProcessDoesNotStartOnCopyWhileStoreIsUnreachable(t *testing.T) {
+	t.Parallel()
+	for _, isRecorded := range []bool{false, true} {
+		copiedNames := &sync.Map{}
+		original, copied := startEndpoint(t, &sync.Map{}), startEndpoint(t, copiedNames)
+		recorded, requested := newTestStore(), newTestStore(copied, original)
+		if isRecorded { // A recorded endpoint takes precedence over a majority.
+			recorded, requested = newTestStore(original), newTestStore(copied, startEndpoint(t, copiedNames), original)
+		}
+		original.isDown.Store(true)
+		clients, errs := openStoreInBackground(t, recorded, requested)
+		copied.waitForRound(t, func() bool { return len(clients) > 0 })
+		require.Empty(t, clients)
+		original.isDown.Store(false)
+		require.ErrorIs(t, <-errs, ErrMixedEndpoints)
+	}
+}
+
+func TestCopyMadeDuringOutageReplacesNoDeadEndpoint(t *testing.T) {
+	t.Parallel()
+	names, copiedNames := &sync.Map{}, &sync.Map{}
+	original, copied := startEndpoint(t, names), startEndpoint(t, copiedNames)
+	copied.isDown.Store(true)
+	clients, errs := openStoreInBackground(t, newTestStore(original), newTestStore(original, copied))
+	client := <-clients
+	original.isDown.Store(true)
+	for name := range names.Range {
+		copiedNames.Store(name, nil)
+	}
+	copied.isDown.Store(false)
+	copied.waitForRound(t, func() bool { return canWrite(t, client) })
+	require.Zero(t, copied.putCount.Load())
+	original.isDown.Store(false)
+	require.ErrorIs(t, <-errs, ErrMixedEndpoints)
+}
+
+func TestRecordedEndpointReplacesDeadOne(t *testing.T) {
+	t.Parallel()
+	names := &sync.Map{}
+	first, second, unrecorded := startEndpoint(t, names), startEndpoint(t, names), startEndpoint(t, names)
+	second.isDown.Store(true)
+	unrecorded.isDown.Store(true)
+	clients, errs := openStoreInBackground(t, newTestStore(first, second), newTestStore(first, second, unrecorded))
+	client := <-clients
+	first.isDown.Store(true)
+	second.isDown.Store(false)
+	require.Eventually(t, func() bool { return canWrite(t, client) }, time.Minute, endpointRetryDelay/10)
+	require.Empty(t, errs)
+}
+
+func TestMajorityOfUnrecordedEndpointsVerifiesTheOthers(t *testing.T) {
+	t.Parallel()
+	names := &sync.Map{}
+	first, second, third := startEndpoint(t, names), startEndpoint(t, names), startEndpoint(t, names)
+	first.isDown.Store(true)
+	clients, errs := openStoreInBackground(t, newTestStore(), newTestStore(first, second, third))
+	client := <-clients
+	second.isDown.Store(true)
+	first.isDown.Store(false)
+	require.Eventually(t, func() bool { return canWrite(t, client) && first.putCount.Load() > 0 }, time.Minute, endpointRetryDelay/10)
+	require.Empty(t, errs)
+}
+
+// This test passes while its bug shows. See journal/bug-unverified-endpoints-never-used.md.
+func TestKnownBugUnverifiedEndpointReplacesNoDeadOne(t *testing.T) {
 	t.Parallel()
 	names := &sync.Map{}
 	first, second := startEndpoint(t, names), startEndpoint(t, names)
-	client, mismatches := openWithOneEndpoint(t, first, second)
+	second.isDown.Store(true)
+	clients, errs := openStoreInBackground(t, newTestStore(first), newTestStore(first, second))
+	client := <-clients
 	first.isDown.Store(true)
 	second.isDown.Store(false)
-	require.Eventually(t, func() bool {
-		_, err := client.Put(t.Context(), "object", nil, objstore.Condition{})
-		return err == nil
-	}, time.Minute, endpointRetryDelay/10)
-	require.Empty(t, mismatches)
-}
-
-func TestCopyMadeAfterTheStartReplacesNoDeadEndpoint(t *testing.T) {
-	t.Parallel()
-	original, copiedNames := &sync.Map{}, &sync.Map{}
-	first, copied := startEndpoint(t, original), startEndpoint(t, copiedNames)
-	client, mismatches := openWithOneEndpoint(t, first, copied)
-	for name := range original.Range {
-		copiedNames.Store(name, nil)
-	}
-	require.Eventually(t, func() bool {
-		newNameCount := 0
-		for name := range original.Range {
-			if _, isCopied := copiedNames.Load(name); !isCopied {
-				newNameCount++
-			}
-		}
-		return newNameCount > 1 // The client has seen the outcome of the first.
-	}, time.Minute, endpointRetryDelay/10)
-	first.isDown.Store(true)
-	copied.isDown.Store(false)
-	select {
-	case err := <-mismatches:
-		require.ErrorIs(t, err, ErrMixedEndpoints)
-	case <-time.After(time.Minute):
-		t.Fatal("no mismatch was reported")
-	}
-	_, err := client.Put(t.Context(), "object", nil, objstore.Condition{})
-	require.Error(t, err)
-	require.Zero(t, copied.putCount.Load())
+	second.waitForRound(t, func() bool { return canWrite(t, client) })
+	require.Zero(t, second.putCount.Load())
+	first.isDown.Store(false)
+	require.Eventually(t, func() bool { return canWrite(t, client) && second.putCount.Load() > 0 }, time.Minute, endpointRetryDelay/10)
+	require.Empty(t, errs)
 }
 
 // This test passes while its bug shows. See journal/bug-copy-made-during-outage-replaces-store.md.
-func TestKnownBugCopyMadeDuringOutageReplacesDeadEndpoint(t *testing.T) {
+func TestKnownBugCopyAtMajorityOfUnrecordedEndpointsIsUsed(t *testing.T) {
 	t.Parallel()
-	original, copiedNames := &sync.Map{}, &sync.Map{}
-	first, copied := startEndpoint(t, original), startEndpoint(t, copiedNames)
-	client, mismatches := openWithOneEndpoint(t, first, copied)
-	first.isDown.Store(true)
-	for name := range original.Range {
-		copiedNames.Store(name, nil)
-	}
-	copied.isDown.Store(false)
-	require.Eventually(t, func() bool {
-		_, err := client.Put(t.Context(), "object", nil, objstore.Condition{})
-		return err == nil
-	}, time.Minute, endpointRetryDelay/10)
-	require.Positive(t, copied.putCount.Load())
-	require.Empty(t, mismatches)
+	original, copiedNames := startEndpoint(t, &sync.Map{}), &sync.Map{}
+	original.isDown.Store(true)
+	clients, errs := openStoreInBackground(t, newTestStore(), newTestStore(original, startEndpoint(t, copiedNames), startEndpoint(t, copiedNames)))
+	require.True(t, canWrite(t, <-clients))
+	original.isDown.Store(false)
+	require.ErrorIs(t, <-errs, ErrMixedEndpoints)
 }

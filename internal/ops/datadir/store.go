@@ -44,11 +44,15 @@ func (s Store) splitByEndpoint() []Store {
 	return servers
 }
 
-// canMixStores reports whether store has several endpoints, of which d does not record every one.
-func (d Directory) canMixStores(store Store) bool {
+// findRecordedEndpoints returns the indexes of the endpoints of store that d records.
+func (d Directory) findRecordedEndpoints(store Store) (indexes []int) {
 	recorded, _ := d.ReadStore() // An unreadable record has no endpoints.
-	isUnrecorded := func(endpoint string) bool { return !slices.Contains(recorded.Endpoints, endpoint) }
-	return len(store.Endpoints) > 1 && slices.ContainsFunc(store.Endpoints, isUnrecorded)
+	for index, endpoint := range store.Endpoints {
+		if slices.Contains(recorded.Endpoints, endpoint) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // ResolveStore returns requested if it names another URL than d records, and otherwise the recorded store with the
