@@ -1,15 +1,19 @@
 package sql_test
 
 import (
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/sim"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 func newClientWithOrders(t *testing.T, statements ...string) *client {
@@ -141,4 +145,64 @@ func TestCascadeBetweenTriggersExceedsTransactionMemory(t *testing.T) {
 		c.mustRun(t, "DELETE FROM orders")
 		require.Equal(t, []string{"600|0|0"}, c.mustRun(t, countRows))
 	})
+}
+
+func TestSpilledChecksHaveTheResultOfChecksInMemory(t *testing.T) {
+	const moveNodes = "WITH deleted AS (DELETE FROM nodes WHERE id > 0 RETURNING id, parent) INSERT INTO nodes SELECT id + 10000, parent FROM deleted"
+	const mergeNodes = `MERGE INTO nodes USING (SELECT generate_series(1, 1501)) source (id) ON nodes.id = source.id
+		WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (source.id, 0)`
+	for name, testCase := range map[string]struct{ triggerEvent, statement, expectedCount string }{
+		"cascade deletes parent of later row": {"DELETE ON nodes", moveNodes, "1499"},
+		"merge":                               {"DELETE ON nodes", mergeNodes, "0"},
+		"later action deletes orphan": {"DELETE ON labels",
+			"WITH added AS (INSERT INTO labels VALUES (1500, 1) RETURNING 1) DELETE FROM nodes WHERE id >= (TABLE added)", "0"},
+	} {
+		for _, memoryBytes := range []int64{64 << 20, 384 << 10} {
+			c := newClient(t, sql.Options{StatementMemoryBytes: memoryBytes, SpillDirectories: []string{t.TempDir()}},
+				"CREATE TABLE nodes (id int PRIMARY KEY, parent int REFERENCES nodes ON DELETE CASCADE)", "CREATE INDEX ON nodes (parent)",
+				"INSERT INTO nodes SELECT g, CASE g WHEN 0 THEN 100 WHEN 1 THEN 0 END FROM generate_series(0, 1500) g",
+				"CREATE TABLE colors (id int PRIMARY KEY)", "CREATE TABLE labels (node int REFERENCES nodes ON DELETE CASCADE, color int REFERENCES colors)",
+				"INSERT INTO labels VALUES (1)",
+				"CREATE FUNCTION return_null() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+				"CREATE TRIGGER audit AFTER "+testCase.triggerEvent+" FOR EACH ROW EXECUTE FUNCTION return_null()")
+			assert.Nil(t, c.run(testCase.statement).err, "%s with %d bytes", name, memoryBytes)
+			assert.Equal(t, []string{testCase.expectedCount}, c.mustRun(t, "SELECT count(*) FROM nodes"), name)
+		}
+	}
+}
+
+func TestLargeSoftDeleteNeedsNoMemoryPerRow(t *testing.T) {
+	if !isInChildProcess(t) {
+		return
+	}
+	c := newClientWithSoftDelete(t, "old.id")
+	c.mustRun(t, "DELETE FROM orders")
+	c.mustRun(t, "DELETE FROM shops")
+	require.Equal(t, []string{"5000"}, c.mustRun(t, "SELECT count(*) FROM orders WHERE delete_count = 2"))
+}
+
+// isInChildProcess runs t again in a process of its own and returns false, unless it is that process.
+func isInChildProcess(t *testing.T) bool {
+	const childVariable = "SPATE_TEST_SOFT_DELETE_CHILD"
+	if os.Getenv(childVariable) != "" {
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1")
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS: "+t.Name())
+	return false
+}
+
+// newClientWithSoftDelete creates a trigger that updates the order with markedID. It leaves the whole process without free memory.
+func newClientWithSoftDelete(t *testing.T, markedID string) *client {
+	c := newClient(t, sql.Options{}, "CREATE TABLE shops (id int PRIMARY KEY)", "INSERT INTO shops VALUES (1)",
+		"CREATE TABLE orders (id int PRIMARY KEY, shop_id int REFERENCES shops ON DELETE CASCADE, delete_count int)",
+		"INSERT INTO orders SELECT generate_series(1, 5000), 1, 0",
+		"CREATE FUNCTION mark_order() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE orders SET delete_count = delete_count + 1 WHERE id = "+
+			markedID+"; RETURN NULL; END'",
+		"CREATE TRIGGER soft_delete BEFORE DELETE ON orders FOR EACH ROW EXECUTE FUNCTION mark_order()")
+	types.SetMemoryLimit(types.LargeValueSize) // No large allocation fits, whatever the size of the live heap.
+	return c
 }

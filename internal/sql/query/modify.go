@@ -264,7 +264,7 @@ func (m *modification) planChange(selection *query, needed slotSet, label string
 		if m.mayRepeatRows {
 			next = m.newChangeRecorder(m.before, next)
 		}
-		return m.build(input, linkChange(next))
+		return m.build(input, m.withChangeForgetting(linkChange(next)))
 	}, input)
 }
 

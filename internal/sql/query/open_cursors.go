@@ -64,6 +64,28 @@ func (r *Runtime) IsChangedByRoutine(target *catalog.Table, values []types.Value
 	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, target, values), r.before+1)
 }
 
+// ForgetRoutineChanges implements table.Host.
+func (r *Runtime) ForgetRoutineChanges(target *catalog.Table, values []types.Value) {
+	cursors := &r.getTransactionState().cursors
+	if len(cursors.updates) > 0 && !r.tracksChanges(target) &&
+		!slices.ContainsFunc(r.running, func(p *Program) bool { return slices.Contains(p.trackedTables, target.OID) }) {
+		cursors.removeUpdates(string(table.AppendPrimaryKey(nil, target, values)))
+	}
+}
+
+// withChangeForgetting returns change, followed by ForgetRoutineChanges for the row in m.before if the statement cannot reach it again.
+func (m *modification) withChangeForgetting(change step) step {
+	if !m.callsVolatileRoutine || m.mayRepeatRows {
+		return change
+	}
+	target, before := m.writer.Table, m.before.slots
+	return func(f *frame) error {
+		err := change(f)
+		f.runtime.ForgetRoutineChanges(target, f.getRange(before))
+		return err
+	}
+}
+
 // hasChangingCaller reports whether a statement that encloses the running one is updating or deleting rows of target.
 func (r *Runtime) hasChangingCaller(target *catalog.Table) bool {
 	return slices.ContainsFunc(r.trackedTargets, func(tracked trackedTargets) bool {
@@ -143,6 +165,20 @@ func (c *openCursors) addUpdate(key []byte, position kv.Savepoint) error {
 		return types.CheckHeap(types.LargeValueSize)
 	}
 	return nil
+}
+
+// removeUpdates takes time in proportion to the entries of undoLog since the first one of key.
+func (c *openCursors) removeUpdates(key string) {
+	if _, found := c.updates[key]; !found {
+		return
+	}
+	delete(c.updates, key)
+	first := len(c.undoLog) - 1
+	for c.undoLog[first] != (updateUndo{key: key}) {
+		first--
+	}
+	kept := slices.DeleteFunc(c.undoLog[first:], func(entry updateUndo) bool { return entry.key == key })
+	c.undoLog = c.undoLog[:first+len(kept)]
 }
 
 func (c *openCursors) isUpdatedSince(key []byte, savepoint kv.Savepoint) bool {

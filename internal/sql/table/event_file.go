@@ -27,6 +27,8 @@ type eventSegment struct {
 	checks  []referenceCheck
 	changes []parentChange
 	calls   []TriggerCall
+	// postponed is as in referenceQueue, and precedes checks.
+	postponed []referenceCheck
 }
 
 // eventSource is the part of an event that stays in memory. Many events share it.
@@ -43,9 +45,11 @@ type eventSource struct {
 }
 
 type segmentHeader struct {
-	checkCount, changeCount, byteCount int
+	postponedCount, checkCount, changeCount, byteCount int
 	// lastRow is the highest row number that the segment can contain.
 	lastRow int64
+	// firstCallRow is the row number of the first trigger call, or 0.
+	firstCallRow int64
 }
 
 // eventFile is a queue of segments in a temporary file. The garbage collector closes the file of an abandoned one.
@@ -55,6 +59,8 @@ type eventFile struct {
 	headers       []segmentHeader
 	sources       []eventSource
 	sourceIndexes map[eventSource]int64
+	// filtered has one segment for each of the first segments, and replaces their checks.
+	filtered *eventFile
 }
 
 func newEventFile(options SpillOptions) *eventFile {
@@ -73,12 +79,13 @@ func (f *eventFile) getMemoryBytes() int64 {
 	if f == nil {
 		return 0
 	}
-	return int64(f.pool.GetMemoryBytes())
+	return int64(f.pool.GetMemoryBytes()) + f.filtered.getMemoryBytes()
 }
 
 func (f *eventFile) close() {
 	if f != nil {
 		f.records.Clear(&f.pool)
+		f.filtered.close()
 		f.headers = nil
 	}
 }
@@ -96,8 +103,10 @@ func (f *eventFile) appendSegment(segment eventSegment, lastRow int64) {
 		record = source.appendValues(source.appendValues(record, oldValues), newValues)
 		f.records.Append(&f.pool, record)
 	}
-	for _, check := range segment.checks {
-		appendEvent(eventSource{reference: check.reference, isParentChange: check.isParentChange}, check.rowNumber, check.tuple, nil)
+	for _, checks := range [][]referenceCheck{segment.postponed, segment.checks} {
+		for _, check := range checks {
+			appendEvent(eventSource{reference: check.reference, isParentChange: check.isParentChange}, check.rowNumber, check.tuple, nil)
+		}
 	}
 	for _, change := range segment.changes {
 		appendEvent(eventSource{reference: change.reference, isParentChange: true, action: change.action}, change.rowNumber, change.oldTuple, change.newTuple)
@@ -106,7 +115,33 @@ func (f *eventFile) appendSegment(segment eventSegment, lastRow int64) {
 		source := eventSource{table: call.Table, trigger: call.Trigger, event: call.Event, runsAsOwner: call.runsAsOwner}
 		appendEvent(source, call.rowNumber, call.Old.Elements(), call.New.Elements())
 	}
-	f.headers = append(f.headers, segmentHeader{len(segment.checks), len(segment.changes), f.records.Len() - start, lastRow})
+	header := segmentHeader{len(segment.postponed), len(segment.checks), len(segment.changes), f.records.Len() - start, lastRow, 0}
+	if len(segment.calls) > 0 {
+		header.firstCallRow = segment.calls[0].rowNumber
+	}
+	f.headers = append(f.headers, header)
+}
+
+// filterNewChecks passes filter the checks of each segment that was appended since the last call. It postpones the result, and drops the others.
+func (f *eventFile) filterNewChecks(filter func([]referenceCheck) ([]referenceCheck, error)) error {
+	if f.filtered == nil {
+		f.filtered = newEventFile(SpillOptions{Directories: f.pool.Directories})
+	}
+	for index := len(f.filtered.headers); index < len(f.headers); index++ {
+		var kept eventSegment
+		if header := f.headers[index]; header.postponedCount+header.checkCount > 0 {
+			segment, err := f.readSegment(index)
+			if err == nil {
+				segment.checks, err = filter(segment.checks)
+			}
+			if err != nil {
+				return err
+			}
+			kept.postponed = slices.Concat(segment.postponed, segment.checks)
+		}
+		f.filtered.appendSegment(kept, 0)
+	}
+	return nil
 }
 
 // readSegment decodes the segment with index.
@@ -115,13 +150,17 @@ func (f *eventFile) readSegment(index int) (segment eventSegment, _ error) {
 	for _, earlier := range f.headers[:index] {
 		offset += earlier.byteCount
 	}
-	segment.checks, segment.changes = make([]referenceCheck, 0, header.checkCount), make([]parentChange, 0, header.changeCount)
+	checkCount := header.postponedCount + header.checkCount
+	segment.checks, segment.changes = make([]referenceCheck, 0, checkCount), make([]parentChange, 0, header.changeCount)
 	err := f.records.VisitRange(offset, header.byteCount, func(records []byte) (err error) {
 		for err == nil && len(records) > 0 {
-			records, err = f.decodeEvent(records, &segment, len(segment.checks) < header.checkCount)
+			records, err = f.decodeEvent(records, &segment, len(segment.checks) < checkCount)
 		}
 		return err
 	})
+	if err == nil {
+		segment.postponed, segment.checks = slices.Clip(segment.checks[:header.postponedCount]), segment.checks[header.postponedCount:]
+	}
 	return segment, err
 }
 
@@ -131,6 +170,11 @@ func (f *eventFile) takeSegment() (_ eventSegment, lastRow int64, _ error) {
 	segment, err := f.readSegment(0)
 	f.records.Discard(&f.pool, header.byteCount)
 	f.headers = f.headers[1:]
+	if err == nil && !f.filtered.isEmpty() {
+		var kept eventSegment
+		kept, _, err = f.filtered.takeSegment()
+		segment.checks, segment.postponed = nil, kept.postponed
+	}
 	return segment, header.lastRow, err
 }
 

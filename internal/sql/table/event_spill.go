@@ -15,6 +15,8 @@ const eventCheckBytes = 64 << 10
 
 type spillState struct {
 	file *eventFile
+	// dueFile holds the checks of the segments whose actions have run. They wait for the actions that precede the next trigger.
+	dueFile *eventFile
 	// lastLoadedRow is 0 until the events run.
 	lastLoadedRow int64
 	// checkedBytes is referenceQueue.addedBytes at the last check.
@@ -24,12 +26,14 @@ type spillState struct {
 // Close releases the temporary file of a statement that has failed.
 func (b *Batch) Close() {
 	b.spill.file.close()
+	b.spill.dueFile.close()
 	b.spill, b.afterCalls = spillState{}, nil
 }
 
 // estimateEventSize returns the memory of the pending events, with the checks that earlier statements have deferred.
 func (b *Batch) estimateEventSize() int64 {
-	return b.references.estimateSize() + b.afterBytes + b.spill.file.getMemoryBytes() + b.host.GetDeferredChecks().estimateSize()
+	return b.references.estimateSize() + b.afterBytes + b.spill.file.getMemoryBytes() + b.spill.dueFile.getMemoryBytes() +
+		b.host.GetDeferredChecks().estimateSize()
 }
 
 // limitEventMemory must follow the queueing of events. An action may be running.
@@ -67,18 +71,96 @@ func cutRows[T any](events *[]T, previousRow, lastRow int64, getRowNumber func(*
 	return all[start:end]
 }
 
+// cutChecks is cutRows for the checks of q.
+func (q *referenceQueue) cutChecks(previousRow, lastRow int64) eventSegment {
+	getCheckRow := func(check *referenceCheck) int64 { return check.rowNumber }
+	q.queued, q.unsatisfiedCount = nil, 0
+	return eventSegment{postponed: cutRows(&q.postponed, previousRow, lastRow, getCheckRow), checks: cutRows(&q.checks, previousRow, lastRow, getCheckRow)}
+}
+
 // spillEvents moves the events of the rows after previousRow up to lastRow to a new segment.
 func (b *Batch) spillEvents(previousRow, lastRow int64) {
-	queue, getCheckRow := &b.references, func(check *referenceCheck) int64 { return check.rowNumber }
-	segment := eventSegment{
-		checks:  slices.Concat(cutRows(&queue.postponed, previousRow, lastRow, getCheckRow), cutRows(&queue.checks, previousRow, lastRow, getCheckRow)),
-		changes: cutRows(&queue.changes, previousRow, lastRow, func(change *parentChange) int64 { return change.rowNumber }),
-		calls:   cutRows(&b.afterCalls, previousRow, lastRow, func(call *TriggerCall) int64 { return call.rowNumber }),
-	}
+	queue := &b.references
+	segment := queue.cutChecks(previousRow, lastRow)
+	segment.changes = cutRows(&queue.changes, previousRow, lastRow, func(change *parentChange) int64 { return change.rowNumber })
+	segment.calls = cutRows(&b.afterCalls, previousRow, lastRow, func(call *TriggerCall) int64 { return call.rowNumber })
 	b.spill.file.appendSegment(segment, lastRow)
 	b.afterBytes -= estimateCallSize(segment.calls...)
-	queue.queued, queue.unsatisfiedCount, queue.tuples, queue.keyBuffer = nil, 0, nil, nil
+	queue.tuples, queue.keyBuffer = nil, nil
 	queue.addedBytes, b.spill.checkedBytes = 0, 0
+}
+
+// findNextCallRow returns the row of the next AFTER trigger, or the last row if none is pending.
+func (b *Batch) findNextCallRow() (rowNumber int64, hasCall bool) {
+	isLoaded := len(b.afterCalls) > 0 && b.afterCalls[0].rowNumber <= b.spill.lastLoadedRow
+	if !isLoaded && !b.spill.file.isEmpty() {
+		for _, header := range b.spill.file.headers {
+			if header.firstCallRow > 0 {
+				return header.firstCallRow, true
+			}
+		}
+	}
+	if len(b.afterCalls) > 0 {
+		return b.afterCalls[0].rowNumber, true
+	}
+	return b.rowCount, false
+}
+
+// loadEventsUpTo loads the segment of rowNumber. It runs the actions of the earlier ones, which must have no trigger call left.
+func (b *Batch) loadEventsUpTo(rowNumber int64) error {
+	for b.spill.lastLoadedRow < rowNumber && !b.spill.file.isEmpty() {
+		if err := b.runDueActions(b.spill.lastLoadedRow, b.hasPendingActions()); err != nil {
+			return err
+		}
+		if due := b.references.cutChecks(0, b.spill.lastLoadedRow); len(due.postponed)+len(due.checks) > 0 {
+			if b.spill.dueFile == nil {
+				b.spill.dueFile = newEventFile(b.host.GetSpillOptions())
+			}
+			b.spill.dueFile.appendSegment(due, b.spill.lastLoadedRow)
+		}
+		if err := b.loadNextSegment(); err != nil {
+			return err
+		}
+	}
+	if b.spill.file.isEmpty() {
+		b.spill.lastLoadedRow = b.rowCount
+	}
+	return nil
+}
+
+// runDueSegments runs or defers the checks of spillState.dueFile.
+func (b *Batch) runDueSegments() error {
+	for !b.spill.dueFile.isEmpty() {
+		segment, _, err := b.spill.dueFile.takeSegment()
+		if err != nil {
+			return err
+		}
+		queue := referenceQueue{checks: segment.checks}
+		if err := queue.deferChecks(b.host); err != nil {
+			return err
+		}
+		queue.checks = slices.Insert(queue.checks, 0, segment.postponed...)
+		if err := queue.runChecks(b.host, b.references.childrenMayHaveChanged); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// filterSpilledChecks applies deferChecks and keepOrphans once to each segment. Their results depend on the triggers and actions that
+// have run, so they cannot wait until the segment is loaded.
+func (b *Batch) filterSpilledChecks() error {
+	if b.spill.file.isEmpty() {
+		return nil
+	}
+	return b.spill.file.filterNewChecks(func(checks []referenceCheck) ([]referenceCheck, error) {
+		queue := referenceQueue{checks: checks}
+		err := queue.deferChecks(b.host)
+		if err == nil {
+			err = queue.keepOrphans(b.host)
+		}
+		return queue.checks, err
+	})
 }
 
 // loadNextSegment exchanges the events in memory for the first segment. No action may be running.
@@ -92,7 +174,8 @@ func (b *Batch) loadNextSegment() error {
 	if err != nil {
 		return err
 	}
-	b.references.checks, b.references.changes, b.afterCalls = segment.checks, segment.changes, segment.calls
+	b.references.checks, b.references.postponed = segment.checks, segment.postponed
+	b.references.changes, b.afterCalls = segment.changes, segment.calls
 	b.spill.lastLoadedRow, b.afterBytes = lastRow, estimateCallSize(segment.calls...)
 	return reserveEventMemory(b.host, b.estimateEventSize())
 }

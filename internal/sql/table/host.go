@@ -62,6 +62,8 @@ type Host interface {
 	TrackRoutineChanges(targets ...*catalog.Table) (stop func())
 	// IsChangedByRoutine reports whether that has happened to the row values since the innermost statement or action began.
 	IsChangedByRoutine(target *catalog.Table, values []types.Value) bool
+	// ForgetRoutineChanges declares that the innermost statement or action will not reach the row values again.
+	ForgetRoutineChanges(target *catalog.Table, values []types.Value)
 	// RecordNewRow tells enclosing upserts that the row values is inserted, or is the result of an update.
 	RecordNewRow(target *catalog.Table, values []types.Value) error
 	// GetDeferredChecks returns the same value for the whole transaction.

@@ -87,6 +87,7 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 		}
 		oldValues, err := w.decodeEntry(w.indexes[0], key, stored)
 		if err == nil && runsRoutines {
+			defer b.host.ForgetRoutineChanges(r.Table, oldValues)
 			err = b.CheckUnchanged(w, oldValues)
 		}
 		if err != nil {

@@ -284,19 +284,34 @@ func (q *referenceQueue) deferChecks(host Host) error {
 	return host.GetDeferredChecks().limitMemory(host)
 }
 
+func (b *Batch) hasPendingActions() bool {
+	return len(b.references.changes) > 0 || b.spill.file.hasChanges()
+}
+
+// runDueActions runs the actions of the rows up to lastRow. Their NO ACTION checks run too, if there is an action or precedesAction is set.
+func (b *Batch) runDueActions(lastRow int64, precedesAction bool) (err error) {
+	queue := &b.references
+	changes := queue.changes[:sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].rowNumber > lastRow })]
+	if len(changes) > 0 || precedesAction {
+		queue.changes, queue.childrenMayHaveChanged = queue.changes[len(changes):], true
+		err = b.runParentEvents(changes, queue.takeParentChecks(b.host, lastRow))
+	}
+	queue.dueChanges = nil
+	return err
+}
+
 // enforceReferences runs the referential actions and NO ACTION checks of the rows up to lastRow. The checks of child rows precede
 // the next AFTER trigger. Without triggers, they follow once no action is left, which could still remove a child.
 func (b *Batch) enforceReferences(lastRow int64) error {
 	queue := &b.references
-	changes := queue.changes[:sort.Search(len(queue.changes), func(index int) bool { return queue.changes[index].rowNumber > lastRow })]
-	if len(changes) > 0 || !b.hasAfterCalls && b.spill.file.hasChanges() {
-		queue.changes, queue.childrenMayHaveChanged = queue.changes[len(changes):], true
-		if err := b.runParentEvents(changes, queue.takeParentChecks(b.host, lastRow)); err != nil {
-			return err
-		}
+	if err := b.runDueActions(lastRow, false); err != nil {
+		return err
 	}
-	if queue.dueChanges = nil; !b.hasAfterCalls && (len(queue.changes) > 0 || b.spill.file.hasChanges()) {
+	if !b.hasAfterCalls && b.hasPendingActions() {
 		return nil
+	}
+	if err := b.runDueSegments(); err != nil {
+		return err
 	}
 	if err := queue.deferChecks(b.host); err != nil {
 		return err
@@ -304,6 +319,9 @@ func (b *Batch) enforceReferences(lastRow int64) error {
 	if b.hasAfterCalls {
 		// Most checks end here, in one read. A later change to their parent queues its own check.
 		if err := queue.keepOrphans(b.host); err != nil {
+			return err
+		}
+		if err := b.filterSpilledChecks(); err != nil {
 			return err
 		}
 		queue.postponed = append(queue.postponed, queue.checks...)

@@ -162,20 +162,16 @@ func (b *Batch) QueueAfterTriggers(change RowChange) error {
 func (b *Batch) runQueuedEvents() error {
 	queue := &b.references
 	defer queue.releaseChildCaches(b.host)
-	for isLoaded := false; len(b.afterCalls) > 0 || !queue.isEmpty() || !b.spill.file.isEmpty(); {
-		if !isLoaded && !b.spill.file.isEmpty() {
-			if err := b.loadNextSegment(); err != nil {
-				return err
-			}
-		}
-		if b.spill.file.isEmpty() {
-			b.spill.lastLoadedRow = b.rowCount
+	for len(b.afterCalls) > 0 || !queue.isEmpty() || !b.spill.file.isEmpty() {
+		lastRow, hasCall := b.findNextCallRow()
+		if err := b.loadEventsUpTo(lastRow); err != nil {
+			return err
 		}
 		var err error
-		if isLoaded = len(b.afterCalls) > 0 && b.afterCalls[0].rowNumber <= b.spill.lastLoadedRow; isLoaded {
+		if hasCall {
 			err = b.runNextCall()
 		} else {
-			err = b.enforceReferences(b.spill.lastLoadedRow)
+			err = b.enforceReferences(lastRow)
 		}
 		if err != nil {
 			return err
