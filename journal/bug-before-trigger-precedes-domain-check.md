@@ -1,9 +1,15 @@
-# A BEFORE trigger sees a value that violates its domain
+# A BEFORE trigger saw a value that violated its domain
 
-Open. Found by an independent tester (a model). The trigger can repair the value or skip the row, where PostgreSQL gives 23514. No invalid value is stored.
+Found by an independent tester (a model). The trigger could repair the value or skip the row, where PostgreSQL gives 23514. No invalid value was stored.
 
-**Cause.** The writer checks domains after the triggers. PostgreSQL checks them when it converts the value.
+**Cause.** The writer checked domains only after the triggers. PostgreSQL checks them when it converts the value.
 
-**Not attempted.** An earlier check in assignments, defaults and `COPY` would refuse statements that released versions accept, and whose rows are valid.
+**Fix.** `Writer.checkTriggerInput` checks new and changed values before the first trigger, in statements, `COPY` and referential actions.
 
-**Test.** `TestKnownBugBeforeTriggerPrecedesDomainCheck` in `internal/sql`.
+**Cost.** Those checks run twice. A statement whose trigger repaired such a value now gets 23514.
+
+**Test.** `internal/sql/testdata/domain_triggers.sql`.
+
+**Open.** The writer cannot tell a converted value from a copy of one that has the domain, which PostgreSQL does not check. So NULL, which an outer join can
+supply, and a domain with a `NOT VALID` check are still checked only afterwards. So is a domain that calls a volatile routine, which would otherwise run twice.
+`TestKnownBugBeforeTriggerPrecedesDomainCheckOfNull` shows it.

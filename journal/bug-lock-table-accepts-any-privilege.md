@@ -4,13 +4,11 @@ Found by an independent tester (a model). A role with only `SELECT` could lock a
 
 **Cause.** The check did not depend on the mode.
 
-**Fix.** As in PostgreSQL, `SELECT` permits only `ACCESS SHARE`, and `REFERENCES` and `TRIGGER` permit no mode.
+**Fix.** As in PostgreSQL, `SELECT` permits only `ACCESS SHARE`, and `REFERENCES` and `TRIGGER` permit no mode. A sequence or index gives 42809.
+Any role may lock a system table in `ACCESS SHARE` mode, and a superuser in the other modes too.
 
 **Cost.** Such a role now gets 42501.
 
-**Test.** `ddl/testdata/lock_and_column_privileges.sql`.
+**Test.** `ddl/testdata/lock_and_column_privileges.sql`, `testdata/lock_relations.sql`.
 
-**Open.** No fix was tried for these, in the modes that Spate supports:
-
-- `LOCK` of a view does not check its owner's privileges on its tables, where PostgreSQL gives 42501: `TestKnownBugLockOfViewSkipsPrivilegesOfItsTables`.
-- A sequence or index is accepted, where PostgreSQL gives 42809, and `pg_class` gives 42501 even to a superuser: `TestKnownBugLockAcceptsSequenceAndIndexButNoSystemTable`.
+**Open.** `LOCK` of a view does not check its owner's privileges on its tables, where PostgreSQL gives 42501: `TestKnownBugLockOfViewSkipsPrivilegesOfItsTables`. No fix was tried.

@@ -1,11 +1,13 @@
-# x IS NULL IS TRUE is a syntax error
+# x IS NULL IS TRUE was a syntax error
 
-Open. Found by an independent tester (a model). A postfix test or `IN (...)` that is followed by an operator of the same precedence gives
-42601. PostgreSQL accepts it. Parentheses avoid the error.
+Found by an independent tester (a model). A postfix test, `IN (...)` or `= ANY (...)` that was followed by an operator of the same precedence gave
+42601. PostgreSQL accepts it.
 
 **Cause.** The parser library applies `%nonassoc` after a complete postfix operator. Bison applies it only to a conflict, which has no such case.
 
-**Not attempted.** The fix belongs in an internal package of the library, whose latest release Spate uses. Inserting parentheses and parsing again needs the start of the operand, which the error
-does not give, and would shift the locations by which shared plans find their literals.
+**Fix.** After a syntax error, `parseTree` inserts a `COLLATE` clause between such operators, which resets the library's check, and parses again. It removes the
+clauses from the tree and restores the locations, as for other placeholders.
 
-**Test.** `TestKnownBugPostfixTestChainIsSyntaxError` in `internal/sql`.
+**Cost.** Such a text is parsed twice, and any text with a syntax error is scanned once more.
+
+**Test.** `internal/sql/testdata/postfix_chains.sql`.

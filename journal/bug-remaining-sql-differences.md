@@ -10,5 +10,4 @@ test in `internal/sql/known_bugs_test.go` that asserts both Spate's answer and P
 | A statement succeeds, with valid keys, where PostgreSQL gives `23503` between two referential actions on one row | The checks of the rows that an action changes follow the later actions. No fix was tried. |
 | A volatile output runs once per row of a set that has rows | PostgreSQL calls it once more, and discards the value. Following that would repeat the side effects of working queries. |
 | `FOR UPDATE` in the `FROM` clause of an `UPDATE` returns rows that this `UPDATE` changes | PostgreSQL omits those that its plan has already changed, so its result depends on the join method. Spate gives that of PostgreSQL's hash join, as the test shows. Omitting written rows made Spate's result depend on its batch boundaries. |
-| `(x).*` of a table with column aliases, as in `seats x(seat)`, has the table's column names | The aliases of a subquery apply. No fix was tried. `TestKnownBugExpandedRowIgnoresColumnAliases` shows it. |
 | A stable routine that is both an output and a sort key runs twice per row, with or without `FOR UPDATE` | Only its duration or a side effect, such as `nextval`, shows that. No fix was tried. `TestKnownBugSelectedStableSortKeyIsCalledTwice` shows it. |

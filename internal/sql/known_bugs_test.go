@@ -33,10 +33,10 @@ func assertKnownDifference(t *testing.T, symptom, expectedOfPostgres string, sta
 	t.Run("postgres", func(t *testing.T) { assertOutcome(t, connectPostgres(t), expectedOfPostgres) })
 }
 
-func TestKnownBugBeforeTriggerPrecedesDomainCheck(t *testing.T) {
-	assertKnownDifference(t, "1", "23514", "CREATE DOMAIN amount AS int CHECK (VALUE > 0)", "CREATE TABLE seats (price amount)",
+func TestKnownBugBeforeTriggerPrecedesDomainCheckOfNull(t *testing.T) {
+	assertKnownDifference(t, "1", "23502", "CREATE DOMAIN amount AS int NOT NULL", "CREATE TABLE seats (price amount)",
 		"CREATE FUNCTION set_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price = 1; RETURN NEW; END'",
-		"CREATE TRIGGER set_price BEFORE INSERT ON seats FOR EACH ROW EXECUTE FUNCTION set_price()", "INSERT INTO seats VALUES (-1) RETURNING price")
+		"CREATE TRIGGER set_price BEFORE INSERT ON seats FOR EACH ROW EXECUTE FUNCTION set_price()", "INSERT INTO seats VALUES (NULL) RETURNING price")
 }
 
 func TestKnownBugStoredValueFailsUnvalidatedDomainCheck(t *testing.T) {
@@ -80,12 +80,6 @@ func TestKnownBugLaterCascadeRepairsInvalidDefault(t *testing.T) {
 	assertKnownDifference(t, "2", "23503", "CREATE TABLE teams (id int PRIMARY KEY)", "INSERT INTO teams VALUES (1), (2)",
 		"CREATE TABLE players (team int DEFAULT 2 REFERENCES teams ON UPDATE SET DEFAULT REFERENCES teams ON UPDATE CASCADE)", "INSERT INTO players VALUES (1)",
 		"WITH u AS (UPDATE teams SET id = id - 1 RETURNING id) SELECT count(*) FROM u")
-}
-
-// See journal/bug-postfix-test-chain-is-syntax-error.md.
-func TestKnownBugPostfixTestChainIsSyntaxError(t *testing.T) {
-	assertKnownDifference(t, "42601", "f", "SELECT 1 IS NULL IS TRUE")
-	assertKnownDifference(t, "42601", "t", "SELECT 1 IN (1, 2) IN (true)")
 }
 
 // See journal/bug-index-on-domain-blocks-delete.md.
@@ -137,10 +131,6 @@ func TestKnownBugIndexOnRoutineThatCatchesViolationKeepsDeletedRow(t *testing.T)
 		"SELECT count(id) FROM seats WHERE is_amount(price)")
 }
 
-func TestKnownBugExpandedRowIgnoresColumnAliases(t *testing.T) {
-	assertKnownDifference(t, `{"id":1}`, `{"seat":1}`, "CREATE TABLE seats AS SELECT 1 AS id", "SELECT to_json(q) FROM (SELECT (x).* FROM seats x(seat)) q")
-}
-
 func TestKnownBugSelectedStableSortKeyIsCalledTwice(t *testing.T) {
 	for _, lockingClause := range []string{"", " FOR UPDATE"} {
 		assertKnownDifference(t, "2", "1", "CREATE TABLE seats AS SELECT 1 AS id", "CREATE SEQUENCE calls",
@@ -160,16 +150,4 @@ func TestKnownBugLockOfViewSkipsPrivilegesOfItsTables(t *testing.T) {
 	// The error rolls back the role, which would otherwise outlive the database on PostgreSQL.
 	assertKnownDifference(t, "P0001", "42501", "CREATE TABLE seats (id int)", "CREATE VIEW listing AS TABLE seats", `DO $$BEGIN
 		CREATE ROLE listing_owner; ALTER VIEW listing OWNER TO listing_owner; LOCK listing IN ACCESS SHARE MODE; RAISE 'locked'; END$$`)
-}
-
-// See journal/bug-lock-table-accepts-any-privilege.md.
-func TestKnownBugLockAcceptsSequenceAndIndexButNoSystemTable(t *testing.T) {
-	assertLockOutcome := func(relation, symptom, expectedOfPostgres string) {
-		assertKnownDifference(t, symptom, expectedOfPostgres, "CREATE TABLE seats (id serial PRIMARY KEY)",
-			"CREATE FUNCTION lock_relation() RETURNS text LANGUAGE plpgsql AS $$BEGIN LOCK "+relation+" IN ACCESS SHARE MODE; RETURN 'locked'; END$$",
-			"SELECT lock_relation()")
-	}
-	assertLockOutcome("seats_id_seq", "locked", "42809")
-	assertLockOutcome("seats_pkey", "locked", "42809")
-	assertLockOutcome("pg_class", "42501", "locked")
 }

@@ -186,6 +186,9 @@ func (t *transaction) end() {
 	if t.txn != nil {
 		t.txn.Rollback()
 	}
+	if t.pausedSession != nil {
+		t.pausedSession.DiscardDeferredChecks()
+	}
 	l := t.link
 	l.mu.Lock()
 	l.transactions.Take(t.id)

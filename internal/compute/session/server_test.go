@@ -119,7 +119,9 @@ func (t *interceptedTxn) Commit(ctx context.Context, requestRecord kv.RequestRec
 	return t.Txn.Commit(ctx, requestRecord)
 }
 
-func runWithServer(t *testing.T, test func(*fixture)) {
+func runWithServer(t *testing.T, test func(*fixture)) { runWithEngineOptions(t, sql.Options{}, test) }
+
+func runWithEngineOptions(t *testing.T, options sql.Options, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Second) // lets the goroutines of package rpc end
@@ -128,7 +130,7 @@ func runWithServer(t *testing.T, test func(*fixture)) {
 		f := &fixture{T: t, DB: kvtest.New(), pool: rpc.NewPool(ctx, network, nil)}
 		scheduler := admission.NewScheduler(admission.Config{ReportOverload: f.ReportOverload})
 		defer scheduler.Close()
-		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.DB, sql.Options{}), Node: f, Scheduler: scheduler})
+		f.server = NewServer(Config{DB: f, Engine: sql.NewEngine(f.DB, options), Node: f, Scheduler: scheduler})
 		f.server.Register(handlers)
 		for _, address := range []string{"first", "second"} {
 			listener, err := network.Listen(address)

@@ -80,6 +80,9 @@ func (w *worker) serveRequest(t *transaction) {
 	w.recordOutcome(reply)
 	w.session.Locks.EndDeclaration()
 	w.syncAdvisoryLocks(reply)
+	if reply.State != protocol.Reply_OPEN {
+		w.session.DiscardDeferredChecks()
+	}
 	if w.isDeferred {
 		w.deferReply(reply)
 	} else {
@@ -124,6 +127,7 @@ func (w *worker) beginTransaction(options kv.Options) (err error) {
 		options.Priority = w.txn.GetPriority()
 		w.closeAllCursors()
 		w.txn.Rollback()
+		w.session.DiscardDeferredChecks()
 	}
 	w.savepoints = w.savepoints[:0]
 	w.session = sql.Session{

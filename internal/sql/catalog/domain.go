@@ -1,6 +1,10 @@
 package catalog
 
-import "spate/internal/sql/types"
+import (
+	"slices"
+
+	"spate/internal/sql/types"
+)
 
 // Domain is a type with constraints. Its array type has OID+1.
 type Domain struct {
@@ -29,6 +33,13 @@ func (c *Catalog) ListDomains(t *types.Type) []*Domain {
 		return nil
 	}
 	return append([]*Domain{domain}, c.ListDomains(domain.Base.Type)...)
+}
+
+// HasUnvalidatedCheck reports whether a domain of t or of its elements has a NOT VALID check.
+func (c *Catalog) HasUnvalidatedCheck(t *types.Type) bool {
+	return t.Element != nil && c.HasUnvalidatedCheck(t.Element) || slices.ContainsFunc(c.ListDomains(t), func(domain *Domain) bool {
+		return slices.ContainsFunc(domain.Checks, func(check *Check) bool { return check.NotValid })
+	})
 }
 
 // GetDefault returns the default expression of column or else of its domain, or nil.

@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -69,9 +70,16 @@ func (c *change) lockTables(statement *ast.LockStmt) error {
 		sufficient |= catalog.Select
 	}
 	for _, node := range statement.Relations {
-		relation, err := c.resolveRelation(node.GetRangeVar())
+		name := node.GetRangeVar()
+		if pgcatalog.FindVisibleTable(c.schema, c.path, name.Schemaname, name.Relname) != nil && (statement.Mode == accessShareMode || c.access.IsSuperuser()) {
+			continue
+		}
+		relation, err := c.resolveRelation(name)
 		if err != nil {
 			return err
+		}
+		if kind := relation.GetKind(); kind != "table" && kind != "view" {
+			return sqlerr.New(sqlerr.WrongObjectType, `cannot lock relation "%s"`, name.Relname)
 		}
 		if err := c.access.Check(relation, sufficient); err != nil {
 			return err

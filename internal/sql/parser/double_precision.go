@@ -7,9 +7,9 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 )
 
-// parseTree is oliphant.Parse, but also accepts DOUBLE PRECISION as an unnamed argument of a routine, where the library takes DOUBLE
+// parseDoublePrecision is oliphant.Parse, but also accepts DOUBLE PRECISION as an unnamed argument of a routine, where the library takes DOUBLE
 // for the name. It substitutes FLOAT, which has the same syntax tree, and pads it to preserve every location.
-func parseTree(text string) (*ast.ParseResult, error) {
+func parseDoublePrecision(text string) (*ast.ParseResult, error) {
 	tree, err := oliphant.Parse(text)
 	if err == nil || !strings.Contains(strings.ToLower(err.Error()), `near "precision"`) {
 		return tree, err

@@ -26,6 +26,8 @@ const (
 	queryFragment
 	// operandFragment is a query in parentheses that begins an expression or a join. Its placeholder is a name.
 	operandFragment
+	// separatorFragment is empty, and has no tree. Its placeholder is a COLLATE clause between two operators.
+	separatorFragment
 )
 
 // fragment is the part of a text between two byte offsets.
@@ -182,6 +184,10 @@ func (a *treeAssembler) replaceNode(node *ast.Node) {
 			node.Node = call.Node
 		} else if call := node.GetFuncCall(); call != nil && a.findFragment(nameFragment, call.Location) != nil && GetNames(call.Funcname)[0] == "json_object" {
 			call.Funcname = slices.Insert(call.Funcname, 0, oliphant.MakeStrNode("pg_catalog")) // as for the keyword
+		}
+	case *ast.Node_CollateClause:
+		if a.findFragment(separatorFragment, content.CollateClause.Location) != nil {
+			node.Node = content.CollateClause.Arg.Node
 		}
 	case *ast.Node_RangeVar:
 		if part := a.findFragment(operandFragment, content.RangeVar.Location); content.RangeVar.Schemaname != "" || part != nil && part.precedesStar {

@@ -67,7 +67,7 @@ func (s *scope) bindNode(syntax *ast.Node) *expression {
 	case *ast.Node_RowExpr:
 		return s.newRow(nil, s.bindList(node.RowExpr.Args))
 	case *ast.Node_AIndirection:
-		return s.applyIndirection(s.bind(node.AIndirection.Arg), node.AIndirection.Indirection)
+		return s.bindIndirection(syntax)
 	case *ast.Node_SubLink:
 		return s.bindSubquery(node.SubLink)
 	case *ast.Node_SqlvalueFunction:

@@ -60,7 +60,7 @@ func (c *compiler) withNullCheck(converted, source *expression, target *types.Ty
 // withUnvalidatedCheck returns converted, which was of type source, followed by the constraints of the domain of target if one is
 // NOT VALID. The writer of a table checks only the values that change.
 func (c *compiler) withUnvalidatedCheck(converted *expression, source, target *types.Type) *expression {
-	if source.GetDeclaredOID() == target.GetDeclaredOID() && !c.mayBeInferred(converted) || !hasUnvalidatedCheck(c.namespace.catalog, target) {
+	if source.GetDeclaredOID() == target.GetDeclaredOID() && !c.mayBeInferred(converted) || !c.namespace.catalog.HasUnvalidatedCheck(target) {
 		return converted
 	}
 	return c.withDomainCheck(converted, target)
@@ -69,7 +69,7 @@ func (c *compiler) withUnvalidatedCheck(converted *expression, source, target *t
 // castExplicitly returns e as a value of target and its domain, if any.
 func (c *compiler) castExplicitly(e *expression, target *types.Type) *expression {
 	converted := c.coerce(e, target, builtin.Explicit)
-	if hasUnvalidatedCheck(c.namespace.catalog, target) && c.isColumnOfType(e, target) {
+	if c.namespace.catalog.HasUnvalidatedCheck(target) && c.isColumnOfType(e, target) {
 		return converted
 	}
 	return c.withDomainCheck(converted, target)
@@ -91,7 +91,7 @@ func (m *modification) omitChecksOfCopies(rows [][]*expression) {
 		return
 	}
 	for position, target := range m.writer.Table.Columns {
-		if target.Generated != nil || !hasUnvalidatedCheck(m.namespace.catalog, target.Type) {
+		if target.Generated != nil || !m.namespace.catalog.HasUnvalidatedCheck(target.Type) {
 			continue
 		}
 		if allItems(rows, func(row []*expression) bool { return m.isColumnOfType(row[position], target.Type) }) &&
@@ -101,12 +101,6 @@ func (m *modification) omitChecksOfCopies(rows [][]*expression) {
 			m.writer = m.writer.WithoutDomainCheck(target)
 		}
 	}
-}
-
-func hasUnvalidatedCheck(version *catalog.Catalog, t *types.Type) bool {
-	return t.Element != nil && hasUnvalidatedCheck(version, t.Element) || slices.ContainsFunc(version.ListDomains(t), func(domain *catalog.Domain) bool {
-		return slices.ContainsFunc(domain.Checks, func(check *catalog.Check) bool { return check.NotValid })
-	})
 }
 
 func withoutDomain(e *expression) *expression {
@@ -197,7 +191,7 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 func (c *compiler) omitChecksOfColumns(t *routine, sources []*expression) *builtin.Function {
 	checkedTypes := slices.Clone(t.function.Arguments)
 	for index, declared := range checkedTypes {
-		if sources[index] != nil && hasUnvalidatedCheck(c.namespace.catalog, declared) && c.isColumnOfType(sources[index], declared) {
+		if sources[index] != nil && c.namespace.catalog.HasUnvalidatedCheck(declared) && c.isColumnOfType(sources[index], declared) {
 			checkedTypes[index] = declared.WithoutDomain()
 		}
 	}

@@ -176,12 +176,13 @@ func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs s
 	for _, lock := range locks {
 		request.needed = request.needed.union(lock.source.getKeySlots())
 	}
+	lockedValues := filterItems(q.lockedValues, func(a assignment) bool { return request.needed.contains(a.slot) || a.value.hasSideEffects() })
 	var outputs []*expression
 	if c.callsVolatileRoutine {
 		outputs = filterItems(getValues(q.columns), (*expression).hasSideEffects)
-		request.needed = request.needed.union(getInputs(outputs...), getAssignmentInputs(q.lockedValues))
+		request.needed = request.needed.union(getInputs(outputs...), getAssignmentInputs(lockedValues))
 	}
-	result := c.planAssignments(c.planLockedRows(q, request, sortInputs), q.lockedValues)
+	result := c.planAssignments(c.planLockedRows(q, request, sortInputs), lockedValues)
 	if input := result; c.callsVolatileRoutine {
 		result = input.wrap("", func(next step) step {
 			return c.build(input, newRoutineChangeFilter(locks, c.newDiscardingStep(outputs), next))

@@ -368,6 +368,9 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 	switch {
 	case endsWithStar(indirection.GetIndirection()):
 		record = s.applyIndirection(s.bind(indirection.Arg), indirection.Indirection[:len(indirection.Indirection)-1])
+		if star := s.rewriteAliasedSelection(node, record); star != nil {
+			return s.expandStar(star)
+		}
 	case !endsWithStar(reference.GetFields()):
 		return nil, false
 	case len(reference.Fields) == 1:
@@ -405,6 +408,37 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 		columns = append(columns, column{field.Name, newFieldSelection(record, index)})
 	}
 	return columns, true
+}
+
+// rewriteAliasedSelection returns x.* or x.name if node is (x).* or (x).name, row is the whole row of the relation x, and its column
+// aliases change the meaning. Otherwise it returns nil. It replaces node in a new definition, because stored text ignores those aliases.
+func (s *scope) rewriteAliasedSelection(node *ast.Node, row *expression) *ast.Node {
+	reference, steps := node.GetAIndirection().Arg.GetColumnRef(), node.GetAIndirection().Indirection
+	if s.stored != nil || len(steps) != 1 || row.kind != callKind {
+		return nil
+	}
+	source := s.findWholeRow(reference, row)
+	if source == nil || source.rowType == nil || source.isScalar {
+		return nil
+	}
+	for index, alias := range source.columns {
+		if (endsWithStar(steps) || alias.name == steps[0].GetString_().GetSval()) && source.rowType.FindField(alias.name) != index {
+			rewritten := &ast.Node_ColumnRef{ColumnRef: &ast.ColumnRef{Fields: []*ast.Node{reference.Fields[0], steps[0]}, Location: reference.Location}}
+			if s.bindings != nil {
+				node.Node = rewritten
+			}
+			return &ast.Node{Node: rewritten}
+		}
+	}
+	return nil
+}
+
+func (s *scope) bindIndirection(node *ast.Node) *expression {
+	operand := s.bind(node.GetAIndirection().Arg)
+	if reference := s.rewriteAliasedSelection(node, operand); reference != nil {
+		return s.bind(reference)
+	}
+	return s.applyIndirection(operand, node.GetAIndirection().Indirection)
 }
 
 // bindList binds a list of expressions in which a star expands.

@@ -99,6 +99,14 @@ func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 	}
 }
 
+// DiscardDeferredChecks releases the checks, and their temporary file, of a transaction that has ended.
+func (s *Session) DiscardDeferredChecks() {
+	if s.transaction != nil {
+		s.transaction.deferred.Reset()
+		s.transaction = nil
+	}
+}
+
 // RollBackAndUnlock is RollBackTo for kv.Txn.RollbackAndUnlock.
 func (s *Session) RollBackAndUnlock(savepoint kv.Savepoint) {
 	s.RollBackTo(savepoint)

@@ -78,7 +78,7 @@ func newRowRecord(target *catalog.Table, values []types.Value) types.Value {
 
 // RunBeforeTriggers lets the triggers modify change.New, and reports whether the change is to be made.
 func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
-	w, hasFired := change.Writer, false
+	w, hasFired, isChecked := change.Writer, false, change.New == nil
 	b.useWriter(w)
 	for _, trigger := range w.triggers {
 		if !change.firesTrigger(trigger, true) {
@@ -96,6 +96,12 @@ func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 			if change.Event == catalog.OnUpdate || change.New != nil && !hasFired {
 				change.New[generated.position] = types.Null
 			}
+		}
+		if !isChecked {
+			if err := w.checkTriggerInput(b.host, change.Old, change.New); err != nil {
+				return false, err
+			}
+			isChecked = true
 		}
 		call := change.newCall(trigger)
 		if isMet, err := b.host.EvaluateTriggerCondition(call); err != nil {

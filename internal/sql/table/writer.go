@@ -225,6 +225,27 @@ func isBeforeUpdate(trigger *catalog.RowTrigger) bool {
 	return trigger.IsBefore && trigger.Events&catalog.OnUpdate != 0
 }
 
+func checkChangedDomainValue(host Host, column *catalog.Column, oldValues, values []types.Value) error {
+	if oldValues != nil && isIdentical(new([]byte), column, oldValues[column.Position], values[column.Position]) {
+		return nil
+	}
+	return builtin.CheckDomain(host, column.Type, values[column.Position])
+}
+
+// checkTriggerInput checks the domains of the values that a BEFORE trigger is about to receive. It leaves to completeRow the checks
+// that can have side effects, and those that a copy of a value of the domain need not pass: of NULL, and NOT VALID ones.
+func (w *Writer) checkTriggerInput(host Host, oldValues, values []types.Value) error {
+	for _, column := range w.domains {
+		if values[column.Position].IsNull() || w.schema.HasUnvalidatedCheck(column.Type) || w.schema.TypeHasVolatileAccess(column.Type) {
+			continue
+		}
+		if err := checkChangedDomainValue(host, column, oldValues, values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // completeRow computes the generated columns of values and checks the constraints that need no read. oldValues is
 // nil for a new row. See Batch.Update for assigned.
 func (w *Writer) completeRow(host Host, oldValues, values []types.Value, assigned []row.ColumnID) (err error) {
@@ -237,10 +258,7 @@ func (w *Writer) completeRow(host Host, oldValues, values []types.Value, assigne
 		}
 	}
 	for _, column := range w.domains {
-		if oldValues != nil && isIdentical(new([]byte), column, oldValues[column.Position], values[column.Position]) {
-			continue
-		}
-		if err := builtin.CheckDomain(host, column.Type, values[column.Position]); err != nil {
+		if err := checkChangedDomainValue(host, column, oldValues, values); err != nil {
 			return err
 		}
 	}

@@ -34,3 +34,47 @@ ALTER TABLE fees DROP tax
 SELECT *, get_price() FROM crossed, merged, nested, derived
     SELECT 1: b integer, d integer, g integer, price integer, a integer, d integer, g integer, q integer, d integer, fee integer, c integer, get_price integer
     2|4|2|4|2|4|7|2|4|7|7|4
+CREATE TABLE chairs AS SELECT 1 AS id, 2 AS price
+    SELECT 1
+SELECT (x).*, (x.*).* FROM chairs x (chair)
+    SELECT 1: chair integer, price integer, chair integer, price integer
+    1|2|1|2
+SELECT (x).* FROM chairs x (price, id)
+    SELECT 1: price integer, id integer
+    1|2
+SELECT (x).* FROM chairs LEFT JOIN chairs x (chair) ON false
+    SELECT 1: chair integer, price integer
+    null|null
+SELECT (x).* FROM chairs x (chair), (SELECT chairs AS x FROM chairs) other
+    SELECT 1: id integer, price integer
+    1|2
+CREATE VIEW renamed_chairs AS SELECT chair, price FROM (SELECT (x).* FROM chairs x (chair)) expanded
+    CREATE VIEW
+CREATE VIEW expanded_chairs AS SELECT (x).* FROM chairs x (chair)
+    CREATE VIEW
+CREATE FUNCTION get_chair() RETURNS int BEGIN ATOMIC SELECT chair FROM (SELECT (x).* FROM chairs x (chair)) expanded; END
+    CREATE FUNCTION
+ALTER TABLE chairs ADD note text
+    ALTER TABLE
+ALTER TABLE chairs RENAME id TO number
+    ALTER TABLE
+SELECT *, get_chair() FROM renamed_chairs, expanded_chairs
+    SELECT 1: chair integer, price integer, chair integer, price integer, get_chair integer
+    1|2|1|2|1
+SELECT (x).* FROM expanded_chairs x (seat)
+    SELECT 1: seat integer, price integer
+    1|2
+SELECT (x).* FROM jsonb_each('{"a": 1}') x (name)
+    SELECT 1: name text, value jsonb
+    a|1
+SELECT (x).chair FROM chairs x (chair)
+    SELECT 1: chair integer
+    1
+SELECT (x).price FROM chairs x (price, id)
+    SELECT 1: price integer
+    1
+CREATE VIEW swapped_chairs AS SELECT (x).price, (x).note FROM chairs x (price, number)
+    CREATE VIEW
+TABLE swapped_chairs
+    SELECT 1: price integer, note text
+    1|null

@@ -105,3 +105,28 @@ SELECT update_job(id * 0) FROM jobs ORDER BY update_job(id * 0) FOR UPDATE
 SELECT currval('calls')
     SELECT 1: currval bigint
     64
+SELECT id FROM (SELECT id, length(current_setting('app.tenant')) / (id - 2) AS unused, set_tenant(id) FROM jobs FOR UPDATE) locked ORDER BY id
+    SELECT 3: id integer
+    1
+    2
+    3
+SELECT used FROM (SELECT length(current_setting('app.tenant')) / (id - 2) AS used, set_tenant(id) FROM jobs FOR UPDATE) locked
+    error 22012
+SELECT id FROM (SELECT id, length(current_setting('app.tenant')) + id AS used, set_tenant(id) FROM jobs FOR UPDATE) locked WHERE used = 3
+    SELECT 1: id integer
+    2
+SELECT (SELECT length(current_setting('app.tenant')) + id FROM jobs WHERE id = 1 FOR UPDATE), (3, '2') IN (SELECT length(current_setting('app.tenant')) + id, set_tenant(id) FROM jobs FOR UPDATE)
+    SELECT 1: ?column? integer, ?column? boolean
+    2|t
+CREATE TABLE tenants (id int, name text)
+    CREATE TABLE
+INSERT INTO tenants SELECT length(current_setting('app.tenant')) + id, set_tenant(id) FROM jobs FOR UPDATE RETURNING *
+    INSERT 0 3: id integer, name text
+    2|1
+    3|2
+    4|3
+UPDATE tenants SET (id, name) = (SELECT length(current_setting('app.tenant')) - id, set_tenant(id) FROM jobs WHERE id = tenants.id FOR UPDATE) RETURNING *
+    UPDATE 3: id integer, name text
+    -1|2
+    -2|3
+    null|null

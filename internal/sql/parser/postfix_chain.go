@@ -1,0 +1,83 @@
+package parser
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/sqlc-dev/oliphant/ast"
+)
+
+// The library refuses an operator after a complete postfix test of the same precedence, as in x IS NULL IS TRUE, although that is
+// not ambiguous. A COLLATE clause between them ends its check, and is removed from the tree afterwards.
+
+var (
+	testOperators       = []ast.Token{ast.Token_IS, ast.Token_ISNULL, ast.Token_NOTNULL}
+	membershipOperators = []ast.Token{ast.Token_IN_P, ast.Token_BETWEEN, ast.Token_LIKE, ast.Token_ILIKE, ast.Token_SIMILAR}
+	comparisonOperators = []ast.Token{'<', '>', '=', ast.Token_LESS_EQUALS, ast.Token_GREATER_EQUALS, ast.Token_NOT_EQUALS}
+)
+
+// parseTree is parseDoublePrecision, but also accepts those chains.
+func parseTree(text string) (*ast.ParseResult, error) {
+	tree, err := parseDoublePrecision(text)
+	if err == nil {
+		return tree, nil
+	}
+	tokens, _ := scanTokens(text) // An invalid token leaves no separator, so err stands.
+	separators := listChainSeparators(tokens)
+	if separators == nil {
+		return nil, err
+	}
+	tree, separatedErr := parseRange(text, "", 0, len(text), separators)
+	if separatedErr != nil && strings.Contains(separatedErr.Error(), `near "COLLATE"`) { // The tokens are not in an expression.
+		return nil, err
+	}
+	return tree, separatedErr
+}
+
+// listChainSeparators returns a separatorFragment for each such operator among tokens.
+func listChainSeparators(tokens []*ast.ScanToken) (separators []*fragment) {
+	getKind := func(index int) ast.Token {
+		if index < 0 || index >= len(tokens) {
+			return 0
+		}
+		return tokens[index].Token
+	}
+	var beforeParentheses []ast.Token // the token before each open parenthesis
+	for index, token := range tokens {
+		var refused []ast.Token
+		switch token.Token {
+		case '(':
+			beforeParentheses = append(beforeParentheses, getKind(index-1))
+		case ')':
+			if last := len(beforeParentheses) - 1; last >= 0 {
+				refused, beforeParentheses = listRefusedAfterList(beforeParentheses[last]), beforeParentheses[:last]
+			}
+		case ast.Token_ISNULL, ast.Token_NOTNULL:
+			refused = testOperators
+		case ast.Token_NULL_P, ast.Token_TRUE_P, ast.Token_FALSE_P, ast.Token_UNKNOWN:
+			if getKind(index-1) == ast.Token_IS || getKind(index-1) == ast.Token_NOT && getKind(index-2) == ast.Token_IS {
+				refused = testOperators
+			}
+		}
+		operator := getKind(index + 1)
+		if operator == ast.Token_NOT {
+			operator = getKind(index + 2)
+		}
+		if slices.Contains(refused, operator) {
+			offset := int(token.End)
+			separators = append(separators, &fragment{kind: separatorFragment, start: offset, end: offset, placeholder: ` COLLATE "C" `})
+		}
+	}
+	return separators
+}
+
+// listRefusedAfterList returns the operators that the library refuses after keyword (...).
+func listRefusedAfterList(keyword ast.Token) []ast.Token {
+	switch keyword {
+	case ast.Token_IN_P:
+		return membershipOperators
+	case ast.Token_ANY, ast.Token_SOME, ast.Token_ALL:
+		return slices.Concat(comparisonOperators, membershipOperators)
+	}
+	return nil
+}
