@@ -1,6 +1,6 @@
 # The file of deferred checks stayed open after a rollback
 
-Found by an independent tester (a model). Its disk space stayed in use until the worker had served another transaction and the garbage collector had run.
+Reported without a script, and reproduced by a developer (a model). Its disk space stayed in use until the worker had served another transaction and the garbage collector had run.
 
 **Cause.** Only the commit closed the file.
 

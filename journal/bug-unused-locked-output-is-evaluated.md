@@ -1,6 +1,6 @@
 # An unused output of a FOR UPDATE subquery raised 22012
 
-Found by an independent tester (a model). A stable output that preceded a volatile routine's call was evaluated although the outer query did not read it.
+Reported without a script, and reproduced by a developer (a model). A stable output that preceded a volatile routine's call was evaluated although the outer query did not read it.
 
 **Cause.** `precomputeLockedValues` moves such outputs before that call while it binds the subquery, when their use is not known yet.
 
