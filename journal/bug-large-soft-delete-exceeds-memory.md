@@ -9,7 +9,7 @@ statement ended.
 **Fix.** A referential action, and an `UPDATE` or `DELETE` that visits each row once, drop the entries of a row once they have processed it, unless
 an enclosing statement or a cursor needs them.
 
-**Test.** `sql.TestLargeSoftDeleteNeedsNoMemoryPerRow`.
+**Test.** `sql.TestLargeSoftDeleteNeedsNoMemoryPerRow`. A node with 128 MiB now soft-deletes 1,000,000 rows.
 
 **Open.** The entries stay for other rows than the trigger's own, and in a `MERGE`, a join or a statement with several changes, which can reach a row twice.
 Dropping or capping those would miss `27000`, so they need a keyed temporary file. The transaction's write set cannot replace them,

@@ -16,7 +16,7 @@ finished segment wait in `dueFile`.
 Before the fix, 86 of 9,000 had another SQLSTATE; after it, 4 of 37,500. Two differences remain:
 
 - In those 4, `SET DEFAULT` assigns a deleted key and a later action removes or repairs the row. Memory
-  [accepts that](bug-remaining-sql-differences.md); the spilled run gives `23503`.
+  [accepts that](bug-remaining-sql-differences.md); the spilled run gives `23503`, as PostgreSQL did for the one that was compared.
 - The children of one parent can be visited in another order if an action has just moved them there. That order is unspecified.
 
 **Test.** `sql.TestSpilledChecksHaveTheResultOfChecksInMemory`.
