@@ -13,6 +13,6 @@ exempt, also under a name, since drivers prepare them. Rows are not refused whil
 
 **Test.** `TestProxyWithoutMemoryRunsCommandsThatReleaseIt` and `TestProxyWithoutMemoryOrFileRefusesOnlyAccumulatedRows` in `internal/proxy`.
 
-**Open.** A pipeline binds a portal, sets a savepoint, executes the portal with a row limit and commits. The proxy buffers the remaining rows, since
-such a portal can outlive an error. If it is full and has no usable file, it can refuse those of the reply that reports the commit. The client then gets `40003`, whose
-detail says that the transaction committed. No fix was tried. `TestKnownBugFullProxyReportsCommittedPipelineAsUnknown` shows it.
+**Second fix.** A full proxy without a usable file could refuse the rows of the reply that reported a commit, and the client got `40003`. That took a pipeline
+with a portal that was suspended after a savepoint, or bound and never executed. Nobody can fetch those rows, so the proxy now closes such a portal when the
+commit is reported. `TestProxyWithoutMemoryOrFileReportsCommitOfPipeline` shows both.

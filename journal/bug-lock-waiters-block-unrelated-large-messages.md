@@ -21,9 +21,13 @@ the proxy, and 230 instead of 228 at a node of 256 MiB (one run each).
 transactions had taken the exemptions. Requests that a node has admitted no longer count toward that constant while the proxy's heap is under a quarter of
 its memory. Beside 80 waiters with 4 MB, another such statement takes 0.2 s, and the proxy peaks at 813 MiB.
 
-**Open.** Waiters that fill that quarter, or two thirds of a node, still block large messages, which get `53200` after 30 s
-(`TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder`). Neither pool knows which transaction the waiters wait for, and exempting every one that
-may hold a lock would remove the bound.
+**Third fix.** Waiters that filled that quarter, or two thirds of a node, still blocked their lock's holder, since neither pool knew which transaction they
+waited for. While a transaction has waited a second for memory, its proxy collects the lock waits of all nodes, as `pg_blocking_pids` does. A blocker
+then counts as older than any other transaction, at the proxy and at the node. The holder of a session-level advisory lock comes next.
+Each of the two classes has two exemptions of its own, so a pool can hold four more messages. Exempting every blocker would remove the bound.
 
-**Test.** `TestLockWaitersLeaveMemoryForLargeMessages` in `internal/proxy`, and
+**Open.** Unrelated large messages wait while the memory is full, and get `53200` after 30 s. So does the holder, if two older waiters are blockers
+themselves and have taken those exemptions (`TestKnownBugLockWaitersWithOwnWaitersBlockTheirHolder`).
+
+**Test.** `TestLockWaitersLeaveMemoryForLargeMessages`, `TestLockHolderPassesWaitersThatFillMemoryOfProxy` and `TestLockHolderPassesWaitersThatFillMemoryOfNode` in `internal/proxy`, and
 `TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOverdraftUntilStallEnds` in `base/quota`.

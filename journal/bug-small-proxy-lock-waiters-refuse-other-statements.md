@@ -7,4 +7,4 @@ Found by an independent tester (a model). Open. With `GOMEMLIMIT=225MiB` and 40 
 
 **Why it stays.** The constant bound let such a proxy take 303 to 498 MiB, which ends it in a container of 256 MiB. No other bound was tried.
 
-**Test.** `TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder` shows the same wait.
+**Test.** `TestKnownBugLockWaitersWithOwnWaitersBlockTheirHolder` shows the same wait.

@@ -374,6 +374,9 @@ func (c *client) mergeResult(result *protocol.Result) error {
 	if p := s.portal; p != nil && p.outputSettings == nil {
 		p.outputSettings = c.settings.Current
 	}
+	if p := s.portal; p != nil && (s.kind == cursorStep || p.rowLimit > 0) && c.exchange.reply.GetState() == protocol.Reply_COMMITTED {
+		c.portals.close(p) // No fetch can follow, since materializeHeldCursors precedes the commit.
+	}
 	if p := s.portal; s.kind == cursorStep {
 		if err := c.portals.mergeCursorResult(p, result); err != nil {
 			return err

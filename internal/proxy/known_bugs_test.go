@@ -2,7 +2,7 @@ package proxy_test
 
 import (
 	"context"
-	"path/filepath"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,8 +11,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"spate/internal/proxy"
 )
 
 // These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-session-differences.md.
@@ -115,27 +113,19 @@ func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
 	})
 }
 
-func TestKnownBugLockWaitersThatFillMemoryBlockTheirHolder(t *testing.T) {
+// See journal/bug-lock-waiters-block-unrelated-large-messages.md.
+func TestKnownBugLockWaitersWithOwnWaitersBlockTheirHolder(t *testing.T) {
 	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
 		usagePercent.Store(30)
-		requireCode(t, "53200", sendBesideLockWaiters(t, p))
-	})
-}
-
-// See journal/bug-full-proxy-refuses-rollback-and-close.md.
-func TestKnownBugFullProxyReportsCommittedPipelineAsUnknown(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		limited := startProxy(t, p.cluster, "limited", proxy.Config{
-			MemoryBytes: 64 << 10, GetMemoryUsage: func() float64 { return 0.7 }, SpillDirectories: []string{filepath.Join(t.TempDir(), "missing")},
-		})
-		defer limited.stop()
-		conn := limited.connect(t)
-		execute(t, conn, "CREATE TABLE events (id int)")
-		// The rows take two replies, of which the second also reports the commit.
-		answer := sendRequest(t, conn, formatPipeline("begin")+" | P - insert into events select generate_series(1, 400) returning repeat('x', 1000) | B named - | "+
-			formatPipeline("savepoint a")+" | E named 1 | "+formatPipeline("commit"))
-		assert.Contains(t, answer, "PortalSuspended ERROR[40003] Ready[I]")
-		assert.EqualValues(t, 400, queryInteger(t, p.connect(t), "SELECT count(*) FROM events"))
+		var results []<-chan error
+		requireCode(t, "53200", sendBesideLockWaiters(t, p, "pg_advisory_xact_lock", func(waiter *pgx.Conn) {
+			lock := fmt.Sprintf("SELECT pg_advisory_xact_lock(%d)", 2+len(results))
+			execute(t, waiter, lock)
+			results = append(results, startStatement(t, p.connect(t), lock))
+		}))
+		for _, result := range results {
+			require.NoError(t, <-result)
+		}
 	})
 }
 

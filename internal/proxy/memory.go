@@ -41,8 +41,14 @@ func (c *client) reserveMemory(byteCount int) error {
 		return nil
 	}
 	account.HoldsLocks = c.mayHoldLocks()
-	account.TransactionTime = cmp.Or(account.TransactionTime, c.transaction.beganAt, time.Now())
-	return c.runInterruptibly(func(ctx context.Context) error { return c.proxy.messageMemory.Reserve(ctx, account, totalBytes) })
+	transactionTime := cmp.Or(c.transaction.beganAt, time.Now())
+	account.TransactionTime = cmp.Or(account.TransactionTime, transactionTime)
+	return c.waitForMemory(func(ctx context.Context, ageOffset time.Duration) error {
+		if ageOffset > 0 {
+			account.TransactionTime = transactionTime.Add(-ageOffset)
+		}
+		return c.proxy.messageMemory.Reserve(ctx, account, totalBytes)
+	})
 }
 
 func (c *client) releaseMemory() {
@@ -54,13 +60,13 @@ func (b *batch) isLarge() bool { return b.size >= admission.LargeBytes }
 
 // reserveNodeMemory waits until the node of l has the memory for the batch, or l is unusable.
 func (c *client) reserveNodeMemory(l *link) error {
-	c.releaseNodeMemory()
-	c.memory.link, c.memory.id = l, l.lastReservation.Add(1)
-	reservation := &protocol.Reservation{Id: c.memory.id, ByteCount: int64(c.batch.size), HoldsLocks: c.mayHoldLocks()}
-	if c.transaction.isExplicit {
-		reservation.TransactionAgeNanos = int64(time.Since(c.transaction.beganAt))
-	}
-	return c.runInterruptibly(func(ctx context.Context) error {
+	return c.waitForMemory(func(ctx context.Context, ageOffset time.Duration) error {
+		c.releaseNodeMemory()
+		c.memory.link, c.memory.id = l, l.lastReservation.Add(1)
+		reservation := &protocol.Reservation{Id: c.memory.id, ByteCount: int64(c.batch.size), HoldsLocks: c.mayHoldLocks(), TransactionAgeNanos: int64(ageOffset)}
+		if c.transaction.isExplicit {
+			reservation.TransactionAgeNanos += int64(time.Since(c.transaction.beganAt))
+		}
 		result := &protocol.ReservationResult{}
 		switch err := l.callMethod(ctx, protocol.MethodReserveMemory, reservation, result); {
 		case ctx.Err() != nil:

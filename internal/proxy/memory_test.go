@@ -86,18 +86,24 @@ func TestLargeCopyDataNeedsNoReservation(t *testing.T) {
 	})
 }
 
+// exhaustNodeMemory queues reservations on a new link, which the first node takes 5 s to admit.
+func exhaustNodeMemory(t *testing.T, p *testProxy) *rpc.Conn {
+	otherLink, err := rpc.NewPool(p.clients.Context(), p.clients, nil).Connect(t.Context(), p.cluster.State.GetView().GetNode(p.cluster.ListNodes()[0].ID).GetPeer())
+	require.NoError(t, err)
+	require.NoError(t, otherLink.Call(t.Context(), protocol.MethodOpen, &protocol.LinkID{Id: 1}, nil))
+	for id := range uint64(100) {
+		otherLink.Send(protocol.MethodReserveMemory, &protocol.Reservation{Id: id, ByteCount: 64 << 20, HoldsLocks: true})
+	}
+	time.Sleep(100 * time.Millisecond)
+	return otherLink
+}
+
 func TestLargeRequestsShareMemoryOfNode(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		const selectLength = "SELECT length($1::text)"
 		value, conn := strings.Repeat("x", 1<<20), p.connectWith(t, "statement_timeout=1s")
 		execute(t, conn, "SELECT 1")
-		otherLink, err := rpc.NewPool(p.clients.Context(), p.clients, nil).Connect(t.Context(), p.cluster.State.GetView().GetNode(p.cluster.ListNodes()[0].ID).GetPeer())
-		require.NoError(t, err)
-		require.NoError(t, otherLink.Call(t.Context(), protocol.MethodOpen, &protocol.LinkID{Id: 1}, nil))
-		for id := range uint64(100) {
-			otherLink.Send(protocol.MethodReserveMemory, &protocol.Reservation{Id: id, ByteCount: 64 << 20, HoldsLocks: true})
-		}
-		time.Sleep(100 * time.Millisecond)
+		otherLink := exhaustNodeMemory(t, p)
 		requireFailure(t, "57014", conn, selectLength, value)
 		execute(t, conn, "BEGIN; CREATE TABLE kept (); SAVEPOINT before_request")
 		requireFailure(t, "57014", conn, selectLength, value)
@@ -215,6 +221,26 @@ func TestProxyWithoutMemoryOrFileRefusesOnlyAccumulatedRows(t *testing.T) {
 	})
 }
 
+func TestProxyWithoutMemoryOrFileReportsCommitOfPipeline(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{
+			MemoryBytes: 64 << 10, GetMemoryUsage: func() float64 { return 0.7 }, SpillDirectories: []string{filepath.Join(t.TempDir(), "missing")},
+		})
+		defer limited.stop()
+		conn := limited.connect(t)
+		execute(t, conn, "CREATE TABLE events (id int)")
+		// The rows take two replies, of which the second also reports the commit.
+		answer := sendRequest(t, conn, formatPipeline("begin")+" | P - insert into events select generate_series(1, 400) returning repeat('x', 1000) | B named - | "+
+			formatPipeline("savepoint a")+" | E named 1 | "+formatPipeline("commit"))
+		assert.Contains(t, answer, "PortalSuspended ParseComplete BindComplete Done[COMMIT] Ready[I]")
+		assert.EqualValues(t, 400, queryInteger(t, p.connect(t), "SELECT count(*) FROM events"))
+
+		// The INSERT opens the portal, which is never executed.
+		answer = sendRequest(t, conn, "P - select repeat('x', 1000) from generate_series(1, 400) | B named - | "+formatPipeline("insert into events values (0)"))
+		assert.Contains(t, answer, "Done[INSERT 0 1] Ready[I]")
+	})
+}
+
 func TestMessageMemoryFollowsMemoryOfProxy(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		limited := startProxy(t, p.cluster, "limited", proxy.Config{MemoryBytes: 64 << 20})
@@ -228,19 +254,22 @@ func TestMessageMemoryFollowsMemoryOfProxy(t *testing.T) {
 }
 
 // sendBesideLockWaiters returns the error of a lock holder's large statement, while older transactions wait for its lock with
-// more parameters than the pool of messages has left.
-func sendBesideLockWaiters(t *testing.T, p *testProxy) error {
+// more parameters than the pool of messages has left. The holder calls lockFunction. prepareWaiter, unless nil, runs in each older transaction.
+func sendBesideLockWaiters(t *testing.T, p *testProxy, lockFunction string, prepareWaiter func(*pgx.Conn)) error {
 	const lockWithValue = "SELECT pg_advisory_xact_lock(1) WHERE $1::bytea IS NOT NULL"
 	defer announceMessages(t, p, 62<<20, 4)()
 	value := make([]byte, 4<<20)
 	var waiters []*pgx.Conn
-	for range 5 {
+	for range 8 {
 		waiters = append(waiters, p.connect(t))
 		execute(t, waiters[len(waiters)-1], "BEGIN; SELECT 1")
+		if prepareWaiter != nil {
+			prepareWaiter(waiters[len(waiters)-1])
+		}
 	}
 	time.Sleep(time.Second)
 	holder, results := p.connect(t), make(chan error, len(waiters))
-	execute(t, holder, "BEGIN; SELECT pg_advisory_xact_lock(1)")
+	execute(t, holder, "BEGIN; SELECT "+lockFunction+"(1)")
 	for _, waiter := range waiters {
 		go func() {
 			_, err := waiter.Exec(t.Context(), lockWithValue, value)
@@ -248,8 +277,8 @@ func sendBesideLockWaiters(t *testing.T, p *testProxy) error {
 		}()
 		time.Sleep(2 * time.Second)
 	}
-	_, err := holder.Exec(t.Context(), lockWithValue, value[:2<<20])
-	execute(t, holder, "ROLLBACK")
+	_, err := holder.Exec(t.Context(), "SELECT length($1::bytea)", value[:2<<20])
+	execute(t, holder, "ROLLBACK; SELECT pg_advisory_unlock_all()")
 	for range waiters {
 		require.NoError(t, <-results)
 	}
@@ -257,7 +286,33 @@ func sendBesideLockWaiters(t *testing.T, p *testProxy) error {
 }
 
 func TestLockWaitersLeaveMemoryForLargeMessages(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) { require.NoError(t, sendBesideLockWaiters(t, p)) })
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		require.NoError(t, sendBesideLockWaiters(t, p, "pg_advisory_xact_lock", nil))
+	})
+}
+
+func TestLockHolderPassesWaitersThatFillMemoryOfProxy(t *testing.T) {
+	runWithMemoryUsage(t, 3, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
+		usagePercent.Store(30)
+		for _, lockFunction := range []string{"pg_advisory_xact_lock", "pg_advisory_xact_lock_shared", "pg_advisory_lock"} {
+			assert.NoError(t, sendBesideLockWaiters(t, p, lockFunction, nil), lockFunction)
+		}
+	})
+}
+
+func TestLockHolderPassesWaitersThatFillMemoryOfNode(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		const lockRow = "SELECT FROM items WHERE id = 1 FOR UPDATE"
+		holder, value := p.connect(t), strings.Repeat("x", 2<<20)
+		execute(t, holder, "CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
+		otherLink := exhaustNodeMemory(t, p)
+		defer otherLink.Close()
+		execute(t, holder, "BEGIN; SET LOCAL statement_timeout = '2500ms'; "+lockRow)
+		locked := startStatement(t, p.connect(t), lockRow)
+		assert.EqualValues(t, len(value), queryInteger(t, holder, "SELECT length($1::text)", value))
+		execute(t, holder, "COMMIT")
+		require.NoError(t, <-locked)
+	})
 }
 
 // sortBesideSuspendedPortals returns the error of a sort that must not wait for statement memory. Two other sessions

@@ -48,6 +48,7 @@ type proxy struct {
 	messageMemory *quota.Pool
 	// admittedBytes is the sum of messageMemory.admittedBytes.
 	admittedBytes  atomic.Int64
+	blockers       blockerCache
 	retainedMemory *retainedMemory
 	// connections counts the entries of clients.
 	connections      sync.WaitGroup

@@ -66,7 +66,7 @@ type Account struct {
 	// pool, and needs no free memory. Without a TransactionTime, it always goes first.
 	HoldsLocks bool
 	// TransactionTime is the start of the statement's transaction. An older one goes first, since younger ones may wait for its locks.
-	// It must not change until Release.
+	// Until Release, it may change only directly after a failed Reserve.
 	TransactionTime time.Time
 	// reservedBytes includes headroomBytes.
 	reservedBytes, headroomBytes int64
