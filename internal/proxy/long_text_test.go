@@ -1,7 +1,8 @@
 package proxy
 
 import (
-	"math/bits"
+	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,21 +10,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/quota"
 	"spate/internal/protocol/settings"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
-// newClientDuringParse returns a client of a proxy that is parsing a text of byteCount bytes for another.
-func newClientDuringParse(t *testing.T, byteCount uint) *client {
-	c := &client{proxy: &proxy{router: &router{ctx: t.Context()}, parserSemaphores: newParserSemaphores()}}
+// newClientDuringParse returns a client of a proxy that is parsing text for another.
+func newClientDuringParse(t *testing.T, text string) *client {
+	c := &client{proxy: &proxy{router: &router{ctx: t.Context()}, parserSemaphores: newParserSemaphores(), budget: newMemoryBudget(256 << 20)}}
 	c.exchange.cancelled, c.settings.Current = make(chan struct{}, 1), new(settings.Settings)
-	c.proxy.parserSemaphores[bits.Len(byteCount)] <- struct{}{}
+	c.proxy.getParserSemaphore(text) <- struct{}{}
 	return c
 }
 
 func TestQueryStringDoesNotWaitForParseOfLongerOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		statements, err := newClientDuringParse(t, 2<<20).splitStatements("BEGIN; SELECT '" + strings.Repeat("x", longTextBytes) + "'")
+		statements, err := newClientDuringParse(t, strings.Repeat("x", 2<<20)).splitStatements("BEGIN; SELECT '" + strings.Repeat("x", longTextBytes) + "'")
 		require.NoError(t, err)
 		require.Len(t, statements, 2)
 	})
@@ -31,7 +35,8 @@ func TestQueryStringDoesNotWaitForParseOfLongerOne(t *testing.T) {
 
 func TestCancellationAndTimeoutEndWaitForParser(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, text := newClientDuringParse(t, longTextBytes), "CREATE VIEW v AS SELECT '"+strings.Repeat("x", longTextBytes)+"'"
+		text := "CREATE VIEW v AS SELECT '" + strings.Repeat("x", longTextBytes) + "'"
+		c := newClientDuringParse(t, text)
 		time.AfterFunc(time.Second, c.cancelRequest)
 		_, err := c.splitStatements(text)
 		require.Equal(t, sqlerr.QueryCanceled, getErrorCode(err))
@@ -41,4 +46,35 @@ func TestCancellationAndTimeoutEndWaitForParser(t *testing.T) {
 		_, err = c.newQuery(text)
 		require.Equal(t, sqlerr.QueryCanceled, getErrorCode(err))
 	})
+}
+
+func TestLargeSyntaxTreesAreBuiltOneAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClientDuringParse(t, "SELECT 1"+strings.Repeat(", 1", 250_000))
+		c.settings.Current.StatementTimeout = time.Second
+		_, err := c.splitStatements("BEGIN; SELECT 1" + strings.Repeat(",1", 50_000))
+		require.Equal(t, sqlerr.QueryCanceled, getErrorCode(err))
+	})
+}
+
+func TestStatementsOfQueryStringReserveMemory(t *testing.T) {
+	c := newClientDuringParse(t, "")
+	c.proxy.messageMemory = quota.NewBoundedThrottle(1<<20, func() int64 { return 1 << 20 })
+	statements, err := c.splitStatements(strings.Repeat("SELECT;", 10_000))
+	require.NoError(t, err)
+	require.True(t, c.memory.account.Covers(int64(len(statements))*int64(reflect.TypeOf(statements[0]).Size())))
+}
+
+// This test passes while its bug shows. See journal/bug-long-texts-exceed-proxy-memory.md.
+func TestKnownBugOneSyntaxTreeExceedsMemoryOfSmallProxy(t *testing.T) {
+	const memoryBytes = 32 << 20
+	c := newClientDuringParse(t, "")
+	c.proxy.budget = newMemoryBudget(memoryBytes)
+	node, err := parseText(c, "SELECT a"+strings.Repeat(",a", 250_000), (*parser.Cancelable).ParseOne)
+	require.NoError(t, err)
+	runtime.GC()
+	heapBytes := types.GetLiveHeapSize()
+	runtime.KeepAlive(node)
+	runtime.GC()
+	require.Greater(t, heapBytes-types.GetLiveHeapSize(), int64(memoryBytes))
 }

@@ -124,7 +124,7 @@ func (c *client) newQuery(text string) (*query, error) {
 		}
 		return q, nil
 	}
-	q.treeBytes = min(parser.CountTokens(text), parser.MaxTokens) * tokenBytes
+	q.treeBytes = estimateTreeBytes(text)
 	if err := c.reserveMemory(len(text) + q.treeBytes); err != nil {
 		return nil, err
 	}

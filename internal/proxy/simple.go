@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/bits"
+	"strings"
 	"unicode/utf8"
 
 	"spate/internal/protocol"
@@ -66,9 +67,11 @@ func (c *client) handleQuery(body []byte) error {
 	return nil
 }
 
-// longTextBytes is the length from which a proxy parses one query string of each power of two at a time, because that takes
-// 100 times its size. No string waits for a much longer one.
+// longTextBytes is the length from which the parse of a query string needs a semaphore, because it takes 100 times that size.
 const longTextBytes = 32 << 10
+
+// classifiedStatementBytes is the memory of a classifiedStatement and its position.
+const classifiedStatementBytes = 56
 
 // classifiedStatement is a parser.Statement without its syntax tree.
 type classifiedStatement struct {
@@ -79,7 +82,7 @@ type classifiedStatement struct {
 	statementClass
 }
 
-// parserSemaphores has an element at bits.Len(length) while a long query string is parsed.
+// parserSemaphores has an element while a long query string is parsed. See getParserSemaphore.
 type parserSemaphores [bits.UintSize]chan struct{}
 
 func newParserSemaphores() (semaphores parserSemaphores) {
@@ -87,6 +90,16 @@ func newParserSemaphores() (semaphores parserSemaphores) {
 		semaphores[index] = make(chan struct{}, 1)
 	}
 	return semaphores
+}
+
+// getParserSemaphore returns one semaphore for each power of two of a parse's memory, so that no parse waits for a much larger one.
+// The parses that reach messageBytes share the last, and the others together take less than twice that.
+func (p *proxy) getParserSemaphore(text string) chan struct{} {
+	return p.parserSemaphores[bits.Len64(uint64(min(int64(len(text)+estimateTreeBytes(text)), p.budget.messageBytes)))]
+}
+
+func estimateTreeBytes(text string) int {
+	return min(parser.CountTokens(text), parser.MaxTokens) * tokenBytes
 }
 
 // parseText calls parse, which is a method of parser.Cancelable. A cancellation or statement_timeout ends it for a long text.
@@ -97,7 +110,7 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 	}
 	var result T
 	err := c.runInterruptibly(func(ctx context.Context) (err error) {
-		semaphore := c.proxy.parserSemaphores[bits.Len(uint(len(text)))]
+		semaphore := c.proxy.getParserSemaphore(text)
 		select {
 		case semaphore <- struct{}{}:
 		case <-ctx.Done():
@@ -111,6 +124,10 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 }
 
 func (c *client) splitStatements(source string) ([]classifiedStatement, error) {
+	maxStatementCount := min(strings.Count(source, ";"), parser.MaxTokens/2)
+	if err := c.reserveMemory(len(source) + maxStatementCount*classifiedStatementBytes); err != nil {
+		return nil, err
+	}
 	parsed, err := parseText(c, source, (*parser.Cancelable).Parse)
 	statements := make([]classifiedStatement, len(parsed))
 	for index, statement := range parsed {
