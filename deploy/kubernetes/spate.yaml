@@ -47,7 +47,7 @@ template:
         securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
         volumeMounts: [{name: data, mountPath: /etc/spate, readOnly: true}, {name: temporary, mountPath: /tmp}]
     volumes:
-      - {name: temporary, emptyDir: {}}
+      - {name: temporary, emptyDir: {sizeLimit: 9Gi}}
       - name: data
         secret:
           secretName: spate
@@ -145,7 +145,7 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts: [{name: data, mountPath: /etc/spate, readOnly: true}, {name: temporary, mountPath: /tmp}]
       volumes:
-        - {name: temporary, emptyDir: {}}
+        - {name: temporary, emptyDir: {sizeLimit: 9Gi}}
         - name: data
           secret:
             secretName: spate

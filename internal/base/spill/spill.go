@@ -4,8 +4,10 @@ package spill
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,11 +15,15 @@ import (
 // blockBytes is the unit of the file, and the size up to which records are combined into a chunk.
 const blockBytes = 64 << 10
 
+// processBlockCount is the size of the files of all pools.
+var processBlockCount atomic.Int64
+
 // Pool holds the chunks of queues. It is safe for concurrent use. A chunk that the file cannot take stays in memory.
 type Pool struct {
 	// Directories lists the locations of the file in order of preference.
 	Directories []string
-	// MaxMemoryBytes bounds the chunks in memory, apart from the last of each queue. MaxFileBytes bounds the file.
+	// MaxMemoryBytes bounds the chunks in memory, apart from the last of each queue. The file grows only while the files of all
+	// pools of the process stay within MaxFileBytes.
 	MaxMemoryBytes, MaxFileBytes int
 	// getDiskUsage may be nil, which selects the file system of the process.
 	getDiskUsage func(directory string) (vfs.DiskUsage, error)
@@ -28,6 +34,8 @@ type Pool struct {
 	file       *os.File
 	blockCount int
 	freeBlocks []int
+	// chargedCount is the part of processBlockCount that belongs to file. It outlives an abandoned pool.
+	chargedCount *atomic.Int64
 }
 
 // Queue is a sequence of records. The zero value is empty. All calls must pass the same pool, and Clear must follow the last.
@@ -183,32 +191,44 @@ func (p *Pool) placeChunk(c *chunk) {
 	c.file, c.blocks, p.freeBlocks = p.file, slices.Clone(p.freeBlocks[remainingCount:]), p.freeBlocks[:remainingCount]
 }
 
-// canGrow reports whether a file in directory may grow by addedCount blocks. It must leave its own size free, because a storage node
-// may use the same disk. canGrow requires p.mu.
-func (p *Pool) canGrow(directory string, addedCount int) bool {
-	getDiskUsage, fileBytes := p.getDiskUsage, (p.blockCount+addedCount)*blockBytes
+// chargeBlocks reports whether a file in directory may grow by addedCount blocks, and then counts them. The files of the process must
+// leave their own size free, because a storage node may use the same disk. chargeBlocks requires p.mu.
+func (p *Pool) chargeBlocks(directory string, addedCount int64) bool {
+	getDiskUsage := p.getDiskUsage
 	if getDiskUsage == nil {
 		getDiskUsage = vfs.Default.GetDiskUsage
 	}
 	usage, err := getDiskUsage(directory)
-	return fileBytes <= p.MaxFileBytes && (err != nil || uint64(fileBytes+addedCount*blockBytes) <= usage.AvailBytes)
+	totalBytes := processBlockCount.Add(addedCount) * blockBytes
+	if totalBytes > int64(p.MaxFileBytes) || err == nil && uint64(totalBytes+addedCount*blockBytes) > usage.AvailBytes {
+		processBlockCount.Add(-addedCount)
+		return false
+	}
+	p.chargedCount.Add(addedCount)
+	return true
 }
+
+func releaseCharge(chargedCount *atomic.Int64) { processBlockCount.Add(-chargedCount.Swap(0)) }
 
 // prepareFile reports whether the file is open and may grow by addedCount blocks. It requires p.mu.
 func (p *Pool) prepareFile(addedCount int) bool {
 	if p.file != nil {
-		return addedCount <= 0 || p.canGrow(filepath.Dir(p.file.Name()), addedCount)
+		return addedCount <= 0 || p.chargeBlocks(filepath.Dir(p.file.Name()), int64(addedCount))
 	}
-	for index := 0; p.file == nil && index < len(p.Directories); index++ {
-		if !p.canGrow(p.Directories[index], addedCount) {
+	p.chargedCount = new(atomic.Int64)
+	for _, directory := range p.Directories {
+		if !p.chargeBlocks(directory, int64(addedCount)) {
 			continue
 		}
-		if file, err := os.CreateTemp(p.Directories[index], "spate-spill-"); err == nil {
+		if file, err := os.CreateTemp(directory, "spate-spill-"); err == nil {
 			_ = os.Remove(file.Name()) // the file then ends with the process
+			runtime.AddCleanup(file, releaseCharge, p.chargedCount)
 			p.file = file
+			return true
 		}
+		releaseCharge(p.chargedCount)
 	}
-	return p.file != nil
+	return false
 }
 
 func (p *Pool) releaseChunk(c *chunk) {
@@ -230,6 +250,7 @@ func (p *Pool) releaseBlocks(c *chunk) {
 	c.file, c.blocks = nil, nil
 	if len(p.freeBlocks) == p.blockCount {
 		go p.file.Close() //nolint:errcheck // Freeing a large file takes long, and its contents are not needed.
+		releaseCharge(p.chargedCount)
 		p.file, p.blockCount, p.freeBlocks = nil, 0, nil
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -61,6 +63,7 @@ func TestQueuesKeepTheirRecords(t *testing.T) {
 func TestRecordStaysInMemoryIfWriteFails(t *testing.T) {
 	pool, record := &Pool{Directories: []string{t.TempDir()}, MaxFileBytes: 1 << 30}, bytes.Repeat([]byte{1}, blockBytes)
 	var spilled, retained Queue
+	defer spilled.Clear(pool)
 	spilled.Append(pool, record)
 	assert.Zero(t, pool.memoryBytes)
 	require.NoError(t, pool.file.Close())
@@ -89,4 +92,26 @@ func TestFileLeavesHalfOfFreeDiskSpace(t *testing.T) {
 		queue.Clear(pool)
 		assert.Nil(t, pool.file)
 	}
+}
+
+func TestFilesOfAllPoolsShareTheirBound(t *testing.T) {
+	directories := []string{filepath.Join(t.TempDir(), "missing"), t.TempDir()}
+	fillPool := func() (*Pool, *Queue) {
+		pool, queue := &Pool{Directories: directories, MaxFileBytes: 8 * blockBytes}, &Queue{}
+		for range 6 {
+			queue.Append(pool, make([]byte, blockBytes))
+		}
+		return pool, queue
+	}
+	first, firstQueue := fillPool()
+	second, secondQueue := fillPool()
+	assert.Equal(t, 2, second.blockCount)
+	firstQueue.Clear(first)
+	abandoned, _ := fillPool()
+	assert.Equal(t, 6, abandoned.blockCount)
+	secondQueue.Clear(second)
+	assert.Eventually(t, func() bool {
+		runtime.GC()
+		return processBlockCount.Load() == 0
+	}, time.Minute, time.Millisecond)
 }
