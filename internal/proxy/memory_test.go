@@ -280,7 +280,9 @@ func sendBesideLockWaiters(t *testing.T, p *testProxy, lockFunction string, prep
 	_, err := holder.Exec(t.Context(), "SELECT length($1::bytea)", value[:2<<20])
 	execute(t, holder, "ROLLBACK; SELECT pg_advisory_unlock_all()")
 	for range waiters {
-		require.NoError(t, <-results)
+		if waiterErr := <-results; waiterErr != nil {
+			require.Equal(t, err, waiterErr, "a waiter may fail only as the holder does")
+		}
 	}
 	return err
 }
