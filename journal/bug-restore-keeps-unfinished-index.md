@@ -6,8 +6,9 @@ and made a repeated `CREATE INDEX IF NOT EXISTS` do nothing.
 **Cause.** The snapshot holds the published index, but no session of the new cluster resumes its build.
 
 **Fix.** The restore drops such indexes [with the temporary schemas](bug-backup-restores-session-locks.md), as `pg_dump` omits them. An index that an upgrade
-made invalid stays, because it may still enforce uniqueness. Backups of f724672 and earlier do not tell the two apart, so they keep both.
+made invalid stays, because it may still enforce uniqueness. Backups of f724672 and earlier mark both in the same way. No upgrade
+invalidates an index without an expression or predicate, so such a one is dropped. Any other is kept, since dropping it could remove a unique constraint.
 
 **Cost.** One schema change per unfinished index.
 
-**Test.** `TestRestoreOmitsUnfinishedIndex`. `sql.TestKnownBugUnfinishedIndexOfOldBackupIsKept` shows the case of old backups.
+**Test.** `TestRestoreOmitsUnfinishedIndex`, `TestUnfinishedColumnIndexOfOldBackupIsDropped`. `sql.TestKnownBugUnfinishedIndexOfOldBackupIsKept` shows what remains.

@@ -89,22 +89,34 @@ func TestKnownBugIndexedRoutineWithHandlerBlocksDelete(t *testing.T) {
 		"CREATE INDEX ON seats (invert(price))", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats RETURNING price")
 }
 
-// See journal/bug-restore-keeps-unfinished-index.md. Releases up to f724672 store no IsBuilding.
+// listRestoredIndexes adds fields to the stored definition of an index on key, and returns indisvalid after the cleanup of a restore.
+func listRestoredIndexes(t *testing.T, key, fields string) []string {
+	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE UNIQUE INDEX unfinished ON seats "+key)
+	txn := c.begin()
+	require.NoError(t, txn.LockCatalog(t.Context()))
+	for id, data := range txn.GetCatalog().Objects {
+		require.NoError(t, txn.WriteCatalog(t.Context(), id, bytes.ReplaceAll(data, []byte(`"Name":"unfinished"`), []byte(fields+`"Name":"unfinished"`))))
+	}
+	version, err := catalog.Decode(txn.GetCatalog(), nil)
+	require.NoError(t, err)
+	require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
+	for _, index := range catalog.List[*catalog.Index](version) {
+		require.NoError(t, c.engine.DropUnfinishedIndex(t.Context(), catalog.DatabaseOID, index.OID))
+	}
+	return c.mustRun(t, "SELECT indisvalid FROM pg_index WHERE indrelid = 'seats'::regclass")
+}
+
+// Releases up to f724672 store no IsBuilding.
+func TestUnfinishedColumnIndexOfOldBackupIsDropped(t *testing.T) {
+	assert.Empty(t, listRestoredIndexes(t, "(id)", `"WriteOnly":true,`))
+	assert.Equal(t, []string{"t"}, listRestoredIndexes(t, "(id)", ""))
+}
+
+// See journal/bug-restore-keeps-unfinished-index.md.
 func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
-	for fields, expected := range map[string][]string{`"WriteOnly":true,`: {"f"}, `"WriteOnly":true,"IsBuilding":true,`: nil} {
-		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE INDEX unfinished ON seats (id)")
-		txn := c.begin()
-		require.NoError(t, txn.LockCatalog(t.Context()))
-		for id, data := range txn.GetCatalog().Objects {
-			require.NoError(t, txn.WriteCatalog(t.Context(), id, bytes.ReplaceAll(data, []byte(`"Name":"unfinished"`), []byte(fields+`"Name":"unfinished"`))))
-		}
-		version, err := catalog.Decode(txn.GetCatalog(), nil)
-		require.NoError(t, err)
-		require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
-		for _, index := range catalog.List[*catalog.Index](version) {
-			require.NoError(t, c.engine.DropUnfinishedIndex(t.Context(), catalog.DatabaseOID, index.OID))
-		}
-		assert.Equal(t, expected, c.mustRun(t, "SELECT indisvalid FROM pg_index WHERE indrelid = 'seats'::regclass"))
+	for _, key := range []string{"(abs(id))", "(id) WHERE id > 0"} {
+		assert.Equal(t, []string{"f"}, listRestoredIndexes(t, key, `"WriteOnly":true,`))
+		assert.Empty(t, listRestoredIndexes(t, key, `"WriteOnly":true,"IsBuilding":true,`))
 	}
 }
 

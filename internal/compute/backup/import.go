@@ -108,7 +108,7 @@ func (s *server) dropSessionObjects(ctx context.Context, request *Request) error
 		}
 	}
 	for _, index := range catalog.List[*catalog.Index](source) {
-		if !index.IsBuilding {
+		if !index.IsUnfinished() {
 			continue
 		}
 		err := s.engine.DropUnfinishedIndex(ctx, source.GetContainingDatabase(index.Table), index.OID)

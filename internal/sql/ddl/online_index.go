@@ -73,7 +73,7 @@ func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.Index
 // DropUnfinishedIndex drops the index with oid, if CreateIndexConcurrently has published it and not made it valid.
 func DropUnfinishedIndex(host Host, oid types.OID) error {
 	return runChange(host, true, func(c *change) error {
-		if index, isIndex := c.schema.GetObject(oid).(*catalog.Index); isIndex && index.IsBuilding {
+		if index, isIndex := c.schema.GetObject(oid).(*catalog.Index); isIndex && index.IsUnfinished() {
 			return c.dropObjects([]catalog.Object{index}, false)
 		}
 		return nil
