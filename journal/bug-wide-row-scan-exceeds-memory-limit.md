@@ -5,4 +5,7 @@ The same bytes in rows of 100 KB stay at 119 MiB.
 
 **Cause.** Not established. [The fix for wide rows](bug-restore-of-wide-rows-exceeds-memory.md) changed only flushes and compactions.
 
+**Failed attempt.** Read-ahead loads one page of each run, however large. Skipping pages above 1 MiB left the peak of eight scans at 188 MiB (one run),
+against 195 to 204 MiB (three runs), and was reverted.
+
 **Test.** `TestKnownBugScanOfWideRowsExceedsMemoryLimit`.
