@@ -8,10 +8,14 @@ gave 23514 if an index passed its old value to a parameter of that domain.
 **Fix.** After such a violation, or any other error that a check can raise (an independent tester, a model, found those), the old key is computed again without them. They cannot change a value, except in the body of a routine that catches the
 error, so bodies have their checks from the first exception block on.
 
-**Open.** A conversion in or after such a block still fails if nothing catches it. The old key would need the constraints of the time of the insertion.
-For the same reason, a routine that catches the violation changes its value, and is not immutable. `DELETE` then leaves the entry, and a query that reads only
-the index returns the deleted row, which PostgreSQL does not (`sql.TestKnownBugIndexOnRoutineThatCatchesViolationKeepsDeletedRow`). No fix was tried.
+A routine that catches the violation changes its value at `ALTER DOMAIN`, so it is not immutable. `DELETE` then leaves the entry, and a query that read only
+the index returned the deleted row, which PostgreSQL does not. Queries now read no index that can call a routine with both an exception handler and a path to a
+domain. That also covers the entries that earlier versions left.
 
-**Cost.** A second evaluation, only for those rows.
+**Cost.** A second evaluation, only for those rows. Queries on such an index use another index or scan the table.
 
-**Test.** `ddl/testdata/indexes_on_domains.sql`, with outcomes recorded from PostgreSQL. `sql.TestKnownBugIndexedRoutineWithHandlerBlocksDelete` shows what is open.
+**Test.** `ddl/testdata/indexes_on_domains.sql` and `ddl/testdata/indexes_on_domain_handlers.sql`, with outcomes recorded from PostgreSQL.
+
+**Open.** The old key would need the constraints of the time of the insertion. So a conversion in or after an exception block still fails if nothing catches it
+(`sql.TestKnownBugIndexedRoutineWithHandlerBlocksDelete`), and the stale entry of a unique index still conflicts with new rows
+(`sql.TestKnownBugUniqueIndexOnRoutineThatCatchesViolationKeepsDeletedKey`). A rebuild at `ALTER DOMAIN` was not tried.

@@ -9,3 +9,6 @@ Found by an independent tester (a model). `SELECT j::text FROM (a JOIN b USING (
 **Cost.** A view whose table an earlier version has extended keeps those columns. `ddl.TestKnownBugOldViewKeepsAddedColumnInRowOfJoin` shows it.
 
 **Test.** `internal/sql/testdata/added_column_stars.sql`.
+
+**No fix for those old definitions.** A stored column has no OID or creation time. So the catalog cannot tell such a definition from one that was created
+after `ADD COLUMN`, and must include the column.

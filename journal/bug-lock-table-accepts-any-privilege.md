@@ -6,9 +6,8 @@ Found by an independent tester (a model). A role with only `SELECT` could lock a
 
 **Fix.** As in PostgreSQL, `SELECT` permits only `ACCESS SHARE`, and `REFERENCES` and `TRIGGER` permit no mode. A sequence or index gives 42809.
 Any role may lock a system table in `ACCESS SHARE` mode, and a superuser in the other modes too.
+The owner of a view needs the same privileges on the tables and views that it reads.
 
 **Cost.** Such a role now gets 42501.
 
-**Test.** `ddl/testdata/lock_and_column_privileges.sql`, `testdata/lock_relations.sql`.
-
-**Open.** `LOCK` of a view does not check its owner's privileges on its tables, where PostgreSQL gives 42501: `TestKnownBugLockOfViewSkipsPrivilegesOfItsTables`. No fix was tried.
+**Test.** `ddl/testdata/lock_and_column_privileges.sql`, `ddl/testdata/view_lock_privileges.sql`, `testdata/lock_relations.sql`.

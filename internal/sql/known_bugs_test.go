@@ -134,15 +134,6 @@ func TestKnownBugWritesOfAfterTriggersExceedTransactionMemory(t *testing.T) {
 	})
 }
 
-// See journal/bug-index-on-domain-blocks-delete.md.
-func TestKnownBugIndexOnRoutineThatCatchesViolationKeepsDeletedRow(t *testing.T) {
-	assertKnownDifference(t, "1", "0", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats VALUES (1, -1)",
-		`CREATE FUNCTION is_amount(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT
-			AS 'BEGIN PERFORM $1::amount; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END'`,
-		"CREATE INDEX ON seats (id) WHERE is_amount(price)", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats",
-		"SELECT count(id) FROM seats WHERE is_amount(price)")
-}
-
 func TestKnownBugSelectedStableSortKeyIsCalledTwice(t *testing.T) {
 	for _, lockingClause := range []string{"", " FOR UPDATE"} {
 		assertKnownDifference(t, "2", "1", "CREATE TABLE seats AS SELECT 1 AS id", "CREATE SEQUENCE calls",
@@ -157,9 +148,19 @@ func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
 		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
 }
 
-// See journal/bug-lock-table-accepts-any-privilege.md.
-func TestKnownBugLockOfViewSkipsPrivilegesOfItsTables(t *testing.T) {
-	// The error rolls back the role, which would otherwise outlive the database on PostgreSQL.
-	assertKnownDifference(t, "P0001", "42501", "CREATE TABLE seats (id int)", "CREATE VIEW listing AS TABLE seats", `DO $$BEGIN
-		CREATE ROLE listing_owner; ALTER VIEW listing OWNER TO listing_owner; LOCK listing IN ACCESS SHARE MODE; RAISE 'locked'; END$$`)
+// See journal/bug-index-on-domain-blocks-delete.md.
+func TestKnownBugUniqueIndexOnRoutineThatCatchesViolationKeepsDeletedKey(t *testing.T) {
+	assertKnownDifference(t, "23505", "2", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int PRIMARY KEY, number int, price int)", "INSERT INTO seats VALUES (1, 1, -1)",
+		`CREATE FUNCTION is_amount(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT
+			AS 'BEGIN PERFORM $1::amount; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END'`,
+		"CREATE UNIQUE INDEX ON seats (number) WHERE is_amount(price)", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats",
+		"INSERT INTO seats VALUES (2, 1, 5) RETURNING id")
+}
+
+// See journal/bug-rename-refused-after-add-column-with-returning-star.md.
+func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",
+		"CREATE FUNCTION count_jobs() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM (SELECT * FROM list_jobs()) s; END", "ALTER TABLE jobs ADD note text")
+	const rename = "ALTER TABLE jobs RENAME label TO title"
+	requireCode(t, "0A000", c.run(rename), rename)
 }

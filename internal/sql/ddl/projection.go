@@ -268,6 +268,7 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		}
 		q.requireValidBody()
 		q.renameFieldSelections(oldName, newName)
+		q.renameReturnedColumn(oldName, newName)
 		for _, projection := range q.projectRelation() {
 			if targets, index := findProjectedColumn(projection, oldName); index >= 0 {
 				target := targets[index].GetResTarget()
@@ -276,6 +277,24 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		}
 		return q.storeQuery()
 	})
+}
+
+// renameReturnedColumn adapts each RETURNING item that is just the column oldName of the changed relation, which has no projection.
+func (q *storedQuery) renameReturnedColumn(oldName, newName string) {
+	for _, message := range listNodes[proto.Message](q.root) {
+		statement, ok := message.(dataChange)
+		if !ok || !q.isRelation(statement.GetRelation()) {
+			continue
+		}
+		qualifiedName := []string{cmp.Or(statement.GetRelation().Alias.GetAliasname(), statement.GetRelation().Relname), oldName}
+		for _, item := range statement.GetReturningClause().GetExprs() {
+			target := item.GetResTarget()
+			reference := target.Val.GetColumnRef()
+			if names := parser.GetNames(reference.GetFields()); slices.Equal(names, qualifiedName) || slices.Equal(names, qualifiedName[1:]) {
+				target.Name, reference.Fields = cmp.Or(target.Name, oldName), newNameNodes(qualifiedName[0], newName)
+			}
+		}
+	}
 }
 
 // renameFieldSelections adapts each (row).oldName, because a whole row has the current columns of the relation.

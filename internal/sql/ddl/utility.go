@@ -81,12 +81,34 @@ func (c *change) lockTables(statement *ast.LockStmt) error {
 		if kind := relation.GetKind(); kind != "table" && kind != "view" {
 			return sqlerr.New(sqlerr.WrongObjectType, `cannot lock relation "%s"`, name.Relname)
 		}
-		if err := c.access.Check(relation, sufficient); err != nil {
+		if err := c.checkLockPrivileges(c.access, relation, sufficient, map[*catalog.View]bool{}); err != nil {
 			return err
 		}
 		c.host.GetTransaction().UseCatalog([]kv.ObjectID{relation.GetHeader().GetObjectID()})
 	}
 	return nil
+}
+
+// checkLockPrivileges requires one of sufficient from access on relation, and from the owner of a view on the tables and views that it reads.
+func (c *change) checkLockPrivileges(access *catalog.Access, relation catalog.Object, sufficient catalog.Privileges, isVisited map[*catalog.View]bool) error {
+	view, isView := relation.(*catalog.View)
+	if err := access.Check(relation, sufficient); err != nil || !isView || isVisited[view] {
+		return err
+	}
+	isVisited[view] = true
+	definition := view.GetQuery()
+	root, err := definition.ParseText()
+	if err != nil {
+		return err
+	}
+	return visitRelations(root, nil, func(node *ast.Node) error {
+		name := node.GetRangeVar()
+		switch source := c.schema.FindRelation(definition.GetSearchPath(), name.Schemaname, name.Relname); source.(type) {
+		case *catalog.Table, *catalog.View:
+			return c.checkLockPrivileges(c.schema.GetAccess(catalog.GetOwner(view)), source, sufficient, isVisited)
+		}
+		return nil
+	})
 }
 
 func (c *change) setComment(statement *ast.CommentStmt) error {

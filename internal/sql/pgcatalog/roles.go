@@ -122,7 +122,7 @@ func (r registry) defineRoleFunctions() {
 	r.define("session_user", types.Name, func(c call) any { return c.Catalog.GetRoleName(c.sessionRole) }, "")
 	for _, kind := range strings.Fields("table sequence any_column schema database function type") {
 		r.definePrivilegeTest("has_"+kind+"_privilege", func(c call, access *catalog.Access, isNamed bool) any {
-			return c.testPrivileges(access, strings.Replace(kind, "any_column", "table", 1), isNamed)
+			return c.testPrivileges(access, strings.TrimPrefix(kind, "any_"), isNamed)
 		}, "text text", "oid text")
 	}
 	r.definePrivilegeTest("has_column_privilege", func(c call, access *catalog.Access, isNamed bool) any {
@@ -171,10 +171,14 @@ func (c call) testPrivileges(access *catalog.Access, kind string, isNamed bool) 
 	if err != nil {
 		return err
 	}
+	applicable := catalog.Select | catalog.Insert | catalog.Update | catalog.References
+	if kind != "column" {
+		applicable = catalog.GetAllPrivileges(kind)
+	}
 	object, isGranted := c.Catalog.GetObject(oid), false
 	for name := range strings.SplitSeq(strings.ToUpper(c.arguments[len(c.arguments)-1].Text()), ",") {
 		name, needsOwner := strings.CutSuffix(strings.TrimSpace(name), " WITH GRANT OPTION")
-		switch privilege := catalog.ParsePrivilege(name) & catalog.GetAllPrivileges(kind); {
+		switch privilege := catalog.ParsePrivilege(name) & applicable; {
 		case privilege == 0:
 			return newPrivilegeNameError(name)
 		case object == nil:
@@ -202,7 +206,7 @@ func (c call) testColumnPrivileges(access *catalog.Access, isNamed, isSystemColu
 	case *catalog.View:
 		hasColumn = slices.ContainsFunc(object.Columns, matches)
 	}
-	result := c.testPrivileges(access, "table", isNamed)
+	result := c.testPrivileges(access, "column", isNamed)
 	_, isError := result.(error)
 	return chooseValue(hasColumn || isError, result, nil)
 }

@@ -44,6 +44,8 @@ type boundIndex struct {
 	hasAmbiguousZone bool
 	// mayMatchCase has the same effect. See newCaselessFunction.
 	mayMatchCase bool
+	// mayCatchDomainViolation is set if its entries can be stale.
+	mayCatchDomainViolation bool
 }
 
 func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
@@ -130,6 +132,7 @@ func (c *compiler) bindIndex(source *tableSource, index *catalog.Index) *boundIn
 	}
 	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.GetAbbreviationConflict())
 	bound.mayMatchCase = mayMatchCase(c.namespace.catalog, index)
+	bound.mayCatchDomainViolation = mayCatchDomainViolation(c.namespace.catalog, index)
 	return bound
 }
 
@@ -333,7 +336,8 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
-		if index.hasAmbiguousZone || c.mayRedefineZoneOf(index.Index) || index.mayMatchCase || !c.implies(request.conjuncts, index.predicate) {
+		if index.hasAmbiguousZone || c.mayRedefineZoneOf(index.Index) || index.mayMatchCase || index.mayCatchDomainViolation ||
+			!c.implies(request.conjuncts, index.predicate) {
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {
