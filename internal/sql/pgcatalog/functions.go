@@ -299,6 +299,7 @@ func (r registry) defineFixedAnswers() {
 	for _, name := range strings.Fields("pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
 	}
+	r.define("pg_tablespace_location", types.Text, returnConstant(""), "oid")
 	r.define("pg_size_pretty", types.Text, formatSize, "int8")
 	r.define("shobj_description", types.Text, withObject(func(_ call, database *catalog.Database) any { return getOptional(database.Comment) }), "oid name")
 	r.define("pg_relation_is_publishable", types.Bool, returnConstant(false), "regclass")
