@@ -72,6 +72,14 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 	text, _ := catalog.DeparseExpression(node)
 	switch node := node.Node.(type) {
 	case *ast.Node_AConst:
+		// The parser also reports an integer beyond int4, in any base, as Fval.
+		if number := node.AConst.GetFval().GetFval(); strings.ContainsAny(number, ".eE") && !strings.ContainsAny(number, "xX") {
+			if value, err := types.Numeric.ParseText(number, nil); err == nil {
+				if text = types.Numeric.FormatText(value, nil); !strings.Contains(text, ".") {
+					return p.formatLiteral(text, types.Numeric)
+				}
+			}
+		}
 		switch {
 		case node.AConst.GetSval() != nil && literalType != nil:
 			return p.formatLiteral(node.AConst.GetSval().Sval, literalType)
@@ -126,8 +134,11 @@ func (p printer) formatLiteral(text string, t *types.Type) string {
 		return strconv.FormatBool(value.Bool())
 	case err == nil && t.Is(types.Int4) && value.Int() >= 0:
 		return strconv.FormatInt(value.Int(), 10)
+	case err == nil && t.Is(types.Interval):
+		text = t.FormatText(value, p.host)
 	}
-	return types.QuoteLiteral(text) + "::" + p.FormatLiteralType(t)
+	// Clients do not parse the escape string syntax of types.QuoteLiteral.
+	return "'" + strings.ReplaceAll(text, "'", "''") + "'::" + p.FormatLiteralType(t)
 }
 
 // FormatLiteralType returns the type that parses a quoted constant which is converted to t. It has no domain, and no modifier

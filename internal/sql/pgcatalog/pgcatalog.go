@@ -112,9 +112,10 @@ type rowsKey struct {
 	table          *Table
 	access         *catalog.Access
 	path, database string
+	intervalStyle  string
 }
 
-// IsVolatile reports whether the rows of t depend on more than the catalog, the role and the search path.
+// IsVolatile reports whether the rows of t depend on more than the catalog, the role, the search path and IntervalStyle.
 func (t *Table) IsVolatile() bool {
 	return t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" || strings.HasPrefix(t.Name, "spate_")
 }
@@ -143,7 +144,8 @@ func (t *Table) ListRows(host Host) ([][]types.Value, error) {
 	if t.IsVolatile() {
 		return build()
 	}
-	return catalog.Memoize(resolver.Catalog, rowsKey{t, resolver.Access, strings.Join(resolver.Path, "\x00"), host.GetDatabaseName()}, build)
+	intervalStyle, _ := host.GetSetting("intervalstyle")
+	return catalog.Memoize(resolver.Catalog, rowsKey{t, resolver.Access, strings.Join(resolver.Path, "\x00"), host.GetDatabaseName(), intervalStyle}, build)
 }
 
 // findFiller returns the function that adds the rows of t, or nil if Spate has no such objects.

@@ -1,0 +1,61 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/sql"
+)
+
+func TestDefaultConstantsArePrintedAsInPostgres(t *testing.T) {
+	assertDefaults := func(t *testing.T, db database) {
+		for definition, expected := range map[string]string{
+			`text DEFAULT 'C:\it''s\'`:      `'C:\it''s\'::text`,
+			`bytea DEFAULT '\x01'`:          `'\x01'::bytea`,
+			`float8 DEFAULT 1.0e-05`:        `0.000010`,
+			`numeric DEFAULT .5`:            `0.5`,
+			`numeric DEFAULT 1e3`:           `'1000'::numeric`,
+			`numeric DEFAULT 5.`:            `'5'::numeric`,
+			`interval DEFAULT '15 minutes'`: `'00:15:00'::interval`,
+			`interval day DEFAULT '2'`:      `'2 days'::interval day`,
+		} {
+			require.Nil(t, db.run("CREATE TABLE accounts (value "+definition+")").err)
+			for _, isPretty := range []string{"false", "true"} {
+				assert.Equal(t, []string{expected}, db.run("SELECT pg_get_expr(adbin, adrelid, "+isPretty+") FROM pg_attrdef WHERE adrelid = 'accounts'::regclass").rows)
+			}
+			require.Nil(t, db.run("DROP TABLE accounts").err)
+		}
+		require.Nil(t, db.run("CREATE TABLE accounts (ttl interval DEFAULT '15 minutes')").err)
+		for style, expected := range map[string]string{"iso_8601": "'PT15M'::interval", "postgres": "'00:15:00'::interval"} {
+			require.Nil(t, db.run("SELECT set_config('intervalstyle', '"+style+"', false)").err)
+			assert.Equal(t, []string{expected}, db.run("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'accounts'::regclass").rows)
+		}
+	}
+	assertDefaults(t, newClient(t, sql.Options{}))
+	t.Run("postgres", func(t *testing.T) { assertDefaults(t, connectPostgres(t)) })
+}
+
+func TestDefaultTablespaceHasEmptyLocation(t *testing.T) {
+	const query = "SELECT count(*) FROM pg_tablespace WHERE spcname = 'pg_default' AND pg_tablespace_location(oid) = '' AND pg_tablespace_location(NULL) IS NULL"
+	assert.Equal(t, []string{"1"}, newClient(t, sql.Options{}).run(query).rows)
+	t.Run("postgres", func(t *testing.T) { assert.Equal(t, []string{"1"}, connectPostgres(t).run(query).rows) })
+}
+
+// See journal/bug-default-literal-spelling-drops-rails-null.md.
+func TestKnownBugDateDefaultIsPrintedAsTyped(t *testing.T) {
+	assertKnownDifference(t, "'epoch'::date", "'1970-01-01'::date", "CREATE TABLE accounts (opened date DEFAULT 'epoch')",
+		"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'accounts'::regclass")
+}
+
+// See journal/bug-drizzle-push-fails-with-view.md.
+func TestKnownBugKeywordListIsUnsupported(t *testing.T) {
+	assertKnownDifference(t, "0A000", "1", "SELECT count(*) FROM pg_get_keywords() WHERE word = 'select'")
+}
+
+// See journal/bug-hash-index-reported-as-btree.md.
+func TestKnownBugHashIndexIsReportedAsBtree(t *testing.T) {
+	assertKnownDifference(t, "btree", "hash", "CREATE TABLE accounts (email text)", "CREATE INDEX emails ON accounts USING hash (email)",
+		"SELECT amname FROM pg_class JOIN pg_am ON pg_am.oid = relam WHERE pg_class.oid = 'emails'::regclass")
+}
