@@ -91,3 +91,12 @@ func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
 	s.proxyReports = [][]uint64{{1}, {1}}
 	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay silent")
 }
+
+// This test passes while its bug shows. See journal/bug-lossy-proxy-seals-healthy-nodes.md.
+func TestKnownBugFirstStallOfLossyProxyReplacesHealthyNode(t *testing.T) {
+	s := startScript(t)
+	s.proxyReports = [][]uint64{nil}
+	require.Empty(t, s.advanceTime(delayWindow))
+	s.proxyReports = [][]uint64{{1}} // The proxy's packet loss has stalled only its link to node 1 so far.
+	require.Equal(t, []uint64{1}, s.advanceTime(reportTimeout+2*tickInterval))
+}
