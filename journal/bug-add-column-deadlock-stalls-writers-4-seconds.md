@@ -6,3 +6,5 @@ Found by an independent tester (a model). A migration updated a row and added a 
 **Cause.** Deadlock detection [no longer follows the timed wait at a gate](bug-concurrent-index-holds-catalog-lock-during-load.md), so all four gates run to their timeouts.
 
 **Not changed.** It is a cost of that fix, and within the documented waits of `ADD COLUMN`. Following that wait again for `ADD COLUMN` alone was not tried.
+
+**Test.** `sim.TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts`.

@@ -15,6 +15,10 @@ controller for the proxies whose heartbeat connection is open, or ended in silen
 `kill -9` of a cluster, `DROP DATABASE` would need `FORCE`. So a cut of over 15 minutes, or a new controller together with a new node, still hides a proxy
 (`TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy`).
 
+**No exact check exists.** A proxy that is cut off and one whose machine is lost send the same messages: none. A check that permits
+the drop after any finite time for the second also permits it for the first. One that never does needs `FORCE` after every lost proxy.
+A proxy could instead end its own sessions before the 15 minutes pass. That would not cover a new node and controller, and was not tried.
+
 **Cost.** After a proxy's machine vanishes, `DROP DATABASE` needs `FORCE`, `pg_stat_activity` warns, and abandoned temporary
 tables stay, for those 15 minutes. `DROP DATABASE` also needs `FORCE`, and a restore waits, while no controller is active.
 

@@ -164,3 +164,18 @@ func TestKnownBugReadOnlyTransactionWithQuickStatementsIsLostWithItsNode(t *test
 		reader.requireSQLState("40001", "SELECT total FROM counters")
 	})
 }
+
+// See journal/bug-add-column-deadlock-stalls-writers-4-seconds.md.
+func TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 0")
+		migrator := s.openSession("BEGIN", addNote, "UPDATE counters SET note = 2")
+		holder.requireRows("SELECT * FROM counters WHERE id = 0")
+		write := holder.startScript("UPDATE counters SET total = 1 WHERE id = 1; COMMIT")
+		write.requireBlocked(t)
+		start := time.Now() // simulated time
+		migrator.requireRows("COMMIT")
+		require.InDelta(t, 4, time.Since(start).Seconds(), 1)
+		require.Equal(t, "40001", getSQLState(write.wait(t)))
+	})
+}
