@@ -3,10 +3,30 @@ package proxy_test
 import (
 	"io"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-copy-to-reports-unknown-outcome.md.
 func TestKnownBugCopyToNeedsOutcomeOfPausedNode(t *testing.T) {
+	requireCopyErrorOnPausedNode(t, "40003", "COPY (TABLE counters) TO STDOUT")
+}
+
+func TestCopyOfTableNeedsNoOutcomeOfPausedNode(t *testing.T) {
+	requireCopyErrorOnPausedNode(t, "40001", "COPY counters (id) TO STDOUT")
+}
+
+func TestCopyThatWritesAndResemblesTableExportRunsOnce(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, "CREATE TABLE items (id serial)")
+		_, err := conn.PgConn().CopyTo(t.Context(), io.Discard, "COPY /**/ (INSERT INTO items DEFAULT VALUES RETURNING id) TO STDOUT")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, queryInteger(t, conn, "SELECT sum(id) FROM items"))
+	})
+}
+
+func requireCopyErrorOnPausedNode(t *testing.T, expectedCode, statement string) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn, node := p.connect(t), p.cluster.PickNode().Process
 		createSpreadTable(t, p, conn)
@@ -15,7 +35,7 @@ func TestKnownBugCopyToNeedsOutcomeOfPausedNode(t *testing.T) {
 		}
 		node.Pause(true)
 		defer node.Resume()
-		_, err := conn.PgConn().CopyTo(t.Context(), io.Discard, "COPY counters TO STDOUT")
-		requireCode(t, "40003", err)
+		_, err := conn.PgConn().CopyTo(t.Context(), io.Discard, statement)
+		requireCode(t, expectedCode, err)
 	})
 }

@@ -19,6 +19,7 @@ func (c *client) predictRoute(first *step) {
 	e.request.Placement = protocol.Placement_BY_FIRST_KEY
 	if q.isCopy {
 		e.request.Placement = protocol.Placement_ANY_NODE
+		e.request.ForbidsWrites = e.request.IsLast && c.batch.looksReadOnly()
 		return
 	}
 	e.learner, e.literalTypes = &q.learner, nil
@@ -110,7 +111,9 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		t.link = nil
 		request.RedirectedNanos += int64(time.Since(calledAt))
 		if reply.MayWrite {
-			c.exchange.learner.mayWrite.Store(true)
+			if learner := c.exchange.learner; learner != nil { // nil for COPY
+				learner.mayWrite.Store(true)
+			}
 			request.ForbidsWrites = false
 			continue
 		}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"regexp"
 	"strings"
 	"sync/atomic"
 
@@ -102,6 +103,8 @@ func (c *client) getQuery(text, parameterTypes []byte) (*query, error) {
 	return q, nil
 }
 
+var tableExportPattern = regexp.MustCompile(`(?is)^copy\s+[^(\s].*\bto\s+stdout\b`)
+
 // newQuery classifies text. It parses only the statements that start like a command or a standalone statement.
 func (c *client) newQuery(text string) (*query, error) {
 	if len(text) > parser.MaxTextBytes {
@@ -114,7 +117,8 @@ func (c *client) newQuery(text string) (*query, error) {
 	q := &query{definition: &protocol.Statement{Text: text}}
 	if keyword := findFirstKeyword(text); !mayBeCommand(keyword) {
 		q.isCopy = strings.EqualFold(keyword, "copy")
-		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table")
+		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table") ||
+			q.isCopy && tableExportPattern.MatchString(skipComments(text))
 		if isOneOf(keyword, "create", "drop", "vacuum") {
 			node, err := parseText(c, text, (*parser.Cancelable).ParseOne)
 			if getErrorCode(err) == sqlerr.QueryCanceled { // a node reports any other error

@@ -118,6 +118,9 @@ func (s *Statement) MayExceedRows(rowCount int64) bool { return s.program.MayExc
 // MayWrite reports whether s, or a routine that it calls, may write or lock.
 func (s *Statement) MayWrite() bool { return s.IsVolatile() || !s.IsEmpty && !s.IsQuery() }
 
+// IsTableExport reports whether s is COPY TO without a query.
+func (s *Statement) IsTableExport() bool { return !s.IsEmpty && s.program.IsTableExport }
+
 // IsVolatile reports whether s calls volatile functions, locks rows or writes.
 func (s *Statement) IsVolatile() bool { return !s.IsEmpty && s.program.IsVolatile() }
 

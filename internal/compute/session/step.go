@@ -97,7 +97,7 @@ func (w *worker) bindStatement(step *protocol.Step) (*sql.Statement, error) {
 	if err != nil || step.IsDescribeOnly && len(step.Binding) == 0 || prepared.IsEmpty {
 		return prepared, err
 	}
-	if !step.IsDescribeOnly && w.isWriteForbidden() && (prepared.MayWrite() || len(step.Arguments) > 0) {
+	if !step.IsDescribeOnly && w.isWriteForbidden() && (prepared.MayWrite() && !prepared.IsTableExport() || len(step.Arguments) > 0) {
 		return nil, errWriteForbidden
 	}
 	return w.bindParameters(step, prepared)

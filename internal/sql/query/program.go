@@ -28,6 +28,8 @@ type Program struct {
 	IsStandalone bool
 	// Copy is set for COPY.
 	Copy *sqlcopy.Description
+	// IsTableExport is set for COPY TO without a query.
+	IsTableExport bool
 
 	// command is the command tag, or empty if run sets Runtime.command.
 	command string
