@@ -1,7 +1,9 @@
 # Cost of the correctness fixes
 
-Three series compare a commit with `e172df4`, which precedes the fixes. Fixes after `3646363` are not measured.
+Four series compare a commit with `e172df4`, which precedes the fixes. Fixes after `bcd89ae` are not measured.
 
+- Every range of `bcd89ae` overlaps that of `3646363`. Its worst spike took nine nodes, and its longest gap after a pause was 1.2 s.
+  Against `e172df4`, the on-sale's latency more than doubles, a request at 40,000/s costs 17% more CPU, and the hot row loses 44% of its rate.
 - `3646363` has about the latency and rates of `7263d9d`. Its spike takes more CPU and more nodes, and the longest gap after a pause is about 80 ms longer.
   The host was busier, so these differences may not come from the code.
 - `7263d9d` has the [second storage round of a commit](bug-log-has-no-head-object.md). Median and p99 latency of the on-sale more than double, and a request costs 7 to 12% more CPU.
@@ -23,6 +25,56 @@ Under `taskset -c 16-31`:
     scripts/run-benchmark spate --max-nodes 4 --node-cores 2 -- hotrow --duration 30s --connections 4000
     scripts/run-benchmark spate --max-nodes 4 --node-cores 2 --controller-flag=--balance=false -- hotrow --duration 30s --connections 4000 --span
     go test -tags faults ./internal/e2e -run TestMeasureOutages -v -measure-count 1
+
+## Results of `bcd89ae`
+
+The method is that of `3646363` below, on another virtual machine. A cell lists every run in order. All 30 workload runs passed their checkers.
+In the spike, steady and hot-row runs, every request completed and no node was sealed under load. Clients retried only in the third `--span` run of `e172df4`: 128,475 times.
+
+| | `e172df4` | `bcd89ae` |
+|---|---|---|
+| **Spike to 30,000/s** | | |
+| p50, ms | 25.2, 23.5, 31.7 | 56.5, 60.5, 59.4 |
+| p99, ms | 46.5, 44.2, 95.1 | 99.8, 131.0, 108.5 |
+| Worst 5 s p99 of any class, ms | 83, 54, 148 | 129, 188, 145 |
+| Worst p99 in the second after a hot shift, ms | 81, 73, 112 | 164, 188, 176 |
+| Longest time after a hot shift until the show's p99 is below 100 ms, ms | 0, 0, 2,820 | 2,290, not reached, 560 |
+| CPU per request, µs | 145, 164, 179 | 152, 219, 174 |
+| Node-seconds | 380, 538, 413 | 384, 779, 425 |
+| Most nodes | 4, 6, 5 | 4, 9, 6 |
+| **Steady 40,000/s** | | |
+| CPU per request, µs | 100.6, 99.4, 114.8 | 116.7, 125.7, 117.6 |
+| p50, ms | 28.1, 28.0, 34.9 | 61.4, 63.4, 60.8 |
+| p99, ms | 46.1, 46.4, 63.1 | 108.1, 114.7, 103.2 |
+| Worst 5 s p99 of any class, ms | 55.3, 58.3, 79.4 | 129.4, 152.3, 115.8 |
+| p50 of a hold, ms | 32.4, 32.3, 35.4 | 72.4, 74.4, 72.0 |
+| p50 of a seat map, ms | 17.6, 17.7, 32.3 | 41.5, 43.0, 41.0 |
+| **Hot row** | | |
+| Decrements per second on one node | 86,835, 92,135, 86,902 | 48,881, 49,294, 46,911 |
+| p50, ms | 44.9, 42.8, 45.2 | 80.8, 80.4, 85.2 |
+| CPU per decrement, µs | 46.8, 38.4, 49.1 | 50.0, 48.1, 57.0 |
+| Decrements per second with `--span` | 57,240, 53,415, 39,036 | 39,305, 36,980, 37,123 |
+| p50 then, ms | 68.6, 74.2, 101.0 | 100.3, 102.6, 106.0 |
+| CPU per decrement then, µs | 83.7, 90.7, 120.0 | 100.3, 106.6, 110.7 |
+| **Gaps of 128 probed partitions, ms** | | |
+| Owner killed, longest | 463, 444, 452 | 499, 562, 499 |
+| Owner killed, median | 66, 65, 76 | 136, 171, 173 |
+| Owner paused, longest | 1,350, 836, 968 | 960, 939, 1,204 |
+| Owner paused, median | 52, 73, 68 | 146, 179, 132 |
+| Storage replica killed, longest | 83, 53, 101 | 139, 107, 148 |
+| Active controller killed, longest | 45, 48, 48 | 94, 143, 106 |
+| No fault, longest | 58, 52, 49 | 95, 123, 109 |
+| **CPU time that the host withheld, s** | 5, 3, 439 | 2, 238, 106 |
+
+### Interpretation
+
+- Against `e172df4`, these are worse without an overlap of the ranges: the spike's p50, p99 and second after a hot shift, every steady figure,
+  the hot row's rate and p50 on one node, and every gap but the longest after a pause. By medians, the hot row loses 44% of its rate, or 31% with `--span`.
+- Against `3646363`, every range overlaps. Relative to `e172df4`, the steady run's median CPU per request is 17% higher, and was 7% higher at `3646363`.
+  It is 16% higher in the first pair of runs, where the host withheld little. The machines differ, so these runs neither show nor exclude a cost of the later fixes.
+- The second spike of `bcd89ae`, in the run that lost 238 s to the host, scaled out to nine nodes. After its last hot shift, the show's p99 did not fall below 100 ms
+  in the remaining 6 s. That spike's overall p99 is above this threshold, and its slowest request took 221 ms, so it was not a stall.
+- The cause of the gap of 1,204 ms is not known; `e172df4` had one of 1,350 ms. The spike to 100,000/s was not repeated.
 
 ## Results of `3646363`
 
