@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
@@ -97,5 +99,40 @@ func TestDeadlockBehindWaiterForKeyShareIsDetected(t *testing.T) {
 		requireRetryable(t, kv.Deadlock, addition.wait(t))
 		require.NoError(t, update.wait(t))
 		require.NoError(t, lock.wait(t))
+	})
+}
+
+// The writer waits in turn for the reader of the range and for a holder of the row, and only the reader is in the cycle.
+func TestDeadlockIsFoundWhileBlockerOfWriterAlternates(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key := encodeKey(ledgerIndex, 0, 0)
+		mustRun(t, s.Cluster, func(txn kv.Txn) error { return putAmount(s.ctx, txn, key, 1) })
+		reader := s.begin(s.nodes[1])
+		time.Sleep(time.Millisecond)
+		writer := s.begin(s.nodes[0]).put(1, 1)
+		_, err := scanAll(s.ctx, reader, kv.ScanRequest{Span: getIndexSpan(ledgerIndex), ReadOptions: kv.ReadOptions{Mode: kv.Shared}})
+		require.NoError(t, err)
+		read := reader.startLockAndCommit(getAccountKey(1))
+		read.requireBlocked(t)
+
+		var holders sync.WaitGroup
+		defer holders.Wait()
+		deadline := time.Now().Add(time.Second)
+		for range 2 {
+			holders.Go(func() {
+				for time.Now().Before(deadline) {
+					holder := s.begin(s.nodes[0])
+					_, err := holder.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive})
+					assert.NoError(t, err)
+					time.Sleep(700 * time.Microsecond)
+					holder.Rollback()
+				}
+			})
+		}
+		_, err = addAmount(s.ctx, writer, key, -1)
+		requireRetryable(t, kv.Deadlock, err)
+		writer.Rollback()
+		require.Positive(t, time.Until(deadline), "the deadlock lasted until the row had no more holders")
+		require.NoError(t, read.wait(t))
 	})
 }

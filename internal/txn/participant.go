@@ -156,7 +156,7 @@ type participant struct {
 	cancelFetch func()
 	// isCancelled is set once the coordinator has cancelled the running operation.
 	isCancelled bool
-	// waitNumber identifies the current wait for deadlock probes.
+	// waitNumber identifies the current wait for one key, whatever its blockers, for deadlock probes.
 	waitNumber uint64
 	wake       chan struct{}
 	// waiters wait for this participant to prepare, to release a lock or to end.

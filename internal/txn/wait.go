@@ -99,7 +99,6 @@ func (e *Engine) wakeStalled() {
 func (p *participant) setBlocker(next blocker) {
 	p.assertCentral()
 	p.blocker = next
-	p.waitNumber++
 	p.engine.locks.Enqueue(&p.owner, next.entry, next.request)
 	switch {
 	case next.other != nil:
@@ -112,6 +111,7 @@ func (p *participant) setBlocker(next blocker) {
 func (p *participant) stopWaiting(wait *waitState) {
 	if !p.blocker.isZero() {
 		p.setBlocker(blocker{})
+		p.waitNumber++
 		p.blockedWrite = nil
 	}
 	if wait.timer != nil {
@@ -148,10 +148,11 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		return nil
 	}
 	if next != p.blocker {
-		// A wait for one key continues while its blockers change, or they could postpone the timeout and the probes for ever.
+		// A wait for one key continues while its blockers change, or they could postpone the timeout and invalidate every probe.
 		if !p.blocker.isTransactionWait() || !next.isTransactionWait() || wait.request != op || wait.doneCount != result.DoneCount {
 			wait.startedAt, wait.request, wait.doneCount = time.Now(), op, result.DoneCount
 			wait.timeoutStartedAt = wait.startedAt
+			p.waitNumber++
 		} else if op.LockTimeoutNanos != 0 && p.hasOldestReaderEnded(next) {
 			wait.timeoutStartedAt = time.Now()
 		}
