@@ -65,6 +65,16 @@ func TestStatementsOfQueryStringReserveMemory(t *testing.T) {
 	require.True(t, c.memory.account.Covers(int64(len(statements))*int64(reflect.TypeOf(statements[0]).Size())))
 }
 
+func TestSemicolonsInLiteralsAndCommentsReserveNoStatements(t *testing.T) {
+	c, semicolons := newClientDuringParse(t, ""), strings.Repeat(";", 100_000)
+	c.proxy.messageMemory = quota.NewBoundedThrottle(64<<20, func() int64 { return 64 << 20 })
+	text := "BEGIN; SELECT '" + semicolons + "', $$" + semicolons + "$$ /* " + semicolons + " */"
+	statements, err := c.splitStatements(text)
+	require.NoError(t, err)
+	require.Len(t, statements, 2)
+	require.False(t, c.memory.account.Covers(int64(len(semicolons)*classifiedStatementBytes)))
+}
+
 // This test passes while its bug shows. See journal/bug-long-texts-exceed-proxy-memory.md.
 func TestKnownBugOneSyntaxTreeExceedsMemoryOfSmallProxy(t *testing.T) {
 	const memoryBytes = 32 << 20

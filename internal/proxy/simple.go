@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"math/bits"
-	"strings"
 	"unicode/utf8"
 
 	"spate/internal/protocol"
@@ -124,7 +123,7 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 }
 
 func (c *client) splitStatements(source string) ([]classifiedStatement, error) {
-	maxStatementCount := min(strings.Count(source, ";"), parser.MaxTokens/2)
+	maxStatementCount := min(parser.CountSemicolons(source), parser.MaxTokens/2)
 	if err := c.reserveMemory(len(source) + maxStatementCount*classifiedStatementBytes); err != nil {
 		return nil, err
 	}

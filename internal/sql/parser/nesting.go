@@ -62,6 +62,16 @@ func CountTokens(text string) (count int) {
 	return count
 }
 
+// CountSemicolons returns the number of semicolons in text outside literals, quoted identifiers and comments.
+func CountSemicolons(text string) (count int) {
+	for token, rest := splitToken(text); token != ""; token, rest = splitToken(rest) {
+		if token == ";" {
+			count++
+		}
+	}
+	return count
+}
+
 func isSeparator(token string) bool {
 	return token == "," || token == ";" ||
 		strings.EqualFold(token, "and") || strings.EqualFold(token, "or") || strings.EqualFold(token, "when")
