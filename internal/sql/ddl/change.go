@@ -34,7 +34,8 @@ type change struct {
 	isAdditive bool
 	// isAnnotation is set if running statements stay valid under an additive change too, as under GRANT and COMMENT.
 	isAnnotation bool
-	// allowsPendingChecks permits a change of a table that has deferred foreign-key checks.
+	// allowsPendingChecks permits a change of a table that has deferred foreign-key checks. A check finds its constraint by OID
+	// when it runs, so the change must keep the types of the key columns, or drop the constraint.
 	allowsPendingChecks bool
 	// hasPermanentChange is set once an object that is not temporary has changed, and hasReplacement if that was not additive.
 	hasPermanentChange, hasReplacement bool

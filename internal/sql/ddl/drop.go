@@ -35,6 +35,7 @@ func (c *change) newDropper(isCascading bool) *dropper {
 }
 
 func (c *change) drop(statement *ast.DropStmt) error {
+	c.allowsPendingChecks = statement.RemoveType == ast.ObjectType_OBJECT_INDEX || statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER
 	if statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER {
 		return c.skipMissing(statement.MissingOk, c.dropTrigger(parser.GetNames(statement.Objects[0].GetList().GetItems())))
 	}
@@ -251,8 +252,8 @@ func (d *dropper) newConstraintDependent(owner *catalog.Table, name string) depe
 func (d *dropper) newReferenceDependent(foreignKey *catalog.ForeignKey) dependent {
 	constraint := d.newConstraintDependent(foreignKey.Table, foreignKey.Name)
 	return dependent{constraint.description, constraint.owner, func() error {
+		defer func(previous bool) { d.allowsPendingChecks = previous }(d.allowsPendingChecks)
 		d.allowsPendingChecks = true
-		defer func() { d.allowsPendingChecks = false }()
 		return constraint.drop()
 	}}
 }

@@ -25,6 +25,7 @@ func getRenamedKind(statement *ast.RenameStmt) ast.ObjectType {
 }
 
 func (c *change) rename(statement *ast.RenameStmt) error {
+	c.allowsPendingChecks = true
 	if statement.RenameType == ast.ObjectType_OBJECT_ROLE {
 		return c.renameRole(statement.Subname, statement.Newname)
 	}
@@ -60,6 +61,7 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 }
 
 func (c *change) setSchema(statement *ast.AlterObjectSchemaStmt) error {
+	c.allowsPendingChecks = true
 	object, err := c.resolveAltered(statement.ObjectType, statement.Relation, statement.Object)
 	if err != nil {
 		return c.skipMissing(statement.MissingOk, err)
