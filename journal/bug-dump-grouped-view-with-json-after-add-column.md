@@ -8,7 +8,10 @@ refuses the dumped definition, and the restored view is one row of NULLs.
 **Fix.** The text names the table itself, with an alias for each column, and lists the columns of each `*`. Later columns get unused aliases.
 The column aliases of a join skip them.
 
-Later columns would change the whole row of a join, so the text builds that row in a subquery of the join's own columns. That needs
-distinct column names; otherwise the table's subquery stays, and PostgreSQL reports 42803 (`TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres`).
+Later columns would change the whole row of a join, so the text builds that row in a subquery of the join's own columns. Columns with
+one name get distinct aliases in the join, and their own name again in that subquery.
+
+**Open.** A `*` in a subquery that yields two columns of one name is not expanded, so it would show those aliases and the later columns.
+Expanding it by position has not been tried. There the table's subquery stays, and PostgreSQL reports 42803 (`TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres`).
 
 **Test.** `TestPrintedGroupedViewsOnPostgres`.

@@ -37,7 +37,7 @@ type Bindings struct {
 	RowStars map[*ast.A_Indirection][]RowField
 	// UnprojectedStars holds the row type of each other (row).* and variable.*.
 	UnprojectedStars map[*ast.Node]*types.Type
-	// JoinRows holds the whole-row references to joins whose columns have distinct names.
+	// JoinRows holds the whole-row references to joins.
 	JoinRows map[*ast.ColumnRef]JoinRow
 	// Arguments holds the number of the routine argument that a reference names.
 	Arguments map[*ast.ColumnRef]int

@@ -252,6 +252,10 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 		"SELECT * FROM ((shows JOIN (VALUES (1, 'x')) v(id, note) USING (id)) i(number) CROSS JOIN (VALUES (7)) w) j(a, b, c, d, e, f) GROUP BY a, e, f",
 		"SELECT id, title, count(j.*), json_agg(j ORDER BY n) FROM (shows CROSS JOIN generate_series(1, 2) n) j GROUP BY id",
 		"SELECT (s).*, 5 AS number FROM shows s GROUP BY id",
+		"SELECT id, title, count(j.*), json_agg(j) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j GROUP BY id",
+		"SELECT number, label, json_agg(j) FROM (shows a JOIN shows b ON a.id <> b.id) j(number, label) GROUP BY number",
+		"SELECT id, tags, json_agg(j) FROM (shows JOIN (VALUES (1, 'x')) v(id, title) USING (id)) j GROUP BY id",
+		"SELECT id, title, json_agg(j) FROM ((shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) i JOIN (VALUES (3)) v(n) ON i IS NOT NULL) j GROUP BY id",
 	}
 	if _, isSpate := target.(*spateSession); isSpate { // PostgreSQL 18 gives XX000 for this query itself.
 		queries = append(queries, "SELECT number, title, count(j), json_agg(j) FROM (VALUES (1), (3)) v(number) LEFT JOIN (shows CROSS JOIN (VALUES (7)) w(whole_row)) j ON id = number GROUP BY number, id")
@@ -506,7 +510,8 @@ func TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres(t *testing.T)
 	target := connectPostgres(t)
 	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, title text, note text)", ""))
 	source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)",
-		"CREATE VIEW totals AS SELECT title, count(j.*) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j GROUP BY id", "ALTER TABLE shows ADD note text",
+		"CREATE VIEW totals AS SELECT title FROM (SELECT j.* FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j GROUP BY 1, 3, 4) g",
+		"ALTER TABLE shows ADD note text",
 		"SELECT set_config('search_path', '', false)")
 	assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0])
 }

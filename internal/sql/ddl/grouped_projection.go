@@ -86,9 +86,21 @@ func replaceProjectionsOfJoin(query *ast.SelectStmt, bindings *catalog.Bindings,
 func exposesAllColumns(query *ast.SelectStmt, bindings *catalog.Bindings, join *ast.JoinExpr) bool {
 	return slices.ContainsFunc(listNodes[*ast.ColumnRef](query), func(reference *ast.ColumnRef) bool {
 		first := reference.Fields[0].GetString_().GetSval()
+		row := bindings.JoinRows[reference]
 		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == join.GetAlias().GetAliasname() &&
-			(join == nil || bindings.JoinRows[reference].Join != join)
+			(join == nil || row.Join != join || !slices.Equal(listDistinctNames(row), row.ColumnNames) && exposesAllColumns(query, bindings, nil))
 	})
+}
+
+// listDistinctNames returns row.ColumnNames with a new name for each repeated one, which no column reference can use.
+func listDistinctNames(row catalog.JoinRow) []string {
+	names := slices.Clone(row.ColumnNames)
+	for index, name := range row.ColumnNames {
+		if slices.Contains(row.ColumnNames[:index], name) || slices.Contains(row.ColumnNames[index+1:], name) {
+			names[index] = fmt.Sprintf("repeated_%d_%s", index+1, row.Join.Alias.Aliasname)
+		}
+	}
+	return names
 }
 
 // replaceJoinRows replaces each whole row of join in query by a row of the present columns.
@@ -104,8 +116,13 @@ func replaceJoinRows(query *ast.SelectStmt, bindings *catalog.Bindings, join *as
 			alias += "_"
 		}
 		var columns []string
-		for _, name := range row.ColumnNames {
+		names := listDistinctNames(row)
+		for index, name := range names {
 			columns = append(columns, relation+"."+types.QuoteIdentifier(name))
+			if name != row.ColumnNames[index] {
+				columns[index] += " AS " + types.QuoteIdentifier(row.ColumnNames[index])
+				join.Alias.Colnames = newNameNodes(names...)
+			}
 		}
 		text := fmt.Sprintf("(SELECT %[1]s FROM (SELECT %s) %[1]s)", alias, strings.Join(columns, ", "))
 		if row.IsNullable {

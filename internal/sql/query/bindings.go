@@ -137,9 +137,7 @@ func (s *scope) recordJoinRow(reference *ast.ColumnRef, value *expression) {
 	}
 	if source := s.findWholeRow(reference, value); source != nil && source.isJoin {
 		names := mapItems(source.columns, func(c column) string { return c.name })
-		if len(slices.Compact(slices.Sorted(slices.Values(names)))) == len(names) {
-			s.bindings.JoinRows[reference] = catalog.JoinRow{Join: source.join, ColumnNames: names, IsNullable: source.presence != nil}
-		}
+		s.bindings.JoinRows[reference] = catalog.JoinRow{Join: source.join, ColumnNames: names, IsNullable: source.presence != nil}
 	}
 }
 
