@@ -5,7 +5,7 @@ and then `RENAME COLUMN` give `0A000`. PostgreSQL and dab598b accept it. Droppin
 
 **Cause.** `expandInputStars` writes the column names into `RETURNING`, and a rename does not rewrite them.
 
-**Fix.** A rename rewrites each `RETURNING` item that is just that column, and keeps its output name. The expansion stays, because without it the routine
+**Fix.** A rename [rewrites each reference](bug-rename-column-binds-parameter-deletes-all-rows.md) to that column of the target, and keeps its output name. The expansion stays, because without it the routine
 [writes the added column into another table](bug-row-star-in-routine-writes-added-column.md).
 
 **Test.** `ddl/testdata/renamed_returning_columns.sql`, with outcomes recorded from PostgreSQL.

@@ -41,6 +41,8 @@ type Bindings struct {
 	JoinRows map[*ast.ColumnRef]JoinRow
 	// Arguments holds the number of the routine argument that a reference names.
 	Arguments map[*ast.ColumnRef]int
+	// References holds the resolution of each reference that is neither a star of a list nor the name of an output column.
+	References map[*ast.ColumnRef]Resolution
 	// OutputNames holds the column name of each entry of a select list.
 	OutputNames map[*ast.ResTarget]string
 	// Outputs describes the result columns of a view.
@@ -103,6 +105,16 @@ type JoinReference struct {
 	InnerNames []string
 }
 
+// Resolution identifies the column that a reference names, independently of that name. It is zero for a whole row or an argument.
+type Resolution struct {
+	// ScopeDepth is 1 for the innermost scope. RelationIndex is the index of the relation in its scope.
+	ScopeDepth, RelationIndex int
+	// Origin is the column of a table or of a row type that the reference reads unchanged, if the compiler knows one.
+	Origin ColumnUse
+	// TargetName is the name of the relation if that is the target of a data change.
+	TargetName string
+}
+
 // ColumnUse identifies a column of a table.
 type ColumnUse struct {
 	Table types.OID
@@ -116,7 +128,7 @@ func NewBindings() *Bindings {
 		Types: map[*ast.TypeName]*types.Type{}, Literals: map[*ast.String]Literal{}, Qualifiers: map[*ast.ColumnRef]Object{},
 		Arguments: map[*ast.ColumnRef]int{}, OutputNames: map[*ast.ResTarget]string{}, Columns: map[ColumnUse]bool{},
 		JoinAliases: map[*ast.Node]ColumnUse{}, RowStars: map[*ast.A_Indirection][]RowField{}, JoinRows: map[*ast.ColumnRef]JoinRow{},
-		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{},
+		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{}, References: map[*ast.ColumnRef]Resolution{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
 		ValueTypes: map[*ast.Node]*types.Type{}, UnprojectedStars: map[*ast.Node]*types.Type{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},

@@ -47,10 +47,12 @@ type change struct {
 	isSilent bool
 	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
 	adaptedBodies []types.OID
+	// expectedResolutions holds what checkResolutions compares, by the OID of the routine.
+	expectedResolutions map[types.OID]bodyResolutions
 }
 
 func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
-	c := &change{host: host}
+	c := &change{host: host, expectedResolutions: map[types.OID]bodyResolutions{}}
 	if needsLock {
 		progress := host.GetProgress()
 		if progress.isRunning {
@@ -74,7 +76,7 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	if err := run(c); err != nil || c.schema == before {
 		return err
 	}
-	if err := c.checkAdaptedBodies(); err != nil {
+	if err := cmp.Or(c.checkAdaptedBodies(), c.checkResolutions()); err != nil {
 		return err
 	}
 	if c.hasPermanentChange {

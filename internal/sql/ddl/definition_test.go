@@ -57,6 +57,11 @@ func TestDroppingSequenceOfDomainDefaultKeepsItsColumns(t *testing.T) {
 
 // storeOldFormat lets modify change the object that query selects, and stores it without the markers of format 4.
 func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T)) {
+	storeModifiedObject(t, session, query, modify, `,"HasTrustedOwner":true`, `,"HasExactDependencies":true`)
+}
+
+// storeModifiedObject lets modify change the object that query selects, and stores its encoding without omittedFields.
+func storeModifiedObject[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T), omittedFields ...string) {
 	oid := queryOID(t, session, query)
 	txn, err := session.db.Begin(t.Context(), kv.Options{})
 	require.NoError(t, err)
@@ -67,8 +72,10 @@ func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query
 	modify(schema.GetObject(oid).(T))
 	data, err := catalog.Encode(schema.GetObject(oid))
 	require.NoError(t, err)
-	data = bytes.ReplaceAll(data, []byte(`,"HasTrustedOwner":true`), nil)
-	require.NoError(t, txn.WriteCatalog(t.Context(), kv.ObjectID(oid), bytes.ReplaceAll(data, []byte(`,"HasExactDependencies":true`), nil)))
+	for _, field := range omittedFields {
+		data = bytes.ReplaceAll(data, []byte(field), nil)
+	}
+	require.NoError(t, txn.WriteCatalog(t.Context(), kv.ObjectID(oid), data))
 	require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
 }
 

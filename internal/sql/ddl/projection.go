@@ -185,11 +185,13 @@ func (q *storedQuery) checkRowTypeUnused() error {
 
 // hideNewColumn keeps a column that relation is about to gain out of the stored queries.
 func (c *change) hideNewColumn(relation catalog.Object, name string) error {
-	return c.hideColumnName(relation, name, true)
+	return c.hideColumnName(relation, "", name)
 }
 
-// hideColumnName keeps name, which a column of relation is about to get, out of the stored queries. isAdded is set if the column is new.
-func (c *change) hideColumnName(relation catalog.Object, name string, isAdded bool) error {
+// hideColumnName keeps name, which the column oldName of relation is about to get, out of the stored queries. oldName is empty if
+// the column is new.
+func (c *change) hideColumnName(relation catalog.Object, oldName, name string) error {
+	isAdded := oldName == ""
 	return c.visitQueriesOf(relation, name, func(q *storedQuery) error {
 		if err := q.checkRowTypeUnused(); err != nil {
 			return err
@@ -204,6 +206,7 @@ func (c *change) hideColumnName(relation catalog.Object, name string, isAdded bo
 		function := q.definition.Function
 		keepsTables := function != nil && q.returnsRowType(function) && !isNamed
 		if keepsTables && (!isAdded || !q.hasInputStar()) {
+			q.recordResolutions(oldName, name)
 			return nil
 		}
 		if err := q.convertOldBody(); err != nil {
@@ -215,6 +218,7 @@ func (c *change) hideColumnName(relation catalog.Object, name string, isAdded bo
 		if isAdded {
 			q.expandInputStars(keepsTables)
 		}
+		q.recordResolutions(oldName, name)
 		return q.storeQuery()
 	})
 }
@@ -259,7 +263,7 @@ func (q *storedQuery) convertOldBody() (err error) {
 
 // hideRenamedColumn lets the stored queries keep using oldName, before the column is renamed.
 func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName string) error {
-	if err := c.hideColumnName(relation, newName, false); err != nil {
+	if err := c.hideColumnName(relation, oldName, newName); err != nil {
 		return err
 	}
 	return c.visitQueriesOf(relation, oldName, func(q *storedQuery) error {
@@ -267,9 +271,14 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 			return err
 		}
 		q.requireValidBody()
-		q.renameFieldSelections(oldName, newName)
-		q.renameReturnedColumn(oldName, newName)
-		for _, projection := range q.projectRelation() {
+		bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
+		projections := q.projectRelation()
+		q.recordResolutions(oldName, newName)
+		if err == nil { // Otherwise every use of the query reports the error.
+			q.renameFieldSelections(bindings, oldName, newName)
+			q.renameTargetReferences(bindings, oldName, newName)
+		}
+		for _, projection := range projections {
 			if targets, index := findProjectedColumn(projection, oldName); index >= 0 {
 				target := targets[index].GetResTarget()
 				target.Name, target.Val = cmp.Or(target.Name, oldName), newColumnNode(newName)
@@ -279,30 +288,22 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 	})
 }
 
-// renameReturnedColumn adapts each RETURNING item that is just the column oldName of the changed relation, which has no projection.
-func (q *storedQuery) renameReturnedColumn(oldName, newName string) {
-	for _, message := range listNodes[proto.Message](q.root) {
-		statement, ok := message.(dataChange)
-		if !ok || !q.isRelation(statement.GetRelation()) {
-			continue
-		}
-		qualifiedName := []string{cmp.Or(statement.GetRelation().Alias.GetAliasname(), statement.GetRelation().Relname), oldName}
-		for _, item := range statement.GetReturningClause().GetExprs() {
-			target := item.GetResTarget()
-			reference := target.Val.GetColumnRef()
-			if names := parser.GetNames(reference.GetFields()); slices.Equal(names, qualifiedName) || slices.Equal(names, qualifiedName[1:]) {
-				target.Name, reference.Fields = cmp.Or(target.Name, oldName), newNameNodes(qualifiedName[0], newName)
-			}
+// renameTargetReferences adapts the references to the column oldName in the target of a data change, which has no projection.
+func (q *storedQuery) renameTargetReferences(bindings *catalog.Bindings, oldName, newName string) {
+	renamed := catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: oldName}
+	isRenamed := func(reference *ast.ColumnRef) bool {
+		return bindings.References[reference].TargetName != "" && bindings.References[reference].Origin == renamed
+	}
+	keepOutputNames(bindings, isRenamed)
+	for reference, resolution := range bindings.References {
+		if isRenamed(reference) {
+			reference.Fields = newNameNodes(resolution.TargetName, newName)
 		}
 	}
 }
 
 // renameFieldSelections adapts each (row).oldName, because a whole row has the current columns of the relation.
-func (q *storedQuery) renameFieldSelections(oldName, newName string) {
-	bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
-	if err != nil {
-		return // Every use of the query reports the error.
-	}
+func (q *storedQuery) renameFieldSelections(bindings *catalog.Bindings, oldName, newName string) {
 	renamed := catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: oldName}
 	isRenamed := func(field *ast.String) bool { return bindings.Fields[field] == renamed }
 	keepOutputNames(bindings, isRenamed)
@@ -343,12 +344,16 @@ func (c *change) checkAdaptedBodies() error {
 	for _, oid := range c.adaptedBodies {
 		if function, exists := c.schema.GetObject(oid).(*catalog.Function); exists {
 			if _, _, err := bindText(c.host, c.schema, function.GetStandardBody()); err != nil {
-				return sqlerr.NewUnsupported("a change of columns that invalidates the body of %s", c.describeObject(function)).
-					WithDetail("%v", err).WithHint("Drop the routine first, and create it again afterwards.")
+				return c.newInvalidatedBodyError(function, err.Error())
 			}
 		}
 	}
 	return nil
+}
+
+func (c *change) newInvalidatedBodyError(function *catalog.Function, detail string) error {
+	return sqlerr.NewUnsupported("a change of columns that invalidates the body of %s", c.describeObject(function)).
+		WithDetail("%s", detail).WithHint("Drop the routine first, and create it again afterwards.")
 }
 
 // hideDroppedColumn removes a column that no stored query uses from the projections and the alias lists of owner.

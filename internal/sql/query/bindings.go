@@ -94,25 +94,37 @@ func (c *compiler) recordJoin(syntax *ast.JoinExpr, left, right, merged []column
 	c.bindings.Joins[syntax] = join
 }
 
-// recordJoinReference records the join to whose column reference resolves, if any.
-func (s *scope) recordJoinReference(reference *ast.ColumnRef) {
-	if s.bindings == nil || len(reference.Fields) > 2 {
+// recordReference records the column to which reference resolves, and its join, if any.
+func (s *scope) recordReference(reference *ast.ColumnRef) {
+	if s.bindings == nil {
+		return
+	}
+	if s.bindings.References[reference] = (catalog.Resolution{}); len(reference.Fields) > 2 {
 		return
 	}
 	name := getLastName(reference.Fields)
 	var innerNames []string
-	for owner := s; owner != nil; owner = owner.parent {
+	for owner, depth := s, 1; owner != nil; owner, depth = owner.parent, depth+1 {
 		candidates := owner.listUnqualified()
 		if len(reference.Fields) == 2 {
 			candidates = filterItems(owner.relations, func(r *relation) bool { return r.name == getLastName(reference.Fields[:1]) })
 		}
 		for _, source := range candidates {
-			if slices.ContainsFunc(source.columns, func(c column) bool { return c.name == name }) {
-				if source.join != nil {
-					s.bindings.JoinReferences[reference] = catalog.JoinReference{Join: source.join, InnerNames: innerNames}
-				}
-				return
+			index := slices.IndexFunc(source.columns, func(c column) bool { return c.name == name })
+			if index < 0 {
+				continue
 			}
+			resolution := catalog.Resolution{ScopeDepth: depth, RelationIndex: slices.Index(owner.relations, source)}
+			if value := source.columns[index].value; value.kind == slotKind {
+				resolution.Origin = s.slotColumns[value.index]
+			}
+			if source.recordRead != nil {
+				resolution.TargetName = source.name
+			}
+			if s.bindings.References[reference] = resolution; source.join != nil {
+				s.bindings.JoinReferences[reference] = catalog.JoinReference{Join: source.join, InnerNames: innerNames}
+			}
+			return
 		}
 		innerNames = append(innerNames, mapItems(owner.relations, func(r *relation) string { return r.name })...)
 	}

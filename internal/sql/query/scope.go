@@ -283,7 +283,7 @@ func endsWithStar(nodes []*ast.Node) bool {
 }
 
 func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
-	s.recordJoinReference(reference)
+	s.recordReference(reference)
 	names := parser.GetNames(reference.Fields)
 	if endsWithStar(reference.Fields) {
 		if len(names) == 1 {
@@ -300,7 +300,7 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
 		panic(s.newUndefinedColumn(names, reference.Location))
 	}
 	found := s.findColumn(names, reference.Location)
-	if variable := s.findVariable(names, found); variable != nil {
+	if variable := s.findVariable(names, found); variable != nil && s.mayNameVariable(variable) {
 		s.recordArgument(reference, variable)
 		return variable
 	}
@@ -310,6 +310,12 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *expression {
 	s.recordQualifier(reference, found)
 	s.recordJoinRow(reference, found)
 	return found
+}
+
+// mayNameVariable reports whether a name in the current text can mean variable. A stored body has $n for each argument, except
+// before the fields of a row. Any other name in it is that of a column, even if an earlier version has renamed that column.
+func (s *scope) mayNameVariable(variable *expression) bool {
+	return s.stored == nil || !s.stored.HasExactDependencies || variable.kind != parameterKind || variable.valueType.Fields != nil
 }
 
 // findVariable returns the variable of the enclosing routine that names means, or nil. conflicting is

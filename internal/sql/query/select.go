@@ -278,7 +278,7 @@ func (s *scope) bindGroupKeys(q *query, nodes []*ast.Node) {
 		if key == nil {
 			key = s.bindKey(q, node, "GROUP BY", "equality")
 		} else {
-			s.recordJoinReference(node.GetColumnRef())
+			s.recordReference(node.GetColumnRef())
 		}
 		for _, aggregate := range s.level.aggregates {
 			if key.inputs.contains(aggregate.result.index) {
