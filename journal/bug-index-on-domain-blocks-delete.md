@@ -10,7 +10,7 @@ error, so bodies have their checks from the first exception block on.
 
 A routine that catches the violation changes its value at `ALTER DOMAIN`, so it is not immutable. `DELETE` then leaves the entry, and a query that read only
 the index returned the deleted row, which PostgreSQL does not. Queries now read no index that can call a routine with both an exception handler and a path to a
-domain. That also covers the entries that earlier versions left.
+domain. That also covers the entries that earlier versions left, but [only while the domain exists](bug-stale-domain-index-read-after-drop-domain.md).
 
 **Cost.** A second evaluation, only for those rows. Queries on such an index use another index or scan the table.
 

@@ -296,6 +296,20 @@ func (i *Index) ListExpressions() []*Expression {
 	return expressions
 }
 
+// CallsRoutine reports whether expression calls a user-defined function.
+func (c *Catalog) CallsRoutine(expression *Expression) bool {
+	return slices.ContainsFunc(expression.Dependencies, func(oid types.OID) bool {
+		_, isFunction := c.GetObject(oid).(*Function)
+		return isFunction
+	})
+}
+
+// MayHaveStaleEntries reports whether index can hold entries of deleted rows, or of former values. A write removes the entry that it
+// computes from the old row, which is another one if the results of a routine have changed. Nothing records such a change.
+func (c *Catalog) MayHaveStaleEntries(index *Index) bool {
+	return slices.ContainsFunc(index.ListExpressions(), c.CallsRoutine)
+}
+
 // GetKeyColumns returns the column of each key element, with 0 for an expression.
 func (i *Index) GetKeyColumns() []row.ColumnID {
 	ids := make([]row.ColumnID, len(i.Keys))

@@ -46,6 +46,8 @@ type boundIndex struct {
 	mayMatchCase bool
 	// mayCatchDomainViolation is set if its entries can be stale.
 	mayCatchDomainViolation bool
+	// See stale_entries.go.
+	mayHaveStaleEntries, mayCatchError bool
 }
 
 func (c *compiler) newTableSource(definition *catalog.Table) *tableSource {
@@ -133,6 +135,8 @@ func (c *compiler) bindIndex(source *tableSource, index *catalog.Index) *boundIn
 	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.GetAbbreviationConflict())
 	bound.mayMatchCase = mayMatchCase(c.namespace.catalog, index)
 	bound.mayCatchDomainViolation = mayCatchDomainViolation(c.namespace.catalog, index)
+	bound.mayHaveStaleEntries = c.namespace.catalog.MayHaveStaleEntries(index)
+	bound.mayCatchError = bound.mayHaveStaleEntries && len(listCatchingRoutines(c.namespace.catalog, index)) > 0
 	return bound
 }
 
@@ -453,6 +457,9 @@ func (p *accessPath) matchBounds(source *tableSource, restrictions []restriction
 }
 
 func (p *accessPath) matchOrder(source *tableSource, order []sortKey, restrictions []restriction) {
+	if p.index.mayCatchError && len(order) > 0 {
+		return
+	}
 	position, hasDirection := 0, false
 	for _, key := range order {
 		if findEquality(restrictions, key.value) != nil {
@@ -478,9 +485,9 @@ func (p *accessPath) matchOrder(source *tableSource, order []sortKey, restrictio
 	p.isOrdered = true
 }
 
-// covers reports whether the entries of the index hold the columns of source among slots.
+// covers reports whether the entries of the index can replace the rows of source, for its columns among slots.
 func (p *accessPath) covers(source *tableSource, slots slotSet) bool {
-	return !slices.ContainsFunc(source.getPositions(slots), func(position int) bool {
+	return !p.index.mayHaveStaleEntries && !slices.ContainsFunc(source.getPositions(slots), func(position int) bool {
 		return !table.Covers(p.index.Index, source.table.Columns[position])
 	})
 }

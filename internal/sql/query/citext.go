@@ -89,13 +89,9 @@ type caselessCallKey struct{ *catalog.Expression }
 func mayMatchCase(version *catalog.Catalog, index *catalog.Index) bool {
 	return getCitextSchema(version) != "" && slices.ContainsFunc(index.ListExpressions(), func(stored *catalog.Expression) bool {
 		isFound, _ := catalog.Memoize(version, caselessCallKey{stored}, func() (bool, error) {
-			callsRoutine := slices.ContainsFunc(stored.Dependencies, func(oid types.OID) bool {
-				_, isFunction := version.GetObject(oid).(*catalog.Function)
-				return isFunction
-			})
 			return slices.ContainsFunc(version.ListReachable(stored.Text), func(source any) bool {
 				text, _ := source.(string)
-				return callsRoutine && version.MayRunDynamicSQL(text) || slices.ContainsFunc(parser.ListCallsOnUntypedLiterals(text), builtin.HasCaselessOverload)
+				return version.CallsRoutine(stored) && version.MayRunDynamicSQL(text) || slices.ContainsFunc(parser.ListCallsOnUntypedLiterals(text), builtin.HasCaselessOverload)
 			}), nil
 		})
 		return isFound

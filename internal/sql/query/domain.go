@@ -1,7 +1,6 @@
 package query
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -135,10 +134,7 @@ type (
 	domainObjectsKey types.OID
 )
 
-type domainHandlerKey struct{ *catalog.Expression }
-
-// exceptionHandlerPattern matches every PL/pgSQL body with an exception handler. Comments can separate the keywords.
-var exceptionHandlerPattern = regexp.MustCompile(`(?i)\bexception\s*(when\b|--|/\*)`)
+type domainHandlerKey struct{ *catalog.Function }
 
 // mayCatchDomainViolation reports whether index can call a routine that catches the violation of a domain. ALTER DOMAIN changes the
 // results of such a routine, so a later write computes another key for the old row, and leaves its entry.
@@ -148,13 +144,9 @@ func mayCatchDomainViolation(version *catalog.Catalog, index *catalog.Index) boo
 		text, isText := source.(string)
 		return isDomain || isText && version.MayRunDynamicSQL(text) && len(catalog.List[*catalog.Domain](version)) > 0
 	}
-	return slices.ContainsFunc(index.ListExpressions(), func(stored *catalog.Expression) bool {
-		isFound, _ := catalog.Memoize(version, domainHandlerKey{stored}, func() (bool, error) {
-			return slices.ContainsFunc(version.ListReachable(stored.Text), func(source any) bool {
-				function, isFunction := source.(*catalog.Function)
-				return isFunction && exceptionHandlerPattern.MatchString(function.Body) &&
-					slices.ContainsFunc(version.ListReachable(types.QuoteIdentifier(function.Name)+"()"), mayCheckDomain)
-			}), nil
+	return slices.ContainsFunc(listCatchingRoutines(version, index), func(function *catalog.Function) bool {
+		isFound, _ := catalog.Memoize(version, domainHandlerKey{function}, func() (bool, error) {
+			return slices.ContainsFunc(version.ListReachable(types.QuoteIdentifier(function.Name)+"()"), mayCheckDomain), nil
 		})
 		return isFound
 	})

@@ -115,6 +115,9 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 			s.options.Columns |= row.GetMask(condition.column.ID)
 		}
 	}
+	if path.index.mayHaveStaleEntries {
+		s.filter = slices.Clone(request.conjuncts)
+	}
 	needed := request.needed.union(getInputs(s.filter...))
 	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
 	if !path.covers(source, needed) || source.isUnlocked && !path.index.IsPrimary() {
@@ -155,6 +158,9 @@ func (s *tableScan) plan() *plan {
 	result.isOrdered, result.isSingleRow, result.scan = s.path.isOrdered, s.path.isSingleKey(), s
 	if s.reduced != nil {
 		result.provides = result.provides.union(s.source.reduction.slots)
+	}
+	if s.path.index.mayCatchError && !s.path.isSingleKey() {
+		return s.planDistinct(result, getSortValues(s.listIndexes(s.source)[0].elements))
 	}
 	return result
 }

@@ -149,12 +149,30 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalo
 				return existing, err
 			}
 		} else if canCollide {
-			if existing, err := b.lockRow(w, index, key); existing != nil || err != nil {
+			existing, err := b.lockRow(w, index, key)
+			if existing != nil && err == nil {
+				err = b.checkEntryIsCurrent(w, index, key, existing)
+			}
+			if existing != nil || err != nil {
 				return existing, err
 			}
 		}
 	}
 	return nil, nil
+}
+
+// checkEntryIsCurrent returns a unique violation if key is a stale entry of the row existing in index. ON CONFLICT would otherwise
+// act on a row with another key.
+func (b *Batch) checkEntryIsCurrent(w *Writer, index *indexEncoder, key []byte, existing []types.Value) error {
+	if !w.schema.MayHaveStaleEntries(index.Index) {
+		return nil
+	}
+	currentKey, _, err := b.buildOldKey(index, existing)
+	if err != nil || bytes.Equal(currentKey, key) {
+		return err
+	}
+	return NewConstraintError(w.schema, w.Table, index.Name, sqlerr.UniqueViolation, `duplicate key value violates unique constraint "%s"`, index.Name).
+		WithDetail("The results of a routine in the index have changed.").WithHint("Drop the index, and create it again.")
 }
 
 // lockRow locks key in index, and returns the locked row that it leads to, or nil.

@@ -40,7 +40,8 @@ func newReference(schema *catalog.Catalog, foreignKey *catalog.ForeignKey) *refe
 	}
 	r.parentOrder = matchKeyPrefix(r.parentIndex, foreignKey.ParentColumns)
 	for _, index := range child.ListIndexes() {
-		if order := matchKeyPrefix(index, foreignKey.Columns); len(order) > len(r.childOrder) && index.Predicate == nil && !index.WriteOnly {
+		if order := matchKeyPrefix(index, foreignKey.Columns); len(order) > len(r.childOrder) && index.Predicate == nil && !index.WriteOnly &&
+			!schema.MayHaveStaleEntries(index) {
 			r.childIndex, r.childOrder = index, order
 		}
 	}

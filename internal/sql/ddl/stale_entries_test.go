@@ -1,0 +1,31 @@
+package ddl_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestUpsertChangesNoRowThroughStaleEntry(t *testing.T) {
+	const upsert = " ON CONFLICT (get_band(price)) DO UPDATE SET price = 900 RETURNING id"
+	session := newTestSession(t, "CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 10", "CREATE TABLE seats (id int PRIMARY KEY, price int)",
+		"CREATE UNIQUE INDEX ON seats (get_band(price))", "INSERT INTO seats VALUES (1, 10)",
+		"CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 100", "UPDATE seats SET price = 500")
+	assert.Equal(t, "error 23505", session.run("INSERT INTO seats VALUES (2, 100)"+upsert, "")[0])
+	assert.Equal(t, []string{"1|500"}, session.mustRun(t, "TABLE seats"))
+	assert.Equal(t, []string{"1"}, session.mustRun(t, "INSERT INTO seats VALUES (2, 550)"+upsert))
+}
+
+func TestOtherSessionReadsNoDeletedRowAfterDomainChanges(t *testing.T) {
+	const query = "SELECT id FROM seats WHERE is_amount(price) ORDER BY id"
+	for _, change := range []string{"DROP DOMAIN amount CASCADE", "ALTER DOMAIN amount RENAME TO positive"} {
+		writer := newTestSession(t, "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats VALUES (1, -1), (2, 5)",
+			`CREATE FUNCTION is_amount(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT
+				AS 'BEGIN PERFORM $1::amount; RETURN true; EXCEPTION WHEN others THEN RETURN $1 > 0; END'`,
+			"CREATE INDEX ON seats (id) WHERE is_amount(price)")
+		reader := newSpateSession(writer.db, writer.engine)
+		assert.Equal(t, []string{"1", "2"}, reader.mustRun(t, query))
+		writer.mustRun(t, "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats WHERE id = 1", change)
+		assert.Equal(t, []string{"2"}, reader.mustRun(t, query), change)
+	}
+}
