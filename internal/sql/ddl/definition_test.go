@@ -201,6 +201,38 @@ func testPrintedDefinitions(t *testing.T, target runner) {
 	}
 }
 
+// testPrintedIntervalOperands restores in target definitions whose constants the modifier of the compared column would change.
+func testPrintedIntervalOperands(t *testing.T, target runner) {
+	setup := []string{
+		"CREATE DOMAIN minutes AS interval hour to minute",
+		"CREATE TABLE trips (duration interval hour to minute, days interval day, lap interval(0), delay minutes)",
+	}
+	source := newTestSession(t, setup...)
+	source.mustRun(t, "ALTER TABLE trips ADD CHECK (duration <> '150 seconds' AND duration >= '30 seconds'), ADD CHECK (days > '5')",
+		"ALTER TABLE trips ADD CHECK (lap IN ('1.5 seconds', '3 seconds')), ADD CHECK (delay BETWEEN '90 seconds' AND '1 hour')",
+		"CREATE UNIQUE INDEX ON trips (duration) WHERE duration >= '90 seconds'", "ALTER DOMAIN minutes ADD CHECK (VALUE <> '190 seconds')")
+	for _, statement := range slices.Concat(setup, source.mustRun(t, `
+		SELECT CASE contypid WHEN 0 THEN 'ALTER TABLE trips' ELSE 'ALTER DOMAIN minutes' END || ' ADD ' || pg_get_constraintdef(oid) FROM pg_constraint
+		UNION ALL SELECT pg_get_indexdef(indexrelid) FROM pg_index`)) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for _, row := range []string{
+		"(duration) VALUES ('0')", "(duration) VALUES ('2 minutes')", "(duration) VALUES ('1 minute'), ('1 minute')", "(days) VALUES ('1 day')",
+		"(lap) VALUES ('2 seconds')", "(delay) VALUES ('1 minute')", "(delay) VALUES ('3 minutes')",
+	} {
+		assert.Equal(t, source.run("INSERT INTO trips "+row, "")[0], target.run("INSERT INTO trips "+row, "")[0], row)
+	}
+}
+
+func TestPrintedIntervalOperands(t *testing.T) {
+	testPrintedIntervalOperands(t, newTestSession(t))
+}
+
+func TestPrintedIntervalOperandsOnPostgres(t *testing.T) {
+	testPrintedIntervalOperands(t, connectPostgres(t))
+}
+
 // testPrintedOverloads creates objects in target after every overload exists and before any index does, as the restore of a dump does.
 func testPrintedOverloads(t *testing.T, target runner) {
 	setup := []string{"CREATE EXTENSION citext", "CREATE DOMAIN amount AS numeric", "CREATE TABLE tickets (price int, code citext)", "INSERT INTO tickets VALUES (25, 'a')"}

@@ -177,7 +177,8 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 	if name := operation.Lexpr.GetColumnRef().GetFields(); len(name) == 1 && p.table != nil && p.table.FindColumn(name[0].GetString_().GetSval()) != nil {
 		// Only these operators are sure to take a right operand of the column's type.
 		if strings.Trim(operator, "<=>") == "" && operator != "<<" && operator != ">>" || operator == "BETWEEN" {
-			literalType = p.table.FindColumn(name[0].GetString_().GetSval()).Type
+			// An operand does not have the modifier of the column, which would truncate an interval.
+			literalType = p.table.FindColumn(name[0].GetString_().GetSval()).Type.WithoutDomain().WithModifier(types.NoModifier)
 		}
 	}
 	leftParent, rightParent := precedence-1, precedence
