@@ -67,7 +67,7 @@ func (s *scope) bindNode(syntax *ast.Node) *expression {
 	case *ast.Node_RowExpr:
 		return s.newRow(nil, s.bindList(node.RowExpr.Args))
 	case *ast.Node_AIndirection:
-		return s.bindIndirection(syntax)
+		return s.bindIndirection(syntax, 0)
 	case *ast.Node_SubLink:
 		return s.bindSubquery(node.SubLink)
 	case *ast.Node_SqlvalueFunction:

@@ -372,10 +372,16 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 	var record *expression
 	reference, indirection := node.GetColumnRef(), node.GetAIndirection()
 	switch {
+	case endsWithStar(indirection.GetIndirection()) && len(indirection.Indirection) > 1:
+		record = s.bindIndirection(node, 1)
 	case endsWithStar(indirection.GetIndirection()):
-		record = s.applyIndirection(s.bind(indirection.Arg), indirection.Indirection[:len(indirection.Indirection)-1])
-		if star := s.rewriteAliasedSelection(node, record); star != nil {
-			return s.expandStar(star)
+		record = s.bind(indirection.Arg)
+		if star := s.findAliasedSelection(indirection, record); star != nil {
+			rewritten := &ast.Node{Node: &ast.Node_ColumnRef{ColumnRef: star}}
+			if s.bindings != nil {
+				node.Node = rewritten.Node
+			}
+			return s.expandStar(rewritten)
 		}
 	case !endsWithStar(reference.GetFields()):
 		return nil, false
@@ -416,35 +422,51 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 	return columns, true
 }
 
-// rewriteAliasedSelection returns x.* or x.name if node is (x).* or (x).name, row is the whole row of the relation x, and its column
-// aliases change the meaning. Otherwise it returns nil. It replaces node in a new definition, because stored text ignores those aliases.
-func (s *scope) rewriteAliasedSelection(node *ast.Node, row *expression) *ast.Node {
-	reference, steps := node.GetAIndirection().Arg.GetColumnRef(), node.GetAIndirection().Indirection
-	if s.stored != nil || len(steps) != 1 || row.kind != callKind {
+// findAliasedSelection returns x.* or x.name if syntax starts with (x).* or (x).name, operand is the whole row of the relation x, and
+// its column aliases change the meaning. Otherwise it returns nil. Stored text ignores those aliases, so the caller must rewrite a new
+// definition.
+func (s *scope) findAliasedSelection(syntax *ast.A_Indirection, operand *expression) *ast.ColumnRef {
+	if s.stored != nil || operand.kind != callKind || operand.valueType.Fields == nil {
 		return nil
 	}
-	source := s.findWholeRow(reference, row)
-	if source == nil || source.rowType == nil || source.isScalar {
+	argument, step := syntax.Arg, syntax.Indirection[0]
+	for cast := argument.GetTypeCast(); cast != nil; cast = argument.GetTypeCast() {
+		if target := s.resolveType(cast.TypeName); !target.Is(operand.valueType) && !target.Is(types.AnyRecord) {
+			return nil
+		}
+		argument = cast.Arg
+	}
+	reference := argument.GetColumnRef()
+	if reference != nil && argument != syntax.Arg {
+		operand = s.bind(argument)
+	}
+	source := s.findWholeRow(reference, operand)
+	if source == nil || source.rowType == nil || source.isScalar || operand.kind != callKind {
 		return nil
 	}
 	for index, alias := range source.columns {
-		if (endsWithStar(steps) || alias.name == steps[0].GetString_().GetSval()) && source.rowType.FindField(alias.name) != index {
-			rewritten := &ast.Node_ColumnRef{ColumnRef: &ast.ColumnRef{Fields: []*ast.Node{reference.Fields[0], steps[0]}, Location: reference.Location}}
-			if s.bindings != nil {
-				node.Node = rewritten
-			}
-			return &ast.Node{Node: rewritten}
+		if (step.GetAStar() != nil || alias.name == step.GetString_().GetSval()) && source.rowType.FindField(alias.name) != index {
+			return &ast.ColumnRef{Fields: []*ast.Node{reference.Fields[0], step}, Location: reference.Location}
 		}
 	}
 	return nil
 }
 
-func (s *scope) bindIndirection(node *ast.Node) *expression {
-	operand := s.bind(node.GetAIndirection().Arg)
-	if reference := s.rewriteAliasedSelection(node, operand); reference != nil {
-		return s.bind(reference)
+// bindIndirection binds node, an A_Indirection, without its last omittedCount steps. It requires that one step remains.
+func (s *scope) bindIndirection(node *ast.Node, omittedCount int) *expression {
+	syntax := node.GetAIndirection()
+	operand, steps := s.bind(syntax.Arg), syntax.Indirection[:len(syntax.Indirection)-omittedCount]
+	reference := s.findAliasedSelection(syntax, operand)
+	if reference == nil || endsWithStar(reference.Fields) {
+		return s.applyIndirection(operand, steps)
 	}
-	return s.applyIndirection(operand, node.GetAIndirection().Indirection)
+	if rewritten := (&ast.Node_ColumnRef{ColumnRef: reference}); s.bindings != nil && len(syntax.Indirection) == 1 {
+		node.Node = rewritten
+	} else if s.bindings != nil {
+		syntax.Arg, syntax.Indirection = &ast.Node{Node: rewritten}, syntax.Indirection[1:]
+	}
+	// Unlike x.name, (x).name cannot mean a variable with the label x.
+	return s.applyIndirection(s.findColumn(parser.GetNames(reference.Fields), reference.Location), steps[1:])
 }
 
 // bindList binds a list of expressions in which a star expands.

@@ -78,3 +78,50 @@ CREATE VIEW swapped_chairs AS SELECT (x).price, (x).note FROM chairs x (price, n
 TABLE swapped_chairs
     SELECT 1: price integer, note text
     1|null
+CREATE TABLE pairs AS SELECT ARRAY[1] AS a, ARRAY[2] AS b
+    SELECT 1
+SELECT (x).a[1], (x.*).a[1:1], (x).b[(x).b[1]], (SELECT (x).a[1]) FROM pairs x (b, a)
+    SELECT 1: a integer, a integer[], b integer, a integer
+    2|{2}|1|2
+SELECT (x).c[1] FROM pairs x (c) GROUP BY c
+    SELECT 1: c integer
+    1
+SELECT (x::pairs).a, (x::pairs::record).a[1], (x::text::pairs).a, (coalesce(x)).a FROM pairs x (b, a)
+    SELECT 1: a integer[], a integer, a integer[], a integer[]
+    {2}|2|{1}|{1}
+SELECT (x::pairs).* FROM pairs x (b, a)
+    SELECT 1: b integer[], a integer[]
+    {1}|{2}
+SELECT (x::pairs).a FROM pairs x (b, a), (SELECT pairs AS x FROM pairs) other
+    SELECT 1: a integer[]
+    {1}
+CREATE FUNCTION list_pairs(OUT a pairs, OUT b pairs) LANGUAGE sql AS 'SELECT ROW(ARRAY[1], ARRAY[2])::pairs, ROW(ARRAY[3], ARRAY[4])::pairs'
+    CREATE FUNCTION
+SELECT (x).a.b[1], (x).a.* FROM list_pairs() x (b, a)
+    SELECT 1: b integer, a integer[], b integer[]
+    4|{3}|{4}
+CREATE VIEW swapped_pairs AS SELECT (x).a[1] AS element, (x::pairs).a AS list, (x::pairs).* FROM pairs x (b, a)
+    CREATE VIEW
+CREATE VIEW nested_pairs AS SELECT (x).a.b[1] AS element, (x).a.* FROM list_pairs() x (b, a)
+    CREATE VIEW
+CREATE FUNCTION get_element() RETURNS int RETURN (SELECT (x::pairs).a[1] FROM pairs x (b, a))
+    CREATE FUNCTION
+CREATE FUNCTION get_list(a int) RETURNS int[] LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT (get_list).a FROM pairs get_list (b, a)); END'
+    CREATE FUNCTION
+CREATE FUNCTION get_labeled_list() RETURNS int[] LANGUAGE plpgsql AS '#variable_conflict use_variable <<x>> DECLARE a int[] = ARRAY[9]; BEGIN RETURN (SELECT (x).a FROM pairs x (b, a)); END'
+    CREATE FUNCTION
+SELECT get_list(9), get_labeled_list()
+    SELECT 1: get_list integer[], get_labeled_list integer[]
+    {2}|{2}
+TABLE nested_pairs
+    SELECT 1: element integer, a integer[], b integer[]
+    4|{3}|{4}
+DROP VIEW nested_pairs
+    DROP VIEW
+ALTER TABLE pairs RENAME a TO first
+    ALTER TABLE
+ALTER TABLE pairs RENAME TO couples
+    ALTER TABLE
+SELECT *, get_element() FROM swapped_pairs
+    SELECT 1: element integer, list integer[], b integer[], a integer[], get_element integer
+    2|{2}|{1}|{2}|2
