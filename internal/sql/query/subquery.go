@@ -107,8 +107,17 @@ func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluat
 }
 
 func (c *compiler) newExistenceTest(q *query) *expression {
-	found := newStopSignal()
-	run := c.addSubplan(q, nil, newFixedDemand(1), func(*frame) error { return found })
+	var outputs []*expression
+	if q.locks != nil { // As in PostgreSQL, the outputs are then evaluated, although none is read.
+		outputs = filterItems(getValues(q.columns), func(e *expression) bool { return e.kind != slotKind })
+	}
+	found, evaluate := newStopSignal(), c.newDiscardingStep(outputs)
+	run := c.addSubplan(q, getInputs(outputs...).union(getAssignedSlots(q.lockedValues)), newFixedDemand(1), func(f *frame) error {
+		if err := evaluate(f); err != nil {
+			return err
+		}
+		return found
+	})
 	return c.newSubquery(q, types.Bool, func(f *frame) (types.Value, error) {
 		err := run(f)
 		return types.NewBool(err != nil), ignoreSignal(err, found)

@@ -130,3 +130,20 @@ UPDATE tenants SET (id, name) = (SELECT length(current_setting('app.tenant')) - 
     -1|2
     -2|3
     null|null
+SELECT EXISTS (SELECT length(current_setting('app.tenant')) / (id - 2), set_tenant(id) FROM jobs WHERE id = 2 FOR UPDATE)
+    error 22012
+SELECT EXISTS (SELECT 1 / (id - 2), set_tenant(id) FROM jobs WHERE id = 2 FOR UPDATE)
+    error 22012
+SELECT EXISTS (SELECT 1 / (id - 2) FROM jobs WHERE id = 2 FOR SHARE)
+    error 22012
+SELECT EXISTS (SELECT 1 / (id - 2) FROM jobs WHERE id = 2), EXISTS (SELECT 1 / (id - 2), set_tenant(id), * FROM jobs WHERE id = 3 FOR UPDATE)
+    SELECT 1: exists boolean, exists boolean
+    t|t
+CREATE SEQUENCE probes
+    CREATE SEQUENCE
+SELECT count(*) FROM jobs other WHERE EXISTS (SELECT nextval('probes') FROM jobs WHERE id >= other.id FOR UPDATE)
+    SELECT 1: count bigint
+    3
+SELECT nextval('probes')
+    SELECT 1: nextval bigint
+    4
