@@ -14,6 +14,13 @@ var (
 	testOperators       = []ast.Token{ast.Token_IS, ast.Token_ISNULL, ast.Token_NOTNULL}
 	membershipOperators = []ast.Token{ast.Token_IN_P, ast.Token_BETWEEN, ast.Token_LIKE, ast.Token_ILIKE, ast.Token_SIMILAR}
 	comparisonOperators = []ast.Token{'<', '>', '=', ast.Token_LESS_EQUALS, ast.Token_GREATER_EQUALS, ast.Token_NOT_EQUALS}
+	// testKeywords can follow IS in a postfix test.
+	testKeywords = []ast.Token{
+		ast.Token_NOT, ast.Token_NULL_P, ast.Token_TRUE_P, ast.Token_FALSE_P, ast.Token_UNKNOWN, ast.Token_DOCUMENT_P,
+		ast.Token_NFC, ast.Token_NFD, ast.Token_NFKC, ast.Token_NFKD, ast.Token_NORMALIZED,
+		ast.Token_JSON, ast.Token_VALUE_P, ast.Token_ARRAY, ast.Token_OBJECT_P, ast.Token_SCALAR,
+		ast.Token_WITH, ast.Token_WITHOUT, ast.Token_UNIQUE, ast.Token_KEYS,
+	}
 )
 
 // parseTree is parseDoublePrecision, but also accepts those chains.
@@ -43,7 +50,9 @@ func listChainSeparators(tokens []*ast.ScanToken) (separators []*fragment) {
 		return tokens[index].Token
 	}
 	var beforeParentheses []ast.Token // the token before each open parenthesis
+	isInTest := false                 // set if the token is one of testKeywords, and only others of them separate it from IS
 	for index, token := range tokens {
+		isInTest = (isInTest || getKind(index-1) == ast.Token_IS) && slices.Contains(testKeywords, token.Token)
 		var refused []ast.Token
 		switch token.Token {
 		case '(':
@@ -54,8 +63,8 @@ func listChainSeparators(tokens []*ast.ScanToken) (separators []*fragment) {
 			}
 		case ast.Token_ISNULL, ast.Token_NOTNULL:
 			refused = testOperators
-		case ast.Token_NULL_P, ast.Token_TRUE_P, ast.Token_FALSE_P, ast.Token_UNKNOWN:
-			if getKind(index-1) == ast.Token_IS || getKind(index-1) == ast.Token_NOT && getKind(index-2) == ast.Token_IS {
+		default:
+			if isInTest {
 				refused = testOperators
 			}
 		}
