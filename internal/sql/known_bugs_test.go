@@ -171,3 +171,13 @@ func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 	const rename = "ALTER TABLE jobs RENAME label TO title"
 	requireCode(t, "0A000", c.run(rename), rename)
 }
+
+// See journal/bug-argument-ignores-interval-fields-of-domain.md.
+func TestKnownBugParameterIgnoresIntervalFieldsOfDomain(t *testing.T) {
+	selectDays := func(db database) []string {
+		require.Nil(t, db.run("CREATE DOMAIN whole_days AS interval day").err)
+		return db.run("SELECT $1::whole_days", "5").rows
+	}
+	require.Equal(t, []string{"00:00:00"}, selectDays(newClient(t, sql.Options{})))
+	t.Run("postgres", func(t *testing.T) { require.Equal(t, []string{"5 days"}, selectDays(connectPostgres(t))) })
+}

@@ -141,3 +141,18 @@ CREATE FUNCTION surcharge(int) RETURNS int RETURN 9
 SELECT surcharge(1)
     SELECT 1: surcharge integer
     9
+CREATE DOMAIN whole_days AS interval day
+    CREATE DOMAIN
+CREATE FUNCTION format_days(whole_days) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'
+    CREATE FUNCTION
+SELECT format_days('5'), format_days('30 hours'), format_days(NULL)
+    SELECT 1: format_days text, format_days text, format_days text
+    5 days|00:00:00|null
+SELECT format_days('6'), format_days('2 days 3 hours'), format_days(NULL)
+    SELECT 1: format_days text, format_days text, format_days text
+    6 days|2 days|null
+CREATE VIEW formatted_days AS SELECT format_days('5')
+    CREATE VIEW
+TABLE formatted_days
+    SELECT 1: format_days text
+    5 days
