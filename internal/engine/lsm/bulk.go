@@ -108,6 +108,9 @@ func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestam
 		current.layers = make([]layer, 0, len(runs)+len(older))
 		for _, run := range slices.Backward(runs) {
 			current.layers = append(current.layers, run.build())
+			if len(run.references) > len(run.original.tables) {
+				p.store.cache.clearCachedPointers(run.original.tables)
+			}
 		}
 		current.layers = append(current.layers, older...)
 	}

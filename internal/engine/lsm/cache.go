@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -194,6 +195,25 @@ func (c *cache) find(address blockAddress, cachedPointer *atomic.Pointer[block])
 		b.cachedPointer = cachedPointer
 	}
 	return b
+}
+
+// clearCachedPointers undoes find for the tables of a replaced run. Each of their pointers would otherwise keep the whole slice
+// and its references reachable until its tail is evicted. The tables remain readable.
+func (c *cache) clearCachedPointers(tables []table) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range tables {
+		cachedPointer := &tables[index].cachedPointer
+		switch b := cachedPointer.Swap(nil); {
+		case b == nil:
+		case b.cachedPointer == cachedPointer:
+			b.cachedPointer = nil
+		default:
+			c.moreCachedPointers[b.address] = slices.DeleteFunc(c.moreCachedPointers[b.address], func(other *atomic.Pointer[block]) bool {
+				return other == cachedPointer
+			})
+		}
+	}
 }
 
 func (c *cache) insert(b *block) {

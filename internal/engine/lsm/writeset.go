@@ -145,7 +145,11 @@ func (w *WriteSet) AddFiles(files []*FileReference, timestamp hlc.Timestamp) {
 
 // ReplaceFiles replaces what AddFiles has added by bulks, oldest first. The buffers stay.
 func (w *WriteSet) ReplaceFiles(bulks iter.Seq2[*Bulk, hlc.Timestamp]) {
-	w.files = w.files.store.newBulkPartition()
+	store := w.files.store
+	for _, run := range w.files.GetView().segments[0].layers {
+		store.cache.clearCachedPointers(run.tables)
+	}
+	w.files = store.newBulkPartition()
 	for bulk, timestamp := range bulks {
 		w.files.Ingest(bulk.Files, timestamp, timestamp)
 	}

@@ -2,10 +2,13 @@ package lsm
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/hlc"
 	"spate/internal/kv/row"
 )
 
@@ -37,4 +40,38 @@ func TestWriteSetReturnsTheLatestWrite(t *testing.T) {
 		require.Equal(t, expectsWrite, isWritten)
 		require.Equal(t, expected, value)
 	}
+}
+
+func TestCachedTailsRetainNoReplacedRun(t *testing.T) {
+	h := newHarness(t, 1<<24)
+	set := h.store.NewWriteSet()
+	var bulks []*Bulk
+	var runs []weak.Pointer[table]
+	readAllKeys := func() {
+		for number := range bulks {
+			value, _, ok := set.Get(&Read{Snapshot: 1}, makeKey(1, number))
+			require.True(t, ok)
+			require.Equal(t, makeRow(int64(number), 10), value)
+		}
+		runs = append(runs, weak.Make(&set.files.GetView().segments[0].layers[0].tables[0]))
+	}
+	for number := range 8 {
+		set.Apply(makeKey(1, number), makeRow(int64(number), 10), row.AllColumns, 1)
+		bulk, err := set.FreezeBuffer()(t.Context())
+		require.NoError(t, err)
+		bulks = append(bulks, bulk)
+		set.AddFiles(bulk.Files, 1)
+		readAllKeys()
+	}
+	set.ReplaceFiles(func(yield func(*Bulk, hlc.Timestamp) bool) {
+		for _, bulk := range bulks {
+			yield(bulk, 1)
+		}
+	})
+	readAllKeys()
+	runtime.GC()
+	for index, run := range runs {
+		require.Equal(t, index == len(runs)-1, run.Value() != nil, "run %d", index)
+	}
+	runtime.KeepAlive(set)
 }
