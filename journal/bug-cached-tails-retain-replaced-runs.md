@@ -8,7 +8,7 @@ and collected garbage continuously. That statement and every later large one, va
 
 **Cause.** The cache keeps a pointer to each `table.cachedPointer` that leads to a tail. It points into the slice of a run, and so keeps that slice and its
 references reachable, uncounted, until the tail is evicted. A `WriteSet` builds its runs again for each bulk that it adds or merges, and this statement
-writes thousands of bulks.
+[wrote thousands of bulks](bug-actions-after-bulk-insert-write-file-per-row.md).
 
 **Fix.** `Partition.Ingest` and `WriteSet.ReplaceFiles` remove those pointers for each run that they replace.
 

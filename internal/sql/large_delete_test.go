@@ -5,11 +5,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
 	"spate/internal/sim"
 	"spate/internal/sql"
 	"spate/internal/sql/sqlerr"
@@ -205,4 +209,32 @@ func newClientWithSoftDelete(t *testing.T, markedID string) *client {
 		"CREATE TRIGGER soft_delete BEFORE DELETE ON orders FOR EACH ROW EXECUTE FUNCTION mark_order()")
 	types.SetMemoryLimit(types.LargeValueSize) // No large allocation fits, whatever the size of the live heap.
 	return c
+}
+
+func TestActionsAfterBulkInsertNeedNoFilePerRow(t *testing.T) {
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 80 << 20}, func(t *testing.T, cluster *sim.Cluster) {
+		c := openClient(t, cluster.PickNode().Engine, sql.Options{StatementMemoryBytes: 10 << 20, SpillDirectories: []string{t.TempDir()}})
+		for _, statement := range []string{
+			"CREATE TABLE orders (id int PRIMARY KEY, parent_id int REFERENCES orders ON DELETE SET NULL)", "CREATE INDEX ON orders (parent_id)",
+			"CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE SET NULL)", "CREATE INDEX ON items (order_id)",
+			"INSERT INTO orders SELECT g, nullif(g / 2, 0) FROM generate_series(1, 60000) g", "INSERT INTO items SELECT id, id FROM orders",
+			"CREATE FUNCTION return_null() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+			"CREATE TRIGGER after_update AFTER UPDATE ON items FOR EACH ROW EXECUTE FUNCTION return_null()",
+		} {
+			c.mustRun(t, statement)
+		}
+		const maxFileCount = 1000
+		var fileCount atomic.Int64
+		cluster.AddStoreHook(func(_ *sim.Process, request memstore.Request) error {
+			if _, _, isFile := layout.File.ParseName(request.Name); isFile && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+				if fileCount.Add(1) > maxFileCount {
+					return objstore.ErrRejected
+				}
+			}
+			return nil
+		})
+		c.mustRun(t, `WITH added AS (INSERT INTO items SELECT -g FROM generate_series(1, 60000) g RETURNING id)
+			DELETE FROM orders WHERE id > (SELECT max(id) FROM added)`)
+		require.Equal(t, []string{"120000|0|0"}, c.mustRun(t, "SELECT count(*), count(order_id), (SELECT count(*) FROM orders) FROM items"))
+	})
 }

@@ -69,6 +69,9 @@ func (p *participant) spillWrites(ctx context.Context, op *request) error {
 	case s != nil && s.merge != nil && (!isCommit || s.hasTooManyBulks()):
 		return p.waitForUpload(ctx, s.merge)
 	case s.isInMemory():
+		if op.Kind == Operation_SCAN { // Each further scan would need a file for the rows that have bypassed the lock table since.
+			s.isBulkInsert = false
+		}
 		if first, isDue := s.findDueMerge(op.Position); isDue && !isCommit {
 			p.startMerge(first)
 		}
