@@ -35,6 +35,9 @@ type Bindings struct {
 	Stars map[*ast.ColumnRef][]ColumnName
 	// RowStars holds the fields of each (row).* whose type is that of a projected relation.
 	RowStars map[*ast.A_Indirection][]RowField
+	// AliasedSelections holds the fields of each (x).* and (x).name of stored text whose meaning in new text depends on the column
+	// aliases of x. A field that a projection lacks has no Source.
+	AliasedSelections map[*ast.A_Indirection][]RowField
 	// UnprojectedStars holds the row type of each other (row).* and variable.*.
 	UnprojectedStars map[*ast.Node]*types.Type
 	// JoinRows holds the whole-row references to joins.
@@ -130,7 +133,7 @@ func NewBindings() *Bindings {
 		JoinAliases: map[*ast.Node]ColumnUse{}, RowStars: map[*ast.A_Indirection][]RowField{}, JoinRows: map[*ast.ColumnRef]JoinRow{},
 		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{}, References: map[*ast.ColumnRef]Resolution{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
-		ValueTypes: map[*ast.Node]*types.Type{}, UnprojectedStars: map[*ast.Node]*types.Type{},
+		ValueTypes: map[*ast.Node]*types.Type{}, UnprojectedStars: map[*ast.Node]*types.Type{}, AliasedSelections: map[*ast.A_Indirection][]RowField{},
 		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}
 }

@@ -1,6 +1,8 @@
 package ddl_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,6 +52,55 @@ func TestOldViewIgnoresCaseOfCitextArgument(t *testing.T) {
 		"CREATE VIEW positions AS SELECT strpos('A', lower(word)) FROM words")
 	replaceViewText(t, session, "positions", "lower(word)", "word")
 	assert.Equal(t, "1", session.mustRun(t, "TABLE positions")[0])
+}
+
+// testPrintedOldAliasedSelections creates views and a routine in target from stored text whose (x).name ignores the aliases of x.
+func testPrintedOldAliasedSelections(t *testing.T, target runner, changes ...string) {
+	setup := []string{"CREATE TABLE pairs (a int PRIMARY KEY, b int[], c text)", "INSERT INTO pairs VALUES (1, '{2}', 'x')"}
+	changes = append(changes, "SELECT set_config('search_path', '', false)")
+	queries := []string{
+		"SELECT (x).a FROM pairs x(b, a)", "SELECT (x).* FROM pairs x(p, q)", "SELECT (x).b[1], (x.*).a FROM pairs x(b, a)", "SELECT (x).c FROM pairs x(c)",
+		"SELECT (x).a FROM pairs x(p)", "SELECT (x).a FROM pairs x(b, a) GROUP BY x", "SELECT ROW((x).*)::text, (SELECT (x).a) FROM pairs x(b, a)",
+		"SELECT a FROM (SELECT (x).* FROM pairs x(b, a)) s", "SELECT (x).* FROM (SELECT) s LEFT JOIN pairs x(b, a) ON false",
+	}
+	if len(changes) == 1 {
+		queries = append(queries, "SELECT (x::pairs).a FROM pairs x(b, a)")
+	}
+	// The earlier text is the stored one without COALESCE, which hides the aliases from CREATE.
+	hideAliases := strings.NewReplacer("(x).", "(coalesce(x)).", "(x.*).", "(coalesce(x.*)).", "(x::pairs).", "(coalesce(x::pairs)).")
+	removeCoalesce := func(stored *catalog.Expression) {
+		require.Contains(t, stored.Text, "COALESCE(")
+		stored.Text = strings.ReplaceAll(stored.Text, "COALESCE(", "(")
+	}
+	source := newTestSession(t, append(setup, hideAliases.Replace("CREATE FUNCTION get_key() RETURNS text RETURN (SELECT (x).a::text FROM pairs x(b, a))"))...)
+	storeOldFormat(t, source, "'get_key'::regproc", func(function *catalog.Function) { removeCoalesce(function.StandardBody) })
+	for index, query := range queries {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS %s", index, hideAliases.Replace(query)))
+		storeOldFormat(t, source, fmt.Sprintf("'view%d'::regclass", index), func(view *catalog.View) { removeCoalesce(&view.Query) })
+	}
+	source.mustRun(t, "CREATE VIEW view_grouped AS SELECT (x).a AS key, x.a[1] AS element, x.b AS a, x.a AS b, x.c FROM pairs x(b, a) GROUP BY x.b")
+	storeOldFormat(t, source, "'view_grouped'::regclass", func(view *catalog.View) {
+		view.Query.Text = "SELECT (x).b AS key, (x).b[1] AS element, (x).* FROM pairs x(b, a) GROUP BY x.b"
+	})
+	source.mustRun(t, changes...)
+	definitions := source.mustRun(t, `SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views WHERE viewname LIKE 'view%'
+		UNION ALL SELECT pg_get_functiondef('public.get_key'::regproc)`)
+	for _, statement := range slices.Concat(setup, changes, definitions) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for _, name := range source.mustRun(t, "SELECT viewname FROM pg_views WHERE viewname LIKE 'view%'") {
+		statement := "SELECT to_jsonb(v) FROM public." + name + " v"
+		assert.Equal(t, source.mustRun(t, statement), target.run(statement, ""), name)
+	}
+	assert.Equal(t, []string{"1"}, target.run("SELECT public.get_key()", ""))
+}
+
+func TestPrintedOldAliasedSelections(t *testing.T) {
+	for _, changes := range [][]string{nil, {"ALTER TABLE pairs ADD d int"}, {"ALTER TABLE pairs RENAME a TO e"}} {
+		t.Run(fmt.Sprint(changes), func(t *testing.T) { testPrintedOldAliasedSelections(t, newTestSession(t), changes...) })
+		t.Run(fmt.Sprint(changes, " on PostgreSQL"), func(t *testing.T) { testPrintedOldAliasedSelections(t, connectPostgres(t), changes...) })
+	}
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-old-enum-concatenation-not-restorable.md.

@@ -310,7 +310,7 @@ func (q *storedQuery) renameFieldSelections(bindings *catalog.Bindings, oldName,
 	for _, selection := range listNodes[*ast.A_Indirection](q.root) {
 		// PostgreSQL would look up the field of a bare row among the names of the projection.
 		if selection.Arg.GetColumnRef() != nil && isRenamed(selection.Indirection[0].GetString_()) {
-			selection.Arg = &ast.Node{Node: &ast.Node_CoalesceExpr{CoalesceExpr: &ast.CoalesceExpr{Args: []*ast.Node{selection.Arg}}}}
+			selection.Arg = newCoalesceNode(selection.Arg)
 		}
 	}
 	for field := range bindings.Fields {

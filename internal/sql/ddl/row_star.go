@@ -22,11 +22,26 @@ func ExpandRowStars(host Host, schema *catalog.Catalog, definition catalog.Defin
 	if err != nil || len(bindings.RowStars) == 0 {
 		return definition
 	}
+	replaceRowStars(root, bindings.RowStars)
+	return withSyntaxTree(definition, root)
+}
+
+// withSyntaxTree returns a copy of definition with the text of root, or definition if root cannot be printed.
+func withSyntaxTree(definition catalog.Definition, root *ast.Node) catalog.Definition {
+	if text, err := definition.DeparseTree(root); err == nil {
+		definition.Expression = new(*definition.Expression)
+		definition.Text = text
+	}
+	return definition
+}
+
+// replaceRowStars replaces each list item of root that is in stars by its fields.
+func replaceRowStars(root *ast.Node, stars map[*ast.A_Indirection][]catalog.RowField) {
 	// The argument of a star is copied, so the stars inside it come first.
 	for _, message := range slices.Backward(listNodes[proto.Message](root)) {
 		expandListItems(message, func(node *ast.Node) []*ast.Node {
 			star := cmp.Or(node.GetResTarget().GetVal(), node).GetAIndirection()
-			fields, isStar := bindings.RowStars[star]
+			fields, isStar := stars[star]
 			if !isStar {
 				return []*ast.Node{node}
 			}
@@ -39,11 +54,53 @@ func ExpandRowStars(host Host, schema *catalog.Catalog, definition catalog.Defin
 			return items
 		})
 	}
-	if text, err := definition.DeparseTree(root); err == nil {
-		definition.Expression = new(*definition.Expression)
-		definition.Text = text
+}
+
+// ReplaceAliasedSelections returns definition without catalog.Bindings.AliasedSelections in its text, which select the fields of
+// the row type only in stored text. It must follow ExpandRowStars.
+func ReplaceAliasedSelections(host Host, schema *catalog.Catalog, definition catalog.Definition) catalog.Definition {
+	if !strings.Contains(definition.Text, ").") {
+		return definition
 	}
-	return definition
+	root, bindings, err := bindText(host, schema, definition)
+	if err != nil || len(bindings.AliasedSelections) == 0 {
+		return definition
+	}
+	// Column aliases do not apply to the result of COALESCE.
+	for selection := range bindings.AliasedSelections {
+		selection.Arg = newCoalesceNode(selection.Arg)
+	}
+	coalesced := withSyntaxTree(definition, root)
+	if _, _, err := bindText(host, schema, coalesced); err == nil {
+		return coalesced
+	}
+	// A grouped query cannot use the whole row. References to the aliases are the second choice, because they can be ambiguous.
+	replaceSelectionsByAliases(root, bindings)
+	return withSyntaxTree(definition, root)
+}
+
+// replaceSelectionsByAliases replaces bindings.AliasedSelections in root by column references.
+func replaceSelectionsByAliases(root *ast.Node, bindings *catalog.Bindings) {
+	selections := bindings.AliasedSelections
+	keepOutputNames(bindings, func(selection *ast.A_Indirection) bool { return selections[selection] != nil })
+	stars := map[*ast.A_Indirection][]catalog.RowField{}
+	for _, node := range listNodes[*ast.Node](root) {
+		selection := node.GetAIndirection()
+		switch fields := selections[selection]; {
+		case fields == nil || fields[len(fields)-1].Source.Relation == "":
+		case selection.Indirection[0].GetAStar() != nil:
+			stars[selection] = fields
+		case len(selection.Indirection) == 1:
+			node.Node = newRowField(selection, fields[0].Source).Node
+		default:
+			selection.Arg, selection.Indirection = newRowField(selection, fields[0].Source), selection.Indirection[1:]
+		}
+	}
+	replaceRowStars(root, stars)
+}
+
+func newCoalesceNode(argument *ast.Node) *ast.Node {
+	return &ast.Node{Node: &ast.Node_CoalesceExpr{CoalesceExpr: &ast.CoalesceExpr{Args: []*ast.Node{argument}}}}
 }
 
 func newRowField(star *ast.A_Indirection, source catalog.ColumnName) *ast.Node {

@@ -169,6 +169,29 @@ func (s *scope) recordRowStar(syntax *ast.A_Indirection, record *expression, fie
 	s.bindings.RowStars[syntax] = recorded
 }
 
+// recordAliasedSelection records syntax, which starts with a selection from the whole row of source, if a selected field does not have
+// its own name, or shares that, among the columns of source.
+func (s *scope) recordAliasedSelection(syntax *ast.A_Indirection, source *relation) {
+	var fields []catalog.RowField
+	step, isAliased := syntax.Indirection[0], false
+	for fieldIndex, field := range source.rowType.Fields {
+		if step.GetAStar() == nil && step.GetString_().GetSval() != field.Name {
+			continue
+		}
+		recorded := catalog.RowField{Name: field.Name}
+		for index, alias := range source.columns {
+			isAliased = isAliased || (index == fieldIndex) != (alias.name == field.Name)
+			if index == fieldIndex {
+				recorded.Source = catalog.ColumnName{Relation: source.name, Name: alias.name}
+			}
+		}
+		fields = append(fields, recorded)
+	}
+	if isAliased {
+		s.bindings.AliasedSelections[syntax] = fields
+	}
+}
+
 // recordQualifier records the relation that reference names. value is its meaning, or nil for a star.
 func (s *scope) recordQualifier(reference *ast.ColumnRef, value *expression) {
 	if s.bindings == nil {

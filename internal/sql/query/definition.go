@@ -128,7 +128,8 @@ func (c *compiler) findFunctions(schema, name string) []*catalog.Function {
 
 // QualifyNames implements pgcatalog.Host.
 func (r *Runtime) QualifyNames(version *catalog.Catalog, definition catalog.Definition) string {
-	expanded, path := ddl.ExpandRowStars(r, version, definition), r.GetSearchPath().WithoutTemporarySchema()
+	expanded := ddl.ReplaceAliasedSelections(r, version, ddl.ExpandRowStars(r, version, definition))
+	path := r.GetSearchPath().WithoutTemporarySchema()
 	if len(path) > 0 && slices.Equal(path[:1], definition.GetSearchPath()) && expanded.Text == definition.Text {
 		return definition.Text
 	}

@@ -424,9 +424,9 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 
 // findAliasedSelection returns x.* or x.name if syntax starts with (x).* or (x).name, operand is the whole row of the relation x, and
 // its column aliases change the meaning. Otherwise it returns nil. Stored text ignores those aliases, so the caller must rewrite a new
-// definition.
+// definition, and a selection in stored text is only recorded.
 func (s *scope) findAliasedSelection(syntax *ast.A_Indirection, operand *expression) *ast.ColumnRef {
-	if s.stored != nil || operand.kind != callKind || operand.valueType.Fields == nil {
+	if s.stored != nil && s.bindings == nil || operand.kind != callKind || operand.valueType.Fields == nil {
 		return nil
 	}
 	argument, step := syntax.Arg, syntax.Indirection[0]
@@ -442,6 +442,9 @@ func (s *scope) findAliasedSelection(syntax *ast.A_Indirection, operand *express
 	}
 	source := s.findWholeRow(reference, operand)
 	if source == nil || source.rowType == nil || source.isScalar || operand.kind != callKind {
+		return nil
+	} else if s.stored != nil {
+		s.recordAliasedSelection(syntax, source)
 		return nil
 	}
 	for index, alias := range source.columns {
