@@ -25,6 +25,16 @@ func (s *sqlScenario) openSession(statements ...string) sqlSession {
 	return session
 }
 
+// connectToDatabase opens another connection to the proxy of s, which the caller must close.
+func (s sqlSession) connectToDatabase(name string) *pgconn.PgConn {
+	config, err := pgconn.ParseConfig(connectionString + " dbname=" + name)
+	require.NoError(s.t, err)
+	s.process.configureDialing(config, s.proxy)
+	conn, err := pgconn.ConnectConfig(s.t.Context(), config)
+	require.NoError(s.t, err)
+	return conn
+}
+
 // fetchRows returns the rows of the last statement of script.
 func (s sqlSession) fetchRows(script string) (string, error) {
 	results, err := s.conn.Exec(s.proxy.Context(), script).ReadAll()
@@ -92,6 +102,29 @@ func TestReadOfSystemCatalogIsValidated(t *testing.T) {
 				s.openSession(test.change)
 				reader.requireSQLState(test.expectedState, test.action)
 				reader.requireRows("COMMIT")
+			})
+		})
+	}
+}
+
+func TestOnlyReportedCompilationErrorDependsOnWholeCatalog(t *testing.T) {
+	const groupedQuery = "SELECT amount / 10, count(*) FROM prices GROUP BY amount / 10"
+	objectRows := "INSERT INTO relations VALUES ('prices')" + strings.Repeat(", ('prices')", 5000)
+	for name, test := range map[string]struct{ statement, statementState, change, expectedState string }{
+		"discarded template":     {groupedQuery, "", "CREATE TABLE markers ()", ""},
+		"discarded literal rows": {objectRows, "", "CREATE TABLE markers ()", ""},
+		"change of used table":   {groupedQuery, "", "ALTER TABLE prices RENAME amount TO cost", "40001"},
+		"reported error":         {"SELECT 1 FROM markers", "42P01", "CREATE TABLE markers ()", "40001"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				writer := s.openSession("CREATE TABLE prices (amount int); CREATE TABLE relations (relation regclass)",
+					"BEGIN", "UPDATE counters SET total = 1 WHERE id = 0", "SAVEPOINT attempt")
+				if writer.requireSQLState(test.statementState, test.statement); test.statementState != "" {
+					writer.requireRows("ROLLBACK TO attempt")
+				}
+				s.openSession(test.change)
+				writer.requireSQLState(test.expectedState, "COMMIT")
 			})
 		})
 	}

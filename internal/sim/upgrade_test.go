@@ -9,7 +9,6 @@ import (
 
 	"spate/internal/kv"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -305,11 +304,7 @@ func TestUpgradeIgnoresNamesOfOtherDatabasesAndEndsOnce(t *testing.T) {
 			client := sqlSession{startSQLClient(t, c)}
 			client.mustRunScript("CREATE TABLE users (email text); CREATE UNIQUE INDEX ON users (lower(email))")
 			client.requireRows("CREATE DATABASE billing")
-			config, err := pgconn.ParseConfig(connectionString + " dbname=billing")
-			require.NoError(t, err)
-			client.process.configureDialing(config, client.proxy)
-			billing, err := pgconn.ConnectConfig(t.Context(), config)
-			require.NoError(t, err)
+			billing := client.connectToDatabase("billing")
 			defer billing.Close(t.Context())
 			if isDomainOlder {
 				require.NoError(t, billing.Exec(t.Context(), createDomain).Close())

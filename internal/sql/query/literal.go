@@ -103,20 +103,20 @@ func (t *template) fixAllLiterals() {
 }
 
 // CompileTemplate is Compile for a statement without parameters whose literals are given. isVariable marks the
-// literals whose values may differ in the statements that the program runs. An error may differ from that of Compile.
+// literals whose values may differ in the statements that the program runs. After an error, the caller must use Compile.
 func (e *Engine) CompileTemplate(ctx context.Context, txn kv.Txn, session *Session, statement *ast.Node, text string, literals []Literal) (p *Program, isVariable []bool, err error) {
 	r := e.acquireCompilingRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
 	t := &template{literals: literals, isFixed: make([]bool, len(literals))}
 	for isComplete := false; !isComplete; {
 		t.isVariable, t.conversions = make([]bool, len(literals)), nil
-		if p, err = r.compileAdaptive(nil, func(c *compiler, p *Program) {
+		if p, err = r.compileSpeculatively(nil, enableVariants(func(c *compiler, p *Program) {
 			c.text, c.template = text, t
 			if c.planningFrame != nil { // Other sessions read t by now.
 				c.template = &template{literals, make([]bool, len(literals)), slices.Clone(t.isFixed), slices.Clone(t.conversions)}
 			}
 			c.compileStatement(p, statement)
-		}); err != nil {
+		})); err != nil {
 			return nil, nil, err
 		}
 		isComplete = true

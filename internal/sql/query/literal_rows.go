@@ -25,7 +25,7 @@ func (e *Engine) CompileLiteralRows(ctx context.Context, txn kv.Txn, session *Se
 	}
 	r := e.acquireCompilingRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
-	p, _ := r.compile(nil, func(c *compiler, p *Program) {
+	p, _ := r.compileSpeculatively(nil, func(c *compiler, p *Program) {
 		c.ctx, c.text, c.literalRows = ctx, rows.Statement, rows
 		c.compileStatement(p, statement)
 	})

@@ -133,8 +133,7 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 			return nil, err
 		}
 	}
-	c := &compiler{runtime: r, namespace: names, relationAccess: names.access}
-	p, err := c.compile(func(p *Program) { bind(c, p) })
+	p, err := r.compileSpeculatively(names, bind)
 	if err != nil {
 		if r.UseWholeCatalog(); sqlerr.GetCode(err) == sqlerr.UndefinedColumn {
 			// ADD COLUMN is additive, so it fails only the completed statements that have used the row type.
@@ -142,6 +141,18 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 		}
 	}
 	return p, err
+}
+
+// compileSpeculatively is compile with an error that adds no dependency to the transaction. After an error, the caller must discard it
+// and use another compilation of the same statement with the same catalog, which declares the dependencies of the outcome.
+func (r *Runtime) compileSpeculatively(names *namespace, bind func(c *compiler, p *Program)) (_ *Program, err error) {
+	if names == nil {
+		if names, err = r.getNamespace(); err != nil {
+			return nil, err
+		}
+	}
+	c := &compiler{runtime: r, namespace: names, relationAccess: names.access}
+	return c.compile(func(p *Program) { bind(c, p) })
 }
 
 // GetContext implements builtin.Session.

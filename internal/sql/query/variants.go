@@ -48,15 +48,20 @@ type variantSet struct {
 
 // compileAdaptive is compile for a program that may get variants. bind may run again, in any session.
 func (r *Runtime) compileAdaptive(names *namespace, bind func(c *compiler, p *Program)) (*Program, error) {
-	return r.compile(names, func(c *compiler, p *Program) {
-		c.ctx = r.getCompilationContext()
+	return r.compile(names, enableVariants(bind))
+}
+
+// enableVariants returns bind for a program that may get variants.
+func enableVariants(bind func(c *compiler, p *Program)) func(c *compiler, p *Program) {
+	return func(c *compiler, p *Program) {
+		c.ctx = c.runtime.getCompilationContext()
 		bind(c, p)
 		c.runDeferred()
 		if len(c.estimatedTables) > 0 {
 			p.variants = &variantSet{bind: bind, tables: c.estimatedTables, readSites: maps.Clone(c.readSites)}
 			p.variants.programs.Store(new([]*Program))
 		}
-	})
+	}
 }
 
 // selectVariant returns the program that should run p with parameters.
@@ -125,7 +130,7 @@ func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
 	if isNear || len(existing) == maxVariants && time.Since(v.compiledAt) < replacementInterval {
 		return closest
 	}
-	variant, err := r.compile(p.namespace, func(c *compiler, variant *Program) {
+	variant, err := r.compileSpeculatively(p.namespace, func(c *compiler, variant *Program) {
 		c.planningFrame, c.readSites = &frame{runtime: r, parameters: parameters}, v.readSites
 		c.ctx = r.getCompilationContext()
 		v.bind(c, variant)
