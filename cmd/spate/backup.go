@@ -3,14 +3,18 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"spate/internal/cluster"
 	"spate/internal/compute/backup"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/ops/datadir"
 )
 
@@ -51,11 +55,51 @@ func (f *backupFlags) openStore(ctx context.Context, url string) (_ objstore.Sto
 	return objstore.NewReliable(store), nil
 }
 
+// checkTarget returns an error if a backup at url would share a prefix with the objects of a cluster that f names. The deletion of
+// either would then destroy the other.
+func (f *backupFlags) checkTarget(ctx context.Context, url string) error {
+	location, err := f.node.directory.ResolveStore(f.node.store.Store)
+	if err != nil {
+		return err
+	}
+	clusterURLs := []string{location.URL}
+	if f.directory != "" {
+		if location, err = f.directory.ReadStore(); err != nil {
+			return err
+		}
+		clusterURLs = append(clusterURLs, location.URL)
+	}
+	for _, clusterURL := range clusterURLs {
+		if !overlapsClusterObjects(url, clusterURL) {
+			continue
+		}
+		// Other servers can have a bucket of the same name, and the same servers can have other addresses.
+		store, err := f.openStore(ctx, clusterURL)
+		if err != nil {
+			return err
+		}
+		if _, err := store.Head(ctx, cluster.RootName); err == nil {
+			return fmt.Errorf("backup URL %s overlaps the objects of the cluster in %s: use another prefix or bucket", url, clusterURL)
+		} else if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, objstore.ErrRejected) {
+			return fmt.Errorf("check whether backup URL %s overlaps the cluster in %s: %w", url, clusterURL, err)
+		}
+	}
+	return nil
+}
+
+// overlapsClusterObjects reports whether url is clusterURL, contains it, or has a prefix under which that cluster stores objects.
+func overlapsClusterObjects(url, clusterURL string) bool {
+	bucket, prefix := objstore.SplitURL(url)
+	clusterBucket, clusterPrefix := objstore.SplitURL(clusterURL)
+	relativePrefix, isNested := strings.CutPrefix(prefix, clusterPrefix)
+	return bucket == clusterBucket && (strings.HasPrefix(clusterPrefix, prefix) ||
+		isNested && (layout.MayStartName(relativePrefix) || strings.HasPrefix(relativePrefix, objstore.ProbePrefix)))
+}
+
 // newBackupTool completes a command that copies a backup with run, and prints its progress every second.
-func newBackupTool(command *cobra.Command, verb string, formatProgress func(backup.Progress) string,
+func newBackupTool(command *cobra.Command, flags *backupFlags, verb string, formatProgress func(backup.Progress) string,
 	run func(*backup.Client, context.Context) (*backup.Manifest, error),
 ) *cobra.Command {
-	var flags backupFlags
 	flags.register(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
@@ -90,12 +134,16 @@ func newBackupTool(command *cobra.Command, verb string, formatProgress func(back
 }
 
 func newBackupCommand() *cobra.Command {
+	var flags backupFlags
 	return newBackupTool(&cobra.Command{
 		Use:     "backup URL",
 		Short:   "Copy a consistent snapshot of a running cluster",
 		Long:    "Copy a consistent snapshot of a running cluster to an unused prefix. Transactions continue meanwhile.\n\n" + backupLocationHelp,
 		Example: "  spate backup s3://backups/monday",
-	}, "Stored", func(progress backup.Progress) string {
+		PreRunE: func(command *cobra.Command, arguments []string) error {
+			return flags.checkTarget(command.Context(), arguments[0])
+		},
+	}, &flags, "Stored", func(progress backup.Progress) string {
 		return fmt.Sprintf("%s read, %d of %d indexes complete", humanize.IBytes(progress.EntryBytes), progress.Done, progress.Total)
 	}, (*backup.Client).Create)
 }
@@ -109,7 +157,7 @@ If the command is interrupted, run it again.
 
 ` + backupLocationHelp,
 		Example: "  spate restore s3://backups/monday --data-dir new-data --backup-data-dir spate-data",
-	}, "Restored", func(progress backup.Progress) string {
+	}, &backupFlags{}, "Restored", func(progress backup.Progress) string {
 		return fmt.Sprintf("%d of %d chunks written", progress.Done, progress.Total)
 	}, (*backup.Client).Restore)
 }

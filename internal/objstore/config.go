@@ -46,16 +46,21 @@ type Config struct {
 	ServerName string
 }
 
+// SplitURL returns the parts of a Config.URL, which it does not validate. prefix is empty or ends with a slash.
+func SplitURL(storeURL string) (bucket, prefix string) {
+	bucket, prefix, _ = strings.Cut(strings.TrimPrefix(storeURL, "s3://"), "/")
+	if prefix = strings.Trim(prefix, "/"); prefix != "" {
+		prefix += "/"
+	}
+	return bucket, prefix
+}
+
 // Open returns a client without sending a request to the store. Each of its calls makes one attempt,
 // so most callers wrap it with NewReliable.
 func Open(ctx context.Context, config Config) (*S3, error) {
-	location, isS3URL := strings.CutPrefix(config.URL, "s3://")
-	bucket, prefix, _ := strings.Cut(location, "/")
-	if !isS3URL || bucket == "" || url.QueryEscape(bucket) != bucket {
+	bucket, prefix := SplitURL(config.URL)
+	if !strings.HasPrefix(config.URL, "s3://") || bucket == "" || url.QueryEscape(bucket) != bucket {
 		return nil, fmt.Errorf("store URL %q must have the form s3://bucket/prefix", config.URL)
-	}
-	if prefix = strings.Trim(prefix, "/"); prefix != "" {
-		prefix += "/"
 	}
 	retrieveCredentials, err := loadEnvironment(ctx, &config)
 	if err != nil {

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/ops/datadir"
+	"spate/internal/s3server/s3servertest"
+)
+
+func TestOverlapsClusterObjects(t *testing.T) {
+	for url, expected := range map[string]bool{
+		"s3://live/a": true, "s3://live//a/": true, "s3://live": true, "s3://live/a/cluster": true, "s3://live/a/3f": true,
+		"s3://live/a/3f/log/7": true, "s3://live/a/_spare": true, "s3://live/a/probe": true,
+		"s3://live/ab": false, "s3://live/b": false, "s3://lives/a": false, "s3://live/a/backups/monday": false, "s3://live/a/clusters": false,
+	} {
+		assert.Equal(t, expected, overlapsClusterObjects(url, "s3://live/a"), url)
+	}
+}
+
+func TestBackupRefusesPrefixOfClusterOnlyOnItsServers(t *testing.T) {
+	endpoints := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints
+	otherEndpoints := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints
+	runInit, directory, otherDirectory := prepareInit(t), t.TempDir(), t.TempDir()
+	require.NoError(t, runInit(directory, endpoints[0]))
+	require.NoError(t, runInit(otherDirectory, otherEndpoints[0], "--store", "s3://other/cluster"))
+	for _, arguments := range [][]string{
+		{"s3://spate"}, {"s3://spate/cluster", "--backup-endpoint", endpoints[1]}, {"s3://other", "--backup-data-dir", otherDirectory},
+	} {
+		command := newBackupCommand()
+		command.SetOut(io.Discard)
+		command.SetErr(io.Discard)
+		command.SetArgs(append(arguments, "--data-dir", directory))
+		require.ErrorContains(t, command.ExecuteContext(t.Context()), "overlaps the objects of the cluster", arguments)
+	}
+	flags := backupFlags{node: nodeFlags{directory: datadir.Directory(directory)}}
+	require.NoError(t, flags.checkTarget(t.Context(), "s3://spate/backups/monday"))
+	flags.endpoints = otherEndpoints
+	require.NoError(t, flags.checkTarget(t.Context(), "s3://spate"))
+}
