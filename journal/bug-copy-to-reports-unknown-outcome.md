@@ -8,5 +8,10 @@ Found by reading the code (a model), and reproduced in the simulator.
 
 **Fix.** `COPY table TO` sets the flag and the node accepts it (`proxy.TestCopyOfTableNeedsNoOutcomeOfPausedNode`).
 
+**Second find.** An independent tester (a model) showed the same wait for `COPY table TO` in a query string of several statements, for unusual
+spellings such as `COPY"t"TO STDOUT`, and for `EXPLAIN`. The proxy had matched only a lone statement, with a regular expression. It now classifies every
+`COPY` by its syntax tree, at the cost of one parse, and a node accepts the flag for an `EXPLAIN` without volatile calls, locks or writes
+(`proxy.TestExplainNeedsNoOutcomeOfPausedNode`, `proxy.TestExplainAnalyzeThatWritesRunsOnce`).
+
 **Open.** `compileCopy` does not record whether the query of a `COPY` writes. Accepting the flag regardless would run
 `COPY (INSERT ... RETURNING ...)` twice and skip sequence values (`proxy.TestKnownBugCopyToNeedsOutcomeOfPausedNode`).

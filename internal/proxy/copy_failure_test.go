@@ -13,7 +13,28 @@ func TestKnownBugCopyToNeedsOutcomeOfPausedNode(t *testing.T) {
 }
 
 func TestCopyOfTableNeedsNoOutcomeOfPausedNode(t *testing.T) {
-	requireCopyErrorOnPausedNode(t, "40001", "COPY counters (id) TO STDOUT")
+	for _, statement := range []string{
+		"COPY counters (id) TO STDOUT", `COPY"counters"TO/**/STDOUT`, "COPY counters TO STDIN", "SELECT 1; COPY counters TO STDOUT",
+		"BEGIN READ ONLY; COPY counters TO STDOUT; COMMIT", "SET LOCAL timezone = 'UTC'; COPY counters TO STDOUT",
+	} {
+		t.Run(statement, func(t *testing.T) { requireCopyErrorOnPausedNode(t, "40001", statement) })
+	}
+}
+
+func TestExplainNeedsNoOutcomeOfPausedNode(t *testing.T) {
+	requireCopyErrorOnPausedNode(t, "40001", "EXPLAIN TABLE counters")
+	requireCopyErrorOnPausedNode(t, "40001", "SELECT 1; EXPLAIN TABLE counters")
+}
+
+func TestExplainAnalyzeThatWritesRunsOnce(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, "CREATE TABLE items (id serial)")
+		execute(t, conn, "EXPLAIN ANALYZE INSERT INTO items DEFAULT VALUES")
+		execute(t, conn, "COPY items TO STDOUT; EXPLAIN ANALYZE SELECT nextval('items_id_seq')")
+		require.EqualValues(t, 1, queryInteger(t, conn, "SELECT sum(id) FROM items"))
+		require.EqualValues(t, 3, queryInteger(t, conn, "SELECT nextval('items_id_seq')"))
+	})
 }
 
 func TestCopyThatWritesAndResemblesTableExportRunsOnce(t *testing.T) {

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"regexp"
 	"strings"
 	"sync/atomic"
 
@@ -103,9 +102,7 @@ func (c *client) getQuery(text, parameterTypes []byte) (*query, error) {
 	return q, nil
 }
 
-var tableExportPattern = regexp.MustCompile(`(?is)^copy\s+[^(\s].*\bto\s+stdout\b`)
-
-// newQuery classifies text. It parses only the statements that start like a command or a standalone statement.
+// newQuery classifies text. It parses only the statements that start like a command, a standalone statement or COPY.
 func (c *client) newQuery(text string) (*query, error) {
 	if len(text) > parser.MaxTextBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
@@ -117,14 +114,13 @@ func (c *client) newQuery(text string) (*query, error) {
 	q := &query{definition: &protocol.Statement{Text: text}}
 	if keyword := findFirstKeyword(text); !mayBeCommand(keyword) {
 		q.isCopy = strings.EqualFold(keyword, "copy")
-		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table") ||
-			q.isCopy && tableExportPattern.MatchString(skipComments(text))
-		if isOneOf(keyword, "create", "drop", "vacuum") {
+		q.startsLikeQuery = keyword[0] == '(' || isOneOf(keyword, "select", "with", "values", "table", "explain")
+		if isOneOf(keyword, "create", "drop", "vacuum", "copy") {
 			node, err := parseText(c, text, (*parser.Cancelable).ParseOne)
 			if getErrorCode(err) == sqlerr.QueryCanceled { // a node reports any other error
 				return nil, err
 			}
-			q.isStandalone = ddl.IsStandalone(node)
+			q.isStandalone, q.startsLikeQuery = ddl.IsStandalone(node), parser.IsTableExport(node.GetCopyStmt())
 		}
 		return q, nil
 	}
@@ -142,7 +138,7 @@ func (c *client) newQuery(text string) (*query, error) {
 
 func (q *statementClass) classify(node *ast.Node) {
 	q.isEmpty, q.isCopy, q.isStandalone = node == nil, node.GetCopyStmt() != nil, ddl.IsStandalone(node)
-	q.startsLikeQuery = node.GetSelectStmt() != nil
+	q.startsLikeQuery = node.GetSelectStmt() != nil || node.GetExplainStmt() != nil || parser.IsTableExport(node.GetCopyStmt())
 	if isCommand(node) {
 		q.command = node
 	}

@@ -116,7 +116,9 @@ func (s *Statement) HasSideEffects() bool { return s.program.HasSideEffects() }
 func (s *Statement) MayExceedRows(rowCount int64) bool { return s.program.MayExceedRows(rowCount) }
 
 // MayWrite reports whether s, or a routine that it calls, may write or lock.
-func (s *Statement) MayWrite() bool { return s.IsVolatile() || !s.IsEmpty && !s.IsQuery() }
+func (s *Statement) MayWrite() bool {
+	return s.IsVolatile() || !s.IsEmpty && !s.IsQuery() && !s.program.IsExplain()
+}
 
 // IsTableExport reports whether s is COPY TO without a query.
 func (s *Statement) IsTableExport() bool { return !s.IsEmpty && s.program.IsTableExport }

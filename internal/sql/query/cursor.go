@@ -12,6 +12,9 @@ import (
 // IsQuery reports whether p is a SELECT without data-modifying CTEs.
 func (p *Program) IsQuery() bool { return p.command == "SELECT" && !p.hasBatch }
 
+// IsExplain reports whether p is EXPLAIN.
+func (p *Program) IsExplain() bool { return p.command == "EXPLAIN" }
+
 // IsVolatile reports whether p calls volatile functions, locks rows or writes.
 func (p *Program) IsVolatile() bool { return p.isVolatile }
 

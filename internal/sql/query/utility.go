@@ -134,7 +134,7 @@ func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 			c.holdRowType(target.RowType)
 		}
 	}
-	p.IsTableExport = !statement.IsFrom && statement.Relation != nil
+	p.IsTableExport = parser.IsTableExport(statement)
 	p.command, p.Copy = "COPY", new(must(sqlcopy.Describe(c.runtime, statement)))
 	p.run = func(f *frame) (err error) {
 		f.rowCount, err = sqlcopy.Execute(f.runtime, statement, f.runtime.request.CopyInput, f.runtime.request.CopyOutput)
