@@ -72,6 +72,21 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	})
 }
 
+// See journal/bug-setval-waits-for-other-database.md.
+func TestKnownBugSetvalWaitsForOtherDatabase(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const setValue = "SELECT setval('numbers', 10)"
+		holder := s.openSession("CREATE DATABASE other", "CREATE SEQUENCE numbers")
+		waiter := holder.connectToDatabase("other")
+		require.NoError(t, waiter.Exec(t.Context(), "CREATE SEQUENCE numbers; SET lock_timeout = '1s'").Close())
+		holder.requireRows("BEGIN; " + setValue)
+		require.Equal(t, "55P03", getSQLState(waiter.Exec(t.Context(), setValue).Close()))
+		holder.requireRows("COMMIT")
+		require.NoError(t, waiter.Exec(t.Context(), setValue).Close())
+		require.NoError(t, waiter.Close(t.Context()))
+	})
+}
+
 // See journal/bug-do-nothing-locks-existing-row.md.
 func TestKnownBugDoNothingLocksExistingRow(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
