@@ -107,10 +107,10 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 			continue
 		}
 		size := load.ReportedSize
-		if includesSizes || size <= 0 {
+		if includesSizes || !load.IsSizeReported || size == 0 {
 			size = owned.SizeBytes()
 		}
-		if isIdle && size == load.ReportedSize {
+		if isIdle && load.IsSizeReported && size == load.ReportedSize {
 			continue
 		}
 		report := &cluster.PartitionLoad{Id: owned.Range.Id, OperationCount: load.OperationCount.Load(), SizeBytes: size}
@@ -119,7 +119,7 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 		} else {
 			load.Samples = nil // a partition that has cooled keeps no memory for them
 		}
-		*load = nodestate.Load{Samples: load.Samples[:0], ReportedSize: size}
+		*load = nodestate.Load{Samples: load.Samples[:0], ReportedSize: size, IsSizeReported: true}
 		loads = append(loads, report)
 	}
 	return loads
@@ -130,6 +130,6 @@ func (e *Engine) ResetReportedSizes() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, owned := range e.state.Partitions {
-		owned.Load.ReportedSize = -1
+		owned.Load.IsSizeReported = false
 	}
 }

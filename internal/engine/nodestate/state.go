@@ -33,6 +33,7 @@ type Load struct {
 	TransactionCount uint32
 	Samples          []Sample
 	ReportedSize     int64
+	IsSizeReported   bool
 }
 
 // Sample holds the lowest and the highest route that one transaction used. Later samples reuse its memory.
