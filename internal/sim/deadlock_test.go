@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 )
 
@@ -134,5 +135,120 @@ func TestDeadlockIsFoundWhileBlockerOfWriterAlternates(t *testing.T) {
 		writer.Rollback()
 		require.Positive(t, time.Until(deadline), "the deadlock lasted until the row had no more holders")
 		require.NoError(t, read.wait(t))
+	})
+}
+
+// The holder of the row is younger than the cycle, so probes end there, and it keeps the row until the test ends.
+func TestDeadlockIsFoundWhileDeltaIsQueuedBehindLaterHolder(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key := encodeKey(ledgerIndex, 0, 0)
+		mustRun(t, s.Cluster, func(txn kv.Txn) error { return putAmount(s.ctx, txn, key, 1) })
+		writer := s.begin(s.nodes[0]).put(1, 1)
+		time.Sleep(time.Millisecond)
+		reader := s.begin(s.nodes[1])
+		_, err := scanAll(s.ctx, reader, kv.ScanRequest{Span: getIndexSpan(ledgerIndex), ReadOptions: kv.ReadOptions{Mode: kv.Shared}})
+		require.NoError(t, err)
+		addition := startCall(func() error {
+			_, err := addAmount(s.ctx, writer, key, -1)
+			return err
+		})
+		addition.requireBlocked(t)
+		holder := s.begin(s.nodes[0])
+		_, err = holder.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive})
+		require.NoError(t, err)
+		addition.requireBlocked(t)
+
+		requireRetryable(t, kv.Deadlock, reader.startLockAndCommit(getAccountKey(1)).wait(t))
+		reader.Rollback()
+		holder.Rollback()
+		require.NoError(t, addition.wait(t))
+		require.NoError(t, writer.commit())
+	})
+}
+
+// Each buyer locks the parent row and then waits for the oldest transaction, which waits for all those locks.
+func TestDeadlockVictimsDoNotStarveOldestTransaction(t *testing.T) {
+	const buyerCount, maxAttemptCount = 8, 8
+	const update, deletion = "UPDATE counters SET total = total * 2 WHERE id = 2", "DELETE FROM parents WHERE id = 1"
+	const keyShare = "SELECT 1 FROM parents WHERE id = 1 FOR KEY SHARE"
+	for name, test := range map[string]struct{ oldestStatement, buyerStatement string }{
+		"key share and lock":       {"SELECT 1 FROM parents WHERE id = 1 FOR UPDATE", keyShare},
+		"key share and deletion":   {deletion, keyShare},
+		"foreign key and deletion": {deletion, "INSERT INTO children VALUES (1)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				helper := s.openSession("CREATE TABLE parents (id int PRIMARY KEY)", "INSERT INTO parents VALUES (1)",
+					"CREATE TABLE children (parent_id int REFERENCES parents ON DELETE CASCADE)")
+				oldest := s.openSession("BEGIN", update)
+				var purchases []pendingCall
+				for range buyerCount {
+					buyer := s.openSession()
+					for range 2 { // A foreign key check takes a lock only after two conflicts.
+						buyer.requireRows("BEGIN; SELECT total FROM counters WHERE id = 0; UPDATE counters SET total = 1 WHERE id = 1")
+						helper.requireRows("UPDATE counters SET total = total + 1 WHERE id = 0")
+						buyer.requireSQLState("40001", "COMMIT")
+					}
+					purchases = append(purchases, startCall(func() (err error) {
+						for range maxAttemptCount {
+							if _, err = buyer.fetchRows("BEGIN; " + test.buyerStatement); err == nil {
+								_, err = buyer.fetchRows(update + "; COMMIT")
+							}
+							_, rollbackErr := buyer.fetchRows("ROLLBACK")
+							assert.NoError(t, rollbackErr)
+							if getSQLState(err) != "40001" {
+								break
+							}
+						}
+						return err
+					}))
+					time.Sleep(20 * time.Millisecond)
+				}
+				require.NoError(t, oldest.startScript(test.oldestStatement+"; COMMIT").wait(t))
+				for _, purchase := range purchases {
+					if err := purchase.wait(t); getSQLState(err) != "23503" {
+						require.NoError(t, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyKeyShareOfYoungerRetryWaitsBehindDeletion(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key, keyShare := getAccountKey(0), kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true}
+		begin := func(locksReads bool) *scriptedTxn {
+			time.Sleep(time.Millisecond)
+			return s.beginWith(s.nodes[0], kv.Options{LockReads: locksReads})
+		}
+		startRead := func(txn kv.Txn, options kv.ReadOptions) pendingCall {
+			return startCall(func() error {
+				_, err := txn.Get(s.ctx, key, options)
+				return err
+			})
+		}
+		older, deleter, holder, scanner := begin(true), begin(false), begin(true), begin(true)
+		require.NoError(t, startRead(holder, keyShare).wait(t))
+		_, err := scanAll(s.ctx, scanner, kv.ScanRequest{Span: keys.Span{Start: key, End: getAccountKey(1)}, ReadOptions: kv.ReadOptions{Mode: kv.Shared}})
+		require.NoError(t, err)
+		deletion := startCall(func() error { return deleter.Write(s.ctx, []kv.Mutation{{Key: key}}) })
+		deletion.requireBlocked(t)
+
+		checker, waiter, admitted := begin(true).put(1, 1), begin(true), []*scriptedTxn{older, holder, scanner, begin(false)}
+		for _, txn := range admitted {
+			require.NoError(t, startRead(txn, keyShare).wait(t))
+		}
+		require.NoError(t, startRead(checker, kv.ReadOptions{Columns: row.Existence}).wait(t))
+		lock := startRead(waiter, keyShare)
+		lock.requireBlocked(t)
+		for _, txn := range admitted {
+			txn.Rollback()
+		}
+		require.NoError(t, deletion.wait(t))
+		require.NoError(t, deleter.commit())
+		require.NoError(t, lock.wait(t))
+		waiter.Rollback()
+		requireRetryable(t, kv.Conflict, checker.commit())
 	})
 }

@@ -98,6 +98,9 @@ func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) b
 	if len(blockers) > 0 && p.blocker.entry != nil {
 		blockers = append(blockers, p.listOtherAdvisoryHolders()...)
 	}
+	if p.blocker.entry != nil && p.isBlockedByReaders() {
+		blockers = append(blockers, p.listBlockingReaders()...)
+	}
 	for _, next := range blockers {
 		next = next.findInnermostChild()
 		age := cmp.Or(cmp.Compare(next.owner.Priority, probe.InitiatorPriority),

@@ -143,8 +143,20 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	if !ok {
 		return nil, blocker{isMiss: true}
 	}
+	lockRequest, isLocking := p.getLockRequest(op, read.Columns)
+	if isLocking && !own.IsComplete() {
+		switch next := p.findDelayedOlderWaiter(op, target.entry, lockRequest); {
+		case next.isZero():
+		case next.needsCentral:
+			return nil, next
+		case kv.ReadMode(op.Mode) == kv.Snapshot:
+			isLocking = false // validation replaces the implicit lock, so a foreign key check does not wait
+		default:
+			return nil, applyWaitPolicy(op, next, result)
+		}
+	}
 	var value []byte
-	switch lockRequest, isLocking := p.getLockRequest(op, read.Columns); {
+	switch {
 	case own.IsComplete() && own.Kind == lsm.Put && lockRequest.Mode == locktable.Exclusive && op.GuardsKeys:
 		return p.guardKeysOfOwnRow(op, &target, lockRequest, own.Value, result)
 	case own.IsComplete():

@@ -136,7 +136,7 @@ func (p *participant) mayOvertake(reader *participant) bool {
 
 // overtakeReaders tries to end a deadlock of p without an abort, for a reader that waits on another node. It reports whether it has.
 func (p *participant) overtakeReaders() (hasOvertaken bool) {
-	if !p.blocker.awaitsReaders {
+	if !p.isBlockedByReaders() {
 		return false
 	}
 	for _, reader := range p.listBlockingReaders() {

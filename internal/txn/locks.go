@@ -127,6 +127,42 @@ func (p *participant) listBlockingReaders() (readers []*participant) {
 	return readers
 }
 
+// isBlockedByReaders reports whether p.blockedWrite must still wait for its readers. A delta has no lock during that wait, so it can
+// also be queued behind a later holder of its row.
+func (p *participant) isBlockedByReaders() bool {
+	isQueuedDelta := p.blocker.entry != nil && p.blocker.request.Mode == locktable.Escrow
+	return p.blocker.awaitsReaders || isQueuedDelta && p.blockedWrite != nil && bytes.Equal(p.blockedWrite.key, p.blocker.entry.GetKey())
+}
+
+// findDelayedOlderWaiter returns an older transaction whose wait lockRequest would prolong, if op belongs to a retry that locks its reads.
+// Locks for existence ignore waiters, so deadlock victims that took theirs again could starve the transaction that they aborted for.
+func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry, lockRequest locktable.Request) blocker {
+	if !op.LocksReads || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
+		return blocker{}
+	}
+	var excluder *locktable.Owner
+	if lockRequest.GuardsKeys {
+		excluder = entry.FindOlderKeyExcluder(&p.owner)
+	}
+	holder := entry.GetExclusiveOwner()
+	hasOlderHolder := holder != nil && holder.GetState() == locktable.Open && holder.Priority < p.owner.Priority
+	switch {
+	case excluder == nil && !hasOlderHolder:
+		return blocker{}
+	case p.isLatchOnly:
+		return blocker{needsCentral: true}
+	case excluder != nil:
+		return blocker{other: getParticipant(excluder)}
+	}
+	writer := getParticipant(holder)
+	isDelayed := writer.blocker.awaitsReaders && bytes.Equal(writer.blockedWrite.key, entry.GetKey()) &&
+		writer.blockedWrite.write.Columns&lockRequest.Columns != 0
+	if !isDelayed || slices.Contains(writer.listBlockingReaders(), p) { // p can have a range lock around the key
+		return blocker{}
+	}
+	return blocker{other: writer}
+}
+
 // enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
 func (p *participant) enqueueWrite(key []byte, write *locktable.Write) {
 	p.assertCentral()

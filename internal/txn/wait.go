@@ -112,8 +112,8 @@ func (p *participant) stopWaiting(wait *waitState) {
 	if !p.blocker.isZero() {
 		p.setBlocker(blocker{})
 		p.waitNumber++
-		p.blockedWrite = nil
 	}
+	p.blockedWrite = nil
 	if wait.timer != nil {
 		wait.timer.Stop()
 	}

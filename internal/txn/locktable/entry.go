@@ -47,6 +47,8 @@ func (r Request) IsForExistence() bool {
 	return r.Mode == Shared && (r.Columns == row.Existence || r.GuardsKeys)
 }
 
+func (r Request) excludesKeys() bool { return r.Mode == Exclusive && r.GuardsKeys }
+
 // Entry exists for each key that is locked or waited for. The methods that only read accept a nil receiver.
 type Entry struct {
 	key  []byte
@@ -274,11 +276,22 @@ func (o *Owner) getAwaitedColumns() (used, changed row.Mask) {
 // waitsForSharedKeys reports whether queued o, or a waiter ahead of it, has an exclusive request with GuardsKeys.
 func (o *Owner) waitsForSharedKeys() bool {
 	for _, waiter := range o.waitingAt.waiters {
-		if excludesKeys := waiter.request.Mode == Exclusive && waiter.request.GuardsKeys; excludesKeys || waiter == o {
+		if excludesKeys := waiter.request.excludesKeys(); excludesKeys || waiter == o {
 			return excludesKeys
 		}
 	}
 	return false
+}
+
+// FindOlderKeyExcluder returns an open waiter of e that is older than owner and has an exclusive request with GuardsKeys, or nil.
+// e must not be nil.
+func (e *Entry) FindOlderKeyExcluder(owner *Owner) *Owner {
+	for _, waiter := range e.waiters {
+		if waiter.request.excludesKeys() && waiter.state == Open && e.isOlderRequest(waiter, owner) {
+			return waiter
+		}
+	}
+	return nil
 }
 
 // IsFirstWaiter reports whether o is at the head of the queue of an entry.
