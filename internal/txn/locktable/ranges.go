@@ -162,10 +162,7 @@ func (t *Table) FindRangeBlocker(owner *Owner, request *Range) (blocker *Owner) 
 	if ranges == nil {
 		return nil
 	}
-	// The waiters may be waiting for a lock that owner has already.
-	if !slices.ContainsFunc(owner.rangeLocks, func(lock *rangeLock) bool { return lock.ranges == ranges }) {
-		blocker = ranges.findOlderWaiter(owner, request)
-	}
+	blocker = ranges.findOlderWaiter(owner, request)
 	if blocker == nil && request.Mode == UpdateRange {
 		ranges.open.visitOverlaps(request.Span, func(lock *rangeLock) bool {
 			if lock.owner != owner && lock.excludes(request) {
@@ -177,11 +174,28 @@ func (t *Table) FindRangeBlocker(owner *Owner, request *Range) (blocker *Owner) 
 	return blocker
 }
 
-// findOlderWaiter returns the youngest waiter that is older than owner and excludes request, or nil.
+// isBlockedBy reports whether q, a WriteRequest, may be waiting for a lock of open owner.
+func (q *queuedRange) isBlockedBy(owner *Owner) bool {
+	isUnrelated := func(lock *rangeLock) bool { return lock.owner != owner || lock.Columns&q.Columns == 0 }
+	return !q.ranges.open.visitOverlaps(q.Span, isUnrelated) || slices.ContainsFunc(owner.locks, func(lock *Lock) bool {
+		return bytes.Equal(lock.GetKey(), q.Span.Start) && (lock.isExclusive || lock.sharedColumns&q.Columns != 0)
+	})
+}
+
+// findOlderWaiter returns the youngest waiter that is older than owner and excludes request, or nil. It omits those that may be
+// waiting for a lock that owner has already.
 func (r *indexRanges) findOlderWaiter(owner *Owner, request *Range) (youngest *Owner) {
 	// In a long queue for one range, the tree would visit every waiter, but the result is among the nearest in age.
 	const nearestCount = 8
-	isBlocking := func(waiter *queuedRange) bool { return waiter.owner.state == Open && waiter.excludes(request) }
+	hasRangeLock := slices.ContainsFunc(owner.rangeLocks, func(lock *rangeLock) bool { return lock.ranges == r })
+	isBlocking := func(waiter *queuedRange) bool {
+		if waiter.owner.state != Open || !waiter.excludes(request) {
+			return false
+		} else if waiter.Mode == WriteRequest {
+			return !waiter.isBlockedBy(owner)
+		}
+		return !hasRangeLock
+	}
 	olderCount := r.searchQueue(owner)
 	for _, waiter := range slices.Backward(r.queue[max(olderCount-nearestCount, 0):olderCount]) {
 		if isBlocking(waiter) {
@@ -209,7 +223,11 @@ func (t *Table) EnqueueRange(owner *Owner, request Range) {
 	request.Span = keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}
 	ranges := t.ensureRanges(request.Span.Start)
 	owner.rangeRequest = &queuedRange{Range: request, owner: owner, ranges: ranges}
-	ranges.queueBySpan.insert(&owner.rangeRequest.node, request.Span, owner.rangeRequest)
+	span := request.Span
+	if span.End == nil { // the tree finds a stored span only by its end
+		span.End = keys.Next(span.Start)
+	}
+	ranges.queueBySpan.insert(&owner.rangeRequest.node, span, owner.rangeRequest)
 	ranges.queue = slices.Insert(ranges.queue, ranges.searchQueue(owner), owner.rangeRequest)
 }
 
