@@ -24,8 +24,10 @@ type insertion struct {
 	// evaluationOrder lists the positions of rows if their order matters and is not that of the table.
 	evaluationOrder []int
 
-	arbiters  []*catalog.Index
-	condition *expression
+	// arbiters is nil without a conflict target. parameterizedTarget replaces it if the target has parameters.
+	arbiters            []*catalog.Index
+	parameterizedTarget *parameterizedTarget
+	condition           *expression
 	// isVolatileAfterSource is set if the conflict clause or RETURNING can observe when the source runs.
 	isVolatileAfterSource bool
 }
@@ -148,7 +150,7 @@ func (n *insertion) completeRow(targets []*catalog.Column, values []*expression)
 func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	if clause.GetInfer() != nil {
 		n.target.recordRead()
-		n.arbiters = n.findArbiters(s.withRelations(n.target).inClause("ON CONFLICT", 0), clause.Infer)
+		n.bindConflictTarget(s.withRelations(n.target).inClause("ON CONFLICT", 0), clause.Infer)
 	}
 	if clause.GetAction() != ast.OnConflictAction_ONCONFLICT_UPDATE {
 		return
@@ -169,8 +171,8 @@ func (n *insertion) bindConflictClause(s *scope, clause *ast.OnConflictClause) {
 	n.condition = s.bindCondition(clause.WhereClause, "WHERE", 0)
 }
 
-// findArbiters returns the unique indexes that the conflict target means.
-func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []*catalog.Index) {
+// bindConflictTarget sets n.arbiters or n.parameterizedTarget.
+func (n *insertion) bindConflictTarget(s *scope, target *ast.InferClause) {
 	keys := mapItems(target.IndexElems, func(node *ast.Node) *expression {
 		element := node.GetIndexElem()
 		switch {
@@ -184,6 +186,7 @@ func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []
 		return n.before.columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].value
 	})
 	conjuncts := splitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
+	var candidates []arbiterCandidate
 	for _, definition := range n.writer.Table.ListIndexes() {
 		if definition.WriteOnly && !definition.IsEnforcedByScan() {
 			continue
@@ -195,23 +198,24 @@ func (n *insertion) findArbiters(s *scope, target *ast.InferClause) (arbiters []
 				elements[position] = n.bindStored(n.before, key.GetDeclaredExpression())
 			}
 		}
-		if target.Conname == index.Name && index.ConstraintOID != 0 ||
-			target.Conname == "" && index.IsDeclaredUnique() && containsAll(keys, elements) && containsAll(elements, keys) && n.implies(conjuncts, index.predicate) {
-			arbiters = append(arbiters, index.Index)
+		if target.Conname == index.Name && index.ConstraintOID != 0 {
+			n.arbiters = append(n.arbiters, index.Index)
 			n.recordConstraint(target, index.Index)
+		} else if index.IsDeclaredUnique() {
+			candidates = append(candidates, arbiterCandidate{index.Index, elements, index.predicate})
 		}
 	}
-	if arbiters == nil && target.Conname != "" {
-		panic(newFailure(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, target.Conname, n.writer.Table.Name))
+	switch {
+	case target.Conname != "":
+		if n.arbiters == nil {
+			panic(newFailure(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, target.Conname, n.writer.Table.Name))
+		}
+	case n.bindings != nil: // A body needs the index only when it runs: a dump creates indexes last.
+	case slices.ContainsFunc(slices.Concat(keys, conjuncts), hasParameter):
+		n.parameterizedTarget = &parameterizedTarget{keys, conjuncts, candidates, newState[inferredArbiters](n.compiler)}
+	default:
+		n.arbiters = n.inferArbiters(keys, conjuncts, candidates)
 	}
-	if arbiters == nil && n.bindings == nil { // A body needs the index only when it runs: a dump creates indexes last.
-		panic(newFailure(sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification"))
-	}
-	return arbiters
-}
-
-func containsAll(set, members []*expression) bool {
-	return !slices.ContainsFunc(members, func(member *expression) bool { return !slices.ContainsFunc(set, member.isEqual) })
 }
 
 func (n *insertion) plan(slotSet) *plan {
@@ -226,17 +230,17 @@ func (n *insertion) plan(slotSet) *plan {
 			return n.build(input, n.withBeforeTriggers(catalog.OnInsert, n.candidate, n.newInserter(next)))
 		}
 		if n.source == nil && len(n.rows) == 1 || n.isVolatileAfterSource || n.callsVolatileRoutine || n.modificationCount > 1 {
-			return n.build(input, n.withBeforeTriggers(catalog.OnInsert, n.candidate, n.newUpserter(next)))
+			return n.withArbiterInference(n.build(input, n.withBeforeTriggers(catalog.OnInsert, n.candidate, n.newUpserter(next))))
 		}
-		return n.buildStaged(input, n.newUpserter(next))
+		return n.withArbiterInference(n.buildStaged(input, n.newUpserter(next)))
 	}, input)
 }
 
 // buildStaged runs upsert for the rows of input in batches, whose keys are locked together.
 func (n *insertion) buildStaged(input *plan, upsert step) step {
-	writer, arbiters, candidate := n.writer, n.arbiters, n.candidate.slots
+	writer, getArbiters, candidate := n.writer, n.newArbiterGetter(), n.candidate.slots
 	processStaged := func(f *frame) error {
-		return f.batch.ProcessStaged(writer, arbiters, func(values []types.Value) error {
+		return f.batch.ProcessStaged(writer, getArbiters(f), func(values []types.Value) error {
 			copy(f.getRange(candidate), values)
 			return upsert(f)
 		})
@@ -284,10 +288,10 @@ func (n *insertion) newUpserter(next step) step {
 			resolve = newRoutineChangeFilter([]*rowLock{{source: n.before}}, rejectSecondChange, resolve)
 		}
 	}
-	writer, arbiters, insert := n.writer, n.arbiters, n.newInserter(next)
+	writer, getArbiters, insert := n.writer, n.newArbiterGetter(), n.newInserter(next)
 	before, candidate, after := n.before.slots, n.candidate.slots, n.after.slots
 	return func(f *frame) error {
-		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), arbiters)
+		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), getArbiters(f))
 		switch {
 		case err != nil:
 			return err
