@@ -6,7 +6,14 @@ Found by a developer (a model). For a routine whose argument is a domain over `i
 
 **Fix.** `coerceCallArgument` parses it with the fields of the domain, and stores it in its output format in a new definition. Stored text keeps its meaning.
 
-**Open.** A parameter with such a domain is still parsed as `interval`, which is also the type that the client is told. No fix was tried: the type of a
-parameter has neither a domain nor a modifier when its text is parsed.
+**The same mistake elsewhere.** `$1::whole_days` with `5` gave `00:00:00`, because `inferParameter` removed the modifier of every type. It now keeps that of
+a domain over `interval`, with which the value is parsed. A parameter that is inferred with two different modifiers gets 42P08, as in PostgreSQL.
+The client is still told the type `interval`; if it declares that type in another `Parse`, the value is parsed as `interval`.
 
-**Tests.** The end of `internal/sql/testdata/domains.sql`, `TestKnownBugParameterIgnoresIntervalFieldsOfDomain`.
+**Open.** A bare number is still read as seconds in a constant or a `text` value that is cast to an array of the domain, and in a polymorphic argument,
+such as those of `array_append`, which has the base type. Parsing the array constant with the fields in `convertValue` gave PostgreSQL's results, but was
+undone: an existing definition would change its meaning in a dump, and an indexed quoted body at the upgrade. Keeping the domain in a polymorphic
+argument would do the same, and was not tried.
+
+**Tests.** The end of `internal/sql/testdata/domains.sql`, `TestParameterIsParsedWithIntervalFieldsOfDomain`,
+`TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain`.

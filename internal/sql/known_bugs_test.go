@@ -173,11 +173,7 @@ func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 }
 
 // See journal/bug-argument-ignores-interval-fields-of-domain.md.
-func TestKnownBugParameterIgnoresIntervalFieldsOfDomain(t *testing.T) {
-	selectDays := func(db database) []string {
-		require.Nil(t, db.run("CREATE DOMAIN whole_days AS interval day").err)
-		return db.run("SELECT $1::whole_days", "5").rows
-	}
-	require.Equal(t, []string{"00:00:00"}, selectDays(newClient(t, sql.Options{})))
-	t.Run("postgres", func(t *testing.T) { require.Equal(t, []string{"5 days"}, selectDays(connectPostgres(t))) })
+func TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain(t *testing.T) {
+	assertKnownDifference(t, "{00:00:00,00:00:05}", `{"5 days","5 days"}`,
+		"CREATE DOMAIN whole_days AS interval day", "SELECT array_append('{5}'::whole_days[], '5')")
 }

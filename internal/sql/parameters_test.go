@@ -24,7 +24,7 @@ func runParameterCases(t *testing.T, schema []string, cases []parameterCase) {
 		for _, execution := range cases {
 			result := db.run(execution.text, execution.parameters...)
 			if result.err != nil {
-				result.rows = []string{string(result.err.Code)}
+				result.rows = []string{result.err.Code}
 			}
 			assert.ElementsMatch(t, execution.expected, result.rows, "%s with %q", execution.text, execution.parameters)
 		}
@@ -90,5 +90,38 @@ func TestConflictTargetUsesParameterValuesOfEachExecution(t *testing.T) {
 		{inFunction, []string{"active"}, []string{"f"}},
 		{inFunction, []string{"pending"}, []string{"t"}},
 		{inFunction, []string{"expired"}, noArbiter},
+	})
+}
+
+func TestParameterIsParsedWithIntervalFieldsOfDomain(t *testing.T) {
+	five, fiveDays := []string{"5"}, []string{"5 days"}
+	runParameterCases(t, []string{
+		"CREATE DOMAIN whole_days AS interval day",
+		"CREATE DOMAIN nested_days AS whole_days",
+		"CREATE DOMAIN day_list AS interval day[]",
+		"CREATE TABLE leases (term whole_days, plain_days interval day, duration interval)",
+		"CREATE FUNCTION format_days(whole_days) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+		"CREATE FUNCTION format_terms(whole_days[]) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+		"CREATE FUNCTION format_list(day_list) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+	}, []parameterCase{
+		{"SELECT format_terms($1), format_list($2)", []string{"{5}", "{5}"}, []string{`{"5 days"}|{"5 days"}`}},
+		{"SELECT $1::whole_days", five, fiveDays},
+		{"SELECT $1::whole_days", []string{"2 days 3 hours"}, []string{"2 days"}},
+		{"SELECT $1::nested_days", five, fiveDays},
+		{"SELECT $1::whole_days[]", []string{"{5}"}, []string{`{"5 days"}`}},
+		{"SELECT $1::day_list", []string{"{5}"}, []string{`{"5 days"}`}},
+		{"SELECT format_days($1)", five, fiveDays},
+		{"SELECT $1::whole_days, $1::interval", five, []string{"5 days|5 days"}},
+		{"INSERT INTO leases (term) VALUES ($1) RETURNING term", five, fiveDays},
+		{"UPDATE leases SET term = $1 RETURNING term", []string{"6"}, []string{"6 days"}},
+		{"INSERT INTO leases (term, duration) VALUES ($1, $1)", five, []string{"42P08"}},
+		// These parameters have the type interval.
+		{"SELECT $1::interval day", five, []string{"00:00:00"}},
+		{"SELECT $1::interval::whole_days", five, []string{"00:00:00"}},
+		{"UPDATE leases SET plain_days = $1 RETURNING plain_days", five, []string{"00:00:00"}},
+		{"SELECT term = $1, term + $2 FROM leases", []string{"6", "5"}, []string{"f|6 days 00:00:05"}},
+		{"SELECT term IN ($1, $2), term = ANY ($3) FROM leases", []string{"6", "6 days 1 hour", "{6}"}, []string{"f|f"}},
+		{"SELECT coalesce($1, term), least(term, $2), CASE WHEN false THEN term ELSE $3 END FROM leases", []string{"5", "5", "5"}, []string{"00:00:05|00:00:05|00:00:05"}},
+		{"SELECT term FROM leases UNION ALL SELECT $1", five, []string{"6 days", "00:00:05"}},
 	})
 }

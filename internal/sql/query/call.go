@@ -188,9 +188,12 @@ func (c *compiler) newResolvedCall(function *builtin.Function, arguments []*expr
 	return call{function.WithCollation(deriveCollation(converted...)), converted}
 }
 
-// coerceCallArgument is coerceOperand, but parses a quoted constant with the interval fields of a domain, which decide what a number
-// means. Stored text ignores those fields, so a new definition gets the constant in its output format.
+// coerceCallArgument is coerceOperand, but parses a quoted constant or a parameter with the interval fields of a domain, which decide
+// what a number means. Stored text ignores those fields, so a new definition gets the constant in its output format.
 func (c *compiler) coerceCallArgument(e *expression, target *types.Type) *expression {
+	if e.kind == parameterKind && e.isUnknown() && hasIntervalDomain(target) {
+		e = c.inferParameter(e, target)
+	}
 	if !e.isUnknown() || !target.Is(types.Interval) || !target.HasDomain() || c.stored != nil {
 		return c.coerceOperand(e, target)
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -124,12 +125,20 @@ func (p *environmentProbe) LookupObjectID(aliasType *types.Type, name string) (t
 	return oid, err
 }
 
+// hasIntervalDomain reports whether t has a domain and holds intervals. Its input is parsed with its modifier, whose fields decide
+// the unit of a number.
+func hasIntervalDomain(t *types.Type) bool {
+	return t.HasDomain() && cmp.Or(t.Element, t).Is(types.Interval)
+}
+
 func (c *compiler) inferParameter(e *expression, target *types.Type) *expression {
 	if target.Is(types.Unknown) || !c.infersParameters {
 		return e
 	}
-	target = target.WithModifier(types.NoModifier)
-	if earlier := c.parameterTypes[e.index]; earlier != nil && !earlier.Is(target) {
+	if !hasIntervalDomain(target) {
+		target = target.WithModifier(types.NoModifier)
+	}
+	if earlier := c.parameterTypes[e.index]; earlier != nil && (!earlier.Is(target) || earlier.Modifier != target.Modifier) {
 		panic(compileFailure{sqlerr.New(sqlerr.AmbiguousParameter, "inconsistent types deduced for parameter $%d", e.index+1).
 			WithDetail("%s versus %s", earlier.GetSQLName(), target.GetSQLName())})
 	}
