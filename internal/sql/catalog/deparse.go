@@ -74,8 +74,12 @@ func NewSelect(targets []*ast.Node, from ...*ast.Node) *ast.Node {
 	}}}
 }
 
-// clearLocations removes the positions in the source text from message, and returns it.
+// clearLocations removes the positions in the source text from message, and returns it. It also removes the repeated sources, which
+// VisitChildren omits.
 func clearLocations(message proto.Message) proto.Message {
+	if hasRepeatedSource(message) {
+		message.(*ast.MultiAssignRef).Source = nil
+	}
 	reflected := message.ProtoReflect()
 	reflected.Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		if name := string(field.Name()); strings.HasSuffix(name, "location") || strings.HasSuffix(name, "list_start") || strings.HasSuffix(name, "list_end") {
@@ -90,8 +94,18 @@ func clearLocations(message proto.Message) proto.Message {
 	return message
 }
 
-// VisitChildren calls visit for each message directly within message, and stops at the first error.
+// hasRepeatedSource reports whether message is the value of a later column in SET (a, b) = source. Each column has a copy of source,
+// but the compiler and the deparser read only the first.
+func hasRepeatedSource(message proto.Message) bool {
+	reference, _ := message.(*ast.MultiAssignRef)
+	return reference.GetColno() > 1
+}
+
+// VisitChildren calls visit for each message directly within message, except a repeated source, and stops at the first error.
 func VisitChildren(message proto.Message, visit func(child proto.Message) error) error {
+	if hasRepeatedSource(message) {
+		return nil
+	}
 	var children []proto.Message
 	message.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		if field.Message() != nil && field.IsList() {
