@@ -78,3 +78,13 @@ func TestScanWithListOrTextComparisonConflictsOnlyWithMatchingRows(t *testing.T)
 		}
 	})
 }
+
+func TestParentDeletionThroughIndexOnRoutineIgnoresOtherChildren(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)", // takes the index IDs of the scenario's rows
+			"CREATE FUNCTION normalize_code(text) RETURNS text IMMUTABLE RETURN lower($1)", "CREATE TABLE shows (id int PRIMARY KEY)",
+			"CREATE TABLE tickets (id int PRIMARY KEY, show int REFERENCES shows ON DELETE CASCADE, code text)",
+			"CREATE UNIQUE INDEX ON tickets (show, normalize_code(code))", "INSERT INTO shows VALUES (1), (2)", "INSERT INTO tickets VALUES (1, 1, 'A')")
+		s.requireConflict(false, "DELETE FROM shows WHERE id = 1", "INSERT INTO tickets VALUES (2, 2, 'B')")
+	})
+}

@@ -157,13 +157,6 @@ func TestKnownBugUniqueIndexOnRoutineThatCatchesViolationKeepsDeletedKey(t *test
 		"INSERT INTO seats VALUES (2, 1, 5) RETURNING id")
 }
 
-// See journal/bug-stale-domain-index-read-after-drop-domain.md.
-func TestKnownBugIndexOnReplacedRoutineReturnsUpdatedRowTwice(t *testing.T) {
-	assertKnownDifference(t, "2", "1", "CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 10", "CREATE TABLE seats (id int PRIMARY KEY, price int)",
-		"INSERT INTO seats VALUES (1, 10)", "CREATE INDEX ON seats (get_band(price))", "CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 100",
-		"UPDATE seats SET price = 200", "SELECT count(*) FROM seats WHERE get_band(price) BETWEEN 1 AND 2")
-}
-
 // See journal/bug-rename-refused-after-add-column-with-returning-star.md.
 func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"spate/internal/kv/kvtest"
+	"spate/internal/sql"
 )
 
 func TestUpsertChangesNoRowThroughStaleEntry(t *testing.T) {
@@ -28,4 +31,15 @@ func TestOtherSessionReadsNoDeletedRowAfterDomainChanges(t *testing.T) {
 		writer.mustRun(t, "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats WHERE id = 1", change)
 		assert.Equal(t, []string{"2"}, reader.mustRun(t, query), change)
 	}
+}
+
+func TestScanOfIndexOnCatchingRoutineNeedsNoMemoryPerRow(t *testing.T) {
+	db := kvtest.New()
+	session := newSpateSession(db, sql.NewEngine(db, sql.Options{}))
+	session.mustRun(t, "CREATE FUNCTION try_int(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::int; EXCEPTION WHEN others THEN RETURN NULL; END'",
+		"CREATE TABLE seats (id int PRIMARY KEY, show int, code text)", "CREATE INDEX ON seats (show, try_int(code))",
+		"INSERT INTO seats SELECT i, 1, i FROM generate_series(1, 20000) i")
+	session = newSpateSession(db, sql.NewEngine(db, sql.Options{StatementMemoryBytes: 512 << 10}))
+	assert.Equal(t, []string{"20000|20000"}, session.mustRun(t, "SELECT count(*), max(try_int(code)) FROM seats WHERE show = 1"))
+	assert.Equal(t, []string{"1", "2"}, session.mustRun(t, "SELECT code FROM seats WHERE show = 1 ORDER BY try_int(code) LIMIT 2"))
 }

@@ -457,9 +457,6 @@ func (p *accessPath) matchBounds(source *tableSource, restrictions []restriction
 }
 
 func (p *accessPath) matchOrder(source *tableSource, order []sortKey, restrictions []restriction) {
-	if p.index.mayCatchError && len(order) > 0 {
-		return
-	}
 	position, hasDirection := 0, false
 	for _, key := range order {
 		if findEquality(restrictions, key.value) != nil {
@@ -475,7 +472,7 @@ func (p *accessPath) matchOrder(source *tableSource, order []sortKey, restrictio
 		}
 		element, column := p.index.elements[position], source.getColumn(key.value)
 		isReverse := key.isDescending != element.isDescending
-		if !key.value.isEqual(element.value) || hasDirection && isReverse != p.isReverse ||
+		if !key.value.isEqual(element.value) || hasDirection && isReverse != p.isReverse || p.index.mayCatchError && column == nil ||
 			key.nullsFirst != key.isDescending && (column == nil || !column.NotNull) {
 			p.isReverse = false
 			return

@@ -250,7 +250,7 @@ type sortThreshold struct {
 func (s *tableScan) pushThreshold(key sortKey) *sortThreshold {
 	column := s.source.getColumn(key.value)
 	if column == nil || s.path.isPoint || s.demand != nil || s.options.Mode != kv.Snapshot || !table.CanFilter(s.path.index.Index, column) ||
-		slices.ContainsFunc(s.filter, (*expression).isVolatile) {
+		s.classifier != nil || slices.ContainsFunc(s.filter, (*expression).isVolatile) {
 		return nil
 	}
 	s.threshold = &sortThreshold{slot: s.allocateSlots(1), column: column, accepted: row.Less | row.Equal}

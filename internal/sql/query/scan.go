@@ -55,6 +55,9 @@ type tableScan struct {
 	// With reduced or threshold, which may be nil, the scan returns rows in no particular order.
 	reduced   *reducedScan
 	threshold *sortThreshold
+	// classifier is set if the path can reach several entries of a row. outdatedRows then holds those with a table.OutdatedEntry.
+	classifier   *table.EntryClassifier
+	outdatedRows stateKey[keyTable]
 
 	// prefixValues holds the values of the path's prefix during a run.
 	prefixValues slotSet
@@ -107,7 +110,7 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 			s.filter = append(s.filter, conjunct)
 			condition, isPushed = path.pushList(source, conjunct)
 		}
-		if !isPushed || path.isPoint {
+		if !isPushed || path.isPoint || path.mayRepeatRows() && !condition.isInKey {
 			continue
 		}
 		s.pushed = append(s.pushed, condition)
@@ -119,6 +122,10 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 		s.filter = slices.Clone(request.conjuncts)
 	}
 	needed := request.needed.union(getInputs(s.filter...))
+	if path.mayRepeatRows() {
+		s.classifier, s.outdatedRows = must(table.GetEntryClassifier(c.runtime, c.namespace.catalog, path.index.Index)), newState[keyTable](c)
+		needed = needed.union(mapItems(s.classifier.Positions, func(position int) int { return source.slots[position] }))
+	}
 	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
 	if !path.covers(source, needed) || source.isUnlocked && !path.index.IsPrimary() {
 		s.fetchDecoder, s.fetchSite = source.newValueDecoder(needed), c.getReadSite(source, source.table.Primary)
@@ -151,16 +158,13 @@ func (s *tableScan) plan() *plan {
 		case s.path.isSingleKey() && s.fetchDecoder == nil:
 			return func(f *frame) error { return s.readSingleKey(f, consume) }
 		case s.path.isPoint:
-			return func(f *frame) error { return s.readKeys(f, consume) }
+			return s.resetOutdatedRows(func(f *frame) error { return s.readKeys(f, consume) })
 		}
-		return func(f *frame) error { return s.readSpans(f, s.state.get(f), consume) }
+		return s.resetOutdatedRows(func(f *frame) error { return s.readSpans(f, s.state.get(f), consume) })
 	})
 	result.isOrdered, result.isSingleRow, result.scan = s.path.isOrdered, s.path.isSingleKey(), s
 	if s.reduced != nil {
 		result.provides = result.provides.union(s.source.reduction.slots)
-	}
-	if s.path.index.mayCatchError && !s.path.isSingleKey() {
-		return s.planDistinct(result, getSortValues(s.listIndexes(s.source)[0].elements))
 	}
 	return result
 }
@@ -441,6 +445,11 @@ func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err erro
 		}
 		if err := s.fetchDecoder.Decode(nil, value, values); err != nil {
 			return err
+		}
+		if s.classifier != nil {
+			if isAccepted, err := s.acceptEntry(f, state.entries[index].Key, state.fetchKeys[index]); !isAccepted || err != nil {
+				return err
+			}
 		}
 		return f.emit(next)
 	})

@@ -295,8 +295,8 @@ func (b *Batch) deleteEntry(w *Writer, index *indexEncoder, values []types.Value
 	if err != nil || len(key) == 0 {
 		return err
 	}
-	if canCollide && index.WriteOnly {
-		// The backfill may not have reached this row, so the key may belong to another one.
+	if canCollide && (index.WriteOnly || index.verifiesOwner) {
+		// The backfill may not have reached this row, or the results of a routine may have changed, so the key may belong to another one.
 		key = bytes.Clone(key)
 		if isOwner, err := b.ownsEntry(index, key, values); !isOwner || err != nil {
 			return err
@@ -312,6 +312,9 @@ func (b *Batch) ownsEntry(index *indexEncoder, key []byte, values []types.Value)
 		return false, err
 	}
 	stored, err := b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+	if err == nil && !index.WriteOnly {
+		return index.namesRow(key, stored, values)
+	}
 	return stored != nil && bytes.Equal(stored, index.appendValue(nil, values)), err
 }
 
@@ -324,7 +327,7 @@ func (b *Batch) replaceEntry(w *Writer, index *indexEncoder, oldValues, newValue
 	switch {
 	case err != nil:
 		return err
-	case index.WriteOnly || !bytes.Equal(oldKey, newKey):
+	case index.WriteOnly || !bytes.Equal(oldKey, newKey) || index.verifiesOwner && changed&index.decoder.mask != 0:
 		if err := b.deleteEntry(w, index, oldValues); err != nil {
 			return err
 		}

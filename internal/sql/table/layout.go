@@ -230,11 +230,15 @@ type indexEncoder struct {
 	// inputs holds the columns on which an entry depends.
 	inputs  row.Mask
 	decoder *Decoder
+	// verifiesOwner is set if the key that is computed from a stored row can be that of another row's entry, which a foreign key
+	// or a query on the leading column still needs.
+	verifiesOwner bool
 }
 
 func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Index) (_ *indexEncoder, err error) {
 	encoder := &indexEncoder{
 		Index: index, expressions: make([]Expression, len(index.Keys)), suffix: ListSuffixKeys(index), decoder: NewFullDecoder(index),
+		verifiesOwner: index.Unique && schema.MayHaveStaleEntries(index) && index.Keys[0].Position >= 0,
 	}
 	for position, key := range index.Keys {
 		if key.Expression != nil {

@@ -40,8 +40,9 @@ func newReference(schema *catalog.Catalog, foreignKey *catalog.ForeignKey) *refe
 	}
 	r.parentOrder = matchKeyPrefix(r.parentIndex, foreignKey.ParentColumns)
 	for _, index := range child.ListIndexes() {
-		if order := matchKeyPrefix(index, foreignKey.Columns); len(order) > len(r.childOrder) && index.Predicate == nil && !index.WriteOnly &&
-			!schema.MayHaveStaleEntries(index) {
+		order := matchKeyPrefix(index, foreignKey.Columns)
+		isBetter := len(order) > len(r.childOrder) || len(order) == len(r.childOrder) && schema.MayHaveStaleEntries(r.childIndex)
+		if isBetter && index.Predicate == nil && !index.WriteOnly {
 			r.childIndex, r.childOrder = index, order
 		}
 	}
@@ -100,10 +101,22 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, before kv.Sa
 	slices.Sort(prefixes)
 	positions := slices.Concat(r.childPositions, child.GetPositions(child.Primary.GetKeyColumns()))
 	isCovering := !slices.ContainsFunc(positions, func(position int) bool { return !Covers(r.childIndex, child.Columns[position]) })
+	var classifier *EntryClassifier
+	if r.schema.MayHaveStaleEntries(r.childIndex) {
+		var err error
+		if classifier, err = GetEntryClassifier(host, r.schema, r.childIndex); err != nil {
+			return err
+		}
+		positions, isCovering = append(positions, classifier.Positions...), false
+	}
 	indexDecoder, rowDecoder := NewDecoder(r.childIndex, positions), NewDecoder(child.Primary, positions)
 	var tuple []types.Value
 	var parentKey []byte
-	visitEntry := func(values []types.Value) error {
+	values, outdatedRows := make([]types.Value, len(child.Columns)), map[string]bool{}
+	visitEntry := func(entry kv.Entry) error {
+		if err := indexDecoder.Decode(entry.Key, entry.Value, values); err != nil {
+			return err
+		}
 		if !isCovering {
 			key := AppendPrimaryKey(nil, child, values)
 			value, err := transaction.Get(host.GetContext(), key, kv.ReadOptions{Columns: rowDecoder.GetMask(), Before: before})
@@ -112,6 +125,14 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, before kv.Sa
 			}
 			if err := rowDecoder.Decode(key, value, values); err != nil {
 				return err
+			}
+			if classifier != nil {
+				status, err := classifier.ClassifyEntry(host, entry.Key, values, before)
+				if err != nil || status == SupersededEntry || outdatedRows[string(key)] {
+					return err
+				} else if status == OutdatedEntry {
+					outdatedRows[string(key)] = true
+				}
 			}
 		}
 		tuple, _ = appendTuple(tuple[:0], values, r.childPositions)
@@ -126,7 +147,7 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, before kv.Sa
 		if len(r.childOrder) > 0 {
 			span = keys.Span{Start: []byte(prefix), End: keys.PrefixEnd([]byte(prefix))}
 		}
-		if err := scanSpan(host, r.childIndex, indexDecoder, span, kv.ReadOptions{Before: before}, visitEntry); err != nil {
+		if err := scanEntries(host, r.childIndex, span, kv.ReadOptions{Columns: indexDecoder.GetMask(), Before: before}, visitEntry); err != nil {
 			return err
 		}
 	}
