@@ -13,5 +13,8 @@ spellings such as `COPY"t"TO STDOUT`, and for `EXPLAIN`. The proxy had matched o
 `COPY` by its syntax tree, at the cost of one parse, and a node accepts the flag for an `EXPLAIN` without volatile calls, locks or writes
 (`proxy.TestExplainNeedsNoOutcomeOfPausedNode`, `proxy.TestExplainAnalyzeThatWritesRunsOnce`).
 
+**Third find.** Another tester showed it for `EXPLAIN(ANALYZE)`, and `SELECT(id)` had it too: the proxy took the parenthesis as part of the first keyword.
+The keyword now ends before it (`proxy.TestQueryWithParenthesisAfterKeywordNeedsNoOutcomeOfPausedNode`).
+
 **Open.** `compileCopy` does not record whether the query of a `COPY` writes. Accepting the flag regardless would run
 `COPY (INSERT ... RETURNING ...)` twice and skip sequence values (`proxy.TestKnownBugCopyToNeedsOutcomeOfPausedNode`).

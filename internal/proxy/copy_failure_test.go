@@ -26,6 +26,12 @@ func TestExplainNeedsNoOutcomeOfPausedNode(t *testing.T) {
 	requireCopyErrorOnPausedNode(t, "40001", "SELECT 1; EXPLAIN TABLE counters")
 }
 
+func TestQueryWithParenthesisAfterKeywordNeedsNoOutcomeOfPausedNode(t *testing.T) {
+	requireCopyErrorOnPausedNode(t, "40001", "EXPLAIN(ANALYZE) TABLE counters")
+	requireCopyErrorOnPausedNode(t, "40001", "SELECT(id) FROM counters")
+	requireCopyErrorOnPausedNode(t, "40001", "((SELECT id FROM counters))")
+}
+
 func TestExplainAnalyzeThatWritesRunsOnce(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)

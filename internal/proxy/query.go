@@ -144,11 +144,14 @@ func (q *statementClass) classify(node *ast.Node) {
 	}
 }
 
-// findFirstKeyword returns the letters and parentheses at the start of text, or "" if only the parser can tell.
+// findFirstKeyword returns the word or the parenthesis at the start of text, or "" if only the parser can tell.
 func findFirstKeyword(text string) string {
 	text = skipComments(text)
+	if strings.HasPrefix(text, "(") {
+		return "("
+	}
 	length := 0
-	for length < len(text) && (isLetter(text[length]) || text[length] == '(') {
+	for length < len(text) && isLetter(text[length]) {
 		length++
 	}
 	return text[:length]
