@@ -13,4 +13,7 @@ Found by CI. `appendload.TestOnPostgreSQL` runs the workload on PostgreSQL, to s
 With 0 or 100 transactions in step 3, A gets 40001. The probable cause is that PostgreSQL summarizes committed transactions once its table of them is full; that was not confirmed
 in its source. In CI, the tests of other packages supplied step 3 on the same server.
 
-**Fix.** `scripts/check-races` runs that package alone. Its own load is 1,000 requests in 1 s. The test and its checks are unchanged.
+**Fix.** `scripts/check-races` runs that package alone. The test and its checks are unchanged.
+
+An independent tester (a model) confirmed it. The skew starts after about 4,400 commits with CI's `max_connections=400`, and 1,400 with 100. A whole run of the test had about 2,000.
+It failed in 8 of 653 runs on a shared server with `max_connections=30`, and in none of 1,743 with 2,500.
