@@ -295,6 +295,10 @@ func testPrintedGroupedViews(t *testing.T, target runner) {
 		"SELECT number, label, json_agg(j) FROM (shows a JOIN shows b ON a.id <> b.id) j(number, label) GROUP BY number",
 		"SELECT id, tags, json_agg(j) FROM (shows JOIN (VALUES (1, 'x')) v(id, title) USING (id)) j GROUP BY id",
 		"SELECT id, title, json_agg(j) FROM ((shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) i JOIN (VALUES (3)) v(n) ON i IS NOT NULL) j GROUP BY id",
+		"SELECT id, title, json_agg(j) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n, 3 AS repeated_5_j, 4 AS repeated_1) s) j GROUP BY id",
+		"SELECT id, title, json_agg(j), max(repeated_5_j + repeated_1) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j, (SELECT 3 AS repeated_5_j, 4 AS repeated_1) r GROUP BY id",
+		"SELECT id, title, json_agg(j) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j NATURAL JOIN (SELECT 3 AS repeated_5_j, 4 AS repeated_1) r GROUP BY id",
+		fmt.Sprintf("SELECT id, title, json_agg(%s) FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) %[1]s GROUP BY id", strings.Repeat("j", 60)),
 	}
 	if _, isSpate := target.(*spateSession); isSpate { // PostgreSQL 18 gives XX000 for this query itself.
 		queries = append(queries, "SELECT number, title, count(j), json_agg(j) FROM (VALUES (1), (3)) v(number) LEFT JOIN (shows CROSS JOIN (VALUES (7)) w(whole_row)) j ON id = number GROUP BY number, id")
@@ -548,11 +552,15 @@ func TestKnownBugPrintedOldCastToEnumIsNotImmutable(t *testing.T) {
 func TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres(t *testing.T) {
 	target := connectPostgres(t)
 	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, title text, note text)", ""))
-	source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)",
-		"CREATE VIEW totals AS SELECT title FROM (SELECT j.* FROM (shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j GROUP BY 1, 3, 4) g",
-		"ALTER TABLE shows ADD note text",
-		"SELECT set_config('search_path', '', false)")
-	assert.Equal(t, "error 42803", target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0])
+	const join = "(shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j"
+	for query, expected := range map[string]string{
+		"SELECT title FROM (SELECT j.* FROM " + join + " GROUP BY 1, 3, 4) g":                                  "error 42803",
+		"SELECT title, max((SELECT row_to_json(r)::text FROM (SELECT (j).*) r)) FROM " + join + " GROUP BY id": "error 42809",
+	} {
+		source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW totals AS "+query,
+			"ALTER TABLE shows ADD note text", "SELECT set_config('search_path', '', false)")
+		assert.Equal(t, expected, target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0], query)
+	}
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.

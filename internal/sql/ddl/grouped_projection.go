@@ -88,16 +88,29 @@ func exposesAllColumns(query *ast.SelectStmt, bindings *catalog.Bindings, join *
 		first := reference.Fields[0].GetString_().GetSval()
 		row := bindings.JoinRows[reference]
 		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == join.GetAlias().GetAliasname() &&
-			(join == nil || row.Join != join || !slices.Equal(listDistinctNames(row), row.ColumnNames) && exposesAllColumns(query, bindings, nil))
+			(join == nil || row.Join != join || !slices.Equal(listDistinctNames(query, bindings, row), row.ColumnNames) && exposesAllColumns(query, bindings, nil))
 	})
 }
 
 // listDistinctNames returns row.ColumnNames with a new name for each repeated one, which no column reference can use.
-func listDistinctNames(row catalog.JoinRow) []string {
+// No new name occurs in query or among the columns of a join.
+func listDistinctNames(query *ast.SelectStmt, bindings *catalog.Bindings, row catalog.JoinRow) []string {
+	usedNames := map[string]bool{}
+	for _, name := range listNodes[*ast.String](query) {
+		usedNames[name.Sval] = true
+	}
+	for _, join := range bindings.Joins {
+		for _, name := range slices.Concat(join.Left, join.Right) {
+			usedNames[name] = true
+		}
+	}
 	names := slices.Clone(row.ColumnNames)
 	for index, name := range row.ColumnNames {
 		if slices.Contains(row.ColumnNames[:index], name) || slices.Contains(row.ColumnNames[index+1:], name) {
-			names[index] = fmt.Sprintf("repeated_%d_%s", index+1, row.Join.Alias.Aliasname)
+			for number := 1; names[index] == name || usedNames[names[index]]; number++ {
+				names[index] = fmt.Sprintf("repeated_%d", number)
+			}
+			usedNames[names[index]] = true
 		}
 	}
 	return names
@@ -106,17 +119,19 @@ func listDistinctNames(row catalog.JoinRow) []string {
 // replaceJoinRows replaces each whole row of join in query by a row of the present columns.
 func replaceJoinRows(query *ast.SelectStmt, bindings *catalog.Bindings, join *ast.JoinExpr) {
 	keepOutputNames(bindings, func(reference *ast.ColumnRef) bool { return bindings.JoinRows[reference].Join == join })
+	var names []string
 	for _, node := range listNodes[*ast.Node](query) {
 		row := bindings.JoinRows[node.GetColumnRef()]
 		if row.Join != join {
 			continue
+		} else if names == nil {
+			names = listDistinctNames(query, bindings, row)
 		}
 		relation, alias := types.QuoteIdentifier(join.Alias.Aliasname), "whole_row"
 		for slices.Contains(row.ColumnNames, alias) || alias == join.Alias.Aliasname {
 			alias += "_"
 		}
 		var columns []string
-		names := listDistinctNames(row)
 		for index, name := range names {
 			columns = append(columns, relation+"."+types.QuoteIdentifier(name))
 			if name != row.ColumnNames[index] {
