@@ -5,7 +5,7 @@ and a restore. `(x).*` got other column names. `BEGIN ATOMIC` bodies were affect
 
 **Cause.** Since [new text uses the aliases](bug-expanded-row-ignores-column-aliases.md), stored text and new text differ in meaning, and the stored text was printed unchanged.
 
-**Fix.** `ddl.ReplaceAliasedSelections` prints such a selection as `(COALESCE(x)).a`, to which no alias applies. If a grouped query cannot use the whole row,
+**Fix.** `ddl.ReplaceAliasedSelections` prints such a selection as `(COALESCE(x)).a`, to which no alias applies. In a grouped query,
 it prints the column's alias, `x.b AS a`. PostgreSQL reads both forms in the same way.
 
 **Test.** `ddl.TestPrintedOldAliasedSelections`.

@@ -103,6 +103,76 @@ func TestPrintedOldAliasedSelections(t *testing.T) {
 	}
 }
 
+// testPrintedOldGroupedSelections creates views in target before the primary key, on which they do not depend, as a restore does.
+func testPrintedOldGroupedSelections(t *testing.T, target runner) {
+	setup := []string{"CREATE TABLE pairs AS SELECT 1 AS a, 2 AS b", "SELECT set_config('search_path', '', false)"}
+	source := newTestSession(t, setup[0], "ALTER TABLE pairs ADD PRIMARY KEY (a)")
+	tests := []struct{ created, stored, from string }{
+		{"x.p AS a", "(x).a", "x(p, q) GROUP BY x.p"}, {"x.b AS a", "(x).a", "x(b, a) GROUP BY x.b"}, {"x.p AS a, x.q AS b", "(x).*", "x(p, q) GROUP BY x.p, x.q"},
+	}
+	for index, test := range tests {
+		source.mustRun(t, fmt.Sprintf("CREATE VIEW view%d AS SELECT %s FROM pairs %s", index, test.created, test.from))
+		replaceViewText(t, source, fmt.Sprint("view", index), test.created, test.stored)
+	}
+	definitions := source.mustRun(t, setup[1], "SELECT format('CREATE VIEW public.%I AS %s', viewname, definition) FROM pg_views")
+	for _, statement := range slices.Concat(setup, definitions) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	for index := range tests {
+		statement := fmt.Sprintf("SELECT to_jsonb(v) FROM public.view%d v", index)
+		assert.Equal(t, source.mustRun(t, statement), target.run(statement, ""), statement)
+	}
+}
+
+func TestPrintedOldGroupedSelections(t *testing.T) {
+	testPrintedOldGroupedSelections(t, newTestSession(t))
+	t.Run("postgres", func(t *testing.T) { testPrintedOldGroupedSelections(t, connectPostgres(t)) })
+}
+
+// testPrintedOldIntervalArguments creates views in target from stored text whose arguments ignore the interval fields of their domains.
+func testPrintedOldIntervalArguments(t *testing.T, target runner) {
+	setup := []string{
+		"CREATE DOMAIN whole_days AS interval day", "CREATE DOMAIN lap_time AS interval minute to second CHECK (VALUE > '0')",
+		"CREATE FUNCTION format_days(days whole_days) RETURNS text RETURN days::text", "CREATE FUNCTION format_lap(lap_time) RETURNS text RETURN $1::text",
+		"CREATE FUNCTION format_lap(int) RETURNS text RETURN 'overload'", "CREATE FUNCTION format_list(VARIADIC whole_days[]) RETURNS text RETURN $1::text",
+	}
+	source := newTestSession(t, setup...)
+	source.mustRun(t, "DROP FUNCTION format_lap(int)", `CREATE VIEW labels AS SELECT concat_ws(' ',
+		format_days('1 day'), format_days(days => '2 days'), format_lap('03:00:00'), format_list('4 days'), format_lap('1:30'), '7'::whole_days)`, setup[4])
+	for original, replacement := range map[string]string{"'1 day'": "'5'", "'2 days'": "'6'", "'03:00:00'": "'2:30'", "'4 days'": "'8'"} {
+		replaceViewText(t, source, "labels", original, replacement)
+	}
+	const clearPath = "SELECT set_config('search_path', '', false)"
+	definition := source.mustRun(t, clearPath, "SELECT 'CREATE VIEW public.labels AS' || pg_get_viewdef('public.labels'::regclass)")
+	for _, statement := range slices.Concat(setup, []string{clearPath}, definition) {
+		outcome := target.run(statement, "")
+		require.NotContains(t, outcome[0], "error", "%s: %v", statement, outcome)
+	}
+	expected := []string{"00:00:00 00:00:00 02:30:00 {00:00:00} 00:01:30 7 days"}
+	assert.Equal(t, expected, source.mustRun(t, "TABLE public.labels"))
+	assert.Equal(t, expected, target.run("TABLE public.labels", ""), definition)
+}
+
+func TestPrintedOldIntervalArguments(t *testing.T) {
+	testPrintedOldIntervalArguments(t, newTestSession(t))
+	t.Run("postgres", func(t *testing.T) { testPrintedOldIntervalArguments(t, connectPostgres(t)) })
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-old-interval-argument-changes-meaning.md.
+func TestKnownBugOldIndexMissesRowWithIntervalArgumentInQuotedBody(t *testing.T) {
+	// An earlier version computes the index entry for '5' as this one does for '5 seconds'.
+	session := newTestSession(t, "CREATE DOMAIN whole_days AS interval day", "CREATE FUNCTION format_days(whole_days) RETURNS text IMMUTABLE RETURN $1::text",
+		"CREATE FUNCTION get_label(int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN format_days('5 seconds') || $1; END$$",
+		"CREATE TABLE holds (id int PRIMARY KEY)", "CREATE UNIQUE INDEX ON holds (get_label(id))", "INSERT INTO holds VALUES (1)")
+	const query = "SELECT count(*) FROM holds WHERE get_label(id) = get_label(1)"
+	require.Equal(t, []string{"1"}, session.mustRun(t, query))
+	storeOldFormat(t, session, "'get_label'::regproc", func(function *catalog.Function) {
+		function.Body = strings.Replace(function.Body, "'5 seconds'", "'5'", 1)
+	})
+	assert.Equal(t, []string{"0"}, session.mustRun(t, query))
+}
+
 // This test is expected to fail: it passes while its bug shows. See journal/bug-dump-old-enum-concatenation-not-restorable.md.
 func TestKnownBugConflictTargetMissesRestoredOldEnumIndex(t *testing.T) {
 	setup := []string{"CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (status state)"}

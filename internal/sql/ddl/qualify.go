@@ -45,6 +45,13 @@ func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bind
 	for _, call := range bindings.CaseSensitiveCalls {
 		call.Args[0] = newTextCast(call.Args[0])
 	}
+	// New text parses an argument with the interval fields of its domain, and stored text does not. The output format suits both.
+	for argument, declared := range bindings.Conversions {
+		syntax := argument.GetAConst().GetSval()
+		if literal, isLiteral := bindings.Literals[syntax]; isLiteral && declared.HasDomain() && literal.Type.Is(types.Interval) {
+			syntax.Sval = literal.Type.FormatText(literal.Value, nil)
+		}
+	}
 	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames())
 }
 

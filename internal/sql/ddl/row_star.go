@@ -71,12 +71,17 @@ func ReplaceAliasedSelections(host Host, schema *catalog.Catalog, definition cat
 		selection.Arg = newCoalesceNode(selection.Arg)
 	}
 	coalesced := withSyntaxTree(definition, root)
-	if _, _, err := bindText(host, schema, coalesced); err == nil {
+	if !slices.ContainsFunc(listNodes[*ast.SelectStmt](root), func(query *ast.SelectStmt) bool { return len(query.GroupClause) > 0 }) {
 		return coalesced
 	}
-	// A grouped query cannot use the whole row. References to the aliases are the second choice, because they can be ambiguous.
+	// The whole row in a grouped query is invalid, or needs a primary key that a restore adds later. References to the aliases
+	// need no key, but can be ambiguous, and are invalid if the query groups by the whole row.
 	replaceSelectionsByAliases(root, bindings)
-	return withSyntaxTree(definition, root)
+	aliased := withSyntaxTree(definition, root)
+	if _, _, err := bindText(host, schema, aliased); err != nil {
+		return coalesced
+	}
+	return aliased
 }
 
 // replaceSelectionsByAliases replaces bindings.AliasedSelections in root by column references.
