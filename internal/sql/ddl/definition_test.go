@@ -555,6 +555,7 @@ func TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres(t *testing.T)
 	const join = "(shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j"
 	for query, expected := range map[string]string{
 		"SELECT title FROM (SELECT j.* FROM " + join + " GROUP BY 1, 3, 4) g":                                  "error 42803",
+		"SELECT title, max(ROW(j.*)::text) FROM " + join + " GROUP BY id":                                      "error 42803",
 		"SELECT title, max((SELECT row_to_json(r)::text FROM (SELECT (j).*) r)) FROM " + join + " GROUP BY id": "error 42809",
 	} {
 		source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW totals AS "+query,
