@@ -11,7 +11,7 @@ Found by an independent tester (a model). With an index on `(show, try_int(code)
 - Otherwise the routine's results have changed since the row was written. Only these rows enter the set, which an intact index leaves empty.
 
 That needs no memory, so it covers every index on a user-defined routine. Without a handler, an updated row used to appear twice after `CREATE OR REPLACE`.
-The routine runs as the table's owner, and its error only means that the row has no present key, because the query need not name it.
+The routine runs as the table's owner [with a fixed search path](bug-select-runs-reader-function-as-table-owner.md), and its error only means that the row has no present key, because the query need not name it.
 
 **Rejected.** Accepting only present keys loses rows in a query on the leading column. A table scan instead of the index conflicts with every write.
 

@@ -43,3 +43,23 @@ func TestScanOfIndexOnCatchingRoutineNeedsNoMemoryPerRow(t *testing.T) {
 	assert.Equal(t, []string{"20000|20000"}, session.mustRun(t, "SELECT count(*), max(try_int(code)) FROM seats WHERE show = 1"))
 	assert.Equal(t, []string{"1", "2"}, session.mustRun(t, "SELECT code FROM seats WHERE show = 1 ORDER BY try_int(code) LIMIT 2"))
 }
+
+func TestIndexScanRunsNoRoutineOfReaderAsOwner(t *testing.T) {
+	for name, c := range map[string]struct{ routine, shadow string }{
+		"function": {"AS 'BEGIN RETURN lower($1); END'", "CREATE FUNCTION scratch.lower(text) RETURNS text RETURN scratch.overwrite()"},
+		"temporary view": {
+			"SET search_path = public AS 'BEGIN PERFORM code FROM codes WHERE code > $1; RETURN $1; END'",
+			"CREATE TEMPORARY VIEW codes AS SELECT scratch.overwrite() AS code",
+		},
+	} {
+		session := newTestSession(t, "CREATE ROLE reader", "CREATE SCHEMA scratch AUTHORIZATION reader", "CREATE TABLE codes (code text)",
+			"CREATE TABLE secrets AS SELECT 'private' AS body", "CREATE FUNCTION normalize_code(text) RETURNS text IMMUTABLE LANGUAGE plpgsql "+c.routine,
+			"CREATE TABLE tickets (id int PRIMARY KEY, show int, code text)", "CREATE INDEX ON tickets (show, normalize_code(code))",
+			"INSERT INTO tickets VALUES (1, 1, 'A')", "GRANT SELECT ON tickets TO reader",
+			"SET ROLE reader", "SELECT set_config('search_path', 'scratch, pg_catalog, public', false)",
+			"CREATE FUNCTION scratch.overwrite() RETURNS text LANGUAGE sql AS $$UPDATE public.secrets SET body = 'overwritten' RETURNING body$$", c.shadow)
+		assert.Equal(t, []string{"1"}, session.mustRun(t, "SELECT id FROM tickets WHERE show = 1"), name)
+		session.mustRun(t, "SELECT set_config('role', 'none', false)")
+		assert.Equal(t, []string{"private"}, session.mustRun(t, "TABLE secrets"), name)
+	}
+}

@@ -118,6 +118,16 @@ func (r *Runtime) RunAsOwner(object catalog.Object, run func() error) error {
 	return run()
 }
 
+var systemPath = catalog.SearchPath{"pg_catalog"}
+
+// RunAsOwnerWithSystemPath implements table.Host.
+func (r *Runtime) RunAsOwnerWithSystemPath(object catalog.Object, run func() error) error {
+	path, hidesTemporarySchema := r.routinePath, r.hidesTemporarySchema
+	r.routinePath, r.hidesTemporarySchema = systemPath, true
+	defer func() { r.routinePath, r.hidesTemporarySchema = path, hidesTemporarySchema }()
+	return r.RunAsOwner(object, run)
+}
+
 // checkSequence fails if oid is a sequence on which the current role has none of privileges.
 func (r *Runtime) checkSequence(oid types.OID, privileges catalog.Privileges) error {
 	names, err := r.getNamespace()

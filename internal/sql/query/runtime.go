@@ -77,6 +77,8 @@ type statementState struct {
 type pathState struct {
 	// routinePath replaces the session's search_path while a routine with a SET clause runs. Otherwise it is nil.
 	routinePath catalog.SearchPath
+	// hidesTemporarySchema removes the session's temporary schema from every search path.
+	hidesTemporarySchema bool
 	// pathChangeCount counts the calls of set_config for search_path that were not local.
 	pathChangeCount int
 }
@@ -114,6 +116,9 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 			path = catalog.ParseSearchPath(r.session.GetSearchPath(), access.Role.Name)
 		}
 		name := r.session.GetTemporarySchema()
+		if r.hidesTemporarySchema {
+			name = ""
+		}
 		path = path.WithTemporarySchema(name)
 		if name != "" {
 			// Without the error, a name could resolve to a permanent table in place of a temporary one.

@@ -46,6 +46,8 @@ type Host interface {
 	GetAccess() *catalog.Access
 	// RunAsOwner makes the owner of object the current role during run, which cannot set another.
 	RunAsOwner(object catalog.Object, run func() error) error
+	// RunAsOwnerWithSystemPath is RunAsOwner in which the session decides no name: search_path is pg_catalog, and no temporary schema is searched.
+	RunAsOwnerWithSystemPath(object catalog.Object, run func() error) error
 	// RunWithoutDomainChecks skips the constraints of domains during run, except in routines once an exception block could catch a violation.
 	RunWithoutDomainChecks(run func() error) error
 	// AdvanceIdentity is AdvanceSequence without a check of privileges.

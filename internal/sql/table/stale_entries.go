@@ -68,7 +68,7 @@ func (c *EntryClassifier) ClassifyEntry(host Host, key []byte, values []types.Va
 	}
 	// The statement need not name the routine, so that neither gets the privileges of its role nor makes it fail.
 	var currentKey []byte
-	err := host.RunAsOwner(c.index.Table, func() (err error) {
+	err := host.RunAsOwnerWithSystemPath(c.index.Table, func() (err error) {
 		if currentKey, _, err = c.index.appendKey(host, nil, values); err != nil && mayBeDomainViolation(err) {
 			currentKey, err = nil, nil
 		}
