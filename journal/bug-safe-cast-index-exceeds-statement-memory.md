@@ -16,5 +16,6 @@ The routine runs as the table's owner [with a fixed search path](bug-select-runs
 **Rejected.** Accepting only present keys loses rows in a query on the leading column. A table scan instead of the index conflicts with every write.
 
 **Cost.** One more evaluation of the key per row, unless equalities fix the whole key. Such a scan tests `INCLUDE` columns after the fetch.
+With the fetch, `count(*)` of 200,000 entries took 0.87 s, against 0.02 s at d124d5a, in one run on a busy machine.
 
 **Test.** `ddl.TestScanOfIndexOnCatchingRoutineNeedsNoMemoryPerRow`, and `ddl/testdata/repeated_index_entries.sql`, with outcomes recorded from PostgreSQL.

@@ -9,6 +9,6 @@ without a schema. A role with only `SELECT` put its own `lower` first in its sea
 
 **Rejected.** Running as the reader would give the owner's code the reader's privileges in a query that names no routine. Adding `public` to the path is unsafe where others may create in it.
 
-**Cost.** A routine with unqualified names outside `pg_catalog` fails in that computation. Results stay right, but the scan then keeps each primary key in memory.
+**Cost.** A routine with unqualified names outside `pg_catalog` fails in that computation. Results stay right, but the scan then [keeps each primary key in memory](bug-nested-routine-index-exceeds-statement-memory.md).
 
 **Test.** `ddl.TestIndexScanRunsNoRoutineOfReaderAsOwner`.

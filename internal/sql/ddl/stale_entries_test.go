@@ -63,3 +63,18 @@ func TestIndexScanRunsNoRoutineOfReaderAsOwner(t *testing.T) {
 		assert.Equal(t, []string{"private"}, session.mustRun(t, "TABLE secrets"), name)
 	}
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-nested-routine-index-exceeds-statement-memory.md.
+func TestKnownBugScanOfIndexOnRoutineWithUnqualifiedCallNeedsMemoryPerRow(t *testing.T) {
+	const query = "SELECT count(*) FROM seats WHERE show = 1"
+	db := kvtest.New()
+	session := newSpateSession(db, sql.NewEngine(db, sql.Options{}))
+	session.mustRun(t, "CREATE FUNCTION trim_code(text) RETURNS text IMMUTABLE RETURN btrim($1)",
+		"CREATE FUNCTION normalize_code(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN trim_code($1); END'",
+		"CREATE TABLE seats (id int PRIMARY KEY, show int, code text)", "CREATE INDEX ON seats (show, normalize_code(code))",
+		"INSERT INTO seats SELECT i, 1, i FROM generate_series(1, 20000) i")
+	session = newSpateSession(db, sql.NewEngine(db, sql.Options{StatementMemoryBytes: 512 << 10}))
+	assert.Equal(t, "error 54000", session.run(query, "")[0])
+	session.mustRun(t, "ALTER FUNCTION normalize_code SET search_path = public")
+	assert.Equal(t, []string{"20000"}, session.mustRun(t, query))
+}
