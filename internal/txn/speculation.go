@@ -190,6 +190,9 @@ func (t *Txn) flushBufferedOperations(ctx context.Context) error {
 // stepPreceding runs the buffered operations that op carries. With a prepare they wait for no transaction and no
 // release, because the coordinator is prepared already.
 func (p *participant) stepPreceding(op *request, result *Result) blocker {
+	if result.Status != Result_OK { // waitFor has ended the operation
+		return blocker{}
+	}
 	if next := p.waitForPredecessor(op); !next.isZero() {
 		return next
 	}
