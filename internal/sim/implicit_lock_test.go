@@ -99,6 +99,31 @@ func TestLearnedLockWaitsAtMostOneSecondForActiveHolder(t *testing.T) {
 	})
 }
 
+func TestScanOfRetryStopsWaitingForWriterBehindIdleReader(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key, holder, deleter := getAccountKey(0), s.begin(s.nodes[0]), s.begin(s.nodes[0])
+		_, err := holder.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true})
+		require.NoError(t, err)
+		deletion := startCall(func() error { return deleter.Write(s.ctx, []kv.Mutation{{Key: key}}) })
+		deletion.requireBlocked(t)
+		retry := s.beginWith(s.nodes[0], kv.Options{LockReads: true})
+		scan := startCall(func() error {
+			_, err := scanAll(s.ctx, retry, kv.ScanRequest{Span: getIndexSpan(accountIndex)})
+			return err
+		})
+		holder.stayActive(0)
+		require.Empty(t, scan, "the scan must stay queued while holder is active")
+		time.Sleep(1500 * time.Millisecond)
+		require.NotEmpty(t, scan, "the scan must end once holder is idle")
+		require.NoError(t, scan.wait(t))
+
+		holder.Rollback()
+		require.NoError(t, deletion.wait(t))
+		require.NoError(t, deleter.commit())
+		requireRetryable(t, kv.Conflict, retry.put(1, 1).commit())
+	})
+}
+
 func TestRetryLockLastsWhileTransactionIsActiveOnAnotherNode(t *testing.T) {
 	for name, coordinator := range map[string]int{"local lock": 0, "remote lock": 1} {
 		t.Run(name, func(t *testing.T) {

@@ -40,7 +40,15 @@ func (p *participant) hasLastingLocks() bool { return p.isOpen() && p.lockedDura
 func (p *participant) mustReadWithoutLock(op *request) bool {
 	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
 		other.excludeLatchOnlySteps()
-		return other.isIdle() || !op.LocksReads && other.hasLastingLocks()
+		return other.isIdle() || !op.LocksReads && other.hasLastingLocks() || p.blocker.isRangeWait && other.isBlockedByIdleReader()
+	})
+}
+
+// isBlockedByIdleReader reports whether p.blockedWrite waits for an idle transaction. p itself is running, so it is never idle.
+func (p *participant) isBlockedByIdleReader() bool {
+	return p.isBlockedByReaders() && slices.ContainsFunc(p.listBlockingReaders(), func(reader *participant) bool {
+		reader.excludeLatchOnlySteps()
+		return reader.isIdle()
 	})
 }
 
