@@ -14,7 +14,7 @@ validated, as in a first attempt. All nine commit, the oldest after 0.35 s.
 **Rejected.** Queueing every such lock gives first attempts [waits and deadlocks that PostgreSQL does not have](bug-key-share-stream-starves-delete.md).
 An ordinary shared lock in the retry would block every update of the parent row.
 
-**Cost.** In that situation, `FOR KEY SHARE` of a third attempt behaves like `FOR SHARE`: it waits, and can be part of a deadlock, `NOWAIT` fails and
-`SKIP LOCKED` skips the row.
+**Cost.** In that situation, `FOR KEY SHARE` of a third attempt behaves like `FOR SHARE`: it waits, and can be part of a deadlock. `NOWAIT` and
+`SKIP LOCKED` [are exempt](bug-key-share-retry-skips-unlocked-row.md).
 
 **Test.** `sim.TestDeadlockVictimsDoNotStarveOldestTransaction`, `sim.TestOnlyKeyShareOfYoungerRetryWaitsBehindDeletion`.

@@ -252,3 +252,36 @@ func TestOnlyKeyShareOfYoungerRetryWaitsBehindDeletion(t *testing.T) {
 		requireRetryable(t, kv.Conflict, checker.commit())
 	})
 }
+
+func TestNonblockingKeyShareOfRetryIgnoresWaiters(t *testing.T) {
+	keyShare := kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true}
+	for name, policy := range map[string]kv.WaitPolicy{"no wait": kv.NoWait, "skip locked": kv.Skip} {
+		for waiterName, runWaiter := range map[string]func(*scriptedTxn, []byte) error{
+			"deletion": func(txn *scriptedTxn, key []byte) error { return txn.Write(txn.ctx, []kv.Mutation{{Key: key}}) },
+			"lock": func(txn *scriptedTxn, key []byte) error {
+				_, err := txn.Get(txn.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+				return err
+			},
+		} {
+			t.Run(name+" and "+waiterName, func(t *testing.T) {
+				runScenario(t, func(t *testing.T, s *scenario) {
+					key, holder, waiter := getAccountKey(0), s.begin(s.nodes[0]), s.begin(s.nodes[0])
+					_, err := holder.Get(s.ctx, key, keyShare)
+					require.NoError(t, err)
+					call := startCall(func() error { return runWaiter(waiter, key) })
+					call.requireBlocked(t)
+
+					retry, options := s.beginWith(s.nodes[0], kv.Options{LockReads: true}), keyShare
+					options.Wait = policy
+					value, err := retry.Get(s.ctx, key, options)
+					require.NoError(t, err)
+					require.NotNil(t, value)
+					holder.Rollback()
+					call.requireBlocked(t)
+					retry.Rollback()
+					require.NoError(t, call.wait(t))
+				})
+			})
+		}
+	}
+}

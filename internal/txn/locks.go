@@ -136,8 +136,10 @@ func (p *participant) isBlockedByReaders() bool {
 
 // findDelayedOlderWaiter returns an older transaction whose wait lockRequest would prolong, if op belongs to a retry that locks its reads.
 // Locks for existence ignore waiters, so deadlock victims that took theirs again could starve the transaction that they aborted for.
+// The results of kv.NoWait and kv.Skip depend only on the locks that are held.
 func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry, lockRequest locktable.Request) blocker {
-	if !op.LocksReads || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
+	isNonblocking := kv.WaitPolicy(op.Wait) == kv.NoWait || kv.WaitPolicy(op.Wait) == kv.Skip
+	if !op.LocksReads || isNonblocking || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
 		return blocker{}
 	}
 	var excluder *locktable.Owner
