@@ -12,4 +12,6 @@ and the stored text was printed unchanged.
 the earlier value, and a lookup misses their rows. No code was tried: a routine does not record the version that created it, so its earlier meaning
 needs a change of the stored format, and a dump prints a quoted body unchanged. Undoing the earlier fix would give every new call the wrong value again.
 
+An argument with `COLLATE`, which another tester found, is still printed unchanged (`ddl.TestKnownBugPrintedOldIntervalArgumentWithCollationChangesValue`). No fix was tried.
+
 **Tests.** `ddl.TestPrintedOldIntervalArguments`, `ddl.TestKnownBugOldIndexMissesRowWithIntervalArgumentInQuotedBody`.

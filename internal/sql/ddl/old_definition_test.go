@@ -221,3 +221,47 @@ func TestKnownBugOldViewKeepsAddedColumnInRowOfJoin(t *testing.T) {
 	storeOldFormat(t, session, "'listing'::regclass", func(view *catalog.View) { view.Query = original })
 	assert.Equal(t, []string{"(1,7)"}, session.mustRun(t, "TABLE listing"))
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-views-with-ambiguous-aliases.md.
+func TestKnownBugPrintedViewWithAmbiguousAliasesIsNotRestorable(t *testing.T) {
+	const createTable, addColumn = "CREATE TABLE pairs (a int NOT NULL, b int)", "ALTER TABLE pairs ADD c int"
+	tests := []struct {
+		query, expected string
+		needsPostgres   bool
+	}{
+		{"SELECT (x).a FROM pairs x(p, q) GROUP BY x.p UNION ALL SELECT (y).a FROM pairs y(b)", "error 42803", false},
+		{"SELECT (coalesce(x)).* FROM pairs x(b)", "error 42701", false},
+		{"SELECT (x).b FROM pairs x(p) GROUP BY x", "error 42803", true},
+		{"SELECT a, b, json_agg(j) FROM (pairs CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j, (SELECT 8 AS j) r GROUP BY a", "error 42803", true},
+	}
+	for _, test := range tests {
+		t.Run(test.query, func(t *testing.T) {
+			target := runner(newTestSession(t))
+			if test.needsPostgres {
+				target = connectPostgres(t)
+			}
+			for _, statement := range []string{createTable, addColumn} {
+				require.NotContains(t, target.run(statement, "")[0], "error", statement)
+			}
+			if strings.Contains(test.query, "json_agg") { // A restore adds the key before a view that depends on it.
+				require.Equal(t, []string{"ALTER TABLE"}, target.run("ALTER TABLE pairs ADD PRIMARY KEY (a)", ""))
+			}
+			source := newTestSession(t, createTable, "ALTER TABLE pairs ADD PRIMARY KEY (a)", "CREATE VIEW listing AS "+test.query)
+			if strings.Contains(test.query, "coalesce") { // Only an earlier version accepts this view without COALESCE.
+				replaceViewText(t, source, "listing", "COALESCE(", "(")
+			}
+			source.mustRun(t, addColumn, "SELECT set_config('search_path', '', false)")
+			assert.Equal(t, test.expected, target.run(source.mustRun(t, "SELECT 'CREATE VIEW public.listing AS' || pg_get_viewdef('public.listing'::regclass)")[0], "")[0])
+		})
+	}
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-old-interval-argument-changes-meaning.md.
+func TestKnownBugPrintedOldIntervalArgumentWithCollationChangesValue(t *testing.T) {
+	session := newTestSession(t, "CREATE DOMAIN whole_days AS interval day", "CREATE FUNCTION format_days(whole_days) RETURNS text RETURN $1::text",
+		`CREATE VIEW labels AS SELECT format_days('1 day' COLLATE "C")`)
+	replaceViewText(t, session, "labels", "'1 day'", "'5'")
+	require.Equal(t, []string{"00:00:00"}, session.mustRun(t, "TABLE labels"))
+	definition := session.mustRun(t, "SELECT set_config('search_path', '', false)", "SELECT pg_get_viewdef('public.labels'::regclass)")
+	assert.Equal(t, []string{"5 days"}, session.mustRun(t, strings.Join(definition, "\n")))
+}
