@@ -446,6 +446,28 @@ func TestRolledBackSpillConflictsOnlyWithItsOwnKeys(t *testing.T) {
 	})
 }
 
+// This test is expected to fail: it passes while its bug shows. See journal/bug-retried-bulk-update-fails-100-times.md.
+func TestKnownBugRetryLosesSpilledLocksAtRollbackToSavepoint(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		startRetry := func(rowCount int64) *scriptedTxn {
+			retry := s.beginWith(s.nodes[0], kv.Options{LockReads: true})
+			savepoint := retry.CreateSavepoint()
+			retry.writeLedger(0, rowCount, newAmountUpdate(1, 0))
+			require.ErrorIs(t, s.tryLedgerLock(0), kv.ErrLockUnavailable)
+			require.NoError(t, retry.RollbackAndUnlock(s.ctx, savepoint))
+			return retry
+		}
+		unspilled := startRetry(10)
+		require.ErrorIs(t, s.tryLedgerLock(0), kv.ErrLockUnavailable)
+		require.NoError(t, unspilled.put(0, 1).commit())
+
+		spilled := startRetry(spilledRowCount)
+		require.NoError(t, s.tryLedgerLock(0), "the retry keeps its spilled locks: replace this test")
+		require.NoError(t, s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(2, 0)).commit())
+		requireRetryable(t, kv.Conflict, spilled.put(0, 1).commit())
+	})
+}
+
 func TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		key, amountMask, keyMask := encodeKey(ledgerIndex, 0, 5), row.GetMask(1), row.GetMask(2)
