@@ -1,39 +1,82 @@
 package sim
 
 import (
-	"sync/atomic"
+	"cmp"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
 )
 
+// rangeUsage records for how long the clients' open transactions have used one range without a gap.
+type rangeUsage struct {
+	mu                   sync.Mutex
+	useCount             int
+	busySince, idleSince time.Time
+}
+
+// minUsageGap is the shortest gap that the owner must notice. It learns the outcome of a transaction later than the client does.
+const minUsageGap = 10 * time.Millisecond
+
+func (u *rangeUsage) beginUse() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.useCount == 0 && time.Since(u.idleSince) >= minUsageGap {
+		u.busySince = time.Now()
+	}
+	u.useCount++
+}
+
+// endUse returns the time since the last gap.
+func (u *rangeUsage) endUse() time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.useCount--
+	u.idleSince = time.Now()
+	return time.Since(u.busySince)
+}
+
+// A move may abort a transaction only if one of its ranges has been in use for all of maxPostponement.
 func TestPlannedMoveSparesInteractiveTransactions(t *testing.T) {
-	const rangeCount, clientCount = 200, 100
+	const rangeCount, clientCount, maxPostponement = 200, 100, 2 * time.Second
 	for name, thinkTime := range map[string]time.Duration{"prompt clients": 2 * time.Millisecond, "slow clients": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			var failureCount atomic.Int64
+			var usages [rangeCount]rangeUsage
 			runMovingTable(t, rangeCount, func(m *movingTable) {
 				for client := range int64(clientCount) { // Each has its own rows, so there is no conflict.
 					m.startClient(uint64(client), func(c *sqlClient) {
+						var usedRanges []int64
+						var statementErr error
 						err := c.runTransaction(func() error {
 							for _, statement := range []string{"SELECT total FROM counters WHERE id = $1", "UPDATE counters SET total = 1 WHERE id = $1"} {
-								if _, err := c.query(statement, client+clientCount*c.random.Int64N(rowsPerRange*rangeCount/clientCount)); err != nil {
-									return err
+								id := client + clientCount*c.random.Int64N(rowsPerRange*rangeCount/clientCount)
+								usedRanges = append(usedRanges, id/rowsPerRange)
+								usages[id/rowsPerRange].beginUse()
+								if _, statementErr = c.query(statement, id); statementErr != nil {
+									return statementErr
 								}
 								time.Sleep(time.Duration(c.random.Int64N(int64(2 * thinkTime))))
 							}
 							return nil
 						})
-						if err != nil {
-							failureCount.Add(1)
+						var busyDuration time.Duration
+						for _, index := range usedRanges {
+							busyDuration = max(busyDuration, usages[index].endUse())
+						}
+						var failure *pgconn.PgError
+						if err != nil && assert.ErrorAs(t, cmp.Or(statementErr, err), &failure) {
+							assert.Equal(t, "40001", failure.Code)
+							assert.Regexp(t, "^move:", failure.Detail)
+							assert.GreaterOrEqual(t, busyDuration, maxPostponement, "client %d was aborted in ranges %v", client, usedRanges)
 						}
 					})
 				}
 			})
-			require.Zero(t, failureCount.Load())
 		})
 	}
 }
