@@ -12,3 +12,6 @@ ended after 2,000 ms with holders, and `40001` with the detail `move`.
 `40001` with the detail `move` in a transaction with a range that had been in use for 2 s. No run of 6,000 failed.
 
 **Rejected.** Allowing any abort from 2 s after the start of the moves would accept a move that ignores the gaps and always waits 2 s.
+
+**Review.** An independent tester (a model) compared both tests on mutations of the postponement. Both detected eleven of them in every run. A move that needs a gap of 50 ms failed the old test in 70 of 207 runs and the
+new one in 48; `TestOpenTransactionPostponesMoveOnlyBriefly` detects that one. Neither detected a limit of 1.5 s, so that test now requires the full 2 s.

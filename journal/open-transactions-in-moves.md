@@ -14,7 +14,7 @@ update another gave 35 to 40 of them `40001`, and 79 to 84 with 100 ms of think 
 | Treat readers as holders during the drain | Transactions shorter than 150 ms | Every other writer of the range waits that long |
 | Leave the range open until no interactive transaction uses it | All, if such a moment comes within 2 s | The move is later. Chosen: it changes no protocol and pauses nobody. |
 
-Both cases now have no abort. A range that always has an open transaction still aborts those after 2 s, and an overloaded node does not wait at all.
+Both cases now abort only in a range that has an open transaction for all of those 2 s, and an overloaded node does not wait at all.
 
 A first version looked only at open transactions and left 3 to 8 aborts: the range closed for a prepared one, and the next transaction read it meanwhile.
 

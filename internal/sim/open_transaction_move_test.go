@@ -83,11 +83,11 @@ func TestPlannedMoveSparesInteractiveTransactions(t *testing.T) {
 
 func TestOpenTransactionPostponesMoveOnlyBriefly(t *testing.T) {
 	for name, test := range map[string]struct {
-		options      kv.Options
-		isOverloaded bool
-		maxDuration  time.Duration
+		options                  kv.Options
+		isOverloaded             bool
+		minDuration, maxDuration time.Duration
 	}{
-		"idle":       {maxDuration: 2500 * time.Millisecond},
+		"idle":       {minDuration: 2 * time.Second, maxDuration: 2500 * time.Millisecond},
 		"overloaded": {isOverloaded: true, maxDuration: 500 * time.Millisecond},
 		"read only":  {options: kv.Options{FixesSnapshot: true}, maxDuration: 200 * time.Millisecond},
 	} {
@@ -99,6 +99,7 @@ func TestOpenTransactionPostponesMoveOnlyBriefly(t *testing.T) {
 				}
 				start := time.Now()
 				s.move(encodeRoute(0), s.nodes[2])
+				require.GreaterOrEqual(t, time.Since(start), test.minDuration)
 				require.Less(t, time.Since(start), test.maxDuration)
 			})
 		})
