@@ -170,3 +170,15 @@ func TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain(t *testing.T) {
 	assertKnownDifference(t, "{00:00:00,00:00:05}", `{"5 days","5 days"}`,
 		"CREATE DOMAIN whole_days AS interval day", "SELECT array_append('{5}'::whole_days[], '5')")
 }
+
+// See journal/bug-volatile-condition-runs-per-joined-row.md.
+func TestKnownBugVolatileConditionOnFunctionRunsPerJoinedRow(t *testing.T) {
+	assertKnownDifference(t, "3", "1", "CREATE SEQUENCE calls",
+		"SELECT b FROM generate_series(1, 1) a LEFT JOIN generate_series(1, 3) b ON b >= a WHERE nextval('calls') + a > 0", "SELECT currval('calls')")
+}
+
+// See journal/bug-unreferenced-modifying-ctes-run-in-other-order.md.
+func TestKnownBugUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
+	assertKnownDifference(t, "1", "0", "CREATE TABLE holds AS SELECT 1 AS quantity",
+		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")
+}

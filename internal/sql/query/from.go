@@ -82,6 +82,12 @@ func (n *fromNode) visitLeaves(visit func(leaf *fromNode)) {
 	}
 }
 
+func (n *fromNode) hasOnlyTables() bool {
+	result := true
+	n.visitLeaves(func(leaf *fromNode) { result = result && leaf.table != nil })
+	return result
+}
+
 // bindFromList adds the relations of a FROM or USING clause to s, and returns their product with first.
 func (s *scope) bindFromList(nodes []*ast.Node, first ...*fromNode) *fromNode {
 	children := first

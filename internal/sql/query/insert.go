@@ -33,7 +33,7 @@ type insertion struct {
 }
 
 func (s *scope) bindInsert(statement *ast.InsertStmt) *query {
-	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+	return s.bindQuery(statement, func(s *scope, q *query) {
 		n := &insertion{modification: s.newModification("INSERT", statement.Relation), statement: statement}
 		n.candidate = n.after
 		targets := n.bindTargets()

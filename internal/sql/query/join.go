@@ -73,8 +73,13 @@ func splitByInputs(conjuncts []*expression, slots slotSet) (reading, others []*e
 func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	items, conditions := node.flatten()
 	volatile, conjuncts := partitionItems(slices.Concat(conditions, request.conjuncts), (*expression).isVolatile)
+	volatile, results := c.withSharedResults(node, volatile)
 	needed := request.needed.union(getInputs(volatile...)).union(mapItems(items, (*fromNode).getRequires)...)
 	pending := newJoin(innerJoin, nil, items...).provides
+	var guards []*expression
+	if !node.hasOnlyTables() { // A function or subquery can write or fail before it yields a row.
+		conjuncts, guards = splitByInputs(conjuncts, pending)
+	}
 	if len(items) > 1 {
 		conjuncts = c.addImpliedEqualities(conjuncts, pending)
 	}
@@ -94,7 +99,7 @@ func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	if result == nil {
 		result = planResult()
 	}
-	return c.planFilter(result, slices.Concat(conjuncts, volatile))
+	return c.planGuards(c.planResultReset(c.planFilter(result, slices.Concat(conjuncts, volatile)), results), guards)
 }
 
 // addImpliedEqualities adds b = x for each a = b and a = x, where x does not depend on the join.

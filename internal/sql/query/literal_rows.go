@@ -84,7 +84,7 @@ func (n *insertion) bindLiteralRows(s *scope, targets []*catalog.Column) []*expr
 	}
 	n.nodeCount += cap(items) / literalItemsPerNode
 	names := n.namespace
-	n.source = s.bindQuery(nil, func(_ *scope, q *query) {
+	n.source = s.bindQuery(&ast.SelectStmt{}, func(_ *scope, q *query) {
 		q.from = newLeaf("Values Scan", slots, nil, float64(len(items)/width), func(next step) step {
 			return func(f *frame) (err error) {
 				row, environment := f.getRange(slots), &environmentProbe{Runtime: f.runtime, namespace: names}

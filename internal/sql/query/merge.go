@@ -33,7 +33,7 @@ type mergeAction struct {
 var mergeCommands = map[ast.CmdType]string{ast.CmdType_CMD_INSERT: "INSERT", ast.CmdType_CMD_UPDATE: "UPDATE", ast.CmdType_CMD_DELETE: "DELETE"}
 
 func (s *scope) bindMerge(statement *ast.MergeStmt) *query {
-	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+	return s.bindQuery(statement, func(s *scope, q *query) {
 		m := &merge{modification: s.newModification("MERGE", statement.Relation), actionName: newSlot(s.allocateSlots(1), types.Text)}
 		sources := m.bindJoin(s, statement)
 		for _, node := range statement.MergeWhenClauses {

@@ -233,7 +233,7 @@ func (m *modification) bindSelection(s *scope, from []*ast.Node, where *ast.Node
 }
 
 func (s *scope) bindUpdate(statement *ast.UpdateStmt) *query {
-	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+	return s.bindQuery(statement, func(s *scope, q *query) {
 		m := s.newModification("UPDATE", statement.Relation)
 		selection := m.bindSelection(s, statement.FromClause, statement.WhereClause)
 		m.bindAssignments(s, statement.TargetList)
@@ -246,7 +246,7 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *query {
 }
 
 func (s *scope) bindDelete(statement *ast.DeleteStmt) *query {
-	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+	return s.bindQuery(statement, func(s *scope, q *query) {
 		m := s.newModification("DELETE", statement.Relation)
 		selection := m.bindSelection(s, statement.UsingClause, statement.WhereClause)
 		m.finish(s, q, statement.ReturningClause, m.before, s.relations[1:], func(needed slotSet) *plan {

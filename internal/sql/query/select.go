@@ -45,6 +45,8 @@ type query struct {
 	columns []column
 	// isVolatile is set if two executions in one statement can differ, or if one has side effects.
 	isVolatile bool
+	// dependsOnPlan is set if the query, or one inside it, is not simple. The order of a scan can then decide which rows it yields.
+	dependsOnPlan bool
 	// command is INSERT, UPDATE or DELETE, or empty for SELECT.
 	command      string
 	hasReturning bool
@@ -90,15 +92,19 @@ func (s *scope) bindStatement(node *ast.Node) *query {
 }
 
 // bindQuery creates the level of a query inside s, binds its WITH clause and lets bindBody do the rest.
-func (s *scope) bindQuery(with *ast.WithClause, bindBody func(s *scope, q *query)) *query {
+func (s *scope) bindQuery(statement queryStatement, bindBody func(s *scope, q *query)) *query {
 	s.enter()
 	defer s.leave()
-	volatileCount := s.volatileCount
+	volatileCount, complexQueryCount := s.volatileCount, s.complexQueryCount
 	inner := s.newLevel()
 	q := &query{level: inner.level}
-	inner.bindWith(with, q)
+	inner.bindWith(statement, q)
 	bindBody(inner, q)
 	q.isVolatile = s.volatileCount > volatileCount
+	if !q.isSimple() {
+		s.complexQueryCount++
+	}
+	q.dependsOnPlan = s.complexQueryCount > complexQueryCount
 	checkColumnCount(len(q.columns))
 	return q
 }
@@ -113,7 +119,7 @@ func (s *scope) bindSelect(statement *ast.SelectStmt) *query {
 	if statement.IntoClause != nil {
 		panic(newFailure(sqlerr.SyntaxError, "SELECT ... INTO is not allowed here"))
 	}
-	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+	return s.bindQuery(statement, func(s *scope, q *query) {
 		switch {
 		case statement.Larg != nil:
 			s.bindSetOperation(q, statement, s.bindSelect(statement.Larg), s.bindSelect(statement.Rarg))

@@ -167,9 +167,7 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 // keys of the order, the result ends with the last row that ties with row number bound in those.
 func (c *compiler) planLeadingRows(from *fromNode, request planRequest, bound demand) *plan {
 	whole := c.planFrom(from, request)
-	hasOnlyTables := true
-	from.visitLeaves(func(leaf *fromNode) { hasOnlyTables = hasOnlyTables && leaf.table != nil })
-	if whole.isOrdered || !hasOnlyTables { // Planning nested queries twice would take exponential time.
+	if whole.isOrdered || !from.hasOnlyTables() { // Planning nested queries twice would take exponential time.
 		return whole
 	}
 	_, conditions := from.flatten()

@@ -2,16 +2,27 @@ package query
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
 
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
+// queryStatement is a SELECT, INSERT, UPDATE, DELETE or MERGE.
+type queryStatement interface {
+	proto.Message
+	GetWithClause() *ast.WithClause
+}
+
 // commonTable is a WITH query.
 type commonTable struct {
 	syntax *ast.CommonTableExpr
+	// getNameCounts returns countRelationNames of the statement that defines the query.
+	getNameCounts func() map[string]int
 	// owner is the scope in which the query is defined.
 	owner *scope
 	// query is nil while it is being bound.
@@ -44,7 +55,28 @@ func (r *recursionState) reset(f *frame) {
 	r.current.reset(f)
 }
 
-func (s *scope) bindWith(clause *ast.WithClause, q *query) {
+// countRelationNames returns how often each unqualified relation name occurs in statement.
+func (c *compiler) countRelationNames(statement proto.Message) map[string]int {
+	counts := map[string]int{}
+	for pending := []proto.Message{statement}; len(pending) > 0; pending = pending[1:] {
+		c.addWork(1)
+		if name, isName := pending[0].(*ast.RangeVar); isName && name.Schemaname == "" {
+			counts[name.Relname]++
+		}
+		_ = catalog.VisitChildren(pending[0], func(child proto.Message) error {
+			pending = append(pending, child)
+			return nil
+		})
+	}
+	return counts
+}
+
+func (s *scope) bindWith(statement queryStatement, q *query) {
+	clause := statement.GetWithClause()
+	if clause == nil {
+		return
+	}
+	getNameCounts := sync.OnceValue(func() map[string]int { return s.countRelationNames(statement) })
 	for _, node := range clause.GetCtes() {
 		syntax := node.GetCommonTableExpr()
 		s.addWork(len(s.ctes))
@@ -57,7 +89,7 @@ func (s *scope) bindWith(clause *ast.WithClause, q *query) {
 			panic(newFailure(sqlerr.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level"))
 		}
 		// The query sees the earlier entries, and with RECURSIVE all of them.
-		s.ctes = append(s.ctes, &commonTable{syntax: syntax, owner: s.withRelations(), key: newState[materializedRows](s.compiler)})
+		s.ctes = append(s.ctes, &commonTable{syntax: syntax, getNameCounts: getNameCounts, owner: s.withRelations(), key: newState[materializedRows](s.compiler)})
 	}
 	for _, cte := range s.ctes {
 		if clause.Recursive {
@@ -94,6 +126,14 @@ func (s *scope) findCommonTable(name string) *commonTable {
 	return nil
 }
 
+// canInline reports whether each reference may have its own copy of the query. All copies must yield the same rows.
+func (t *commonTable) canInline() bool {
+	if !t.query.isSimple() || t.syntax.Ctequery.GetSelectStmt().Larg != nil || len(t.query.level.outerInputs) > 0 {
+		return false
+	}
+	return !t.query.dependsOnPlan || t.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever || t.getNameCounts()[t.syntax.Ctename] == 1
+}
+
 // bindCommonTableReference inlines a simple query, streams one that is read once, and materializes any other.
 func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *relation {
 	name, q := cte.syntax.Ctename, cte.query
@@ -107,9 +147,12 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	}
 	s.recordInputs(cte.owner.level, q.level.outerInputs)
 	isForced := q.isVolatile || cte.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways
-	if statement := cte.syntax.Ctequery.GetSelectStmt(); !isForced && q.isSimple() && statement.Larg == nil && len(q.level.outerInputs) == 0 {
+	if !isForced && cte.canInline() {
 		if cte.isInlined {
-			q = cte.owner.bindSelect(statement)
+			q = cte.owner.bindSelect(cte.syntax.Ctequery.GetSelectStmt())
+		}
+		if q.dependsOnPlan {
+			s.complexQueryCount++
 		}
 		cte.isInlined = true
 		result := s.newSubqueryRelation(q, isNullable)
@@ -168,7 +211,7 @@ func (s *scope) bindWorkTableReference(cte *commonTable, isNullable bool) *relat
 }
 
 func (s *scope) bindRecursiveUnion(cte *commonTable, statement *ast.SelectStmt) *query {
-	return s.bindQuery(statement.WithClause, func(s *scope, q *query) {
+	return s.bindQuery(statement, func(s *scope, q *query) {
 		left := s.bindSelect(statement.Larg)
 		s.resolveColumnTypes(left)
 		cte.setFields(left)

@@ -1,0 +1,15 @@
+# Two references to a WITH query saw different rows
+
+Found by an independent tester (a model). One statement picked two free seats in a `WITH` query, marked seats 1 and 2 as sold, and issued tickets for 9 and 10.
+
+**Cause.** Each reference got its own copy of a query whose top level only filters and projects, although a subquery had `LIMIT` or `row_number()`.
+The copies needed different columns, and so read different indexes.
+
+**Fix.** A query is copied only if all queries inside it are simple, including those of views and of inlined `WITH` queries, or if it is `NOT MATERIALIZED`.
+One whose name occurs once in the statement still merges. The count ignores scopes, so it can only be too high.
+
+**Rejected.** Not merging such a query at all would lose the indexes of queries with one reference.
+
+**Cost.** As in PostgreSQL, such a query with several references is computed without their conditions. Its rows count toward the statement's memory.
+
+**Test.** `internal/sql/testdata/with_references.sql`, with outcomes recorded from PostgreSQL.
