@@ -213,3 +213,14 @@ func TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts(t *testing.T) {
 		require.Equal(t, "40001", getSQLState(write.wait(t)))
 	})
 }
+
+// PostgreSQL keeps the lock. See journal/bug-rollback-releases-advisory-lock-of-older-cursor.md.
+func TestKnownBugRollbackReleasesAdvisoryLockOfOlderCursor(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "DECLARE locks CURSOR FOR SELECT pg_try_advisory_xact_lock(g) FROM generate_series(1, 2) g", "SAVEPOINT nested", "FETCH locks")
+		other := s.openSession()
+		require.Equal(t, "[f]", other.requireRows("SELECT pg_try_advisory_xact_lock(1)"))
+		holder.requireRows("ROLLBACK TO nested")
+		require.Equal(t, "[t]", other.requireRows("SELECT pg_try_advisory_xact_lock(1)"))
+	})
+}

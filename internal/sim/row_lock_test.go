@@ -296,3 +296,22 @@ func TestDoNothingDoesNotOvertakeWaitingDelete(t *testing.T) {
 		require.Equal(t, "[7]", holder.requireRows("SELECT total FROM counters WHERE id = 1"))
 	})
 }
+
+func TestScanOverUndoneDeltaIsValidated(t *testing.T) {
+	for name, test := range map[string]struct{ concurrentWrite, expectedState string }{
+		"row with the delta": {"UPDATE shows SET is_open = true WHERE id = 1", "40001"},
+		"other row":          {"UPDATE shows SET is_open = true WHERE id = 2", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				reader := s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)", // takes the index IDs of the scenario's rows
+					"CREATE TABLE shows (id int PRIMARY KEY, sold int, is_open bool); INSERT INTO shows VALUES (1, 3, false), (2, 3, false)",
+					"BEGIN", "SAVEPOINT nested", "UPDATE shows SET sold = sold + 10 WHERE id = 1")
+				require.Equal(t, "[0]", reader.requireRows("SELECT count(*) FROM shows WHERE sold > 10 AND is_open = true"))
+				reader.requireRows("ROLLBACK TO nested; UPDATE counters SET total = 1 WHERE id = 0")
+				s.openSession(test.concurrentWrite)
+				reader.requireSQLState(test.expectedState, "COMMIT")
+			})
+		})
+	}
+}

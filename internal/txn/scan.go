@@ -169,7 +169,11 @@ func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
 func (s *scanner) emitPending(stored []byte) bool {
 	next := s.pending[0]
 	s.pending = s.pending[1:]
-	return s.emitRow(next.key, next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns)))
+	value := next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns))
+	if next.write != nil && !next.write.IsComplete() && !s.op.matchesRow(next.key, value) {
+		s.read.Predicate.AddMatch(next.key) // validation evaluates the conditions without the participant's own delta
+	}
+	return s.emitRow(next.key, value)
 }
 
 func (s *scanner) visitRow(key, value []byte) bool {

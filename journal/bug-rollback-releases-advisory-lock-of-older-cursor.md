@@ -1,0 +1,9 @@
+# ROLLBACK TO releases an advisory lock that an older cursor took
+
+Found by an independent tester (a model). A cursor declared before a savepoint calls `pg_try_advisory_xact_lock` in a `FETCH` after it. `ROLLBACK TO` releases that lock; PostgreSQL keeps it.
+
+**Cause.** A lock belongs to the savepoint that is current when it is taken, not to that of its cursor.
+
+**Open.** No fix was tried. PostgreSQL's manual says that a rollback releases a lock taken after the savepoint, which is what Spate does.
+
+**Test.** `sim.TestKnownBugRollbackReleasesAdvisoryLockOfOlderCursor`.
