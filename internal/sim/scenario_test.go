@@ -65,8 +65,17 @@ func (s *scenario) getView() *cluster.View {
 	return view
 }
 
+// move moves the partition of route. The controller may split or merge it between the lookup of its ID and the request.
 func (s *scenario) move(route []byte, target *Node) {
-	require.NoError(s.t, s.Admin.MovePartition(s.ctx, s.getView().FindRange(route).Id, target.ID))
+	for {
+		id := s.getView().FindRange(route).Id
+		err := s.Admin.MovePartition(s.ctx, id, target.ID)
+		if err == nil || s.getView().FindRange(route).Id == id {
+			require.NoError(s.t, err)
+			return
+		}
+		require.ErrorContains(s.t, err, "a split or merge gives partitions new IDs")
+	}
 }
 
 // findNode returns nil if the node has not started yet.
