@@ -438,6 +438,7 @@ func (c *client) applySettingChanges(result *protocol.Result, portalSequence uin
 		} else if err := c.settings.Set(change.Name, change.Value, change.IsLocal); err != nil {
 			return err
 		}
+		c.publishSetRole()
 	}
 	for _, p := range c.portals.list() {
 		if p.sequence > portalSequence && p.settings != nil {

@@ -89,7 +89,20 @@ func (c *client) authenticate(user, database string) (*protocol.Login, error) {
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
 			WithDetail("User does not have CONNECT privilege.")
 	}
-	return login, nil
+	return login, c.proxy.checkLoginRole(user, database, login.RoleId)
+}
+
+// checkLoginRole returns an error if user no longer has roleID. A client can delay the password exchange until a restore,
+// which sees only complete logins, has given that OID to another role.
+func (p *proxy) checkLoginRole(user, database string, roleID uint32) error {
+	if roleID < catalog.FirstUserOID {
+		return nil
+	}
+	current, err := p.findLogin(user, database)
+	if err == nil && current.RoleId != roleID {
+		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" was dropped or replaced during authentication`, user)
+	}
+	return err
 }
 
 // runSCRAM reports whether the client knows the password of credentials.

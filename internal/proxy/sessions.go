@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ type clientStatus struct {
 	// settings is nil until the client has logged in.
 	settings    *settings.Settings
 	state, text string
+	// setRoleIDs has the OID of each value of the parameter "role" in the current transaction, and of its value at login.
+	setRoleIDs []uint32
 	// The times are in Unix microseconds, or 0.
 	connectedAt, changedAt, statementStart, transactionStart int64
 }
@@ -38,6 +41,20 @@ func (c *client) publishStatement(text string) {
 		s.transactionStart = cmp.Or(s.transactionStart, s.changedAt)
 	}
 	s.text = text
+}
+
+// addSetRole requires s.mu.
+func (s *clientStatus) addSetRole(source *settings.Settings) {
+	value, _ := source.Get("role")
+	if _, oid := catalog.ParseRoleSetting(value); oid != 0 && !slices.Contains(s.setRoleIDs, oid) {
+		s.setRoleIDs = append(s.setRoleIDs, oid)
+	}
+}
+
+func (c *client) publishSetRole() {
+	c.status.mu.Lock()
+	defer c.status.mu.Unlock()
+	c.status.addSetRole(c.settings.Current)
 }
 
 func (c *client) publishIdleState() {
@@ -57,6 +74,9 @@ func (c *client) publishIdleState() {
 		s.state = "idle in transaction"
 	default:
 		s.state, s.transactionStart = "idle", 0
+		s.setRoleIDs = s.setRoleIDs[:0]
+		s.addSetRole(c.initialSettings)
+		s.addSetRole(c.settings.Current)
 	}
 }
 
@@ -71,7 +91,7 @@ func (c *client) describeSession() *activity.Session {
 	application, _ := s.settings.Get("application_name")
 	return &activity.Session{
 		ProcessId: c.processID, ConnectedAt: s.connectedAt, DatabaseId: s.settings.DatabaseID, Database: s.settings.Database,
-		ClientAddress: c.socket.RemoteAddr().String(), State: s.state, StateChangedAt: s.changedAt,
+		ClientAddress: c.socket.RemoteAddr().String(), State: s.state, StateChangedAt: s.changedAt, SetRoleIds: slices.Clone(s.setRoleIDs),
 		Statement: &activity.Statement{
 			RoleId: s.settings.UserID, RoleName: s.settings.User, Application: activity.Redact(application), Text: activity.Redact(s.text),
 			StartedAt: s.statementStart, TransactionStartedAt: s.transactionStart,

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -66,6 +68,108 @@ func TestRestoreKeepsExistingRoles(t *testing.T) {
 			SELECT id, pg_has_role('monitoring', 'readers', 'MEMBER'), has_schema_privilege('monitoring', 'public', 'CREATE') FROM copied`))
 		_, err = restorer.Restore(t.Context())
 		require.ErrorContains(t, err, "is complete")
+	})
+}
+
+func TestRestoreRefusesSessionWithSetRole(t *testing.T) {
+	objects := backUpScript(t, "CREATE ROLE administrator SUPERUSER")
+	for name, scripts := range map[string][]string{
+		"session":               {"SET ROLE guest"},
+		"set_config":            {"SELECT set_config('role', 'guest', false)"},
+		"local":                 {"BEGIN READ ONLY; SET LOCAL ROLE guest"},
+		"restored by rollback":  {"SET ROLE guest", "BEGIN; RESET ROLE"},
+		"restored by commit":    {"SET ROLE guest", "BEGIN; SET LOCAL SESSION AUTHORIZATION DEFAULT"},
+		"restored by savepoint": {"BEGIN READ ONLY; SET LOCAL ROLE guest; SAVEPOINT s; RESET ROLE"},
+		"OID above the backup":  {"SET ROLE visitor"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+				client := startSQLClient(t, c)
+				client.mustRunScript("CREATE ROLE guest; CREATE ROLE visitor")
+				for _, script := range scripts {
+					client.mustRunScript(script)
+				}
+				time.Sleep(time.Second)
+				_, err := restorer.Restore(t.Context())
+				require.ErrorContains(t, err, `has set the parameter "role"`)
+
+				client.mustRunScript("ROLLBACK; RESET ROLE")
+				_, err = restorer.Restore(t.Context())
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func parseSessionConfig(t *testing.T, client *sqlClient, parameters string) *pgconn.Config {
+	config, err := pgconn.ParseConfig(connectionString + " dbname=" + proxyUser + " " + parameters)
+	require.NoError(t, err)
+	client.process.configureDialing(config, client.proxy)
+	return config
+}
+
+func TestRestoreRefusesRoleFromLogin(t *testing.T) {
+	objects := backUpScript(t, "CREATE ROLE administrator SUPERUSER")
+	for parameters, expected := range map[string]string{
+		"user=guest password=secret": `role "guest" has a session`,
+		"role=guest":                 `has set the parameter "role"`,
+	} {
+		t.Run(parameters, func(t *testing.T) {
+			runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+				client := startSQLClient(t, c)
+				client.mustRunScript("CREATE ROLE operator SUPERUSER; CREATE USER guest PASSWORD 'secret'")
+				session, err := pgconn.ConnectConfig(t.Context(), parseSessionConfig(t, client, parameters))
+				require.NoError(t, err)
+				defer session.Close(t.Context())
+				require.NoError(t, session.Exec(t.Context(), "SET ROLE NONE").Close())
+				time.Sleep(time.Second)
+				_, err = restorer.Restore(t.Context())
+				require.ErrorContains(t, err, expected)
+			})
+		})
+	}
+}
+
+// passwordHookConn calls beforePassword before it sends each message of the password exchange.
+type passwordHookConn struct {
+	net.Conn
+	beforePassword func()
+}
+
+func (c passwordHookConn) Write(data []byte) (int, error) {
+	if data[0] == 'p' {
+		c.beforePassword()
+	}
+	return c.Conn.Write(data)
+}
+
+func TestRestoreFailsLoginInProgress(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE ROLE administrator SUPERUSER"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		client := startSQLClient(t, c)
+		client.mustRunScript("CREATE USER guest PASSWORD 'secret'")
+		config := parseSessionConfig(t, client, "user=guest password=secret")
+		dial := config.DialFunc
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			return passwordHookConn{conn, sync.OnceFunc(func() {
+				_, err := restorer.Restore(t.Context())
+				require.NoError(t, err)
+			})}, err
+		}
+		_, err := pgconn.ConnectConfig(t.Context(), config)
+		require.ErrorContains(t, err, `role "guest" was dropped or replaced`)
+	})
+}
+
+// A session that begins between the check of the sessions and the commit of the first step holds a former OID.
+func TestRestoreDoesNotReuseFormerRoleOID(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE ROLE clerk"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		client := startSQLClient(t, c)
+		client.mustRunScript("CREATE ROLE operator SUPERUSER; CREATE ROLE guest")
+		formerOID := queryText(client, "SELECT 'guest'::regrole::oid")
+		_, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, queryText(client, "SELECT rolname FROM pg_roles WHERE oid = "+formerOID))
 	})
 }
 

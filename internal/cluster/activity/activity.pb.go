@@ -515,8 +515,10 @@ type Session struct {
 	State          string     `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	StateChangedAt int64      `protobuf:"varint,7,opt,name=state_changed_at,json=stateChangedAt,proto3" json:"state_changed_at,omitempty"`
 	Statement      *Statement `protobuf:"bytes,8,opt,name=statement,proto3" json:"statement,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The roles that the parameter "role" has, or can return to by RESET, a commit or a rollback.
+	SetRoleIds    []uint32 `protobuf:"varint,9,rep,packed,name=set_role_ids,json=setRoleIds,proto3" json:"set_role_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -601,6 +603,13 @@ func (x *Session) GetStateChangedAt() int64 {
 func (x *Session) GetStatement() *Statement {
 	if x != nil {
 		return x.Statement
+	}
+	return nil
+}
+
+func (x *Session) GetSetRoleIds() []uint32 {
+	if x != nil {
+		return x.SetRoleIds
 	}
 	return nil
 }
@@ -821,7 +830,7 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x123\n" +
 	"\x06waiter\x18\x03 \x01(\v2\x1b.spate.activity.TransactionR\x06waiter\x125\n" +
-	"\ablocker\x18\x04 \x01(\v2\x1b.spate.activity.TransactionR\ablocker\"\xa8\x02\n" +
+	"\ablocker\x18\x04 \x01(\v2\x1b.spate.activity.TransactionR\ablocker\"\xca\x02\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\rR\tprocessId\x12!\n" +
@@ -832,7 +841,9 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12(\n" +
 	"\x10state_changed_at\x18\a \x01(\x03R\x0estateChangedAt\x127\n" +
-	"\tstatement\x18\b \x01(\v2\x19.spate.activity.StatementR\tstatement\"\xac\x01\n" +
+	"\tstatement\x18\b \x01(\v2\x19.spate.activity.StatementR\tstatement\x12 \n" +
+	"\fset_role_ids\x18\t \x03(\rR\n" +
+	"setRoleIds\"\xac\x01\n" +
 	"\x0eSessionCommand\x12.\n" +
 	"\x06signal\x18\x01 \x01(\x0e2\x16.spate.activity.SignalR\x06signal\x12\x1d\n" +
 	"\n" +

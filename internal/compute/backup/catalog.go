@@ -35,12 +35,13 @@ func newCatalogMerge(source, target *kv.Catalog) (m *catalogMerge, err error) {
 }
 
 // buildReservation returns the catalog for the duration of the import. Neither its objects nor later ones use an ID of the backup.
+// Nor does an object get the former OID of another, which a session may still hold.
 func (m *catalogMerge) buildReservation() (map[kv.ObjectID][]byte, error) {
 	reserved, used := m.source.GetAllocations(), m.target.GetAllocations()
 	if used.NextIndexID > keys.FirstUserID {
 		return nil, errNotEmpty
 	}
-	offset := reserved.NextOID - catalog.FirstUserOID
+	offset := max(reserved.NextOID, used.NextOID) - catalog.FirstUserOID
 	reserved.NextOID = used.NextOID + offset
 	return m.buildObjects(nil, reserved, func(oid types.OID) types.OID { return oid + offset })
 }

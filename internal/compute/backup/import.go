@@ -76,17 +76,20 @@ func replaceCatalog(ctx context.Context, transaction kv.Txn, objects map[kv.Obje
 	return transaction.Write(ctx, []kv.Mutation{{Key: markerKey, Value: marker}})
 }
 
-// checkSessions returns an error if the role of a session has an OID that the backup uses: the session would act as the
-// restored role with that OID.
-func (s *server) checkSessions(ctx context.Context, merge *catalogMerge) error {
+// checkSessions returns an error if a session holds, from its login or from SET ROLE, the OID of a user-defined role below endOID.
+// The import invalidates those OIDs, or gives them to restored roles.
+func (s *server) checkSessions(ctx context.Context, endOID uint32) error {
 	sessions, silentCount := s.proxies.QueryProxies(ctx, &activity.SessionCommand{MustBeComplete: true})
 	if silentCount > 0 {
 		return &kv.RetryError{Cause: kv.Overload, Detail: fmt.Sprintf("%d proxies did not list their sessions", silentCount)}
 	}
-	nextOID := merge.source.GetAllocations().NextOID
+	isAffected := func(role uint32) bool { return role >= catalog.FirstUserOID && role < endOID }
 	for _, session := range sessions {
-		if role := session.Statement.GetRoleId(); role >= catalog.FirstUserOID && role < nextOID {
+		if isAffected(session.Statement.GetRoleId()) {
 			return fmt.Errorf("role %q has a session with process ID %d; end it and run the restore again", session.Statement.RoleName, session.ProcessId)
+		}
+		if slices.ContainsFunc(session.SetRoleIds, isAffected) {
+			return fmt.Errorf(`the session with process ID %d has set the parameter "role"; end it and run the restore again`, session.ProcessId)
 		}
 	}
 	return nil
@@ -136,7 +139,7 @@ func (s *server) beginImport(ctx context.Context, request *Request) (*Response, 
 		}
 		objects, err := merge.buildReservation()
 		if err == nil && merge.target.GetAllocations().NextOID > catalog.FirstUserOID {
-			err = s.checkSessions(ctx, merge)
+			err = s.checkSessions(ctx, merge.target.GetAllocations().NextOID)
 		}
 		if err != nil {
 			return err
@@ -193,7 +196,7 @@ func (s *server) finishImport(ctx context.Context, request *Request) (*Response,
 		}
 		objects, err := merge.buildResult()
 		if err == nil && merge.target.GetAllocations().NextOID > merge.source.GetAllocations().NextOID {
-			err = s.checkSessions(ctx, merge) // a role may have logged in during beginImport
+			err = s.checkSessions(ctx, merge.source.GetAllocations().NextOID) // a role may have logged in during beginImport
 		}
 		if err != nil {
 			return err
