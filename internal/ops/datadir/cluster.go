@@ -156,8 +156,8 @@ func (d Directory) AdoptCluster(ctx context.Context, store objstore.Store, store
 	if err != nil {
 		return err
 	}
-	// Without an ID, the recorded processes have another location or other credentials. Adopt reports any other error.
-	if id, _ := m.client.ReadID(ctx, m.expected); id != "" {
+	// After ErrForeignState, the recorded processes have another location or other credentials. Adopt reports any other error.
+	if id, err := m.client.ReadID(ctx, m.expected); err == nil || errors.Is(err, cluster.ErrNotUpgraded) {
 		network, view, err := m.openNetwork(ctx, id, nil)
 		if err != nil {
 			return err

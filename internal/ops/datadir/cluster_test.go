@@ -90,6 +90,20 @@ func TestRunningClusterIsNotAdopted(t *testing.T) {
 	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), "is running on")
 }
 
+func TestRunningClusterWithoutIdentityIsNotAdopted(t *testing.T) {
+	directory, store := newDirectory(t), newStore()
+	require.NoError(t, cluster.Initialize(t.Context(), store))
+	earlierTLS, err := directory.ReadNodeTLS()
+	require.NoError(t, err)
+	node, stopNode := startServer(t, rpc.TLSNetwork{Config: earlierTLS}, 1)
+	recordNode(t, store, node)
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), node.Address+" is running")
+	require.NoError(t, newDirectory(t).AdoptCluster(t.Context(), copyStore(t, store), stagingURL))
+
+	stopNode()
+	require.NoError(t, directory.AdoptCluster(t.Context(), store, productionURL))
+}
+
 func TestOtherCredentialsAreRefusedUntilAdopted(t *testing.T) {
 	original, store := createProduction(t)
 	follower := cluster.NewClient(store, nil)
