@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 )
 
 // ReserveAddresses returns free loopback addresses, with ports below the default ephemeral range. On Linux, no outgoing
 // connection and no other call, in any process, gets one of them before release, even while nothing listens on it.
-func ReserveAddresses(count int) (addresses []string, release func(), err error) {
+// No address has one of excludedPorts.
+func ReserveAddresses(count int, excludedPorts ...int) (addresses []string, release func(), err error) {
 	const lowestPort, portCount, maxFailureCount = 20000, 12000, 1000
 	var descriptors []int
 	release = sync.OnceFunc(func() {
@@ -21,6 +23,9 @@ func ReserveAddresses(count int) (addresses []string, release func(), err error)
 	})
 	for failureCount := 0; len(addresses) < count; {
 		port := lowestPort + rand.IntN(portCount)
+		if slices.Contains(excludedPorts, port) {
+			continue
+		}
 		descriptor, err := reservePort(port)
 		if err == nil {
 			descriptors = append(descriptors, descriptor)

@@ -2,12 +2,26 @@ package dev
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestReservedAddressesOmitExcludedPorts(t *testing.T) {
+	var evenPorts []int
+	for port := 0; port < 1<<16; port += 2 {
+		evenPorts = append(evenPorts, port)
+	}
+	addresses, release, err := ReserveAddresses(64, evenPorts...)
+	require.NoError(t, err)
+	defer release()
+	for _, address := range addresses {
+		require.NotZero(t, netip.MustParseAddrPort(address).Port()%2, address)
+	}
+}
 
 func TestReservedAddressesAreDistinctAndUsable(t *testing.T) {
 	const count = 400 // two independent choices would share about 13 ports
