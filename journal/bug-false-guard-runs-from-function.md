@@ -4,8 +4,13 @@ Found by an independent tester (a model). `SELECT * FROM sell(2) WHERE NOT EXIST
 
 **Cause.** A condition that read no column of the `FROM` clause filtered the rows of the first operand, which had run by then. PostgreSQL tests it first.
 
-**Fix.** A join with anything but tables tests such conditions, unless they are volatile, before it starts (`planGuards`). Joins of tables keep their plans, since a scan writes nothing.
+**Fix.** A join with anything but tables, or with a volatile subquery in a condition, tests such conditions before it starts, unless they are volatile (`splitGuards`).
+Those of `HAVING` also precede the functions and subqueries in `FROM`.
 
-**Rejected.** A test before each function misses full joins, and skips the function of `LEFT JOIN LATERAL f(o.id) ON o.flag`.
+**Failed attempt.** The first version also took the `ON` clause of an enclosing outer join for a guard, and so skipped the function of `LEFT JOIN LATERAL f(o.id) ON o.flag`.
+It missed `HAVING`, and subqueries that give the keys of a scan. An independent tester (a model) found all three.
+
+**Cost.** The `WHERE` of a lateral subquery in an outer join now guards its function, which PostgreSQL calls regardless (`TestKnownBugLateralGuardSkipsFunction`).
+A guard can raise its error although the join is empty.
 
 **Test.** `internal/sql/testdata/from_guards.sql`, with outcomes recorded from PostgreSQL.

@@ -5,11 +5,15 @@ Found by an independent tester (a model). One statement picked two free seats in
 **Cause.** Each reference got its own copy of a query whose top level only filters and projects, although a subquery had `LIMIT` or `row_number()`.
 The copies needed different columns, and so read different indexes.
 
-**Fix.** A query is copied only if all queries inside it are simple, including those of views and of inlined `WITH` queries, or if it is `NOT MATERIALIZED`.
+**Fix.** A query is copied only if no query inside it depends on row order, including those of views and of inlined `WITH` queries, or if it is `NOT MATERIALIZED`.
 One whose name occurs once in the statement still merges. The count ignores scopes, so it can only be too high.
 
 **Rejected.** Not merging such a query at all would lose the indexes of queries with one reference.
 
+**Failed attempt.** The first version counted every aggregate as dependent on row order. An independent tester (a model) got 54000 for two lookups in 600,000 rows `WHERE id > (SELECT min(id) ...)`.
+
+**Open.** The copies have the same rows, but not the same order, so references with `LIMIT` and no `ORDER BY` can differ (`TestKnownBugUnorderedLimitsOverWithQueryDiffer`).
+
 **Cost.** As in PostgreSQL, such a query with several references is computed without their conditions. Its rows count toward the statement's memory.
 
-**Test.** `internal/sql/testdata/with_references.sql`, with outcomes recorded from PostgreSQL.
+**Test.** `internal/sql/testdata/with_references.sql`, with outcomes recorded from PostgreSQL; `TestWithQueryIsMaterializedOnlyIfCopiesCanDiffer`.

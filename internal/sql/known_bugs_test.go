@@ -172,7 +172,7 @@ func TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain(t *testing.T) {
 }
 
 // See journal/bug-volatile-condition-runs-per-joined-row.md.
-func TestKnownBugVolatileConditionOnFunctionRunsPerJoinedRow(t *testing.T) {
+func TestKnownBugVolatileConditionRunsPerJoinedRow(t *testing.T) {
 	assertKnownDifference(t, "3", "1", "CREATE SEQUENCE calls",
 		"SELECT b FROM generate_series(1, 1) a LEFT JOIN generate_series(1, 3) b ON b >= a WHERE nextval('calls') + a > 0", "SELECT currval('calls')")
 }
@@ -181,4 +181,19 @@ func TestKnownBugVolatileConditionOnFunctionRunsPerJoinedRow(t *testing.T) {
 func TestKnownBugUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
 	assertKnownDifference(t, "1", "0", "CREATE TABLE holds AS SELECT 1 AS quantity",
 		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")
+}
+
+// See journal/bug-false-guard-runs-from-function.md.
+func TestKnownBugLateralGuardSkipsFunction(t *testing.T) {
+	assertKnownDifference(t, "1", "2", "CREATE SEQUENCE calls",
+		"CREATE FUNCTION count_call(int) RETURNS SETOF bigint LANGUAGE plpgsql AS $$BEGIN RETURN NEXT nextval('calls'); END$$",
+		"SELECT * FROM generate_series(1, 2) n LEFT JOIN LATERAL (SELECT * FROM count_call(n) WHERE n = 1) s ON true", "SELECT currval('calls')")
+}
+
+// See journal/bug-inlined-cte-yields-different-rows.md.
+func TestKnownBugUnorderedLimitsOverWithQueryDiffer(t *testing.T) {
+	assertKnownDifference(t, "f", "t", "CREATE TABLE seats (id int PRIMARY KEY, section int, price int, status text)",
+		"CREATE INDEX ON seats (status, section)", "CREATE INDEX ON seats (status, price)",
+		"INSERT INTO seats SELECT g, g, 100 - g, 'free' FROM generate_series(1, 10) g",
+		"WITH free AS (SELECT * FROM seats WHERE status = 'free') SELECT ARRAY(SELECT id FROM free LIMIT 2) = ARRAY(SELECT id + 0 * price FROM free LIMIT 2)")
 }

@@ -76,8 +76,8 @@ type compiler struct {
 	maxDepth, operatorCount int
 	// foldingDuration is the time that the evaluation of constants has taken.
 	foldingDuration time.Duration
-	// complexQueryCount increases whenever a query with dependsOnPlan is bound or inlined.
-	complexQueryCount int
+	// orderDependentCount increases whenever a query with dependsOnPlan is bound or inlined.
+	orderDependentCount int
 	// volatileCount counts the volatile calls, row locks and writes bound so far.
 	volatileCount int
 	// randomCount is the part of volatileCount with builtin.Function.IsRandom.

@@ -72,17 +72,13 @@ func splitByInputs(conjuncts []*expression, slots slotSet) (reading, others []*e
 // planInnerJoin builds a left-deep join.
 func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	items, conditions := node.flatten()
-	volatile, conjuncts := partitionItems(slices.Concat(conditions, request.conjuncts), (*expression).isVolatile)
-	volatile, results := c.withSharedResults(node, volatile)
-	needed := request.needed.union(getInputs(volatile...)).union(mapItems(items, (*fromNode).getRequires)...)
 	pending := newJoin(innerJoin, nil, items...).provides
-	var guards []*expression
-	if !node.hasOnlyTables() { // A function or subquery can write or fail before it yields a row.
-		conjuncts, guards = splitByInputs(conjuncts, pending)
-	}
+	guards, conditions := node.splitGuards(conditions)
+	volatile, conjuncts := partitionItems(slices.Concat(conditions, request.conjuncts), (*expression).isVolatile)
 	if len(items) > 1 {
 		conjuncts = c.addImpliedEqualities(conjuncts, pending)
 	}
+	needed := request.needed.union(getInputs(volatile...)).union(mapItems(items, (*fromNode).getRequires)...)
 	var result *plan
 	for _, item := range c.orderOperands(items, conjuncts, request) {
 		pending = pending.subtract(item.provides)
@@ -99,7 +95,7 @@ func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	if result == nil {
 		result = planResult()
 	}
-	return c.planGuards(c.planResultReset(c.planFilter(result, slices.Concat(conjuncts, volatile)), results), guards)
+	return c.planGuards(c.planFilter(result, slices.Concat(conjuncts, volatile)), guards)
 }
 
 // addImpliedEqualities adds b = x for each a = b and a = x, where x does not depend on the join.

@@ -225,7 +225,8 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	}
 	locking := c.newLockingScan(q, request)
 	if locking != nil && (!c.callsVolatileRoutine || locking.path.isSingleKey()) {
-		return sort(locking.plan(), request.needed)
+		guards, _ := q.from.splitGuards(rechecks)
+		return c.planGuards(sort(locking.plan(), request.needed), guards)
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
 	var compared slotSet

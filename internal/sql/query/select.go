@@ -45,7 +45,7 @@ type query struct {
 	columns []column
 	// isVolatile is set if two executions in one statement can differ, or if one has side effects.
 	isVolatile bool
-	// dependsOnPlan is set if the query, or one inside it, is not simple. The order of a scan can then decide which rows it yields.
+	// dependsOnPlan is set if the query, or one inside it, has dependsOnRowOrder. The order of a scan can then decide which rows it yields.
 	dependsOnPlan bool
 	// command is INSERT, UPDATE or DELETE, or empty for SELECT.
 	command      string
@@ -66,6 +66,16 @@ type assignment struct {
 func (q *query) isSimple() bool {
 	return !q.isGrouped && !q.isVolatile && len(q.level.derived) == 0 && len(q.ctes) == 0 &&
 		q.distinctKeys == nil && q.order == nil && q.limit == nil && q.offset == nil
+}
+
+// dependsOnRowOrder reports whether q does more than filter, project and group with aggregates that ignore the order of their input.
+func (q *query) dependsOnRowOrder() bool {
+	return q.isVolatile || len(q.level.windows)+len(q.level.setCalls)+len(q.ctes) > 0 ||
+		q.distinctKeys != nil || q.order != nil || q.limit != nil || q.offset != nil ||
+		slices.ContainsFunc(q.level.aggregates, func(a *aggregateCall) bool {
+			return a.result.valueType.Kind == types.KindFloat ||
+				!slices.Contains([]string{"count", "sum", "avg", "min", "max", "bool_and", "bool_or"}, a.function.Name)
+		})
 }
 
 func (c *compiler) resolveColumnTypes(q *query) {
@@ -95,16 +105,16 @@ func (s *scope) bindStatement(node *ast.Node) *query {
 func (s *scope) bindQuery(statement queryStatement, bindBody func(s *scope, q *query)) *query {
 	s.enter()
 	defer s.leave()
-	volatileCount, complexQueryCount := s.volatileCount, s.complexQueryCount
+	volatileCount, orderDependentCount := s.volatileCount, s.orderDependentCount
 	inner := s.newLevel()
 	q := &query{level: inner.level}
 	inner.bindWith(statement, q)
 	bindBody(inner, q)
 	q.isVolatile = s.volatileCount > volatileCount
-	if !q.isSimple() {
-		s.complexQueryCount++
+	if q.dependsOnRowOrder() {
+		s.orderDependentCount++
 	}
-	q.dependsOnPlan = s.complexQueryCount > complexQueryCount
+	q.dependsOnPlan = s.orderDependentCount > orderDependentCount
 	checkColumnCount(len(q.columns))
 	return q
 }
@@ -154,6 +164,8 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	output.bindDistinct(q, statement.DistinctClause)
 	if q.isGrouped = len(statement.GroupClause) > 0 || q.having != nil || len(s.level.aggregates) > 0; q.isGrouped {
 		s.checkGrouping(q)
+		guards, _ := q.from.splitGuards(filterItems(splitConjuncts(q.having), func(e *expression) bool { return len(e.inputs) == 0 }))
+		q.from.conditions = append(q.from.conditions, guards...)
 	}
 	s.bindLocking(q, statement.LockingClause)
 	s.precomputeSortKeys(q)

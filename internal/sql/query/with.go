@@ -152,7 +152,7 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 			q = cte.owner.bindSelect(cte.syntax.Ctequery.GetSelectStmt())
 		}
 		if q.dependsOnPlan {
-			s.complexQueryCount++
+			s.orderDependentCount++
 		}
 		cte.isInlined = true
 		result := s.newSubqueryRelation(q, isNullable)

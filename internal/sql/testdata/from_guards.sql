@@ -51,3 +51,37 @@ SELECT available FROM inventory
 SELECT key FROM requests WHERE EXISTS (SELECT FROM jsonb_array_elements(details) WHERE jsonb_typeof(details) = 'array')
     SELECT 1: key text
     a
+-- The ON clause of an outer join is no guard.
+SELECT key, remaining IS NOT NULL AS is_matched FROM requests LEFT JOIN LATERAL sell(length(key)) ON is_paid ORDER BY key
+    SELECT 3: key text, is_matched boolean
+    a|t
+    b|f
+    c|f
+SELECT available FROM inventory
+    SELECT 1: available integer
+    95
+SELECT n, g FROM generate_series(0, 1) n LEFT JOIN LATERAL generate_series(1, n) g ON 1 / n > 0 ORDER BY n
+    SELECT 2: n integer, g integer
+    0|null
+    1|1
+-- A guard also precedes the subqueries that give the keys of a table.
+SELECT key FROM requests WHERE NOT EXISTS (SELECT FROM inventory) AND key IN (SELECT remaining::text FROM sell(1))
+    SELECT 0: key text
+UPDATE requests SET is_paid = true WHERE NOT EXISTS (SELECT FROM inventory) AND key IN (SELECT remaining::text FROM sell(2))
+    UPDATE 0
+UPDATE requests SET is_paid = true WHERE NOT EXISTS (SELECT FROM inventory) AND key = (SELECT remaining::text FROM sell(4))
+    UPDATE 0
+SELECT available FROM inventory
+    SELECT 1: available integer
+    95
+-- HAVING can hold a guard too.
+SELECT count(*) FROM sell(1) HAVING NOT EXISTS (SELECT FROM inventory)
+    SELECT 0: count bigint
+SELECT remaining FROM sell(2) GROUP BY remaining HAVING count(*) > 0 AND NOT EXISTS (SELECT FROM inventory)
+    SELECT 0: remaining integer
+SELECT count(*) FROM sell(4) HAVING count(*) > 0 AND EXISTS (SELECT FROM inventory)
+    SELECT 1: count bigint
+    1
+SELECT available FROM inventory
+    SELECT 1: available integer
+    91

@@ -29,3 +29,6 @@ SELECT status FROM tickets JOIN seats ON id = seat_id
     SELECT 2: status text
     sold
     sold
+WITH picked AS (SELECT * FROM (SELECT (array_agg(id))[1] AS id, (array_agg(price))[1] AS price FROM seats WHERE status = 'free') s) SELECT count(*), min(b.price) > 0 AS has_price FROM picked a JOIN picked b USING (id)
+    SELECT 1: count bigint, has_price boolean
+    1|t
