@@ -13,11 +13,15 @@ exchange was in progress either.
 - A proxy also reports each value of the parameter `role` in the current transaction, and its value at login. That includes every value that `RESET`,
   a commit or a rollback can restore. Both steps check these. `SET SESSION AUTHORIZATION` accepts no other role, and only resets `role`.
 - The new OIDs lie above those of both catalogs. A session that begins just after the first check thus fails the last one, or gets an error for its role.
-- A login looks up its role again after the password exchange, and fails with 28000 if the OID has changed.
+- If a restore may have listed the sessions during the password exchange, the login looks up its role again, and fails with 28000 if the OID has changed.
 
-A proxy learns of a `SET ROLE` inside a `DO` block or routine only with the statement's result. The only login that the check permits is that of the superuser `spate`.
+**Failed attempt.** The first version repeated that lookup in every login. An independent tester (a model) measured a median of 49 ms per login instead of 25.
 
-**Cost.** One more request to a compute node for each login other than `spate`. One more field in a proxy's report; the protocol version is unchanged,
-so a proxy of an earlier build reports no `SET ROLE`.
+**Open.** A proxy learns of a `SET ROLE` only with the result of its request, so the check misses one in a request that is still running (`TestKnownBugRestoreMissesSetRoleInProgress`).
+Such a session has logged in as the superuser `spate`, to whom `RESET ROLE` returns it anyway. A patch that waited for running statements was not taken:
+it refused the restore beside any statement of over 1 s, and still missed one that started just afterwards.
+
+**Cost.** One more field in a proxy's report; the protocol version is unchanged,
+so `SET ROLE` goes unchecked while a proxy or compute node runs an earlier build.
 
 **Test.** In `internal/sim`: `TestRestoreRefusesSessionWithSetRole`, `TestRestoreRefusesRoleFromLogin`, `TestRestoreDoesNotReuseFormerRoleOID` and `TestRestoreFailsLoginInProgress`.

@@ -68,6 +68,7 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 
 // authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
 func (c *client) authenticate(user, database string) (*protocol.Login, error) {
+	listingCount := c.proxy.completeListingCount.Load()
 	login, err := c.proxy.findLogin(user, database)
 	if err != nil {
 		return nil, err
@@ -88,6 +89,8 @@ func (c *client) authenticate(user, database string) (*protocol.Login, error) {
 	case !login.CanConnect:
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
 			WithDetail("User does not have CONNECT privilege.")
+	case c.proxy.completeListingCount.Load() == listingCount:
+		return login, nil // A restore lists the sessions before it gives an OID to another role.
 	}
 	return login, c.proxy.checkLoginRole(user, database, login.RoleId)
 }

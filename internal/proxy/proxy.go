@@ -33,6 +33,8 @@ type proxy struct {
 	Config
 	// id is activity.SessionReport.ProxyId.
 	id uint64
+	// completeListingCount counts the session commands with MustBeComplete.
+	completeListingCount atomic.Uint64
 	// stopping ends when the proxy should stop.
 	stopping context.Context
 	// isShutdownOverdue is set shutdownTimeout after stopping has ended.

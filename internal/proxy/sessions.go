@@ -112,6 +112,9 @@ func (p *proxy) serveSessionCommands(ctx context.Context, l *link) {
 			p.signalClient(command)
 			continue
 		}
+		if command.MustBeComplete {
+			p.completeListingCount.Add(1)
+		}
 		p.forEachClient(func(c *client) {
 			if described := c.describeSession(); described != nil {
 				report.Sessions = append(report.Sessions, described)

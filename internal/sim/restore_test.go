@@ -238,3 +238,20 @@ func TestRestoreOmitsUnfinishedIndex(t *testing.T) {
 		require.Equal(t, "7\n9\n", queryText(client, "SELECT id FROM seats WHERE id > 0 ORDER BY 1"))
 	})
 }
+
+// See journal/bug-restore-changes-role-of-open-session.md.
+func TestKnownBugRestoreMissesSetRoleInProgress(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE ROLE administrator SUPERUSER"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		client := startSQLClient(t, c)
+		client.mustRunScript("CREATE ROLE guest")
+		session, err := pgconn.ConnectConfig(t.Context(), parseSessionConfig(t, client, ""))
+		require.NoError(t, err)
+		defer session.Close(t.Context())
+		results := session.Exec(t.Context(), "SET ROLE guest; SELECT pg_sleep(5)")
+		time.Sleep(time.Second)
+		_, err = restorer.Restore(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, results.Close())
+		require.NoError(t, session.Exec(t.Context(), "CREATE ROLE other SUPERUSER").Close())
+	})
+}

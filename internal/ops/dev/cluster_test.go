@@ -58,3 +58,14 @@ func TestStartTimeoutAppliesUntilClusterServes(t *testing.T) {
 		require.WithinDuration(t, deadline, time.Now(), readyPollDelay)
 	})
 }
+
+func TestStartTimeoutIncludesShortFailedQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		deadline := time.Now().Add(startTimeout)
+		err := new(Cluster).waitUntilReady(t.Context(), deadline, func(context.Context) (*pgconn.PgConn, error) {
+			return connectToSlowServer(t, 2*time.Second, &pgproto3.ErrorResponse{Severity: "ERROR", Code: "40001"})
+		})
+		require.ErrorContains(t, err, "40001")
+		require.WithinDuration(t, deadline, time.Now(), queryLogDelay)
+	})
+}
