@@ -6,7 +6,7 @@ Found by an independent tester (a model). One statement picked two free seats in
 The copies needed different columns, and so read different indexes.
 
 **Fix.** A query is copied only if no query inside it depends on row order, including those of views and of inlined `WITH` queries, or if it is `NOT MATERIALIZED`.
-One whose name occurs once in the statement still merges. The count ignores scopes, so it can only be too high.
+One whose name occurs once in the statement still merges. The count omits the query's own definition and earlier ones, where the name can mean a table; counting those turned a lookup into a full scan, as an independent tester (a model) found. It ignores other scopes, so it can be too high.
 
 **Rejected.** Not merging such a query at all would lose the indexes of queries with one reference.
 

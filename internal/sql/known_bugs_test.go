@@ -183,10 +183,11 @@ func TestKnownBugUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
 		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")
 }
 
+const createCallCounter = "CREATE FUNCTION count_call(int) RETURNS SETOF bigint LANGUAGE plpgsql AS $$BEGIN RETURN NEXT nextval('calls'); END$$"
+
 // See journal/bug-false-guard-runs-from-function.md.
 func TestKnownBugLateralGuardSkipsFunction(t *testing.T) {
-	assertKnownDifference(t, "1", "2", "CREATE SEQUENCE calls",
-		"CREATE FUNCTION count_call(int) RETURNS SETOF bigint LANGUAGE plpgsql AS $$BEGIN RETURN NEXT nextval('calls'); END$$",
+	assertKnownDifference(t, "1", "2", "CREATE SEQUENCE calls", createCallCounter,
 		"SELECT * FROM generate_series(1, 2) n LEFT JOIN LATERAL (SELECT * FROM count_call(n) WHERE n = 1) s ON true", "SELECT currval('calls')")
 }
 
@@ -196,4 +197,10 @@ func TestKnownBugUnorderedLimitsOverWithQueryDiffer(t *testing.T) {
 		"CREATE INDEX ON seats (status, section)", "CREATE INDEX ON seats (status, price)",
 		"INSERT INTO seats SELECT g, g, 100 - g, 'free' FROM generate_series(1, 10) g",
 		"WITH free AS (SELECT * FROM seats WHERE status = 'free') SELECT ARRAY(SELECT id FROM free LIMIT 2) = ARRAY(SELECT id + 0 * price FROM free LIMIT 2)")
+}
+
+// See journal/bug-false-guard-runs-from-function.md.
+func TestKnownBugFunctionPrecedesCorrelatedGuardInHaving(t *testing.T) {
+	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter,
+		"SELECT (SELECT count(*) FROM count_call(n) HAVING n = 1) FROM generate_series(1, 2) n", "SELECT currval('calls')")
 }

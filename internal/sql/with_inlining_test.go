@@ -25,3 +25,19 @@ func TestWithQueryIsMaterializedOnlyIfCopiesCanDiffer(t *testing.T) {
 		assert.Equal(t, isMaterialized, strings.Contains(strings.Join(result.rows, "\n"), "CTE Scan"), text)
 	}
 }
+
+func TestWithQueryThatShadowsItsTableIsInlined(t *testing.T) {
+	const definition = "seats AS (SELECT *, (SELECT id FROM holds WHERE seat_id = s.id ORDER BY id LIMIT 1) AS hold_id FROM "
+	c := newClient(t, sql.Options{})
+	require.Nil(t, c.run("CREATE TABLE seats (id int PRIMARY KEY)").err)
+	require.Nil(t, c.run("CREATE TABLE holds (seat_id int, id int, PRIMARY KEY (seat_id, id))").err)
+	for _, text := range []string{
+		definition + "seats s) SELECT * FROM seats s WHERE",
+		"source AS (TABLE seats), " + definition + "source s) SELECT * FROM seats s WHERE",
+		definition + "seats s) DELETE FROM seats t USING seats s WHERE t.id = s.hold_id AND",
+	} {
+		result := c.run("EXPLAIN WITH " + text + " s.id IN (5, 7)")
+		require.Nil(t, result.err)
+		assert.NotContains(t, strings.Join(result.rows, "\n"), "Seq Scan on seats", text)
+	}
+}

@@ -49,6 +49,8 @@ type fromNode struct {
 	inner *query
 	// requires holds the slots of other relations that a leaf reads.
 	requires slotSet
+	// hasVolatileCall is set if a leaf is a volatile function or has one among its arguments.
+	hasVolatileCall bool
 
 	// presence is the slot of relation.presence, if the node has one.
 	presence       slotSet
@@ -135,7 +137,9 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 	case *ast.Node_RangeSubselect:
 		result, alias = s.bindDerivedTable(item.RangeSubselect, isNullable), item.RangeSubselect.Alias
 	case *ast.Node_RangeFunction:
+		volatileCount := s.volatileCount
 		result, alias = s.bindFunctions(item.RangeFunction), item.RangeFunction.Alias
+		result.node.hasVolatileCall = s.volatileCount > volatileCount
 	default:
 		panic(newUnsupported("%s", getConstructName(node)))
 	}

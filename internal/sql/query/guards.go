@@ -5,11 +5,18 @@ import "slices"
 // splitGuards returns those conditions of the inner join n that are tested before it starts, since a function or subquery can write
 // or fail before it yields a row.
 func (n *fromNode) splitGuards(conditions []*expression) (guards, others []*expression) {
-	if n.hasOnlyTables() && !slices.ContainsFunc(conditions, func(e *expression) bool { return e.hasVolatileSubquery && e.inputs.overlaps(n.provides) }) {
+	hasVolatileKey := slices.ContainsFunc(conditions, func(e *expression) bool { return e.hasVolatileSubquery && e.inputs.overlaps(n.provides) })
+	if n.hasOnlyTables() && !hasVolatileKey {
 		return nil, conditions
 	}
+	// In NOT EXISTS and outer joins, PostgreSQL tests a condition on the outer row only for matches, and it may fail for other rows.
+	// So it is a guard only if an operand has side effects or reads that row too.
+	allowsCorrelated := hasVolatileKey
+	n.visitLeaves(func(leaf *fromNode) {
+		allowsCorrelated = allowsCorrelated || leaf.hasVolatileCall || leaf.inner != nil && leaf.inner.isVolatile || len(leaf.requires.subtract(n.provides)) > 0
+	})
 	return partitionItems(conditions, func(e *expression) bool {
-		return !e.isVolatile() && !e.inputs.overlaps(n.provides)
+		return !e.isVolatile() && !e.inputs.overlaps(n.provides) && (allowsCorrelated || len(e.inputs) == 0)
 	})
 }
 

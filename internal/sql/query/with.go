@@ -21,7 +21,7 @@ type queryStatement interface {
 // commonTable is a WITH query.
 type commonTable struct {
 	syntax *ast.CommonTableExpr
-	// getNameCounts returns countRelationNames of the statement that defines the query.
+	// getNameCounts returns countReferences of the statement that defines the query.
 	getNameCounts func() map[string]int
 	// owner is the scope in which the query is defined.
 	owner *scope
@@ -55,13 +55,16 @@ func (r *recursionState) reset(f *frame) {
 	r.current.reset(f)
 }
 
-// countRelationNames returns how often each unqualified relation name occurs in statement.
+// countRelationNames returns how often each unqualified relation name occurs in statement, other than as the target of a data change.
 func (c *compiler) countRelationNames(statement proto.Message) map[string]int {
 	counts := map[string]int{}
 	for pending := []proto.Message{statement}; len(pending) > 0; pending = pending[1:] {
 		c.addWork(1)
 		if name, isName := pending[0].(*ast.RangeVar); isName && name.Schemaname == "" {
 			counts[name.Relname]++
+		}
+		if change, hasTarget := pending[0].(interface{ GetRelation() *ast.RangeVar }); hasTarget && change.GetRelation().GetSchemaname() == "" {
+			counts[change.GetRelation().GetRelname()]--
 		}
 		_ = catalog.VisitChildren(pending[0], func(child proto.Message) error {
 			pending = append(pending, child)
@@ -71,12 +74,31 @@ func (c *compiler) countRelationNames(statement proto.Message) map[string]int {
 	return counts
 }
 
+// countReferences returns an upper bound of the references to each WITH query of statement. Without RECURSIVE, its name means
+// another relation in its own definition and in earlier ones.
+func (c *compiler) countReferences(statement queryStatement) map[string]int {
+	counts, clause := c.countRelationNames(statement), statement.GetWithClause()
+	if clause.Recursive {
+		return counts
+	}
+	isDefined := map[string]bool{}
+	for _, node := range clause.Ctes {
+		for name, count := range c.countRelationNames(node) {
+			if !isDefined[name] {
+				counts[name] -= count
+			}
+		}
+		isDefined[node.GetCommonTableExpr().Ctename] = true
+	}
+	return counts
+}
+
 func (s *scope) bindWith(statement queryStatement, q *query) {
 	clause := statement.GetWithClause()
 	if clause == nil {
 		return
 	}
-	getNameCounts := sync.OnceValue(func() map[string]int { return s.countRelationNames(statement) })
+	getNameCounts := sync.OnceValue(func() map[string]int { return s.countReferences(statement) })
 	for _, node := range clause.GetCtes() {
 		syntax := node.GetCommonTableExpr()
 		s.addWork(len(s.ctes))

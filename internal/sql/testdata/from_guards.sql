@@ -85,3 +85,16 @@ SELECT count(*) FROM sell(4) HAVING count(*) > 0 AND EXISTS (SELECT FROM invento
 SELECT available FROM inventory
     SELECT 1: available integer
     91
+-- A condition on the outer row is no guard for operands that have no side effects and do not read that row.
+SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM (VALUES ('a'), ('z')) v (key) WHERE v.key = r.key AND jsonb_array_length(r.details) > 0) ORDER BY key
+    SELECT 2: key text
+    b
+    c
+SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM unnest(ARRAY['a']) v (key) WHERE v.key = r.key AND jsonb_array_length(r.details) > 0) ORDER BY key
+    SELECT 2: key text
+    b
+    c
+SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM (SELECT key FROM requests WHERE is_paid GROUP BY key) v WHERE v.key = r.key AND jsonb_array_length(r.details) > 0) ORDER BY key
+    SELECT 2: key text
+    b
+    c
