@@ -15,3 +15,4 @@ references reachable, uncounted, until the tail is evicted. A `WriteSet` builds 
 **Cost.** An ingest takes the mutex of the cache once for each changed run.
 
 **Test.** `lsm.TestCachedTailsRetainNoReplacedRun`.
+It collects twice, because a `sync.Pool` keeps its items for one collection. With the race detector, a replaced run outlived the first in 6% of 40,000 runs, and never the second.

@@ -70,6 +70,7 @@ func TestCachedTailsRetainNoReplacedRun(t *testing.T) {
 	})
 	readAllKeys()
 	runtime.GC()
+	runtime.GC() // A pooled workspace, which can point into a run, survives one collection.
 	for index, run := range runs {
 		require.Equal(t, index == len(runs)-1, run.Value() != nil, "run %d", index)
 	}
