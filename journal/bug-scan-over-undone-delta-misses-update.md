@@ -6,8 +6,9 @@ Another then set `is_open` in that row. Both committed, without a serial order.
 **Cause.** The scan tested its conditions on the row with the transaction's own delta. Validation tested them on the other's row, which lacks that delta.
 A reservation blocks such a write, but the rollback had released it.
 
-**Fix.** A row with an own delta counts as a match of the scan, so any change of a column that it read conflicts.
+**Fix.** A row with an own delta in a column of the scan's conditions counts as a match, so any change of a column that it read conflicts.
+Counting every own delta made increments of a hot counter conflict, which a second tester found.
 
-**Cost.** `40001` also if that change would not have made the row match.
+**Cost.** `40001` also if that change would not have made the row match. Such rows count toward the 64 matches of a batch.
 
-**Test.** `sim.TestScanOverUndoneDeltaIsValidated`.
+**Test.** `sim.TestScanOverUndoneDeltaIsValidated`, `sim.TestScanWithoutConditionOnOwnDeltaHasNoConflict`.

@@ -315,3 +315,14 @@ func TestScanOverUndoneDeltaIsValidated(t *testing.T) {
 		})
 	}
 }
+
+func TestScanWithoutConditionOnOwnDeltaHasNoConflict(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const increment = "UPDATE shows SET sold = sold + 1 WHERE id = 1"
+		reader := s.openSession("CREATE TABLE unused (a int UNIQUE, b int UNIQUE)", // takes the index IDs of the scenario's rows
+			"CREATE TABLE shows (id int PRIMARY KEY, sold int, venue int); INSERT INTO shows VALUES (1, 3, 1), (2, 5, 2)", "BEGIN", increment)
+		require.Equal(t, "[5]", reader.requireRows("SELECT sum(sold) FROM shows WHERE venue = 2"))
+		s.openSession(increment)
+		reader.requireSQLState("", "COMMIT")
+	})
+}

@@ -170,7 +170,8 @@ func (s *scanner) emitPending(stored []byte) bool {
 	next := s.pending[0]
 	s.pending = s.pending[1:]
 	value := next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns))
-	if next.write != nil && !next.write.IsComplete() && !s.op.matchesRow(next.key, value) {
+	hasConditionOnDelta := next.write != nil && !next.write.IsComplete() && next.write.Columns&getConditionColumns(s.op) != 0
+	if hasConditionOnDelta && s.read.Predicate.MatchesKey(next.key) && !s.op.matchesRow(next.key, value) {
 		s.read.Predicate.AddMatch(next.key) // validation evaluates the conditions without the participant's own delta
 	}
 	return s.emitRow(next.key, value)
