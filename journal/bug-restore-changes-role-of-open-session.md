@@ -13,9 +13,10 @@ exchange was in progress either.
 - A proxy also reports each value of the parameter `role` in the current transaction, and its value at login. That includes every value that `RESET`,
   a commit or a rollback can restore. Both steps check these. `SET SESSION AUTHORIZATION` accepts no other role, and only resets `role`.
 - The new OIDs lie above those of both catalogs. A session that begins just after the first check thus fails the last one, or gets an error for its role.
-- If a restore may have listed the sessions during the password exchange, the login looks up its role again, and fails with 28000 if the OID has changed.
+- If a restore may have listed the sessions during a login, that looks up its role and its parameter `role` again, and fails with 28000 if an OID has changed.
 
-**Failed attempt.** The first version repeated that lookup in every login. An independent tester (a model) measured a median of 49 ms per login instead of 25.
+**Failed attempts.** The first version repeated that lookup in every login. An independent tester (a model) measured a median of 49 ms per login instead of 25.
+The second checked before the session was listed. Another tester passed it with a login that then waited for the lookup of its parameter `role` (`TestRestoreFailsLoginInRoleLookup`).
 
 **Open.** A proxy learns of a `SET ROLE` only with the result of its request, so the check misses one in a request that is still running (`TestKnownBugRestoreMissesSetRoleInProgress`).
 Such a session has logged in as the superuser `spate`, to whom `RESET ROLE` returns it anyway. A patch that waited for running statements was not taken:

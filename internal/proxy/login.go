@@ -68,7 +68,6 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 
 // authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
 func (c *client) authenticate(user, database string) (*protocol.Login, error) {
-	listingCount := c.proxy.completeListingCount.Load()
 	login, err := c.proxy.findLogin(user, database)
 	if err != nil {
 		return nil, err
@@ -89,14 +88,27 @@ func (c *client) authenticate(user, database string) (*protocol.Login, error) {
 	case !login.CanConnect:
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
 			WithDetail("User does not have CONNECT privilege.")
-	case c.proxy.completeListingCount.Load() == listingCount:
-		return login, nil // A restore lists the sessions before it gives an OID to another role.
 	}
-	return login, c.proxy.checkLoginRole(user, database, login.RoleId)
+	return login, nil
 }
 
-// checkLoginRole returns an error if user no longer has roleID. A client can delay the password exchange until a restore,
-// which sees only complete logins, has given that OID to another role.
+// publishLogin adds the session to later listings. If a listing since listingCount has missed it, it checks the session's role OIDs:
+// a restore lists the sessions before it gives an OID to another role.
+func (c *client) publishLogin(listingCount uint64) error {
+	c.publishIdleState()
+	if c.proxy.completeListingCount.Load() == listingCount {
+		return nil
+	}
+	initial := c.initialSettings
+	if err := c.proxy.checkLoginRole(initial.User, initial.Database, initial.UserID); err != nil {
+		return err
+	}
+	value, _ := initial.Get("role")
+	name, oid := catalog.ParseRoleSetting(value)
+	return c.proxy.checkLoginRole(name, initial.Database, oid)
+}
+
+// checkLoginRole returns an error if user no longer has roleID.
 func (p *proxy) checkLoginRole(user, database string, roleID uint32) error {
 	if roleID < catalog.FirstUserOID {
 		return nil

@@ -45,6 +45,7 @@ func (c *client) logIn() error {
 			WithHint("Connect with sslmode=require or stricter.")
 	}
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
+	listingCount := c.proxy.completeListingCount.Load()
 	login, err := c.authenticate(user, database)
 	if err != nil {
 		return err
@@ -66,6 +67,9 @@ func (c *client) logIn() error {
 	openCount := c.proxy.Counters.OpenConnections.Add(1)
 	if limit := c.proxy.MaxConnections; openCount > int64(limit) {
 		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already").WithDetail("The limit is %d connections.", limit)
+	}
+	if err := c.publishLogin(listingCount); err != nil {
+		return err
 	}
 	c.reportSettings()
 	c.output = pgwire.Append(c.output, &pgproto3.BackendKeyData{ProcessID: c.processID, SecretKey: c.secretKey[:]})

@@ -161,6 +161,45 @@ func TestRestoreFailsLoginInProgress(t *testing.T) {
 	})
 }
 
+// After the password exchange, a login looks up its start-up parameter "role" on any node.
+func TestRestoreFailsLoginInRoleLookup(t *testing.T) {
+	runWithBackup(t, backUpScript(t, "CREATE ROLE administrator SUPERUSER"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		const loginCount = 32
+		client := startSQLClient(t, c)
+		client.mustRunScript("CREATE USER guest PASSWORD 'secret'")
+		config := parseSessionConfig(t, client, "user=guest password=secret role=guest")
+		dial, linkCut, loginErrors := config.DialFunc, make(chan struct{}), make(chan error, loginCount)
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			return passwordHookConn{conn, func() { <-linkCut }}, err
+		}
+		for range loginCount {
+			go func() {
+				session, err := pgconn.ConnectConfig(t.Context(), config)
+				if err == nil {
+					err = session.Close(t.Context())
+				}
+				loginErrors <- err
+			}()
+		}
+		time.Sleep(time.Second)
+		client.proxy.SetCut(c.ListNodes()[1].Process, true)
+		close(linkCut)
+		time.Sleep(200 * time.Millisecond)
+		completedCount := len(loginErrors)
+		require.Less(t, completedCount, loginCount)
+		for range completedCount {
+			require.NoError(t, <-loginErrors)
+		}
+		_, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		client.proxy.SetCut(c.ListNodes()[1].Process, false)
+		for range loginCount - completedCount {
+			require.ErrorContains(t, <-loginErrors, `role "guest" was dropped or replaced`)
+		}
+	})
+}
+
 // A session that begins between the check of the sessions and the commit of the first step holds a former OID.
 func TestRestoreDoesNotReuseFormerRoleOID(t *testing.T) {
 	runWithBackup(t, backUpScript(t, "CREATE ROLE clerk"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
