@@ -6,12 +6,14 @@ Found by an independent tester (a model). `SELECT * FROM sell(2) WHERE NOT EXIST
 
 **Fix.** A join with anything but tables, or with a volatile subquery in a condition, tests such conditions before it starts, unless they are volatile (`splitGuards`).
 One that reads an outer row is a guard only if an operand is volatile or reads that row too; otherwise `NOT EXISTS` over a grouped view raised its errors for rows without a match.
+Such a join has no other guards either: `o.flag AND EXISTS (SELECT FROM sell(1))` wrote for a false flag, as an independent tester (a model) found.
 Those of `HAVING` also precede the functions and subqueries in `FROM`.
 
 **Failed attempt.** The first version also took the `ON` clause of an enclosing outer join for a guard, and so skipped the function of `LEFT JOIN LATERAL f(o.id) ON o.flag`.
 It missed `HAVING`, and subqueries that give the keys of a scan. An independent tester (a model) found all three.
 
 **Open.** A `HAVING` that reads an outer row is no guard (`TestKnownBugFunctionPrecedesCorrelatedGuardInHaving`), and a volatile subquery that gives a scan's keys still runs under `max()` or a false `HAVING`.
+An operand that reads a volatile `WITH` query does not count as volatile (`TestKnownBugNestedWithReferencePrecedesCorrelatedGuard`).
 Each wider rule so far has caused a regression.
 
 **Cost.** The `WHERE` of a lateral subquery in an outer join now guards its function, which PostgreSQL calls regardless (`TestKnownBugLateralGuardSkipsFunction`).

@@ -204,3 +204,9 @@ func TestKnownBugFunctionPrecedesCorrelatedGuardInHaving(t *testing.T) {
 	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter,
 		"SELECT (SELECT count(*) FROM count_call(n) HAVING n = 1) FROM generate_series(1, 2) n", "SELECT currval('calls')")
 }
+
+// See journal/bug-false-guard-runs-from-function.md.
+func TestKnownBugNestedWithReferencePrecedesCorrelatedGuard(t *testing.T) {
+	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter,
+		"WITH c AS (SELECT * FROM count_call(1)) SELECT (SELECT count(*) FROM (TABLE c LIMIT 1) s WHERE n = 0) FROM generate_series(1, 2) n", "SELECT nextval('calls')")
+}

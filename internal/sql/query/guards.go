@@ -13,11 +13,16 @@ func (n *fromNode) splitGuards(conditions []*expression) (guards, others []*expr
 	// So it is a guard only if an operand has side effects or reads that row too.
 	allowsCorrelated := hasVolatileKey
 	n.visitLeaves(func(leaf *fromNode) {
-		allowsCorrelated = allowsCorrelated || leaf.hasVolatileCall || leaf.inner != nil && leaf.inner.isVolatile || len(leaf.requires.subtract(n.provides)) > 0
+		// A data-modifying WITH query runs regardless of any guard.
+		isVolatileSelect := leaf.inner != nil && leaf.inner.isVolatile && leaf.inner.command == ""
+		allowsCorrelated = allowsCorrelated || leaf.hasVolatileCall || isVolatileSelect || len(leaf.requires.subtract(n.provides)) > 0
 	})
-	return partitionItems(conditions, func(e *expression) bool {
-		return !e.isVolatile() && !e.inputs.overlaps(n.provides) && (allowsCorrelated || len(e.inputs) == 0)
-	})
+	guards, others = partitionItems(conditions, func(e *expression) bool { return !e.isVolatile() && !e.inputs.overlaps(n.provides) })
+	if !allowsCorrelated && len(getInputs(guards...)) > 0 {
+		// An uncorrelated guard can write or fail, so it must not precede the conditions on the outer row.
+		return nil, conditions
+	}
+	return guards, others
 }
 
 // planGuards runs input only if guards, which read none of its slots, are true.

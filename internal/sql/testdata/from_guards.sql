@@ -98,3 +98,18 @@ SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM (SELECT key FROM reques
     SELECT 2: key text
     b
     c
+-- Nor is it a guard for a data-modifying WITH query.
+WITH paid AS (UPDATE requests SET is_paid = true WHERE key = 'a' RETURNING key) SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM paid WHERE paid.key = r.key AND jsonb_array_length(r.details) > 0) ORDER BY key
+    SELECT 2: key text
+    b
+    c
+-- An uncorrelated subquery does not precede such a condition.
+SELECT (SELECT count(*) FROM unnest(ARRAY[1]) WHERE r.is_paid AND EXISTS (SELECT FROM sell(1))) FROM requests r WHERE key = 'b'
+    SELECT 1: count bigint
+    0
+SELECT (SELECT count(*) FROM unnest(ARRAY[1]) WHERE r.is_paid AND (SELECT key FROM requests) = 'a') FROM requests r WHERE key = 'b'
+    SELECT 1: count bigint
+    0
+SELECT available FROM inventory
+    SELECT 1: available integer
+    91
