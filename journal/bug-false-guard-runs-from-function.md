@@ -17,6 +17,7 @@ An operand that reads a volatile `WITH` query does not count as volatile (`TestK
 Each wider rule so far has caused a regression.
 
 **Cost.** The `WHERE` of a lateral subquery in an outer join now guards its function, which PostgreSQL calls regardless (`TestKnownBugLateralGuardSkipsFunction`).
-A guard can raise its error although the join is empty.
+A guard can raise its error although the join is empty. It also precedes the guards of unmerged subqueries, so a subquery in it can write where one of those prevented that before
+(`TestKnownBugOuterGuardPrecedesGuardOfSubquery`). A patch repaired that only for left joins, and was not taken. The fix stays, because the repeated sale needs only plain use.
 
 **Test.** `internal/sql/testdata/from_guards.sql`, with outcomes recorded from PostgreSQL.

@@ -210,3 +210,10 @@ func TestKnownBugNestedWithReferencePrecedesCorrelatedGuard(t *testing.T) {
 	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter,
 		"WITH c AS (SELECT * FROM count_call(1)) SELECT (SELECT count(*) FROM (TABLE c LIMIT 1) s WHERE n = 0) FROM generate_series(1, 2) n", "SELECT nextval('calls')")
 }
+
+// See journal/bug-false-guard-runs-from-function.md.
+func TestKnownBugOuterGuardPrecedesGuardOfSubquery(t *testing.T) {
+	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter, "CREATE TABLE orders AS SELECT 1 AS id",
+		`SELECT count(*) FROM (SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM orders)) s
+			LEFT JOIN (SELECT id FROM orders GROUP BY id) g USING (id) WHERE EXISTS (SELECT FROM count_call(1))`, "SELECT nextval('calls')")
+}
