@@ -76,10 +76,10 @@ func TestRandomFaultsReachRareBranches(t *testing.T) {
 	}
 }
 
-func TestRandomFaultsWithoutWitnesses(t *testing.T) {
+func TestRandomFaultsWithWitnesses(t *testing.T) {
 	for index := range *seedCount {
 		options := drawOptions(*firstSeed + index)
-		options.OmitsWitnesses = true
+		options.OmitsWitnesses = false
 		runRandomFaultsWithOptions(t, options, Counters{})
 	}
 }
@@ -97,6 +97,8 @@ func drawOptions(seed uint64) Options {
 		LogRetention: pickRandom(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
 		// A network that is slower than storage lets a log write overtake a message.
 		MaxNetworkLatency: pickRandom(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
+		// Most seeds run the default configuration.
+		OmitsWitnesses: random.IntN(5) > 0,
 	}
 }
 
