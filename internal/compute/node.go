@@ -24,7 +24,9 @@ import (
 	"spate/internal/compute/backup"
 	"spate/internal/compute/session"
 	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
@@ -81,6 +83,10 @@ type Config struct {
 	ReadCPUTime   func() time.Duration
 	Seed          uint64
 	Logger        *slog.Logger
+	// Switches, ObserveRecord and ObserveCommit are for tests. See txn.Config and session.Config.
+	Switches      tuning.Switches
+	ObserveRecord func(hlc.Timestamp, *nodestate.Record)
+	ObserveCommit func(sessionPID uint32, requestID []byte)
 }
 
 // Node is a running compute node.
@@ -150,7 +156,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	context.AfterFunc(n.ctx, scheduler.Close)
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{
-		Scheduler: scheduler, Store: n.Store,
+		Scheduler: scheduler, Store: n.Store, Switches: config.Switches, ObserveRecord: config.ObserveRecord,
 		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
 		Files:               lsm.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
@@ -160,10 +166,11 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{
 		StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
-		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx, SpillDirectories: config.SpillDirectories,
+		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx, SpillDirectories: config.SpillDirectories, Switches: config.Switches,
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
+		ObserveCommit: config.ObserveCommit,
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing
 	n.checkpoints.lock = make(chan struct{}, 1)

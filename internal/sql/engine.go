@@ -15,6 +15,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/pgcatalog"
@@ -58,6 +59,8 @@ type Options struct {
 	Activity pgcatalog.Activity
 	// Context ends the background sampling of tables. Without it, plans use no statistics.
 	Context context.Context
+	// Switches is for tests.
+	Switches tuning.Switches
 }
 
 // Engine prepares and executes statements. It is safe for concurrent use.
@@ -72,7 +75,7 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
-	e.queries.Activity, e.queries.SpillDirectories = options.Activity, options.SpillDirectories
+	e.queries.Activity, e.queries.SpillDirectories, e.queries.Switches = options.Activity, options.SpillDirectories, options.Switches
 	if options.Context != nil {
 		e.queries.Statistics = statistics.NewCache(options.Context, db)
 	}
@@ -173,7 +176,7 @@ func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Sessio
 	parse := func(text string) (*ast.Node, error) { return parsing.ParseOne(ctx, text) }
 	// The plan refers to parts of the text, which may alias a buffer of the caller.
 	key = key.clone()
-	if len(parameterOIDs) == 0 {
+	if len(parameterOIDs) == 0 && e.queries.Switches.IsEnabled(tuning.LiteralTemplates) {
 		if statement, err := e.prepareFromTemplate(ctx, txn, session, key, parse); statement != nil || err != nil {
 			return statement, err
 		}
@@ -213,7 +216,7 @@ type parseFunc func(text string) (*ast.Node, error)
 
 func (e *Engine) compile(ctx context.Context, txn kv.Txn, session *Session, text string, parameterOIDs []types.OID, parse parseFunc) (_ *Statement, err error) {
 	defer sqlerr.RecoverPanic(&err)
-	if rows := parser.FindLiteralRows(text); rows != nil && len(parameterOIDs) == 0 {
+	if rows := parser.FindLiteralRows(text); rows != nil && len(parameterOIDs) == 0 && e.queries.Switches.IsEnabled(tuning.LiteralRows) {
 		p := e.queries.CompileLiteralRows(ctx, txn, session, rows)
 		if p != nil {
 			return &Statement{Columns: p.Columns, program: p}, nil

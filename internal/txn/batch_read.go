@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 )
 
 // A batch of reads that waits for no lock first goes to all its owners at once. Whatever that round leaves unread takes the
@@ -26,7 +27,8 @@ const minParallelLockCount = 8
 // able to run the transaction again, which then keeps the order.
 func (t *Txn) canLockInParallel(batch [][]byte, options *kv.ReadOptions) bool {
 	return options.Mode == kv.Exclusive && !t.isAboutToRedirect(keys.Span{Start: batch[0]}) &&
-		(options.Wait == kv.Skip || len(batch) >= minParallelLockCount && t.options.IsRerunnable && t.options.Priority == 0 && !t.hasConfirmed)
+		(options.Wait == kv.Skip || len(batch) >= t.engine.Switches.GetThreshold(tuning.ParallelLocks, minParallelLockCount) &&
+			t.options.IsRerunnable && t.options.Priority == 0 && !t.hasConfirmed)
 }
 
 func (t *Txn) isAboutToRedirect(span keys.Span) bool {
@@ -342,5 +344,5 @@ func (p *participant) isReplyFull(op *request, result *Result) bool {
 			byteCount += len(key) + len(part.Values[index])
 		}
 	}
-	return rowCount >= int64(p.scaleBatchBound(op, 2*maxScanEntries)) || byteCount >= p.engine.getScanBytes()
+	return rowCount >= int64(p.scaleBatchBound(op, 2*p.engine.getMaxScanEntries())) || byteCount >= p.engine.getScanBytes()
 }

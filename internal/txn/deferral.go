@@ -6,6 +6,7 @@ import (
 	"spate/internal/base/wakeup"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 )
 
 // deferral is the state of AllowDeferral and NotifyDeferred.
@@ -19,7 +20,7 @@ type deferral struct {
 
 // AllowDeferral implements kv.Txn.
 func (t *Txn) AllowDeferral(canRetry bool) {
-	t.deferral.isAllowed = true
+	t.deferral.isAllowed = t.engine.Switches.IsEnabled(tuning.DeferredCommit)
 	t.deferral.canRetry = canRetry && t.options.Priority == 0
 }
 

@@ -23,6 +23,7 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
 	"spate/internal/engine/wal"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 	"spate/internal/txn/locktable"
@@ -63,6 +64,10 @@ type Config struct {
 	MaxIdleHistoryBytes int64
 	// Fail stops the node after a violated invariant, which leaves its log to recovery.
 	Fail func(error)
+	// Switches is for tests.
+	Switches tuning.Switches
+	// ObserveRecord, which is for tests and may be nil, sees each record as it is logged. It must not block or retain the record.
+	ObserveRecord func(stamp hlc.Timestamp, record *nodestate.Record)
 }
 
 // Statistics counts events since the node started.
@@ -212,12 +217,19 @@ func (e *Engine) appendRecord(record *nodestate.Record) (stamp hlc.Timestamp) {
 		stamp = e.Log.Append(record)
 	}
 	e.lastRecord = stamp
+	e.reportRecord(stamp, record)
 	changes, err := e.state.ApplyWithoutChanges(stamp, record)
 	if err != nil {
 		e.Fail(err)
 	}
 	e.mu.addChanges(&changes)
 	return stamp
+}
+
+func (e *Engine) reportRecord(stamp hlc.Timestamp, record *nodestate.Record) {
+	if e.ObserveRecord != nil {
+		e.ObserveRecord(stamp, record)
+	}
 }
 
 // sendMessage delivers a message that has no reply, if node can be reached.

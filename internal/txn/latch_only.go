@@ -7,6 +7,7 @@ import (
 	"spate/internal/base/spinlock"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -57,7 +58,7 @@ func (r *request) getNextKey(result *Result) []byte {
 func (p *participant) findLatchOnlyShard(op *request, result *Result) *shard {
 	key := op.getNextKey(result)
 	switch {
-	case !p.mayRunLatchOnly || op.IsLarge:
+	case !p.mayRunLatchOnly || op.IsLarge || !p.engine.Switches.IsEnabled(tuning.LatchOnlySteps):
 		return nil
 	case len(key) >= keys.PrefixLength:
 		return p.engine.getShard(p.findPartition(keys.GetRoute(key)))
@@ -133,7 +134,8 @@ func (p *participant) excludeLatchOnlySteps() {
 
 // enterLatchOnly takes the latch that findLatchOnlyShard has returned.
 func (p *participant) enterLatchOnly(target *shard, op *request, result *Result) {
-	if owned := p.cursor.owned; owned != nil && len(op.Keys)+len(op.Writes)+len(op.preceding) > 0 && target.isContended() {
+	if owned := p.cursor.owned; owned != nil && len(op.Keys)+len(op.Writes)+len(op.preceding) > 0 && target.isContended() &&
+		p.engine.Switches.IsEnabled(tuning.UnlatchedReads) {
 		p.early = readEarly(owned, target, op, result)
 	}
 	p.acquireLatch(target)

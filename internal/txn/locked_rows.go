@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 )
 
 // maxLockedRows bounds the rows that a coordinator keeps.
@@ -29,7 +30,8 @@ func (t *Txn) canUseLockedRows(op *request) bool {
 // keepLockedRows must follow every remote GET.
 func (t *Txn) keepLockedRows(op *request, result *Result) {
 	rows := &t.lockedRows
-	if len(rows.entries)+len(result.Values) > maxLockedRows || !t.canUseLockedRows(op) {
+	if len(rows.entries)+len(result.Values) > t.engine.Switches.GetThreshold(tuning.LockedRows, maxLockedRows) ||
+		!t.engine.Switches.IsEnabled(tuning.LockedRowCache) || !t.canUseLockedRows(op) {
 		return
 	}
 	for index, value := range result.Values {

@@ -14,6 +14,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -53,7 +54,7 @@ func (t *Txn) mayPredict(op *request) bool {
 
 // predictRead fills in the result of op, which is for another node, or returns false.
 func (t *Txn) predictRead(ctx context.Context, node uint64, op *request, result *Result) (isPredicted bool, err error) {
-	if !t.mayPredict(op) {
+	if !t.mayPredict(op) || !t.engine.Switches.IsEnabled(tuning.PredictedReads) {
 		return false, nil
 	}
 	key := op.getNextKey(result)
@@ -115,7 +116,7 @@ func (t *Txn) yieldLocks(ctx context.Context, key []byte, op *request, isIndexCa
 		e.mu.latchShards(t.local.owner.ListShards())
 		hasQueue = slices.ContainsFunc(t.local.owner.ListLocks(), func(lock *locktable.Lock) bool {
 			count := lock.GetEntry().CountWaiters()
-			return count >= minWaiterCount || count > 0 && isIndexCached
+			return count >= e.Switches.GetThreshold(tuning.PredictionWaiters, minWaiterCount) || count > 0 && isIndexCached
 		})
 	})
 	if !hasQueue {

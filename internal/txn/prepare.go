@@ -9,6 +9,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -50,7 +51,7 @@ func (p *participant) logWrites(op *request, result *Result) blocker {
 	for write := range p.listLoggedWrites {
 		size += write.GetEncodedSize()
 	}
-	if size > maxLoggedBytes && !p.spill.isFinal() {
+	if size > p.engine.Switches.GetThreshold(tuning.LoggedBytes, maxLoggedBytes) && !p.spill.isFinal() {
 		return blocker{isSpill: true}
 	}
 	p.orderCommit(preparedReaders)
@@ -100,6 +101,7 @@ func (p *participant) appendCommit(record *nodestate.Record) hlc.Timestamp {
 		return e.appendRecord(record)
 	}
 	stamp := e.Log.Append(record)
+	e.reportRecord(stamp, record)
 	e.applyChanges(&nodestate.Changes{Writes: record.Writes, Commit: stamp, Proposal: stamp})
 	for changed := range e.listShards(p.listWrittenShards()) {
 		changed.changeCount.Add(1)

@@ -11,6 +11,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -50,7 +51,7 @@ type summaryKey struct {
 func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 	p.recordReadPartition(owned, keys.GetIndex(added.Span.Start))
 	var hash uint64
-	isIndexed := len(p.reads) >= minIndexedReads
+	isIndexed := len(p.reads) >= p.engine.Switches.GetThreshold(tuning.IndexedReads, minIndexedReads)
 	if isIndexed {
 		if p.readIndex.byHash == nil {
 			p.readIndex.byHash = map[uint64]int{}

@@ -13,6 +13,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/rpc"
 )
 
@@ -310,7 +311,7 @@ func (t *Txn) attemptAtOwner(ctx context.Context, owner uint64, route []byte, op
 
 // readCachedRows fills in the result of op, which is for another node, or returns false.
 func (t *Txn) readCachedRows(node uint64, op *request, result *Result) bool {
-	return t.readCopies(node, op, result) || t.readLockedRows(op, result)
+	return t.engine.Switches.IsEnabled(tuning.ReadCopies) && t.readCopies(node, op, result) || t.readLockedRows(op, result)
 }
 
 // waitForOwner pauses briefly unless route is already known to have left owner.

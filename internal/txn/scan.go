@@ -11,6 +11,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -30,9 +31,13 @@ const (
 // each waiting statement keeps one in memory. Their round trips overlap, so more of them cost no throughput.
 func (p *participant) scaleBatchBound(op *request, bound int) int {
 	if op.IsCoordinatorBusy || p.engine.Scheduler.HasPreemptedTasks() {
-		return bound / busyScanDivisor
+		return max(bound/busyScanDivisor, 1)
 	}
 	return bound
+}
+
+func (e *Engine) getMaxScanEntries() int {
+	return e.Switches.GetThreshold(tuning.ScanEntries, maxScanEntries)
 }
 
 // pendingRow holds the uncommitted changes that a scan applies to one stored row. Either of entry and write may be nil.
@@ -318,7 +323,7 @@ func (p *participant) scanBatch(op *request, result *Result) blocker {
 	result.Keys = result.Keys[:0]
 	result.Values = result.Values[:0]
 	result.Count = 0
-	s := scanner{p: p, op: op, result: result, limit: p.scaleBatchBound(op, maxScanEntries), reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
+	s := scanner{p: p, op: op, result: result, limit: p.scaleBatchBound(op, p.engine.getMaxScanEntries()), reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
 	s.mode = mode
 	s.read.Columns = columns
 	if mode != unlockedScan && mode != claimingScan {

@@ -10,6 +10,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -92,7 +93,7 @@ func (t *Txn) chooseImplicitLock(options *kv.ReadOptions, span keys.Span) Operat
 	switch {
 	case options.Mode != kv.Snapshot:
 		return Operation_NO_LOCK
-	case t.allowsLearnedLocks && t.engine.sites.isLocking(options.Site):
+	case t.allowsLearnedLocks && t.engine.sites.isLocking(options.Site) && t.engine.Switches.IsEnabled(tuning.LearnedLocks):
 		return Operation_UPDATE_LOCK
 	case !t.options.LockReads:
 		return Operation_NO_LOCK

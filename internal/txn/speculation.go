@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 )
 
 const (
@@ -43,7 +44,7 @@ var errMisroutedSpeculation = &kv.RetryError{Cause: kv.Conflict, Detail: "a part
 
 // Speculate implements kv.Txn.
 func (t *Txn) Speculate(isAllowed bool) {
-	t.speculation.isAllowed = isAllowed && (t.options.Priority == 0 || t.options.MaySpeculate)
+	t.speculation.isAllowed = isAllowed && (t.options.Priority == 0 || t.options.MaySpeculate) && t.engine.Switches.IsEnabled(tuning.Speculation)
 }
 
 func (t *Txn) maySpeculate() bool {
@@ -86,7 +87,7 @@ func (t *Txn) addBuffered(node uint64, op *Operation) bool {
 		}
 		index = len(s.buffered)
 		s.buffered = append(s.buffered, bufferedOperations{node: node})
-	} else if len(s.buffered[index].operations) >= maxSpeculativeCount {
+	} else if len(s.buffered[index].operations) >= t.engine.Switches.GetThreshold(tuning.SpeculativeOperations, maxSpeculativeCount) {
 		return false
 	}
 	if s.bufferedSince == 0 {

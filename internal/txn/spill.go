@@ -8,6 +8,7 @@ import (
 	"spate/internal/engine/lsm"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -149,8 +150,8 @@ func (p *participant) isBulkInsert(position uint32) bool {
 // startsBulkInsert reports whether the latest writes are new rows of the statement at position and take more than
 // bulkInsertBytes. To stay cheap, it looks only once per bulkInsertInterval writes.
 func (p *participant) startsBulkInsert(position uint32) bool {
-	remainingBytes := min(bulkInsertBytes, p.engine.MaxTransactionBytes/spillDivisor)
-	if p.memoryBytes <= remainingBytes || len(p.undo)%bulkInsertInterval != 0 || p.isBulkInsert(position) {
+	remainingBytes := min(int64(p.engine.Switches.GetThreshold(tuning.BulkInsertBytes, bulkInsertBytes)), p.engine.MaxTransactionBytes/spillDivisor)
+	if p.memoryBytes <= remainingBytes || len(p.undo)%p.engine.Switches.GetThreshold(tuning.BulkInsertInterval, bulkInsertInterval) != 0 || p.isBulkInsert(position) {
 		return false
 	}
 	for _, lock := range slices.Backward(p.undo) {
@@ -172,7 +173,8 @@ func (p *participant) prepareSpill(position uint32) bool {
 	if p.spill != nil && p.spill.firstPosition <= position { // A nested statement has left its caller's writes.
 		grownBytes -= p.spill.retainedBytes
 	}
-	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > min(maxHeldBytes, e.MaxTransactionBytes/spillDivisor) {
+	heldBytesLimit := min(int64(e.Switches.GetThreshold(tuning.HeldBytes, maxHeldBytes)), e.MaxTransactionBytes/spillDivisor)
+	if startsBulkInsert := p.startsBulkInsert(position); startsBulkInsert || grownBytes > heldBytesLimit {
 		if p.isLatchOnly {
 			return false
 		}
@@ -257,7 +259,7 @@ func (p *participant) spillLocks() {
 // markLarge tells every participant, once t has written largeTransactionBytes, that moves must not abort t: that would
 // waste much work, and the input of a COPY cannot be read again.
 func (t *Txn) markLarge(ctx context.Context) error {
-	if t.isLarge || t.writtenBytes < largeTransactionBytes {
+	if t.isLarge || t.writtenBytes < t.engine.Switches.GetThreshold(tuning.LargeTransactionBytes, largeTransactionBytes) {
 		return nil
 	}
 	t.isLarge = true

@@ -18,6 +18,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 )
 
 // Txn is the coordinator of one transaction. Within a handle it implements kv.Txn.
@@ -142,6 +143,7 @@ var errFinished = errors.New("transaction has already ended")
 
 // Begin implements kv.DB.
 func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) {
+	e.applySwitches(&options)
 	t, err := e.beginTransaction(ctx, options, true)
 	if err != nil {
 		return nil, err
@@ -156,6 +158,13 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 		return nil, err
 	}
 	return &handle{Txn: t}, nil
+}
+
+func (e *Engine) applySwitches(options *kv.Options) {
+	options.MayTakeOverLocks = options.MayTakeOverLocks && e.Switches.IsEnabled(tuning.CommitDependencies)
+	options.LockReads = options.LockReads && e.Switches.IsEnabled(tuning.RetryLocks)
+	options.MayYieldLocks = options.MayYieldLocks && e.Switches.IsEnabled(tuning.LockYielding)
+	options.FixesSnapshot = options.FixesSnapshot && e.Switches.IsEnabled(tuning.FixedSnapshots)
 }
 
 func (e *Engine) beginTransaction(ctx context.Context, options kv.Options, needsCatalog bool) (*Txn, error) {
@@ -260,7 +269,7 @@ func (t *Txn) Get(ctx context.Context, key []byte, options kv.ReadOptions) ([]by
 	t.recordAnchor(keys.GetRoute(key), options.Mode == kv.Exclusive)
 	t.acquireScratch()
 	op := t.newGetRequest(append(t.keyBuffer[:0], key), &options)
-	if t.mayShareRead(op) {
+	if t.mayShareRead(op) && t.engine.Switches.IsEnabled(tuning.SharedReads) {
 		return t.getShared(ctx, op)
 	}
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
@@ -314,7 +323,7 @@ func (t *Txn) newScanRequest(scan *kv.ScanRequest, reduction []byte) *request {
 	op.SpanEnd = scan.Span.End
 	op.IsReverse = scan.Reverse
 	op.IsCountOnly = scan.CountOnly
-	op.Limit = uint32(min(max(scan.Limit, 0), maxScanEntries))
+	op.Limit = uint32(min(max(scan.Limit, 0), t.engine.getMaxScanEntries()))
 	op.Reduction = reduction
 	op.keyConditions = scan.KeyConditions
 	op.IsCoordinatorBusy = t.engine.Scheduler.HasPreemptedTasks()

@@ -8,6 +8,7 @@ import (
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -119,7 +120,8 @@ type latchGap struct {
 func (s *scanner) openGap(span keys.Span) {
 	p := s.p
 	mayBeLong := s.mode == snapshotScan && s.op.Limit == 0
-	if !p.isLatchOnly || s.op.keepsLatch || len(s.pending) > 0 || !mayBeLong && !p.shard.isContended() {
+	if !p.isLatchOnly || s.op.keepsLatch || len(s.pending) > 0 || !mayBeLong && !p.shard.isContended() ||
+		!p.engine.Switches.IsEnabled(tuning.UnlatchedReads) {
 		return
 	}
 	// Only the outcome of such a writer could add a version that is visible at the snapshot, or uncertain.

@@ -48,6 +48,8 @@ type Config struct {
 	// SlowLog and Proxies may be nil.
 	SlowLog *activity.SlowLog
 	Proxies *activity.ProxyDirectory
+	// ObserveCommit, which is for tests and may be nil, precedes each attempt to commit a client's transaction.
+	ObserveCommit func(sessionPID uint32, requestID []byte)
 }
 
 // Counters holds the metrics of a server. They only rise.

@@ -9,6 +9,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -237,7 +238,7 @@ func (c *compiler) listKeyLists(source *tableSource, conjuncts []*expression) (l
 			list = &keyList{membership: conjunct.membership, conjunct: conjunct, isExact: true}
 		case conjunct.kind == orKind:
 			list = c.deriveKeyList(conjunct, source.slots)
-			if list == nil || !list.isExact {
+			if (list == nil || !list.isExact) && c.isEnabled(tuning.IndexUnions) {
 				lists = append(lists, c.newIndexUnion(source, conjunct, conjuncts))
 			}
 		}

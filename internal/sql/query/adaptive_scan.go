@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/types"
 )
@@ -89,7 +90,7 @@ func (c *compiler) planTable(source *tableSource, request planRequest) *plan {
 	local, computed := partitionItems(local, func(e *expression) bool { return isColumnTest(source, e) })
 	equalities, computedKeys := partitionItems(equalities, func(r restriction) bool { return r.operand.kind == slotKind })
 	if len(equalities) == 0 || source.reduction != nil || source.isUnlocked || scan.options.IsForUpdate || len(request.order) > 0 && probe.isOrdered ||
-		slices.ContainsFunc(others, (*expression).isVolatile) {
+		slices.ContainsFunc(others, (*expression).isVolatile) || !c.isEnabled(tuning.AdaptiveScans) {
 		return probe
 	}
 	a := &adaptiveScan{
@@ -134,7 +135,7 @@ func (a *adaptiveScan) link(probe *plan, next step) step {
 	fill, breakEven := a.newFiller(a.newTableScan(a.source, a.getHashRequest())), a.newBreakEvenTest(a.source, a.path, a.local)
 	return func(f *frame) error {
 		state := a.key.get(f)
-		if !state.isBuilt && !state.isTooLarge && breakEven(f, state.probeCount, minProbeCount*callCost) {
+		if !state.isBuilt && !state.isTooLarge && breakEven(f, state.probeCount, float64(f.getThreshold(tuning.ProbeCount, minProbeCount))*callCost) {
 			if err := fill(f); err != nil {
 				return err
 			}

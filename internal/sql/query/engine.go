@@ -13,6 +13,7 @@ import (
 
 	"spate/internal/base/quota"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/pgcatalog"
@@ -24,7 +25,8 @@ import (
 
 // Engine holds what the statements of one node share. It is safe for concurrent use.
 type Engine struct {
-	// Activity, Statistics and SpillDirectories may be set before the first statement.
+	// The exported fields may be set before the first statement.
+	Switches         tuning.Switches
 	SpillDirectories []string
 	Activity         pgcatalog.Activity
 	Statistics       *statistics.Cache

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -49,7 +50,7 @@ const (
 
 // planEscrow returns the escrow form of the ordinary update locked, or else locked.
 func (m *modification) planEscrow(locked *plan, needed slotSet) *plan {
-	if m.locksAfterChange || m.mayChangeEarlier(m.selection.locks[0]) {
+	if !m.isEnabled(tuning.Escrow) || m.locksAfterChange || m.mayChangeEarlier(m.selection.locks[0]) {
 		return locked
 	}
 	items, conjuncts := m.selection.from.flatten()
@@ -61,7 +62,7 @@ func (m *modification) planEscrow(locked *plan, needed slotSet) *plan {
 	}
 	conjuncts, outerConjuncts := splitByInputs(conjuncts, m.before.slots)
 	e, outer := m.newEscrow(conjuncts, needed), newJoin(innerJoin, outerConjuncts, items[1:]...)
-	if e == nil || m.selection.isVolatile || m.estimateNode(outer, planRequest{}).rowCount > maxExpectedAdditions {
+	if e == nil || m.selection.isVolatile || !m.isEnabled(tuning.JoinedEscrow) || m.estimateNode(outer, planRequest{}).rowCount > maxExpectedAdditions {
 		return locked
 	}
 	return e.planJoined(m.planFrom(outer, planRequest{needed: needed.union(getInputs(conjuncts...), getAssignmentInputs(m.assignments))}), locked)

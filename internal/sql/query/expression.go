@@ -6,6 +6,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -241,7 +242,7 @@ const (
 // fold replaces an immutable expression of constants by its value. An error is left for run time,
 // because the expression may never be evaluated.
 func (c *compiler) fold(e *expression) *expression {
-	if e.volatility != builtin.Immutable || e.isCostly || c.foldingDuration > maxFoldingDuration ||
+	if e.volatility != builtin.Immutable || e.isCostly || c.foldingDuration > maxFoldingDuration || !c.isEnabled(tuning.ConstantFolding) ||
 		slices.ContainsFunc(e.arguments, func(argument *expression) bool { return argument.kind != constantKind }) {
 		return e
 	}

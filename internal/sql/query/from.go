@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -338,7 +339,8 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 		return output.value.kind != slotKind || !q.from.provides.contains(output.value.index)
 	}
 	isLarge := func(output column) bool { return output.value.nodeCount > maxMergedNodes }
-	if q.isSimple() && (!isNullable || !slices.ContainsFunc(q.columns, isComputed)) && !slices.ContainsFunc(q.columns, isLarge) {
+	if q.isSimple() && (!isNullable || !slices.ContainsFunc(q.columns, isComputed)) && !slices.ContainsFunc(q.columns, isLarge) &&
+		c.isEnabled(tuning.SubqueryMerging) {
 		columns := mapItems(q.columns, func(output column) column {
 			output.value = output.value.asComposite()
 			return output

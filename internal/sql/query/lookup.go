@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/table"
 )
 
@@ -58,6 +59,7 @@ func (s *lookupState) reset(f *frame) {
 
 // link returns the step that runs input and calls next for each of its rows, found or not.
 func (l *batchLookup) link(c *compiler, input *plan, next step) step {
+	isBatched := c.isEnabled(tuning.BatchedLookups)
 	run := c.build(input, func(f *frame) (err error) {
 		state := l.state.get(f)
 		start := len(state.buffer)
@@ -70,7 +72,8 @@ func (l *batchLookup) link(c *compiler, input *plan, next step) step {
 		if err := state.rows.addSlots(f, l.saved); err != nil {
 			return err
 		}
-		if count := state.rows.rowCount; count >= maxBatchRows+state.extraRowCount || l.demand != nil && int64(count) >= l.demand(f) {
+		if count := state.rows.rowCount; count >= f.getThreshold(tuning.BatchRows, maxBatchRows)+state.extraRowCount ||
+			!isBatched || l.demand != nil && int64(count) >= l.demand(f) {
 			return l.flush(f, state, next)
 		}
 		return nil
@@ -119,8 +122,8 @@ func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
 	if err == nil {
 		err = emitUpTo(state.rows.rowCount)
 	}
-	if emitted >= maxBatchRows && options.Mode == kv.Snapshot {
-		state.extraRowCount = max(min(lookupBytes*emitted/byteCount, maxLookupRows)-maxBatchRows, 0)
+	if batchRows := f.getThreshold(tuning.BatchRows, maxBatchRows); emitted >= batchRows && options.Mode == kv.Snapshot {
+		state.extraRowCount = max(min(lookupBytes*emitted/byteCount, f.getThreshold(tuning.LookupRows, maxLookupRows))-batchRows, 0)
 	}
 	state.startBatch(f)
 	return err

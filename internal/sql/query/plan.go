@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -335,7 +336,8 @@ func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots s
 	var pushed, afterHaving []*expression
 	for _, conjunct := range request.conjuncts {
 		used := filterItems(substitutes, func(a assignment) bool { return conjunct.inputs.contains(a.slot) })
-		if len(used) == 0 || len(used) < len(conjunct.inputs.intersect(slots)) || conjunct.isVolatile() || q.isVolatile && containsSubplan(conjunct) {
+		if len(used) == 0 || len(used) < len(conjunct.inputs.intersect(slots)) || conjunct.isVolatile() || q.isVolatile && containsSubplan(conjunct) ||
+			!q.isVolatile && !c.isEnabled(tuning.PredicatePushdown) {
 			continue
 		}
 		switch found := listRestrictions([]*expression{conjunct}, slots); {

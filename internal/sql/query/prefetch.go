@@ -3,6 +3,8 @@ package query
 import (
 	"bytes"
 	"slices"
+
+	"spate/internal/kv/tuning"
 )
 
 // A statement reads its tables one after another, so each cold row costs a storage round of its own. After an execution that has
@@ -20,7 +22,7 @@ func (s *tableScan) recordPrefetchable() {
 
 // runWithPrefetch runs p on f.
 func (p *Program) runWithPrefetch(f *frame) error {
-	if len(p.knownKeyScans) < 2 && !p.hasBatch {
+	if len(p.knownKeyScans) < 2 && !p.hasBatch || !f.runtime.GetSwitches().IsEnabled(tuning.Prefetch) {
 		return p.run(f)
 	}
 	txn := f.runtime.txn

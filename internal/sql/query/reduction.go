@@ -8,6 +8,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
@@ -53,7 +54,8 @@ func (a *aggregateCall) getRole() (role kv.Role, isCombinable bool) {
 // planReducedFrom plans an inner join of tables with one of them reduced, or returns nil. needed holds the slots
 // that the consumer reads apart from aggregates.
 func (c *compiler) planReducedFrom(q *query, needed slotSet) (*plan, *reduction) {
-	if q.from.kind != innerJoin || q.from.isPresenceUsed || slices.ContainsFunc(q.groupKeys, (*expression).isVolatile) ||
+	if !c.isEnabled(tuning.PartialAggregation) || q.from.kind != innerJoin || q.from.isPresenceUsed ||
+		slices.ContainsFunc(q.groupKeys, (*expression).isVolatile) ||
 		slices.ContainsFunc(q.groupValues, func(a assignment) bool { return a.value.isVolatile() }) {
 		return nil, nil
 	}
@@ -118,11 +120,12 @@ type reductionProgress struct {
 const minJudgedEntries = 100
 
 // chooseReduction accepts a nil s.
-func (s *reducedScan) chooseReduction(progress *reductionProgress) *kv.Reduction {
+func (s *reducedScan) chooseReduction(f *frame, progress *reductionProgress) *kv.Reduction {
 	if s == nil {
 		return nil
 	}
-	progress.isAbandoned = s.isOptional && progress.entryCount >= minJudgedEntries && 2*progress.entryCount > progress.rowCount
+	progress.isAbandoned = s.isOptional && progress.entryCount >= int64(f.getThreshold(tuning.ReducedEntries, minJudgedEntries)) &&
+		2*progress.entryCount > progress.rowCount
 	if progress.isAbandoned {
 		return nil
 	}
@@ -266,7 +269,7 @@ func (s *tableScan) pushThreshold(key sortKey) *sortThreshold {
 // scanUnordered reads state.spans on all their owners at once.
 func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 	state.progress = reductionProgress{}
-	chooseReduction := func() *kv.Reduction { return s.reduced.chooseReduction(&state.progress) }
+	chooseReduction := func() *kv.Reduction { return s.reduced.chooseReduction(f, &state.progress) }
 	request := &state.request
 	return table.ScanParallel(f.runtime.ctx, f.runtime.txn, request, chooseReduction, s.path.index.Index, state.spans, func(entries []kv.Entry) error {
 		state.entries = append(state.entries[:0], entries...)

@@ -10,6 +10,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -105,6 +106,10 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 	}
 	s.options.Site, s.options.IsForUpdate = c.getReadSite(source, path.index.Index), slices.Contains(c.lockedTables, source.table)
 	for _, conjunct := range path.residual {
+		if !c.isEnabled(tuning.OwnerFilters) {
+			s.filter = append(s.filter, conjunct)
+			continue
+		}
 		condition, isPushed := path.pushCondition(source, conjunct)
 		if !isPushed || path.isPoint {
 			s.filter = append(s.filter, conjunct)
@@ -345,10 +350,11 @@ func (s *tableScan) getBatchSize(f *frame, previous int) int {
 	if f.isCursorLock(s.getOptions(f)) {
 		return 1
 	}
+	maxSize := f.getThreshold(tuning.BatchRows, maxBatchRows)
 	if s.demand == nil {
-		return maxBatchRows
+		return maxSize
 	}
-	size := int(min(s.demand(f), maxBatchRows))
+	size := int(min(s.demand(f), int64(maxSize)))
 	switch {
 	case s.isClaiming(): // A surplus entry would be hidden from other claimers.
 	case s.options.Mode != kv.Unlocked || s.filter == nil:
@@ -360,7 +366,7 @@ func (s *tableScan) getBatchSize(f *frame, previous int) int {
 		s.spareCredit.Add(-1)
 		size += spareCandidates
 	}
-	return min(size, maxBatchRows)
+	return min(size, maxSize)
 }
 
 func (s *tableScan) readKeys(f *frame, next step) error {
@@ -468,7 +474,7 @@ func (s *tableScan) readSpans(f *frame, state *scanState, next step) error {
 	if isEmpty, err := state.evaluateConditions(f, s.pushed); isEmpty {
 		return err
 	}
-	batchSize := maxBatchSpans
+	batchSize := f.getThreshold(tuning.BatchSpans, maxBatchSpans)
 	if s.demand != nil {
 		batchSize = 1
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/types"
 )
 
@@ -128,7 +129,7 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 			if err := buffer.addSlots(f, saved, evaluators...); err != nil || bound == nil {
 				return err
 			}
-			if count := bound(f); int64(buffer.rowCount-minPrunedRows)/2 >= count {
+			if count := bound(f); int64(buffer.rowCount-f.getThreshold(tuning.PrunedRows, minPrunedRows))/2 >= count {
 				if err := buffer.sort(f, keys, len(saved)); err != nil {
 					return err
 				}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -20,7 +21,9 @@ func (s *scope) bindSubquery(link *ast.SubLink) *expression {
 	switch link.SubLinkType {
 	case ast.SubLinkType_EXISTS_SUBLINK:
 		test := s.newExistenceTest(q)
-		test.semiJoin = decorrelateQuery(q)
+		if s.isEnabled(tuning.SemiJoins) {
+			test.semiJoin = decorrelateQuery(q)
+		}
 		return test
 	case ast.SubLinkType_EXPR_SUBLINK:
 		return s.newSingleRowSubquery(q, getOnlyColumn(q))
@@ -203,7 +206,7 @@ func (c *compiler) newQuantifiedSubquery(name string, left *expression, q *query
 		f.slots[isListed] = trueValue
 		return value.Elements(), false, err
 	})
-	if test.membership != nil {
+	if test.membership != nil && c.isEnabled(tuning.SemiJoins) {
 		test.semiJoin = &semiJoin{operands: operands, results: results, inner: q, isListed: isListed}
 	}
 	return test

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/types"
@@ -57,7 +58,7 @@ func enableVariants(bind func(c *compiler, p *Program)) func(c *compiler, p *Pro
 		c.ctx = c.runtime.getCompilationContext()
 		bind(c, p)
 		c.runDeferred()
-		if len(c.estimatedTables) > 0 {
+		if len(c.estimatedTables) > 0 && c.isEnabled(tuning.PlanVariants) {
 			p.variants = &variantSet{bind: bind, tables: c.estimatedTables, readSites: maps.Clone(c.readSites)}
 			p.variants.programs.Store(new([]*Program))
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -169,7 +170,7 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	}
 	s.recordInputs(cte.owner.level, q.level.outerInputs)
 	isForced := q.isVolatile || cte.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeAlways
-	if !isForced && cte.canInline() {
+	if !isForced && cte.canInline() && s.isEnabled(tuning.WithInlining) {
 		if cte.isInlined {
 			q = cte.owner.bindSelect(cte.syntax.Ctequery.GetSelectStmt())
 		}

@@ -8,6 +8,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -367,7 +368,7 @@ func (b *Batch) flushIfFull() error {
 			return err
 		}
 	}
-	if len(b.mutations) < flushMutationCount && len(b.buffer) < flushSize {
+	if len(b.mutations) < b.host.GetSwitches().GetThreshold(tuning.FlushMutations, flushMutationCount) && len(b.buffer) < flushSize {
 		return b.limitEventMemory()
 	}
 	if err := b.host.ReserveWriteMemory(b.estimateEventSize()); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/types"
 )
 
@@ -150,7 +151,7 @@ func (c *childCache) visitChildren(
 	values := make([]types.Value, len(child.Columns))
 	for match, tuple := range tuples {
 		parentKey := r.appendParentKey(nil, tuple)
-		for primaryKeys := range slices.Chunk(listDistinctKeys(unvisited[string(parentKey)]), childBatchSize) {
+		for primaryKeys := range slices.Chunk(listDistinctKeys(unvisited[string(parentKey)]), host.GetSwitches().GetThreshold(tuning.ChildLookups, childBatchSize)) {
 			rows, err := host.GetTransaction().GetBatch(host.GetContext(), primaryKeys, kv.ReadOptions{Columns: decoder.GetMask(), Before: before})
 			if err != nil {
 				return err

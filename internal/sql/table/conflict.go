@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -32,7 +33,7 @@ func (b *Batch) Stage(values []types.Value) (isFull bool) {
 	for _, value := range values {
 		c.stagedBytes += value.GetSize()
 	}
-	return len(c.staged) >= maxStagedRows || c.stagedBytes >= flushSize
+	return len(c.staged) >= b.host.GetSwitches().GetThreshold(tuning.StagedRows, maxStagedRows) || c.stagedBytes >= flushSize
 }
 
 // ProcessStaged checks the staged rows, locks and reads what FindConflict needs, and then calls process for each.

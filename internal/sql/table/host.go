@@ -9,6 +9,7 @@ package table
 
 import (
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -73,6 +74,7 @@ type Host interface {
 	// GetChildCaches returns the same address for a statement and all statements nested in it.
 	GetChildCaches() *ChildCaches
 	GetSpillOptions() SpillOptions
+	GetSwitches() tuning.Switches
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.
 	// queuedBytes is the size of the pending foreign-key work and AFTER triggers, which it also limits.
 	ReserveWriteMemory(queuedBytes int64) error

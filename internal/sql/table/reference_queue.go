@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -175,7 +176,7 @@ func (q *referenceQueue) discardSatisfied(host Host) error {
 	if err := q.runRoundIfDue(); err != nil {
 		return err
 	}
-	if len(q.checks) < 2*q.unsatisfiedCount+lookupBatchSize {
+	if len(q.checks) < 2*q.unsatisfiedCount+host.GetSwitches().GetThreshold(tuning.ParentLookups, lookupBatchSize) {
 		return nil
 	}
 	checkCount := len(q.checks)
@@ -189,7 +190,7 @@ func (q *referenceQueue) discardSatisfied(host Host) error {
 func (q *referenceQueue) keepOrphans(host Host) error {
 	orphans := q.checks[:0]
 	for remaining := q.checks; len(remaining) > 0; {
-		chunk := remaining[:min(len(remaining), lookupBatchSize)]
+		chunk := remaining[:min(len(remaining), host.GetSwitches().GetThreshold(tuning.ParentLookups, lookupBatchSize))]
 		remaining = remaining[len(chunk):]
 		q.lookups = q.lookups[:0]
 		options := kv.ReadOptions{Columns: row.Existence, IsExpected: true}

@@ -13,6 +13,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -54,6 +55,8 @@ func (*testHost) RecordNewRow(*catalog.Table, []types.Value) error { return nil 
 
 func (h *testHost) GetTransaction() kv.Txn      { return h.transaction }
 func (h *testHost) GetContext() context.Context { return context.Background() }
+
+func (*testHost) GetSwitches() tuning.Switches { return tuning.Switches{} }
 
 func (*testHost) GetSpillOptions() SpillOptions { return SpillOptions{} }
 
