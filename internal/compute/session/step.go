@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"weak"
 
 	"spate/internal/admission"
 	"spate/internal/protocol"
@@ -17,9 +18,6 @@ import (
 	"spate/internal/sql/types"
 )
 
-// maxLinkedPlanBytes bounds a plan that a link's statement table keeps after the engine's cache has dropped it.
-const maxLinkedPlanBytes = 128 << 10
-
 // statement is an entry of a link's statement table.
 type statement struct {
 	definition *protocol.Statement
@@ -27,7 +25,8 @@ type statement struct {
 }
 
 type describedStatement struct {
-	prepared    *sql.Statement
+	// prepared is weak, so that the engine's cache alone bounds the memory of plans and of the catalog versions that they refer to.
+	prepared    weak.Pointer[sql.Statement]
 	description *protocol.Description
 }
 
@@ -108,7 +107,7 @@ func (w *worker) bindStatement(step *protocol.Step) (*sql.Statement, error) {
 func (w *worker) prepareStatement(step *protocol.Step) (*sql.Statement, error) {
 	entry := w.statements[w.nextStep]
 	w.session.LiteralTimeZone = step.LiteralTimeZone
-	described, err := w.describeStatement(entry, entry.definition.ParameterTypes)
+	prepared, description, err := w.describeStatement(entry, entry.definition.ParameterTypes)
 	if err != nil {
 		return nil, err
 	}
@@ -119,38 +118,40 @@ func (w *worker) prepareStatement(step *protocol.Step) (*sql.Statement, error) {
 		parameterTypes = pinned.ParameterTypes
 		columnsHash = pinned.ColumnsHash
 	}
-	if isPinned && !bytes.Equal(parameterTypes, described.description.ParameterTypes) {
-		described, err = w.describeStatement(entry, protocol.DecodeTypes(parameterTypes))
+	if isPinned && !bytes.Equal(parameterTypes, description.ParameterTypes) {
+		prepared, description, err = w.describeStatement(entry, protocol.DecodeTypes(parameterTypes))
 		if err != nil {
 			return nil, err
 		}
 	}
-	if isPinned && !described.description.HasSameColumns(columnsHash) {
+	if isPinned && !description.HasSameColumns(columnsHash) {
 		changed := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
 		changed.Routine = "RevalidateCachedQuery" // JDBC prepares the statement again if it finds this
 		return nil, changed
 	}
-	w.descriptions[w.nextStep] = described.description
-	return described.prepared, nil
+	w.descriptions[w.nextStep] = description
+	return prepared, nil
 }
 
-func (w *worker) describeStatement(entry *statement, parameterTypes []types.OID) (*describedStatement, error) {
+func (w *worker) describeStatement(entry *statement, parameterTypes []types.OID) (*sql.Statement, *protocol.Description, error) {
+	var previous *sql.Statement
 	described := entry.latest.Load()
-	if described != nil && described.prepared.IsCurrent(w.txn, &w.session, entry.definition.Text, parameterTypes) {
-		return described, nil
+	if described != nil {
+		previous = described.prepared.Value()
+	}
+	if previous != nil && previous.IsCurrent(w.txn, &w.session, entry.definition.Text, parameterTypes) {
+		return previous, described.description, nil
 	}
 	admission.ChargeBytes(w.ctx, len(entry.definition.Text))
 	prepared, err := w.server.config.Engine.PrepareContext(w.ctx, w.txn, &w.session, entry.definition.Text, parameterTypes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if described == nil || described.prepared != prepared {
-		described = &describedStatement{prepared, protocol.NewDescription(prepared.ParameterTypes, prepared.Columns)}
-		if prepared.EstimateSize() <= maxLinkedPlanBytes {
-			entry.latest.Store(described)
-		}
+	if previous != prepared {
+		described = &describedStatement{weak.Make(prepared), protocol.NewDescription(prepared.ParameterTypes, prepared.Columns)}
+		entry.latest.Store(described)
 	}
-	return described, nil
+	return prepared, described.description, nil
 }
 
 func (w *worker) executeStatement(step *protocol.Step, prepared *sql.Statement) error {
