@@ -278,8 +278,7 @@ func TestRestoreOmitsUnfinishedIndex(t *testing.T) {
 	})
 }
 
-// See journal/bug-restore-changes-role-of-open-session.md.
-func TestKnownBugRestoreMissesSetRoleInProgress(t *testing.T) {
+func TestRestoreInvalidatesSetRoleInProgress(t *testing.T) {
 	runWithBackup(t, backUpScript(t, "CREATE ROLE administrator SUPERUSER"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
 		client := startSQLClient(t, c)
 		client.mustRunScript("CREATE ROLE guest")
@@ -291,6 +290,10 @@ func TestKnownBugRestoreMissesSetRoleInProgress(t *testing.T) {
 		_, err = restorer.Restore(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, results.Close())
-		require.NoError(t, session.Exec(t.Context(), "CREATE ROLE other SUPERUSER").Close())
+		const createSuperuser = "CREATE ROLE other SUPERUSER"
+		require.ErrorContains(t, session.Exec(t.Context(), createSuperuser).Close(), `role "guest" was replaced by a restore`)
+		require.NoError(t, session.Exec(t.Context(), "RESET ROLE; SET ROLE guest").Close())
+		require.ErrorContains(t, session.Exec(t.Context(), createSuperuser).Close(), "42501")
+		require.NoError(t, session.Exec(t.Context(), "SET ROLE administrator; "+createSuperuser).Close())
 	})
 }

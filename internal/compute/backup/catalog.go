@@ -42,13 +42,14 @@ func (m *catalogMerge) buildReservation() (map[kv.ObjectID][]byte, error) {
 		return nil, errNotEmpty
 	}
 	offset := max(reserved.NextOID, used.NextOID) - catalog.FirstUserOID
-	reserved.NextOID = used.NextOID + offset
+	reserved.NextOID, reserved.RestoredOIDEnd = used.NextOID+offset, 0
 	return m.buildObjects(nil, reserved, func(oid types.OID) types.OID { return oid + offset })
 }
 
 // buildResult returns the restored catalog. A role or schema of the backup replaces the cluster's of the same name.
 func (m *catalogMerge) buildResult() (map[kv.ObjectID][]byte, error) {
 	allocations, used := m.source.GetAllocations(), m.target.GetAllocations()
+	allocations.RestoredOIDEnd = allocations.NextOID
 	allocations.NextOID, allocations.NextIndexID, allocations.NextGroupID = used.NextOID, used.NextIndexID, used.NextGroupID
 	return m.buildObjects(m.sourceObjects, allocations, func(oid types.OID) types.OID {
 		if schema, isSchema := m.target.GetObject(oid).(*catalog.Schema); isSchema {

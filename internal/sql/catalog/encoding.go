@@ -27,6 +27,8 @@ type Allocations struct {
 	Groups map[string]keys.GroupID
 	// PublicDropped is set if the schema public, which needs no object, has been dropped.
 	PublicDropped bool `json:",omitempty"`
+	// RestoredOIDEnd is NextOID of the backup that was restored into the cluster, or 0.
+	RestoredOIDEnd types.OID `json:",omitempty"`
 }
 
 // envelope is the stored form of an object. One field besides Version is set.

@@ -42,6 +42,9 @@ func (r *Runtime) resolveAccess(version *catalog.Catalog) (*catalog.Access, erro
 		return version.GetAccess(r.definer), nil
 	}
 	name, oid := catalog.ParseRoleSetting(r.session.GetRoleSetting())
+	if version.IsRoleSettingOutdated(r.session.GetRoleSetting()) {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" was replaced by a restore`, name).WithHint("Run RESET ROLE.")
+	}
 	return r.resolveRoleSetting(version, name, oid)
 }
 
@@ -83,7 +86,7 @@ func (r *Runtime) checkRoleSetting(value string) (string, error) {
 	if err != nil || name == "" || name == "none" || oid != 0 {
 		return value, err
 	}
-	return catalog.FormatRoleSetting(access.Role), nil
+	return version.FormatResolvedRoleSetting(access.Role), nil
 }
 
 // declareRoleSetting makes the transaction depend on the memberships that permit SET ROLE to name.
