@@ -30,16 +30,17 @@ var ErrMixedEndpoints = errors.New("every --store-endpoint must belong to one st
 var errUnverifiedEndpoints = errors.New("the endpoints that answer may serve a copy of the store")
 
 // OpenClusterStore returns a client of the cluster's store that never writes to two stores. Unless d records all endpoints of
-// store, it waits for a recorded one, or for a majority if store has none. The client uses an unrecorded endpoint only after that
-// has found an object written through those, and ErrMixedEndpoints reports one that does not. Endpoints that do not answer are
-// verified in the background until ctx ends; reportMismatch then receives that error.
+// store, it waits for a recorded one; if store lists none of those, the agreement of all its endpoints suffices. The client uses an
+// unrecorded endpoint only after that has found an object written through those, and ErrMixedEndpoints reports one that does not.
+// Endpoints that do not answer are verified in the background until ctx ends; reportMismatch then receives that error.
 func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMismatch func(error)) (*objstore.S3, error) {
 	client, err := d.OpenStore(ctx, store)
-	recorded := d.findRecordedEndpoints(store)
-	if err != nil || len(store.Endpoints) < 2 || len(recorded) == len(store.Endpoints) {
+	listedCount := len(store.Endpoints)
+	store, recorded := d.addRecordedEndpoints(store)
+	if err != nil || listedCount == 0 || len(store.Endpoints) < 2 || len(recorded) == len(store.Endpoints) {
 		return client, err
 	}
-	v := &endpointVerifier{client: client, addresses: store.Endpoints, recorded: recorded, timeout: minEndpointTimeout}
+	v := &endpointVerifier{client: client, addresses: store.Endpoints, listedCount: listedCount, recorded: recorded, timeout: minEndpointTimeout}
 	for _, server := range store.splitByEndpoint() {
 		serverClient, err := d.OpenStore(ctx, server)
 		if err != nil {
@@ -69,6 +70,8 @@ type endpointVerifier struct {
 	// These have one element for each endpoint.
 	addresses []string
 	servers   []*objstore.S3
+	// listedCount is the number of endpoints that client may use. The later ones are recorded, and only serve for the comparison.
+	listedCount int
 
 	// verified holds the sorted indexes of the endpoints that client uses.
 	verified []int
@@ -78,7 +81,7 @@ type endpointVerifier struct {
 }
 
 func (v *endpointVerifier) verifyRemainingEndpoints(ctx context.Context, reportMismatch func(error)) {
-	for len(v.verified) < len(v.servers) && ctxtime.Sleep(ctx, endpointVerifyInterval) {
+	for len(v.verified) < v.listedCount && ctxtime.Sleep(ctx, endpointVerifyInterval) {
 		if err := v.verifyEndpoints(ctx); errors.Is(err, ErrMixedEndpoints) {
 			reportMismatch(err)
 			break
@@ -111,11 +114,11 @@ func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
 	trusted := mergeIndexes(v.recorded, v.verified)
 	writers := slices.DeleteFunc(slices.Clone(answering), func(index int) bool { return !slices.Contains(trusted, index) })
 	requiredCount := 1
-	if len(trusted) == 0 {
-		// Majorities intersect, so all processes with this list choose the same store.
-		writers, requiredCount = answering, len(v.servers)/2+1
+	if len(writers) == 0 && len(v.selectListed(trusted)) == 0 {
+		// Any endpoint that does not answer may be the only one of the store itself.
+		writers, requiredCount = answering, v.listedCount
 	}
-	if len(writers) == 0 || len(answering) < requiredCount {
+	if len(writers) == 0 || len(v.selectListed(answering)) < requiredCount {
 		// The failures are not wrapped, because a permanent one of a single endpoint must not end the wait.
 		return fmt.Errorf("%w; if they serve the store itself, remove the others from --store-endpoint: %s", errUnverifiedEndpoints, fmt.Sprint(failures))
 	}
@@ -123,10 +126,16 @@ func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
 		return nil
 	}
 	found, err := v.findNewObject(ctx, v.servers[writers[0]], answering)
-	if errors.Is(err, ErrMixedEndpoints) || len(found) < requiredCount {
+	if errors.Is(err, ErrMixedEndpoints) || len(v.selectListed(found)) < requiredCount {
 		return err
 	}
-	return v.setVerified(mergeIndexes(trusted, found))
+	return v.setVerified(v.selectListed(mergeIndexes(trusted, found)))
+}
+
+// selectListed returns those of sortedIndexes that are below listedCount.
+func (v *endpointVerifier) selectListed(sortedIndexes []int) []int {
+	count, _ := slices.BinarySearch(sortedIndexes, v.listedCount)
+	return sortedIndexes[:count]
 }
 
 func mergeIndexes(first, second []int) []int {

@@ -171,17 +171,35 @@ func TestRecordedEndpointReplacesDeadOne(t *testing.T) {
 	require.Empty(t, errs)
 }
 
-func TestMajorityOfUnrecordedEndpointsVerifiesTheOthers(t *testing.T) {
+func TestUnlistedRecordedEndpointVerifiesTheListedOnes(t *testing.T) {
 	t.Parallel()
 	names := &sync.Map{}
-	first, second, third := startEndpoint(t, names), startEndpoint(t, names), startEndpoint(t, names)
+	recorded, first, second := startEndpoint(t, names), startEndpoint(t, names), startEndpoint(t, names)
 	first.isDown.Store(true)
-	clients, errs := openStoreInBackground(t, newTestStore(), newTestStore(first, second, third))
+	clients, errs := openStoreInBackground(t, newTestStore(recorded), newTestStore(first, second))
 	client := <-clients
 	second.isDown.Store(true)
 	first.isDown.Store(false)
 	require.Eventually(t, func() bool { return canWrite(t, client) && first.putCount.Load() > 0 }, time.Minute, endpointRetryDelay/10)
 	require.Empty(t, errs)
+	require.Zero(t, recorded.putCount.Load())
+}
+
+func TestSingleEndpointOfCopyIsRefused(t *testing.T) {
+	t.Parallel()
+	clients, errs := openStoreInBackground(t, newTestStore(startEndpoint(t, &sync.Map{})), newTestStore(startEndpoint(t, &sync.Map{})))
+	require.Eventually(t, func() bool { return len(clients)+len(errs) > 0 }, time.Minute, endpointRetryDelay/10)
+	require.Empty(t, clients)
+	require.ErrorIs(t, <-errs, ErrMixedEndpoints)
+}
+
+func TestAgreementOfAllListedEndpointsReplacesUnreachableRecordedOnes(t *testing.T) {
+	t.Parallel()
+	names := &sync.Map{}
+	recorded := startEndpoint(t, names)
+	recorded.isDown.Store(true)
+	clients, _ := openStoreInBackground(t, newTestStore(recorded), newTestStore(startEndpoint(t, names), startEndpoint(t, names)))
+	require.True(t, canWrite(t, <-clients))
 }
 
 // This test passes while its bug shows. See journal/bug-unverified-endpoints-never-used.md.
@@ -201,13 +219,13 @@ func TestKnownBugUnverifiedEndpointReplacesNoDeadOne(t *testing.T) {
 	require.Empty(t, errs)
 }
 
-// This test passes while its bug shows. See journal/bug-copy-made-during-outage-replaces-store.md.
-func TestKnownBugCopyAtMajorityOfUnrecordedEndpointsIsUsed(t *testing.T) {
+func TestCopyAtMajorityOfUnrecordedEndpointsIsNotUsed(t *testing.T) {
 	t.Parallel()
 	original, copiedNames := startEndpoint(t, &sync.Map{}), &sync.Map{}
 	original.isDown.Store(true)
 	clients, errs := openStoreInBackground(t, newTestStore(), newTestStore(original, startEndpoint(t, copiedNames), startEndpoint(t, copiedNames)))
-	require.True(t, canWrite(t, <-clients))
+	original.waitForRound(t, func() bool { return len(clients) > 0 })
+	require.Empty(t, clients)
 	original.isDown.Store(false)
 	require.ErrorIs(t, <-errs, ErrMixedEndpoints)
 }

@@ -44,15 +44,20 @@ func (s Store) splitByEndpoint() []Store {
 	return servers
 }
 
-// findRecordedEndpoints returns the indexes of the endpoints of store that d records.
-func (d Directory) findRecordedEndpoints(store Store) (indexes []int) {
+// addRecordedEndpoints appends the endpoints that d records for store and that store lacks. It also returns the indexes of all recorded ones.
+func (d Directory) addRecordedEndpoints(store Store) (_ Store, indexes []int) {
 	recorded, _ := d.ReadStore() // An unreadable record has no endpoints.
+	for _, endpoint := range recorded.Endpoints {
+		if recorded.hasURL(store.URL) && !slices.Contains(store.Endpoints, endpoint) {
+			store.Endpoints = append(slices.Clip(store.Endpoints), endpoint)
+		}
+	}
 	for index, endpoint := range store.Endpoints {
 		if slices.Contains(recorded.Endpoints, endpoint) {
 			indexes = append(indexes, index)
 		}
 	}
-	return indexes
+	return store, indexes
 }
 
 // ResolveStore returns requested if it names another URL than d records, and otherwise the recorded store with the
