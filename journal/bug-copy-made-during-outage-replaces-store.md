@@ -15,7 +15,10 @@ rows were lost. With the fix the copy took no commit.
 **Cost.** A process does not start while all of its recorded endpoints are down, or half of a list without any.
 [An endpoint that has never answered beside a verified one is not used](bug-unverified-endpoints-never-used.md). A start with an unrecorded endpoint takes one more storage round.
 
-**What remains.** A list without a recorded endpoint can name a copy at most or all of its addresses. While the store is unreachable, the process receives exactly what it
-would from a store that it knows under other addresses, with a minority of its servers down. It must start there, so no test can refuse the copy.
+**Second fix.** The majority rule still accepted a copy at most of the addresses, and a list of one endpoint was never tested. We had called that inherent, which was wrong in two ways.
+The recorded endpoints can serve for the comparison even if the process does not list them. And the process need not start with a minority down: it may wait, and say why. So an unlisted recorded endpoint now
+writes the test object. If none answers, every listed endpoint must answer and agree. Refusing all unrecorded lists was rejected, because a process behind address translation has no other way to the store.
 
-**Test.** `TestCopyMadeDuringOutageReplacesNoDeadEndpoint`, `TestProcessDoesNotStartOnCopyWhileStoreIsUnreachable`; `TestKnownBugCopyAtMajorityOfUnrecordedEndpointsIsUsed`.
+**What remains.** Every listed endpoint serves the copy, and no recorded one answers. The process then receives exactly what it would from a store that has moved, as PostgreSQL does on a copy of its directory. It is a documented assumption.
+
+**Test.** `TestCopyMadeDuringOutageReplacesNoDeadEndpoint`, `TestProcessDoesNotStartOnCopyWhileStoreIsUnreachable`, `TestCopyAtMajorityOfUnrecordedEndpointsIsNotUsed`, `TestSingleEndpointOfCopyIsRefused`.

@@ -13,7 +13,7 @@ controller for the proxies whose heartbeat connection is open, or ended in silen
 
 **Rejected.** Remembering a proxy forever: a long cut cannot be told from a lost machine. A list of proxies in the store: after every
 `kill -9` of a cluster, `DROP DATABASE` would need `FORCE`. So a cut of over 15 minutes, or a new controller together with a new node, still hides a proxy
-(`TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy`).
+(`TestNewNodeAndControllerIgnoreSessionsOfPausedProxy`).
 
 **No exact check exists.** A proxy that is cut off and one whose machine is lost send the same messages: none. A check that permits
 the drop after any finite time for the second also permits it for the first. One that never does needs `FORCE` after every lost proxy.

@@ -13,4 +13,4 @@ The cost was measured at `e172df4`, in three alternating runs each. The median i
 worst window of a spike to 30,000/s goes from 77, 48 and 54 ms to 52, 99 and 54 ms.
 
 Tests: `TestControllerIsWitnessOnlyWithFlag`, `TestControllersWithoutWitnessesRemoveStoredSetAndNeverBlockFailover`.
-`TestKnownBugSuspendedWitnessesPermitStaleRead` shows both cases with `--witness`.
+`TestSuspendedWitnessesPermitStaleRead` shows both cases with `--witness`.

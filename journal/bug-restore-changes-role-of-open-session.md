@@ -18,9 +18,11 @@ exchange was in progress either.
 **Failed attempts.** The first version repeated that lookup in every login. An independent tester (a model) measured a median of 49 ms per login instead of 25.
 The second checked before the session was listed. Another tester passed it with a login that then waited for the lookup of its parameter `role` (`TestRestoreFailsLoginInRoleLookup`).
 
-**Open.** A proxy learns of a `SET ROLE` only with the result of its request, so the check misses one in a request that is still running (`TestKnownBugRestoreMissesSetRoleInProgress`).
+**A request in progress.** A proxy learns of a `SET ROLE` only with the result of its request, so the check misses one in a request that is still running (`TestRestoreInvalidatesSetRoleInProgress`).
 Such a session has logged in as the superuser `spate`, to whom `RESET ROLE` returns it anyway. A patch that waited for running statements was not taken:
 it refused the restore beside any statement of over 1 s, and still missed one that started just afterwards.
+No listing can close that gap, so the value itself now says whether it was resolved before a restore, and the catalog records the end of the restored OIDs. A cluster is restored at most once,
+so that one bit is exact. The session gets 22023 until `RESET ROLE`, as after `DROP ROLE`. Ending all sessions at a restore was rejected: it has the same race with a login.
 
 **Cost.** One more field in a proxy's report; the protocol version is unchanged,
 so `SET ROLE` goes unchecked while a proxy or compute node runs an earlier build.

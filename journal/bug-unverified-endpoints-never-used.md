@@ -13,4 +13,4 @@ A regression from [the verification of endpoints](bug-node-endpoints-mix-store-a
 **What remains.** An unrecorded endpoint that is down from the start of a process until all verified ones have died is not used. It answers as a copy would, so
 the process logs `waiting for object storage` until a verified one returns.
 
-**Test.** `TestRecordedEndpointReplacesDeadOne`, `TestMajorityOfUnrecordedEndpointsVerifiesTheOthers`; `TestKnownBugUnverifiedEndpointReplacesNoDeadOne`.
+**Test.** `TestRecordedEndpointReplacesDeadOne`, `TestUnlistedRecordedEndpointVerifiesTheListedOnes`; `TestKnownBugUnverifiedEndpointReplacesNoDeadOne`.

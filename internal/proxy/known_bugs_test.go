@@ -67,7 +67,7 @@ func runWithPausedProxy(t *testing.T, p *testProxy, parameters, setup string, te
 	test(conn)
 }
 
-func TestKnownBugIdleClientOfPausedProxyLosesLockWithoutNotice(t *testing.T) {
+func TestIdleClientOfPausedProxyLosesLockWithoutNotice(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		runWithPausedProxy(t, p, "", "SELECT pg_advisory_lock(7)", func(holder *pgx.Conn) {
 			execute(t, p.connectWith(t, "statement_timeout=1min"), "SELECT pg_advisory_lock(7)")
@@ -78,7 +78,7 @@ func TestKnownBugIdleClientOfPausedProxyLosesLockWithoutNotice(t *testing.T) {
 	})
 }
 
-func TestKnownBugNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
+func TestNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		other := p.connect(t)
 		execute(t, other, "CREATE DATABASE test")

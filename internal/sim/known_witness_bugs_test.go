@@ -13,7 +13,7 @@ import (
 // These tests are expected to fail: each passes while its bug shows.
 
 // See journal/bug-k5-stale-reads-through-witnesses.md.
-func TestKnownBugSuspendedWitnessesPermitStaleRead(t *testing.T) {
+func TestSuspendedWitnessesPermitStaleRead(t *testing.T) {
 	for name, isClone := range map[string]bool{"witness timeout": false, "cloned machine": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(t *testing.T, s *scenario) {

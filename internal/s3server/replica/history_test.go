@@ -122,13 +122,12 @@ func TestKnownBugUpgradeWaitsWithOneOldDisk(t *testing.T) {
 	require.Equal(t, openWithLogs(t, leader).getHistory(), openWithLogs(t, "Aaxc|").getHistory())
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-accepts-diverged-directory.md.
-func TestKnownBugForeignDirectoryBehindBothReplicasIsOverwritten(t *testing.T) {
+// This test and the next show the limit of an assumption in docs/guarantees.md. See journal/bug-upgrade-accepts-diverged-directory.md.
+func TestForeignDirectoryBehindBothReplicasIsOverwritten(t *testing.T) {
 	require.NoError(t, tryFounding(t, [...]string{"x|", "abc|", "abc|"}), "the directory's own store loses that replica")
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-accepts-diverged-directory.md.
-func TestKnownBugCopyThatNoReplicaContradictsIsAccepted(t *testing.T) {
+func TestCopyThatNoReplicaContradictsIsAccepted(t *testing.T) {
 	require.NoError(t, tryFounding(t, [...]string{"Axyz|", "Axyz|", "Aab|"}), "two copies")
 	require.NoError(t, tryFounding(t, [...]string{"Axyz|", "", "Aab|"}), "a copy and an empty directory")
 	require.NoError(t, tryFounding(t, [...]string{"A|3x", "A|a", "A|a"}), "a copy that differs only in unapplied entries")
