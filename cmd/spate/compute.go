@@ -25,8 +25,8 @@ const (
 	fixedMemoryBytes = 48 << 20
 	// maxProcessorUtilization leaves room for flushes and garbage collection. See journal/node-cores.md.
 	maxProcessorUtilization = 0.7
-	// initialStoreConnections covers the cold reads of a node's first partitions.
-	initialStoreConnections = 256
+	// initialStoreConnections covers the log and the first cold reads of a node's first partitions.
+	initialStoreConnections = 64
 	// leaveTimeout bounds how long a node that received SIGTERM waits to be drained.
 	leaveTimeout = 25 * time.Second
 )

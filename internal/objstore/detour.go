@@ -33,10 +33,10 @@ type detour struct {
 
 func getSlowLatency(other time.Duration) time.Duration { return other*3/2 + slowEndpointMargin }
 
-// checkDetour follows a first attempt at a small object. A hedge or the watchdog may have cancelled it. The caller holds s.mu.
+// checkDetour follows a first attempt at a small object. A hedge may have cancelled it. The caller holds s.mu.
 func (s *endpointSet) checkDetour(c *call, outcome callOutcome) {
-	homeIndex := int(c.keyHash % uint32(len(s.endpoints)))
-	home, alternative := s.endpoints[homeIndex], s.findAlternative(homeIndex, c.keyHash)
+	homeIndex := s.getHomeIndex(c.keyHash)
+	home, alternative := s.endpoints[homeIndex], s.findAlternative(homeIndex, false)
 	if alternative == nil {
 		return
 	}

@@ -48,12 +48,14 @@ func (d *delayedEndpoints) runPhase(ctx context.Context, duration time.Duration,
 	d.extraLatencies = extraLatencies
 	d.delayMu.Unlock()
 	for start := time.Now(); time.Since(start) < duration; {
-		callCtx, c := d.beginCall(ctx, "key", 0, false)
+		callCtx, cancel := context.WithCancel(ctx) // The failover ends the call at once.
+		c := d.beginCall(withAttemptOptions(ctx, attemptOptions{endpointOffset: getEndpointOffset(ctx), startFailover: cancel}), &request{key: "key"}, 0)
 		outcome := callCancelled
 		if d.serveRequest(callCtx, c.endpoint, false) {
 			outcome = callAnswered
 		}
 		d.endCall(c, outcome)
+		cancel()
 		indexes = append(indexes, slices.Index(d.endpoints, c.endpoint))
 	}
 	return slices.Compact(indexes)
@@ -61,7 +63,7 @@ func (d *delayedEndpoints) runPhase(ctx context.Context, duration time.Duration,
 
 func TestKeyAvoidsItsSlowEndpointUntilThatRecovers(t *testing.T) {
 	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
-		fast, slow := [3]time.Duration{}, [3]time.Duration{60 * time.Millisecond} // The watchdog cancels nothing.
+		fast, slow := [3]time.Duration{}, [3]time.Duration{60 * time.Millisecond} // No failover starts.
 		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, fast))
 		require.Equal(t, []int{0, 1}, d.runPhase(t.Context(), 2*time.Second, slow))
 		for range 10 {
@@ -73,7 +75,7 @@ func TestKeyAvoidsItsSlowEndpointUntilThatRecovers(t *testing.T) {
 	})
 }
 
-// The watchdog cancels the calls, and marks the endpoint as up again after each probe.
+// Failovers end the calls, and the watchdog marks the endpoint as up again after each probe.
 func TestKeyAvoidsAnEndpointThatAnswersOnlyProbes(t *testing.T) {
 	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
 		slow := [3]time.Duration{400 * time.Millisecond}

@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"context"
 	"math/bits"
 	"slices"
 	"sync"
@@ -15,6 +16,8 @@ const (
 	// requestsPerHedge limits hedges to 5% of requests.
 	requestsPerHedge    = 20
 	maxHedgesPerAttempt = 2
+	// maxFailoversPerAttempt bounds the hedges that endpoints start by being down. They use the budget of retries.
+	maxFailoversPerAttempt = 3
 	// maxSavedHedges limits the burst of hedges after a period without any.
 	maxSavedHedges = 32
 	minHedgeDelay  = 2 * time.Millisecond
@@ -73,21 +76,99 @@ func (w *latencyWindow) isOutlier(latency time.Duration) bool {
 	return limit > 0 && latency > limit
 }
 
-// hedgeBudget is a token bucket that each request adds one token to.
-type hedgeBudget struct {
+// tokenBucket is the budget of hedges or retries. Each request adds one token.
+type tokenBucket struct {
 	tokens atomic.Int64
 }
 
-func (b *hedgeBudget) addRequest() {
-	if b.tokens.Load() < maxSavedHedges*requestsPerHedge {
+func (b *tokenBucket) addToken(capacity int64) {
+	if b.tokens.Load() < capacity {
 		b.tokens.Add(1)
 	}
 }
 
-func (b *hedgeBudget) takeHedge() bool {
-	if b.tokens.Add(-requestsPerHedge) < 0 {
-		b.tokens.Add(requestsPerHedge)
+func (b *tokenBucket) takeTokens(count int64) bool {
+	if b.tokens.Add(-count) < 0 {
+		b.tokens.Add(count)
 		return false
 	}
 	return true
+}
+
+// hedgedAttempt is an attempt on the calling goroutine, a hedge after each hedgeDelay, and another whenever one of them
+// waits for an endpoint that is marked as down. The first definite result ends the others.
+type hedgedAttempt[T any] struct {
+	store          *Reliable
+	kind           requestKind
+	endpointOffset int
+	hedgeDelay     time.Duration
+	send           func(context.Context) (T, error)
+
+	ctx           context.Context
+	cancel        context.CancelFunc
+	hedgeOutcome  atomic.Pointer[attemptOutcome[T]]
+	failoverCount atomic.Int32
+}
+
+type attemptOutcome[T any] struct {
+	result T
+	err    error
+}
+
+func (a *hedgedAttempt[T]) run(ctx context.Context, timeout time.Duration) (T, error) {
+	a.ctx, a.cancel = context.WithTimeout(ctx, timeout)
+	defer a.cancel()
+	ctx = a.newSendContext(a.endpointOffset, 0)
+	if a.hedgeDelay != 0 && a.kind.op != OpList && a.kind.op != OpDelete {
+		defer time.AfterFunc(a.hedgeDelay, func() { a.runHedge(ctx, 1) }).Stop()
+	}
+	result, err := a.send(ctx)
+	if hedge := a.hedgeOutcome.Load(); hedge != nil && IsTransient(err) {
+		return hedge.result, hedge.err
+	}
+	return result, err
+}
+
+// newSendContext lets the requests that share failoverCount start one further failover.
+func (a *hedgedAttempt[T]) newSendContext(endpointOffset int, failoverCount int32) context.Context {
+	return withAttemptOptions(a.ctx, attemptOptions{endpointOffset, a.kind.class, func() {
+		if failoverCount < maxFailoversPerAttempt && a.failoverCount.CompareAndSwap(failoverCount, failoverCount+1) {
+			go a.runFailover(failoverCount + 1)
+		}
+	}})
+}
+
+func (a *hedgedAttempt[T]) sendHedge(ctx context.Context) error {
+	a.store.operations[a.kind.op].hedges.Add(1)
+	result, err := a.send(ctx)
+	if !IsTransient(err) {
+		a.hedgeOutcome.CompareAndSwap(nil, &attemptOutcome[T]{result, err})
+		a.cancel()
+	}
+	return err
+}
+
+func (a *hedgedAttempt[T]) runHedge(ctx context.Context, number int) {
+	if ctx.Err() != nil || a.store.WasThrottledSince(a.kind.op, time.Now().Add(-throttledHedgePause)) {
+		return
+	}
+	hasBudget := a.store.hedges.takeTokens(requestsPerHedge)
+	if !hasBudget {
+		return
+	}
+	if number < maxHedgesPerAttempt {
+		time.AfterFunc(a.hedgeDelay, func() { a.runHedge(ctx, number+1) })
+	}
+	_ = a.sendHedge(ctx) // The first attempt continues.
+}
+
+// runFailover retries at the endpoints that are not down, while the first attempt still waits.
+func (a *hedgedAttempt[T]) runFailover(failoverCount int32) {
+	for endpointOffset, backoff := 0, initialBackoff; a.store.waitForRetry(a.ctx, a.kind.class, backoff); endpointOffset++ {
+		err := a.sendHedge(a.newSendContext(endpointOffset, failoverCount))
+		if a.ctx.Err() != nil {
+			return
+		}
+		backoff = getNextBackoff(backoff, err)
+	}
 }

@@ -7,17 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPreconnectResumesSessionsInParallel(t *testing.T) {
+func TestPreconnectResumesSessions(t *testing.T) {
 	client, _, _ := openTLSClient(t, echoPath)
-	handshakes := make(chan tls.ConnectionState, 1+preconnectParallelism)
+	handshakes := make(chan tls.ConnectionState, 8)
 	client.transport.connections.tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		handshakes <- state
-		if state.DidResume {
-			<-t.Context().Done()
-		}
 		return nil
 	}
-	NewReliable(client).Preconnect(1 + preconnectParallelism)
+	NewReliable(client).Preconnect(cap(handshakes))
 	for index := range cap(handshakes) {
 		state := <-handshakes
 		require.Equal(t, tls.CurveP256, state.CurveID)

@@ -2,52 +2,55 @@ package objstore
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
-	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"spate/internal/base/latency"
+	"spate/internal/base/priority"
+	"spate/internal/objstore/layout"
 )
 
 const (
-	// baseAttemptTimeout bounds a first attempt, plus the transfer time at minBytesPerSecond. Each
-	// attempt that times out doubles the timeout, so a slow store still makes progress.
-	baseAttemptTimeout = time.Second
-	// unsizedAttemptTimeout is for requests whose transfer size is unknown in advance.
-	unsizedAttemptTimeout = 5 * time.Second
-	maxAttemptTimeout     = 5 * time.Minute
-	minBytesPerSecond     = 512 << 10
-
-	initialBackoff = 2 * time.Millisecond
-	maxBackoff     = time.Second
-	// throttledBackoffFactor replaces the factor 2 after a response such as 503 SlowDown.
-	throttledBackoffFactor = 4
 	// A throttled delete continues in throttledDeleteStreamCount streams. Each adds one name to its requests for every
 	// deletesPerExtraName that it has deleted since it was throttled, which bounds the share of repeated names.
 	throttledDeleteStreamCount = 16
 	deletesPerExtraName        = 8
-
-	// preconnectParallelism keeps one processor busy if a handshake takes 8 ms.
-	preconnectParallelism = 16
 )
 
-// Reliable is a Store that retries transient errors until the context ends, bounds each attempt
-// and hedges slow ones. One call may send a write several times, so a conditional PUT can return
+// Reliable is a Store that retries transient errors until the context ends, bounds each attempt, hedges slow
+// ones, and holds back requests of a low priority.Class while the store is congested.
+// One call may send a write several times, so a conditional PUT can return
 // ErrPreconditionFailed against itself (see Create), and a copy can take effect after the call returns.
 type Reliable struct {
 	store      Store
-	budget     hedgeBudget
+	hedges     tokenBucket
+	classes    [priority.ClassCount]classState
 	operations [OperationCount]operationState
 	domains    slowDomains
 	failures   failureSet
 	atomicity  atomicityCheck
 
-	mu     sync.Mutex
-	jitter *rand.Rand
+	mu         sync.Mutex
+	jitter     *rand.Rand
+	admissions []*endpointAdmission // By endpoint index.
+}
+
+// ClassCounters holds the totals of one priority.Class.
+type ClassCounters struct {
+	// Refusals counts responses such as 503 SlowDown.
+	Requests, Bytes, Refusals atomic.Int64
+	// Latency includes the wait for a window, and retries.
+	Latency latency.Histogram
+}
+
+type classState struct {
+	ClassCounters
+	retries tokenBucket
 }
 
 type operationState struct {
@@ -70,35 +73,84 @@ func NewReliable(store Store) *Reliable {
 	}
 	// The clock is the seed so that a simulation in virtual time repeats exactly.
 	jitter := rand.New(rand.NewPCG(uint64(time.Now().UnixNano()), 0))
-	return &Reliable{
+	r := &Reliable{
 		store: store, jitter: jitter, domains: slowDomains{byName: map[string]slowDomain{}},
 		failures: failureSet{retrying: map[*failingRequest]struct{}{}}, atomicity: atomicityCheck{lock: make(chan struct{}, 1)},
 	}
+	for class := range r.classes {
+		r.classes[class].retries.tokens.Store(maxSavedRetries * requestsPerRetry)
+	}
+	return r
 }
 
 // Preconnect opens about count TLS connections in the background, spread over all endpoints, so that a burst of requests
-// within the next few seconds waits for no handshake.
+// within the next few seconds waits for few handshakes. It opens one at a time, so a loaded store slows it down.
 func (r *Reliable) Preconnect(count int) {
 	client, isS3 := r.store.(*S3)
 	if !isS3 || client.transport.proxied != nil {
 		return
 	}
 	endpoints := client.location.Load().endpoints.endpoints
-	getShare := func(total int) int { return (total + len(endpoints) - 1) / len(endpoints) }
-	for _, e := range endpoints {
-		if e.scheme != "https" {
-			continue
-		}
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
-			defer cancel()
-			// The first response brings a session ticket, with which the other handshakes skip the certificates.
-			isUp := client.probeEndpoint(ctx, e, "")
-			if isUp {
-				client.transport.connections.addConnections(e, getShare(count)-1, getShare(preconnectParallelism))
+	go func() {
+		for _, index := range rand.Perm(len(endpoints)) {
+			done := make(chan struct{})
+			go func() {
+				defer close(done)
+				client.preconnectEndpoint(endpoints[index], (count+len(endpoints)-1)/len(endpoints))
+			}()
+			select {
+			case <-done:
+			case <-time.After(stalledDialAge):
 			}
-		}()
+		}
+	}()
+}
+
+func (s *S3) preconnectEndpoint(e *endpoint, count int) {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	// The first response brings a session ticket, with which the other handshakes skip the certificates.
+	if e.scheme == "https" && s.probeEndpoint(ctx, e, "") {
+		s.transport.connections.addConnections(e, count-1)
 	}
+}
+
+// GetClassCounters returns the live totals of class.
+func (r *Reliable) GetClassCounters(class priority.Class) *ClassCounters {
+	return &r.classes[class].ClassCounters
+}
+
+// GetEndpointCounters returns how many connections the client has dialed, and how often it has marked an endpoint as down.
+func (r *Reliable) GetEndpointCounters() (dialCount, suspicionCount int64) {
+	if client, isS3 := r.store.(*S3); isS3 {
+		return client.transport.connections.totalDialCount.Load(), client.location.Load().endpoints.suspicionCount.Load()
+	}
+	return 0, 0
+}
+
+// getClass returns the class that ctx names, or else the usual one of op on name, which may be a prefix or empty.
+func getClass(ctx context.Context, op Operation, name string) priority.Class {
+	if strings.HasPrefix(name, "_") { // A spare name.
+		_, name, _ = strings.Cut(name, "/")
+	}
+	directory, rest, _ := strings.Cut(name, "/")
+	class := priority.Read
+	switch {
+	case op == OpDelete:
+		class = priority.Background
+	case name == "" || strings.HasPrefix(name, "cluster/") || strings.HasPrefix(name, ProbePrefix):
+		class = priority.Control
+	case len(directory) == 2 && !strings.HasPrefix(rest, string(layout.File)): // Any other layout.Kind.
+		class = priority.Log
+	case op == OpPut:
+		class = priority.Background
+	}
+	return priority.GetClass(ctx, class)
+}
+
+func (r *Reliable) countBytes(ctx context.Context, op Operation, name string, byteCount int) {
+	r.operations[op].bytes.Add(int64(byteCount))
+	r.classes[getClass(ctx, op, name)].Bytes.Add(int64(byteCount))
 }
 
 // GetCounters returns the totals so far, indexed by Operation.
@@ -118,13 +170,13 @@ func (r *Reliable) WasThrottledSince(op Operation, start time.Time) bool {
 
 // Put implements Store.
 func (r *Reliable) Put(ctx context.Context, name string, data []byte, condition Condition) (string, error) {
-	return r.runPut(ctx, data, func(ctx context.Context) (string, error) { return r.store.Put(ctx, name, data, condition) })
+	return r.runPut(ctx, name, data, func(ctx context.Context) (string, error) { return r.store.Put(ctx, name, data, condition) })
 }
 
-func (r *Reliable) runPut(ctx context.Context, data []byte, attempt func(context.Context) (string, error)) (string, error) {
-	etag, err := runWithRetries(ctx, r, OpPut, int64(len(data)), attempt)
+func (r *Reliable) runPut(ctx context.Context, name string, data []byte, attempt func(context.Context) (string, error)) (string, error) {
+	etag, err := runObjectRequest(ctx, r, OpPut, name, int64(len(data)), attempt)
 	if err == nil {
-		r.operations[OpPut].bytes.Add(int64(len(data)))
+		r.countBytes(ctx, OpPut, name, len(data))
 	}
 	return etag, err
 }
@@ -135,26 +187,26 @@ func (r *Reliable) Get(ctx context.Context, name string) ([]byte, string, error)
 		data []byte
 		etag string
 	}
-	result, err := runWithRetries(ctx, r, OpGet, 0, func(ctx context.Context) (contents, error) {
+	result, err := runObjectRequest(ctx, r, OpGet, name, 0, func(ctx context.Context) (contents, error) {
 		data, etag, err := r.store.Get(ctx, name)
 		return contents{data, etag}, err
 	})
-	r.operations[OpGet].bytes.Add(int64(len(result.data)))
+	r.countBytes(ctx, OpGet, name, len(result.data))
 	return result.data, result.etag, err
 }
 
 // GetRange implements Store.
 func (r *Reliable) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	data, err := runWithRetries(ctx, r, OpGetRange, max(length, 0), func(ctx context.Context) ([]byte, error) {
+	data, err := runObjectRequest(ctx, r, OpGetRange, name, max(length, 0), func(ctx context.Context) ([]byte, error) {
 		return r.store.GetRange(ctx, name, offset, length)
 	})
-	r.operations[OpGetRange].bytes.Add(int64(len(data)))
+	r.countBytes(ctx, OpGetRange, name, len(data))
 	return data, err
 }
 
 // Head implements Store.
 func (r *Reliable) Head(ctx context.Context, name string) (Object, error) {
-	return runWithRetries(ctx, r, OpHead, 0, func(ctx context.Context) (Object, error) {
+	return runObjectRequest(ctx, r, OpHead, name, 0, func(ctx context.Context) (Object, error) {
 		return r.store.Head(ctx, name)
 	})
 }
@@ -168,12 +220,12 @@ type pagedLister interface {
 func (r *Reliable) List(ctx context.Context, prefix string) ([]Object, error) {
 	lister, isPaged := r.store.(pagedLister)
 	if !isPaged {
-		return runWithRetries(ctx, r, OpList, 0, func(ctx context.Context) ([]Object, error) {
+		return runObjectRequest(ctx, r, OpList, prefix, 0, func(ctx context.Context) ([]Object, error) {
 			return r.store.List(ctx, prefix)
 		})
 	}
 	return collectPages(func(token string) (listPage, error) {
-		return runWithRetries(ctx, r, OpList, 0, func(ctx context.Context) (listPage, error) {
+		return runObjectRequest(ctx, r, OpList, prefix, 0, func(ctx context.Context) (listPage, error) {
 			return lister.listPage(ctx, prefix, token)
 		})
 	})
@@ -244,154 +296,4 @@ func dequeueNames(queue <-chan string, maxCount int) (names []string) {
 		}
 	}
 	return names
-}
-
-type retriedRejectionsKey struct{}
-
-// WithRetriedRejections makes a Reliable also retry the responses that mean ErrRejected, for a caller that could only
-// exit otherwise. An operator can repair a key, a policy or a proxy. An oversized body is still an error.
-func WithRetriedRejections(ctx context.Context) context.Context {
-	return context.WithValue(ctx, retriedRejectionsKey{}, true)
-}
-
-func shouldRetry(ctx context.Context, err error) bool {
-	if !errors.Is(err, ErrRejected) {
-		return IsTransient(err)
-	}
-	failure, isResponse := errors.AsType[*ResponseError](err)
-	return isResponse && failure.Code != "EntityTooLarge" && failure.StatusCode != http.StatusRequestEntityTooLarge &&
-		ctx.Value(retriedRejectionsKey{}) != nil
-}
-
-func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size int64,
-	attempt func(context.Context) (T, error),
-) (T, error) {
-	state := &r.operations[op]
-	state.requests.Add(1)
-	r.budget.addRequest()
-	timeout := baseAttemptTimeout + time.Duration(size/(minBytesPerSecond/1000))*time.Millisecond
-	if op == OpGet || op == OpList || op == OpDelete {
-		timeout = unsizedAttemptTimeout
-	}
-	window := &state.windows[getSizeClass(size)]
-	var failing *failingRequest
-	firstTimeout, endpointOffset := timeout, 0
-	for backoff := initialBackoff; ; {
-		start, next := time.Now(), attempt
-		if timeout > 2*firstTimeout {
-			next = func(ctx context.Context) (T, error) { return runWithShortAttempts(ctx, state, firstTimeout, attempt) }
-		}
-		result, err := runWithHedge(withEndpointOffset(ctx, endpointOffset), r, op, time.Duration(window.hedgeDelay.Load()), timeout, next)
-		elapsed := time.Since(start)
-		if !shouldRetry(ctx, err) {
-			window.addSample(elapsed)
-			r.failures.recordAnswer(op, failing)
-			return result, err
-		}
-		failing = r.failures.recordFailure(op, failing, start, err)
-		if isThrottled(err) {
-			state.throttledAt.Store(new(time.Now()))
-		} else if !errors.Is(err, errStaleConnection) && !errors.Is(err, errEndpointSilent) {
-			endpointOffset++
-		}
-		if elapsed >= timeout {
-			timeout = min(2*timeout, maxAttemptTimeout)
-		}
-		if ctx.Err() == nil {
-			select {
-			case <-time.After(r.addJitter(backoff)):
-				state.retries.Add(1)
-				backoff = getNextBackoff(backoff, err)
-				continue
-			case <-ctx.Done():
-			}
-		}
-		r.failures.recordAbandonment(op, failing)
-		return result, fmt.Errorf("object store %s: %w (last attempt: %w)", op, ctx.Err(), err)
-	}
-}
-
-func getNextBackoff(backoff time.Duration, err error) time.Duration {
-	if isThrottled(err) {
-		return min(throttledBackoffFactor*backoff, maxBackoff)
-	}
-	return min(2*backoff, maxBackoff)
-}
-
-// runWithHedge makes one attempt on the calling goroutine, and a further one after each hedgeDelay, up to
-// maxHedgesPerAttempt. The first definite result cancels the others.
-func runWithHedge[T any](ctx context.Context, r *Reliable, op Operation, hedgeDelay, timeout time.Duration,
-	attempt func(context.Context) (T, error),
-) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if hedgeDelay == 0 || op == OpList || op == OpDelete {
-		return attempt(ctx)
-	}
-	type outcome struct {
-		result T
-		err    error
-	}
-	var hedgeOutcome atomic.Pointer[outcome]
-	var runHedge func(number int)
-	runHedge = func(number int) {
-		if ctx.Err() != nil || r.WasThrottledSince(op, time.Now().Add(-throttledHedgePause)) {
-			return
-		}
-		hasBudget := r.budget.takeHedge()
-		if !hasBudget {
-			return
-		}
-		if number < maxHedgesPerAttempt {
-			time.AfterFunc(hedgeDelay, func() { runHedge(number + 1) })
-		}
-		r.operations[op].hedges.Add(1)
-		if result, err := attempt(ctx); !IsTransient(err) {
-			hedgeOutcome.CompareAndSwap(nil, &outcome{result, err})
-			cancel()
-		}
-	}
-	defer time.AfterFunc(hedgeDelay, func() { runHedge(1) }).Stop()
-	result, err := attempt(ctx)
-	if hedge := hedgeOutcome.Load(); hedge != nil && IsTransient(err) {
-		return hedge.result, hedge.err
-	}
-	return result, err
-}
-
-// runWithShortAttempts makes one attempt that may last as long as ctx, which a slow store needs. That attempt may also
-// be lost, so after each timeout a further one replaces the previous further one. The first definite result ends all.
-func runWithShortAttempts[T any](ctx context.Context, state *operationState, timeout time.Duration, attempt func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	var shortAttempts sync.WaitGroup
-	var shortResult T
-	shortErr := context.Canceled
-	shortAttempts.Go(func() {
-		defer cancel()
-		ticker := time.NewTicker(timeout)
-		defer ticker.Stop()
-		for offset := getEndpointOffset(ctx) + 1; IsTransient(shortErr) && ctx.Err() == nil; offset++ {
-			select {
-			case <-ticker.C:
-				state.hedges.Add(1)
-				shortCtx, cancelShort := context.WithTimeout(withEndpointOffset(ctx, offset), timeout)
-				shortResult, shortErr = attempt(shortCtx)
-				cancelShort()
-			case <-ctx.Done():
-			}
-		}
-	})
-	result, err := attempt(ctx)
-	cancel()
-	shortAttempts.Wait()
-	if IsTransient(err) && !IsTransient(shortErr) {
-		return shortResult, shortErr
-	}
-	return result, err
-}
-
-func (r *Reliable) addJitter(backoff time.Duration) time.Duration {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return backoff/2 + time.Duration(r.jitter.Int64N(int64(backoff/2)))
 }

@@ -108,10 +108,10 @@ func TestOneFailingRequestAmongOthersIsNoOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewReliable(nil)
 		go func() {
-			_, _ = r.runPut(t.Context(), nil, func(context.Context) (string, error) { return "", context.DeadlineExceeded })
+			_, _ = r.runPut(t.Context(), "name", nil, func(context.Context) (string, error) { return "", context.DeadlineExceeded })
 		}()
 		time.Sleep(time.Minute)
-		_, err := r.runPut(t.Context(), nil, func(context.Context) (string, error) { return "etag", nil })
+		_, err := r.runPut(t.Context(), "name", nil, func(context.Context) (string, error) { return "etag", nil })
 		require.NoError(t, err)
 		require.NoError(t, r.CheckHealth())
 		time.Sleep(unavailableAge)

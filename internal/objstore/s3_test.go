@@ -130,7 +130,7 @@ func TestListingSurvivesEmptyPagesAndRetriesOnePage(t *testing.T) {
 	require.EqualValues(t, 4, requestCount.Load())
 }
 
-// Without Reliable there is no attempt timeout, so only the watchdog can end a call to the silent endpoint.
+// Without Reliable there is no attempt timeout, so only the failover ends a call to the silent endpoint.
 func TestSilentEndpointIsAvoidedUntilItAnswers(t *testing.T) {
 	resumed := make(chan struct{})
 	var resumedPutCount atomic.Int32
@@ -148,8 +148,11 @@ func TestSilentEndpointIsAvoidedUntilItAnswers(t *testing.T) {
 	defer cancel()
 	var failureCount int
 	for i := range 50 {
-		if _, err := client.Put(ctx, fmt.Sprint(i), nil, Condition{}); err != nil {
-			require.ErrorIs(t, err, errEndpointSilent)
+		callCtx, cancelCall := context.WithCancel(ctx)
+		_, err := client.Put(withAttemptOptions(callCtx, attemptOptions{startFailover: cancelCall}), fmt.Sprint(i), nil, Condition{})
+		cancelCall()
+		if err != nil {
+			require.ErrorIs(t, err, context.Canceled)
 			failureCount++
 		}
 	}

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"spate/internal/base/priority"
 )
 
 const (
@@ -110,7 +112,7 @@ func (w *requestEncoder) encodeRequestLine(r *request, e *endpoint) {
 	if query != "" {
 		w.head = appendStrings(w.head, "?", query)
 	}
-	w.head = append(w.head, " HTTP/1.1\r\nuser-agent: spate\r\n"...)
+	w.head = appendStrings(w.head, " HTTP/1.1\r\nuser-agent: spate\r\n", priority.Header, ": ", r.class.String(), "\r\n") // A proxy may remove it, so it is unsigned.
 }
 
 // addSignedHeader omits a header without a value.

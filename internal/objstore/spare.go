@@ -34,7 +34,7 @@ func (r *Reliable) CreateWithSpare(ctx context.Context, name string, data []byte
 	window := &r.operations[OpPut].windows[getSizeClass(int64(len(data)))]
 	var attemptCount atomic.Uint32
 	return createAndReadBack(ctx, r, data, func() (string, error) {
-		return r.runPut(ctx, data, func(ctx context.Context) (string, error) {
+		return r.runPut(ctx, names[0], data, func(ctx context.Context) (string, error) {
 			attemptIndex := attemptCount.Add(1) - 1
 			name, start := names[attemptIndex%2], time.Now()
 			// The other name has another endpoint, so only every second retry needs to move on.

@@ -23,7 +23,7 @@ const (
 	// maxCopiedBodyBytes is the largest body that is written together with its head.
 	maxCopiedBodyBytes = 64 << 10
 	// drainTimeout is how long the connection of a cancelled request waits for its handshake or response, so that it can be reused.
-	drainTimeout    = time.Second
+	drainTimeout    = 5 * time.Second
 	maxDrainedBytes = 256 << 10
 )
 
@@ -55,7 +55,7 @@ func (t *transport) exchange(ctx context.Context, e *endpoint, head, body []byte
 	if t.proxied != nil {
 		return t.exchangeThroughProxy(ctx, e, head, body)
 	}
-	c, err := t.connections.takeConnection(ctx, e, len(body) > 0)
+	c, err := t.connections.takeConnection(ctx, e, getAttemptOptions(ctx).class)
 	if err != nil {
 		return response{}, err
 	}

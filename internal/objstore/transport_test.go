@@ -21,6 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
+
+	"spate/internal/base/priority"
 )
 
 func TestSignatureEqualsThatOfTheAWSSDK(t *testing.T) {
@@ -46,6 +48,7 @@ func TestSignatureEqualsThatOfTheAWSSDK(t *testing.T) {
 		sent, err := parseRequest(t.Context(), endpoints[0], encoder.head, r.body)
 		require.NoError(t, err)
 		require.True(t, strings.HasSuffix(sent.URL.Path, r.key))
+		sent.Header.Del(priority.Header)
 		actual := sent.Header.Get("Authorization")
 		signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
 		require.NoError(t, signer.SignHTTP(t.Context(), credentials, sent, sent.Header.Get("X-Amz-Content-Sha256"), "s3", region, now))
@@ -217,13 +220,13 @@ func TestClosedConnectionDoesNotMoveAnObjectToItsSpareName(t *testing.T) {
 	require.Equal(t, "/bucket/name", <-paths)
 }
 
-func TestWritesGetConnectionsBeforeWaitingReads(t *testing.T) {
+func TestWaitersGetConnectionsByClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e, order := &endpoint{}, make(chan int)
 		pool := &connectionPool{byEndpoint: map[*endpoint]*endpointPool{e: {dialCount: maxDialCount}}}
-		for index, isWrite := range []bool{false, true, false, true} {
+		for index, class := range []priority.Class{priority.Read, priority.Log, priority.Background, priority.Log} {
 			go func() {
-				_, _ = pool.takeConnection(t.Context(), e, isWrite)
+				_, _ = pool.takeConnection(t.Context(), e, class)
 				order <- index
 			}()
 			synctest.Wait()

@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// ReplicaCount is the number of nodes that hold a shard.
+const ReplicaCount = 3
+
 // SpareDirectory is a path segment that places a key on the shard after that of the same key without the segment.
 const SpareDirectory = "_spare/"
 

@@ -9,12 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/base/priority"
 	"spate/internal/kv/keys"
 )
 
 const (
 	// A node's background GETs have at most prefetchWindowBytes in flight, and each counts as at least
-	// minPrefetchBytes. Fetch is not subject to that, and loads a block itself if its prefetch has not started.
+	// minPrefetchBytes. Fetch is not subject to that, and does not wait for them.
 	prefetchWindowBytes = 4 * maxRangeBytes
 	minPrefetchBytes    = prefetchWindowBytes / 128
 	// Preload may replace 1/preloadDivisor of the cache.
@@ -71,7 +72,7 @@ func (s *Store) prefetchBlocks(ctx context.Context, lists ...[]blockAddress) err
 	for _, addresses := range lists {
 		ranges = append(ranges, coalesceRanges(addresses)...)
 	}
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(priority.WithClass(ctx, priority.Background))
 	var requestCount atomic.Int64
 	for _, addresses := range ranges {
 		weight := min(max(getRangeBytes(addresses), minPrefetchBytes), prefetchWindowBytes)

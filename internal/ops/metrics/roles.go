@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"spate/internal/base/priority"
 	"spate/internal/compute"
 	"spate/internal/objstore"
 	"spate/internal/proxy"
@@ -21,6 +22,16 @@ func (p *Process) WatchStore(store *objstore.Reliable) {
 			sink.AddCounter("objstore_hedges", "Copies of slow attempts.", counters.Hedges)
 			sink.AddCounter("objstore_bytes", "Object bytes of successful calls.", counters.Bytes)
 		}
+		for class := range priority.ClassCount {
+			sink, counters := sink.WithLabel("class", class.String()), store.GetClassCounters(class)
+			sink.AddCounter("objstore_class_requests", "Calls of the storage client.", counters.Requests.Load())
+			sink.AddCounter("objstore_class_bytes", "Object bytes of successful calls.", counters.Bytes.Load())
+			sink.AddCounter("objstore_class_refusals", "Attempts that the store answered with SlowDown.", counters.Refusals.Load())
+			sink.AddHistogram("objstore_class_seconds", "Duration of calls, with queueing and retries.", &counters.Latency)
+		}
+		dialCount, suspicionCount := store.GetEndpointCounters()
+		sink.AddCounter("objstore_dials", "Attempts to connect to the store.", dialCount)
+		sink.AddCounter("objstore_suspicions", "Times that an endpoint was marked as down.", suspicionCount)
 	})
 }
 
