@@ -171,49 +171,8 @@ func TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain(t *testing.T) {
 		"CREATE DOMAIN whole_days AS interval day", "SELECT array_append('{5}'::whole_days[], '5')")
 }
 
-// See journal/bug-volatile-condition-runs-per-joined-row.md.
-func TestKnownBugVolatileConditionRunsPerJoinedRow(t *testing.T) {
-	assertKnownDifference(t, "3", "1", "CREATE SEQUENCE calls",
-		"SELECT b FROM generate_series(1, 1) a LEFT JOIN generate_series(1, 3) b ON b >= a WHERE nextval('calls') + a > 0", "SELECT currval('calls')")
-}
-
 // See journal/bug-unreferenced-modifying-ctes-run-in-other-order.md.
 func TestKnownBugUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
 	assertKnownDifference(t, "1", "0", "CREATE TABLE holds AS SELECT 1 AS quantity",
 		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")
-}
-
-const createCallCounter = "CREATE FUNCTION count_call(int) RETURNS SETOF bigint LANGUAGE plpgsql AS $$BEGIN RETURN NEXT nextval('calls'); END$$"
-
-// See journal/bug-false-guard-runs-from-function.md.
-func TestKnownBugLateralGuardSkipsFunction(t *testing.T) {
-	assertKnownDifference(t, "1", "2", "CREATE SEQUENCE calls", createCallCounter,
-		"SELECT * FROM generate_series(1, 2) n LEFT JOIN LATERAL (SELECT * FROM count_call(n) WHERE n = 1) s ON true", "SELECT currval('calls')")
-}
-
-// See journal/bug-inlined-cte-yields-different-rows.md.
-func TestKnownBugUnorderedLimitsOverWithQueryDiffer(t *testing.T) {
-	assertKnownDifference(t, "f", "t", "CREATE TABLE seats (id int PRIMARY KEY, section int, price int, status text)",
-		"CREATE INDEX ON seats (status, section)", "CREATE INDEX ON seats (status, price)",
-		"INSERT INTO seats SELECT g, g, 100 - g, 'free' FROM generate_series(1, 10) g",
-		"WITH free AS (SELECT * FROM seats WHERE status = 'free') SELECT ARRAY(SELECT id FROM free LIMIT 2) = ARRAY(SELECT id + 0 * price FROM free LIMIT 2)")
-}
-
-// See journal/bug-false-guard-runs-from-function.md.
-func TestKnownBugFunctionPrecedesCorrelatedGuardInHaving(t *testing.T) {
-	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter,
-		"SELECT (SELECT count(*) FROM count_call(n) HAVING n = 1) FROM generate_series(1, 2) n", "SELECT currval('calls')")
-}
-
-// See journal/bug-false-guard-runs-from-function.md.
-func TestKnownBugNestedWithReferencePrecedesCorrelatedGuard(t *testing.T) {
-	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter,
-		"WITH c AS (SELECT * FROM count_call(1)) SELECT (SELECT count(*) FROM (TABLE c LIMIT 1) s WHERE n = 0) FROM generate_series(1, 2) n", "SELECT nextval('calls')")
-}
-
-// See journal/bug-false-guard-runs-from-function.md.
-func TestKnownBugOuterGuardPrecedesGuardOfSubquery(t *testing.T) {
-	assertKnownDifference(t, "2", "1", "CREATE SEQUENCE calls", createCallCounter, "CREATE TABLE orders AS SELECT 1 AS id",
-		`SELECT count(*) FROM (SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM orders)) s
-			LEFT JOIN (SELECT id FROM orders GROUP BY id) g USING (id) WHERE EXISTS (SELECT FROM count_call(1))`, "SELECT nextval('calls')")
 }

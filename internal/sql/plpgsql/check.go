@@ -16,7 +16,7 @@ func (r *Routine) CompileEmbedded(host Host) (failures []error) {
 	for _, embedded := range r.embedded {
 		var err error
 		if scope := (untypedFieldScope{&variableScope{frame: f, names: embedded.names}}); embedded.isStatement {
-			_, err = host.CompileStatement(embedded.text, scope)
+			_, err = host.CompileStatement(embedded.text, scope, embedded.usage)
 		} else {
 			_, err = host.CompileExpression(embedded.text, scope)
 		}

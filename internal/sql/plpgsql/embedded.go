@@ -16,6 +16,7 @@ type embeddedSQL struct {
 	text        string
 	names       *namespace
 	isStatement bool
+	usage       RowUsage
 	prepared    atomic.Pointer[preparedSQL]
 }
 
@@ -56,7 +57,7 @@ func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
 	prepared := &preparedSQL{catalogVersion: version}
 	var err error
 	if e.isStatement {
-		err = prepared.compileStatement(f.host, e.text, scope)
+		err = prepared.compileStatement(f.host, e.text, scope, e.usage)
 	} else if prepared.expression, err = f.host.CompileExpression(e.text, scope); err == nil {
 		prepared.resultType = prepared.expression.GetType()
 	}
@@ -69,8 +70,8 @@ func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
 	return prepared, nil
 }
 
-func (p *preparedSQL) compileStatement(host Host, text string, scope Scope) (err error) {
-	if p.statement, err = host.CompileStatement(text, scope); err == nil && p.statement.GetColumns() != nil {
+func (p *preparedSQL) compileStatement(host Host, text string, scope Scope, usage RowUsage) (err error) {
+	if p.statement, err = host.CompileStatement(text, scope, usage); err == nil && p.statement.GetColumns() != nil {
 		p.resultType = types.NewRecordType(p.statement.GetColumns())
 	}
 	return err

@@ -42,6 +42,8 @@ type frame struct {
 	parameters []types.Value
 	// rows holds the results of the running statement, above those of the enclosing FOR loops.
 	rows rowBuffer
+	// cursor is the state of the FOR loop whose query is running.
+	cursor loopCursor
 	// output holds the rows of RETURN NEXT and RETURN QUERY.
 	output rowBuffer
 	// result is the value of RETURN as resultSource has produced it, in resultType.

@@ -35,7 +35,9 @@ type Host interface {
 	// ParseStatements is parser.Parse within the memory of the node, until the statement is canceled.
 	ParseStatements(text string) ([]parser.Statement, error)
 	// CompileStatement compiles one SQL statement. An INTO clause has already been removed.
-	CompileStatement(text string, scope Scope) (Statement, error)
+	CompileStatement(text string, scope Scope, usage RowUsage) (Statement, error)
+	// IsAtomic reports whether PostgreSQL would refuse a COMMIT in the running routine.
+	IsAtomic() bool
 
 	// CreateSavepoint and RollbackTo are those of kv.Txn. Exception blocks use them.
 	CreateSavepoint() kv.Savepoint
@@ -88,12 +90,31 @@ type Expression interface {
 type Statement interface {
 	// GetColumns describes the result rows. It is nil for a statement that returns none.
 	GetColumns() []types.Field
+	// IsIncremental reports whether Run needs a LoopSink.
+	IsIncremental() bool
 	// Run executes the statement as a new command, which sees the writes of earlier ones, and returns the
 	// number of rows returned or changed. It must not retain or modify parameters.
 	Run(host Host, parameters []types.Value, sink RowSink) (rowCount int64, err error)
 }
 
-// RowSink receives result rows. It never runs SQL.
+// RowUsage describes how a routine consumes the rows of a statement. The zero value means all rows at once.
+type RowUsage struct {
+	// Limit, if it is positive, is the number of rows that are read.
+	Limit int64
+	// IsLoop is set for the query of a FOR loop, which may then be incremental.
+	IsLoop bool
+}
+
+// LoopSink is a RowSink that takes rows in batches.
+type LoopSink interface {
+	RowSink
+	// GetCapacity returns the number of rows that complete the batch.
+	GetCapacity() int64
+	// ProcessRows runs the body of the loop for a complete batch.
+	ProcessRows() (continues bool)
+}
+
+// RowSink receives result rows. AddRow never runs SQL.
 type RowSink interface {
 	// AddRow must copy row to retain it. If hasCapacity is false, a SELECT may stop; a statement that writes
 	// must still complete, and need not deliver more rows.

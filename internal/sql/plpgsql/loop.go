@@ -125,28 +125,6 @@ func (c *compiler) parseIntegerFor(l *loop) action {
 	}
 }
 
-// parseQueryFor reads a loop over the rows of a query. All rows are read before the first iteration.
-func (c *compiler) parseQueryFor(l *loop) action {
-	targets := c.parseTargetList()
-	c.expect("in")
-	source := c.parseRowSource("loop")
-	return func(f *frame) error {
-		defer f.rows.truncate(f.rows.getMark())
-		result, err := f.fetchRows(source, unlimitedRows)
-		switch {
-		case err != nil:
-			return err
-		case result.rowType == nil:
-			return newNoRowsError()
-		case result.count == 0:
-			if err := targets.assignRow(f, nil, result.rowType); err != nil {
-				return err
-			}
-		}
-		return l.iterateCount(f, result.count, func(index int64) error { return targets.assignRow(f, result.getRow(index), result.rowType) })
-	}
-}
-
 func (c *compiler) parseForEach(l *loop) action {
 	targets, sliceDepth := c.parseTargetList(), 0
 	if c.accept("slice") {

@@ -51,12 +51,13 @@ func newNoRowsError() error {
 }
 
 // parseRowSource reads a query, or EXECUTE with its arguments, up to terminator.
-func (c *compiler) parseRowSource(terminator string) rowSource {
+func (c *compiler) parseRowSource(terminator string, usage RowUsage) rowSource {
 	if !c.accept("execute") {
 		statement, _ := c.newStatement(c.readText(terminator))
+		statement.usage = usage
 		return statement
 	}
-	dynamic := &dynamicSQL{text: c.parseExpression("using", terminator)}
+	dynamic := &dynamicSQL{text: c.parseExpression("using", terminator), usage: usage}
 	if c.accept("using") {
 		dynamic.arguments = c.parseExpressionList(terminator)
 	}
@@ -116,11 +117,11 @@ func (c *compiler) parseSQLStatement() action {
 	}
 	text.WriteString(c.body[start:c.peek().start])
 
-	var node *ast.Node
-	into.source, node = c.newStatement(text.String())
+	statement, node := c.newStatement(text.String())
+	into.source = statement
 	switch node.GetNode().(type) {
 	case *ast.Node_SelectStmt:
-		into.setsFound = true
+		into.setsFound, statement.usage.Limit = true, into.getRowLimit()
 	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt:
 		into.setsFound, into.isUnique = true, true
 	case *ast.Node_CallStmt:
@@ -146,20 +147,23 @@ func (c *compiler) parseExecute() action {
 	}
 }
 
-func (c *command) run(f *frame) error {
-	var limit int64
+// getRowLimit returns the number of rows that c keeps.
+func (c *command) getRowLimit() int64 {
 	_, isDynamic := c.source.(*dynamicSQL)
 	switch {
 	case c.targets == nil:
-	case c.isStrict || c.isUnique:
-		limit = 2
+		return 0
 	case isDynamic: // EXECUTE always runs to completion.
-		limit = unlimitedRows
-	default:
-		limit = 1
+		return unlimitedRows
+	case c.isStrict || c.isUnique:
+		return 2
 	}
+	return 1
+}
+
+func (c *command) run(f *frame) error {
 	defer f.rows.truncate(f.rows.getMark())
-	result, err := f.fetchRows(c.source, limit)
+	result, err := f.fetchRows(c.source, c.getRowLimit())
 	if err != nil {
 		return err
 	}
@@ -191,6 +195,7 @@ func (c *command) run(f *frame) error {
 type dynamicSQL struct {
 	text      *expression
 	arguments []*expression
+	usage     RowUsage
 }
 
 // prepare runs all statements of the text but the last, and compiles that one.
@@ -213,7 +218,7 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 		return nil, err
 	}
 	prepared := new(preparedSQL)
-	for _, statement := range statements {
+	for index, statement := range statements {
 		if prepared.statement != nil {
 			if _, err := prepared.statement.Run(f.host, values, discardingSink{}); err != nil {
 				return nil, err
@@ -223,7 +228,11 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 			return nil, sqlerr.NewUnsupported("EXECUTE of a transaction command or of SELECT ... INTO")
 		}
 		prepared = new(preparedSQL)
-		if err := prepared.compileStatement(f.host, statement.Text, scope); err != nil {
+		var usage RowUsage
+		if index == len(statements)-1 {
+			usage = d.usage
+		}
+		if err := prepared.compileStatement(f.host, statement.Text, scope, usage); err != nil {
 			return nil, err
 		}
 	}

@@ -118,7 +118,7 @@ func (c *compiler) parseReturnNext() action {
 }
 
 func (c *compiler) parseReturnQuery() action {
-	source, columns := c.parseRowSource(";"), c.routine.getColumns()
+	source, columns := c.parseRowSource(";", RowUsage{}), c.routine.getColumns()
 	return func(f *frame) error {
 		prepared, err := source.prepare(f)
 		if err != nil {

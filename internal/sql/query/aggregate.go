@@ -182,7 +182,8 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 	var input *plan
 	isHashed := c.needsAdaptiveScan(q.from)
 	isUnfiltered := func(aggregate *aggregateCall) bool { return aggregate.filter == trueConstant }
-	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) > 0 && allItems(aggregates, isUnfiltered) {
+	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) > 0 && allItems(aggregates, isUnfiltered) &&
+		!q.from.needsConservativeScan() {
 		if len(aggregates) == 1 && !isHashed {
 			if counted := c.planCount(source, conjuncts, aggregates[0]); counted != nil {
 				return counted

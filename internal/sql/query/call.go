@@ -255,6 +255,7 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 		e.isCostly = true
 	}
 	c.callsSetConfig = c.callsSetConfig || function.Name == "set_config"
+	e.hasSideEffects = c.recordSideEffects(function) || e.hasSideEffects
 	if function.IsRandom {
 		c.randomCount++
 	}
@@ -349,7 +350,7 @@ type rowSource func(f *frame, emit func(row []types.Value) error) error
 // newRowSource returns a source whose rows have one value per entry of Function.Columns, or else one value.
 func (c *compiler) newRowSource(resolved call) rowSource {
 	function := resolved.function
-	if function.Volatility == builtin.Volatile {
+	if c.recordSideEffects(function); function.Volatility == builtin.Volatile {
 		c.volatileCount++
 	}
 	parsesDocuments := newCallLimits(types.Void, resolved.arguments...).parsesDocuments

@@ -49,6 +49,9 @@ type compiler struct {
 	// infersParameters is set in a client's statement, and variables in that of a routine.
 	infersParameters bool
 	variables        plpgsql.Scope
+	rowUsage         plpgsql.RowUsage
+	// fetchedQuery has its demand from rowUsage. As in PostgreSQL, its plan is still the cheapest for all rows.
+	fetchedQuery *query
 	// pinsLiterals replaces, in the syntax tree, each literal whose value depends on the session by one that does not.
 	pinsLiterals bool
 	// stored is the text from the catalog that is being bound, if any.
@@ -82,6 +85,8 @@ type compiler struct {
 	volatileCount int
 	// randomCount is the part of volatileCount with builtin.Function.IsRandom.
 	randomCount int
+	// sideEffectCount increases whenever a side effect, or a reference to a WITH query that has one, is bound.
+	sideEffectCount int
 	// modificationCount counts the INSERT, UPDATE and DELETE operations.
 	modificationCount int
 	// targetTables holds the table of each of them, and lockedTables those whose existing rows the statement locks exclusively.
@@ -238,6 +243,7 @@ func (c *compiler) addNamedDependency(schema string, object catalog.Object) {
 // recordWrite records an operation that writes or locks rows.
 func (c *compiler) recordWrite(command string) {
 	c.volatileCount++
+	c.sideEffectCount++
 	if c.writeCommand == "" {
 		c.writeCommand = command
 	}

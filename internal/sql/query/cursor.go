@@ -64,7 +64,7 @@ func (r *Runtime) resumeCursor() {
 
 // isCursorLock reports whether options are those of a locking read of a cursor.
 func (f *frame) isCursorLock(options kv.ReadOptions) bool {
-	return options.Before != 0 && options.Before == f.runtime.cursorPosition && (options.Mode == kv.Shared || options.Mode == kv.Exclusive)
+	return options.Before != 0 && (f.isCursor || options.Before == f.runtime.cursorPosition) && (options.Mode == kv.Shared || options.Mode == kv.Exclusive)
 }
 
 // lockCursorRows is readBatch that locks each row only when it is fetched. As in PostgreSQL, it omits a row that the

@@ -76,6 +76,8 @@ type RowSink interface {
 
 // Request holds the inputs and outputs of one execution.
 type Request struct {
+	// IsInTransactionBlock is set unless the statement is the only one of its transaction.
+	IsInTransactionBlock bool
 	// Parameters holds one value per parameter type of the statement.
 	Parameters []types.Value
 	// Literals is set by the engine for a template, which has no other parameters.

@@ -56,7 +56,8 @@ func (m *modification) planEscrow(locked *plan, needed slotSet) *plan {
 	items, conjuncts := m.selection.from.flatten()
 	if len(items) == 1 {
 		if e := m.newEscrow(conjuncts, needed); e != nil {
-			return e.plan(locked)
+			guards, _ := m.selection.from.splitGuards(conjuncts)
+			return m.planGuards(e.plan(locked), guards)
 		}
 		return locked
 	}

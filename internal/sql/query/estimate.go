@@ -288,7 +288,7 @@ func (p *accessPath) getStartCost() float64 {
 // estimateRowLimit returns the number of rows after which the consumer of request stops.
 func (c *compiler) estimateRowLimit(request planRequest) float64 {
 	switch q := request.limited; {
-	case request.demand == nil:
+	case request.demand == nil, q != nil && q == c.fetchedQuery && q.limit == nil:
 		return math.Inf(1)
 	case q == nil || q.limit == nil:
 		return 1

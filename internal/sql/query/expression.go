@@ -51,8 +51,8 @@ type expression struct {
 	nodeCount int
 	// isCostly is set if evaluate runs a subquery or a stored routine.
 	isCostly bool
-	// hasVolatileSubquery also covers an uncorrelated one, which runs once and so counts as stable.
-	hasVolatileSubquery bool
+	// hasSideEffects does not imply a volatile value: a subquery that is cached counts as stable.
+	hasSideEffects bool
 	// isAlwaysNull is set for a strict operation on NULL.
 	isAlwaysNull bool
 
@@ -97,7 +97,7 @@ func newExpression(kind expressionKind, name string, valueType *types.Type, eval
 		e.volatility, e.declaredVolatility = max(e.volatility, argument.volatility), max(e.declaredVolatility, argument.declaredVolatility)
 		e.nodeCount += argument.nodeCount
 		e.isCostly = e.isCostly || argument.isCostly
-		e.hasVolatileSubquery = e.hasVolatileSubquery || argument.hasVolatileSubquery
+		e.hasSideEffects = e.hasSideEffects || argument.hasSideEffects
 	}
 	checkNodeCount(e.nodeCount)
 	if valueType != nil && valueType.CountNestedFields() > maxNestedFields {
@@ -180,8 +180,6 @@ func (e *expression) asComposite() *expression {
 }
 
 func (e *expression) isVolatile() bool { return e.volatility == builtin.Volatile }
-
-func (e *expression) hasSideEffects() bool { return e.isVolatile() || e.hasVolatileSubquery }
 
 func (e *expression) isUnknown() bool { return e.valueType.Is(types.Unknown) }
 
@@ -288,7 +286,12 @@ func (v *cachedValue) reset(*frame) { *v = cachedValue{} }
 
 // cacheValue makes the new expression e evaluate once per execution, even if it fails. It must read no slot.
 func (c *compiler) cacheValue(e *expression) *expression {
-	key, evaluate := newState[cachedValue](c), e.evaluate
+	return cacheValueAt(newState[cachedValue](c), e)
+}
+
+// cacheValueAt makes the new expression e evaluate once until the state at key is reset.
+func cacheValueAt(key stateKey[cachedValue], e *expression) *expression {
+	evaluate := e.evaluate
 	e.evaluate = func(f *frame) (types.Value, error) {
 		cache := key.get(f)
 		if !cache.isValid {
@@ -366,13 +369,14 @@ func splitJunction(kind expressionKind, e *expression) []*expression {
 
 func splitConjuncts(e *expression) []*expression { return splitJunction(andKind, e) }
 
-// newFilter returns a step that calls next if every conjunct is true. Costly conjuncts come last.
+// newFilter returns a step that calls next if every conjunct is true. Costly conjuncts come late, and those with side effects last.
 func newFilter(conjuncts []*expression, next step) step {
 	if len(conjuncts) == 0 {
 		return next
 	}
 	costly, cheap := partitionItems(conjuncts, func(e *expression) bool { return e.isCostly })
-	evaluators := getEvaluators(append(cheap, costly...))
+	last, first := partitionItems(append(cheap, costly...), hasSideEffects)
+	evaluators := getEvaluators(append(first, last...))
 	return func(f *frame) error {
 		for _, evaluate := range evaluators {
 			if value, err := evaluate(f); err != nil || !value.Bool() {

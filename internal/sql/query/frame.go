@@ -34,6 +34,8 @@ type frame struct {
 	batch *table.Batch
 	// awaitedVariants is set while a query that can start again runs on a plan made without statistics.
 	awaitedVariants *variantSet
+	// isCursor is set once the body of a FOR loop has run between two rows.
+	isCursor bool
 	// isFolding is set in the frame that evaluates constants during compilation.
 	isFolding bool
 }

@@ -50,8 +50,12 @@ type fromNode struct {
 	inner *query
 	// requires holds the slots of other relations that a leaf reads.
 	requires slotSet
-	// hasVolatileCall is set if a leaf is a volatile function or has one among its arguments.
-	hasVolatileCall bool
+	// hasSideEffects is set if reading a leaf can have some. A data-modifying WITH query runs whether or not it is read.
+	hasSideEffects bool
+	// rowNumber is the slot that identifies a row of a leaf other than a table.
+	rowNumber slotSet
+	// isTarget is set for the table that UPDATE or DELETE changes, which counts as written after the other relations.
+	isTarget bool
 
 	// presence is the slot of relation.presence, if the node has one.
 	presence       slotSet
@@ -138,9 +142,9 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 	case *ast.Node_RangeSubselect:
 		result, alias = s.bindDerivedTable(item.RangeSubselect, isNullable), item.RangeSubselect.Alias
 	case *ast.Node_RangeFunction:
-		volatileCount := s.volatileCount
+		sideEffectCount := s.sideEffectCount
 		result, alias = s.bindFunctions(item.RangeFunction), item.RangeFunction.Alias
-		result.node.hasVolatileCall = s.volatileCount > volatileCount
+		result.node.hasSideEffects = s.sideEffectCount > sideEffectCount
 	default:
 		panic(newUnsupported("%s", getConstructName(node)))
 	}
@@ -151,7 +155,7 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*fromNode, []*rel
 			result.rowType = nil
 		}
 	}
-	if isNullable {
+	if s.addRowNumber(result.node); isNullable {
 		result.node, result.presence = s.addPresence(result.node)
 	}
 	return result.node, []*relation{result}
@@ -345,10 +349,10 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 			output.value = output.value.asComposite()
 			return output
 		})
-		return &relation{columns: columns, node: newJoin(innerJoin, nil, q.from)}
+		return &relation{columns: columns, node: newJoin(innerJoin, nil, c.addRowNumber(q.from))}
 	}
 	columns, slots := c.newSlotColumns(getFields(q.columns))
-	node := &fromNode{provides: slots, requires: q.level.outerInputs, inner: q, refusesLock: true}
+	node := &fromNode{provides: slots, requires: q.level.outerInputs, inner: q, refusesLock: true, hasSideEffects: q.hasSideEffects}
 	node.planLeaf = func(request planRequest) *plan { return c.planSubqueryScan(q, columns, request) }
 	return &relation{columns: columns, node: node}
 }
@@ -356,7 +360,7 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 // planSubqueryScan runs q and stores those of its columns that request uses in the slots of targets.
 func (c *compiler) planSubqueryScan(q *query, targets []column, request planRequest) *plan {
 	needed := request.needed.union(getInputs(request.conjuncts...))
-	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.hasSideEffects() })
+	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.hasSideEffects })
 	slots := getInputs(getValues(targets)...)
 	input := c.planAssignedQuery(q, assignments, slots, request)
 	return newPlan("", slots, func(next step) step {

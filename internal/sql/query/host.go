@@ -105,13 +105,14 @@ func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgs
 }
 
 // CompileStatement implements plpgsql.Host.
-func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope) (plpgsql.Statement, error) {
+func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope, usage plpgsql.RowUsage) (plpgsql.Statement, error) {
 	release, err := r.reserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
+		c.rowUsage = usage
 		c.compileNestedStatement(p, must(r.parseOne(text)))
 	})
 	if err != nil {

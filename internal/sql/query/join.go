@@ -37,10 +37,10 @@ func (c *compiler) planFrom(node *fromNode, request planRequest) (result *plan) 
 	case node.table != nil:
 		result = c.planTable(node.table, request)
 	case node.kind == noJoin:
-		result = c.planFilter(node.planLeaf(request), request.conjuncts)
+		result = c.planFilter(c.planNumberedLeaf(node, request), request.conjuncts)
 	case node.isPresenceUsed && node.presence != nil:
 		late, early := splitByInputs(request.conjuncts, node.presence)
-		result = c.planInnerJoin(node, planRequest{conjuncts: early, needed: request.needed.union(getInputs(late...))})
+		result = c.planInnerJoin(node, planRequest{conjuncts: early, needed: request.needed.union(getInputs(late...)), demand: request.getUnorderedDemand()})
 		result = c.planFilter(c.planAssignments(result, []assignment{{node.presence[0], trueConstant}}), late)
 		result.isOrdered = false
 	case node.kind == innerJoin:
@@ -71,15 +71,26 @@ func splitByInputs(conjuncts []*expression, slots slotSet) (reading, others []*e
 
 // planInnerJoin builds a left-deep join.
 func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
+	if node.containsSideEffects() {
+		return c.planConservativeJoin(node, request)
+	}
 	items, conditions := node.flatten()
-	pending := newJoin(innerJoin, nil, items...).provides
 	guards, conditions := node.splitGuards(conditions)
 	volatile, conjuncts := partitionItems(slices.Concat(conditions, request.conjuncts), (*expression).isVolatile)
 	if len(items) > 1 {
-		conjuncts = c.addImpliedEqualities(conjuncts, pending)
+		conjuncts = c.addImpliedEqualities(conjuncts, node.provides)
 	}
-	needed := request.needed.union(getInputs(volatile...)).union(mapItems(items, (*fromNode).getRequires)...)
-	var result *plan
+	request.needed = request.needed.union(getInputs(volatile...))
+	result, _ := c.planOperands(nil, items, conjuncts, nil, request)
+	return c.planGuards(c.planFilter(result, volatile), guards)
+}
+
+// planOperands joins items to result, which may be nil, in the cheapest order. It applies conjuncts in place of those of request,
+// and returns the ones that read a slot of later.
+func (c *compiler) planOperands(result *plan, items []*fromNode, conjuncts []*expression, later slotSet, request planRequest) (*plan, []*expression) {
+	remaining, conjuncts := splitByInputs(conjuncts, later)
+	pending := newJoin(innerJoin, nil, items...).provides.union(later)
+	needed := request.needed.union(getInputs(remaining...)).union(mapItems(items, (*fromNode).getRequires)...)
 	for _, item := range c.orderOperands(items, conjuncts, request) {
 		pending = pending.subtract(item.provides)
 		var ready []*expression
@@ -94,8 +105,9 @@ func (c *compiler) planInnerJoin(node *fromNode, request planRequest) *plan {
 	}
 	if result == nil {
 		result = planResult()
+		result.isOrdered = len(request.order) == 0
 	}
-	return c.planGuards(c.planFilter(result, slices.Concat(conjuncts, volatile)), guards)
+	return c.planFilter(result, conjuncts), remaining
 }
 
 // addImpliedEqualities adds b = x for each a = b and a = x, where x does not depend on the join.
@@ -171,9 +183,7 @@ func (c *compiler) planJoin(left *plan, right *fromNode, request planRequest, ca
 
 // prefersProbes reports whether right should be read once per outer row with conjuncts, and not once with local.
 func (c *compiler) prefersProbes(right *fromNode, conjuncts, local []*expression, hasHashKeys bool) bool {
-	isVolatile := false // Such a subquery would yield other rows for each outer row.
-	right.visitLeaves(func(leaf *fromNode) { isVolatile = isVolatile || leaf.refusesLock && leaf.inner.isVolatile })
-	if isVolatile || c.isSingleKey(right, local) {
+	if !right.isRepeatable() || c.isSingleKey(right, local) {
 		return false
 	}
 	if source, conditions := right.getOnlyTable(); source != nil && c.choosePath(source, planRequest{conjuncts: slices.Concat(conditions, conjuncts)}).isCorrelated() {

@@ -157,11 +157,11 @@ func (c *compiler) precomputeLockedValues(q *query) {
 		return
 	}
 	count := len(q.columns)
-	for count > 0 && !q.columns[count-1].value.hasSideEffects() {
+	for count > 0 && !q.columns[count-1].value.hasSideEffects {
 		count--
 	}
 	for index := range count {
-		if value := q.columns[index].value; value.hasSideEffects() {
+		if value := q.columns[index].value; value.hasSideEffects {
 			c.precompute(q, value, &q.lockedValues)
 		} else if value.volatility != builtin.Immutable { // It can be a sort key, which is needed before the lock.
 			q.columns[index].value = newSlot(c.allocateSlots(1), value.valueType)
@@ -176,10 +176,10 @@ func (c *compiler) planUnchangedRows(q *query, request planRequest, sortInputs s
 	for _, lock := range locks {
 		request.needed = request.needed.union(lock.source.getKeySlots())
 	}
-	lockedValues := filterItems(q.lockedValues, func(a assignment) bool { return request.needed.contains(a.slot) || a.value.hasSideEffects() })
+	lockedValues := filterItems(q.lockedValues, func(a assignment) bool { return request.needed.contains(a.slot) || a.value.hasSideEffects })
 	var outputs []*expression
 	if c.callsVolatileRoutine {
-		outputs = filterItems(getValues(q.columns), (*expression).hasSideEffects)
+		outputs = filterItems(getValues(q.columns), hasSideEffects)
 		request.needed = request.needed.union(getInputs(outputs...), getAssignmentInputs(lockedValues))
 	}
 	result := c.planAssignments(c.planLockedRows(q, request, sortInputs), lockedValues)
@@ -220,12 +220,12 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	}
 	rechecks := q.from.listRechecks()
 	needed := request.needed.union(getInputs(rechecks...))
+	guards, _ := q.from.splitGuards(rechecks)
 	if scan := c.newClaimingScan(q, request, needed); scan != nil {
-		return c.planFilter(scan.plan(), rechecks)
+		return c.planGuards(c.planFilter(scan.plan(), rechecks), guards)
 	}
 	locking := c.newLockingScan(q, request)
 	if locking != nil && (!c.callsVolatileRoutine || locking.path.isSingleKey()) {
-		guards, _ := q.from.splitGuards(rechecks)
 		return c.planGuards(sort(locking.plan(), request.needed), guards)
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
@@ -252,7 +252,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		result = c.planLock(result, lock, rechecks, saved, needed, compared.intersect(lock.source.slots), batchSize)
 		saved = saved.union(needed.intersect(lock.source.slots))
 	}
-	return c.planFilter(result, rechecks)
+	return c.planGuards(c.planFilter(result, rechecks), guards)
 }
 
 // newLockingScan returns a scan by primary key that takes the locks of q itself, or nil if that would

@@ -223,6 +223,7 @@ func (m *modification) bindSelection(s *scope, from []*ast.Node, where *ast.Node
 		panic(newUnsupported("WHERE CURRENT OF"))
 	}
 	volatileCount := s.volatileCount
+	m.target.node.isTarget = true
 	selection := &query{from: s.bindFromList(from, m.target.node)}
 	s.relations = joinRelations([]*relation{m.target}, s.relations)
 	s.bindWhere(selection.from, where)

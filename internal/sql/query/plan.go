@@ -86,6 +86,13 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 		needed = needed.union(getInputs(arguments...))
 	}
 	needed = needed.union(getInputs(q.listSkippedValues()...), getInputs(q.listEmptySetValues(lateCalls)...))
+	// As in PostgreSQL, the calls follow ORDER BY and its DISTINCT ON unless a key needs one of them. Where that has no
+	// visible effect they precede it, so that the sort can be bounded.
+	var postponedCalls []*setCall
+	if (q.isDistinctOn || q.hasSideEffects) && q.hasOrderBy &&
+		!slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
+		lateCalls, postponedCalls = nil, lateCalls
+	}
 	limit := c.newLimiter(q)
 	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand), limited: q}
 	switch {
@@ -98,11 +105,11 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	var result *plan
 	switch {
 	case q.locks != nil:
-		return c.planCommonTables(limit.plan(c.planUnchangedRows(q, request, early)), q.ctes)
+		return c.planRestart(limit.plan(c.planUnchangedRows(q, request, early)), q)
 	case q.isGrouped:
 		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), splitConjuncts(q.having))
 		result = c.planFilter(result, q.afterHaving)
-	case q.limit != nil && q.distinctKeys == nil && len(request.order) > 1:
+	case q.limit != nil && q.distinctKeys == nil && postponedCalls == nil && len(request.order) > 1:
 		result = c.planLeadingRows(q.from, request, limit.getDemand(nil))
 	default:
 		result = c.planFrom(q.from, request)
@@ -111,27 +118,44 @@ func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan
 	for _, window := range level.windows {
 		result = c.planWindow(result, window, needed)
 	}
-	// As in PostgreSQL, the calls follow ORDER BY and its DISTINCT ON unless a key needs one of them.
-	var postponedCalls []*setCall
-	if q.isDistinctOn && q.hasOrderBy && !slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
-		lateCalls, postponedCalls = nil, lateCalls
-	}
 	result = c.planAssignments(c.planSetCalls(result, lateCalls, q.listEmptySetValues(lateCalls)), q.sortValues)
 	if q.distinctKeys != nil && !q.isDistinctOn {
 		result = c.planDistinct(result, q.distinctKeys)
 	}
 	if !isOrdered {
 		bound := limit.getDemand(nil)
-		if q.isDistinctOn || q.withTies {
+		if q.isDistinctOn || q.withTies || postponedCalls != nil {
 			bound = nil
 		}
 		result = c.planSort(result, q.order, needed, bound)
 	}
 	if q.isDistinctOn {
-		outputs := filterItems(q.listEmptySetValues(postponedCalls), func(e *expression) bool { return slices.Contains(getValues(q.columns), e) })
-		result = c.planSetCalls(c.planDistinct(result, q.distinctKeys), postponedCalls, outputs)
+		result = c.planDistinct(result, q.distinctKeys)
 	}
-	return c.planCommonTables(limit.plan(result), q.ctes)
+	outputs := filterItems(q.listEmptySetValues(postponedCalls), func(e *expression) bool { return slices.Contains(getValues(q.columns), e) })
+	return c.planRestart(limit.plan(c.planSetCalls(result, postponedCalls, outputs)), q)
+}
+
+// planRestart discards the results of the correlated WITH queries and cached subqueries of q whenever input starts again.
+func (c *compiler) planRestart(input *plan, q *query) *plan {
+	tables := mapItems(q.ctes, func(cte *commonTable) stateKey[materializedRows] { return cte.key })
+	return planReset(c, planReset(c, input, tables, (*materializedRows).reset), q.level.cachedValues, (*cachedValue).reset)
+}
+
+// planReset calls reset for the state at each of keys before input starts.
+func planReset[T any](c *compiler, input *plan, keys []stateKey[T], reset func(state *T, f *frame)) *plan {
+	if len(keys) == 0 {
+		return input
+	}
+	return input.wrap("", func(next step) step {
+		run := c.build(input, next)
+		return func(f *frame) error {
+			for _, key := range keys {
+				reset(key.get(f), f)
+			}
+			return run(f)
+		}
+	})
 }
 
 func (c *compiler) planFilter(input *plan, conjuncts []*expression) *plan {
@@ -235,7 +259,7 @@ func (q *query) listSkippedValues() []*expression {
 	if q.offset == nil {
 		return nil
 	}
-	return filterItems(getValues(q.columns), (*expression).hasSideEffects)
+	return filterItems(getValues(q.columns), hasSideEffects)
 }
 
 // listEmptySetValues returns the outputs and keys that are evaluated once if calls yield no row. PostgreSQL computes them together
@@ -251,7 +275,7 @@ func (q *query) listEmptySetValues(calls []*setCall) []*expression {
 	if !getInputs(keys...).overlaps(results) {
 		values = append(values, outputs...)
 	}
-	return filterItems(values, (*expression).hasSideEffects)
+	return filterItems(values, hasSideEffects)
 }
 
 // newDiscardingStep returns a step that evaluates values for their side effects.

@@ -60,7 +60,9 @@ type Program struct {
 	isPlainDelete  bool
 	isVolatile     bool
 	hasSideEffects bool
-	frames         sync.Pool
+	// isLoop is set for the query of a FOR loop that runs only as far as the loop does.
+	isLoop bool
+	frames sync.Pool
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
 	// trackedTables holds the targets of upserts and locking clauses, if a routine can change them meanwhile.
@@ -113,7 +115,8 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 // compileStatement compiles any statement into p.
 func (c *compiler) compileStatement(p *Program, node *ast.Node) {
 	if !c.compileUtility(p, node) {
-		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
+		q := c.newRootScope().bindStatement(node)
+		c.compileQuery(p, q, c.applyRowUsage(p, q))
 	}
 }
 
@@ -143,7 +146,7 @@ func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
 			return err
 		}
 		hasCapacity, err := f.sink.AddRow(row)
-		if err != nil || hasCapacity {
+		if err != nil || hasCapacity || p.isLoop && p.runLoopBody(f) {
 			return err
 		}
 		if f.sink = nil; canStop {
@@ -240,7 +243,7 @@ func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *frame {
 func (p *Program) finish(f *frame) {
 	f.runtime.shrinkStack(p.stackBytes)
 	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
-	if len(p.trackedTables) > 0 {
+	if len(p.trackedTables) > 0 || f.isCursor {
 		f.runtime.discardTrackedChanges()
 	}
 	p.releaseFrame(f)
@@ -255,7 +258,7 @@ func (p *Program) releaseFrame(f *frame) {
 	}
 	clear(f.slots)
 	f.runtime.before = f.callerBefore
-	f.runtime, f.parameters, f.sink, f.awaitedVariants = nil, nil, nil, nil
+	f.runtime, f.parameters, f.sink, f.awaitedVariants, f.isCursor = nil, nil, nil, nil, false
 	p.frames.Put(f)
 }
 

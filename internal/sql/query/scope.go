@@ -60,6 +60,8 @@ type queryLevel struct {
 	references   referenceCounts
 	// subqueries holds those that can be, or be part of, a key of GROUP BY, ORDER BY or DISTINCT.
 	subqueries map[subqueryKey]*query
+	// cachedValues holds the results of the subqueries that run once per run of this query.
+	cachedValues []stateKey[cachedValue]
 
 	aggregates   []*aggregateCall
 	windows      []*window

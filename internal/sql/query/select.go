@@ -43,8 +43,9 @@ type query struct {
 
 	// columns are evaluated by the consumer. A literal or parameter may still have type unknown.
 	columns []column
-	// isVolatile is set if two executions in one statement can differ, or if one has side effects.
-	isVolatile bool
+	// isVolatile is set if two executions in one statement can differ in their rows or side effects.
+	isVolatile     bool
+	hasSideEffects bool
 	// dependsOnPlan is set if the query, or one inside it, has dependsOnRowOrder. The order of a scan can then decide which rows it yields.
 	dependsOnPlan bool
 	// command is INSERT, UPDATE or DELETE, or empty for SELECT.
@@ -105,12 +106,12 @@ func (s *scope) bindStatement(node *ast.Node) *query {
 func (s *scope) bindQuery(statement queryStatement, bindBody func(s *scope, q *query)) *query {
 	s.enter()
 	defer s.leave()
-	volatileCount, orderDependentCount := s.volatileCount, s.orderDependentCount
+	volatileCount, sideEffectCount, orderDependentCount := s.volatileCount, s.sideEffectCount, s.orderDependentCount
 	inner := s.newLevel()
 	q := &query{level: inner.level}
 	inner.bindWith(statement, q)
 	bindBody(inner, q)
-	q.isVolatile = s.volatileCount > volatileCount
+	q.isVolatile, q.hasSideEffects = s.volatileCount > volatileCount, s.sideEffectCount > sideEffectCount
 	if q.dependsOnRowOrder() {
 		s.orderDependentCount++
 	}
@@ -164,8 +165,7 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 	output.bindDistinct(q, statement.DistinctClause)
 	if q.isGrouped = len(statement.GroupClause) > 0 || q.having != nil || len(s.level.aggregates) > 0; q.isGrouped {
 		s.checkGrouping(q)
-		guards, _ := q.from.splitGuards(filterItems(splitConjuncts(q.having), func(e *expression) bool { return len(e.inputs) == 0 }))
-		q.from.conditions = append(q.from.conditions, guards...)
+		q.copyHavingToWhere()
 	}
 	s.bindLocking(q, statement.LockingClause)
 	s.precomputeSortKeys(q)
@@ -175,6 +175,14 @@ func (s *scope) bindSelectBody(q *query, statement *ast.SelectStmt) {
 			source.isInSubquery = true
 		}
 	}
+}
+
+// copyHavingToWhere also tests the conditions of HAVING that need no aggregate before the grouping, as PostgreSQL does.
+func (q *query) copyHavingToWhere() {
+	available := q.from.provides.union(q.level.outerInputs)
+	q.from.conditions = append(q.from.conditions, filterItems(splitConjuncts(q.having), func(e *expression) bool {
+		return !e.isVolatile() && len(e.inputs.subtract(available)) == 0 && (!containsSubplan(e) || q.from.isGuard(e))
+	})...)
 }
 
 func (s *scope) bindWhere(from *fromNode, node *ast.Node) {

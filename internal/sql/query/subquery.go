@@ -92,7 +92,8 @@ func (c *compiler) addSubplan(q *query, needed slotSet, demand demand, consume s
 	return func(f *frame) error { return run(f) }
 }
 
-// newSubquery returns the expression whose evaluator runs q. An uncorrelated one runs once per execution.
+// newSubquery returns the expression whose evaluator runs q. An uncorrelated one runs once per execution, and a volatile
+// one once per row of the innermost query that it reads.
 func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluator) *expression {
 	e := newExpression(subqueryKind, "", valueType, evaluate)
 	e.index, e.inputs, e.isCostly, e.volatility = c.allocateSlots(1), q.level.outerInputs, true, builtin.Stable
@@ -100,13 +101,23 @@ func (c *compiler) newSubquery(q *query, valueType *types.Type, evaluate evaluat
 	if e.outerColumns = q.level.outerColumns; q.identity != nil {
 		e.index = *q.identity
 	}
-	if e.hasVolatileSubquery = q.isVolatile; len(e.inputs) == 0 {
+	if e.hasSideEffects = q.hasSideEffects; len(e.inputs) == 0 {
 		return c.cacheValue(e)
 	}
-	if q.isVolatile {
-		e.volatility, e.declaredVolatility = builtin.Volatile, builtin.Volatile
+	if !q.isVolatile {
+		return e
 	}
-	return e
+	var outermost *queryLevel // of those during whose run the inputs are constant
+	for level := q.level.parent; level != nil && level.firstSlot > slices.Max(e.inputs); level = level.parent {
+		outermost = level
+	}
+	if outermost == nil {
+		e.volatility, e.declaredVolatility = builtin.Volatile, builtin.Volatile
+		return e
+	}
+	key := newState[cachedValue](c)
+	outermost.cachedValues = append(outermost.cachedValues, key)
+	return cacheValueAt(key, e)
 }
 
 func (c *compiler) newExistenceTest(q *query) *expression {

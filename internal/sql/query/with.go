@@ -24,6 +24,8 @@ type commonTable struct {
 	syntax *ast.CommonTableExpr
 	// getNameCounts returns countReferences of the statement that defines the query.
 	getNameCounts func() map[string]int
+	// comparesRowOrders returns the result of that method for the same statement.
+	comparesRowOrders func() bool
 	// owner is the scope in which the query is defined.
 	owner *scope
 	// query is nil while it is being bound.
@@ -56,40 +58,72 @@ func (r *recursionState) reset(f *frame) {
 	r.current.reset(f)
 }
 
-// countRelationNames returns how often each unqualified relation name occurs in statement, other than as the target of a data change.
-func (c *compiler) countRelationNames(statement proto.Message) map[string]int {
-	counts := map[string]int{}
-	for pending := []proto.Message{statement}; len(pending) > 0; pending = pending[1:] {
+// visitSyntax calls visit for root and each node below it.
+func (c *compiler) visitSyntax(root proto.Message, visit func(node proto.Message)) {
+	for pending := []proto.Message{root}; len(pending) > 0; pending = pending[1:] {
 		c.addWork(1)
-		if name, isName := pending[0].(*ast.RangeVar); isName && name.Schemaname == "" {
-			counts[name.Relname]++
-		}
-		if change, hasTarget := pending[0].(interface{ GetRelation() *ast.RangeVar }); hasTarget && change.GetRelation().GetSchemaname() == "" {
-			counts[change.GetRelation().GetRelname()]--
-		}
+		visit(pending[0])
 		_ = catalog.VisitChildren(pending[0], func(child proto.Message) error {
 			pending = append(pending, child)
 			return nil
 		})
 	}
+}
+
+// countRelationNames returns how often each unqualified relation name occurs in statement, other than as the target of a data change.
+func (c *compiler) countRelationNames(statement proto.Message) map[string]int {
+	counts := map[string]int{}
+	c.visitSyntax(statement, func(node proto.Message) {
+		if name, isName := node.(*ast.RangeVar); isName && name.Schemaname == "" {
+			counts[name.Relname]++
+		}
+		if change, hasTarget := node.(interface{ GetRelation() *ast.RangeVar }); hasTarget && change.GetRelation().GetSchemaname() == "" {
+			counts[change.GetRelation().GetRelname()]--
+		}
+	})
 	return counts
 }
 
-// countReferences returns an upper bound of the references to each WITH query of statement. Without RECURSIVE, its name means
-// another relation in its own definition and in earlier ones.
+// comparesRowOrders reports whether statement may read its WITH queries through several LIMIT or OFFSET clauses without ORDER BY.
+func (c *compiler) comparesRowOrders(statement queryStatement) bool {
+	limitCount, hasCopies := 0, false
+	c.visitSyntax(statement, func(node proto.Message) {
+		switch node := node.(type) {
+		case *ast.CommonTableExpr:
+			hasCopies = hasCopies || node.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever
+		case *ast.SelectStmt:
+			if len(node.SortClause) > 0 || node.LimitCount == nil && node.LimitOffset == nil || limitCount > 1 {
+				return
+			}
+			counts := c.countRelationNames(node)
+			if slices.ContainsFunc(statement.GetWithClause().Ctes, func(cte *ast.Node) bool { return counts[cte.GetCommonTableExpr().Ctename] > 0 }) {
+				limitCount++
+			}
+		}
+	})
+	return limitCount > 1 || limitCount == 1 && hasCopies
+}
+
+// countReferences returns, for each WITH query of statement, more than 1 if it may have several references. Without RECURSIVE, its
+// name means another relation in its own definition and in earlier ones.
 func (c *compiler) countReferences(statement queryStatement) map[string]int {
 	counts, clause := c.countRelationNames(statement), statement.GetWithClause()
-	if clause.Recursive {
-		return counts
-	}
 	isDefined := map[string]bool{}
 	for _, node := range clause.Ctes {
+		syntax := node.GetCommonTableExpr()
 		for name, count := range c.countRelationNames(node) {
-			if !isDefined[name] {
+			if !isDefined[name] && !clause.Recursive {
 				counts[name] -= count
 			}
 		}
-		isDefined[node.GetCommonTableExpr().Ctename] = true
+		isDefined[syntax.Ctename] = true
+	}
+	for _, node := range slices.Backward(clause.Ctes) { // Each copy of a query repeats its references.
+		if syntax := node.GetCommonTableExpr(); syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever && counts[syntax.Ctename] > 1 {
+			for name, count := range c.countRelationNames(node) {
+				counts[name] += count
+			}
+		}
 	}
 	return counts
 }
@@ -100,6 +134,7 @@ func (s *scope) bindWith(statement queryStatement, q *query) {
 		return
 	}
 	getNameCounts := sync.OnceValue(func() map[string]int { return s.countReferences(statement) })
+	comparesRowOrders := sync.OnceValue(func() bool { return s.comparesRowOrders(statement) })
 	for _, node := range clause.GetCtes() {
 		syntax := node.GetCommonTableExpr()
 		s.addWork(len(s.ctes))
@@ -112,7 +147,9 @@ func (s *scope) bindWith(statement queryStatement, q *query) {
 			panic(newFailure(sqlerr.FeatureNotSupported, "WITH clause containing a data-modifying statement must be at the top level"))
 		}
 		// The query sees the earlier entries, and with RECURSIVE all of them.
-		s.ctes = append(s.ctes, &commonTable{syntax: syntax, getNameCounts: getNameCounts, owner: s.withRelations(), key: newState[materializedRows](s.compiler)})
+		s.ctes = append(s.ctes, &commonTable{
+			syntax: syntax, getNameCounts: getNameCounts, comparesRowOrders: comparesRowOrders, owner: s.withRelations(), key: newState[materializedRows](s.compiler),
+		})
 	}
 	for _, cte := range s.ctes {
 		if clause.Recursive {
@@ -154,7 +191,8 @@ func (t *commonTable) canInline() bool {
 	if !t.query.isSimple() || t.syntax.Ctequery.GetSelectStmt().Larg != nil || len(t.query.level.outerInputs) > 0 {
 		return false
 	}
-	return !t.query.dependsOnPlan || t.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever || t.getNameCounts()[t.syntax.Ctename] == 1
+	return t.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever || t.getNameCounts()[t.syntax.Ctename] == 1 ||
+		!t.query.dependsOnPlan && !t.comparesRowOrders()
 }
 
 // bindCommonTableReference inlines a simple query, streams one that is read once, and materializes any other.
@@ -186,6 +224,9 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 	cte.referenceCount++
 	columns, slots := s.newSlotColumns(cte.fields)
 	node := &fromNode{provides: slots, requires: q.level.outerInputs, inner: q, isUnlockable: true}
+	if node.hasSideEffects = q.hasSideEffects && q.command == ""; node.hasSideEffects {
+		s.sideEffectCount++
+	}
 	node.planLeaf = func(request planRequest) *plan {
 		if cte.referenceCount == 1 && !isForced {
 			return s.planSubqueryScan(q, columns, request)
@@ -200,22 +241,6 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 		})
 	}
 	return &relation{columns: columns, node: node}
-}
-
-// planCommonTables discards the rows of correlated WITH queries whenever input starts again.
-func (c *compiler) planCommonTables(input *plan, ctes []*commonTable) *plan {
-	if len(ctes) == 0 {
-		return input
-	}
-	return input.wrap("", func(next step) step {
-		run := c.build(input, next)
-		return func(f *frame) error {
-			for _, cte := range ctes {
-				cte.key.get(f).reset(f)
-			}
-			return run(f)
-		}
-	})
 }
 
 func (s *scope) bindWorkTableReference(cte *commonTable, isNullable bool) *relation {
