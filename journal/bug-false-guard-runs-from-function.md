@@ -12,12 +12,9 @@ Those of `HAVING` also precede the functions and subqueries in `FROM`.
 **Failed attempt.** The first version also took the `ON` clause of an enclosing outer join for a guard, and so skipped the function of `LEFT JOIN LATERAL f(o.id) ON o.flag`.
 It missed `HAVING`, and subqueries that give the keys of a scan. An independent tester (a model) found all three.
 
-**Open.** A `HAVING` that reads an outer row is no guard (`TestKnownBugFunctionPrecedesCorrelatedGuardInHaving`), and a volatile subquery that gives a scan's keys still runs under `max()` or a false `HAVING`.
-An operand that reads a volatile `WITH` query does not count as volatile (`TestKnownBugNestedWithReferencePrecedesCorrelatedGuard`).
-Each wider rule so far has caused a regression.
+**Later.** These rules missed a `HAVING` on an outer row, `max()`, nested references to a `WITH` query and the guards of subqueries, and each wider rule caused a regression.
+[The conservative plan](conservative-plan.md) replaced them.
 
-**Cost.** The `WHERE` of a lateral subquery in an outer join now guards its function, which PostgreSQL calls regardless (`TestKnownBugLateralGuardSkipsFunction`).
-A guard can raise its error although the join is empty. It also precedes the guards of unmerged subqueries, so a subquery in it can write where one of those prevented that before
-(`TestKnownBugOuterGuardPrecedesGuardOfSubquery`). A patch repaired that only for left joins, and was not taken. The fix stays, because the repeated sale needs only plain use.
+**Cost.** The `WHERE` of a lateral subquery in an outer join guards its function, which PostgreSQL calls regardless. A guard can raise its error although the join is empty.
 
 **Test.** `internal/sql/testdata/from_guards.sql`, with outcomes recorded from PostgreSQL.

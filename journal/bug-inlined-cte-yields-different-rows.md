@@ -12,7 +12,8 @@ One whose name occurs once in the statement still merges. The count omits the qu
 
 **Failed attempt.** The first version counted every aggregate as dependent on row order. An independent tester (a model) got 54000 for two lookups in 600,000 rows `WHERE id > (SELECT min(id) ...)`.
 
-**Open.** The copies have the same rows, but not the same order, so references with `LIMIT` and no `ORDER BY` can differ (`TestKnownBugUnorderedLimitsOverWithQueryDiffer`).
+**Second fix.** The copies had the same rows, but not the same order, so references with `LIMIT` and no `ORDER BY` differed. A statement with two such readers
+now materializes its queries with several references (`comparesRowOrders`). Materializing them always, as PostgreSQL does, would turn lookups into full scans.
 
 **Cost.** As in PostgreSQL, such a query with several references is computed without their conditions. Its rows count toward the statement's memory.
 

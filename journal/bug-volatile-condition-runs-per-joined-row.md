@@ -10,4 +10,6 @@ but an inner join would still lose calls in one join order. The change was undon
 
 **Rejected.** Moving the condition into the scan adds calls for rows that the join then drops. With another join order than PostgreSQL's, that would charge orders that neither server charged before.
 
-**Open.** Each joined row gets one call, in every plan. `TestKnownBugVolatileConditionRunsPerJoinedRow` shows the difference.
+**Fix.** [The conservative plan](conservative-plan.md) keeps the result for each row of the relations *written* up to the last one that the condition reads. That does not depend on the join order.
+
+**Test.** `internal/sql/testdata/side_effects.sql`.
