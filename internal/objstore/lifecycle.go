@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"spate/internal/objstore/layout"
@@ -20,11 +21,17 @@ type lifecycleRule struct {
 	CombinedTagKeys    []string `xml:"Filter>And>Tag>Key"`
 	ExpirationDays     int      `xml:"Expiration>Days"`
 	ExpirationDate     string   `xml:"Expiration>Date"`
+	StorageClasses     []string `xml:"Transition>StorageClass"`
 }
 
-// mayExpire reports whether the rule deletes objects of a cluster in storePrefix. Those have any size, and no tag.
-func (r *lifecycleRule) mayExpire(storePrefix string) bool {
-	if r.Status != "Enabled" || r.ExpirationDays == 0 && r.ExpirationDate == "" || r.TagKey != "" || len(r.CombinedTagKeys) > 0 {
+// isArchiveClass reports whether an object in storageClass must be restored before a GET.
+func isArchiveClass(storageClass string) bool {
+	return storageClass == "GLACIER" || strings.Contains(strings.ToUpper(storageClass), "ARCHIVE")
+}
+
+// mayApply reports whether the rule selects objects of a cluster in storePrefix. Those have any size, and no tag.
+func (r *lifecycleRule) mayApply(storePrefix string) bool {
+	if r.Status != "Enabled" || r.TagKey != "" || len(r.CombinedTagKeys) > 0 {
 		return false
 	}
 	prefix := cmp.Or(r.Prefix, r.FilterPrefix, r.CombinedPrefix)
@@ -32,10 +39,15 @@ func (r *lifecycleRule) mayExpire(storePrefix string) bool {
 	return strings.HasPrefix(storePrefix, prefix) || isWithin && layout.MayStartName(rest)
 }
 
-// checkLifecycle finds the expiry rules whose size or prefix filter spares the objects of Probe.
+// checkLifecycle finds the expiry rules whose size or prefix filter spares the objects of Probe, and the rules that archive objects.
 func (s *S3) checkLifecycle(ctx context.Context) error {
 	for _, rule := range s.listLifecycleRules(ctx) {
-		if rule.mayExpire(s.prefix) {
+		switch {
+		case !rule.mayApply(s.prefix):
+		case slices.ContainsFunc(rule.StorageClasses, isArchiveClass):
+			return fmt.Errorf("%w: the lifecycle rule %q of bucket %q will move objects to an archive class, where they cannot be read; remove the rule",
+				ErrUnsupportedStore, rule.ID, s.bucket)
+		case rule.ExpirationDays > 0 || rule.ExpirationDate != "":
 			return fmt.Errorf("%w: the lifecycle rule %q of bucket %q will delete objects; remove the rule", ErrUnsupportedStore, rule.ID, s.bucket)
 		}
 	}

@@ -11,7 +11,19 @@ import (
 
 func TestLifecycleRulesThatMatchSomeObjectsAreRefused(t *testing.T) {
 	const expires = "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration>"
+	formatTransitions := func(storageClasses ...string) string {
+		rule := "<Status>Enabled</Status>"
+		for _, storageClass := range storageClasses {
+			rule += "<Transition><Days>0</Days><StorageClass>" + storageClass + "</StorageClass></Transition>"
+		}
+		return rule
+	}
 	for rule, isRefused := range map[string]bool{
+		formatTransitions("GLACIER"):                                    true,
+		formatTransitions("STANDARD_IA", "DEEP_ARCHIVE"):                true,
+		formatTransitions("STANDARD_IA", "GLACIER_IR"):                  false,
+		formatTransitions("GLACIER") + "<Prefix>main/backups/</Prefix>": false,
+
 		expires + "<Filter><ObjectSizeGreaterThan>131072</ObjectSizeGreaterThan></Filter>":                             true,
 		expires + "<Filter><Prefix>main/2</Prefix></Filter>":                                                           true,
 		expires + "<Prefix>main/cluster/state</Prefix>":                                                                true,

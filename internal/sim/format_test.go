@@ -235,10 +235,7 @@ func TestWriteStoreArchive(t *testing.T) {
 		archive.Objects, archive.Backup = readObjects(t, c.Store), readObjects(t, backupStore)
 	})
 	requireFormats(t, archive.Objects, requiredFormats+" COPY_HOLDERS witnesses")
-	file, err := os.OpenFile(*storeArchivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	require.NoError(t, err)
-	compressor, _ := gzip.NewWriterLevel(file, gzip.BestCompression) // the level is valid
-	require.NoError(t, errors.Join(json.NewEncoder(compressor).Encode(archive), compressor.Close(), file.Close()))
+	writeArchive(t, *storeArchivePath, archive)
 }
 
 // requiredFormats are in every archive.

@@ -218,7 +218,7 @@ func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 	}
 	// An existing cluster must be able to change its endpoints whatever its bucket keeps.
 	if _, err := reliable.Head(ctx, cluster.RootName); errors.Is(err, objstore.ErrNotFound) {
-		if err := client.CheckVersionCleanup(ctx); err != nil {
+		if err := errors.Join(client.CheckVersionCleanup(ctx), objstore.CheckKeyRate(ctx, client)); err != nil {
 			return fmt.Errorf("use %s at %v: %w", store.URL, store.Endpoints, err)
 		}
 	}
