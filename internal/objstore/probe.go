@@ -44,6 +44,9 @@ func Probe(ctx context.Context, store Store) error {
 		names = append(names, racedNames...)
 	}
 	err := cmp.Or(raceErr, <-conditionErr, r.getExpiryError())
+	if err == nil {
+		err = raceReplacements(ctx, r, names[len(names)-racedNameCount:])
+	}
 	if client, isS3 := r.store.(*S3); isS3 && err == nil {
 		err = client.checkLifecycle(ctx)
 	}
@@ -94,25 +97,47 @@ func raceCreates(ctx context.Context, store Store, raceCount int) (names []strin
 	for range raceCount * racedNameCount {
 		name := ProbePrefix + rand.Text()
 		names = append(names, name)
-		var winnerCount atomic.Int32
-		for racer := range byte(racerCount) {
-			racers.Go(func() error {
-				_, err := store.Put(ctx, name, []byte{racer}, Condition{IfAbsent: true})
-				if errors.Is(err, ErrPreconditionFailed) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-				rank := winnerCount.Add(1)
-				if rank > 1 {
-					return fmt.Errorf("%w: two concurrent PUTs of one name with If-None-Match both succeeded, "+
-						"as they do on MinIO with several server pools; use a store with atomic conditional writes", ErrUnsupportedStore)
-				}
-				return nil
-			})
-		}
+		racers.Go(func() error { return racePuts(ctx, store, name, "If-None-Match", Condition{IfAbsent: true}) })
 	}
 	return names, racers.Wait()
+}
+
+// raceReplacements runs a race for each of the existing names.
+func raceReplacements(ctx context.Context, store Store, names []string) error {
+	var racers errgroup.Group
+	for _, name := range names {
+		racers.Go(func() error {
+			object, err := store.Head(ctx, name)
+			if err != nil {
+				return err
+			}
+			return racePuts(ctx, store, name, "If-Match", Condition{IfMatch: object.ETag})
+		})
+	}
+	return racers.Wait()
+}
+
+// racePuts sends racerCount PUTs with distinct bodies at once. header is the one that condition sets.
+func racePuts(ctx context.Context, store Store, name, header string, condition Condition) error {
+	var racers errgroup.Group
+	var winnerCount atomic.Int32
+	for racer := range racerCount {
+		racers.Go(func() error {
+			_, err := store.Put(ctx, name, fmt.Append(nil, header, racer), condition)
+			if errors.Is(err, ErrPreconditionFailed) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			rank := winnerCount.Add(1)
+			if rank > 1 {
+				return fmt.Errorf("%w: two concurrent PUTs of one name with %s both succeeded, "+
+					"as they do on MinIO with several server pools; use a store with atomic conditional writes", ErrUnsupportedStore, header)
+			}
+			return nil
+		})
+	}
+	return racers.Wait()
 }
 
 // checkConditions tests each condition without a competing writer. Both names must be unused.

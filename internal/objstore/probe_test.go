@@ -25,6 +25,23 @@ func TestProbeRefusesCreateThatIsNotAtomic(t *testing.T) {
 	})
 }
 
+// earlyMatchStore evaluates If-Match when a PUT begins.
+type earlyMatchStore struct{ objstore.Store }
+
+func (s earlyMatchStore) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
+	if object, _ := s.Head(ctx, name); object.ETag == condition.IfMatch {
+		condition.IfMatch = ""
+	}
+	return s.Store.Put(ctx, name, data, condition)
+}
+
+func TestProbeRefusesReplacementThatIsNotAtomic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := objstore.Probe(t.Context(), earlyMatchStore{memstore.New(memstore.Options{MaxLatency: 30 * time.Millisecond})})
+		require.ErrorContains(t, err, "If-Match both succeeded")
+	})
+}
+
 func TestAtomicityViolationIsPermanent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := memstore.Options{MaxLatency: 30 * time.Millisecond}
