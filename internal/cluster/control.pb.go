@@ -1680,7 +1680,7 @@ func (x *Boundaries) GetRoutes() [][]byte {
 	return nil
 }
 
-// Proxy to the coordinator while it is live, else to the controller: the outcome of requests whose
+// Proxy to the coordinator while it is live, else to the controller or any node: the outcome of requests whose
 // reply was lost (I11). Before asking a live coordinator, the proxy makes sure that none of the requests
 // is still running or can still start there.
 type LookupRequest struct {

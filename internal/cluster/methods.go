@@ -30,7 +30,7 @@ const (
 	MethodAcquire                             // AcquireRequest, Empty
 	MethodGetHandoffs                         // GetHandoffsRequest, AcquireRequest
 	MethodSuggestSplit                        // SuggestSplitRequest, Boundaries
-	// MethodLookup is also served by the controller, for sealed nodes.
+	// For a fenced node, every compute node and the controller serve MethodLookup.
 	MethodLookup // LookupRequest, LookupResponse
 	// MethodAnnounce lets the source of an urgent intent prepare while the intent is being recorded. It binds nobody.
 	MethodAnnounce         // ReshapeRequest, Empty

@@ -99,6 +99,11 @@ func (n *Node) GetPeer() rpc.Peer { return rpc.Peer{Address: n.GetAddress(), Nod
 // IsLive reports whether n is SERVING or DRAINING. It is false for nil.
 func (n *Node) IsLive() bool { return n != nil && n.State <= NodeState_DRAINING }
 
+// IsRecovering reports whether n is SEALING or SEALED. It is false for nil.
+func (n *Node) IsRecovering() bool {
+	return n.GetState() == NodeState_SEALING || n.GetState() == NodeState_SEALED
+}
+
 // Span returns the routes of r.
 func (r *Range) Span() keys.Span { return keys.Span{Start: r.Start, End: r.End} }
 

@@ -9,14 +9,18 @@ import (
 	"spate/internal/engine/wal"
 )
 
-// A lookup fetches up to 1/lookupDivisor of Config.MemoryBytes at a time.
-const lookupDivisor = 8
+const (
+	// A lookup fetches up to 1/lookupDivisor of Config.MemoryBytes at a time.
+	lookupDivisor = 8
+	// maxRecoveredLookupSlots bounds the parallel fetches from another node's log, whose slots have unknown sizes.
+	maxRecoveredLookupSlots = 8
+)
 
-// lookUpRequests answers I11 from the node's own log. The proxy has made sure that the requests have
+// lookUpRequests answers I11 for a fenced node, or from the node's own log. The proxy has then made sure that the requests have
 // finished, so all their records precede a proof that starts now.
 func (n *Node) lookUpRequests(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
 	if request.Node != n.ID {
-		return nil, fmt.Errorf("lookup for node %d reached node %d", request.Node, n.ID)
+		return n.recoveredLookups.LookUp(ctx, request)
 	}
 	proof, slot := n.Engine.Log.StartProof()
 	if err := n.Engine.Log.Wait(ctx, wal.Barrier{Stamp: proof}); err != nil {

@@ -25,6 +25,7 @@ import (
 	"spate/internal/compute/session"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
+	"spate/internal/engine/recovery"
 	"spate/internal/engine/wal"
 	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
@@ -108,6 +109,8 @@ type Node struct {
 	sessions  *session.Server
 	witnesses *witness.Client
 
+	recoveredLookups *recovery.RecoveredLookups
+
 	isReady, isLeaving atomic.Bool
 	overloadedAt       atomic.Pointer[time.Time]
 	// heartbeatNeeded makes the next heartbeat leave early.
@@ -185,6 +188,8 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)
 	backup.Register(handlers, n.Engine, sqlEngine, reporter)
+	n.recoveredLookups = &recovery.RecoveredLookups{Store: n.Store, Cluster: n.cluster, MaxParallelSlots: maxRecoveredLookupSlots}
+	(&recovery.Delegate{Store: n.Store, HasFreeMemory: types.HasFreeMemory}).Register(handlers)
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.Handle(handlers, protocol.MethodRetainSnapshot, n.retainSnapshot)
 	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)

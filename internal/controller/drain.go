@@ -54,7 +54,7 @@ func (r *drainer) sealDrained() {
 	}
 	maps.DeleteFunc(r.drainedAt, func(id uint64, _ time.Time) bool { return !isDrained(id) })
 	var finished []uint64
-	if slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return !node.IsLive() && node.State != cluster.NodeState_RECOVERED }) {
+	if slices.ContainsFunc(view.Nodes, (*cluster.Node).IsRecovering) {
 		r.nextSealAt = now.Add(scaleInterval + sealingPause)
 	}
 	for _, node := range view.Nodes {

@@ -54,6 +54,9 @@ type leader struct {
 	tasks       taskSet
 	confirmedAt atomic.Pointer[time.Time]
 
+	// orphans holds the final checkpoints of the nodes whose ranges the next update regrants. Only runCommits and its edits use it.
+	orphans map[uint64]draft.Final
+
 	trackerMu sync.Mutex
 	tracker   *allocator.Tracker
 }
@@ -84,11 +87,12 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 	defer stepDown(nil)
 	l := &leader{
 		process: p, ctx: ctx, term: view.Term, electedAt: time.Now(), writer: writer, monitor: newMonitor(time.Now(), view),
-		recovery: recovery.NewService(p.Store, p.pool, p.client.GetView), tracker: allocator.NewTracker(p.Policy.GetAllocatorConfig()),
+		orphans: map[uint64]draft.Final{}, tracker: allocator.NewTracker(p.Policy.GetAllocatorConfig()),
 		edits: make(chan pendingEdit), alarm: make(chan struct{}, 1),
 		loadReports: make(chan loadReport, loadReportQueueLength),
 		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
 	}
+	l.recovery = recovery.NewService(p.Store, p.pool, p.client, l.listDelegates)
 	l.sealStore = newSealStore(p.Store)
 	l.confirmedAt.Store(&start)
 	l.usage.resetWindow()
@@ -186,6 +190,7 @@ func (l *leader) runCommits(view *cluster.View) error {
 			default:
 			}
 		}
+		l.regrantRanges(next)
 		if next.IsChanged {
 			ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
 			var err error

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"spate/internal/base/ctxtime"
 	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
@@ -222,71 +221,4 @@ func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 	})
 	l.Logger.Info("node is sealed", "node", node.Id, "end_slot", end)
 	return nil
-}
-
-// recoverNode replays the log of a SEALED node and gives its ranges to others.
-func (l *leader) recoverNode(view *cluster.View, key taskKey) error {
-	if view.GetNode(key.id).GetState() != cluster.NodeState_SEALED {
-		return nil
-	}
-	if err := l.checkWitnesses(view.State); err != nil {
-		return err
-	}
-	checkpoint, err := l.recovery.Recover(l.ctx, key.id, l.term)
-	if err != nil {
-		return err
-	}
-	final, err := l.recovery.LoadFinal(l.ctx, key.id, checkpoint)
-	if err != nil {
-		return err
-	}
-	l.mustUpdate(func(d *draft.Draft) {
-		d.MarkRecovered(key.id, checkpoint, final)
-		_ = l.regrantRanges(d, key.id, final) // regrantOrphans repeats it and reports the error
-	})
-	l.Logger.Info("node is recovered", "node", key.id)
-	return nil
-}
-
-// regrantOrphans finds owners for the unowned first range, for ranges that reached a node after its
-// recovery, and for those that no node could take then.
-func (l *leader) regrantOrphans(view *cluster.View, key taskKey) (err error) {
-	var final draft.Final
-	if node := view.GetNode(key.id); node != nil {
-		final, err = l.recovery.LoadFinal(l.ctx, node.Id, node.Checkpoint)
-		if err != nil {
-			return err
-		}
-	}
-	if !l.hasHealthyNode(view) {
-		l.waitForSuccessors()
-		return nil // the reconciler starts the task again
-	}
-	return l.updateState(l.ctx, func(d *draft.Draft) error { return l.regrantRanges(d, key.id, final) })
-}
-
-func (l *leader) hasHealthyNode(view *cluster.View) bool {
-	return slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.IsLive() && l.monitor.isHealthy(node.Id) })
-}
-
-// waitForSuccessors waits for a healthy node, and then briefly for the nodes that were started with it, so
-// that the first one to register does not get every range.
-func (l *leader) waitForSuccessors() {
-	const maxRegistrationSpread = 500 * time.Millisecond
-	for !l.hasHealthyNode(l.client.GetView()) {
-		if !ctxtime.Sleep(l.ctx, tickInterval) {
-			return
-		}
-	}
-	for deadline := time.Now().Add(maxRegistrationSpread); l.reports.startingNodeCount.Load() > 0 && time.Now().Before(deadline); {
-		if !ctxtime.Sleep(l.ctx, tickInterval) {
-			return
-		}
-	}
-}
-
-func (l *leader) regrantRanges(d *draft.Draft, node uint64, final draft.Final) error {
-	return d.Regrant(node, final, func(orphans []*cluster.Range) []uint64 {
-		return l.takeSnapshot(d.State).ChooseSuccessors(orphans)
-	})
 }

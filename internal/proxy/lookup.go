@@ -19,6 +19,8 @@ const (
 	// gatherDelay lets the requests that lost their link together share one lookup.
 	gatherDelay      = 2 * time.Millisecond
 	lookupRetryDelay = 20 * time.Millisecond
+	// lookupHedgeDelay is how long the controller has to answer for a recovered node, before a compute node is asked too.
+	lookupHedgeDelay = 500 * time.Millisecond
 	// liveLookupAttempts bounds how often a live node is asked about an outcome that it does not know.
 	liveLookupAttempts = 20
 )
@@ -108,7 +110,7 @@ func (r *router) askForOutcomes(ctx context.Context, l *link, lookups []*lookup,
 	response := &cluster.LookupResponse{}
 	var err error
 	if isFenced {
-		err = r.cluster.CallController(ctx, cluster.MethodLookup, request, response)
+		response, err = r.lookUpFenced(ctx, request)
 	} else {
 		err = r.pool.Call(ctx, l.peer, protocol.MethodFence, &protocol.LinkID{Id: l.id}, nil)
 		if err == nil {
@@ -118,5 +120,28 @@ func (r *router) askForOutcomes(ctx context.Context, l *link, lookups []*lookup,
 	if err == nil && len(response.Outcomes) != len(lookups) {
 		err = fmt.Errorf("lookup of %d requests returned %d outcomes", len(lookups), len(response.Outcomes))
 	}
-	return response.Outcomes, err
+	return response.GetOutcomes(), err
+}
+
+// lookUpFenced asks the controller, where the lookups of all proxies share their reads. If that is slow, it asks a compute node too.
+func (r *router) lookUpFenced(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hedged := make(chan *cluster.LookupResponse, 1)
+	go func() {
+		for r.cluster.GetView().GetNode(request.Node).IsRecovering() && ctx.Err() == nil {
+			ctxtime.Sleep(ctx, tickInterval)
+		}
+		response := &cluster.LookupResponse{}
+		if ctxtime.Sleep(ctx, lookupHedgeDelay) && r.callAnyNode(ctx, nil, cluster.MethodLookup, request, response) == nil {
+			hedged <- response
+			cancel()
+		}
+	}()
+	response := &cluster.LookupResponse{}
+	err := r.cluster.CallController(ctx, cluster.MethodLookup, request, response)
+	if len(hedged) > 0 {
+		return <-hedged, nil
+	}
+	return response, err
 }

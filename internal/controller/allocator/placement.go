@@ -76,19 +76,21 @@ func getIDs(nodes []*Node) (ids []uint64) {
 }
 
 // ChooseSuccessors returns a new owner for each of orphans, which are ranges of the snapshot in route
-// order, or nil if no node is healthy.
+// order, or nil if no node is healthy. Later calls take these choices into account.
 func (s *Snapshot) ChooseSuccessors(orphans []*cluster.Range) []uint64 {
 	var ranges []*Range
-	for index := range s.Ranges {
-		if len(ranges) < len(orphans) && s.Ranges[index].Id == orphans[len(ranges)].Id {
-			ranges = append(ranges, &s.Ranges[index])
-		}
+	for _, orphan := range orphans {
+		ranges = append(ranges, &s.Ranges[s.state.FindRangeIndex(orphan.Start)])
 	}
 	candidates := s.getReceivers()
 	if len(candidates) == 0 {
 		candidates = slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return !node.IsHealthy })
 	}
-	return getIDs(s.placeRanges(ranges, candidates))
+	successors := s.placeRanges(ranges, candidates)
+	for index, successor := range successors {
+		successor.add(ranges[index].usage, 1)
+	}
+	return getIDs(successors)
 }
 
 // SpreadChildren returns owners for the children of a range of source. It evens out the range counts, and

@@ -19,11 +19,9 @@ func (s *Service) revokeCopies(ctx context.Context, node uint64, log *sealedLog)
 		group.Go(func() error {
 			for {
 				if timestamp, err := s.revokeAtHolder(groupCtx, node, holder); err == nil {
-					log.mu.Lock()
-					defer log.mu.Unlock()
-					log.floor = max(log.floor, timestamp)
+					log.raiseFloor(timestamp)
 					return nil
-				} else if !ctxtime.Sleep(groupCtx, statePollInterval) {
+				} else if !ctxtime.Sleep(groupCtx, revokeRetryDelay) {
 					return err
 				}
 			}
@@ -33,7 +31,7 @@ func (s *Service) revokeCopies(ctx context.Context, node uint64, log *sealedLog)
 }
 
 func (s *Service) revokeAtHolder(ctx context.Context, owner, holder uint64) (hlc.Timestamp, error) {
-	node := s.getView().GetNode(holder)
+	node := s.cluster.GetView().GetNode(holder)
 	switch {
 	case node == nil: // it was removed below the owner's floor
 		return 0, nil
@@ -51,7 +49,5 @@ func (s *Service) revokeAtHolder(ctx context.Context, owner, holder uint64) (hlc
 	if err != nil {
 		return 0, err
 	}
-	log.mu.Lock()
-	defer log.mu.Unlock()
-	return log.floor, nil
+	return log.raiseFloor(0), nil
 }

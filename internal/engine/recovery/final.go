@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"context"
 	"fmt"
 
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
+	"spate/internal/objstore"
 )
 
 // Final is the last checkpoint of a node. It is immutable.
@@ -34,6 +36,14 @@ func newFinal(node uint64, checkpoint *nodestate.Checkpoint) *Final {
 		final.decisions[vote.TransactionID{Coordinator: decision.Coordinator, Start: decision.Start}] = decision.CommitTimestamp
 	}
 	return final
+}
+
+func readFinal(ctx context.Context, store objstore.Store, node uint64, reference *cluster.CheckpointReference) (*Final, error) {
+	checkpoint, err := nodestate.ReadCheckpoint(ctx, store, node, reference.GetSequence())
+	if err != nil {
+		return nil, err
+	}
+	return newFinal(node, checkpoint), nil
 }
 
 // Owns reports whether the node owned the range at epoch when its log ended.

@@ -16,6 +16,19 @@ import (
 	"spate/internal/objstore/layout"
 )
 
+// replayedLog is the state of a fenced node after a prefix of its log.
+type replayedLog struct {
+	state *nodestate.State
+	files *lsm.Store
+	// floor is above all that the node served. lastCommit is cluster.CheckpointReference.LastCommit.
+	floor, lastCommit hlc.Timestamp
+	// state reflects the records up to checkpointedThrough, and those in the slots below nextSlot.
+	checkpointedThrough hlc.Timestamp
+	nextSlot            uint64
+	// isCheckpointUnrecorded means that the replay slot of the checkpoint is unknown.
+	isCheckpointUnrecorded bool
+}
+
 // readRecords calls visit for every record in the slots from first up to end, and returns their highest lease.
 func readRecords(ctx context.Context, store objstore.Store, node, first, end uint64, options wal.ReadOptions,
 	visit func(hlc.Timestamp, *nodestate.Record) error,
@@ -77,7 +90,7 @@ func readUnrecordedCheckpoint(ctx context.Context, store objstore.Store, node *c
 }
 
 // replayPrefix returns the state of a fenced node after the slots below end.
-func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) (*sealedLog, error) {
+func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) (*replayedLog, error) {
 	found := make(chan *nodestate.Checkpoint, 1)
 	go func() { found <- readUnrecordedCheckpoint(ctx, store, node) }()
 	recorded, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
@@ -85,7 +98,7 @@ func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node,
 		return nil, err
 	}
 	checkpoint := cmp.Or(<-found, recorded)
-	log := &sealedLog{
+	log := &replayedLog{
 		files: lsm.NewStore(store, node.Id, 0), nextSlot: node.Checkpoint.GetReplaySlot(), isCheckpointUnrecorded: checkpoint != recorded,
 		checkpointedThrough: checkpoint.Timestamp, floor: checkpoint.Floor, lastCommit: max(checkpoint.Timestamp, 1),
 	}
@@ -97,7 +110,7 @@ func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node,
 }
 
 // skipCheckpointedSlots advances l.nextSlot, up to end, to the first slot that may hold a record after the checkpoint.
-func (l *sealedLog) skipCheckpointedSlots(ctx context.Context, store objstore.Store, node, end uint64) (err error) {
+func (l *replayedLog) skipCheckpointedSlots(ctx context.Context, store objstore.Store, node, end uint64) (err error) {
 	for l.nextSlot < end && err == nil {
 		middle := (l.nextSlot + end) / 2
 		err = wal.Read(ctx, store, node, middle, middle+1, func(slot *wal.Slot) error {
@@ -112,8 +125,8 @@ func (l *sealedLog) skipCheckpointedSlots(ctx context.Context, store objstore.St
 	return err
 }
 
-// replaySlots applies the slots from l.nextSlot up to end. No other goroutine may use l yet, and none at all after an error.
-func (l *sealedLog) replaySlots(ctx context.Context, store objstore.Store, node, end uint64) error {
+// replaySlots applies the slots from l.nextSlot up to end. After an error, l must be discarded.
+func (l *replayedLog) replaySlots(ctx context.Context, store objstore.Store, node, end uint64) error {
 	if l.isCheckpointUnrecorded {
 		if err := l.skipCheckpointedSlots(ctx, store, node, end); err != nil {
 			return err
@@ -129,50 +142,4 @@ func (l *sealedLog) replaySlots(ctx context.Context, store objstore.Store, node,
 	l.floor = max(l.floor, lease)
 	l.nextSlot = max(l.nextSlot, end)
 	return err
-}
-
-// StartReplay replays the slots below durableSlot of a SEALING node while its seal is written. They are part of the log
-// wherever that ends, and nothing uses the result before the end is recorded (I2).
-func (s *Service) StartReplay(ctx context.Context, node *cluster.Node, durableSlot uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.prefixes[node.Id] != nil {
-		return
-	}
-	prefix := make(chan *sealedLog, 1)
-	s.prefixes[node.Id] = prefix
-	go func() {
-		defer close(prefix)
-		log, err := replayPrefix(ctx, s.store, node, durableSlot)
-		if err == nil { // otherwise replay starts again, and reports the error
-			prefix <- log
-		}
-	}()
-}
-
-// takePrefix returns the result of StartReplay, or nil.
-func (s *Service) takePrefix(node uint64) *sealedLog {
-	s.mu.Lock()
-	prefix := s.prefixes[node]
-	delete(s.prefixes, node)
-	s.mu.Unlock()
-	if prefix == nil {
-		return nil
-	}
-	return <-prefix
-}
-
-// replay returns the state at the end of the log of a SEALED node.
-func (s *Service) replay(ctx context.Context, node *cluster.Node) (log *sealedLog, err error) {
-	log = s.takePrefix(node.Id)
-	if log != nil && log.nextSlot <= node.EndSlot {
-		err = log.replaySlots(ctx, s.store, node.Id, node.EndSlot)
-	} else {
-		log, err = replayPrefix(ctx, s.store, node, node.EndSlot)
-	}
-	if err != nil {
-		return nil, err
-	}
-	log.prepared = listInDoubt(log.state)
-	return log, nil
 }

@@ -64,7 +64,7 @@ func (t *inDoubt) waitForVote(ctx context.Context) (hlc.Timestamp, error) {
 	return timestamp, nil
 }
 
-// resolveInDoubt applies the outcome of every transaction that the log of node leaves in doubt.
+// resolveInDoubt decides every transaction that the log of node leaves in doubt, and raises the floor to their commits.
 func (s *Service) resolveInDoubt(ctx context.Context, node uint64, log *sealedLog) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, transaction := range log.prepared {
@@ -73,19 +73,21 @@ func (s *Service) resolveInDoubt(ctx context.Context, node uint64, log *sealedLo
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	log.mu.Lock()
-	defer log.mu.Unlock()
-	// A dependent's versions must follow those of its dependencies, which have lower proposals.
-	for _, transaction := range slices.SortedFunc(maps.Values(log.prepared), func(a, b *inDoubt) int { return cmp.Compare(a.Proposal, b.Proposal) }) {
-		if id := transaction.Record.GetTransactionID(); log.state.Prepared[id] != nil {
-			log.floor = max(log.floor, transaction.commit)
-			log.lastCommit = max(log.lastCommit, transaction.commit)
-			if err := log.state.ApplyOutcome(id, transaction.commit); err != nil {
-				return err
-			}
-		}
+	for _, transaction := range log.prepared {
+		log.raiseFloor(transaction.commit)
 	}
 	return nil
+}
+
+// newResolution must follow resolveInDoubt.
+func (l *sealedLog) newResolution() *Resolution {
+	resolution := &Resolution{Floor: l.raiseFloor(0)}
+	// A dependent's versions must follow those of its dependencies, which have lower proposals.
+	for _, transaction := range slices.SortedFunc(maps.Values(l.prepared), func(a, b *inDoubt) int { return cmp.Compare(a.Proposal, b.Proposal) }) {
+		outcome := &nodestate.Decision{Coordinator: transaction.Record.Coordinator, Start: transaction.Record.Start, CommitTimestamp: transaction.commit}
+		resolution.Outcomes = append(resolution.Outcomes, outcome)
+	}
+	return resolution
 }
 
 // resolveTransaction asks the other participants first, so that a chain of dependencies costs one round of queries.

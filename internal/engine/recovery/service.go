@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -12,7 +11,6 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
-	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
 	"spate/internal/objstore"
@@ -20,30 +18,28 @@ import (
 )
 
 const (
-	// The controller's term, shifted, gives the sequences of a final checkpoint and its files, above those of
-	// the node. Only the checkpoint that the cluster state records counts, so a deposed controller's is harmless.
-	termShift = 40
-	// maxInlineBytes is the memory of unflushed rows above which they go to files, at the cost of one more
-	// storage round, so that the successors' Acquire records stay small.
-	maxInlineBytes    = 8 << 20
-	statePollInterval = 5 * time.Millisecond
-	loadTimeout       = 5 * time.Minute
+	revokeRetryDelay = 5 * time.Millisecond
+	loadTimeout      = 5 * time.Minute
 )
 
-// sealedLog is a replayed log. mu guards state, which Recover advances by resolving transactions.
+// sealedLog is what the controller knows about a replayed log.
 type sealedLog struct {
-	mu    sync.Mutex
+	// state has no partitions, and is immutable.
 	state *nodestate.State
-	files *lsm.Store
 	// prepared holds the votes in the log, which stay the answer whatever Recover concludes.
 	prepared map[vote.TransactionID]*inDoubt
-	// floor is above all that the node served. lastCommit is cluster.CheckpointReference.LastCommit.
-	floor, lastCommit hlc.Timestamp
-	// state reflects the records up to checkpointedThrough, and those in the slots below nextSlot.
-	checkpointedThrough hlc.Timestamp
-	nextSlot            uint64
-	// isCheckpointUnrecorded means that the replay slot of the checkpoint is unknown.
-	isCheckpointUnrecorded bool
+
+	mu sync.Mutex
+	// floor is above all that the node served.
+	floor hlc.Timestamp
+}
+
+// raiseFloor returns the new floor.
+func (l *sealedLog) raiseFloor(timestamp hlc.Timestamp) hlc.Timestamp {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.floor = max(l.floor, timestamp)
+	return l.floor
 }
 
 // cacheKey names a log or a checkpoint. A deposed controller may write a final checkpoint that is wrong, so
@@ -52,30 +48,33 @@ type cacheKey struct{ node, sequence uint64 }
 
 // Service recovers sealed nodes and answers for them. It runs in the controller.
 type Service struct {
-	store    objstore.Store
-	getView  func() *cluster.View
-	resolver vote.Resolver
-	loads    singleflight.Group
+	store         objstore.Store
+	cluster       *cluster.Client
+	listDelegates func() []*cluster.Node
+	resolver      vote.Resolver
+	loads         singleflight.Group
 
-	mu     sync.Mutex
-	sealed map[cacheKey]*sealedLog
-	finals map[cacheKey]*Final
-	// prefixes holds, by node, the result of StartReplay.
-	prefixes map[uint64]chan *sealedLog
+	mu          sync.Mutex
+	sealed      map[cacheKey]*sealedLog
+	finals      map[cacheKey]*Final
+	assignments map[uint64]*assignment
 }
 
-// NewService returns a service for the cluster whose last durable state getView returns.
-func NewService(store objstore.Store, pool *rpc.Pool, getView func() *cluster.View) *Service {
-	s := &Service{store: store, getView: getView, sealed: map[cacheKey]*sealedLog{}, finals: map[cacheKey]*Final{}}
-	s.prefixes = map[uint64]chan *sealedLog{}
-	s.resolver = vote.Resolver{Pool: pool, GetView: getView, QuerySealed: s.queryVote}
+// NewService returns the service of one term. listDelegates returns the nodes that may replay a log, in order of preference.
+func NewService(store objstore.Store, pool *rpc.Pool, client *cluster.Client, listDelegates func() []*cluster.Node) *Service {
+	s := &Service{
+		store: store, cluster: client, listDelegates: listDelegates,
+		sealed: map[cacheKey]*sealedLog{}, finals: map[cacheKey]*Final{}, assignments: map[uint64]*assignment{},
+	}
+	s.resolver = vote.Resolver{Pool: pool, GetView: client.GetView, QuerySealed: s.queryVote}
 	return s
 }
 
 // Register adds the handlers for votes and request outcomes of sealed nodes.
 func (s *Service) Register(handlers *rpc.Handlers) {
+	lookups := &RecoveredLookups{Store: s.store, Cluster: s.cluster, loadFinal: s.LoadFinal}
 	rpc.Handle(handlers, vote.MethodQuery, s.queryVote)
-	rpc.Handle(handlers, cluster.MethodLookup, s.lookUpRequests)
+	rpc.Handle(handlers, cluster.MethodLookup, lookups.LookUp)
 }
 
 // loadOnce returns cache[key], loading it once however many callers ask. The load outlives ctx.
@@ -108,34 +107,42 @@ func loadOnce[T any](ctx context.Context, s *Service, cache map[cacheKey]*T, key
 
 // evictObsolete requires s.mu.
 func (s *Service) evictObsolete() {
-	view := s.getView()
+	view := s.cluster.GetView()
 	maps.DeleteFunc(s.sealed, func(key cacheKey, _ *sealedLog) bool {
 		return view.GetNode(key.node).GetState() != cluster.NodeState_SEALED
+	})
+	maps.DeleteFunc(s.assignments, func(id uint64, _ *assignment) bool {
+		return view.GetNode(id) == nil || view.GetNode(id).State == cluster.NodeState_RECOVERED
 	})
 	maps.DeleteFunc(s.finals, func(key cacheKey, _ *Final) bool { return view.GetNode(key.node) == nil })
 }
 
 func (s *Service) loadSealed(ctx context.Context, node *cluster.Node) (*sealedLog, error) {
 	return loadOnce(ctx, s, s.sealed, cacheKey{node: node.Id}, func(ctx context.Context) (*sealedLog, error) {
-		return s.replay(ctx, node)
+		assigned, _ := s.getAssignment(node.Id)
+		response, err := s.runReplay(ctx, assigned, &ReplayRequest{Node: node, EndSlot: node.EndSlot})
+		if err != nil {
+			return nil, err
+		}
+		state := nodestate.NewState(node.Id, nil)
+		if err := state.Restore(response.Checkpoint); err != nil {
+			return nil, err
+		}
+		return &sealedLog{state: state, prepared: listInDoubt(state), floor: response.Checkpoint.Floor}, nil
 	})
 }
 
 // LoadFinal returns the final checkpoint of node.
 func (s *Service) LoadFinal(ctx context.Context, node uint64, reference *cluster.CheckpointReference) (*Final, error) {
 	return loadOnce(ctx, s, s.finals, cacheKey{node, reference.GetSequence()}, func(ctx context.Context) (*Final, error) {
-		checkpoint, err := nodestate.ReadCheckpoint(ctx, s.store, node, reference.GetSequence())
-		if err != nil {
-			return nil, err
-		}
-		return newFinal(node, checkpoint), nil
+		return readFinal(ctx, s.store, node, reference)
 	})
 }
 
 // Recover replays the log of a SEALED node, resolves its undecided transactions and writes its final
 // checkpoint. It waits while another participant, or a holder of its read copies, is neither reachable nor sealed.
 func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.CheckpointReference, error) {
-	node := s.getView().GetNode(id)
+	node := s.cluster.GetView().GetNode(id)
 	if node.GetState() != cluster.NodeState_SEALED {
 		return nil, fmt.Errorf("node %d is not in state SEALED", id)
 	}
@@ -149,78 +156,54 @@ func (s *Service) Recover(ctx context.Context, id, term uint64) (*cluster.Checkp
 	if err := s.revokeCopies(ctx, id, log); err != nil {
 		return nil, err
 	}
-	sequence := (term + 1) << termShift
-	checkpoint, err := log.newCheckpoint(ctx, sequence)
-	if err != nil {
-		return nil, err
-	}
-	log.mu.Lock()
-	reference := &cluster.CheckpointReference{Sequence: sequence, ReplaySlot: node.EndSlot, Timestamp: checkpoint.Timestamp, LastCommit: log.lastCommit}
-	log.mu.Unlock()
-	if err := nodestate.WriteCheckpoint(ctx, s.store, id, reference.Sequence, checkpoint); errors.Is(err, objstore.ErrPreconditionFailed) {
-		// An earlier attempt stored the same rows in other files. The collector keeps only those, so LoadFinal must read it.
+	return s.writeFinalCheckpoint(ctx, &ReplayRequest{Node: node, EndSlot: node.EndSlot, Resolution: log.newResolution(), Sequence: (term + 1) << termShift})
+}
+
+// writeFinalCheckpoint succeeds at most once for a node, because a new replay would reuse the names of its files. Later
+// calls return that result.
+func (s *Service) writeFinalCheckpoint(ctx context.Context, request *ReplayRequest) (*cluster.CheckpointReference, error) {
+	id := request.Node.Id
+	assigned, _ := s.getAssignment(id)
+	s.mu.Lock()
+	reference := assigned.reference
+	s.mu.Unlock()
+	if reference != nil {
 		return reference, nil
-	} else if err != nil {
+	}
+	response, err := s.runReplay(ctx, assigned, request)
+	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
-	s.finals[cacheKey{id, reference.Sequence}] = newFinal(id, checkpoint)
-	s.mu.Unlock()
-	return reference, nil
+	defer s.mu.Unlock()
+	assigned.reference = response.Reference
+	if response.Checkpoint != nil {
+		s.finals[cacheKey{id, response.Reference.Sequence}] = newFinal(id, response.Checkpoint)
+	}
+	return response.Reference, nil
 }
 
-// newCheckpoint returns the resolved state. Any file that it writes has a sequence above lastSequence.
-func (l *sealedLog) newCheckpoint(ctx context.Context, lastSequence uint64) (*nodestate.Checkpoint, error) {
-	l.mu.Lock()
-	checkpoint := l.state.NewCheckpoint()
-	checkpoint.Timestamp = l.floor
-	checkpoint.Floor = l.floor
-	var views []*lsm.View
-	var unflushedBytes int64
-	for _, owned := range l.state.Partitions {
-		views = append(views, owned.Freeze())
-		unflushedBytes += owned.MemoryBytes()
-	}
-	if unflushedBytes <= maxInlineBytes {
-		defer l.mu.Unlock()
-		for index, owned := range l.state.Partitions {
-			checkpoint.Partitions[index].Image = owned.Export()
-		}
-		return checkpoint, nil
-	}
-	l.mu.Unlock()
-	l.files.SkipSequences(lastSequence)
-	rewrite, err := l.files.Flush(ctx, views, lsm.Retention{})
-	if err != nil {
-		return nil, err
-	}
-	for index, descriptor := range rewrite.Descriptors {
-		checkpoint.Partitions[index].Image = &lsm.Image{Layout: descriptor}
-	}
-	return checkpoint, nil
-}
-
-// waitForState returns node once it has reached state, or nil if it has been removed.
-func (s *Service) waitForState(ctx context.Context, id uint64, state cluster.NodeState) (*cluster.Node, error) {
-	for ctx.Err() == nil {
-		view := s.getView()
-		if view == nil {
-			return nil, fmt.Errorf("controller has no cluster state yet")
-		}
+// waitForState returns a fenced node once it has reached state, or nil if it has been removed.
+func waitForState(ctx context.Context, client *cluster.Client, id uint64, state cluster.NodeState) (*cluster.Node, error) {
+	for {
+		changed, view := client.Changed(), client.GetView()
 		switch node := view.GetNode(id); {
 		case node == nil && id < view.NextNodeId, node != nil && node.State >= state:
 			return node, nil
 		case node == nil || node.IsLive():
 			return nil, fmt.Errorf("node %d is not sealed", id)
 		}
-		time.Sleep(statePollInterval)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
 	}
-	return nil, context.Cause(ctx)
 }
 
 func (s *Service) queryVote(ctx context.Context, query *vote.Query) (*vote.Vote, error) {
 	id := vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start}
-	node, err := s.waitForState(ctx, query.Node, cluster.NodeState_SEALED)
+	node, err := waitForState(ctx, s.cluster, query.Node, cluster.NodeState_SEALED)
 	if err != nil || node == nil {
 		// A node is removed only after every other has resolved each transaction that it committed.
 		return &vote.Vote{Status: vote.Vote_REFUSED}, err
@@ -243,19 +226,5 @@ func (s *Service) queryVote(ctx context.Context, query *vote.Query) (*vote.Vote,
 		}
 		return &vote.Vote{Status: vote.Vote_PREPARED, Timestamp: timestamp}, nil
 	}
-	log.mu.Lock()
-	defer log.mu.Unlock()
 	return log.state.GetVote(id), nil
-}
-
-func (s *Service) lookUpRequests(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
-	node, err := s.waitForState(ctx, request.Node, cluster.NodeState_RECOVERED)
-	if err != nil || node == nil {
-		return newLookupResponse(request), err
-	}
-	final, err := s.LoadFinal(ctx, node.Id, node.Checkpoint)
-	if err != nil {
-		return nil, err
-	}
-	return lookUp(ctx, s.store, request, node.TruncatedSlot, node.EndSlot, 0, final)
 }
