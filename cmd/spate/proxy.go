@@ -5,9 +5,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -39,7 +41,7 @@ DATA_DIR/credentials/secrets.json. Clients must use TLS unless they connect from
 	flags := command.Flags()
 	flags.StringVar(&c.node.listen, "listen", "127.0.0.1:5433", "address on which PostgreSQL clients connect")
 	flags.StringVar(&c.adminAddress, "admin-listen", "", "address of the admin API and the dashboard: HTTP on loopback, else HTTPS (default: none)")
-	flags.IntVar(&c.config.MaxConnections, "max-connections", proxy.DefaultMaxConnections, "greatest number of client connections")
+	flags.IntVar(&c.config.MaxConnections, "max-connections", proxy.DefaultMaxConnections, "greatest number of client connections; the limit of open files may lower it")
 	flags.StringVar(&c.certificateFile, "tls-cert", "", "PEM certificate for PostgreSQL clients and browsers (default: the cluster's node certificate)")
 	flags.StringVar(&c.keyFile, "tls-key", "", "PEM key of --tls-cert")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -72,6 +74,11 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	if config.Listener, err = net.Listen("tcp", c.node.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return fmt.Errorf("read the limit of open files: %w", err)
+	}
+	config.MaxDescriptors = int(min(openFiles.Cur, math.MaxInt32))
 	config.SpillDirectories = []string{string(c.node.directory), os.TempDir()}
 	config.MemoryBytes, config.GetMemoryUsage = configureProxyHeap()
 	config.Counters = &proxy.Counters{}

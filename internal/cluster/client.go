@@ -53,6 +53,8 @@ type Client struct {
 	identity atomic.Pointer[Identity]
 
 	stateRead *SharedRead
+	// isFollowingTerm is set during the read that ObserveTerm has started.
+	isFollowingTerm atomic.Bool
 
 	// The times of the last read from storage and the last reply of a controller, as durations since created.
 	created            time.Time

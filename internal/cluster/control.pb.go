@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type StorageHealth_Condition int32
@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Empty struct {
@@ -544,6 +544,96 @@ func (x *Heartbeat) GetTransactions() []*TransactionSample {
 	return nil
 }
 
+// Any controller to a node.
+type PollRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRequest) Reset() {
+	*x = PollRequest{}
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRequest) ProtoMessage() {}
+
+func (x *PollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
+func (*PollRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PollRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type PollResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Heartbeat.
+	DurableSlot   uint64 `protobuf:"varint,1,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollResponse) Reset() {
+	*x = PollResponse{}
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollResponse) ProtoMessage() {}
+
+func (x *PollResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
+func (*PollResponse) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PollResponse) GetDurableSlot() uint64 {
+	if x != nil {
+		return x.DurableSlot
+	}
+	return 0
+}
+
 // IsolationReport is what a sentinel stores, repeatedly, while it hears neither a controller nor a proxy.
 type IsolationReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +646,7 @@ type IsolationReport struct {
 
 func (x *IsolationReport) Reset() {
 	*x = IsolationReport{}
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +658,7 @@ func (x *IsolationReport) String() string {
 func (*IsolationReport) ProtoMessage() {}
 
 func (x *IsolationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +671,7 @@ func (x *IsolationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IsolationReport.ProtoReflect.Descriptor instead.
 func (*IsolationReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IsolationReport) GetNode() uint64 {
@@ -616,7 +706,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +718,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +731,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Usage) GetSingleNodeCommits() uint64 {
@@ -696,7 +786,7 @@ type RequestLoad struct {
 
 func (x *RequestLoad) Reset() {
 	*x = RequestLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +798,7 @@ func (x *RequestLoad) String() string {
 func (*RequestLoad) ProtoMessage() {}
 
 func (x *RequestLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +811,7 @@ func (x *RequestLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLoad.ProtoReflect.Descriptor instead.
 func (*RequestLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RequestLoad) GetCompletedCount() uint64 {
@@ -773,7 +863,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +875,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +888,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionLoad) GetId() uint64 {
@@ -839,7 +929,7 @@ type DemandHistory struct {
 
 func (x *DemandHistory) Reset() {
 	*x = DemandHistory{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +941,7 @@ func (x *DemandHistory) String() string {
 func (*DemandHistory) ProtoMessage() {}
 
 func (x *DemandHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +954,7 @@ func (x *DemandHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandHistory.ProtoReflect.Descriptor instead.
 func (*DemandHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DemandHistory) GetObservations() []*DemandHistory_Observation {
@@ -888,7 +978,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +990,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1003,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Burst) GetRangeId() uint64 {
@@ -949,7 +1039,7 @@ type TransactionSample struct {
 
 func (x *TransactionSample) Reset() {
 	*x = TransactionSample{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1051,7 @@ func (x *TransactionSample) String() string {
 func (*TransactionSample) ProtoMessage() {}
 
 func (x *TransactionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1064,7 @@ func (x *TransactionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionSample.ProtoReflect.Descriptor instead.
 func (*TransactionSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransactionSample) GetUses() []*RouteUse {
@@ -1001,7 +1091,7 @@ type RouteUse struct {
 
 func (x *RouteUse) Reset() {
 	*x = RouteUse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1103,7 @@ func (x *RouteUse) String() string {
 func (*RouteUse) ProtoMessage() {}
 
 func (x *RouteUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1116,7 @@ func (x *RouteUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteUse.ProtoReflect.Descriptor instead.
 func (*RouteUse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouteUse) GetRoute() []byte {
@@ -1055,7 +1145,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1157,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1170,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Access) GetLow() []byte {
@@ -1121,7 +1211,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1223,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1236,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -1222,7 +1312,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1324,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1337,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -1269,7 +1359,7 @@ type ReshapeBatch struct {
 
 func (x *ReshapeBatch) Reset() {
 	*x = ReshapeBatch{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1371,7 @@ func (x *ReshapeBatch) String() string {
 func (*ReshapeBatch) ProtoMessage() {}
 
 func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1384,7 @@ func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeBatch.ProtoReflect.Descriptor instead.
 func (*ReshapeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReshapeBatch) GetIntents() []*Intent {
@@ -1320,7 +1410,7 @@ type ReshapeResults struct {
 
 func (x *ReshapeResults) Reset() {
 	*x = ReshapeResults{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1422,7 @@ func (x *ReshapeResults) String() string {
 func (*ReshapeResults) ProtoMessage() {}
 
 func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1435,7 @@ func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResults.ProtoReflect.Descriptor instead.
 func (*ReshapeResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReshapeResults) GetResults() []*ReshapeResult {
@@ -1370,7 +1460,7 @@ type ReshapeResult struct {
 
 func (x *ReshapeResult) Reset() {
 	*x = ReshapeResult{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1472,7 @@ func (x *ReshapeResult) String() string {
 func (*ReshapeResult) ProtoMessage() {}
 
 func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1485,7 @@ func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResult.ProtoReflect.Descriptor instead.
 func (*ReshapeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReshapeResult) GetIntentId() uint64 {
@@ -1441,7 +1531,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1543,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1556,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -1500,7 +1590,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1602,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1615,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -1546,7 +1636,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1648,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1661,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1593,7 +1683,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1695,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1708,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1645,7 +1735,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1747,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1760,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1695,7 +1785,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1797,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1810,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1754,7 +1844,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1856,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1869,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1799,7 +1889,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1901,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1914,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1848,7 +1938,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1950,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1963,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -1920,7 +2010,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2022,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2035,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -2023,7 +2113,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2125,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2138,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -2077,7 +2167,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2179,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2192,7 @@ func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandHistory_Observation.ProtoReflect.Descriptor instead.
 func (*DemandHistory_Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *DemandHistory_Observation) GetAgeNanos() int64 {
@@ -2144,7 +2234,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2246,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2259,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -2234,7 +2324,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12\x1b\n" +
 	"\thas_proxy\x18\x16 \x01(\bR\bhasProxy\x12D\n" +
-	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"A\n" +
+	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"!\n" +
+	"\vPollRequest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"1\n" +
+	"\fPollResponse\x12!\n" +
+	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\"A\n" +
 	"\x0fIsolationReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdc\x01\n" +
@@ -2371,7 +2465,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2379,59 +2473,61 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*RegisterRequest)(nil),           // 3: spate.cluster.RegisterRequest
 	(*RegisterResponse)(nil),          // 4: spate.cluster.RegisterResponse
 	(*Heartbeat)(nil),                 // 5: spate.cluster.Heartbeat
-	(*IsolationReport)(nil),           // 6: spate.cluster.IsolationReport
-	(*Usage)(nil),                     // 7: spate.cluster.Usage
-	(*RequestLoad)(nil),               // 8: spate.cluster.RequestLoad
-	(*PartitionLoad)(nil),             // 9: spate.cluster.PartitionLoad
-	(*DemandHistory)(nil),             // 10: spate.cluster.DemandHistory
-	(*Burst)(nil),                     // 11: spate.cluster.Burst
-	(*TransactionSample)(nil),         // 12: spate.cluster.TransactionSample
-	(*RouteUse)(nil),                  // 13: spate.cluster.RouteUse
-	(*Access)(nil),                    // 14: spate.cluster.Access
-	(*HeartbeatResponse)(nil),         // 15: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),            // 16: spate.cluster.ReshapeRequest
-	(*ReshapeBatch)(nil),              // 17: spate.cluster.ReshapeBatch
-	(*ReshapeResults)(nil),            // 18: spate.cluster.ReshapeResults
-	(*ReshapeResult)(nil),             // 19: spate.cluster.ReshapeResult
-	(*Handoff)(nil),                   // 20: spate.cluster.Handoff
-	(*AcquireRequest)(nil),            // 21: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),        // 22: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),       // 23: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),                // 24: spate.cluster.Boundaries
-	(*LookupRequest)(nil),             // 25: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),            // 26: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),              // 27: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),             // 28: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),            // 29: spate.cluster.ProxyHeartbeat
-	(*StorageHealth)(nil),             // 30: spate.cluster.StorageHealth
-	(*DemandHistory_Observation)(nil), // 31: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 32: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),       // 33: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 34: spate.cluster.Intent
-	(*Range)(nil),                     // 35: spate.cluster.Range
-	(*Delta)(nil),                     // 36: spate.cluster.Delta
-	(*State)(nil),                     // 37: spate.cluster.State
+	(*PollRequest)(nil),               // 6: spate.cluster.PollRequest
+	(*PollResponse)(nil),              // 7: spate.cluster.PollResponse
+	(*IsolationReport)(nil),           // 8: spate.cluster.IsolationReport
+	(*Usage)(nil),                     // 9: spate.cluster.Usage
+	(*RequestLoad)(nil),               // 10: spate.cluster.RequestLoad
+	(*PartitionLoad)(nil),             // 11: spate.cluster.PartitionLoad
+	(*DemandHistory)(nil),             // 12: spate.cluster.DemandHistory
+	(*Burst)(nil),                     // 13: spate.cluster.Burst
+	(*TransactionSample)(nil),         // 14: spate.cluster.TransactionSample
+	(*RouteUse)(nil),                  // 15: spate.cluster.RouteUse
+	(*Access)(nil),                    // 16: spate.cluster.Access
+	(*HeartbeatResponse)(nil),         // 17: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),            // 18: spate.cluster.ReshapeRequest
+	(*ReshapeBatch)(nil),              // 19: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),            // 20: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),             // 21: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                   // 22: spate.cluster.Handoff
+	(*AcquireRequest)(nil),            // 23: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),        // 24: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),       // 25: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),                // 26: spate.cluster.Boundaries
+	(*LookupRequest)(nil),             // 27: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),            // 28: spate.cluster.LookupResponse
+	(*WatchRequest)(nil),              // 29: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),             // 30: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),            // 31: spate.cluster.ProxyHeartbeat
+	(*StorageHealth)(nil),             // 32: spate.cluster.StorageHealth
+	(*DemandHistory_Observation)(nil), // 33: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 34: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),       // 35: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 36: spate.cluster.Intent
+	(*Range)(nil),                     // 37: spate.cluster.Range
+	(*Delta)(nil),                     // 38: spate.cluster.Delta
+	(*State)(nil),                     // 39: spate.cluster.State
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	33, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
-	8,  // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
-	9,  // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
-	7,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
-	11, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
-	12, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
-	14, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	31, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
-	13, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	34, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	34, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	19, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	35, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	20, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	35, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	32, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	36, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	37, // 17: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
-	7,  // 18: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	35, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	10, // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
+	11, // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
+	9,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
+	13, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
+	14, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
+	16, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	33, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	15, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	36, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	36, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	21, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	37, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	22, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	37, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	34, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	38, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	39, // 17: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
+	9,  // 18: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
 	1,  // 19: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
 	0,  // 20: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
 	21, // [21:21] is the sub-list for method output_type
@@ -2453,7 +2549,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,20 +2,33 @@ package cluster
 
 import (
 	"context"
+	"sync"
 
 	"spate/internal/base/ctxtime"
 )
 
 // RunControllerSearch asks the nodes for a later state while the controller is silent, until ctx ends. So a client that cannot
-// read storage still follows a takeover.
+// read storage still follows a takeover, and any other follows it sooner.
 func (c *Client) RunControllerSearch(ctx context.Context) {
-	for attempt := 0; ctxtime.Sleep(ctx, silenceTimeout); attempt++ {
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	for attempt := 0; ctxtime.Sleep(ctx, refreshInterval); attempt++ {
 		if c.GetControllerSilence() < silenceTimeout {
 			continue
 		}
 		if nodes := c.GetView().ListSentinels(); len(nodes) > 0 {
-			_ = c.fetchStateFrom(ctx, nodes[attempt%len(nodes)]) // the next attempt asks another node
+			fetches.Go(func() { _ = c.fetchStateFrom(ctx, nodes[attempt%len(nodes)]) }) // the next attempt asks another node
 		}
+	}
+}
+
+// ObserveTerm starts a read of the state if term is later than that of the view.
+func (c *Client) ObserveTerm(ctx context.Context, term uint64) {
+	if term > c.GetView().Term && c.isFollowingTerm.CompareAndSwap(false, true) {
+		go func() {
+			defer c.isFollowingTerm.Store(false)
+			_, _ = c.Refresh(ctx) // a later call repeats a failed read
+		}()
 	}
 }
 

@@ -36,4 +36,5 @@ const (
 	MethodAnnounce         // ReshapeRequest, Empty
 	MethodGetStorageHealth // Empty, StorageHealth
 	MethodGetState         // WatchRequest, WatchResponse without deltas
+	MethodPoll             // PollRequest, PollResponse
 )

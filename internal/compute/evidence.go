@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
+	"spate/internal/rpc"
 )
 
 // Silence is counted in ticks, so that a node that was itself paused does not report its peers.
@@ -23,6 +24,11 @@ type evidence struct {
 	// proofSlot is a slot that started at least one tick ago.
 	proofSlot       atomic.Uint64
 	timerDelayNanos atomic.Int64
+}
+
+func (n *Node) handlePoll(request rpc.Request, poll *cluster.PollRequest) {
+	n.cluster.ObserveTerm(n.ctx, poll.Term)
+	request.Reply(&cluster.PollResponse{DurableSlot: n.GetDurableSlot()})
 }
 
 // runEvidenceSlots writes slots while the controller needs them to tell its own failure, or that of storage, from a node's.

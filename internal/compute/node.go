@@ -193,6 +193,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.Handle(handlers, protocol.MethodRetainSnapshot, n.retainSnapshot)
 	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)
+	rpc.HandleInline(handlers, cluster.MethodPoll, n.handlePoll)
 	rpc.HandleInline(handlers, cluster.MethodGetStorageHealth, func(request rpc.Request, _ *cluster.Empty) {
 		request.Reply(cluster.NewStorageHealth(n.Store))
 	})

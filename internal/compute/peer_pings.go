@@ -54,6 +54,12 @@ func (n *Node) runPeerPings() {
 		}
 		var delayed, unreachable, outages []uint64
 		for id, p := range pings {
+			if view.GetNode(id).IsRecovering() { // its outage lasts until its ranges have new owners
+				if p.silentTickCount++; p.silentTickCount > outageTickCount {
+					outages = append(outages, id)
+				}
+				continue
+			}
 			peer, err := view.FindLivePeer(id)
 			conn := pinger.pool.FindConn(peer)
 			if err != nil || conn != nil && conn.HasReceivedWithin(2*peerTickInterval) {
@@ -80,6 +86,11 @@ func (n *Node) listSuspects() []uint64 {
 	suspects := slices.Clone(n.evidence.requests.Load().GetSuspectNodes())
 	for _, peer := range n.Engine.Pool.ListUnresponsive(2 * peerTickInterval) {
 		suspects = append(suspects, peer.Node)
+	}
+	for _, node := range n.cluster.GetView().Nodes {
+		if node.IsRecovering() {
+			suspects = append(suspects, node.Id)
+		}
 	}
 	return suspects
 }

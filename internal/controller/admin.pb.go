@@ -96,10 +96,12 @@ type StandbyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DemandHistory *cluster.DemandHistory `protobuf:"bytes,1,opt,name=demand_history,json=demandHistory,proto3" json:"demand_history,omitempty"`
 	// The active controller has lost most nodes or all proxies. A standby that reaches most nodes takes over.
-	IsIsolated    bool           `protobuf:"varint,2,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
-	Usage         *UsageSnapshot `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIsolated bool           `protobuf:"varint,2,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	Usage      *UsageSnapshot `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	// How long the active controller has been waiting for storage.
+	StorageStallNanos int64 `protobuf:"varint,4,opt,name=storage_stall_nanos,json=storageStallNanos,proto3" json:"storage_stall_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StandbyResponse) Reset() {
@@ -151,6 +153,13 @@ func (x *StandbyResponse) GetUsage() *UsageSnapshot {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *StandbyResponse) GetStorageStallNanos() int64 {
+	if x != nil {
+		return x.StorageStallNanos
+	}
+	return 0
 }
 
 // UsageSnapshot lets a successor continue the usage totals.
@@ -1236,12 +1245,13 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
 	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x120\n" +
-	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xae\x01\n" +
+	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xde\x01\n" +
 	"\x0fStandbyResponse\x12C\n" +
 	"\x0edemand_history\x18\x01 \x01(\v2\x1c.spate.cluster.DemandHistoryR\rdemandHistory\x12\x1f\n" +
 	"\vis_isolated\x18\x02 \x01(\bR\n" +
 	"isIsolated\x125\n" +
-	"\x05usage\x18\x03 \x01(\v2\x1f.spate.controller.UsageSnapshotR\x05usage\"t\n" +
+	"\x05usage\x18\x03 \x01(\v2\x1f.spate.controller.UsageSnapshotR\x05usage\x12.\n" +
+	"\x13storage_stall_nanos\x18\x04 \x01(\x03R\x11storageStallNanos\"t\n" +
 	"\rUsageSnapshot\x12*\n" +
 	"\x05total\x18\x01 \x01(\v2\x14.spate.cluster.UsageR\x05total\x127\n" +
 	"\asamples\x18\x02 \x03(\v2\x1d.spate.controller.UsageSampleR\asamples\"\xaa\x01\n" +

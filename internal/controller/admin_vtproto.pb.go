@@ -50,6 +50,7 @@ func (m *StandbyResponse) CloneVT() *StandbyResponse {
 	r.DemandHistory = m.DemandHistory.CloneVT()
 	r.IsIsolated = m.IsIsolated
 	r.Usage = m.Usage.CloneVT()
+	r.StorageStallNanos = m.StorageStallNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -499,6 +500,11 @@ func (m *StandbyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StorageStallNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageStallNanos))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Usage != nil {
 		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
@@ -1536,6 +1542,9 @@ func (m *StandbyResponse) SizeVT() (n int) {
 		l = m.Usage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StorageStallNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageStallNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2227,6 +2236,25 @@ func (m *StandbyResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StorageStallNanos", wireType)
+			}
+			m.StorageStallNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StorageStallNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,7 +126,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	p.loadUsage(ctx)
 	for s := newStandby(p); ctx.Err() == nil; {
-		if err := p.runAsLeader(ctx, s.waitForTakeover(ctx)); ctx.Err() == nil {
+		polls := p.startPolls(ctx)
+		err := p.runAsLeader(ctx, s.waitForTakeover(ctx), polls)
+		polls.stop()
+		if ctx.Err() == nil {
 			p.Logger.Info("controller is a standby", "cause", err)
 			s.setResponseTimeout(2 * s.getResponseTimeout())
 			ctxtime.Sleep(ctx, retryDelay)

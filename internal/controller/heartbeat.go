@@ -32,7 +32,11 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 		request.Fail(fmt.Errorf("node %d has not registered", heartbeat.Node))
 		return
 	}
-	request.Reply(l.monitor.observeHeartbeat(now, request.Conn, heartbeat))
+	response := l.monitor.observeHeartbeat(now, request.Conn, heartbeat)
+	if !response.NeedsSlot && l.getStorageStall() >= storageTimeout { // proxies learn of an outage from the sentinels' writes
+		_, response.NeedsSlot = cluster.SearchByID(view.ListSentinels(), node.Id)
+	}
+	request.Reply(response)
 	select {
 	case l.loadReports <- loadReport{now, node, heartbeat}:
 	case <-l.ctx.Done():
@@ -79,6 +83,7 @@ func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyH
 	l.standbyWitness.observe(heartbeat.Witness)
 	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	response := &StandbyResponse{DemandHistory: l.demandHistory.Load().Encode(time.Now()), Usage: l.usage.takeSnapshot()}
+	response.StorageStallNanos = int64(l.getStorageStall())
 	l.monitor.updateDetector(func(detector *liveness.Detector) {
 		response.IsIsolated = detector.IsIsolated() || detector.HasLostProxies()
 	})
@@ -107,9 +112,20 @@ func (l *leader) detectFailures() {
 	}
 }
 
-// fenceNode marks a live node SEALING. The reconciler does the rest.
+// fenceNode marks a live node SEALING, unless a storage stall has made reason obsolete. The reconciler does the rest.
 func (l *leader) fenceNode(node uint64, reason string) {
 	l.recordFailure(node, reason)
 	l.background.Go(func() { _ = l.checkAtomicity() }) // seal reuses the result, so the check overlaps the update
-	l.mustUpdate(func(d *draft.Draft) { d.SetLiveState(node, cluster.NodeState_SEALING) })
+	decidedAt := time.Now()
+	l.mustUpdate(func(d *draft.Draft) {
+		isWithdrawn := false
+		if time.Since(decidedAt) >= storageTimeout {
+			l.monitor.updateDetector(func(detector *liveness.Detector) { isWithdrawn = detector.WithdrawFailure(time.Now(), node) })
+		}
+		if isWithdrawn {
+			l.recordDecision(fmt.Sprintf("keep node %d", node), "storage has delayed its seal, and it sends heartbeats")
+		} else {
+			d.SetLiveState(node, cluster.NodeState_SEALING)
+		}
+	})
 }

@@ -19,13 +19,8 @@ import (
 	"spate/internal/rpc"
 )
 
-const (
-	// A controller that cannot use storage for storageTimeout stops answering, so that a standby that can
-	// takes over. It also drops its suspicions, which a storage outage would have caused.
-	storageTimeout = 4 * time.Second
-	// termCheckInterval is how often a controller with nothing to write checks that it is still active.
-	termCheckInterval = 500 * time.Millisecond
-)
+// termCheckInterval is how often a controller with nothing to write checks that it is still active.
+const termCheckInterval = 500 * time.Millisecond
 
 // pendingEdit is a transition that waits for the next update of the cluster state.
 type pendingEdit struct {
@@ -49,10 +44,11 @@ type leader struct {
 	edits          chan pendingEdit
 	loadReports    chan loadReport
 	// alarm wakes the balancer when a node is overloaded.
-	alarm       chan struct{}
-	background  sync.WaitGroup
-	tasks       taskSet
-	confirmedAt atomic.Pointer[time.Time]
+	alarm      chan struct{}
+	background sync.WaitGroup
+	tasks      taskSet
+	// confirmedAt is the start of the last read that showed the term. commitStartedAt is nil between updates.
+	confirmedAt, commitStartedAt atomic.Pointer[time.Time]
 
 	// orphans holds the final checkpoints of the nodes whose ranges the next update regrants. Only runCommits and its edits use it.
 	orphans map[uint64]draft.Final
@@ -62,7 +58,7 @@ type leader struct {
 }
 
 // runAsLeader replaces the controller of failedTerm, and returns why it is not or no longer active.
-func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
+func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nodePolls) error {
 	writer, view, err := p.client.NewWriter(ctx, p.random.Uint64())
 	if err != nil {
 		return err
@@ -77,7 +73,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 	elected.ControllerId = writer.GetControllerID()
 	view, err = writer.Commit(ctx, elected)
 	if errors.Is(err, cluster.ErrDeposed) { // An update within failedTerm is no reason to give up, unlike a new term.
-		return p.runAsLeader(ctx, failedTerm)
+		return p.runAsLeader(ctx, failedTerm, polls)
 	} else if err != nil {
 		return err
 	}
@@ -96,6 +92,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 	l.sealStore = newSealStore(p.Store)
 	l.confirmedAt.Store(&start)
 	l.usage.resetWindow()
+	l.monitor.inheritSilences(view, polls.stop())
 	l.startLogSearches(view)
 	listener, handlers := p.listener.open(ctx), l.newHandlers()
 	scaler := newScaler(l, rand.New(rand.NewPCG(p.random.Uint64(), 0)))
@@ -103,6 +100,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64) error {
 		func() { rpc.Serve(ctx, listener, writer.GetControllerID(), handlers) },
 		func() { stepDown(l.runCommits(view)) },
 		func() { stepDown(l.runTermChecks()) },
+		func() { stepDown(l.waitForStallInIsolation()) },
 		func() { runPeriodically(ctx, scaleInterval, scaler.updateNodeCount) },
 		func() { runPeriodically(ctx, scaleInterval, newDrainer(l).advanceDrains) },
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
@@ -192,10 +190,10 @@ func (l *leader) runCommits(view *cluster.View) error {
 		}
 		l.regrantRanges(next)
 		if next.IsChanged {
-			ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
+			l.commitStartedAt.Store(new(time.Now()))
 			var err error
-			view, err = l.writer.Commit(ctx, next.State)
-			cancel()
+			view, err = l.writer.Commit(l.ctx, next.State)
+			l.commitStartedAt.Store(nil)
 			if err != nil {
 				return err
 			}
@@ -209,9 +207,7 @@ func (l *leader) runCommits(view *cluster.View) error {
 func (l *leader) runTermChecks() error {
 	for ctxtime.Sleep(l.ctx, termCheckInterval) {
 		start, leaseStart := time.Now(), l.ReadClock()
-		ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
-		view, err := l.client.Refresh(ctx)
-		cancel()
+		view, err := l.client.Refresh(l.ctx)
 		if err != nil {
 			return fmt.Errorf("read the cluster state: %w", err)
 		}

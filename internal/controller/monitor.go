@@ -70,6 +70,14 @@ func newMonitor(now time.Time, view *cluster.View) *monitor {
 	}
 }
 
+func (m *monitor) inheritSilences(view *cluster.View, observer *liveness.Observer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id, durableSlot := range m.detector.InheritSilences(time.Now(), view, observer) {
+		m.getNode(time.Now(), id).durableSlot = durableSlot
+	}
+}
+
 // getNode requires m.mu.
 func (m *monitor) getNode(now time.Time, id uint64) *health {
 	node := m.nodes[id]

@@ -22,7 +22,8 @@ const (
 // pingNode tests the connection over which a node receives ranges, for as long as the node is live.
 func (l *leader) pingNode(view *cluster.View, key taskKey) error {
 	for node := view.GetNode(key.id); node.IsLive() && l.ctx.Err() == nil; node = l.client.GetView().GetNode(key.id) {
-		isAnswered := l.pool.Ping(l.ctx, node.GetPeer()) == nil
+		_, err := l.pollNode(l.ctx, node)
+		isAnswered := err == nil
 		if !l.client.GetView().IsFenced(node.Id) {
 			l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObservePing(time.Now(), node.Id, isAnswered) })
 		}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/draft"
+	"spate/internal/controller/liveness"
 	"spate/internal/controller/load"
 )
 
@@ -28,10 +30,28 @@ type scaler struct {
 }
 
 func newScaler(l *leader, random *rand.Rand) *scaler {
-	return &scaler{
+	s := &scaler{
 		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: l.Policy.NodeStartTime},
 		autoscaler:  autoscaler.New(time.Now(), l.Policy.GetAutoscalerConfig(), *l.demandHistory.Load()),
 	}
+	s.autoscaler.KeepNodes(l.countRecentNodes(l.client.GetView()))
+	return s
+}
+
+// countRecentNodes returns the number of serving nodes, or 0 if no log has advanced within the scale-in delay, as in a
+// cluster that was stopped.
+func (l *leader) countRecentNodes(view *cluster.View) (count int) {
+	isRecent := false
+	for _, node := range view.Nodes {
+		if node.State == cluster.NodeState_SERVING {
+			count++
+			isRecent = isRecent || time.Since(time.Unix(0, node.NextTruncatedSinceUnixNanos)) < l.LogRetention+l.Policy.ScaleInDelay
+		}
+	}
+	if !isRecent {
+		return 0
+	}
+	return count
 }
 
 func (s *scaler) updateNodeCount() {
@@ -84,6 +104,9 @@ func (s *scaler) resizeCluster(view *cluster.View) {
 	s.trackerMu.Unlock()
 	demand.PinnedCount, demand.StartTime = min(int(view.PinnedNodeCount), s.Policy.MaxNodes), s.startTime
 	demand.MinCount = getFloorCount(view.NodeFloors, s.getOverdueAge())
+	s.monitor.updateDetector(func(detector *liveness.Detector) {
+		demand.HasOutage = detector.HasOutage(time.Now()) || slices.ContainsFunc(view.Nodes, (*cluster.Node).IsRecovering)
+	})
 	var servingCount int
 	var resumable []uint64
 	for _, node := range view.Nodes {

@@ -42,6 +42,8 @@ const (
 // standby decides when this controller replaces the active one.
 type standby struct {
 	*process
+	// activeStallNanos is the last StandbyResponse.StorageStallNanos.
+	activeStallNanos atomic.Int64
 
 	mu sync.Mutex
 	// responseTimeout applies until a controller answers after timeoutSetAt.
@@ -80,7 +82,7 @@ func (s *standby) waitForTakeover(ctx context.Context) (term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { s.client.Run(ctx) })
-	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForSilence, s.waitForSilenceAtNodes, s.waitForIsolation}
+	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForSilence, s.waitForSilenceAtNodes, s.waitForIsolation, s.waitForStorageAdvantage}
 	terms := make(chan uint64, len(waits))
 	for _, wait := range waits {
 		background.Go(func() { terms <- wait(ctx) })
@@ -185,6 +187,7 @@ func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
 		response := &StandbyResponse{}
 		if err := s.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, response); err == nil { // it fails only when ctx ends
 			s.demandHistory.Store(new(autoscaler.DecodeHistory(time.Now(), response.DemandHistory)))
+			s.activeStallNanos.Store(response.StorageStallNanos)
 			s.usage.restoreSnapshot(response.Usage)
 		}
 		if response.IsIsolated && s.reachesMostNodes(ctx) || !ctxtime.Sleep(ctx, cluster.ProxyHeartbeatInterval) {

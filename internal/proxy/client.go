@@ -54,6 +54,9 @@ type client struct {
 	processID  uint32
 	secretKey  [4]byte
 	isCounted  bool
+	// isSlotReleased undoes isCounted. proxy.mu guards hangUpCount, the checks that found the socket closed by the client.
+	isSlotReleased atomic.Bool
+	hangUpCount    uint8
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
 	// isIdle is set from ReadyForQuery until the next message.
@@ -186,7 +189,7 @@ func (c *client) close(value any) {
 	c.releaseLocks()
 	c.dropTemporarySchema()
 	if c.isCounted {
-		c.proxy.Counters.OpenConnections.Add(-1)
+		c.releaseConnectionSlot()
 	}
 	report, isReportable := errors.AsType[*sqlerr.Error](c.checkTermination())
 	if !isReportable && c.proxy.stopping.Err() != nil {

@@ -151,7 +151,9 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 	if l := r.findLink(&e.request); l != nil && remaining > 0 {
 		return l, nil
 	}
-	timer := time.NewTimer(min(protocol.MaxPartitionWait-time.Since(start), r.getMaxWait(&e.request)))
+	r.outages.waiterCount.Add(1)
+	defer r.outages.waiterCount.Add(-1)
+	timer := time.NewTimer(min(protocol.MaxPartitionWait-time.Since(start), outageWait))
 	defer timer.Stop()
 	for remaining > 0 {
 		changed := r.getChanged()
@@ -166,11 +168,11 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 				return nil, context.Canceled
 			}
 		case <-timer.C:
-			if r.getMaxWait(&e.request) == outageWait || time.Since(start) >= protocol.MaxPartitionWait {
+			remaining = protocol.MaxPartitionWait - time.Since(start)
+			if !r.mayWait(&e.request) {
 				remaining = 0
-			} else { // the node has been sealed meanwhile
-				timer.Reset(protocol.MaxPartitionWait - time.Since(start))
 			}
+			timer.Reset(min(remaining, tickInterval))
 		}
 	}
 	c.proxy.Counters.UnavailableErrors.Add(1)

@@ -24,8 +24,6 @@ const (
 	shutdownTimeout = 2 * time.Second
 	// shutdownCancelTimeout is how long their nodes may then take to confirm a cancellation, which makes the outcome known.
 	shutdownCancelTimeout = 750 * time.Millisecond
-	// spareConnections are accepted past the limit, to carry a cancellation or to be told of the limit.
-	spareConnections = 1024
 )
 
 // proxy is the state that client connections share.
@@ -60,6 +58,8 @@ type proxy struct {
 	// clients is keyed by the process ID of BackendKeyData.
 	clients       map[uint32]*client
 	lastProcessID uint32
+	// abandonedCount counts the clients whose socket closeAbandonedSockets has closed.
+	abandonedCount, maxSocketCount int
 }
 
 // Run serves clients until ctx ends. It returns an error only if config is invalid.
@@ -75,6 +75,7 @@ func Run(ctx context.Context, config Config) error {
 		config.GetMemoryUsage = func() float64 { return 0 }
 	}
 	p := &proxy{Config: config, stopping: ctx, budget: newMemoryBudget(config.MemoryBytes), tasks: newTaskQueue(), clients: map[uint32]*client{}}
+	p.setConnectionLimits()
 	p.queries = newQueryCache(p.budget.cacheBytes)
 	p.messageMemory = quota.NewBoundedThrottle(p.budget.messageBytes, p.getMaxMessageMemory)
 	p.retainedMemory = newRetainedMemory(config, p.budget.rowBytes)
@@ -88,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	var background sync.WaitGroup
 	background.Go(p.router.run)
 	background.Go(p.watchStorage)
+	background.Go(p.closeAbandonedSockets)
 	background.Go(p.retainLostSnapshots)
 	context.AfterFunc(ctx, func() { _ = config.Listener.Close() })
 	p.startPoller(&background)
@@ -131,7 +133,7 @@ func (p *proxy) acceptClients() {
 func (p *proxy) addClient(socket net.Conn) *client {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.clients) >= p.MaxConnections+spareConnections {
+	if !p.canAddClient() {
 		p.Counters.RefusedConnections.Add(1)
 		_ = socket.Close()
 		return nil
@@ -153,6 +155,9 @@ func (p *proxy) removeClient(c *client) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.clients, c.processID)
+	if c.isAbandoned() {
+		p.abandonedCount--
+	}
 	p.connections.Done()
 }
 

@@ -19,11 +19,7 @@ import (
 	"spate/internal/rpc"
 )
 
-const (
-	redialDelay = 25 * time.Millisecond
-	// outageWait holds a connection about as long as a commit does, and paces a client that retries at once.
-	outageWait = 40 * time.Millisecond
-)
+const redialDelay = 25 * time.Millisecond
 
 // router keeps a link to every live node, and chooses the link of each transaction.
 type router struct {
@@ -35,6 +31,7 @@ type router struct {
 	cluster *cluster.Client
 	tasks   sync.WaitGroup
 	senders credit.Senders
+	outages outageSet
 	// store and counters are the source of the usage in heartbeats.
 	store    objstore.Store
 	counters *Counters
@@ -58,8 +55,8 @@ type node struct {
 	link atomic.Pointer[link]
 	// isSuspected is set while the node cannot be connected to, or does not answer.
 	isSuspected atomic.Bool
-	// suspectedAt is when isSuspected was last set.
-	suspectedAt atomic.Pointer[time.Time]
+	// isQuiet is set while a ping has been unanswered for a tick. New requests then stay at the proxy, which can still refuse them.
+	isQuiet atomic.Bool
 	// wasDelayed is set if a ping has been unanswered for delayedTicks since the last heartbeat.
 	wasDelayed atomic.Bool
 }
@@ -72,7 +69,7 @@ func newRouter(ctx context.Context, config Config) *router {
 	pool := rpc.NewPool(ctx, config.Network, handlers)
 	r := &router{
 		ctx: ctx, address: config.Listener.Addr().String(), logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
-		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1),
+		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1), outages: outageSet{byNode: map[uint64]outage{}},
 	}
 	r.registerHandlers(handlers)
 	r.nodes.Store(new([]*node))
@@ -123,9 +120,11 @@ func (r *router) updateNodes(view *cluster.View) {
 	r.nodes.Store(&nodes)
 	for _, n := range previous {
 		if view.IsFenced(n.peer.Node) {
+			r.outages.recordOutage(n.peer.Node, n.link.Load(), 0)
 			n.stop()
 		}
 	}
+	r.outages.applyView(view)
 }
 
 func (r *router) maintainLink(ctx context.Context, n *node) {
@@ -135,11 +134,14 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			l.sender = r.senders.GetSender(l.conn)
 			r.tasks.Go(func() { r.serveLink(ctx, l) })
 			n.link.Store(l)
+			r.markAvailable(n)
 			wakeup.Send(r.heartbeatNeeded)
-			r.notifyChanged()
 			stop := context.AfterFunc(ctx, l.close)
 			l.watch(func(silentTicks int) { r.recordSilence(n, silentTicks) }, &r.hasSuspects)
 			stop()
+		}
+		if ctx.Err() == nil {
+			r.outages.recordOutage(n.peer.Node, l, 0)
 		}
 		ctxtime.Sleep(ctx, redialDelay)
 	}
@@ -150,19 +152,25 @@ func (r *router) recordSilence(n *node, silentTicks int) {
 		n.wasDelayed.Store(true)
 	}
 	r.setSuspected(n, silentTicks >= suspectTicks)
+	if silentTicks > 0 {
+		r.outages.recordOutage(n.peer.Node, n.link.Load(), time.Duration(silentTicks)*tickInterval)
+		n.isQuiet.Store(true)
+	} else if n.isQuiet.Load() {
+		r.markAvailable(n)
+	}
+}
+
+func (r *router) markAvailable(n *node) {
+	n.isQuiet.Store(false)
+	r.outages.endOutage(n.peer.Node)
+	r.notifyChanged()
 }
 
 func (r *router) setSuspected(n *node, isSuspected bool) {
-	if n.isSuspected.Load() == isSuspected {
+	wasSuspected := n.isSuspected.Swap(isSuspected)
+	if wasSuspected || !isSuspected {
 		return
 	}
-	if !isSuspected {
-		n.isSuspected.Store(false)
-		r.notifyChanged()
-		return
-	}
-	n.suspectedAt.Store(new(time.Now()))
-	n.isSuspected.Store(true)
 	r.logger.Warn("compute node does not answer", "node", n.peer.Node, "address", n.peer.Address)
 	wakeup.Send(r.heartbeatNeeded)
 }
@@ -175,19 +183,17 @@ func (n *node) getLink() *link {
 	return nil
 }
 
-// getMaxWait returns how long request may wait for a link. All requests for a node that does not answer share one
-// protocol.MaxPartitionWait. If each waited that long, they would occupy every pooled connection of the clients (I12).
-func (r *router) getMaxWait(request *protocol.Request) time.Duration {
-	if len(request.Route) == 0 {
-		return protocol.MaxPartitionWait
+// getPromptLink is getLink for a new request.
+func (n *node) getPromptLink() *link {
+	if n.isQuiet.Load() {
+		return nil
 	}
-	nodes := *r.nodes.Load()
-	index, isLive := cluster.SearchByID(nodes, r.cluster.Locate(request.Route).Owner)
-	if !isLive || !nodes[index].isSuspected.Load() {
-		return protocol.MaxPartitionWait
-	}
-	silence := time.Since(*nodes[index].suspectedAt.Load()) + suspectTicks*tickInterval
-	return max(protocol.MaxPartitionWait-silence, outageWait)
+	return n.getLink()
+}
+
+// mayWait reports whether request may keep waiting for a link.
+func (r *router) mayWait(request *protocol.Request) bool {
+	return len(request.Route) == 0 || r.outages.mayWait(r.cluster.Locate(request.Route).Owner, r.counters.OpenConnections.Load())
 }
 
 // findLink returns the link for a first request, or nil if it has to wait. It may change the placement.
@@ -212,11 +218,11 @@ func (r *router) chooseLink(request *protocol.Request) *link {
 		if request.WaitedNanos == 0 && len(located.End) > len(request.Route) && bytes.HasPrefix(located.End, request.Route) {
 			request.Placement = protocol.Placement_BY_FIRST_KEY
 		}
-		return nodes[index].getLink()
+		return nodes[index].getPromptLink()
 	}
 	var restricted *link
 	for offset, first := 0, rand.IntN(max(1, len(nodes))); offset < len(nodes); offset++ {
-		if l := nodes[(first+offset)%len(nodes)].getLink(); l != nil && !l.isRestricted.Load() {
+		if l := nodes[(first+offset)%len(nodes)].getPromptLink(); l != nil && !l.isRestricted.Load() {
 			return l
 		} else if l != nil {
 			restricted = l

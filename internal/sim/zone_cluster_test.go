@@ -61,11 +61,17 @@ func runZonedCluster(t *testing.T, options Options, load zoneLoad, test func(*te
 	Run(t, options, func(t *testing.T, base *Cluster) {
 		c := &zonedCluster{sqlScenario: &sqlScenario{scenario: &scenario{Cluster: base, t: t, nodes: base.ListNodes()}}, lists: newSQLWorkload(t, base)}
 		c.network.update(func() { c.network.hasBackoff = true })
-		c.proxy, c.client, c.group = c.ListProxies()[0], c.lists.admin, c.lists.group
+		c.proxy, c.client = c.ListProxies()[0], c.lists.admin
 		rowCount := max(keyCount, 4*options.NodeCount)
 		c.client.mustRunScript(fmt.Sprintf("CREATE TABLE totals (id int PRIMARY KEY, total int); INSERT INTO totals SELECT id, 0 FROM generate_series(0, %d) id", rowCount-1))
 		splitTable(c.client, "totals", 1, rowCount)
-		c.spreadRows(rowCount)
+		for _, current := range c.getView().Ranges { // the newest table has the last group
+			if len(current.Start) > keys.GroupLength {
+				c.group = slices.Clip(current.Start[:keys.GroupLength])
+			}
+		}
+		c.spreadRows(c.group, 1, rowCount)
+		c.spreadRows(c.lists.group, keyCount/6, keyCount)
 		c.startLoad(load, int64(rowCount))
 		defer c.stopLoad()
 		time.Sleep(time.Second) // every client has chosen its proxy
@@ -78,11 +84,11 @@ func runZonedCluster(t *testing.T, options Options, load zoneLoad, test func(*te
 	})
 }
 
-// spreadRows gives consecutive rows to consecutive nodes.
-func (c *zonedCluster) spreadRows(rowCount int) {
+// spreadRows gives consecutive partitions of step rows to consecutive nodes.
+func (c *zonedCluster) spreadRows(group []byte, step, rowCount int) {
 	var moves sync.WaitGroup
-	for row := range rowCount {
-		moves.Go(func() { c.move(keys.AppendInteger(c.group, int64(row)), c.nodes[row%len(c.nodes)]) })
+	for index := range rowCount / step {
+		moves.Go(func() { c.move(keys.AppendInteger(group, int64(index*step)), c.nodes[index%len(c.nodes)]) })
 	}
 	moves.Wait()
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +14,13 @@ import (
 	"spate/internal/base/wakeup"
 )
 
-// Conn is a net.Conn whose socket a Poller watches. One goroutine at a time may read, write or close it. Any may set
+// Conn is a net.Conn whose socket a Poller watches. One goroutine at a time may read or write it. Any may close it or set
 // its deadlines. Its system calls never block, so they bypass Go's scheduler.
 type Conn struct {
-	descriptor int // -1 once closed
+	// mu is held during each system call, so that none uses a descriptor that has been closed and reused.
+	mu         sync.Mutex
+	descriptor int
+	isClosed   atomic.Bool
 	// isReadable is set by an event, and cleared by a read that empties the socket, so no read gets EAGAIN. The end of
 	// the stream raises no event after the data that precedes it has been read, so isHungUp stays set.
 	isReadable, isHungUp, isWritable atomic.Bool
@@ -34,6 +38,9 @@ type Conn struct {
 
 // SetNonBlocking selects whether Read returns ErrWouldBlock instead of waiting.
 func (c *Conn) SetNonBlocking(isNonBlocking bool) { c.isNonBlocking = isNonBlocking }
+
+// IsHungUp reports whether the peer has closed or reset the connection.
+func (c *Conn) IsHungUp() bool { return c.isHungUp.Load() }
 
 func (c *Conn) notify(events uint32) {
 	const endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -57,7 +64,7 @@ func (c *Conn) signal() {
 }
 
 func (c *Conn) checkUsable(deadline *atomic.Int64) error {
-	if c.descriptor < 0 {
+	if c.isClosed.Load() {
 		return net.ErrClosed
 	} else if nanos := deadline.Load(); nanos != 0 && nanos <= time.Now().UnixNano() {
 		return os.ErrDeadlineExceeded
@@ -69,7 +76,7 @@ func (c *Conn) checkUsable(deadline *atomic.Int64) error {
 func (c *Conn) waitFor(isReady *atomic.Bool, deadline *atomic.Int64) {
 	c.isWaiting.Store(true)
 	defer c.isWaiting.Store(false)
-	if isReady.Load() {
+	if isReady.Load() || c.isClosed.Load() {
 		return
 	}
 	var expired <-chan time.Time
@@ -92,7 +99,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		}
 		wasReadable := c.isReadable.Swap(false)
 		if wasReadable || c.isHungUp.Load() {
+			c.mu.Lock()
 			count, errno := socket.Receive(uintptr(c.descriptor), buffer)
+			c.mu.Unlock()
 			switch {
 			case errno == unix.EAGAIN:
 			case errno != 0:
@@ -120,7 +129,9 @@ func (c *Conn) Write(data []byte) (int, error) {
 			return written, err
 		}
 		c.isWritable.Store(false)
+		c.mu.Lock()
 		count, errno := socket.Send(uintptr(c.descriptor), data[written:])
+		c.mu.Unlock()
 		written += count
 		switch errno {
 		case 0:
@@ -135,11 +146,15 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	descriptor := c.descriptor
 	if descriptor < 0 {
 		return net.ErrClosed
 	}
 	c.descriptor = -1
+	c.isClosed.Store(true)
+	c.signal()
 	c.poller.setConn(descriptor, nil)
 	_ = unix.EpollCtl(c.poller.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil) // fails if it was never added
 	return unix.Close(descriptor)

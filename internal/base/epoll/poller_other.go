@@ -27,3 +27,6 @@ func (*Poller) Adopt(*Conn, *net.TCPConn, Waker) error { return errors.ErrUnsupp
 
 // SetNonBlocking does nothing.
 func (*Conn) SetNonBlocking(bool) {}
+
+// IsHungUp returns false.
+func (*Conn) IsHungUp() bool { return false }

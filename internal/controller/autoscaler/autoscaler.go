@@ -57,6 +57,8 @@ type Autoscaler struct {
 	// beforeScaleOut is the demand before the last scale-out, until that has been enough.
 	beforeScaleOut       *observation
 	previousCount, floor int
+	// servedCount is the part of floor that has served. Starts up to it replace failed nodes, and are never cancelled.
+	servedCount int
 }
 
 // New returns an autoscaler that removes no node until it has seen a whole scale-in delay. inherited is the history of
@@ -65,6 +67,12 @@ func New(now time.Time, config Config, inherited History) *Autoscaler {
 	return &Autoscaler{
 		config: config, recent: slices.Clip(inherited), startedAt: now, scaledOutAt: now, risingAt: now, neededAt: now, floor: config.MinNodes,
 	}
+}
+
+// KeepNodes makes the autoscaler replace the failed ones among the count nodes that it has inherited, whose load it may never see.
+func (a *Autoscaler) KeepNodes(count int) {
+	a.servedCount = min(count, a.config.MaxNodes)
+	a.floor = max(a.floor, a.servedCount)
 }
 
 // GetHistory returns the observations so far. Later decisions do not modify the result.
@@ -88,7 +96,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon)
 	d.ExpectedGrowth = 1 + addedRate/d.present.requestRate
 	if count := demand.PinnedCount; count > 0 {
-		a.floor = a.config.MinNodes
+		a.floor, a.servedCount = a.config.MinNodes, 0
 		reason := fmt.Sprintf("the node count is pinned at %d", count)
 		return Bounds{Floor: count, Ceiling: count, FloorReason: reason, CeilingReason: reason, ExpectedGrowth: d.ExpectedGrowth}
 	}
@@ -97,6 +105,7 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	d.scaleOut()
 	// Nodes that present load needs are replaced even if an earlier controller started them.
 	a.floor = max(a.floor, d.getNodeCount(0), min(demand.NodeCount, d.getNodeCount(d.present.load)))
+	d.trackServedCount()
 	d.cancelStarts()
 	d.scaleIn()
 	d.Floor = a.floor
@@ -142,8 +151,18 @@ func (d *decision) scaleOut() {
 	}
 }
 
+func (d *decision) trackServedCount() {
+	servingCount := d.NodeCount - d.StartingCount
+	d.servedCount = min(max(d.servedCount, servingCount), d.floor)
+	if servingCount < d.servedCount { // the failure explains the completions, so they say nothing about the last scale-out
+		d.beforeScaleOut = nil
+	}
+}
+
 func (d *decision) cancelStarts() {
-	if d.ExpectedGrowth > hysteresisRatio || d.IsSaturated || !d.recent.hasBaseline() {
+	// During an outage, clients wait for their replies and send less.
+	hasOutage := d.HasOutage || d.NodeCount-d.StartingCount < d.servedCount
+	if d.ExpectedGrowth > hysteresisRatio || d.IsSaturated || hasOutage || !d.recent.hasBaseline() {
 		d.risingAt = d.present.at
 	}
 	keptCount := max(d.getNodeCount(d.forecast), d.NodeCount-d.StartingCount)

@@ -11,7 +11,9 @@ type Demand struct {
 	// OfferedLoad, RequestRate and CompletionRate are sums over all nodes. RequestRate counts first attempts as they arrive.
 	OfferedLoad, RequestRate, CompletionRate float64
 	// IsSaturated reports that so many nodes have a queue that clients may be unable to send their requests.
-	IsSaturated  bool
+	IsSaturated bool
+	// HasOutage reports that a node is failing or being recovered, or that storage is slow.
+	HasOutage    bool
 	CoresPerNode float64
 	// NodeCount counts the nodes that serve or are starting, and StartingCount the latter.
 	NodeCount, StartingCount int

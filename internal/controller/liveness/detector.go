@@ -102,6 +102,8 @@ type Detector struct {
 	// A node that starts before probationEnd may run on the machine of one that was replaced.
 	probationEnd time.Time
 	proxyLoss    proxyLoss
+	// slowStorageAt is when logCounts.isStorageSlow last held.
+	slowStorageAt time.Time
 }
 
 // NewDetector returns the detector of a controller that became active at now.
@@ -154,6 +156,26 @@ func (d *Detector) IsHealthy(now time.Time, id uint64) bool {
 		n.log.stall < stallTimeout/2 && n.engineStall < engineStallThreshold && !n.peers.isOnProbation && !n.peers.isSuspected
 }
 
+// HasOutage reports whether a silent node or slow storage holds up clients.
+func (d *Detector) HasOutage(now time.Time) bool {
+	for _, n := range d.nodes {
+		if n.isLate(now) {
+			return true
+		}
+	}
+	return now.Sub(d.slowStorageAt) < stallTimeout
+}
+
+// WithdrawFailure discards the evidence against a failed node that sends heartbeats, and reports whether it has done so.
+func (d *Detector) WithdrawFailure(now time.Time, id uint64) bool {
+	n := d.nodes[id]
+	if n == nil || n.isLate(now) {
+		return false
+	}
+	delete(d.nodes, id)
+	return true
+}
+
 // Check returns the nodes of view to replace, each once, and the probes whose results it needs. Call it several times per
 // PauseThreshold.
 func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure, probes []Probe) {
@@ -170,6 +192,9 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
 	d.requests.NeedsSlot = updateStallSeries(now, nodes) || logs.stalledCount > 0
 	d.writes.observeLogs(now, nodes)
+	if logs.isStorageSlow() {
+		d.slowStorageAt = now
+	}
 	for _, n := range nodes {
 		reason := cmp.Or(d.diagnoseSilence(now, n, silences), d.diagnoseStall(now, n, logs))
 		if reason != "" {

@@ -223,6 +223,11 @@ func (d *Detector) ObserveWrite(now time.Time, hasSucceeded bool) {
 // logCounts counts the logs of the nodes that send heartbeats.
 type logCounts struct{ stalledCount, advancingCount, nodeCount int }
 
+// isStorageSlow reports whether more logs stall than faults of single nodes explain.
+func (c logCounts) isStorageSlow() bool {
+	return c.stalledCount > max(1, c.advancingCount, c.nodeCount/3)
+}
+
 func countLogs(now time.Time, nodes []*node) (counts logCounts) {
 	counts.nodeCount = len(nodes)
 	for _, n := range nodes {

@@ -57,8 +57,12 @@ func (d *Detector) updateLossyNodes(now time.Time, nodes []*node) {
 	}
 }
 
-// getReportTimeout is longer for an overloaded node, whose replies are late too.
+// getReportTimeout is longer for an overloaded node, whose replies are late too. It is longest while storage is slow: the same
+// congestion may delay the replies, and a seal would add to it.
 func (d *Detector) getReportTimeout(now time.Time, n *node) time.Duration {
+	if now.Sub(d.slowStorageAt) < stallTimeout {
+		return d.endedStalls.extendTimeout(now, maxStallTimeout)
+	}
 	timeout := d.endedSilences.extendTimeout(now, reportTimeout)
 	if n.isOverloaded() {
 		timeout += longSilenceTimeout - silenceTimeout

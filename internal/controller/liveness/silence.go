@@ -12,6 +12,9 @@ const (
 	silenceTimeout     = 600 * time.Millisecond
 	longSilenceTimeout = 1500 * time.Millisecond
 	correlationDivisor = 10
+	// cutTimeout replaces longSilenceTimeout for nodes that fell silent together and that the proxies have lost too, while
+	// all others are prompt. Overload delays nodes at different times.
+	cutTimeout = 800 * time.Millisecond
 	// A node whose log still grows serves its clients, and is sealed only after maxHeartbeatGap.
 	maxHeartbeatGap = 2300 * time.Millisecond
 	// isolationReportTimeout is below longSilenceTimeout, so that one late ping of a proxy causes no seal.
@@ -24,6 +27,8 @@ type silenceEvidence struct {
 	// and hasExited that a dial was refused after that.
 	refusedAt                  time.Time
 	isPathConfirmed, hasExited bool
+	// isCut is set if silenceCounts.isSimultaneous has held after silenceTimeout.
+	isCut bool
 	// unansweredSince is the start of the first of the probes that storage has not answered.
 	unansweredSince time.Time
 	// countsFrom is the earliest time at which the silence is not the controller's own. It is zero until storage answers.
@@ -67,7 +72,10 @@ func (d *Detector) ObserveRefusal(dialedAt time.Time, id uint64, isLocal bool) {
 
 // ExpectLogEnd suspends the probes of a node from an earlier term until its first heartbeat or ObserveLogEnd. Without
 // the end of its log, they cannot tell new slots from old ones.
-func (d *Detector) ExpectLogEnd(now time.Time, id uint64) { d.getNode(now, id).isLogEndUnknown = true }
+func (d *Detector) ExpectLogEnd(now time.Time, id uint64) {
+	n := d.getNode(now, id)
+	n.isLogEndUnknown = !n.isLate(now) // InheritSilences has recorded the end of a late node's log
+}
 
 // ObserveLogEnd records the first absent slot of a node's log.
 func (d *Detector) ObserveLogEnd(now time.Time, id, end uint64) {
@@ -103,17 +111,22 @@ type silenceCounts struct {
 	lateCount int
 	// isCorrelated means that more nodes are silent than one failure explains.
 	isCorrelated bool
+	// isSimultaneous means that several nodes are silent, but not most, and all since the same time.
+	isSimultaneous bool
 	// isControllerPartitioned means that most nodes are silent, and that most of the sentinels among them still serve.
 	isControllerPartitioned bool
 }
 
 func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCounts) {
 	sentinelCount, servingCount := 0, 0
+	var shortestGap, longestGap time.Duration
 	for _, n := range nodes {
 		if !n.isLate(now) {
 			continue
 		}
 		counts.lateCount++
+		gap := now.Sub(n.heartbeatAt)
+		shortestGap, longestGap = min(cmp.Or(shortestGap, gap), gap), max(longestGap, gap)
 		if n.isSentinel {
 			sentinelCount++
 		}
@@ -122,6 +135,7 @@ func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCo
 		}
 	}
 	counts.isCorrelated = counts.lateCount > max(1, len(nodes)/correlationDivisor)
+	counts.isSimultaneous = counts.lateCount > 1 && 2*counts.lateCount < len(nodes) && longestGap-shortestGap <= lateThreshold
 	counts.isControllerPartitioned = !d.isolation.since.IsZero() && 2*servingCount > sentinelCount
 	return counts
 }
@@ -142,14 +156,19 @@ func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts)
 	if counts.isControllerPartitioned {
 		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
 	}
-	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) {
+	gap := now.Sub(n.heartbeatAt)
+	n.silence.isCut = n.silence.isCut || counts.isSimultaneous && gap >= silenceTimeout
+	isConfirmedCut := n.silence.isCut && d.isolation.since.IsZero() && (d.isUnreachableForMostProxies(now, n) || d.IsUnreachableForAllProxies(now, n.id))
+	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) && !isConfirmedCut {
 		return ""
 	}
 	timeout := min(d.endedSilences.extendTimeout(now, silenceTimeout), longSilenceTimeout)
 	if n.isOverloaded() || counts.isCorrelated || !d.isolation.since.IsZero() && !d.isUnreachableForMostProxies(now, n) {
 		timeout = d.endedSilences.extendTimeout(now, longSilenceTimeout)
 	}
-	gap := now.Sub(n.heartbeatAt)
+	if isConfirmedCut {
+		timeout = min(timeout, d.endedSilences.extendTimeout(now, cutTimeout))
+	}
 	if gap < timeout || d.isServing(now, n, timeout) && gap < d.endedSilences.extendTimeout(now, maxHeartbeatGap) {
 		return ""
 	}

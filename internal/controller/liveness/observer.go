@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	"maps"
+	"time"
+
+	"spate/internal/cluster"
+)
+
+// PollInterval is the period at which a standby polls each node.
+const PollInterval = 2 * cluster.HeartbeatInterval
+
+// Observer holds what a standby's polls show, so that a silence counts from its start and not from the takeover. The zero
+// value is ready. It is not safe for concurrent use.
+type Observer struct {
+	nodes map[uint64]*observedNode
+	// doubtedAt is when the standby was last paused, or lacked answers of half of the nodes.
+	checkedAt, doubtedAt time.Time
+}
+
+type observedNode struct {
+	answeredAt time.Time
+	log        logEvidence
+}
+
+// getDueTime returns the time at which the node would last have sent a heartbeat.
+func (n *observedNode) getDueTime() time.Time {
+	return n.answeredAt.Add(PollInterval - cluster.HeartbeatInterval)
+}
+
+func (n *observedNode) isLate(now time.Time) bool { return now.Sub(n.getDueTime()) >= lateThreshold }
+
+// ObserveAnswer records the answer to a poll.
+func (o *Observer) ObserveAnswer(now time.Time, id, durableSlot uint64) {
+	if o.nodes == nil {
+		o.nodes = map[uint64]*observedNode{}
+	}
+	n := o.nodes[id]
+	if n == nil {
+		n = &observedNode{answeredAt: now}
+		o.nodes[id] = n
+	}
+	n.log.observe(now, now.Sub(n.answeredAt), &cluster.Heartbeat{DurableSlot: durableSlot})
+	n.answeredAt = now
+}
+
+// Check finds out whether the fault may be the standby's own. Call it several times per PauseThreshold.
+func (o *Observer) Check(now time.Time, view *cluster.View) {
+	maps.DeleteFunc(o.nodes, func(id uint64, _ *observedNode) bool { return view.IsFenced(id) })
+	liveCount, promptCount := 0, 0
+	for _, entry := range view.Nodes {
+		if entry.IsLive() {
+			liveCount++
+		}
+		if n := o.nodes[entry.Id]; n != nil && !n.isLate(now) {
+			promptCount++
+		}
+	}
+	if 2*promptCount <= liveCount || now.Sub(o.checkedAt) > PauseThreshold {
+		o.doubtedAt = now
+	}
+	o.checkedAt = now
+}
+
+// InheritSilences continues the silences that observer saw before this term, and returns the durable slots of those nodes.
+// After a cut at the standby, nodes return one by one, so it inherits none for a while.
+func (d *Detector) InheritSilences(now time.Time, view *cluster.View, observer *Observer) (durableSlots map[uint64]uint64) {
+	if observer.Check(now, view); now.Sub(observer.doubtedAt) < maxHeartbeatGap {
+		return nil
+	}
+	durableSlots = map[uint64]uint64{}
+	for id, observed := range observer.nodes {
+		if observed.isLate(now) {
+			n := d.getNode(now, id)
+			// The rest of the longer timeouts remains for a node that only the standby had lost.
+			n.heartbeatAt = now.Add(-min(now.Sub(observed.getDueTime()), cutTimeout))
+			n.log.durableSlot, n.log.slotRate = observed.log.durableSlot, observed.log.slotRate
+			durableSlots[id] = n.log.durableSlot
+		}
+	}
+	return durableSlots
+}

@@ -1,0 +1,68 @@
+package proxy
+
+import (
+	"time"
+
+	"spate/internal/base/ctxtime"
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	// maxSpareConnections are accepted past the limit, to carry a cancellation or to be told of the limit.
+	maxSpareConnections = 1024
+	// maxReservedDescriptors are left for nodes, storage and temporary files.
+	maxReservedDescriptors = 4096
+	// A client counts as gone once it has closed its socket for hangUpCheckCount checks. Until then, what it sent last can finish.
+	hangUpCheckInterval = 500 * time.Millisecond
+	hangUpCheckCount    = 3
+)
+
+// setConnectionLimits sets maxSocketCount, and lowers MaxConnections to what MaxDescriptors allows.
+func (p *proxy) setConnectionLimits() {
+	spareCount := maxSpareConnections
+	if limit := p.MaxDescriptors; limit > 0 {
+		spareCount = min(spareCount, limit/8)
+		if allowedCount := limit - min(maxReservedDescriptors, limit/4) - spareCount; allowedCount < p.MaxConnections {
+			p.Logger.Info("the limit of open files lowers the connection limit", "open_files", limit, "max_connections", allowedCount)
+			p.MaxConnections = allowedCount
+		}
+	}
+	p.maxSocketCount = p.MaxConnections + spareCount
+}
+
+// canAddClient requires p.mu. Sessions without a socket are bounded too, because they hold memory.
+func (p *proxy) canAddClient() bool {
+	return len(p.clients)-min(p.abandonedCount, p.MaxConnections) < p.maxSocketCount
+}
+
+// closeAbandonedSockets cancels the requests of clients that are gone, and frees their descriptors at once. Such a session
+// may still have to wait for a node, while its client has timed out and connected again.
+func (p *proxy) closeAbandonedSockets() {
+	for ctxtime.Sleep(p.router.ctx, hangUpCheckInterval) {
+		p.forEachClient(func(c *client) {
+			if !c.isPolled || !c.polled.IsHungUp() || c.isAbandoned() {
+				return
+			}
+			c.hangUpCount++
+			if !c.isAbandoned() {
+				return
+			}
+			p.abandonedCount++
+			if c.describeSession() != nil {
+				c.releaseConnectionSlot()
+			}
+			c.terminate(sqlerr.New(sqlerr.ConnectionFailure, "connection to client lost"))
+			_ = c.socket.Close()
+		})
+	}
+}
+
+// isAbandoned requires proxy.mu.
+func (c *client) isAbandoned() bool { return c.hangUpCount == hangUpCheckCount }
+
+// releaseConnectionSlot requires that the client has been counted. Any goroutine may call it, repeatedly.
+func (c *client) releaseConnectionSlot() {
+	if c.isSlotReleased.CompareAndSwap(false, true) {
+		c.proxy.Counters.OpenConnections.Add(-1)
+	}
+}
