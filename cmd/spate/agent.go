@@ -33,7 +33,7 @@ listen on free ports of the --listen host, and outlive the agent.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) error {
 				capacity.cores = cmp.Or(capacity.cores, min(2, cpu.CoreCount))
-				host, err := node.newLocalProvisioner(&capacity, startDelay)
+				host, err := node.newLocalProvisioner(&capacity, startDelay, nil)
 				if err != nil {
 					return err
 				}
@@ -57,7 +57,7 @@ listen on free ports of the --listen host, and outlive the agent.`,
 				}
 				handlers := &rpc.Handlers{}
 				witness.Host{Network: network, Name: hostName, ListenAddress: node.listen}.Register(handlers)
-				provision.RegisterAgent(handlers, host, maxNodes)
+				provision.RegisterAgent(handlers, host, maxNodes, node.zone)
 				node.monitor.SetReadinessCheck(nil)
 				node.monitor.AddSource(func(sink metrics.Sink) {
 					sink.AddGauge("agent_max_nodes", "The value of --max-nodes.", float64(maxNodes))

@@ -77,7 +77,7 @@ func newComputeCommand() *cobra.Command {
 			configureHeap(int64(capacity.memoryLimit))
 			types.SetMemoryLimit(int64(capacity.memoryLimit))
 			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit)-fixedMemoryBytes, os.Getpid()
-			config.FixedMemoryBytes = fixedMemoryBytes
+			config.FixedMemoryBytes, config.Zone = fixedMemoryBytes, node.zone
 			return node.runNode(func(lifetime context.Context) error { return runCompute(lifetime, command.Context(), &node, config) })
 		},
 	}

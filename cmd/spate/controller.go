@@ -53,6 +53,7 @@ func (f *nodeFlags) getComputeArguments(capacity *capacityFlags) ([]string, erro
 	directory, err := filepath.Abs(string(f.directory))
 	arguments := slices.Concat(capacity.getArguments(), []string{
 		"--data-dir", directory, "--store", f.store.URL, "--stand-in=" + strconv.FormatBool(f.store.IsBuiltInStore), "--supervised=" + strconv.FormatBool(f.isSupervised),
+		"--zone=" + f.zone,
 	})
 	if len(f.store.Endpoints) > 0 {
 		arguments = append(arguments, "--store-endpoint", strings.Join(f.store.Endpoints, ","))
@@ -60,7 +61,7 @@ func (f *nodeFlags) getComputeArguments(capacity *capacityFlags) ([]string, erro
 	return arguments, err
 }
 
-func (f *nodeFlags) newLocalProvisioner(capacity *capacityFlags, startDelay time.Duration) (*provision.Local, error) {
+func (f *nodeFlags) newLocalProvisioner(capacity *capacityFlags, startDelay time.Duration, zones []string) (*provision.Local, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -70,7 +71,7 @@ func (f *nodeFlags) newLocalProvisioner(capacity *capacityFlags, startDelay time
 	}
 	arguments, err := f.getComputeArguments(capacity)
 	return &provision.Local{
-		Executable: executable, Arguments: arguments, StartDelay: startDelay,
+		Executable: executable, Arguments: arguments, StartDelay: startDelay, Zones: zones,
 		Directory: f.directory.Join(dev.InstanceDirectory), LogDirectory: f.directory.Join(dev.LogDirectory),
 	}, err
 }
@@ -130,7 +131,7 @@ func newControllerCommand() *cobra.Command {
 	var scaling scalingFlags
 	var provisioner string
 	var isBalancing bool
-	var agents []string
+	var agents, nodeZones []string
 	var pods kubernetesFlags
 	var witness witnessFlags
 	command := &cobra.Command{
@@ -139,7 +140,7 @@ func newControllerCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) (err error) {
-				config := controller.Config{Policy: scaling.policy, AgentAddresses: agents}
+				config := controller.Config{Policy: scaling.policy, AgentAddresses: agents, Zone: node.zone}
 				if config.HostName, err = os.Hostname(); err != nil {
 					return err
 				}
@@ -155,7 +156,7 @@ func newControllerCommand() *cobra.Command {
 				case "agents":
 					config.Provisioner, err = provision.NewAgents(rpc.NewPool(ctx, config.Network, nil), agents)
 				case "local":
-					config.Provisioner, err = node.newLocalProvisioner(&scaling.capacity, scaling.startDelay)
+					config.Provisioner, err = node.newLocalProvisioner(&scaling.capacity, scaling.startDelay, nodeZones)
 				case "kubernetes":
 					config.Provisioner, err = pods.newProvisioner()
 				default:
@@ -182,6 +183,7 @@ func newControllerCommand() *cobra.Command {
 	node.registerPeerAddress(command, "127.0.0.1:0")
 	command.Flags().StringVar(&provisioner, "provisioner", "none", "what starts compute nodes: none (you do), local (processes on this machine), agents or kubernetes")
 	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the 'spate agent' processes, for --provisioner agents")
+	command.Flags().StringSliceVar(&nodeZones, "node-zones", nil, "zones that the nodes of --provisioner local imitate (default: --zone)")
 	command.Flags().BoolVar(&isBalancing, "balance", true, "move, split and merge partitions automatically; drains and failovers move them regardless")
 	pods.register(command)
 	witness.register(command)

@@ -77,6 +77,7 @@ directory, it has the same data and credentials.`,
 	flags.IntVar(&f.config.AdminPort, "admin-port", 8433, "HTTP port on loopback; 0 picks a free one")
 	flags.BoolVar(&f.config.IsAdopting, "adopt", false, "first give the stored cluster a new identity, as 'spate init --adopt' does")
 	registerStoreMoved(command, &f.config.IsStoreMoved)
+	flags.StringSliceVar(&f.config.Zones, "zone", nil, "zones to imitate, such as a,b,c; the processes of each role are spread over them")
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
 	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness")

@@ -37,6 +37,7 @@ type nodeFlags struct {
 	directory         datadir.Directory
 	store             storeFlags
 	listen, advertise string
+	zone              string
 	isSupervised      bool
 	monitorAddress    string
 	monitor           metrics.Process
@@ -51,6 +52,7 @@ func (f *nodeFlags) registerCommon(command *cobra.Command) {
 
 func (f *nodeFlags) registerStore(command *cobra.Command) {
 	f.registerCommon(command)
+	command.Flags().StringVar(&f.zone, "zone", "", "availability zone of this machine; compute nodes are spread over zones, and 'spate health' checks the layout")
 	f.store.register(command, "s3://bucket/prefix (default: the one given to 'spate init')")
 }
 

@@ -50,6 +50,7 @@ DATA_DIR/credentials/secrets.json. Clients must use TLS unless they connect from
 
 func (c *proxyCommand) run(ctx context.Context) error {
 	config := c.config
+	config.Zone = c.node.zone
 	secrets, err := c.node.directory.ReadSecrets()
 	if err != nil {
 		return err

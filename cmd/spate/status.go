@@ -92,13 +92,15 @@ func newStatusCommand() *cobra.Command {
 
 func writeStatus(output io.Writer, status *admin.Status) error {
 	const shownDecisionCount = 5
-	table := newTable(output, "ROLE\tID\tSTATE\tPID\tPARTITIONS\tDATA\tREQUESTS/S\tLOAD\tMEMORY\tADDRESS")
+	table := newTable(output, "ROLE\tID\tSTATE\tPID\tPARTITIONS\tDATA\tREQUESTS/S\tLOAD\tMEMORY\tADDRESS\tZONE")
 	for _, node := range status.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t", node.Role, node.ID, node.State, node.PID)
 		if node.Role == admin.RoleCompute {
 			fmt.Fprintf(table, "%d\t%s\t%.0f\t%.2f\t%s\t%s", node.PartitionCount, humanize.IBytes(uint64(node.SizeBytes)), node.RequestRate, node.Load, humanize.IBytes(uint64(node.MemoryBytes)), node.Address)
+		} else {
+			fmt.Fprint(table, "\t\t\t\t\t")
 		}
-		fmt.Fprintln(table)
+		fmt.Fprintf(table, "\t%s\n", node.Zone)
 	}
 	scaling := fmt.Sprintf("%d to %d compute nodes", status.MinNodes, status.MaxNodes)
 	if status.PinnedNodeCount != 0 {

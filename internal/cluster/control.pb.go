@@ -168,6 +168,7 @@ type RegisterRequest struct {
 	Cores         float64                `protobuf:"fixed64,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	Token         []byte                 `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	HostName      string                 `protobuf:"bytes,10,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	Zone          string                 `protobuf:"bytes,11,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,13 @@ func (x *RegisterRequest) GetToken() []byte {
 func (x *RegisterRequest) GetHostName() string {
 	if x != nil {
 		return x.HostName
+	}
+	return ""
+}
+
+func (x *RegisterRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -2004,6 +2012,7 @@ type ProxyHeartbeat struct {
 	DelayedNodes []uint64 `protobuf:"varint,8,rep,packed,name=delayed_nodes,json=delayedNodes,proto3" json:"delayed_nodes,omitempty"`
 	// As in activity.SessionReport.
 	ProxyId       uint64 `protobuf:"fixed64,15,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	Zone          string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,6 +2108,13 @@ func (x *ProxyHeartbeat) GetProxyId() uint64 {
 		return x.ProxyId
 	}
 	return 0
+}
+
+func (x *ProxyHeartbeat) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // StorageHealth is what a process's recent storage requests show.
@@ -2281,7 +2297,7 @@ var File_internal_cluster_control_proto protoreflect.FileDescriptor
 const file_internal_cluster_control_proto_rawDesc = "" +
 	"\n" +
 	"\x1einternal/cluster/control.proto\x12\rspate.cluster\x1a\x1cinternal/cluster/state.proto\"\a\n" +
-	"\x05Empty\"\xa2\x01\n" +
+	"\x05Empty\"\xb6\x01\n" +
 	"\x0fRegisterRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x10\n" +
@@ -2289,7 +2305,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\x01R\x05cores\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\x12\x1b\n" +
 	"\thost_name\x18\n" +
-	" \x01(\tR\bhostName\"&\n" +
+	" \x01(\tR\bhostName\x12\x12\n" +
+	"\x04zone\x18\v \x01(\tR\x04zone\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\"\x98\b\n" +
 	"\tHeartbeat\x12\x12\n" +
@@ -2431,7 +2448,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x128\n" +
-	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\xb7\x02\n" +
+	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\xcb\x02\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
@@ -2441,7 +2458,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\fhighest_node\x18\x06 \x01(\x04R\vhighestNode\x12)\n" +
 	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\x12#\n" +
 	"\rdelayed_nodes\x18\b \x03(\x04R\fdelayedNodes\x12\x19\n" +
-	"\bproxy_id\x18\x0f \x01(\x06R\aproxyId\"\xb0\x01\n" +
+	"\bproxy_id\x18\x0f \x01(\x06R\aproxyId\x12\x12\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\"\xb0\x01\n" +
 	"\rStorageHealth\x12D\n" +
 	"\tcondition\x18\x01 \x01(\x0e2&.spate.cluster.StorageHealth.ConditionR\tcondition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"?\n" +

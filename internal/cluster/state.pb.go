@@ -104,10 +104,12 @@ type State struct {
 	Witnesses *WitnessSet `protobuf:"bytes,11,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// Random for each term, and part of the controller's greeting. A copy of the state therefore does not lead to a
 	// later controller at the same address.
-	ControllerId  uint64       `protobuf:"varint,30,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
-	NodeFloors    []*NodeFloor `protobuf:"bytes,31,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ControllerId uint64       `protobuf:"varint,30,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	NodeFloors   []*NodeFloor `protobuf:"bytes,31,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
+	// The serving nodes that the autoscaler keeps, or 0 if that is its minimum. The next controller replaces those that fail.
+	ScaledNodeCount uint32 `protobuf:"varint,32,opt,name=scaled_node_count,json=scaledNodeCount,proto3" json:"scaled_node_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -229,6 +231,13 @@ func (x *State) GetNodeFloors() []*NodeFloor {
 		return x.NodeFloors
 	}
 	return nil
+}
+
+func (x *State) GetScaledNodeCount() uint32 {
+	if x != nil {
+		return x.ScaledNodeCount
+	}
+	return 0
 }
 
 // NodeFloor raises the minimum of the autoscaler for a period, in Unix seconds.
@@ -514,7 +523,9 @@ type Node struct {
 	NextTruncatedSinceUnixNanos int64  `protobuf:"varint,13,opt,name=next_truncated_since_unix_nanos,json=nextTruncatedSinceUnixNanos,proto3" json:"next_truncated_since_unix_nanos,omitempty"`
 	RecoveredUnixNanos          int64  `protobuf:"varint,14,opt,name=recovered_unix_nanos,json=recoveredUnixNanos,proto3" json:"recovered_unix_nanos,omitempty"`
 	// Empty if the node runs an earlier release.
-	HostName      string `protobuf:"bytes,20,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	HostName string `protobuf:"bytes,20,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
+	// The value of --zone.
+	Zone          string `protobuf:"bytes,21,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +661,13 @@ func (x *Node) GetRecoveredUnixNanos() int64 {
 func (x *Node) GetHostName() string {
 	if x != nil {
 		return x.HostName
+	}
+	return ""
+}
+
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1136,7 +1154,7 @@ var File_internal_cluster_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xa9\x04\n" +
+	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xd5\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1154,7 +1172,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\twitnesses\x18\v \x01(\v2\x19.spate.cluster.WitnessSetR\twitnesses\x12#\n" +
 	"\rcontroller_id\x18\x1e \x01(\x04R\fcontrollerId\x129\n" +
 	"\vnode_floors\x18\x1f \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
-	"nodeFloors\"T\n" +
+	"nodeFloors\x12*\n" +
+	"\x11scaled_node_count\x18  \x01(\rR\x0fscaledNodeCount\"T\n" +
 	"\tNodeFloor\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x12\n" +
@@ -1173,7 +1192,7 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
 	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
 	"\x06merges\x18\x03 \x01(\x04R\x06merges\x12\x14\n" +
-	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xac\x04\n" +
+	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xc0\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -1192,7 +1211,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x13next_truncated_slot\x18\f \x01(\x04R\x11nextTruncatedSlot\x12D\n" +
 	"\x1fnext_truncated_since_unix_nanos\x18\r \x01(\x03R\x1bnextTruncatedSinceUnixNanos\x120\n" +
 	"\x14recovered_unix_nanos\x18\x0e \x01(\x03R\x12recoveredUnixNanos\x12\x1b\n" +
-	"\thost_name\x18\x14 \x01(\tR\bhostName\"\xbc\x01\n" +
+	"\thost_name\x18\x14 \x01(\tR\bhostName\x12\x12\n" +
+	"\x04zone\x18\x15 \x01(\tR\x04zone\"\xbc\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +

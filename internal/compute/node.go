@@ -64,9 +64,9 @@ type Config struct {
 	// Instance and PID identify the process to the provisioner.
 	Instance string
 	PID      int
-	// HostName names the machine.
-	HostName string
-	Cores    float64
+	// HostName names the machine, and Zone, which may be empty, those that fail with it.
+	HostName, Zone string
+	Cores          float64
 	// ReportSurge, if set, is called when the node needs all its cores. It must not block.
 	ReportSurge func()
 	// OmitsPeerReports is for scripted tests, in which a cut between two nodes must last although no seal ends it.
@@ -221,7 +221,7 @@ func (n *Node) registerWithController() error {
 	response := &cluster.RegisterResponse{}
 	err := n.cluster.CallController(n.ctx, cluster.MethodRegister, &cluster.RegisterRequest{
 		Address: cmp.Or(n.config.Address, n.config.Listener.Addr().String()), Instance: n.config.Instance, HostName: n.config.HostName,
-		Pid: int64(n.config.PID), Cores: n.config.Cores, Token: binary.LittleEndian.AppendUint64(nil, n.config.Seed),
+		Zone: n.config.Zone, Pid: int64(n.config.PID), Cores: n.config.Cores, Token: binary.LittleEndian.AppendUint64(nil, n.config.Seed),
 	}, response)
 	n.ID = response.Node
 	return err

@@ -30,6 +30,7 @@ type StandbyHeartbeat struct {
 	Usage   *cluster.Usage         `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Absent if the standby is not a witness.
 	Witness       *cluster.Witness `protobuf:"bytes,4,opt,name=witness,proto3" json:"witness,omitempty"`
+	Zone          string           `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *StandbyHeartbeat) GetWitness() *cluster.Witness {
 		return x.Witness
 	}
 	return nil
+}
+
+func (x *StandbyHeartbeat) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type StandbyResponse struct {
@@ -518,6 +526,7 @@ type NodeStatus struct {
 	QueueDelayNanos int64   `protobuf:"varint,12,opt,name=queue_delay_nanos,json=queueDelayNanos,proto3" json:"queue_delay_nanos,omitempty"`
 	MemoryBytes     int64   `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	SizeBytes       int64   `protobuf:"varint,14,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Zone            string  `protobuf:"bytes,15,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -650,6 +659,13 @@ func (x *NodeStatus) GetSizeBytes() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type ProcessStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -658,6 +674,7 @@ type ProcessStatus struct {
 	IsActive bool `protobuf:"varint,3,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
 	// The host name of a proxy.
 	Host          string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Zone          string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +733,13 @@ func (x *ProcessStatus) GetIsActive() bool {
 func (x *ProcessStatus) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *ProcessStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1240,12 +1264,13 @@ var File_internal_controller_admin_proto protoreflect.FileDescriptor
 
 const file_internal_controller_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/controller/admin.proto\x12\x10spate.controller\x1a\x1einternal/cluster/control.proto\x1a\x1cinternal/cluster/state.proto\"\x9c\x01\n" +
+	"\x1finternal/controller/admin.proto\x12\x10spate.controller\x1a\x1einternal/cluster/control.proto\x1a\x1cinternal/cluster/state.proto\"\xb0\x01\n" +
 	"\x10StandbyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
 	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x120\n" +
-	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\"\xde\x01\n" +
+	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"\xde\x01\n" +
 	"\x0fStandbyResponse\x12C\n" +
 	"\x0edemand_history\x18\x01 \x01(\v2\x1c.spate.cluster.DemandHistoryR\rdemandHistory\x12\x1f\n" +
 	"\vis_isolated\x18\x02 \x01(\bR\n" +
@@ -1283,7 +1308,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x11head_outage_nodes\x18) \x03(\x04R\x0fheadOutageNodes\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
-	"nodeFloors\"\xb6\x03\n" +
+	"nodeFloors\"\xca\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
@@ -1301,12 +1326,14 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x11queue_delay_nanos\x18\f \x01(\x03R\x0fqueueDelayNanos\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x0e \x01(\x03R\tsizeBytes\"l\n" +
+	"size_bytes\x18\x0e \x01(\x03R\tsizeBytes\x12\x12\n" +
+	"\x04zone\x18\x0f \x01(\tR\x04zone\"\x80\x01\n" +
 	"\rProcessStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x1b\n" +
 	"\tis_active\x18\x03 \x01(\bR\bisActive\x12\x12\n" +
-	"\x04host\x18\x04 \x01(\tR\x04host\"z\n" +
+	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"z\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x16\n" +

@@ -56,6 +56,8 @@ type Config struct {
 	// HostName names the machine, and AgentAddresses those of the agents. Both serve to confirm that a process has exited.
 	HostName       string
 	AgentAddresses []string
+	// Zone, which may be empty, names the machines that fail together with this one.
+	Zone string
 	// ReadClock measures the witness's lease, and defaults to time.Now.
 	ReadClock func() time.Time
 	// Provisioner may be nil. Then nodes are started by hand and stay until they leave or fail.

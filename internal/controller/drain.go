@@ -34,7 +34,7 @@ func newDrainer(l *leader) *drainer { return &drainer{leader: l, drainedAt: map[
 func (r *drainer) advanceDrains() {
 	for _, node := range r.client.GetView().Nodes {
 		if node.State == cluster.NodeState_SERVING && r.monitor.getHealth(node.Id).isLeaving {
-			r.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it received SIGTERM, or is slow")
+			r.setState([]uint64{node.Id}, cluster.NodeState_DRAINING, "drain", "it received SIGTERM, or is being replaced")
 		}
 	}
 	r.sealDrained()

@@ -118,6 +118,7 @@ func (c gatedConn) Write(buffer []byte) (int, error) {
 type computeInstance struct {
 	*process
 	startedAt time.Time
+	zone      string
 	node      atomic.Pointer[compute.Node]
 	cpuNanos  atomic.Int64
 	// exitErr is valid once exited is closed.
@@ -146,6 +147,8 @@ type testCluster struct {
 
 	mu        sync.Mutex
 	instances map[string]*computeInstance
+	// zones are those in which instances can start.
+	zones []string
 }
 
 const logRetention = 4 * time.Second
@@ -210,6 +213,7 @@ func (c *testCluster) getActiveController() *process {
 func (c *testCluster) Start(_ context.Context, name string) error {
 	started := &computeInstance{process: c.newProcess(), startedAt: time.Now(), exited: make(chan struct{})}
 	c.mu.Lock()
+	started.zone = c.chooseZone()
 	c.instances[name] = started
 	c.mu.Unlock()
 	delay := time.Duration(c.startDelay.Load())
@@ -226,7 +230,7 @@ func (c *testCluster) Start(_ context.Context, name string) error {
 		}
 		listener, _ := started.Listen("compute:0")
 		node, err := compute.Start(started.ctx, compute.Config{
-			Store: started.store, Network: started, Listener: listener, Instance: name, Cores: 1, MemoryBytes: 64 << 20,
+			Store: started.store, Network: started, Listener: listener, Instance: name, Zone: started.zone, Cores: 1, MemoryBytes: 64 << 20,
 			CheckpointInterval: time.Second, Seed: c.lastSeed.Add(1), Logger: slog.New(slog.DiscardHandler),
 			ReadCPUTime: func() time.Duration { return time.Duration(started.cpuNanos.Load()) },
 		})

@@ -79,8 +79,8 @@ func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.Pr
 
 func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyHeartbeat) {
 	key := processKey{address: heartbeat.Address, pid: heartbeat.Pid}
-	l.monitor.observeStandby(key)
-	l.standbyWitness.observe(heartbeat.Witness)
+	l.monitor.observeStandby(key, heartbeat.Zone)
+	l.standbyWitness.observe(heartbeat.Witness, heartbeat.Zone != l.Zone)
 	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	response := &StandbyResponse{DemandHistory: l.demandHistory.Load().Encode(time.Now()), Usage: l.usage.takeSnapshot()}
 	response.StorageStallNanos = int64(l.getStorageStall())

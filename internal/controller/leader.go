@@ -104,6 +104,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		func() { runPeriodically(ctx, scaleInterval, scaler.updateNodeCount) },
 		func() { runPeriodically(ctx, scaleInterval, newDrainer(l).advanceDrains) },
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
+		func() { runPeriodically(ctx, time.Second, scaler.recordScaledCount) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },

@@ -31,7 +31,7 @@ type health struct {
 	resolvedBefore uint64
 
 	isReady, isAlarmed bool
-	// isLeaving means that the node must be drained: it has asked for that, or it is slow.
+	// isLeaving means that the node must be drained: it has asked for that, is slow, or is in a zone with too many.
 	isLeaving bool
 	// isDrained means that the node is sealed because it has given up its ranges.
 	isDrained bool
@@ -48,16 +48,21 @@ type processKey struct {
 	host    string
 }
 
+// processReport describes the last heartbeat of a proxy or a standby.
+type processReport struct {
+	receivedAt time.Time
+	zone       string
+}
+
 // monitor holds the latest heartbeats, and the failure detector that they feed. Its lock is never held for long, so
 // heartbeats stay off the busy path.
 type monitor struct {
 	clock *hlc.Clock
 
-	mu       sync.Mutex
-	detector *liveness.Detector
-	nodes    map[uint64]*health
-	// proxies and standbys hold the time of each process's last heartbeat.
-	proxies, standbys map[processKey]time.Time
+	mu                sync.Mutex
+	detector          *liveness.Detector
+	nodes             map[uint64]*health
+	proxies, standbys map[processKey]processReport
 	// These are fields of cluster.HeartbeatResponse, and come from one view.
 	resolvedBefore, othersResolvedBefore, nextNodeID uint64
 	laggingNodes                                     []uint64
@@ -66,7 +71,7 @@ type monitor struct {
 func newMonitor(now time.Time, view *cluster.View) *monitor {
 	return &monitor{
 		clock: hlc.NewClock(time.Now), detector: liveness.NewDetector(now), nodes: map[uint64]*health{}, nextNodeID: view.NextNodeId,
-		proxies: map[processKey]time.Time{}, standbys: map[processKey]time.Time{},
+		proxies: map[processKey]processReport{}, standbys: map[processKey]processReport{},
 	}
 }
 
@@ -158,6 +163,12 @@ func (m *monitor) setAlarmed(id uint64, isAlarmed bool) {
 	m.getNode(time.Now(), id).isAlarmed = isAlarmed
 }
 
+func (m *monitor) markLeaving(id uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.getNode(time.Now(), id).isLeaving = true
+}
+
 func (m *monitor) markDrained(id uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -194,7 +205,7 @@ func (m *monitor) pruneAbsent(now time.Time, view *cluster.View) {
 	if len(m.nodes) > len(view.Nodes) {
 		maps.DeleteFunc(m.nodes, func(id uint64, _ *health) bool { return id < view.NextNodeId && view.GetNode(id) == nil })
 	}
-	isAbsent := func(_ processKey, heartbeatAt time.Time) bool { return now.Sub(heartbeatAt) > processTimeout }
+	isAbsent := func(_ processKey, report processReport) bool { return now.Sub(report.receivedAt) > processTimeout }
 	maps.DeleteFunc(m.proxies, isAbsent)
 	maps.DeleteFunc(m.standbys, isAbsent)
 }
@@ -235,22 +246,22 @@ func (m *monitor) updateResolvedBefore(now time.Time, view *cluster.View) {
 func (m *monitor) observeProxy(key processKey, heartbeat *cluster.ProxyHeartbeat, isLocal bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.proxies[key] = time.Now()
+	m.proxies[key] = processReport{time.Now(), heartbeat.Zone}
 	m.detector.ObserveProxy(time.Now(), fmt.Sprint(key), heartbeat, isLocal)
 }
 
-func (m *monitor) observeStandby(key processKey) {
+func (m *monitor) observeStandby(key processKey, zone string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.standbys[key] = time.Now()
+	m.standbys[key] = processReport{time.Now(), zone}
 }
 
 // hasLateStandby reports whether a standby has missed a heartbeat within processTimeout.
 func (m *monitor) hasLateStandby() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, heartbeatAt := range m.standbys {
-		if time.Since(heartbeatAt) >= challengeDelay {
+	for _, report := range m.standbys {
+		if time.Since(report.receivedAt) >= challengeDelay {
 			return true
 		}
 	}

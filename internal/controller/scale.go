@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/cluster"
@@ -27,31 +28,35 @@ type scaler struct {
 	listedAt   time.Time
 	// isListed reports that the latest call to Provisioner.List succeeded.
 	isListed bool
+	// scaledCount is the value for cluster.State.ScaledNodeCount, or nil before the first decision.
+	scaledCount atomic.Pointer[uint32]
+	// calmSince is when repairZoneSpread last ran or found the cluster changing.
+	calmSince time.Time
 }
 
 func newScaler(l *leader, random *rand.Rand) *scaler {
 	s := &scaler{
 		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: l.Policy.NodeStartTime},
 		autoscaler:  autoscaler.New(time.Now(), l.Policy.GetAutoscalerConfig(), *l.demandHistory.Load()),
+		calmSince:   time.Now(),
 	}
-	s.autoscaler.KeepNodes(l.countRecentNodes(l.client.GetView()))
+	if view := l.client.GetView(); l.hasRecentWrites(view) {
+		s.autoscaler.KeepNodes(int(view.ScaledNodeCount))
+	}
 	return s
 }
 
-// countRecentNodes returns the number of serving nodes, or 0 if no log has advanced within the scale-in delay, as in a
-// cluster that was stopped.
-func (l *leader) countRecentNodes(view *cluster.View) (count int) {
-	isRecent := false
-	for _, node := range view.Nodes {
-		if node.State == cluster.NodeState_SERVING {
-			count++
-			isRecent = isRecent || time.Since(time.Unix(0, node.NextTruncatedSinceUnixNanos)) < l.LogRetention+l.Policy.ScaleInDelay
-		}
+// hasRecentWrites is false if no log has advanced within the scale-in delay, as in a cluster that was stopped.
+func (l *leader) hasRecentWrites(view *cluster.View) bool {
+	return slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool {
+		return time.Since(time.Unix(0, node.NextTruncatedSinceUnixNanos)) < l.LogRetention+l.Policy.ScaleInDelay
+	})
+}
+
+func (s *scaler) recordScaledCount() {
+	if count := s.scaledCount.Load(); count != nil && *count != s.client.GetView().ScaledNodeCount {
+		s.mustUpdate(func(d *draft.Draft) { d.ScaledNodeCount, d.IsChanged = *count, true })
 	}
-	if !isRecent {
-		return 0
-	}
-	return count
 }
 
 func (s *scaler) updateNodeCount() {
@@ -123,6 +128,7 @@ func (s *scaler) resizeCluster(view *cluster.View) {
 	demand.StartingCount = startingCount - starting.overdueCount
 	demand.NodeCount = servingCount + demand.StartingCount
 	bounds := s.autoscaler.Decide(time.Now(), demand)
+	s.scaledCount.Store(new(uint32(s.autoscaler.GetScaledCount())))
 	s.demandHistory.Store(new(s.autoscaler.GetHistory()))
 	s.trackerMu.Lock()
 	s.tracker.ExpectedGrowth = bounds.ExpectedGrowth
@@ -133,7 +139,12 @@ func (s *scaler) resizeCluster(view *cluster.View) {
 		s.setState(resumable, cluster.NodeState_SERVING, "resume", bounds.FloorReason)
 		s.startInstances(min(missingCount, max(s.Policy.MaxNodes, bounds.Floor)-servingCount-startingCount)-len(resumable), bounds.FloorReason)
 	} else if servingCount > bounds.Ceiling {
-		canStop := func(id uint64) bool { return s.instances[view.GetNode(id).Instance] != nil }
-		s.setState(s.takeSnapshot(view.State).ChooseNodesToDrain(bounds.Ceiling, canStop), cluster.NodeState_DRAINING, "drain", bounds.CeilingReason)
+		s.setState(s.chooseNodesToDrain(view, bounds.Ceiling), cluster.NodeState_DRAINING, "drain", bounds.CeilingReason)
 	}
+	s.repairZoneSpread(view, demand, bounds)
+}
+
+func (s *scaler) chooseNodesToDrain(view *cluster.View, ceiling int) []uint64 {
+	canStop := func(id uint64) bool { return s.instances[view.GetNode(id).Instance] != nil }
+	return s.takeSnapshot(view.State).ChooseNodesToDrain(ceiling, canStop)
 }

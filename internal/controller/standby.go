@@ -183,7 +183,7 @@ func (s *standby) waitForSilenceAtNodes(ctx context.Context) (term uint64) {
 func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
 	for {
 		term = s.client.GetView().Term
-		heartbeat := &StandbyHeartbeat{Address: s.Address, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(s.Store), Witness: s.witness.GetIdentity()}
+		heartbeat := &StandbyHeartbeat{Address: s.Address, Zone: s.Zone, Pid: int64(os.Getpid()), Usage: cluster.NewUsage(s.Store), Witness: s.witness.GetIdentity()}
 		response := &StandbyResponse{}
 		if err := s.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, response); err == nil { // it fails only when ctx ends
 			s.demandHistory.Store(new(autoscaler.DecodeHistory(time.Now(), response.DemandHistory)))

@@ -59,7 +59,7 @@ func (l *leader) getOfferedLoad(node *cluster.Node) float64 {
 }
 
 func (l *leader) describeNode(node *cluster.Node) *NodeStatus {
-	status := &NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Instance: node.Instance, Pid: node.Pid, Cores: node.Cores}
+	status := &NodeStatus{Id: node.Id, State: node.State, Address: node.Address, Instance: node.Instance, Pid: node.Pid, Cores: node.Cores, Zone: node.Zone}
 	if node.IsLive() {
 		state := l.monitor.getHealth(node.Id)
 		status.IsReady = l.monitor.isReady(node.Id)
@@ -120,11 +120,11 @@ func (l *leader) countUnservedRanges(view *cluster.View) (count uint32) {
 	return count
 }
 
-func (m *monitor) listProcesses(processes map[processKey]time.Time, isActive bool) (statuses []*ProcessStatus) {
+func (m *monitor) listProcesses(processes map[processKey]processReport, isActive bool) (statuses []*ProcessStatus) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for key := range processes {
-		statuses = append(statuses, &ProcessStatus{Address: key.address, Pid: key.pid, Host: key.host, IsActive: isActive})
+	for key, report := range processes {
+		statuses = append(statuses, &ProcessStatus{Address: key.address, Pid: key.pid, Host: key.host, Zone: report.zone, IsActive: isActive})
 	}
 	slices.SortFunc(statuses, func(a, b *ProcessStatus) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Address, b.Address), cmp.Compare(a.Pid, b.Pid))
@@ -134,7 +134,7 @@ func (m *monitor) listProcesses(processes map[processKey]time.Time, isActive boo
 
 func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	view := l.client.GetView()
-	self := &ProcessStatus{Address: l.Address, Pid: int64(os.Getpid()), IsActive: true}
+	self := &ProcessStatus{Address: l.Address, Zone: l.Zone, Pid: int64(os.Getpid()), IsActive: true}
 	status := &Status{
 		Version: view.Version, Term: view.Term, PartitionCount: uint32(len(view.Ranges)), Counters: view.Counters,
 		Controllers: append([]*ProcessStatus{self}, l.monitor.listProcesses(l.monitor.standbys, false)...),

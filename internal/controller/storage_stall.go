@@ -47,12 +47,13 @@ func (s *standby) waitForStorageAdvantage(ctx context.Context) (term uint64) {
 	for provenAt := time.Now(); ctxtime.Sleep(ctx, termCheckInterval/2); {
 		previousTerm := term
 		term = s.client.GetView().Term
-		if term != previousTerm || s.getActiveStall() < storageTimeout-storageProofDuration {
+		switch {
+		case term != previousTerm || s.getActiveStall() < storageTimeout-storageProofDuration:
 			provenAt = time.Now().Add(storageProofDuration)
-		} else if !s.canUseStorage(ctx) {
+		case !s.canUseStorage(ctx):
 			provenAt = time.Now().Add(sharedOutageDelay)
-		} else if time.Now().After(provenAt) && s.getActiveStall() >= storageTimeout {
-			break
+		case time.Now().After(provenAt) && s.getActiveStall() >= storageTimeout:
+			return term
 		}
 	}
 	return term

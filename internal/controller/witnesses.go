@@ -34,14 +34,16 @@ type standbyWitness struct {
 	mu            sync.Mutex
 	identity      *cluster.Witness
 	lastContactAt time.Time
+	isInOtherZone bool
 }
 
-// observe keeps the current standby for as long as it reports.
-func (s *standbyWitness) observe(identity *cluster.Witness) {
+// observe keeps the current standby for as long as it reports, unless only the new one would survive the zone of
+// the active controller.
+func (s *standbyWitness) observe(identity *cluster.Witness, isInOtherZone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if identity != nil && (identity.Id == s.identity.GetId() || time.Since(s.lastContactAt) > standbyWitnessTimeout) {
-		s.identity = identity
+	if identity != nil && (identity.Id == s.identity.GetId() || time.Since(s.lastContactAt) > standbyWitnessTimeout || isInOtherZone && !s.isInOtherZone) {
+		s.identity, s.isInOtherZone = identity, isInOtherZone
 		s.lastContactAt = time.Now()
 	}
 }

@@ -26,6 +26,8 @@ type Config struct {
 	Store objstore.Store
 	// Network reaches compute nodes and controllers.
 	Network rpc.Network
+	// Zone, which may be empty, names the machines that fail together with this one.
+	Zone string
 	// TLS is offered to clients. Clients that are not on loopback must use it, so nil refuses them.
 	TLS *tls.Config
 	// Verifier is the result of scramverifier.New for the password of the bootstrap superuser.

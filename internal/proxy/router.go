@@ -23,15 +23,15 @@ const redialDelay = 25 * time.Millisecond
 
 // router keeps a link to every live node, and chooses the link of each transaction.
 type router struct {
-	ctx     context.Context
-	address string
-	proxyID uint64
-	logger  *slog.Logger
-	pool    *rpc.Pool
-	cluster *cluster.Client
-	tasks   sync.WaitGroup
-	senders credit.Senders
-	outages outageSet
+	ctx           context.Context
+	address, zone string
+	proxyID       uint64
+	logger        *slog.Logger
+	pool          *rpc.Pool
+	cluster       *cluster.Client
+	tasks         sync.WaitGroup
+	senders       credit.Senders
+	outages       outageSet
 	// store and counters are the source of the usage in heartbeats.
 	store    objstore.Store
 	counters *Counters
@@ -68,7 +68,7 @@ func newRouter(ctx context.Context, config Config) *router {
 	handlers := &rpc.Handlers{}
 	pool := rpc.NewPool(ctx, config.Network, handlers)
 	r := &router{
-		ctx: ctx, address: config.Listener.Addr().String(), logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
+		ctx: ctx, address: config.Listener.Addr().String(), zone: config.Zone, logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
 		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1), outages: outageSet{byNode: map[uint64]outage{}},
 	}
 	r.registerHandlers(handlers)
@@ -240,7 +240,7 @@ func (r *router) sendHeartbeats() {
 	host, _ := os.Hostname() // without it, the address and the process ID identify the proxy
 	for r.ctx.Err() == nil {
 		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid()), Host: host, Usage: cluster.NewUsage(r.store)}
-		heartbeat.ProxyId = r.proxyID
+		heartbeat.ProxyId, heartbeat.Zone = r.proxyID, r.zone
 		heartbeat.Usage.ClientErrors = uint64(r.counters.Errors.Load())
 		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
 		var linkedCount int64

@@ -109,16 +109,26 @@ func (s *Snapshot) SpreadChildren(source uint64, childCount int) []uint64 {
 }
 
 // ChooseNodesToDrain returns the nodes to drain so that ceiling remain, or none while any node is unhealthy.
-// They all drain at once, so that each range moves only once.
+// They all drain at once, so that each range moves only once. Each comes from a zone with the most remaining nodes.
 func (s *Snapshot) ChooseNodesToDrain(ceiling int, canStop func(node uint64) bool) []uint64 {
 	serving := s.getReceivers()
 	if slices.ContainsFunc(s.Nodes, func(node *Node) bool { return !node.IsHealthy }) {
 		return nil
 	}
-	count := len(serving) - ceiling
+	count, zoneSizes := len(serving)-ceiling, map[string]int{}
+	for _, node := range serving {
+		zoneSizes[node.zone]++
+	}
 	serving = slices.DeleteFunc(serving, func(node *Node) bool { return !canStop(node.ID) })
 	slices.SortFunc(serving, func(a, b *Node) int {
 		return cmp.Or(cmp.Compare(s.getWeight(a.usage), s.getWeight(b.usage)), cmp.Compare(b.ID, a.ID))
 	})
-	return getIDs(serving[:max(0, min(count, len(serving)))])
+	var drained []uint64
+	for range min(count, len(serving)) {
+		chosen := slices.MaxFunc(serving, func(a, b *Node) int { return cmp.Compare(zoneSizes[a.zone], zoneSizes[b.zone]) })
+		serving = slices.DeleteFunc(serving, func(node *Node) bool { return node == chosen })
+		zoneSizes[chosen.zone]--
+		drained = append(drained, chosen.ID)
+	}
+	return drained
 }

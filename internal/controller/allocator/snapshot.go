@@ -49,6 +49,7 @@ type Node struct {
 	// IsHealthy reports that the node answers, and can therefore give up and take ranges.
 	IsHealthy bool
 
+	zone string
 	// isBacklogged reports a recent lasting queue, whatever its cause.
 	isSaturated, isBacklogged bool
 	// isOverloaded is the result of overloadDetector.
@@ -140,7 +141,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		described := &Node{
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
-			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown,
+			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown, zone: node.Zone,
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting

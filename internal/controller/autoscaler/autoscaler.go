@@ -75,6 +75,14 @@ func (a *Autoscaler) KeepNodes(count int) {
 	a.floor = max(a.floor, a.servedCount)
 }
 
+// GetScaledCount returns the argument of KeepNodes for a successor, which is 0 unless load has added nodes.
+func (a *Autoscaler) GetScaledCount() int {
+	if a.servedCount <= a.config.MinNodes {
+		return 0
+	}
+	return a.servedCount
+}
+
 // GetHistory returns the observations so far. Later decisions do not modify the result.
 func (a *Autoscaler) GetHistory() History { return a.recent }
 

@@ -27,7 +27,7 @@ type silenceEvidence struct {
 	// and hasExited that a dial was refused after that.
 	refusedAt                  time.Time
 	isPathConfirmed, hasExited bool
-	// isCut is set if silenceCounts.isSimultaneous has held after silenceTimeout.
+	// isCut is set if silenceCounts.isSimultaneous has held after cutTimeout.
 	isCut bool
 	// unansweredSince is the start of the first of the probes that storage has not answered.
 	unansweredSince time.Time
@@ -157,7 +157,7 @@ func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts)
 		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
 	}
 	gap := now.Sub(n.heartbeatAt)
-	n.silence.isCut = n.silence.isCut || counts.isSimultaneous && gap >= silenceTimeout
+	n.silence.isCut = n.silence.isCut || counts.isSimultaneous && gap >= cutTimeout
 	isConfirmedCut := n.silence.isCut && d.isolation.since.IsZero() && (d.isUnreachableForMostProxies(now, n) || d.IsUnreachableForAllProxies(now, n.id))
 	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) && !isConfirmedCut {
 		return ""

@@ -33,12 +33,12 @@ const (
 
 var instanceName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
 
-// RegisterAgent lets controllers run up to capacity instances of host.
-func RegisterAgent(handlers *rpc.Handlers, host Provisioner, capacity int) {
+// RegisterAgent lets controllers run up to capacity instances of host. zone may be empty.
+func RegisterAgent(handlers *rpc.Handlers, host Provisioner, capacity int, zone string) {
 	var startMu sync.Mutex
 	list := func(ctx context.Context, _ *AgentRequest) (*AgentState, error) {
 		instances, err := host.List(ctx)
-		state := &AgentState{Capacity: uint32(capacity)}
+		state := &AgentState{Capacity: uint32(capacity), Zone: zone}
 		for _, instance := range instances {
 			state.Instances = append(state.Instances, &AgentState_Running{Name: instance.Name, AgeNanos: int64(time.Since(instance.StartedAt))})
 		}
@@ -69,7 +69,7 @@ func RegisterAgent(handlers *rpc.Handlers, host Provisioner, capacity int) {
 }
 
 // Agents is a Provisioner over the agents of several machines. It starts each instance on the one with the
-// fewest recent faults, and among those with the lowest share of its capacity in use.
+// fewest recent faults, then in the zone with the fewest instances, and then with the lowest share of its capacity in use.
 type Agents struct {
 	pool *rpc.Pool
 
@@ -152,16 +152,42 @@ func (a *Agents) List(ctx context.Context) (instances []Instance, err error) {
 	return instances, nil
 }
 
-// Start implements Provisioner. It chooses by the result of the last List.
-func (a *Agents) Start(ctx context.Context, name string) error {
-	var chosen *agent
-	a.mu.Lock()
+// chooseAgent returns nil if no agent has room. It requires a.mu.
+func (a *Agents) chooseAgent() *agent {
+	var candidates []*agent
+	zoneSizes := map[string]int{}
 	for _, candidate := range a.agents {
-		hasRoom := candidate.state != nil && !candidate.isSilent && candidate.getShare() < 1
-		if hasRoom && (chosen == nil || cmp.Or(len(candidate.faultAt)-len(chosen.faultAt), cmp.Compare(candidate.getShare(), chosen.getShare())) < 0) {
-			chosen = candidate
+		if candidate.state == nil || candidate.isSilent {
+			continue
+		}
+		zoneSizes[candidate.state.Zone] += candidate.listedCount + candidate.startCount
+		if candidate.getShare() < 1 {
+			candidates = append(candidates, candidate)
 		}
 	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MinFunc(candidates, func(first, second *agent) int {
+		return cmp.Or(len(first.faultAt)-len(second.faultAt), zoneSizes[first.state.Zone]-zoneSizes[second.state.Zone],
+			cmp.Compare(first.getShare(), second.getShare()))
+	})
+}
+
+// GetNextZone implements ZoneChooser.
+func (a *Agents) GetNextZone() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if chosen := a.chooseAgent(); chosen != nil {
+		return chosen.state.Zone
+	}
+	return ""
+}
+
+// Start implements Provisioner. It chooses by the result of the last List.
+func (a *Agents) Start(ctx context.Context, name string) error {
+	a.mu.Lock()
+	chosen := a.chooseAgent()
 	if chosen == nil {
 		a.mu.Unlock()
 		return errors.New("every reachable agent runs its maximum of nodes")

@@ -70,6 +70,7 @@ type AgentState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Instances     []*AgentState_Running  `protobuf:"bytes,1,rep,name=instances,proto3" json:"instances,omitempty"`
 	Capacity      uint32                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +117,13 @@ func (x *AgentState) GetCapacity() uint32 {
 		return x.Capacity
 	}
 	return 0
+}
+
+func (x *AgentState) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type AgentState_Running struct {
@@ -177,11 +185,12 @@ const file_internal_controller_provision_agent_proto_rawDesc = "" +
 	"\n" +
 	")internal/controller/provision/agent.proto\x12\x0fspate.provision\"\"\n" +
 	"\fAgentRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa7\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xbb\x01\n" +
 	"\n" +
 	"AgentState\x12A\n" +
 	"\tinstances\x18\x01 \x03(\v2#.spate.provision.AgentState.RunningR\tinstances\x12\x1a\n" +
-	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x1a:\n" +
+	"\bcapacity\x18\x02 \x01(\rR\bcapacity\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x1a:\n" +
 	"\aRunning\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tage_nanos\x18\x02 \x01(\x03R\bageNanosB%Z#spate/internal/controller/provisionb\x06proto3"

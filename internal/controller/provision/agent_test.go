@@ -23,7 +23,7 @@ type fakeHost struct {
 func (h *fakeHost) Start(_ context.Context, name string) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.instances = append(h.instances, Instance{name, time.Now()})
+	h.instances = append(h.instances, Instance{Name: name, StartedAt: time.Now()})
 	return nil
 }
 
@@ -52,7 +52,7 @@ func TestAgentsShareInstancesByCapacity(t *testing.T) {
 			listener, err := network.Listen("agent:0")
 			require.NoError(t, err)
 			handlers := &rpc.Handlers{}
-			RegisterAgent(handlers, host, 2+2*index)
+			RegisterAgent(handlers, host, 2+2*index, "")
 			agentCtx, stop := context.WithCancel(ctx)
 			go rpc.Serve(agentCtx, listener, 0, handlers)
 			addresses, stops = append(addresses, listener.Addr().String()), append(stops, stop)
@@ -97,7 +97,7 @@ func TestAgentWithFaultyInstanceIsChosenLast(t *testing.T) {
 			listener, err := network.Listen("agent:0")
 			require.NoError(t, err)
 			handlers := &rpc.Handlers{}
-			RegisterAgent(handlers, host, 2)
+			RegisterAgent(handlers, host, 2, "")
 			go rpc.Serve(ctx, listener, 0, handlers)
 			addresses = append(addresses, listener.Addr().String())
 		}

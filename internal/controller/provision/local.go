@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -41,6 +43,11 @@ type Local struct {
 	LogDirectory string
 	// StartDelay imitates the time that a machine takes to boot.
 	StartDelay time.Duration
+	// Zones imitates several zones. Each instance gets the one with the fewest as --zone, which its pid file records.
+	Zones []string
+
+	// launchMu lets each launch count the instances of the earlier ones.
+	launchMu sync.Mutex
 }
 
 func (l *Local) getPIDPath(name string) (string, error) {
@@ -51,14 +58,32 @@ func (l *Local) getPIDPath(name string) (string, error) {
 }
 
 // Start implements Provisioner.
-func (l *Local) Start(_ context.Context, name string) error {
-	if err := l.launch(name); err != nil {
+func (l *Local) Start(ctx context.Context, name string) error {
+	l.launchMu.Lock()
+	defer l.launchMu.Unlock()
+	zone, err := l.chooseZone(ctx)
+	if err == nil {
+		err = l.launch(name, zone)
+	}
+	if err != nil {
 		return fmt.Errorf("start instance %s: %w", name, err)
 	}
 	return nil
 }
 
-func (l *Local) launch(name string) error {
+func (l *Local) chooseZone(ctx context.Context) (string, error) {
+	if len(l.Zones) == 0 {
+		return "", nil
+	}
+	instances, err := l.List(ctx)
+	zoneSizes := map[string]int{}
+	for _, instance := range instances {
+		zoneSizes[instance.zone]++
+	}
+	return slices.MinFunc(l.Zones, func(first, second string) int { return zoneSizes[first] - zoneSizes[second] }), err
+}
+
+func (l *Local) launch(name, zone string) error {
 	path, err := l.getPIDPath(name)
 	if err != nil {
 		return err
@@ -83,6 +108,12 @@ func (l *Local) launch(name string) error {
 	delay := strconv.FormatFloat(l.StartDelay.Seconds(), 'f', -1, 64)
 	command := exec.Command("/bin/sh", slices.Concat(
 		[]string{"-c", launchScript, delay, l.Executable, "compute"}, l.Arguments, []string{"--instance", name})...)
+	if zone != "" {
+		command.Args = append(command.Args, "--zone="+zone)
+		if _, err := pidFile.WriteString(zone + " "); err != nil {
+			return err
+		}
+	}
 	command.Env = append(os.Environ(), l.Environment...)
 	command.Stdout = logFile
 	command.Stderr = logFile
@@ -111,6 +142,7 @@ func createLocked(path string) (*os.File, error) {
 // process describes a running instance. pid is 0 until the process has recorded it.
 type process struct {
 	pid       int
+	zone      string
 	startedAt time.Time
 }
 
@@ -141,8 +173,9 @@ func (l *Local) findProcess(name string) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	pid, _ := strconv.Atoi(strings.TrimSpace(string(contents)))
-	return &process{pid: pid, startedAt: info.ModTime()}, nil
+	zoneLength := bytes.LastIndexByte(contents, ' ')
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(contents[zoneLength+1:])))
+	return &process{pid: pid, zone: string(contents[:max(zoneLength, 0)]), startedAt: info.ModTime()}, nil
 }
 
 // Stop implements Provisioner. It returns once the process has exited.
@@ -178,7 +211,7 @@ func (l *Local) List(context.Context) ([]Instance, error) {
 				return nil, err
 			}
 			if found != nil {
-				instances = append(instances, Instance{Name: name, StartedAt: found.startedAt})
+				instances = append(instances, Instance{Name: name, StartedAt: found.startedAt, zone: found.zone})
 			}
 		}
 	}

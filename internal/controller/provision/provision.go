@@ -10,6 +10,8 @@ import (
 type Instance struct {
 	Name      string
 	StartedAt time.Time
+	// zone is one of Local.Zones, or empty.
+	zone string
 }
 
 // Provisioner manages the instances of one cluster. Instances outlive the controller that started them,
@@ -37,4 +39,10 @@ type FaultRecorder interface {
 	// RecordFault notes that the instance has failed in a way that its machine may have caused. It is idempotent, and
 	// does not block.
 	RecordFault(name string)
+}
+
+// ZoneChooser is a Provisioner that spreads instances evenly over zones.
+type ZoneChooser interface {
+	// GetNextZone returns the zone that the next Start would use, or "" if that is unknown. It does not block.
+	GetNextZone() string
 }

@@ -143,6 +143,7 @@ func (h *Health) addCausesOf(status *Status) {
 	if refusalRate > max(maxRefusedShare*(requestRate+refusalRate), 1) {
 		h.addCause(HealthDegraded, "overloaded nodes refuse more than %.0f%% of the requests", 100*maxRefusedShare)
 	}
+	h.addZoneCauses(status.Nodes)
 }
 
 // writeReadiness succeeds in a degraded cluster only if every partition is known to be served.

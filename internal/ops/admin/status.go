@@ -56,6 +56,7 @@ type Node struct {
 	State          string `json:"state"`
 	PID            int    `json:"pid"`
 	Address        string `json:"address,omitempty"`
+	Zone           string `json:"zone,omitempty"`
 	DataDirectory  string `json:"data_dir,omitempty"`
 	Instance       string `json:"instance,omitempty"`
 	PartitionCount int    `json:"partition_count"`
@@ -147,7 +148,7 @@ func convertStatus(source *controller.Status) *Status {
 		status.Nodes = append(status.Nodes, Node{
 			ID: strconv.FormatUint(node.Id, 10), Role: RoleCompute, State: state, PID: int(node.Pid), Address: node.Address,
 			Instance: node.Instance, PartitionCount: int(node.PartitionCount), Load: node.Load, RequestRate: node.RequestRate,
-			RefusalRate: node.RefusalRate, MemoryBytes: node.MemoryBytes, SizeBytes: node.SizeBytes,
+			RefusalRate: node.RefusalRate, MemoryBytes: node.MemoryBytes, SizeBytes: node.SizeBytes, Zone: node.Zone,
 		})
 	}
 	for _, process := range source.Controllers {
@@ -155,10 +156,10 @@ func convertStatus(source *controller.Status) *Status {
 		if process.IsActive {
 			state = "active"
 		}
-		status.Nodes = append(status.Nodes, Node{ID: process.Address, Role: RoleController, State: state, PID: int(process.Pid), Address: process.Address})
+		status.Nodes = append(status.Nodes, Node{ID: process.Address, Role: RoleController, State: state, PID: int(process.Pid), Address: process.Address, Zone: process.Zone})
 	}
 	for _, process := range source.Proxies {
-		status.Nodes = append(status.Nodes, Node{ID: process.Host + "/" + process.Address, Role: RoleProxy, State: StateServing, PID: int(process.Pid), Address: process.Address})
+		status.Nodes = append(status.Nodes, Node{ID: process.Host + "/" + process.Address, Role: RoleProxy, State: StateServing, PID: int(process.Pid), Address: process.Address, Zone: process.Zone})
 	}
 	for _, decision := range source.Decisions {
 		status.Decisions = append(status.Decisions, Decision{time.Unix(0, decision.UnixNanos).UTC(), decision.Action, decision.Reason})

@@ -23,6 +23,9 @@ const TemplateLabel = "spate-pod-template"
 // listInterval spares the API server, because the controller lists several times a second.
 const listInterval = time.Second
 
+// zoneSpreadFormat is only a preference, or the replacements for a lost zone could not start in the others.
+const zoneSpreadFormat = `[{"maxSkew":1,"topologyKey":"topology.kubernetes.io/zone","whenUnsatisfiable":"ScheduleAnyway","labelSelector":{"matchLabels":{%q:%q}}}]`
+
 var objectName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 type metadata struct {
@@ -112,6 +115,9 @@ func (p *Provisioner) Start(ctx context.Context, name string) error {
 	}
 	created.Metadata.Labels[TemplateLabel] = p.template
 	created.Spec["restartPolicy"] = json.RawMessage(`"Never"`) // a drained node exits, and must not come back
+	if created.Spec["topologySpreadConstraints"] == nil {
+		created.Spec["topologySpreadConstraints"] = fmt.Appendf(nil, zoneSpreadFormat, TemplateLabel, p.template)
+	}
 	defer p.invalidateList()
 	return p.client.call(ctx, http.MethodPost, "pods", created, nil)
 }
