@@ -10,10 +10,6 @@ Found by a developer (a model). For a routine whose argument is a domain over `i
 a domain over `interval`, with which the value is parsed. A parameter that is inferred with two different modifiers gets 42P08, as in PostgreSQL.
 The client is still told the type `interval`; if it declares that type in another `Parse`, the value is parsed as `interval`.
 
-**Open.** A bare number is still read as seconds in a constant or a `text` value that is cast to an array of the domain, and in a polymorphic argument,
-such as those of `array_append`, which has the base type. Parsing the array constant with the fields in `convertValue` gave PostgreSQL's results, but was
-undone: an existing definition would change its meaning in a dump, and an indexed quoted body at the upgrade. Keeping the domain in a polymorphic
-argument would do the same, and was not tried.
+**Tests.** The end of `internal/sql/testdata/domains.sql`, `TestParameterIsParsedWithIntervalFieldsOfDomain`.
 
-**Tests.** The end of `internal/sql/testdata/domains.sql`, `TestParameterIsParsedWithIntervalFieldsOfDomain`,
-`TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain`.
+**[Later fix](old-definitions.md).** Array constants, text that is cast to an array, and polymorphic arguments use the fields too, and so does stored text (`ddl/testdata/interval_domains.sql`).

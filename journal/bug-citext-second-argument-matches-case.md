@@ -16,11 +16,10 @@ that can reach such a call. So do [the expressions of earlier versions](bug-upgr
 **Cost.** If `citext` is
 installed, queries also ignore an index that calls one of these functions on an untyped literal and a `text` column, and one on a routine with dynamic SQL.
 
-**Test.** `internal/sql/testdata/citext_arguments.sql`, with outcomes recorded from PostgreSQL, `TestQueryReadsNoIndexThatMatchesCaseOfCitextArgument`,
+**Test.** `internal/sql/testdata/citext_arguments.sql`, with outcomes recorded from PostgreSQL, `TestIndexIgnoresCaseOfCitextArgument`,
 `ddl.TestOldViewIgnoresCaseOfCitextArgument` and `ddl.TestPrintedCitextArguments`.
-
-**Open.** A routine that a unique index calls gets `0A000` for values whose case can matter.
-`TestKnownBugIndexMatchesCaseOfCitextArgument` shows it.
 
 The overloads, like `=`, also apply if the search path lacks the extension's schema, where PostgreSQL matches case. No fix was tried.
 `TestKnownBugCitextIgnoresCaseOutsideSearchPath` shows it.
+
+**[Later fix](old-definitions.md).** Every such call ignores case, also under an index (`TestIndexIgnoresCaseOfCitextArgument`).

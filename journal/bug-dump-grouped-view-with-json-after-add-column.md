@@ -11,9 +11,6 @@ The column aliases of a join skip them.
 Later columns would change the whole row of a join, so the text builds that row in a subquery of the join's own columns. Columns with
 one name get distinct aliases in the join, and their own name again in that subquery.
 
-**Open.** A `*` in a subquery or in `ROW(j.*)` that yields two columns of one name is not expanded, so it would show those aliases and the later columns.
-Expanding it by position has not been tried. There the table's subquery stays, and PostgreSQL reports 42803 (`TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres`).
-`(j).*` over such a join, found by an independent tester (a model), selects from the subquery that builds the row. PostgreSQL cannot expand that
-record and reports 42809 (the same test). It needs the same expansion by position.
-
 **Test.** `TestPrintedGroupedViewsOnPostgres`.
+
+**[Later fix](old-definitions.md).** `ADD COLUMN` is refused if a `*` or `(j).*` with two columns of one name would keep the subquery (`TestViewIsRefusedOrRestorable`).

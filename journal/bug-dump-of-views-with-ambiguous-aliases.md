@@ -9,6 +9,4 @@ Found by an independent tester (a model), among 2,560 generated views and routin
 | `(x).b` with column aliases and `GROUP BY x` | PostgreSQL | Only Spate accepts the printed selection of a grouped row |
 | A join whose alias is also a column's name, [grouped by a primary key](bug-dump-grouped-view-with-json-after-add-column.md), after `ADD COLUMN` | PostgreSQL | The table stays in a subquery, which hides its key |
 
-**Open.** No fix was tried. The first needs a choice per selection, and the second an expansion by position. `spate backup` copies the stored text.
-
-**Test.** `ddl.TestKnownBugPrintedViewWithAmbiguousAliasesIsNotRestorable`.
+**[Later fix](old-definitions.md).** The first three are printed correctly, and the fourth refuses `ADD COLUMN` (`ddl/print_test.go`).

@@ -16,6 +16,4 @@ domain. That also covers the entries that earlier versions left, but [only while
 
 **Test.** `ddl/testdata/indexes_on_domains.sql` and `ddl/testdata/indexes_on_domain_handlers.sql`, with outcomes recorded from PostgreSQL.
 
-**Open.** The old key would need the constraints of the time of the insertion. So a conversion in or after an exception block still fails if nothing catches it
-(`sql.TestKnownBugIndexedRoutineWithHandlerBlocksDelete`), and the stale entry of a unique index still conflicts with new rows
-(`sql.TestKnownBugUniqueIndexOnRoutineThatCatchesViolationKeepsDeletedKey`). A rebuild at `ALTER DOMAIN` was not tried.
+**[Later fix](old-definitions.md).** `ALTER DOMAIN` rebuilds such an index (`ddl.TestChangeOfDomainRebuildsIndexOnRoutineWithHandler`).

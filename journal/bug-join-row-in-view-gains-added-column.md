@@ -6,9 +6,8 @@ Found by an independent tester (a model). `SELECT j::text FROM (a JOIN b USING (
 
 **Fix.** It treats the alias of a join as a star. As in PostgreSQL, such a row does not keep a column from being dropped.
 
-**Cost.** A view whose table an earlier version has extended keeps those columns. `ddl.TestKnownBugOldViewKeepsAddedColumnInRowOfJoin` shows it.
+**Cost.** A view whose table an earlier version has extended keeps those columns.
 
 **Test.** `internal/sql/testdata/added_column_stars.sql`.
 
-**No fix for those old definitions.** A stored column has no OID or creation time. So the catalog cannot tell such a definition from one that was created
-after `ADD COLUMN`, and must include the column.
+**[Later fix](old-definitions.md).** The upgrade refuses an old view whose table may have gained a column.

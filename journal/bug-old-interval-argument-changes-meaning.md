@@ -8,10 +8,6 @@ and the stored text was printed unchanged.
 
 **Fix.** `ddl.qualifyTree` prints such an argument in its output format, `'00:00:05'`, in which no number depends on the fields.
 
-**Open.** A quoted body is compiled as new text, so its `f('5')` gets PostgreSQL's meaning at the upgrade. An index on that routine keeps the entries of
-the earlier value, and a lookup misses their rows. No code was tried: a routine does not record the version that created it, so its earlier meaning
-needs a change of the stored format, and a dump prints a quoted body unchanged. Undoing the earlier fix would give every new call the wrong value again.
+**Tests.** `ddl.TestPrintedOldIntervalArguments`.
 
-An argument with `COLLATE`, which another tester found, is still printed unchanged (`ddl.TestKnownBugPrintedOldIntervalArgumentWithCollationChangesValue`). No fix was tried.
-
-**Tests.** `ddl.TestPrintedOldIntervalArguments`, `ddl.TestKnownBugOldIndexMissesRowWithIntervalArgumentInQuotedBody`.
+**[Later fix](old-definitions.md).** Stored text uses the fields too, and the upgrade recomputes its results. That replaced the fix above, which missed quoted bodies and `COLLATE`.

@@ -8,9 +8,8 @@ stored the new column in the next one of `archive`.
 **Fix.** `ADD COLUMN` writes out those stars in the stored body. Only those that can supply the result still gain the column.
 
 **Cost.** After that, `RENAME COLUMN` gives 0A000 if the body had `* FROM function()`. A body whose table an earlier version has extended
-keeps its stars; create it again. `ddl.TestKnownBugOldBodyWritesAddedColumn` shows it.
+keeps its stars; create it again.
 
 **Test.** `internal/sql/testdata/added_column_stars.sql`, with outcomes recorded from PostgreSQL.
 
-**No fix for those old definitions.** A stored column has no OID or creation time. So the catalog cannot tell such a definition from one that was created
-after `ADD COLUMN`, and must include the column.
+**[Later fix](old-definitions.md).** The upgrade refuses an old body whose table may have gained a column.

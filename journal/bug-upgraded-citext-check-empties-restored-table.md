@@ -12,6 +12,7 @@ matches case, and its dump casts the first argument to `text`. Views have no sto
 
 **Cost.** Those definitions differ from PostgreSQL until they are created again. A quoted body is resolved at each call, so it ignores case, also
 under an old check. Rows that dab598b refused there with 0A000 can therefore violate that check, at an `UPDATE` or a restore.
-`ddl.TestKnownBugOldCheckOnQuotedBodyRejectsItsRows` shows it.
 
-**Test.** `ddl.TestOldExpressionsMatchCaseOfCitextArgument`.
+**Test.** `ddl.TestUpgradeRecomputesResultsOfCitextArguments`.
+
+**[Later fix](old-definitions.md).** The flag is gone: the upgrade validates such a check again, and marks it `NOT VALID` if a row violates it.

@@ -24,18 +24,6 @@ func assertTranscript(t *testing.T, setup, script string) {
 	})
 }
 
-// PostgreSQL gives 1 until it analyzes the statement again. See journal/bug-prepared-enum-literal-follows-label.md.
-func TestKnownBugPreparedEnumLiteralResolvesAgainAfterRename(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-		conn := p.connect(t)
-		execute(t, conn, "CREATE TYPE state AS ENUM ('free', 'held'); CREATE TABLE seats (id int, status state); INSERT INTO seats VALUES (1, 'free'), (2, 'held')")
-		execute(t, conn, "PREPARE find_seat AS SELECT id FROM seats WHERE status = 'free'")
-		require.EqualValues(t, 1, queryInteger(t, conn, "EXECUTE find_seat"))
-		execute(t, conn, "ALTER TYPE state RENAME VALUE 'free' TO 'open'; ALTER TYPE state RENAME VALUE 'held' TO 'free'")
-		assert.EqualValues(t, 2, queryInteger(t, conn, "EXECUTE find_seat"))
-	})
-}
-
 // PostgreSQL gives 09:00:00+09.
 func TestKnownBugBufferedCursorEvaluatesWithTimeZoneOfDeclare(t *testing.T) {
 	assertTranscript(t, "BEGIN; DECLARE times CURSOR FOR SELECT timestamptz '2030-01-01Z'::text AS t; SET timezone = 'Asia/Tokyo'", `> Q fetch times

@@ -252,7 +252,7 @@ func TestRenameKeepsOldBodyWithoutDependencies(t *testing.T) {
 	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
 		client := startSQLClient(t, c)
 		// Earlier versions stored RETURN add_fee.price + 1 in this form.
-		client.mustRunScript("CREATE FUNCTION add_fee(price int) RETURNS int LANGUAGE sql SET search_path = pg_catalog, public AS 'SELECT add_fee.price + 1'")
+		client.mustRunScript("CREATE FUNCTION add_fee(price int) RETURNS int LANGUAGE sql SET search_path = pg_catalog, public AS 'SELECT add_fee.price + 1;\n'")
 		downgradeCatalog(t, c)
 		client.mustRunScript("SELECT add_fee(1); ALTER FUNCTION add_fee RENAME TO add_charge")
 		assert.Equal(t, "2\n", queryText(client, "SELECT add_charge(1)"))

@@ -82,13 +82,6 @@ func TestKnownBugLaterCascadeRepairsInvalidDefault(t *testing.T) {
 		"WITH u AS (UPDATE teams SET id = id - 1 RETURNING id) SELECT count(*) FROM u")
 }
 
-// See journal/bug-index-on-domain-blocks-delete.md.
-func TestKnownBugIndexedRoutineWithHandlerBlocksDelete(t *testing.T) {
-	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats AS SELECT -1 AS price",
-		"CREATE FUNCTION invert(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT AS 'BEGIN RETURN 1 / $1::amount; EXCEPTION WHEN division_by_zero THEN RETURN 0; END'",
-		"CREATE INDEX ON seats (invert(price))", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats RETURNING price")
-}
-
 // listRestoredIndexes adds fields to the stored definition of an index on key, and returns indisvalid after the cleanup of a restore.
 func listRestoredIndexes(t *testing.T, key, fields string) []string {
 	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE UNIQUE INDEX unfinished ON seats "+key)
@@ -148,27 +141,12 @@ func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
 		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
 }
 
-// See journal/bug-index-on-domain-blocks-delete.md.
-func TestKnownBugUniqueIndexOnRoutineThatCatchesViolationKeepsDeletedKey(t *testing.T) {
-	assertKnownDifference(t, "23505", "2", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int PRIMARY KEY, number int, price int)", "INSERT INTO seats VALUES (1, 1, -1)",
-		`CREATE FUNCTION is_amount(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT
-			AS 'BEGIN PERFORM $1::amount; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END'`,
-		"CREATE UNIQUE INDEX ON seats (number) WHERE is_amount(price)", "ALTER DOMAIN amount ADD CHECK (VALUE > 0)", "DELETE FROM seats",
-		"INSERT INTO seats VALUES (2, 1, 5) RETURNING id")
-}
-
 // See journal/bug-rename-refused-after-add-column-with-returning-star.md.
 func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",
 		"CREATE FUNCTION count_jobs() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM (SELECT * FROM list_jobs()) s; END", "ALTER TABLE jobs ADD note text")
 	const rename = "ALTER TABLE jobs RENAME label TO title"
 	requireCode(t, "0A000", c.run(rename), rename)
-}
-
-// See journal/bug-argument-ignores-interval-fields-of-domain.md.
-func TestKnownBugArrayElementIgnoresIntervalFieldsOfDomain(t *testing.T) {
-	assertKnownDifference(t, "{00:00:00,00:00:05}", `{"5 days","5 days"}`,
-		"CREATE DOMAIN whole_days AS interval day", "SELECT array_append('{5}'::whole_days[], '5')")
 }
 
 // See journal/bug-unreferenced-modifying-ctes-run-in-other-order.md.

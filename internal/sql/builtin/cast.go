@@ -148,7 +148,7 @@ func getTextVolatility(t *sqlType) Volatility {
 
 func newParseCast(target *sqlType) Cast {
 	if !target.Is(types.Interval) { // The fields of an interval type decide what a bare number means.
-		target = target.WithModifier(types.NoModifier)
+		target = target.GetInputType()
 	}
 	return Cast{Volatility: getTextVolatility(target), Convert: func(session Session, text value) (value, error) {
 		return target.ParseText(text.Text(), session)
@@ -156,7 +156,10 @@ func newParseCast(target *sqlType) Cast {
 }
 
 func newTextCast(source, target *sqlType) Cast {
-	parse := newParseCast(target.WithModifier(types.NoModifier))
+	if target.Element == nil {
+		target = target.WithModifier(types.NoModifier)
+	}
+	parse := newParseCast(target)
 	return Cast{Volatility: max(parse.Volatility, getTextVolatility(source)), Convert: func(session Session, input value) (value, error) {
 		return parse.Convert(session, types.NewText(source.FormatText(input, session)))
 	}}

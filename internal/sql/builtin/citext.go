@@ -130,41 +130,6 @@ func addCaselessFlag(name string, values []value) []value {
 	return append(values[:index:index], types.NewText(flags))
 }
 
-// RejectCaseDependentValues returns function, the overload for text, with 0A000 for the values whose case can matter.
-func RejectCaseDependentValues(function *Function) *Function {
-	name := function.Name
-	guarded := *function
-	guarded.Call2 = nil
-	if function.CallSet != nil {
-		guarded.CallSet = func(session Session, values []value, emit func(row []value) error) error {
-			if mayDependOnCase(name, values[0].Text(), values[1].Text()) {
-				return newCaselessError(name)
-			}
-			return function.CallSet(session, values, emit)
-		}
-		return &guarded
-	}
-	guarded.Call = func(session Session, values []value) (value, error) {
-		if mayDependOnCase(name, values[0].Text(), values[1].Text()) {
-			return types.Null, newCaselessError(name)
-		}
-		return function.Call(session, values)
-	}
-	return &guarded
-}
-
-// mayDependOnCase reports whether the function called name can find other matches of pattern in text if it ignores case.
-func mayDependOnCase(name, text, pattern string) bool {
-	hasCase := func(s string) bool { return strings.ToLower(s) != strings.ToUpper(s) }
-	switch name {
-	case "replace", "split_part", "strpos":
-		return strings.ToLower(strings.ReplaceAll(text, pattern, "\x00")) != strings.ReplaceAll(strings.ToLower(text), strings.ToLower(pattern), "\x00")
-	case "translate": // That overload translates twice.
-		return hasCase(pattern) || strings.ContainsAny(text, pattern)
-	}
-	return hasCase(text) && (hasCase(pattern) || strings.Contains(pattern, "-")) // A range can include letters.
-}
-
 func newCaselessError(name string) error {
 	return sqlerr.NewUnsupported("function %s on citext", name).WithHint("Cast the argument to text for a case-sensitive match.")
 }

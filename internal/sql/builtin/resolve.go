@@ -261,6 +261,29 @@ func (c candidate) inferTypes(arguments []*sqlType) (bindings typeBindings, ok b
 	return bindings, true
 }
 
+// withIntervalDomain returns the bindings that parse the unknown arguments. If all other polymorphic ones have one domain over
+// interval, its fields decide the unit of a number.
+func (c candidate) withIntervalDomain(bindings typeBindings, arguments []*sqlType) typeBindings {
+	var domain *sqlType
+	for index, declared := range c.declared {
+		actual := arguments[index]
+		if !declared.IsPolymorphic() || actual.Is(types.Unknown) {
+			continue
+		}
+		if declared.Is(types.AnyArray) || declared.Is(types.AnyCompatibleArray) {
+			actual = actual.Element
+		}
+		if !actual.HasIntervalDomain() || domain != nil && domain.GetDeclaredOID() != actual.GetDeclaredOID() {
+			return bindings
+		}
+		domain = actual
+	}
+	if domain == nil {
+		return bindings
+	}
+	return typeBindings{domain, domain}
+}
+
 func (b typeBindings) substitute(declared *sqlType) (*sqlType, error) {
 	concrete := b.element
 	switch {
@@ -291,6 +314,10 @@ func (c candidate) instantiate(arguments []*sqlType) (*Function, error) {
 		case declared.Is(types.Any) && isUnknown:
 			resolved.Arguments[index] = types.Text
 		case (declared.Is(types.Any) || declared.Is(types.AnyRecord)) && !isUnknown:
+		case isUnknown && declared.IsPolymorphic():
+			if resolved.Arguments[index], err = c.withIntervalDomain(bindings, arguments).substitute(declared); err != nil {
+				return nil, err
+			}
 		default:
 			if resolved.Arguments[index], err = bindings.substitute(declared); err != nil {
 				return nil, err

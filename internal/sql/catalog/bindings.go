@@ -22,9 +22,6 @@ type Bindings struct {
 	// Constraints holds the index that each ON CONFLICT ON CONSTRAINT names.
 	Constraints map[*ast.InferClause]*Index
 	Types       map[*ast.TypeName]*types.Type
-	// HasCaselessCall is that of Expression. CaseSensitiveCalls holds the calls that match case only because the text lacks it.
-	HasCaselessCall    bool
-	CaseSensitiveCalls []*ast.FuncCall
 	// ValueTypes holds the type of each expression.
 	ValueTypes map[*ast.Node]*types.Type
 	// Literals holds the quoted constants that have been converted to a type.
@@ -36,7 +33,7 @@ type Bindings struct {
 	// RowStars holds the fields of each (row).* whose type is that of a projected relation.
 	RowStars map[*ast.A_Indirection][]RowField
 	// AliasedSelections holds the fields of each (x).* and (x).name of stored text whose meaning in new text depends on the column
-	// aliases of x. A field that a projection lacks has no Source.
+	// aliases of x. A field that a projection lacks, or whose alias is ambiguous, has no Source.
 	AliasedSelections map[*ast.A_Indirection][]RowField
 	// UnprojectedStars holds the row type of each other (row).* and variable.*.
 	UnprojectedStars map[*ast.Node]*types.Type
@@ -141,4 +138,9 @@ func NewBindings() *Bindings {
 // ListIndexes returns the indexes that the tree depends on.
 func (b *Bindings) ListIndexes() []*Index {
 	return slices.AppendSeq(slices.Clone(b.GroupingKeys), maps.Values(b.Constraints))
+}
+
+// NeedsRelation reports whether projection would mean something else to PostgreSQL, which takes it for a subquery.
+func (b *Bindings) NeedsRelation(projection *ast.RangeSubselect) bool {
+	return slices.Contains(b.GroupedProjections, projection) || slices.Contains(b.WholeRowProjections, projection)
 }

@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // DeparseStatement returns SQL text that parses to statement again. It verifies that, because a
@@ -19,16 +20,16 @@ func DeparseStatement(statement *ast.Node) (string, error) {
 	if err == nil {
 		return text, nil
 	}
-	parenthesized := proto.CloneOf(statement)
-	parenthesizeLeftOperands(parenthesized)
-	return deparseAndVerify(parenthesized, statement)
+	adapted := proto.CloneOf(statement)
+	adaptToDeparser(adapted)
+	return deparseAndVerify(adapted, statement)
 }
 
-// parenthesizeLeftOperands makes the deparser enclose each left operand within message that is an operation or a subquery. It omits
-// the parentheses of (a IN (1)) IN (true), which the parser needs.
-func parenthesizeLeftOperands(message proto.Message) {
+// adaptToDeparser makes the deparser enclose each left operand within message that is an operation or a subquery. It omits
+// the parentheses of (a IN (1)) IN (true), which the parser needs. It also quotes the names that the deparser prints unchanged.
+func adaptToDeparser(message proto.Message) {
 	_ = VisitChildren(message, func(child proto.Message) error {
-		parenthesizeLeftOperands(child)
+		adaptToDeparser(child)
 		return nil
 	})
 	var operand *ast.Node
@@ -37,6 +38,16 @@ func parenthesizeLeftOperands(message proto.Message) {
 		operand = message.Lexpr
 	case *ast.SubLink:
 		operand = message.Testexpr
+	case *ast.NamedArgExpr:
+		message.Name = types.QuoteIdentifier(message.Name)
+	case *ast.WindowDef:
+		if message.Name != "" {
+			message.Name = types.QuoteIdentifier(message.Name)
+		}
+	case *ast.JoinExpr:
+		if alias := message.JoinUsingAlias; alias != nil {
+			alias.Aliasname = types.QuoteIdentifier(alias.Aliasname)
+		}
 	}
 	if operand.GetAExpr() != nil || operand.GetSubLink() != nil {
 		operand.Node = &ast.Node_AIndirection{AIndirection: &ast.A_Indirection{Arg: &ast.Node{Node: operand.Node}}}

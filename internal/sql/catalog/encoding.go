@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
@@ -13,7 +14,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-const formatVersion = 3
+const formatVersion = 4
 
 // AllocationsID is the object that holds Allocations. No transaction depends on it.
 const AllocationsID kv.ObjectID = 1
@@ -154,11 +155,33 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 	}
 	if stored.Version <= 2 && stored.Table != nil {
 		for _, expression := range stored.Table.ListExpressions() {
-			expression.HasASCIIResults = expression.HasASCIIResults || stored.Version == 1
-			expression.HasVersion2Results = true
+			expression.HasOutdatedResults = expression.HasOutdatedResults || stored.Version == 1
+			expression.HasOutdatedEntries = true
 		}
 	}
+	if stored.Version <= 3 && hasOldDefinition(stored.getObject()) {
+		stored.getObject().GetHeader().NeedsReview = true
+	}
 	return &stored, nil
+}
+
+// hasOldDefinition reports whether object, which has a version up to 3, needs a review.
+func hasOldDefinition(object Object) bool {
+	switch object := object.(type) {
+	case *Table:
+		return len(object.Checks) > 0 || slices.ContainsFunc(object.Columns, func(column *Column) bool { return column.Generated != nil }) ||
+			slices.ContainsFunc(object.Indexes, func(index *Index) bool { return len(index.ListExpressions()) > 0 })
+	case *Domain:
+		return len(object.Checks) > 0
+	case *View:
+		return !object.Query.HasExactDependencies
+	case *Function:
+		if body := object.StandardBody; body != nil {
+			return !body.HasExactDependencies || object.HasCreationPath
+		}
+		return object.Language == "sql" && object.SearchPath != nil && strings.HasSuffix(object.Body, ";\n")
+	}
+	return false
 }
 
 // Decode decodes source. It shares the unchanged objects of previous, which may be nil. Objects are added in the same

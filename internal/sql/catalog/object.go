@@ -6,6 +6,7 @@
 package catalog
 
 import (
+	"regexp"
 	"strconv"
 
 	"spate/internal/kv"
@@ -35,6 +36,8 @@ type Header struct {
 	// Owner and Grants are read through GetOwner and GetGrants. Grants is nil until they differ from the default.
 	Owner  types.OID `json:",omitempty"`
 	Grants Grants    `json:",omitzero"`
+	// NeedsReview is set if the upgrade has not examined the definitions that a version up to 3 stored in this object.
+	NeedsReview bool `json:",omitempty"`
 }
 
 // GetHeader implements Object.
@@ -85,20 +88,22 @@ type Expression struct {
 	// HasExactDependencies is false in formats up to 3, which list unused overloads, and omit primary keys and the objects that
 	// most literals name.
 	HasExactDependencies bool `json:",omitempty"`
-	// HasCaselessCall is set if Text calls an overload for citext that a later argument selects. Earlier versions stored such calls
-	// without it, and those match case, except in a view.
-	HasCaselessCall bool `json:",omitempty"`
+	// IsUncertain refuses the query of a view whose meaning an earlier version may have changed.
+	IsUncertain bool `json:",omitempty"`
 	// SearchPath replaces StoredSearchPath in a routine body of formats up to 3.
 	SearchPath SearchPath `json:",omitempty"`
-	// HasASCIIResults is set if stored rows or index entries were computed with the ASCII case mappings of version 1.
-	HasASCIIResults bool `json:",omitempty"`
-	// HasVersion2Results is set if they were computed with the functions, casts and time zones of versions up to 2. Only indexes are
-	// rebuilt for that.
-	HasVersion2Results bool `json:",omitempty"`
+	// HasOutdatedResults is set if the upgrade must validate this check again, or recompute this generated column.
+	HasOutdatedResults bool `json:"HasASCIIResults,omitempty"`
+	// HasOutdatedEntries is set if the upgrade must rebuild the index of this expression.
+	HasOutdatedEntries bool `json:"HasVersion2Results,omitempty"`
+	// HasUnverifiedEntries is HasOutdatedEntries for an index that stays valid if the upgrade cannot evaluate it.
+	HasUnverifiedEntries bool `json:",omitempty"`
 }
 
 // MarkUpgraded records that the stored results of e need no upgrade.
-func (e *Expression) MarkUpgraded() { e.HasASCIIResults, e.HasVersion2Results = false, false }
+func (e *Expression) MarkUpgraded() {
+	e.HasOutdatedResults, e.HasOutdatedEntries, e.HasUnverifiedEntries = false, false, false
+}
 
 // GetSearchPath returns the path that resolves the names in e.
 func (e *Expression) GetSearchPath() SearchPath {
@@ -256,3 +261,9 @@ func (f *Function) GetOutputs() []types.Field {
 	}
 	return outputs
 }
+
+// exceptionHandlerPattern matches every PL/pgSQL body with an exception handler. Comments can separate the keywords.
+var exceptionHandlerPattern = regexp.MustCompile(`(?i)\bexception\s*(when\b|--|/\*)`)
+
+// MayCatchErrors reports whether the body of f may have an exception handler.
+func (f *Function) MayCatchErrors() bool { return exceptionHandlerPattern.MatchString(f.Body) }

@@ -47,6 +47,8 @@ type change struct {
 	isSilent bool
 	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
 	adaptedBodies []types.OID
+	// storedQueries lists the views and routines that checkPrintable prints at the end of the statement.
+	storedQueries []types.OID
 	// expectedResolutions holds what checkResolutions compares, by the OID of the routine.
 	expectedResolutions map[types.OID]bodyResolutions
 }
@@ -77,6 +79,9 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 		return err
 	}
 	if err := cmp.Or(c.checkAdaptedBodies(), c.checkResolutions()); err != nil {
+		return err
+	}
+	if err := c.checkPrintable(before); err != nil {
 		return err
 	}
 	if c.hasPermanentChange {
@@ -119,6 +124,9 @@ func (c *change) store(object catalog.Object) error {
 		if err := table.ReplaceCounter(c.host, c.host.GetSequences(), current, object.(*catalog.Sequence)); err != nil {
 			return err
 		}
+	}
+	if oid := object.GetHeader().OID; findQuery(object).Expression != nil && !slices.Contains(c.storedQueries, oid) {
+		c.storedQueries = append(c.storedQueries, oid)
 	}
 	data, err := catalog.Encode(object)
 	if err != nil {

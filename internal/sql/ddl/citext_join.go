@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant"
@@ -17,7 +16,7 @@ import (
 // They have no syntax for the schema of their operator.
 func bindWithExplicitJoins(host Host, schema *catalog.Catalog, definition catalog.Definition) (*ast.Node, *catalog.Bindings, error) {
 	root, bindings, err := bindText(host, schema, definition)
-	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(bindings.Joins)), func(join catalog.Join) bool { return join.ComparesCitext }) {
+	if err != nil || checkCitextJoins(bindings) == nil {
 		return root, bindings, err
 	}
 	rebind := func() bool {

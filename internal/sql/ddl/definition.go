@@ -36,7 +36,6 @@ func (c *change) setText(definition catalog.Definition, root *ast.Node, bindings
 		return err
 	}
 	definition.Dependencies, definition.HasExactDependencies, definition.SearchPath = listDependencies(c.schema, bindings), true, nil
-	definition.HasCaselessCall = bindings.HasCaselessCall
 	definition.Text, err = definition.DeparseTree(root)
 	return err
 }
@@ -89,12 +88,6 @@ func (c *change) dependsOn(definition catalog.Definition, target catalog.Object)
 		}
 	}
 	return isListed
-}
-
-// isOldBodyOf reports whether definition is the body of the routine with oid, in a format up to 3. Such a body refers to its arguments
-// by name, which the name of the routine can qualify.
-func isOldBodyOf(definition catalog.Definition, oid types.OID) bool {
-	return definition.Kind == catalog.BodyDefinition && definition.Function.OID == oid && !definition.HasExactDependencies
 }
 
 // listExpressionsUsing returns the expressions of user that depend on target.

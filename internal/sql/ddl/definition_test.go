@@ -3,6 +3,7 @@ package ddl_test
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,12 +56,12 @@ func TestDroppingSequenceOfDomainDefaultKeepsItsColumns(t *testing.T) {
 	assert.Equal(t, []string{"1", "null"}, session.mustRun(t, "TABLE orders ORDER BY id"))
 }
 
-// storeOldFormat lets modify change the object that query selects, and stores it without the markers of format 4.
+// storeOldFormat is storeModifiedObject for an object that a catalog version up to 2 has created.
 func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T)) {
 	storeModifiedObject(t, session, query, modify, `,"HasTrustedOwner":true`, `,"HasExactDependencies":true`)
 }
 
-// storeModifiedObject lets modify change the object that query selects, and stores its encoding without omittedFields.
+// storeModifiedObject lets modify change the object that query selects, stores it in catalog version 3 without omittedFields, and runs the upgrade.
 func storeModifiedObject[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T), omittedFields ...string) {
 	oid := queryOID(t, session, query)
 	txn, err := session.db.Begin(t.Context(), kv.Options{})
@@ -72,11 +73,13 @@ func storeModifiedObject[T catalog.Object](t *testing.T, session *spateSession, 
 	modify(schema.GetObject(oid).(T))
 	data, err := catalog.Encode(schema.GetObject(oid))
 	require.NoError(t, err)
+	data = regexp.MustCompile(`^\{"Version":\d+`).ReplaceAll(data, []byte(`{"Version":3`))
 	for _, field := range omittedFields {
 		data = bytes.ReplaceAll(data, []byte(field), nil)
 	}
 	require.NoError(t, txn.WriteCatalog(t.Context(), kv.ObjectID(oid), data))
 	require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))
+	session.run("SELECT 1", "") // The statement that starts an upgrade gets 40001.
 }
 
 func queryOID(t *testing.T, session *spateSession, expression string) types.OID {
@@ -538,47 +541,4 @@ func TestSystemTablesOrderAndFilterADump(t *testing.T) {
 		JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid) JOIN pg_constraint c ON (refclassid, refobjid) = (c.tableoid, c.oid)`))
 	assert.Equal(t, []string{"pg_catalog"}, session.mustRun(t, "SELECT nspname FROM pg_namespace JOIN pg_init_privs ON objoid = oid AND initprivs = nspacl"))
 	assert.Equal(t, []string{"0"}, session.mustRun(t, "CREATE ROLE guest", "SET ROLE guest", "SELECT count(*) FROM information_schema.views"))
-}
-
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
-func TestKnownBugPrintedOldCastToEnumIsNotImmutable(t *testing.T) {
-	session := newTestSession(t, "CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (label text, status state GENERATED ALWAYS AS (CASE WHEN label = '' THEN 'free'::state END) STORED)")
-	storeOldFormat(t, session, "'seats'::regclass", func(table *catalog.Table) { table.FindColumn("status").Generated.Text = "label::state" })
-	printed := session.mustRun(t, "SELECT set_config('search_path', '', false)", "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")[0]
-	assert.Equal(t, "error 42P17", session.run("CREATE TABLE public.restored (label text, status public.state GENERATED ALWAYS AS ("+printed+") STORED)", "")[0])
-}
-
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-grouped-view-with-json-after-add-column.md.
-func TestKnownBugPrintedGroupedJoinWithRepeatedNameFailsOnPostgres(t *testing.T) {
-	target := connectPostgres(t)
-	require.Equal(t, []string{"CREATE TABLE"}, target.run("CREATE TABLE shows (id int PRIMARY KEY, title text, note text)", ""))
-	const join = "(shows CROSS JOIN (SELECT 1 AS n, 2 AS n) s) j"
-	for query, expected := range map[string]string{
-		"SELECT title FROM (SELECT j.* FROM " + join + " GROUP BY 1, 3, 4) g":                                  "error 42803",
-		"SELECT title, max(ROW(j.*)::text) FROM " + join + " GROUP BY id":                                      "error 42803",
-		"SELECT title, max((SELECT row_to_json(r)::text FROM (SELECT (j).*) r)) FROM " + join + " GROUP BY id": "error 42809",
-	} {
-		source := newTestSession(t, "CREATE TABLE shows (id int PRIMARY KEY, title text)", "CREATE VIEW totals AS "+query,
-			"ALTER TABLE shows ADD note text", "SELECT set_config('search_path', '', false)")
-		assert.Equal(t, expected, target.run(source.mustRun(t, "SELECT pg_get_viewdef('public.totals'::regclass)")[0], "")[0], query)
-	}
-}
-
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-of-enum-cast-or-citext-join.md.
-func TestKnownBugPrintedCitextJoinWithHiddenOperandIsCaseSensitiveOnPostgres(t *testing.T) {
-	for _, query := range []string{
-		"SELECT count((SELECT email FROM (SELECT 1) users)) FROM users JOIN orders USING (email)",
-		"SELECT count(*) FROM (SELECT email FROM (users JOIN orders USING (email)) j GROUP BY id) s",
-	} {
-		setup := []string{"CREATE EXTENSION citext", "CREATE TABLE users (id int PRIMARY KEY, email citext)", "INSERT INTO users VALUES (1, 'a')",
-			"CREATE TABLE orders AS SELECT 'A'::citext AS email", "CREATE VIEW matches AS " + query, "SELECT set_config('search_path', '', false)"}
-		source, target := newTestSession(t, setup...), connectPostgres(t)
-		for _, statement := range setup {
-			require.NotContains(t, target.run(statement, "")[0], "error", statement)
-		}
-		for _, printer := range []runner{source, target} { // PostgreSQL's own text has the same effect.
-			printed := printer.run("SELECT pg_get_viewdef('public.matches'::regclass)", "")
-			assert.Equal(t, []string{"0"}, target.run(strings.Join(printed, "\n"), ""), "the view gives 1: %s", query)
-		}
-	}
 }

@@ -87,10 +87,18 @@ func (c *change) alterDomain(statement *ast.AlterDomainStmt) error {
 	if err := updateObject(c, oid, func(domain *catalog.Domain) error { return c.runDomainCommand(domain, statement) }); err != nil {
 		return err
 	}
-	added := getAddedConstraints(target.(*catalog.Domain), c.schema.GetObject(oid).(*catalog.Domain))
+	err = c.validateDomainUsers(getAddedConstraints(target.(*catalog.Domain), c.schema.GetObject(oid).(*catalog.Domain)))
+	if err != nil || statement.Subtype == setDomainDefault || statement.Subtype == validateDomainConstraint {
+		return err
+	}
+	return c.rebuildIndexesOnDomain(oid)
+}
+
+// validateDomainUsers checks the columns that are based on a domain against the constraints of added, which is a copy of it.
+func (c *change) validateDomainUsers(added *catalog.Domain) error {
 	for _, user := range catalog.List[*catalog.Table](c.schema) {
 		for _, column := range user.Columns {
-			if !c.isBasedOn(column.Type, oid) {
+			if !c.isBasedOn(column.Type, added.OID) {
 				continue
 			}
 			// Storing the table makes its concurrent writers retry with the new definition.

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/types"
 )
 
@@ -21,7 +22,7 @@ func mustBeImmutable(definition catalog.Definition) bool {
 	return owner != nil && (slices.ContainsFunc(owner.Columns, isGenerated) || slices.ContainsFunc(owner.Indexes, isIndexed))
 }
 
-// listConvertedOperands returns the nodes that node converts to its own type if that is a string type.
+// listConvertedOperands returns the nodes that node converts to its own type.
 func listConvertedOperands(node *ast.Node, bindings *catalog.Bindings) []*ast.Node {
 	operation, call := node.GetAExpr(), node.GetFuncCall()
 	switch {
@@ -29,32 +30,27 @@ func listConvertedOperands(node *ast.Node, bindings *catalog.Bindings) []*ast.No
 		return []*ast.Node{node.GetTypeCast().Arg}
 	case getLastName(operation.GetName()) == "||":
 		return []*ast.Node{operation.Lexpr, operation.Rexpr}
-	case call != nil && bindings.Calls[call] == nil && types.LookupName(getLastName(call.Funcname)) != nil:
+	case call != nil && bindings.Calls[call] == nil && bindings.ValueTypes[node] != nil && getLastName(call.Funcname) == bindings.ValueTypes[node].Name:
 		return call.Args
 	}
 	return nil
 }
 
-// expandEnumCasts makes the casts from enums to strings immutable, as formats up to 3 took them to be. Each gets a CASE over the
-// present labels, which fails for any other. root is assigned to target, which may be nil.
-func expandEnumCasts(root *ast.Node, target *types.Type, bindings *catalog.Bindings) error {
-	isString := func(t *types.Type) bool { return t != nil && t.Category == types.CategoryString }
-	nodes, converted := listNodes[*ast.Node](root), map[*ast.Node]bool{root: isString(target)}
+// expandEnumCasts makes the casts between enums and strings immutable, as formats up to 3 took them to be. root is assigned to target,
+// which may be nil.
+func expandEnumCasts(schema *catalog.Catalog, root *ast.Node, target *types.Type, bindings *catalog.Bindings) error {
+	nodes, targets := listNodes[*ast.Node](root), map[*ast.Node]*types.Type{root: target}
 	for _, node := range nodes {
 		for _, operand := range listConvertedOperands(node, bindings) {
-			converted[operand] = isString(bindings.ValueTypes[node])
+			targets[operand] = bindings.ValueTypes[node]
 		}
 	}
 	for _, operand := range slices.Backward(nodes) {
-		enum := bindings.ValueTypes[operand]
-		if !converted[operand] || enum == nil || enum.Category != types.CategoryEnum || enum.Domain != 0 || len(enum.Members) == 0 {
+		text := formatEnumCast(schema, bindings.ValueTypes[operand], targets[operand])
+		if text == "" {
 			continue
 		}
-		text := "CASE $1"
-		for _, member := range enum.Members {
-			text += " WHEN " + types.QuoteLiteral(member.Label) + " THEN " + types.QuoteLiteral(member.Label)
-		}
-		labels, err := parser.ParseExpression(text + " ELSE (CASE WHEN $1 IS NOT NULL THEN 'this expression lacks a label of its enum' END)::int::text END")
+		labels, err := parser.ParseExpression(text)
 		if err != nil {
 			return err
 		}
@@ -66,4 +62,29 @@ func expandEnumCasts(root *ast.Node, target *types.Type, bindings *catalog.Bindi
 		operand.Node = labels.Node
 	}
 	return nil
+}
+
+// formatEnumCast returns a CASE over the present labels that converts $1 from source to target, and fails for any other label. It
+// returns "" unless one of the types, which may be nil, is an enum and the other a string type.
+func formatEnumCast(schema *catalog.Catalog, source, target *types.Type) string {
+	enum, other := source, target
+	if target != nil && target.Category == types.CategoryEnum {
+		enum, other = target, source
+	}
+	if enum == nil || other == nil || enum.Category != types.CategoryEnum || other.Category != types.CategoryString || len(enum.Members) == 0 {
+		return ""
+	}
+	const failure = "(CASE WHEN $1 IS NOT NULL THEN 'this expression lacks a label of its enum' END)::int"
+	enumCast := "::" + pgcatalog.Resolver{Catalog: schema}.FormatLiteralType(enum)
+	operandCast, resultCast, otherwise := "", "", failure+"::text"
+	if enum == target {
+		operandCast, resultCast, otherwise = "::text", enumCast, "CASE WHEN "+failure+" = 0 THEN "+types.QuoteLiteral(enum.Members[0].Label)+enumCast+" END"
+	} else if enum.Domain != 0 {
+		operandCast = enumCast
+	}
+	text := "CASE $1" + operandCast
+	for _, member := range enum.Members {
+		text += " WHEN " + types.QuoteLiteral(member.Label) + " THEN " + types.QuoteLiteral(member.Label) + resultCast
+	}
+	return text + " ELSE " + otherwise + " END"
 }

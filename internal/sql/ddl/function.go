@@ -58,7 +58,8 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 	if err != nil {
 		return err
 	}
-	if existing := catalog.FindOverload(c.schema.FindFunctions(nil, schema.Name, name), function.GetInputTypes()); existing != nil {
+	existing := catalog.FindOverload(c.schema.FindFunctions(nil, schema.Name, name), function.GetInputTypes())
+	if existing != nil {
 		if !haveSameDomains(existing.GetInputTypes(), function.GetInputTypes()) {
 			return sqlerr.NewUnsupported("an overload that differs from %s only in a domain and its base type", c.describeObject(existing))
 		}
@@ -70,11 +71,19 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 		}
 		function.Header, function.Extension, function.HasTrustedOwner = existing.Header, existing.Extension, existing.HasTrustedOwner
 	}
+	if err := c.storeFunction(function, statement.SqlBody); err != nil || existing == nil {
+		return err
+	}
+	return c.rebuildIndexesOnRoutine(existing)
+}
+
+// storeFunction stores function and validates its body. standardBody is nil if that is quoted.
+func (c *change) storeFunction(function *catalog.Function, standardBody *ast.Node) error {
 	if err := c.store(function); err != nil {
 		return err
 	}
-	if statement.SqlBody != nil {
-		return updateObject(c, function.OID, func(stored *catalog.Function) error { return c.setInlineBody(stored, statement.SqlBody) })
+	if standardBody != nil {
+		return updateObject(c, function.OID, func(stored *catalog.Function) error { return c.setInlineBody(stored, standardBody) })
 	}
 	if setting, _ := c.host.GetSetting("check_function_bodies"); setting == "off" || setting == "false" {
 		return nil
@@ -144,14 +153,17 @@ func (c *change) alterFunction(statement *ast.AlterFunctionStmt) error {
 	if err != nil {
 		return err
 	}
-	return updateObject(c, target.GetHeader().OID, func(function *catalog.Function) error {
+	if err := updateObject(c, target.GetHeader().OID, func(function *catalog.Function) error {
 		for _, action := range statement.Actions {
 			if err := c.setFunctionAttribute(function, action.GetDefElem()); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	return c.rebuildIndexesOnRoutine(target.(*catalog.Function))
 }
 
 func (c *change) setFunctionSetting(function *catalog.Function, setting *ast.VariableSetStmt) error {
@@ -180,18 +192,22 @@ func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) (err 
 		statements = blocks[0].GetList().GetItems()
 	}
 	for index, statement := range statements {
-		switch node := statement.Node.(type) {
-		case *ast.Node_ReturnStmt:
-			statements[index] = catalog.NewSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(node.ReturnStmt.Returnval, 0)})
-		case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt, *ast.Node_CallStmt:
-		default:
-			if statement.GetSelectStmt() == nil || statement.GetSelectStmt().IntoClause != nil {
-				return sqlerr.NewUnsupported("a utility statement in an unquoted SQL function body")
-			}
+		if result := statement.GetReturnStmt(); result != nil {
+			statements[index] = catalog.NewSelect([]*ast.Node{oliphant.MakeResTargetNodeWithVal(result.Returnval, 0)})
+		} else if isUtilityStatement(statement) {
+			return sqlerr.NewUnsupported("a utility statement in an unquoted SQL function body")
 		}
 	}
 	function.StandardBody, _, err = c.defineText(function.GetStandardBody(), oliphant.MakeListNode(statements))
 	return err
+}
+
+func isUtilityStatement(statement *ast.Node) bool {
+	switch statement.Node.(type) {
+	case *ast.Node_InsertStmt, *ast.Node_UpdateStmt, *ast.Node_DeleteStmt, *ast.Node_MergeStmt, *ast.Node_CallStmt:
+		return false
+	}
+	return statement.GetSelectStmt() == nil || statement.GetSelectStmt().IntoClause != nil
 }
 
 // resolveFunctionType discards the modifier, as PostgreSQL does.

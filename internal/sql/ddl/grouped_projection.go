@@ -20,21 +20,18 @@ import (
 // determines no other column, and whose row lacks the later ones.
 // If it changes item, it returns the names of all its columns, and those among them that it has added.
 func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings, item *ast.Node) (names, addedNames []string) {
-	needsTable := func(projection *ast.RangeSubselect) bool {
-		return slices.Contains(bindings.GroupedProjections, projection) || slices.Contains(bindings.WholeRowProjections, projection)
-	}
-	if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), needsTable) {
+	if !slices.ContainsFunc(listNodes[*ast.RangeSubselect](item), bindings.NeedsRelation) {
 		return nil, nil
 	}
 	expandStars(query, bindings)
 	join, projection := item.GetJoinExpr(), item.GetRangeSubselect()
 	switch {
-	case exposesAllColumns(query, bindings, join):
+	case exposesAllColumns(query, bindings, join), join != nil && selectsFromJoinRow(query, bindings, join):
 		return nil, nil
 	case join != nil:
 		replaceJoinRows(query, bindings, join)
 		return replaceProjectionsOfJoin(query, bindings, join)
-	case !needsTable(projection):
+	case !bindings.NeedsRelation(projection):
 		return nil, nil
 	}
 	relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())
@@ -89,6 +86,14 @@ func exposesAllColumns(query *ast.SelectStmt, bindings *catalog.Bindings, join *
 		row := bindings.JoinRows[reference]
 		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == join.GetAlias().GetAliasname() &&
 			(join == nil || row.Join != join || !slices.Equal(listDistinctNames(query, bindings, row), row.ColumnNames) && exposesAllColumns(query, bindings, nil))
+	})
+}
+
+// selectsFromJoinRow reports whether query has (j).* or (j).name for join. PostgreSQL does not know the fields of the row that
+// replaceJoinRows would write.
+func selectsFromJoinRow(query *ast.SelectStmt, bindings *catalog.Bindings, join *ast.JoinExpr) bool {
+	return slices.ContainsFunc(listNodes[*ast.A_Indirection](query), func(selection *ast.A_Indirection) bool {
+		return bindings.JoinRows[selection.Arg.GetColumnRef()].Join == join
 	})
 }
 

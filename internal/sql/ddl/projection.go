@@ -209,9 +209,6 @@ func (c *change) hideColumnName(relation catalog.Object, oldName, name string) e
 			q.recordResolutions(oldName, name)
 			return nil
 		}
-		if err := q.convertOldBody(); err != nil {
-			return err
-		}
 		if q.requireValidBody(); !keepsTables {
 			q.projectRelation()
 		}
@@ -245,20 +242,6 @@ func (q *storedQuery) isLaterColumn(column *catalog.Column) bool {
 	}
 	firstID, exists := q.definition.Function.FirstLaterColumns[q.relation.GetHeader().OID]
 	return exists && column.ID >= firstID
-}
-
-// convertOldBody stores a body of formats up to 3 in the current form, in which no column can hide an argument.
-func (q *storedQuery) convertOldBody() (err error) {
-	if q.definition.Kind != catalog.BodyDefinition || q.definition.HasExactDependencies {
-		return nil
-	}
-	oid := q.user.GetHeader().OID
-	if err := q.renameInDefinitions(func(definition catalog.Definition) bool { return isOldBodyOf(definition, oid) }, func() error { return nil }); err != nil {
-		return err
-	}
-	q.definition = findQuery(q.schema.GetObject(oid))
-	q.root, err = q.definition.ParseText()
-	return err
 }
 
 // hideRenamedColumn lets the stored queries keep using oldName, before the column is renamed.

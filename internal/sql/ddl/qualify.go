@@ -14,14 +14,24 @@ import (
 
 // QualifyNames returns the text of definition in a form that means the same with any search path, also in PostgreSQL.
 func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definition) (string, error) {
-	root, bindings, err := bindWithExplicitJoins(host, schema, definition)
+	root, _, err := qualifyDefinition(host, schema, definition)
 	if err != nil {
 		return "", err
 	}
+	return definition.DeparseTree(root)
+}
+
+// qualifyDefinition returns the syntax tree of the result of QualifyNames.
+func qualifyDefinition(host Host, schema *catalog.Catalog, definition catalog.Definition) (*ast.Node, *catalog.Bindings, error) {
+	root, bindings, err := bindWithExplicitJoins(host, schema, definition)
+	if err != nil {
+		return nil, nil, err
+	}
 	if err := qualifyTree(schema, root, bindings); err != nil {
-		return "", err
+		return nil, nil, err
 	}
 	for _, query := range listNodes[*ast.SelectStmt](root) {
+		protectGroupedRows(query, bindings)
 		for _, item := range query.FromClause {
 			replaceGroupedProjections(query, bindings, item)
 		}
@@ -33,30 +43,16 @@ func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definit
 		}
 	}
 	if mustBeImmutable(definition) {
-		if err := expandEnumCasts(root, definition.Type, bindings); err != nil {
-			return "", err
+		if err := expandEnumCasts(schema, root, definition.Type, bindings); err != nil {
+			return nil, nil, err
 		}
 	}
-	return definition.DeparseTree(root)
+	return root, bindings, nil
 }
 
 // qualifyTree rewrites root to identify the user-defined objects and overloads that bindings reports.
 func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bindings) error {
-	for _, call := range bindings.CaseSensitiveCalls {
-		call.Args[0] = newTextCast(call.Args[0])
-	}
-	// New text parses an argument with the interval fields of its domain, and stored text does not. The output format suits both.
-	for argument, declared := range bindings.Conversions {
-		syntax := argument.GetAConst().GetSval()
-		if literal, isLiteral := bindings.Literals[syntax]; isLiteral && declared.HasDomain() && literal.Type.Is(types.Interval) {
-			syntax.Sval = literal.Type.FormatText(literal.Value, nil)
-		}
-	}
 	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames())
-}
-
-func newTextCast(argument *ast.Node) *ast.Node {
-	return newCastNode(argument, &ast.TypeName{Names: newNameNodes("text"), Typemod: types.NoModifier})
 }
 
 // citextQualifier keeps comparisons of citext case-insensitive where the extension's schema is not in the search path, as during a

@@ -101,18 +101,13 @@ func (c *change) moveObject(object catalog.Object, schema types.OID, name string
 	if err := c.checkNewName(object, schema, name); err != nil {
 		return err
 	}
-	if function, isFunction := object.(*catalog.Function); isFunction {
-		if err := c.recognizeOldBody(function); err != nil {
-			return err
-		}
-	}
 	oid := object.GetHeader().OID
 	moved := slices.DeleteFunc(catalog.List[catalog.Object](c.schema), func(other catalog.Object) bool {
 		index, isIndex := other.(*catalog.Index)
 		return other.GetHeader().OID != oid && other.GetHeader().Schema != oid && (!isIndex || index.Table.OID != oid)
 	})
 	isAffected := func(definition catalog.Definition) bool {
-		return isOldBodyOf(definition, oid) || slices.ContainsFunc(moved, func(target catalog.Object) bool { return c.dependsOn(definition, target) })
+		return slices.ContainsFunc(moved, func(target catalog.Object) bool { return c.dependsOn(definition, target) })
 	}
 	return c.renameInDefinitions(isAffected, func() error {
 		if renamed, isSchema := object.(*catalog.Schema); isSchema {
@@ -122,27 +117,6 @@ func (c *change) moveObject(object catalog.Object, schema types.OID, name string
 		}
 		return c.updateHeader(object, func(header *catalog.Header) { header.Schema, header.Name = schema, name })
 	})
-}
-
-// recognizeOldBody sets the StandardBody of function if its name qualifies an argument in a body without dependencies. Formats up to 3
-// store such a body like a quoted one whose search path starts with pg_catalog, which means the same.
-func (c *change) recognizeOldBody(function *catalog.Function) error {
-	if function.Language != "sql" || function.StandardBody != nil || slices.Index(function.SearchPath, "pg_catalog") != 0 {
-		return nil
-	}
-	standard := *function
-	standard.StandardBody = &catalog.Expression{Text: function.Body, SearchPath: function.SearchPath}
-	if _, bindings, err := bindText(c.host, c.schema, standard.GetStandardBody()); err == nil && len(listDependencies(c.schema, bindings)) == 0 {
-		for reference := range bindings.Arguments {
-			if len(reference.Fields) > 1 {
-				return updateObject(c, function.OID, func(stored *catalog.Function) error {
-					stored.StandardBody, stored.HasCreationPath = standard.StandardBody, true
-					return nil
-				})
-			}
-		}
-	}
-	return nil
 }
 
 // renameInCreationPaths replaces the schema oldName in the search path of each routine that has HasCreationPath set.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
 )
 
 // ExpandRowStars returns definition with the fields of each (row).* of a projected relation in its text. In any other text that
@@ -92,7 +93,7 @@ func replaceSelectionsByAliases(root *ast.Node, bindings *catalog.Bindings) {
 	for _, node := range listNodes[*ast.Node](root) {
 		selection := node.GetAIndirection()
 		switch fields := selections[selection]; {
-		case fields == nil || fields[len(fields)-1].Source.Relation == "":
+		case fields == nil || slices.ContainsFunc(fields, func(field catalog.RowField) bool { return field.Source.Relation == "" }):
 		case selection.Indirection[0].GetAStar() != nil:
 			stars[selection] = fields
 		case len(selection.Indirection) == 1:
@@ -102,6 +103,35 @@ func replaceSelectionsByAliases(root *ast.Node, bindings *catalog.Bindings) {
 		}
 	}
 	replaceRowStars(root, stars)
+}
+
+// protectGroupedRows writes (COALESCE(x)).name for (x).name if query groups by the whole row x. PostgreSQL would read x.name, which
+// is not grouped.
+func protectGroupedRows(query *ast.SelectStmt, bindings *catalog.Bindings) {
+	getRowName := func(node *ast.Node) string {
+		reference, valueType := node.GetColumnRef(), bindings.ValueTypes[node]
+		if reference == nil || valueType == nil || valueType.Category != types.CategoryComposite || bindings.References[reference] != (catalog.Resolution{}) {
+			return ""
+		}
+		return reference.Fields[0].GetString_().GetSval()
+	}
+	for _, key := range query.GroupClause {
+		for index, node := range query.TargetList {
+			target := node.GetResTarget()
+			if int(key.GetAConst().GetIval().GetIval()) == index+1 || target.Name != "" && target.Name == getLastName(key.GetColumnRef().GetFields()) && getRowName(key) == "" {
+				key = target.Val
+				break
+			}
+		}
+		if getRowName(key) == "" {
+			continue
+		}
+		for _, selection := range listNodes[*ast.A_Indirection](query) {
+			if getRowName(selection.Arg) == getRowName(key) {
+				selection.Arg = newCoalesceNode(selection.Arg)
+			}
+		}
+	}
 }
 
 func newCoalesceNode(argument *ast.Node) *ast.Node {

@@ -58,12 +58,15 @@ type spateSession struct {
 	transaction kv.Txn
 	columns     []types.Field
 	rows        []string
+	notices     []string
 }
 
 func newSpateSession(db kv.DB, engine *sql.Engine) *spateSession {
-	return &spateSession{db: db, engine: engine, session: sql.Session{
+	s := &spateSession{db: db, engine: engine, session: sql.Session{
 		User: "postgres", UserOID: catalog.BootstrapRoleOID, Database: "spate", Settings: pgtest.Settings{"search_path": "public"}, TransactionTime: time.Now(),
 	}}
+	s.session.SendNotice = func(notice *sqlerr.Error) { s.notices = append(s.notices, notice.Message) }
+	return s
 }
 
 func (s *spateSession) AddRow(row []types.Value, environment types.Environment) error {

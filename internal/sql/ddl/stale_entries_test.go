@@ -11,9 +11,10 @@ import (
 
 func TestUpsertChangesNoRowThroughStaleEntry(t *testing.T) {
 	const upsert = " ON CONFLICT (get_band(price)) DO UPDATE SET price = 900 RETURNING id"
-	session := newTestSession(t, "CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 10", "CREATE TABLE seats (id int PRIMARY KEY, price int)",
+	session := newTestSession(t, "CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN $1 / 10",
+		"CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.compute_band($1)'", "CREATE TABLE seats (id int PRIMARY KEY, price int)",
 		"CREATE UNIQUE INDEX ON seats (get_band(price))", "INSERT INTO seats VALUES (1, 10)",
-		"CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 100", "UPDATE seats SET price = 500")
+		"DROP FUNCTION compute_band", "CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN $1 / 100", "UPDATE seats SET price = 500")
 	assert.Equal(t, "error 23505", session.run("INSERT INTO seats VALUES (2, 100)"+upsert, "")[0])
 	assert.Equal(t, []string{"1|500"}, session.mustRun(t, "TABLE seats"))
 	assert.Equal(t, []string{"1"}, session.mustRun(t, "INSERT INTO seats VALUES (2, 550)"+upsert))

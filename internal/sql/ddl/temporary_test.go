@@ -53,9 +53,10 @@ func TestOnlyAbandonedTemporarySchemasAreDropped(t *testing.T) {
 
 // createTemporaryKeyTable creates a table whose index calls a function that fails, and is rebuilt if a temporary domain is dropped.
 func createTemporaryKeyTable(t *testing.T, session *spateSession, name string) {
-	session.mustRun(t, "CREATE DOMAIN pg_temp.key_type AS int", "CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE RETURN $1",
+	session.mustRun(t, "CREATE DOMAIN pg_temp.key_type AS int", "CREATE FUNCTION compute_key(int) RETURNS int IMMUTABLE RETURN $1",
+		"CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.compute_key($1)'",
 		"CREATE TABLE "+name+" (id pg_temp.key_type PRIMARY KEY, number int)", "INSERT INTO "+name+" VALUES (1, 1)",
-		"CREATE INDEX ON "+name+" (get_key(number))", "CREATE OR REPLACE FUNCTION get_key(int) RETURNS int IMMUTABLE RETURN $1 / 0")
+		"CREATE INDEX ON "+name+" (get_key(number))", "DROP FUNCTION compute_key")
 }
 
 func TestTemporarySchemaCleanupCallsNoRoutine(t *testing.T) {

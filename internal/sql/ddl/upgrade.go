@@ -19,9 +19,9 @@ import (
 )
 
 // upgradeTask recomputes one index, one check or the generated columns of a table, whose stored results an earlier catalog
-// version may have computed differently.
+// version may have computed differently, or it runs reviewObjects.
 type upgradeTask struct {
-	table  *catalog.Table
+	owner  catalog.Object
 	object types.OID
 	run    func(c *change, state *upgradeState) error
 }
@@ -80,10 +80,13 @@ func (u *Upgrader) Run(runTransaction func(step func(UpgradeHost) error) error) 
 					return nil
 				}
 				if u.object != task.object {
-					*u = Upgrader{task.object, upgradeState{remaining: table.GetSpan(task.table.Primary), batchRowCount: backfillRowCount}}
+					*u = Upgrader{task.object, upgradeState{batchRowCount: backfillRowCount}}
+					if owner, isTable := task.owner.(*catalog.Table); isTable {
+						u.state.remaining = table.GetSpan(owner.Primary)
+					}
 				}
 				next = u.state
-				host.SetSearchPath(getUpgradePath(c.schema, task.table))
+				host.SetSearchPath(getUpgradePath(c.schema, task.owner))
 				return task.run(c, &next)
 			})
 		})
@@ -92,14 +95,14 @@ func (u *Upgrader) Run(runTransaction func(step func(UpgradeHost) error) error) 
 			return err
 		case err == nil:
 			u.state = next
-		case !u.state.recordFailure(task.table, err):
+		case !u.state.recordFailure(task.owner, err):
 			return err
 		}
 	}
 }
 
 // recordFailure reports whether it has changed s for another attempt, which may avoid err.
-func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
+func (s *upgradeState) recordFailure(owner catalog.Object, err error) bool {
 	const maxRowFailureCount, maxResourceFailureCount = 2, 2
 	code := sqlerr.Convert(err).Code
 	failure, isSQLError := errors.AsType[*sqlerr.Error](err)
@@ -119,7 +122,7 @@ func (s *upgradeState) recordFailure(owner *catalog.Table, err error) bool {
 		s.batchRowCount = max(s.batchRowCount/16, 1)
 	default:
 		slog.Error("the upgrade cannot evaluate an expression of a table: its checks and generated values are kept, and an index on it "+
-			"may become invalid; update the rows, or create the index again, from the application's session", "table", owner.Name, "error", err)
+			"may become invalid; update the rows, or create the index again, from the application's session", owner.GetKind(), owner.GetHeader().Name, "error", err)
 		s.cannotEvaluate = true
 	}
 	return true
@@ -136,8 +139,8 @@ func reportRowViolation(err error) bool {
 }
 
 // getUpgradePath stands in for the search path of the application, with which the bodies of its functions resolve names.
-func getUpgradePath(schema *catalog.Catalog, owner *catalog.Table) catalog.SearchPath {
-	path := catalog.SearchPath{schema.GetSchemaName(owner.Schema), "public"}
+func getUpgradePath(schema *catalog.Catalog, owner catalog.Object) catalog.SearchPath {
+	path := catalog.SearchPath{schema.GetSchemaName(owner.GetHeader().Schema), "public"}
 	for _, other := range catalog.List[*catalog.Schema](schema) {
 		if other.Session == nil && !isSystemSchema(other.OID) && catalog.GetOwner(other) == catalog.GetOwner(owner) {
 			path = append(path, other.Name)
@@ -170,14 +173,17 @@ func checkFunctionNames(schema *catalog.Catalog, owner *catalog.Table, expressio
 	return nil
 }
 
-// findUpgradeTask returns the next task, or nil. Indexes come first, because an update of a row needs them. A task depends only on
+// findUpgradeTask returns the next task, or nil. Indexes come first after the review, because an update of a row needs them. A task depends only on
 // its own object, so that no other database or later schema change starts the upgrade again.
 func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
-	isOutdated := func(expression *catalog.Expression) bool {
-		return expression != nil && expression.HasASCIIResults && dependsOnCollation(schema, expression)
+	if objects := listUnreviewed(schema); len(objects) > 0 {
+		return &upgradeTask{objects[0], 0, func(c *change, _ *upgradeState) error { return c.reviewObjects(objects) }}
 	}
+	isOutdated := func(expression *catalog.Expression) bool { return expression != nil && expression.HasOutdatedResults }
 	for _, index := range catalog.List[*catalog.Index](schema) {
-		if slices.ContainsFunc(index.ListExpressions(), func(expression *catalog.Expression) bool { return expression.HasVersion2Results }) {
+		if slices.ContainsFunc(index.ListExpressions(), func(expression *catalog.Expression) bool {
+			return expression.HasOutdatedEntries || expression.HasUnverifiedEntries
+		}) {
 			return &upgradeTask{index.Table, index.OID, func(c *change, state *upgradeState) error {
 				return c.editTable(index.Table.OID, func(e *editor) error { return e.upgradeIndex(findIndex(e.table, index.OID), state) })
 			}}
@@ -192,6 +198,13 @@ func findUpgradeTask(schema *catalog.Catalog) *upgradeTask {
 				return &upgradeTask{owner, check.OID, func(c *change, state *upgradeState) error {
 					return c.editTable(owner.OID, func(e *editor) error { return e.upgradeCheck(e.table.Checks[position], state) })
 				}}
+			}
+		}
+	}
+	for _, domain := range catalog.List[*catalog.Domain](schema) {
+		for position, check := range domain.Checks {
+			if isOutdated(&check.Expression) {
+				return &upgradeTask{domain, check.OID, func(c *change, state *upgradeState) error { return c.upgradeDomainCheck(domain, position, state) }}
 			}
 		}
 	}
@@ -223,8 +236,13 @@ func dependsOnCollation(schema *catalog.Catalog, expression *catalog.Expression)
 // upgradeIndex rebuilds index, and tolerates duplicates after one row failure. An index that it cannot
 // rebuild keeps its entries and becomes invalid.
 func (e *editor) upgradeIndex(index *catalog.Index, state *upgradeState) error {
+	isOutdated := false
 	for _, expression := range index.ListExpressions() {
+		isOutdated = isOutdated || expression.HasOutdatedEntries
 		expression.MarkUpgraded()
+	}
+	if state.cannotEvaluate && !isOutdated {
+		return nil
 	}
 	if state.cannotEvaluate || state.rowFailureCount > 1 {
 		e.invalidateIndex(index)
@@ -280,11 +298,24 @@ func (e *editor) rebuildIndex(index *catalog.Index, state *upgradeState) error {
 	if state.rowFailureCount == 1 && index.Unique {
 		index.Unique, index.RejectsNewDuplicates = false, true
 	}
-	if err := e.dropStorage(index); err != nil {
-		return err
+	return e.refillIndex(index)
+}
+
+// upgradeDomainCheck is upgradeCheck for the check at position in domain.
+func (c *change) upgradeDomainCheck(domain *catalog.Domain, position int, state *upgradeState) error {
+	isNotValid := domain.Checks[position].NotValid || state.rowFailureCount > 0
+	if !isNotValid && !state.cannotEvaluate {
+		validated := *domain
+		validated.NotNullName, validated.Checks = "", domain.Checks[position:position+1]
+		if err := c.validateDomainUsers(&validated); err != nil {
+			return err
+		}
 	}
-	e.table.Indexes = slices.DeleteFunc(e.table.Indexes, func(other *catalog.Index) bool { return other == index })
-	return e.addIndex(index)
+	return updateObject(c, domain.OID, func(stored *catalog.Domain) error {
+		stored.Checks[position].Expression.MarkUpgraded()
+		stored.Checks[position].NotValid = isNotValid
+		return nil
+	})
 }
 
 func (e *editor) upgradeCheck(check *catalog.Check, state *upgradeState) error {

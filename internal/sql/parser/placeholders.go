@@ -20,6 +20,8 @@ type fragmentKind uint8
 const (
 	// nameFragment is another spelling of a name, and has no tree.
 	nameFragment fragmentKind = iota
+	// identifierFragment is a keyword that is used as a name, and has no tree. Its placeholder is quoted.
+	identifierFragment
 	// callFragment is a call in the syntax of the SQL standard. Its placeholder is a call without arguments.
 	callFragment
 	// queryFragment is a query in parentheses that begins a larger one.

@@ -23,13 +23,16 @@ var (
 	}
 )
 
-// parseTree is parseDoublePrecision, but also accepts those chains.
+// parseTree is parseDoublePrecision, but also accepts those chains, and the names of listKeywordNames.
 func parseTree(text string) (*ast.ParseResult, error) {
 	tree, err := parseDoublePrecision(text)
 	if err == nil {
 		return tree, nil
 	}
 	tokens, _ := scanTokens(text) // An invalid token leaves no separator, so err stands.
+	if names := listKeywordNames(text, tokens); names != nil {
+		return parseWithQuotedNames(text, names)
+	}
 	separators := listChainSeparators(tokens)
 	if separators == nil {
 		return nil, err
@@ -43,12 +46,7 @@ func parseTree(text string) (*ast.ParseResult, error) {
 
 // listChainSeparators returns a separatorFragment for each such operator among tokens.
 func listChainSeparators(tokens []*ast.ScanToken) (separators []*fragment) {
-	getKind := func(index int) ast.Token {
-		if index < 0 || index >= len(tokens) {
-			return 0
-		}
-		return tokens[index].Token
-	}
+	getKind := func(index int) ast.Token { return getTokenKind(tokens, index) }
 	var beforeParentheses []ast.Token // the token before each open parenthesis
 	isInTest := false                 // set if the token is one of testKeywords, and only others of them separate it from IS
 	for index, token := range tokens {

@@ -43,8 +43,6 @@ type boundIndex struct {
 	predicate []*expression
 	// hasAmbiguousZone is set if its expressions can have other values in a query. See GetAbbreviationZone.
 	hasAmbiguousZone bool
-	// mayMatchCase has the same effect. See newCaselessFunction.
-	mayMatchCase bool
 	// mayCatchDomainViolation is set if its entries can be stale.
 	mayCatchDomainViolation bool
 	// See stale_entries.go.
@@ -134,7 +132,6 @@ func (c *compiler) bindIndex(source *tableSource, index *catalog.Index) *boundIn
 		bound.predicate = splitConjuncts(c.coerce(c.bindStored(source, index.Predicate), types.Bool, builtin.Assignment))
 	}
 	bound.hasAmbiguousZone = hasAmbiguousZone(c.namespace.catalog, index, c.runtime.session.GetAbbreviationConflict())
-	bound.mayMatchCase = mayMatchCase(c.namespace.catalog, index)
 	bound.mayCatchDomainViolation = mayCatchDomainViolation(c.namespace.catalog, index)
 	bound.mayHaveStaleEntries = c.namespace.catalog.MayHaveStaleEntries(index)
 	bound.mayCatchError = bound.mayHaveStaleEntries && len(listCatchingRoutines(c.namespace.catalog, index)) > 0
@@ -341,7 +338,7 @@ func (c *compiler) listPaths(source *tableSource, request planRequest) (paths []
 	restrictions, lists := listRestrictions(request.conjuncts, source.slots), c.listKeyLists(source, request.conjuncts)
 	restrictions = append(restrictions, listPatternBounds(request.conjuncts, source.slots)...)
 	for _, index := range c.listIndexes(source) {
-		if index.hasAmbiguousZone || c.mayRedefineZoneOf(index.Index) || index.mayMatchCase || index.mayCatchDomainViolation ||
+		if index.hasAmbiguousZone || c.mayRedefineZoneOf(index.Index) || index.mayCatchDomainViolation ||
 			!c.implies(request.conjuncts, index.predicate) {
 			continue
 		}

@@ -162,11 +162,15 @@ func (s *scope) recordRowStar(syntax *ast.A_Indirection, record *expression, fie
 	isDirect := source != nil && len(syntax.Indirection) == 1 && source.rowColumns != nil && len(source.columns) == len(fields)
 	recorded := make([]catalog.RowField, len(fields))
 	for index, field := range fields {
-		if recorded[index] = (catalog.RowField{Name: field.name, Source: catalog.ColumnName{Name: field.currentName}}); isDirect {
+		if recorded[index] = (catalog.RowField{Name: field.name, Source: catalog.ColumnName{Name: field.currentName}}); isDirect && !source.isAmbiguous(source.columns[index].name) {
 			recorded[index].Source = catalog.ColumnName{Relation: source.name, Name: source.columns[index].name}
 		}
 	}
 	s.bindings.RowStars[syntax] = recorded
+}
+
+func (r *relation) isAmbiguous(columnName string) bool {
+	return len(filterItems(r.columns, func(c column) bool { return c.name == columnName })) > 1
 }
 
 // recordAliasedSelection records syntax, which starts with a selection from the whole row of source, if a selected field does not have
@@ -181,7 +185,7 @@ func (s *scope) recordAliasedSelection(syntax *ast.A_Indirection, source *relati
 		recorded := catalog.RowField{Name: field.Name}
 		for index, alias := range source.columns {
 			isAliased = isAliased || (index == fieldIndex) != (alias.name == field.Name)
-			if index == fieldIndex {
+			if index == fieldIndex && !source.isAmbiguous(alias.name) {
 				recorded.Source = catalog.ColumnName{Relation: source.name, Name: alias.name}
 			}
 		}
@@ -235,17 +239,6 @@ func (c *compiler) recordArgument(reference *ast.ColumnRef, variable *expression
 func (c *compiler) recordOperand(location int32, operandType *types.Type) {
 	if c.bindings != nil {
 		c.bindings.CitextOperators[location] = append(c.bindings.CitextOperators[location], operandType.Is(types.Citext))
-	}
-}
-
-func (c *compiler) recordCaselessCall(syntax *ast.FuncCall, matchesCase bool) {
-	switch {
-	case c.bindings == nil:
-	case matchesCase:
-		c.bindings.CaseSensitiveCalls = append(c.bindings.CaseSensitiveCalls, syntax)
-	default:
-		c.bindings.HasCaselessCall = true
-		c.recordOperand(syntax.Location, types.Citext)
 	}
 }
 

@@ -183,25 +183,9 @@ func arrangeIntervalArguments(arguments []*expression, names []string) []*expres
 func (c *compiler) newResolvedCall(function *builtin.Function, arguments []*expression) call {
 	converted := make([]*expression, len(arguments))
 	for index, argument := range arguments {
-		converted[index] = c.coerceCallArgument(c.refreshParameter(argument), function.Arguments[index])
+		converted[index] = c.coerceOperand(c.refreshParameter(argument), function.Arguments[index])
 	}
 	return call{function.WithCollation(deriveCollation(converted...)), converted}
-}
-
-// coerceCallArgument is coerceOperand, but parses a quoted constant or a parameter with the interval fields of a domain, which decide
-// what a number means. Stored text ignores those fields, so a new definition gets the constant in its output format.
-func (c *compiler) coerceCallArgument(e *expression, target *types.Type) *expression {
-	if e.kind == parameterKind && e.isUnknown() && hasIntervalDomain(target) {
-		e = c.inferParameter(e, target)
-	}
-	if !e.isUnknown() || !target.Is(types.Interval) || !target.HasDomain() || c.stored != nil {
-		return c.coerceOperand(e, target)
-	}
-	converted := c.coerce(e, target, builtin.Implicit)
-	if c.pinsLiterals && e.literal != nil && converted.kind == constantKind {
-		e.literal.Sval = target.FormatText(converted.value, nil)
-	}
-	return converted
 }
 
 func (c *compiler) callBuiltin(name string, arguments ...*expression) *expression {
@@ -251,7 +235,7 @@ func (c *compiler) newFunctionCall(resolved call) *expression {
 			return function.Call(f.runtime, values)
 		}, arguments...)
 	}
-	if isStored || function.Definition == (caselessDefinition{}) {
+	if isStored {
 		e.isCostly = true
 	}
 	c.callsSetConfig = c.callsSetConfig || function.Name == "set_config"

@@ -125,17 +125,11 @@ func (p *environmentProbe) LookupObjectID(aliasType *types.Type, name string) (t
 	return oid, err
 }
 
-// hasIntervalDomain reports whether t has a domain and holds intervals. Its input is parsed with its modifier, whose fields decide
-// the unit of a number.
-func hasIntervalDomain(t *types.Type) bool {
-	return t.HasDomain() && cmp.Or(t.Element, t).Is(types.Interval)
-}
-
 func (c *compiler) inferParameter(e *expression, target *types.Type) *expression {
 	if target.Is(types.Unknown) || !c.infersParameters {
 		return e
 	}
-	if !hasIntervalDomain(target) {
+	if !target.HasDomain() || !cmp.Or(target.Element, target).Is(types.Interval) { // Those fields decide the unit of a number.
 		target = target.WithModifier(types.NoModifier)
 	}
 	if earlier := c.parameterTypes[e.index]; earlier != nil && (!earlier.Is(target) || earlier.Modifier != target.Modifier) {
@@ -201,6 +195,7 @@ func (c *compiler) coerceAssignment(e *expression, target *types.Type, columnNam
 
 // coerceToCommonType converts the branches of construct to one type, which keeps a modifier that they all have.
 func (c *compiler) coerceToCommonType(construct string, branches []*expression) ([]*expression, *types.Type) {
+	branches = c.parseIntervalArrays(branches)
 	common := must(builtin.ResolveCommonType(construct, getTypes(branches))).WithModifier(types.NoModifier)
 	first := branches[0].valueType
 	if !slices.ContainsFunc(branches, func(e *expression) bool { return !e.valueType.Is(common) || e.valueType.Modifier != first.Modifier }) {
@@ -214,6 +209,22 @@ func (c *compiler) coerceToCommonType(construct string, branches []*expression) 
 	}
 	common = inheritCollation(common, branches...)
 	return c.coerceAll(branches, common, builtin.Implicit), common
+}
+
+// parseIntervalArrays converts the untyped ones of branches, if all others are arrays of one domain over interval.
+func (c *compiler) parseIntervalArrays(branches []*expression) []*expression {
+	index := slices.IndexFunc(branches, func(e *expression) bool { return e.valueType.Domain == 0 && e.valueType.HasIntervalDomain() })
+	if index < 0 || slices.ContainsFunc(branches, func(e *expression) bool {
+		return !e.isUnknown() && e.valueType.GetDeclaredOID() != branches[index].valueType.GetDeclaredOID()
+	}) {
+		return branches
+	}
+	return mapItems(branches, func(e *expression) *expression {
+		if e.isUnknown() {
+			return c.castExplicitly(e, branches[index].valueType)
+		}
+		return e
+	})
 }
 
 func haveSameFields(left, right *types.Type) bool {

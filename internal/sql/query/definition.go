@@ -103,6 +103,9 @@ func getStoredNamespace(version *catalog.Catalog, stored *catalog.Expression) *n
 
 // withStoredNames runs bind in the context of the text of stored.
 func (c *compiler) withStoredNames(stored *catalog.Expression, bind func()) {
+	if stored.IsUncertain && !c.isInspecting {
+		panic(compileFailure{newUncertainError(c.namespace.catalog, stored)})
+	}
 	names, text, variables, infersParameters, enclosing, bindings := c.namespace, c.text, c.variables, c.infersParameters, c.stored, c.bindings
 	c.namespace, c.text, c.variables, c.infersParameters, c.stored, c.bindings = getStoredNamespace(names.catalog, stored), "", nil, false, stored, nil
 	bind()
@@ -128,14 +131,35 @@ func (c *compiler) findFunctions(schema, name string) []*catalog.Function {
 
 // QualifyNames implements pgcatalog.Host.
 func (r *Runtime) QualifyNames(version *catalog.Catalog, definition catalog.Definition) string {
-	expanded := ddl.ReplaceAliasedSelections(r, version, ddl.ExpandRowStars(r, version, definition))
-	path := r.GetSearchPath().WithoutTemporarySchema()
-	if len(path) > 0 && slices.Equal(path[:1], definition.GetSearchPath()) && expanded.Text == definition.Text {
+	if path := r.GetSearchPath().WithoutTemporarySchema(); len(path) > 0 && slices.Equal(path[:1], definition.GetSearchPath()) && !definition.IsUncertain &&
+		ddl.ReplaceAliasedSelections(r, version, ddl.ExpandRowStars(r, version, definition)).Text == definition.Text {
 		return definition.Text
 	}
-	text, err := ddl.QualifyNames(r, version, expanded)
-	if err != nil {
-		return definition.Text // Every use of the definition reports the error.
+	text, err := ddl.PrintDefinition(r, version, definition)
+	if err != nil { // Only an earlier version can have stored definition.
+		cause := sqlerr.Convert(err)
+		r.SendNotice(sqlerr.NewWarning(cause.Code, "a dump cannot restore %s: %s", describeOwner(version, definition.Expression), cause.Message).WithHint("%s", cause.Hint))
+	}
+	if definition.IsUncertain { // The restored view is refused too.
+		return "SELECT * FROM (" + text + ") uncertain WHERE concat(" + types.QuoteLiteral(newUncertainError(version, definition.Expression).Message) + ")::boolean"
 	}
 	return text
+}
+
+// describeOwner returns the kind and the name of the object that stored belongs to.
+func describeOwner(version *catalog.Catalog, stored *catalog.Expression) (description string) {
+	for _, object := range catalog.List[catalog.Object](version) {
+		if index, isIndex := object.(*catalog.Index); isIndex && slices.Contains(index.ListExpressions(), stored) {
+			return "index " + version.FormatName(nil, index)
+		} else if slices.ContainsFunc(catalog.ListDefinitions(object), func(definition catalog.Definition) bool { return definition.Expression == stored }) {
+			description = object.GetKind() + " " + version.FormatName(nil, object)
+		}
+	}
+	return description
+}
+
+func newUncertainError(version *catalog.Catalog, stored *catalog.Expression) *sqlerr.Error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "%s must be created again", describeOwner(version, stored)).
+		WithDetail("An earlier version created it, and the whole row of a join in it may have gained columns since. Its query was:\n%s", stored.Text).
+		WithHint("Check the columns of that row, then run CREATE OR REPLACE VIEW.")
 }

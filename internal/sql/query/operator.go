@@ -85,6 +85,12 @@ func (c *compiler) refreshParameter(e *expression) *expression {
 }
 
 func (c *compiler) coerceOperand(e *expression, target *types.Type) *expression {
+	if e.kind == parameterKind && e.isUnknown() && target.HasDomain() {
+		e = c.inferParameter(e, target)
+	}
+	if e.isUnknown() {
+		return c.coerce(e, target.GetInputType(), builtin.Implicit)
+	}
 	return c.coerce(e, target.WithModifier(types.NoModifier), builtin.Implicit)
 }
 

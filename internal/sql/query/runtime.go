@@ -60,8 +60,6 @@ type statementState struct {
 	uncheckedDepth int
 	// areBodiesUnchecked extends that call to the routines that it runs, until one enters an exception block.
 	areBodiesUnchecked bool
-	// encodedIndex is set while one of its keys or its predicate is computed for an entry.
-	encodedIndex *catalog.Index
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
 	childCaches           table.ChildCaches

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"regexp"
-
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
 )
@@ -43,15 +41,12 @@ func (s *tableScan) acceptEntry(f *frame, key, primaryKey []byte) (bool, error) 
 
 type catchingRoutinesKey struct{ *catalog.Expression }
 
-// exceptionHandlerPattern matches every PL/pgSQL body with an exception handler. Comments can separate the keywords.
-var exceptionHandlerPattern = regexp.MustCompile(`(?i)\bexception\s*(when\b|--|/\*)`)
-
 // listCatchingRoutines returns the routines with an exception handler that index can call.
 func listCatchingRoutines(version *catalog.Catalog, index *catalog.Index) (routines []*catalog.Function) {
 	for _, stored := range index.ListExpressions() {
 		reached, _ := catalog.Memoize(version, catchingRoutinesKey{stored}, func() (found []*catalog.Function, _ error) {
 			for _, source := range version.ListReachable(stored.Text) {
-				if function, isFunction := source.(*catalog.Function); isFunction && exceptionHandlerPattern.MatchString(function.Body) {
+				if function, isFunction := source.(*catalog.Function); isFunction && function.MayCatchErrors() {
 					found = append(found, function)
 				}
 			}

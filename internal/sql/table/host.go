@@ -31,8 +31,6 @@ type Compiler interface {
 	// parameter or window function, and must contain no aggregate or set-returning function. If target
 	// is not nil, the result is converted to it as an assignment does.
 	CompileStoredExpression(schema *catalog.Catalog, table *catalog.Table, stored *catalog.Expression, target *types.Type) (Expression, error)
-	// CompileIndexExpression is CompileStoredExpression for a key or the predicate of index.
-	CompileIndexExpression(schema *catalog.Catalog, index *catalog.Index, stored *catalog.Expression, target *types.Type) (Expression, error)
 }
 
 // Host is the SQL engine, as seen by one running statement.

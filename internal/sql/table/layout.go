@@ -242,13 +242,13 @@ func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Ind
 	}
 	for position, key := range index.Keys {
 		if key.Expression != nil {
-			if encoder.expressions[position], err = compiler.CompileIndexExpression(schema, index, key.Expression, key.Type); err != nil {
+			if encoder.expressions[position], err = compiler.CompileStoredExpression(schema, index.Table, key.Expression, key.Type); err != nil {
 				return nil, err
 			}
 		}
 	}
 	if index.Predicate != nil {
-		if encoder.predicate, err = compiler.CompileIndexExpression(schema, index, index.Predicate, types.Bool); err != nil {
+		if encoder.predicate, err = compiler.CompileStoredExpression(schema, index.Table, index.Predicate, types.Bool); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
 
@@ -20,6 +21,7 @@ func RecomputeRows(host Host, w *Writer, span keys.Span, limit int, skipsRow fun
 	if err != nil {
 		return span, err
 	}
+	w = w.withValidatedChecks()
 	var batch Batch
 	values, mayHaveCascaded := make([]types.Value, len(w.Table.Columns)), false
 	for _, entry := range entries {
@@ -47,4 +49,15 @@ func RecomputeRows(host Host, w *Writer, span keys.Span, limit int, skipsRow fun
 		}
 	}
 	return request.Span, nil
+}
+
+// withValidatedChecks returns a copy of w without the checks that a stored row may violate already.
+func (w *Writer) withValidatedChecks() *Writer {
+	result := *w
+	result.checks = slices.DeleteFunc(slices.Clone(w.checks), func(compiled compiledCheck) bool {
+		return slices.ContainsFunc(w.Table.Checks, func(check *catalog.Check) bool {
+			return check.Name == compiled.name && (check.NotValid || check.Expression.HasOutdatedResults)
+		})
+	})
+	return &result
 }

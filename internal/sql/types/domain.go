@@ -17,6 +17,23 @@ func NewDomainType(oid OID, base *Type) *Type {
 // HasDomain reports whether t is a domain or an array of one.
 func (t *Type) HasDomain() bool { return t.Domain != 0 || t.Element != nil && t.Element.Domain != 0 }
 
+// HasIntervalDomain reports whether t is a domain over an interval type with a modifier, or an array of one.
+func (t *Type) HasIntervalDomain() bool {
+	if t.Element != nil {
+		t = t.Element
+	}
+	return t.Domain != 0 && t.Is(Interval) && t.Modifier != NoModifier
+}
+
+// GetInputType returns the type that parses an untyped argument for t. It keeps the modifier only if HasIntervalDomain, because
+// those fields decide the unit of a number.
+func (t *Type) GetInputType() *Type {
+	if t.HasIntervalDomain() {
+		return t
+	}
+	return t.WithModifier(NoModifier)
+}
+
 // HasDomainField reports whether t is a row, or an array of rows, with a domain in a field at any depth.
 func (t *Type) HasDomainField() bool {
 	if t.Element != nil {

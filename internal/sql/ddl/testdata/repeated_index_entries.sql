@@ -1,4 +1,6 @@
-CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 10
+CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN $1 / 10
+    CREATE FUNCTION
+CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT AS 'BEGIN RETURN compute_band($1); END'
     CREATE FUNCTION
 CREATE TABLE shows (id int PRIMARY KEY)
     CREATE TABLE
@@ -16,7 +18,9 @@ CREATE FUNCTION record_deletion() RETURNS trigger LANGUAGE plpgsql SET search_pa
     CREATE FUNCTION
 CREATE TRIGGER deleted AFTER DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION record_deletion()
     CREATE TRIGGER
-CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 100
+DROP FUNCTION compute_band
+    DROP FUNCTION
+CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN $1 / 100
     CREATE FUNCTION
 -- Row 1 gets a current entry besides its first one, and row 4 moves to another parent.
 UPDATE tickets SET price = 200 WHERE id = 1
@@ -37,7 +41,9 @@ SELECT show FROM tickets WHERE show > 0 ORDER BY show LIMIT 4
     1
     2
 -- Row 1 now has two entries, and neither is current. The routine fails for row 3.
-CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN 1000 + 1 / ($1 - 30)
+DROP FUNCTION compute_band
+    DROP FUNCTION
+CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN 1000 + 1 / ($1 - 30)
     CREATE FUNCTION
 SELECT id FROM tickets WHERE show = 1 ORDER BY id
     1
@@ -46,7 +52,9 @@ SELECT id FROM tickets WHERE show = 1 ORDER BY id
 SELECT n, (SELECT count(*) FROM tickets WHERE show = n / 10) FROM generate_series(10, 11) n
     10|3
     11|3
-CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN 1000 + $1
+DROP FUNCTION compute_band
+    DROP FUNCTION
+CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN 1000 + $1
     CREATE FUNCTION
 UPDATE tickets SET price = 21 WHERE id = 2
     UPDATE 1
@@ -60,7 +68,9 @@ TABLE deletions ORDER BY id
     5
 
 -- The key that is computed for one row is that of another row's entry.
-CREATE FUNCTION get_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'
+CREATE FUNCTION compute_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'
+    CREATE FUNCTION
+CREATE FUNCTION get_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT AS 'BEGIN RETURN compute_seat($1); END'
     CREATE FUNCTION
 CREATE TABLE seats (id int PRIMARY KEY, show int REFERENCES shows, price int)
     CREATE TABLE
@@ -68,7 +78,9 @@ CREATE UNIQUE INDEX ON seats (show, get_seat(price))
     CREATE INDEX
 INSERT INTO seats VALUES (1, 3, 1), (2, 3, 2)
     INSERT 0 2
-CREATE OR REPLACE FUNCTION get_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + 1; END'
+DROP FUNCTION compute_seat
+    DROP FUNCTION
+CREATE FUNCTION compute_seat(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + 1; END'
     CREATE FUNCTION
 UPDATE seats SET id = 3 WHERE id = 1
     error 23505

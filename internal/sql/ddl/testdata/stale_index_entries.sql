@@ -46,8 +46,10 @@ TABLE seats ORDER BY id
     3|3|-4
     4|4|5
 
--- The routine is replaced.
-CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 10
+-- A routine that the indexed one calls is dropped and created again, which rebuilds no index.
+CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN $1 / 10
+    CREATE FUNCTION
+CREATE FUNCTION get_band(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path FROM CURRENT AS 'BEGIN RETURN compute_band($1); END'
     CREATE FUNCTION
 CREATE TABLE shows (id int PRIMARY KEY)
     CREATE TABLE
@@ -61,7 +63,9 @@ CREATE UNIQUE INDEX ON tickets (get_band(price))
     CREATE INDEX
 CREATE INDEX ON tickets (show, get_band(price))
     CREATE INDEX
-CREATE OR REPLACE FUNCTION get_band(int) RETURNS int IMMUTABLE RETURN $1 / 100
+DROP FUNCTION compute_band
+    DROP FUNCTION
+CREATE FUNCTION compute_band(int) RETURNS int IMMUTABLE RETURN $1 / 100
     CREATE FUNCTION
 DELETE FROM tickets WHERE id = 1
     DELETE 1
