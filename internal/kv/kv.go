@@ -16,6 +16,8 @@ import (
 
 // DB starts transactions that this node coordinates.
 type DB interface {
+	Tenures
+
 	Begin(ctx context.Context, options Options) (Txn, error)
 
 	// DeclareChild tells deadlock detection that the transaction with the priority of child waits until child ends.
@@ -103,6 +105,8 @@ func (o *Options) LimitOwnerWait(deadline time.Time) {
 // Txn is one transaction. It is used by one goroutine at a time and ends with Commit or Rollback.
 // After a *RetryError, only RestartFrom and Rollback are valid.
 type Txn interface {
+	TenureUser
+
 	// Get returns the row at key. With wait policy Skip, a locked row reads as absent.
 	Get(ctx context.Context, key []byte, options ReadOptions) ([]byte, error)
 	// GetBatch is Get for each key, with one message per node and parallel storage reads.

@@ -41,6 +41,8 @@ const (
 	methodRetainVersions                                          // Retention
 	methodCallProcedure                                           // ProcedureCall, ProcedureCall
 	methodCancel                                                  // Cancellation
+	methodCallInTenure                                            // TenureCall, TenureReply
+	methodAnnounceTenure                                          // TenureAnnouncement
 )
 
 // Config holds the parts of a compute node that the engine uses.
@@ -123,6 +125,7 @@ type Engine struct {
 	clockRounds clockRounds
 	// procedures maps keys.IndexID to kv.Procedure.
 	procedures sync.Map
+	tenures    tenureState
 	// undeliveredRequests holds the request IDs of IsDeliveringOutcome.
 	undeliveredRequests sync.Map
 	lastHashedCatalog   atomic.Pointer[hashedCatalog]
@@ -196,6 +199,7 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 	e.mu.engine = e
 	e.locks = locktable.New(e.mu.latchShards)
 	e.directory.Store(e.state.Clone())
+	e.tenures.announcement = cluster.NewSharedRead()
 	e.storedOutcomeRead = cluster.NewSharedRead()
 	for index := range e.shards {
 		e.shards[index].index = index

@@ -41,6 +41,8 @@ type shard struct {
 	lastChange hlc.Timestamp
 	active     activeList
 	index      int
+	// lastForeignHolder follows every change of ownership, and the prepare or end of each lock holder that another node coordinated.
+	lastForeignHolder atomic.Uint64
 	// filter is reused by every validation.
 	filter versionFilter
 	random *rand.Rand
@@ -188,6 +190,7 @@ func (e *Engine) publishPartitions() {
 	findShard := func(key []byte) *locktable.Shard { return &e.getShard(e.state.Find(keys.GetRoute(key))).locks }
 	for index := range e.shards {
 		e.shards[index].lastChange = now
+		e.shards[index].raiseLastForeignHolder(now)
 		e.shards[index].locks.MoveEntries(findShard)
 	}
 }

@@ -202,6 +202,7 @@ func (p *participant) end(failure *kv.RetryError) {
 // release is end for the operation of p itself, or for a prepared p. It may run latch-only after latchWholeTransaction.
 func (p *participant) release(failure *kv.RetryError) {
 	e := p.engine
+	p.recordForeignHolder()
 	if p.isLatchOnly {
 		p.owner.EndWithoutTable()
 		p.isUnreferenced = !p.mayBeReferenced
@@ -418,7 +419,7 @@ func (p *participant) confirmResults(op *request, result *Result) blocker {
 
 // startLockProof makes getBarrier prove that the node is unfenced, so that no successor can have granted a lock that p holds.
 func (p *participant) startLockProof() {
-	if p.hasLocks() {
+	if p.hasLocks() || p.txn != nil && p.txn.needsCommitProof {
 		p.proofStart = p.engine.Log.StartRead()
 	}
 }

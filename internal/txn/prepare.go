@@ -204,6 +204,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 	if p.spill != nil || p.catalogChanges != nil {
 		preparation.Rank = hlc.Max // the lock table lacks some of its writes
 	}
+	p.recordForeignHolder()
 	locks.Prepare(&p.owner, preparation)
 	if p.txn == nil || !p.txn.mustSendPreparesFirst() {
 		p.passLocks()

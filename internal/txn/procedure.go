@@ -22,13 +22,18 @@ func (e *Engine) CallOwner(ctx context.Context, key []byte, arguments []int64) (
 
 // CallAllNodes implements kv.DB.
 func (e *Engine) CallAllNodes(ctx context.Context, index keys.IndexID, arguments []int64) error {
+	return e.callLiveNodes(ctx, func(node uint64) error {
+		_, err := e.callProcedure(ctx, node, &ProcedureCall{Index: uint32(index), Values: arguments})
+		return err
+	})
+}
+
+// callLiveNodes runs call for every live node at once, until all calls of one round succeed.
+func (e *Engine) callLiveNodes(ctx context.Context, call func(node uint64) error) error {
 	return e.runWithLiveNodes(ctx, func(nodes []uint64) error {
 		var calls errgroup.Group
 		for _, node := range nodes {
-			calls.Go(func() error {
-				_, err := e.callProcedure(ctx, node, &ProcedureCall{Index: uint32(index), Values: arguments})
-				return err
-			})
+			calls.Go(func() error { return call(node) })
 		}
 		if err := calls.Wait(); err != nil {
 			return fmt.Errorf("%w: %s", errUnavailable, err.Error())

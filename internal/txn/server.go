@@ -22,6 +22,8 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, methodReadClock, e.handleClockRequest)
 	rpc.HandleInline(handlers, methodRetainVersions, e.handleRetention)
 	rpc.Handle(handlers, methodCallProcedure, e.runProcedure)
+	rpc.Handle(handlers, methodCallInTenure, e.handleTenureCall)
+	rpc.Handle(handlers, methodAnnounceTenure, e.handleTenureAnnouncement)
 	rpc.HandleInline(handlers, methodReadLease, e.handleReadLeaseRequest)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
 }

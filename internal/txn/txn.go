@@ -61,6 +61,8 @@ type Txn struct {
 	// hasConfirmed is set once the client may know of the transaction's reads and locks.
 	hasConfirmed   bool
 	isRollbackOnly bool
+	// needsCommitProof is set by UseTenure.
+	needsCommitProof bool
 	// hasDependencies is set if Confirm must first call resolveDependencies.
 	hasDependencies     bool
 	firstReadNode       uint64

@@ -68,6 +68,7 @@ func loadSequences(state *sql.SequenceState, saved *protocol.Sequences) {
 	clear(state.Values)
 	state.Last = saved.GetLastId()
 	state.IsChanged = false
+	state.RequestNumber++
 	for index := range min(len(saved.GetIds()), len(saved.GetValues()), len(saved.GetCreationIds())) {
 		if state.Values == nil {
 			state.Values = map[types.OID]sql.SequenceValue{}

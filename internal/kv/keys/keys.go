@@ -36,6 +36,8 @@ const (
 	SequenceLockIndex IndexID = 5
 	// SharedHoldersIndex holds no rows. The holders of a shared session-level advisory lock share a lock there, by which deadlock detection lists them.
 	SharedHoldersIndex IndexID = 6
+	// SequenceAllocatorIndex holds no rows. The owner of its lowest key hands out the values of ordered sequences.
+	SequenceAllocatorIndex IndexID = 7
 	// FirstLivenessIndex starts a range of indexes that no table reaches. The holder of a session-level advisory lock locks a key in one of them.
 	FirstLivenessIndex IndexID = 1 << 31
 )

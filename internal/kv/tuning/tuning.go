@@ -42,6 +42,7 @@ const (
 	LiteralRows
 	PlanVariants
 	ConstantFolding
+	SequenceSurplus
 	optimizationCount
 )
 
@@ -82,6 +83,7 @@ var optimizationNames = [optimizationCount]string{
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
+	SequenceSurplus: "SequenceSurplus",
 }
 
 var thresholds = [thresholdCount]struct {

@@ -140,7 +140,11 @@ func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[st
 
 // checkLastValue checks the last value handed out against the new bounds of sequence.
 func (c *change) checkLastValue(sequence *catalog.Sequence) error {
-	state, isExact, err := c.host.GetSequences().ReleaseBlock(c.host.GetContext(), sequence)
+	counted := *sequence
+	if current, exists := c.schema.GetObject(sequence.OID).(*catalog.Sequence); exists {
+		counted.Cache = current.Cache // the values were taken under that setting
+	}
+	state, isExact, err := c.host.GetSequences().ReleaseValues(c.host.GetContext(), &counted)
 	if err != nil {
 		return err
 	}

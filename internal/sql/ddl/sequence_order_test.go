@@ -116,7 +116,7 @@ func TestSessionValuesAreMonotonicAndRarelyWait(t *testing.T) {
 		nodeCount, sessionCount int
 		increment               int64
 	}{{4, 8, 1}, {4, 100, -3}, {32, 200, 1}} {
-		runSequenceCluster(t, test.nodeCount, fmt.Sprint("INCREMENT ", test.increment), func(t *testing.T, c *sequenceCluster) {
+		runSequenceCluster(t, test.nodeCount, fmt.Sprint("CACHE 2 INCREMENT ", test.increment), func(t *testing.T, c *sequenceCluster) {
 			step := max(test.increment, -test.increment)
 			highest, waitCount := c.drawConcurrently(t, test.sessionCount, callCount, test.increment/step)
 			total := test.sessionCount * callCount

@@ -257,7 +257,11 @@ func (r *Runtime) AdvanceIdentity(sequence types.OID) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	value, err := r.engine.sequences.Advance(r, sequence, catalog.SequenceState{Value: previous.Value, IsCalled: isCalled}, &r.sequenceUsage)
+	caller := table.SequenceCaller{
+		Previous:      catalog.SequenceState{Value: previous.Value, IsCalled: isCalled},
+		RequestNumber: r.session.Sequences.RequestNumber, HasSessionLocks: len(r.session.Locks.Held) > 0,
+	}
+	value, err := r.engine.sequences.Advance(r, sequence, caller, &r.sequenceUsage)
 	if err == nil {
 		r.session.Sequences.setValue(sequence, SequenceValue{value, previous.CreationID})
 		r.session.Sequences.Last = sequence

@@ -44,6 +44,8 @@ type SequenceState struct {
 	Last types.OID
 	// IsChanged is set by the engine whenever it modifies the state.
 	IsChanged bool
+	// RequestNumber must rise with each request of a transaction, so that a cursor uses no value that it took earlier.
+	RequestNumber uint64
 }
 
 // Session is the client state that a statement can reach. One statement uses it at a time.

@@ -35,10 +35,13 @@ const (
 
 var errDefinitionLocked = errors.New("an open transaction has altered the sequence")
 
-// Sequences hands out sequence values from blocks that this node allocates in separate transactions.
+// Sequences hands out sequence values: from the allocator of the cluster, or with CACHE above 1 from blocks of this node.
 // It is safe for concurrent use.
 type Sequences struct {
-	db     kv.DB
+	db        kv.DB
+	allocator allocator
+	client    allocatorClient
+
 	mutex  sync.RWMutex
 	caches map[counterRules]*sequenceCache
 }
@@ -47,11 +50,11 @@ type Sequences struct {
 type counterRules struct {
 	oid                                    types.OID
 	counterID, increment, minimum, maximum int64
-	cycles                                 bool
+	cycles, isOrdered                      bool
 }
 
 func getCounterRules(sequence *catalog.Sequence) counterRules {
-	return counterRules{sequence.OID, sequence.CounterID, sequence.Increment, sequence.Minimum, sequence.Maximum, sequence.Cycles}
+	return counterRules{sequence.OID, sequence.CounterID, sequence.Increment, sequence.Minimum, sequence.Maximum, sequence.Cycles, isOrdered(sequence)}
 }
 
 // SequenceUsage is the state of one statement. The zero value is ready.
@@ -59,11 +62,25 @@ type SequenceUsage struct {
 	waitCount int
 	// bounded lists the sequences near their end from which the statement may have taken surplus values.
 	bounded []*catalog.Sequence
+	ordered []statementValues
+}
+
+// SequenceCaller describes the session that calls nextval.
+type SequenceCaller struct {
+	// Previous is its last value of the sequence.
+	Previous catalog.SequenceState
+	// RequestNumber differs between the requests of a transaction.
+	RequestNumber uint64
+	// HasSessionLocks is set while it holds a session-level advisory lock, of which its transaction does not know.
+	HasSessionLocks bool
 }
 
 // NewSequences returns the sequence state of a node.
 func NewSequences(db kv.DB) *Sequences {
 	s := &Sequences{db: db, caches: map[counterRules]*sequenceCache{}}
+	s.allocator = allocator{owner: s, awaitedCounts: map[int64]int64{}}
+	s.client = allocatorClient{db: db, queues: map[int64]*requestQueue{}}
+	db.RegisterProcedure(keys.SequenceAllocatorIndex, s.allocator.serveCall)
 	db.RegisterProcedure(counterIndex, s.serveAllocation)
 	db.RegisterProcedure(definitionIndex, s.serveRevocation)
 	return s
@@ -85,15 +102,22 @@ func findSequence(host Host, oid types.OID) (*catalog.Catalog, *catalog.Sequence
 	}
 }
 
-// Advance is nextval. The result follows previous, the session's last value, unless the sequence cycles or has restarted.
-func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceState, usage *SequenceUsage) (int64, error) {
+// Advance is nextval. The result follows caller.Previous, unless the sequence cycles or has restarted.
+func (s *Sequences) Advance(host Host, oid types.OID, caller SequenceCaller, usage *SequenceUsage) (int64, error) {
 	schema, sequence, err := findSequence(host, oid)
 	if err != nil {
 		return 0, err
 	}
+	host.GetTransaction().RequireLatestCatalog() // a replaced counter repeats the values of its successor
+	if isOrdered(sequence) {
+		return s.advanceOrdered(host, schema, sequence, caller, usage)
+	}
+	return s.advanceCached(host, schema, sequence, caller.Previous, usage)
+}
+
+func (s *Sequences) advanceCached(host Host, schema *catalog.Catalog, sequence *catalog.Sequence, previous catalog.SequenceState, usage *SequenceUsage) (value int64, err error) {
 	cache := s.getCache(sequence)
 	host.GetTransaction().UseCatalog(cache.dependencies)
-	host.GetTransaction().RequireLatestCatalog() // a replaced counter repeats the values of its successor
 	previous.IsCalled = previous.IsCalled && !sequence.Cycles
 	if value, ok := cache.tryAdvance(sequence, previous); ok {
 		return value, nil
@@ -109,11 +133,15 @@ func (s *Sequences) Advance(host Host, oid types.OID, previous catalog.SequenceS
 	if usage.waitCount > surplusWaitCount {
 		waiter.surplusCount = 1 << min(usage.waitCount-surplusWaitCount, maxSurplusShift)
 	}
-	value, err := waitForValue(host.GetContext(), cache, sequence, waiter)
-	for errors.Is(err, errDefinitionLocked) {
-		value, err = s.waitForValueUnderLock(host, cache, sequence, waiter)
+	allocate := func() (err error) {
+		value, err = waitForValue(host.GetContext(), cache, sequence, waiter)
+		return err
 	}
-	if err != nil || countSteps(sequence, value) >= exactThreshold {
+	for err = allocate(); errors.Is(err, errDefinitionLocked); {
+		waiter.isDefinitionStable = true
+		err = s.runUnderDefinitionLock(host, sequence, allocate)
+	}
+	if err != nil || !isNearEnd(sequence, value) {
 		return value, err
 	}
 	host.GetTransaction().DisableRedirect() // it would discard the value
@@ -128,46 +156,53 @@ func waitForValue(ctx context.Context, cache *sequenceCache, sequence *catalog.S
 	cache.addWaiter(sequence, &waiter)
 	select {
 	case <-waiter.done:
-		if waiter.err != nil && !errors.Is(waiter.err, errDefinitionLocked) {
-			return 0, new(*sqlerr.Convert(waiter.err)) // callers add context
-		}
-		return waiter.value, waiter.err
+		return waiter.value, copySharedError(waiter.err)
 	case <-ctx.Done():
 		return 0, context.Cause(ctx)
 	}
 }
 
+// copySharedError lets the caller add context to an error that several waiters have received.
+func copySharedError(err error) error {
+	if err == nil || errors.Is(err, errDefinitionLocked) {
+		return err
+	}
+	return sqlerr.Convert(err)
+}
+
 // ReleaseSurplus returns the values that a completed statement has not used. A failure only leaves a gap.
 func (s *Sequences) ReleaseSurplus(ctx context.Context, usage *SequenceUsage) {
 	for _, sequence := range usage.bounded {
-		_, _, _ = s.ReleaseBlock(ctx, sequence)
+		_, _, _ = s.releaseBlock(ctx, sequence)
+	}
+	for index := range usage.ordered {
+		s.returnValues(ctx, &usage.ordered[index])
 	}
 }
 
-// LockSequence makes nextval wait for the caller's transaction wherever it needs a new block. The blocks that
+// LockSequence makes nextval wait for the caller's transaction wherever it needs a new block or reservation. Those that
 // nodes already have precede the change.
 func LockSequence(host Host, sequence *catalog.Sequence) error {
 	_, err := host.GetTransaction().Get(host.GetContext(), getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Exclusive})
 	return err
 }
 
-// waitForValueUnderLock waits for the transaction that has called LockSequence, and fails if it has changed sequence. The lock
-// belongs to the transaction of host, so that deadlocks are detected, and lasts only for the allocation.
-func (s *Sequences) waitForValueUnderLock(host Host, cache *sequenceCache, sequence *catalog.Sequence, waiter sequenceWaiter) (value int64, err error) {
+// runUnderDefinitionLock waits for the transaction that has called LockSequence, and fails if it has changed sequence. The lock
+// belongs to the transaction of host, so that deadlocks are detected, and lasts only for allocate.
+func (s *Sequences) runUnderDefinitionLock(host Host, sequence *catalog.Sequence, allocate func() error) (err error) {
 	ctx, transaction := host.GetContext(), host.GetTransaction()
 	defer transaction.ReleaseSavepoints(transaction.GetSavepoint())
 	savepoint := transaction.CreateSavepoint()
 	if _, err := transaction.Get(ctx, getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Shared}); err != nil {
-		return 0, err
+		return err
 	}
 	if err = s.checkDefinition(ctx, transaction, sequence); err == nil {
-		waiter.isDefinitionStable = true
-		value, err = waitForValue(ctx, cache, sequence, waiter)
+		err = allocate()
 	}
 	if ctx.Err() != nil { // a cancelled rollback would fail the whole transaction
-		return 0, context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	return value, cmp.Or(transaction.RollbackAndUnlock(ctx, savepoint), err)
+	return cmp.Or(transaction.RollbackAndUnlock(ctx, savepoint), err)
 }
 
 // checkDefinition fails if a change of sequence has committed that the catalog of transaction lacks.
@@ -218,7 +253,15 @@ func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
 }
 
 // GetState returns the state of sequence, in which the values of allocated blocks count as used.
-func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, err error) {
+func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (catalog.SequenceState, error) {
+	state, err := s.readStoredState(ctx, sequence)
+	if err == nil && state.IsCalled && isOrdered(sequence) {
+		err = s.readAllocatorState(ctx, sequence, &state)
+	}
+	return state, err
+}
+
+func (s *Sequences) readStoredState(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, err error) {
 	err = s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) (err error) {
 		stored, err := readCounter(ctx, transaction, sequence, kv.Shared)
 		state = stored.state
@@ -227,14 +270,30 @@ func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (s
 	return state, err
 }
 
-// ReleaseBlock returns this node's unused values to the counter, unless another node has allocated since, and
-// then is GetState. If isExact is false, state may be the end of a block whose values were not all handed out.
-func (s *Sequences) ReleaseBlock(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, isExact bool, err error) {
+// ReleaseValues must follow LockSequence. It returns unused values to the counter, and then is GetState. If isExact is false, state
+// may be the end of a block whose values were not all handed out.
+func (s *Sequences) ReleaseValues(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, isExact bool, err error) {
+	if !isOrdered(sequence) {
+		return s.releaseBlock(ctx, sequence)
+	}
+	if err = s.revokeValues(ctx, sequence); err == nil {
+		state, err = s.readStoredState(ctx, sequence)
+	}
+	return state, true, err
+}
+
+// releaseBlock is ReleaseValues for this node's block.
+func (s *Sequences) releaseBlock(ctx context.Context, sequence *catalog.Sequence) (state catalog.SequenceState, isExact bool, err error) {
 	var last catalog.SequenceState
 	var end int64
 	if cache := s.findCache(sequence); cache != nil {
 		last, end = cache.takeUnusedValues()
 	}
+	return s.rewindCounter(ctx, sequence, last, end)
+}
+
+// rewindCounter sets the counter of sequence to last if it is still at end. Its results are those of ReleaseValues.
+func (s *Sequences) rewindCounter(ctx context.Context, sequence *catalog.Sequence, last catalog.SequenceState, end int64) (state catalog.SequenceState, isExact bool, err error) {
 	err = s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) error {
 		stored, err := transaction.Get(ctx, getCounterKey(sequence), kv.ReadOptions{Mode: kv.Exclusive})
 		if stored == nil {

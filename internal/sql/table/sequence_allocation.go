@@ -35,11 +35,16 @@ type fieldList struct {
 }
 
 func (a *allocation) listArguments(nowNanos *int64) fieldList {
-	s, r := &a.sequence, &a.request
+	r := &a.request
+	integers := append(r.latest.listFields(), nowNanos, &r.neededCount, &r.surplusCount, &r.size)
+	return listSequenceFields(&a.sequence, integers, &a.isDefinitionStable, &r.isOvertaken)
+}
+
+// listSequenceFields lists integers and flags, and then the fields of s that an update of its counter needs.
+func listSequenceFields(s *catalog.Sequence, integers []*int64, flags ...*bool) fieldList {
 	return fieldList{
-		append(r.latest.listFields(), nowNanos, &r.neededCount, &r.surplusCount, &r.size,
-			&s.CounterID, &s.Increment, &s.Minimum, &s.Maximum, &s.Cache, &s.Initial.Value),
-		[]*bool{&a.isDefinitionStable, &r.isOvertaken, &s.Cycles, &s.Initial.IsCalled},
+		append(integers, &s.CounterID, &s.Increment, &s.Minimum, &s.Maximum, &s.Cache, &s.Initial.Value),
+		append(flags, &s.Cycles, &s.Initial.IsCalled),
 	}
 }
 

@@ -39,11 +39,22 @@ func newContiguousBlock(first, count int64, now time.Time) block {
 	return block{first: first, count: count, width: 1, stride: 1, expiresAt: now.Add(blockLifetime)}
 }
 
+// newValueRange returns a contiguous block whose expiry is not used.
+func newValueRange(first, count int64) block {
+	return block{first: first, count: count, width: 1, stride: 1}
+}
+
+func (b *block) countUnused() int64 { return b.count - b.usedCount }
 func (b *block) isEmpty() bool      { return b.usedCount == b.count }
 func (b *block) isContiguous() bool { return b.width == b.stride }
 
 func (b *block) getValue(index, increment int64) int64 {
 	return b.first + (index/b.width*b.stride+index%b.width)*increment
+}
+
+func (b *block) takeValue(increment int64) int64 {
+	b.usedCount++
+	return b.getValue(b.usedCount-1, increment)
 }
 
 // endsAt reports whether the unused values of b are consecutive and end with value.
@@ -116,7 +127,7 @@ func (c *counter) allocateBlock(sequence *catalog.Sequence, request blockRequest
 	size := max(request.size, request.neededCount)
 	if remainingCount < exactThreshold {
 		size = max(request.neededCount+min(request.surplusCount, int64(remainingCount/4)), sequence.Cache)
-	} else if c.isShared(sequence, request) {
+	} else if !isOrdered(sequence) && c.isShared(sequence, request) {
 		return c.allocateColumns(sequence, request, size), nil
 	}
 	steps := int64(min(remainingCount, uint64(size-1)))
@@ -138,10 +149,15 @@ func (c *counter) getNextValue(sequence *catalog.Sequence, latest block) (int64,
 		return sequence.Minimum, nil
 	case sequence.Cycles:
 		return sequence.Maximum, nil
-	case sequence.Increment > 0:
-		return 0, sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached maximum value of sequence "%s" (%d)`, sequence.Name, sequence.Maximum)
 	}
-	return 0, sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached minimum value of sequence "%s" (%d)`, sequence.Name, sequence.Minimum)
+	return 0, newExhaustionError(sequence)
+}
+
+func newExhaustionError(sequence *catalog.Sequence) error {
+	if sequence.Increment > 0 {
+		return sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached maximum value of sequence "%s" (%d)`, sequence.Name, sequence.Maximum)
+	}
+	return sqlerr.New(sqlerr.SequenceGeneratorLimitExceeded, `nextval: reached minimum value of sequence "%s" (%d)`, sequence.Name, sequence.Minimum)
 }
 
 // getOpenWindow returns the zero value if there is no window, or it is old or has another increment.
@@ -207,6 +223,10 @@ func (w window) getColumns(size, increment int64, now time.Time) block {
 		first: w.first + w.usedWidth*increment, count: w.rowCount * width, width: width, stride: w.stride,
 		expiresAt: now.Add(blockLifetime - w.getAge(now)),
 	}
+}
+
+func isNearEnd(sequence *catalog.Sequence, value int64) bool {
+	return countSteps(sequence, value) < exactThreshold
 }
 
 // countSteps returns the number of values after value within the bounds of sequence.

@@ -13,7 +13,7 @@ import (
 // From prefetchSize upward, the next block is allocated when half of the current one is left.
 const prefetchSize = 32
 
-// sequenceCache holds the blocks of one sequence on this node. Methods need the mutex unless they take it.
+// sequenceCache holds this node's blocks of one sequence with CACHE above 1. Methods need the mutex unless they take it.
 type sequenceCache struct {
 	owner        *Sequences
 	increment    int64
@@ -138,7 +138,7 @@ func (c *sequenceCache) runAllocation(sequence *catalog.Sequence, request blockR
 		return
 	}
 	c.size, c.usedCount, c.allocatedAt = max(request.size, request.neededCount), 0, request.now
-	c.mayPrefetch = countSteps(sequence, allocated.first) >= exactThreshold
+	c.mayPrefetch = !isNearEnd(sequence, allocated.first)
 	c.addBlock(allocated)
 	for _, waiter := range c.waiters[:waiterCount] {
 		waiter.previous.IsCalled = waiter.previous.IsCalled && before.hasIssued(waiter.previous.Value, c.increment)

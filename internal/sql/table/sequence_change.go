@@ -22,25 +22,33 @@ func ReplaceCounter(host Host, sequences *Sequences, current, changed *catalog.S
 	if err := LockSequence(host, current); err != nil {
 		return err
 	}
-	err := sequences.db.CallAllNodes(host.GetContext(), definitionIndex, []int64{int64(current.OID), current.CounterID})
+	err := sequences.revokeValues(host.GetContext(), current)
 	if err != nil || changed.CounterID != current.CounterID {
 		return err
 	}
-	state, err := sequences.GetState(host.GetContext(), current)
+	state, err := sequences.readStoredState(host.GetContext(), current)
 	if err == nil {
 		RestartSequence(changed, state)
 	}
 	return err
 }
 
-// serveRevocation is the kv.Procedure of definitionIndex. It gives up this node's blocks of a counter.
+// revokeValues must follow LockSequence.
+func (s *Sequences) revokeValues(ctx context.Context, sequence *catalog.Sequence) error {
+	return s.db.CallAllNodes(ctx, definitionIndex, []int64{int64(sequence.OID), sequence.CounterID})
+}
+
+// serveRevocation is the kv.Procedure of definitionIndex. It gives up this node's blocks or reservation of a counter.
 func (s *Sequences) serveRevocation(ctx context.Context, arguments []int64) (_ []int64, err error) {
 	if len(arguments) != 2 {
 		return nil, fmt.Errorf("sequence revocation has %d values: expected 2", len(arguments))
 	}
 	sequence := &catalog.Sequence{Header: catalog.Header{OID: types.OID(arguments[0])}, CounterID: arguments[1]}
+	s.client.discardShared(sequence.CounterID)
 	if s.findCache(sequence) != nil {
-		_, _, err = s.ReleaseBlock(ctx, sequence)
+		_, _, err = s.releaseBlock(ctx, sequence)
+	} else {
+		err = s.allocator.releaseReservation(ctx, sequence.CounterID)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

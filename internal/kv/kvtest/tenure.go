@@ -1,0 +1,18 @@
+package kvtest
+
+import "context"
+
+// GetTenure implements kv.Tenures.
+func (*DB) GetTenure([]byte) uint64 { return 1 }
+
+// CallInTenure implements kv.Tenures.
+func (db *DB) CallInTenure(ctx context.Context, key []byte, arguments []int64) (results []int64, sentAt uint64, err error) {
+	results, err = db.CallOwner(ctx, key, arguments)
+	return results, 0, err
+}
+
+// UseTenure implements kv.TenureUser.
+func (*transaction) UseTenure() {}
+
+// GetContentionHorizon implements kv.TenureUser.
+func (*transaction) GetContentionHorizon() uint64 { return 0 }

@@ -1,0 +1,29 @@
+package kv
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrTenureEnded is returned by a Procedure that finds its node without the tenure in which it was called.
+var ErrTenureEnded = errors.New("the node no longer owns the key of the call")
+
+// Tenures lets the owner of a key answer calls from its memory, without a freshness proof. A tenure is an uninterrupted ownership
+// of the key. No transaction that commits receives a result of one tenure after the next has begun. spec/sequence.pml is the model.
+type Tenures interface {
+	// GetTenure identifies this node's tenure of key, or returns 0. A tenure begins with its first CallInTenure.
+	GetTenure(key []byte) uint64
+	// CallInTenure runs the Procedure of the index of key, at least once, on the node that has the tenure of key. The procedure
+	// checks GetTenure where it takes effect. sentAt is a timestamp of this node from before the call.
+	CallInTenure(ctx context.Context, key []byte, arguments []int64) (results []int64, sentAt uint64, err error)
+}
+
+// TenureUser is the part of Txn that concerns Tenures.
+type TenureUser interface {
+	// UseTenure declares that the transaction has received a result of a tenure.
+	UseTenure()
+	// GetContentionHorizon returns 0 unless the transaction is one request that holds a contended lock, and has used only this node.
+	// It then returns a timestamp that follows the request's arrival, and the last statement of every earlier holder of its locks
+	// that another node has coordinated.
+	GetContentionHorizon() uint64
+}

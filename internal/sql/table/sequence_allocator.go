@@ -1,0 +1,321 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+)
+
+// The owner of allocatorKey hands out the values of all ordered sequences, from reservations that it has committed to their
+// counters. See journal/ordered-sequences.md and spec/sequence.pml.
+
+const (
+	// A reservation is sized to last reservationDuration, and is extended when half of that size is left.
+	reservationDuration = 2 * time.Second
+	minReservationSize  = 128
+	// After each minEvictionCount new reservations, those that have not been used meanwhile are given up.
+	minEvictionCount = 1 << 14
+)
+
+var allocatorKey = keys.AppendPrefix(nil, keys.SequenceAllocatorIndex, keys.SystemGroup)
+
+// The first argument of a call to the allocator is one of these operations.
+const (
+	// takeOperation is followed by any number of valueRequest, and returns a valueGrant for each. It never waits.
+	takeOperation = iota
+	// waitOperation is takeOperation that waits for reservations.
+	waitOperation
+	// returnOperation is followed by a counter ID, the last value of a grant, and the number of unused values that end with it.
+	// It must not be repeated.
+	returnOperation
+	// readOperation is followed by a counter ID. It returns the state of the counter, or nothing if its row has that.
+	readOperation
+)
+
+// valueRequest asks for neededCount values, and up to surplusCount more.
+type valueRequest struct {
+	sequence                  catalog.Sequence
+	neededCount, surplusCount int64
+	isDefinitionStable        bool
+}
+
+func (r *valueRequest) listFields() fieldList {
+	return listSequenceFields(&r.sequence, []*int64{&r.neededCount, &r.surplusCount}, &r.isDefinitionStable)
+}
+
+// valueGrant holds count consecutive values, which may be fewer than requested. The flags explain a failed reservation.
+type valueGrant struct {
+	first, count                                   int64
+	isDefinitionLocked, isExhausted, isUnavailable bool
+}
+
+func (g *valueGrant) listFields() fieldList {
+	return fieldList{[]*int64{&g.first, &g.count}, []*bool{&g.isDefinitionLocked, &g.isExhausted, &g.isUnavailable}}
+}
+
+func (g *valueGrant) getError(sequence *catalog.Sequence) error {
+	switch {
+	case g.isDefinitionLocked:
+		return errDefinitionLocked
+	case g.isExhausted:
+		return newExhaustionError(sequence)
+	case g.isUnavailable:
+		return &kv.RetryError{Cause: kv.Move, Reason: kv.OwnerTimeout, Detail: "the counter of sequence " + sequence.Name + " is unavailable"}
+	}
+	return nil
+}
+
+func listStateFields(state *catalog.SequenceState) fieldList {
+	return fieldList{[]*int64{&state.Value}, []*bool{&state.IsCalled}}
+}
+
+// allocator holds the reservations of one tenure, by counter ID. Methods need the mutex unless they take it.
+type allocator struct {
+	owner *Sequences
+
+	mutex        sync.Mutex
+	tenure       uint64
+	reservations map[int64]*reservation
+	// retainedCount reservations were left by the last eviction.
+	retainedCount int
+	// awaitedCounts sums neededCount over the running calls of waitForValues.
+	awaitedCounts map[int64]int64
+}
+
+type reservation struct {
+	// values ends with the stored value of the counter, whose state before them was previous.
+	values    block
+	previous  catalog.SequenceState
+	increment int64
+	// size was requested at extendedAt, and takenCount values have been handed out since.
+	size, takenCount int64
+	extendedAt       time.Time
+	// mayExtendEarly is set by a successful extension, unless the sequence is near its end.
+	mayExtendEarly, isNearEnd bool
+	// isIdle is set by an eviction, and cleared by a use.
+	isIdle  bool
+	pending *extension
+}
+
+// extension is a running update of a counter. err is set before done is closed.
+type extension struct {
+	done chan struct{}
+	err  error
+}
+
+func (r *reservation) getState() catalog.SequenceState {
+	if r.values.usedCount == 0 {
+		return r.previous
+	}
+	return catalog.SequenceState{Value: r.values.getValue(r.values.usedCount-1, r.increment), IsCalled: true}
+}
+
+// checkTenure reports whether this node is the allocator. It discards the reservations of an earlier tenure.
+func (a *allocator) checkTenure() bool {
+	if tenure := a.owner.db.GetTenure(allocatorKey); tenure != a.tenure {
+		a.tenure, a.reservations, a.retainedCount = tenure, map[int64]*reservation{}, 0
+	}
+	return a.tenure != 0
+}
+
+// tryAdvance takes the mutex, and returns the next value if this node is the allocator and has reserved it.
+func (a *allocator) tryAdvance(sequence *catalog.Sequence, isDefinitionStable bool) (value int64, ok bool) {
+	if a.owner.db.GetTenure(allocatorKey) == 0 {
+		return 0, false
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.checkTenure() {
+		return 0, false
+	}
+	grant := a.takeValues(sequence, 1, isDefinitionStable)
+	return grant.first, grant.count > 0
+}
+
+func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64, isDefinitionStable bool) valueGrant {
+	r := a.reservations[sequence.CounterID]
+	if r == nil || r.values.isEmpty() {
+		return valueGrant{}
+	}
+	grant := valueGrant{first: r.values.getValue(r.values.usedCount, r.increment), count: min(maxCount, r.values.countUnused())}
+	r.values.usedCount += grant.count
+	r.takenCount += grant.count
+	r.isIdle = false
+	if r.mayExtendEarly && r.values.countUnused() <= r.size/2 {
+		a.startExtension(r, valueRequest{sequence: *sequence, neededCount: 1, surplusCount: maxCount - 1, isDefinitionStable: isDefinitionStable})
+	}
+	return grant
+}
+
+// waitForValues releases the mutex while it waits for an extension.
+func (a *allocator) waitForValues(ctx context.Context, request *valueRequest) (valueGrant, error) {
+	counterID := request.sequence.CounterID
+	a.awaitedCounts[counterID] += request.neededCount
+	defer func() {
+		if a.awaitedCounts[counterID] -= request.neededCount; a.awaitedCounts[counterID] == 0 {
+			delete(a.awaitedCounts, counterID)
+		}
+	}()
+	for a.checkTenure() {
+		if grant := a.takeValues(&request.sequence, request.neededCount+request.surplusCount, request.isDefinitionStable); grant.count > 0 {
+			return grant, nil
+		}
+		r := a.getReservation(&request.sequence)
+		isOwnExtension := r.pending == nil
+		if isOwnExtension {
+			demand := *request
+			demand.neededCount = a.awaitedCounts[counterID]
+			a.startExtension(r, demand)
+		}
+		pending := r.pending
+		if err := a.waitForExtension(ctx, pending); err != nil {
+			return valueGrant{}, err
+		}
+		isLocked := errors.Is(pending.err, errDefinitionLocked)
+		if pending.err != nil && (isOwnExtension || !isLocked) {
+			isExhausted := sqlerr.GetCode(pending.err) == sqlerr.SequenceGeneratorLimitExceeded
+			return valueGrant{isDefinitionLocked: isLocked, isExhausted: isExhausted, isUnavailable: true}, nil
+		}
+	}
+	return valueGrant{}, kv.ErrTenureEnded
+}
+
+// waitForExtension releases the mutex meanwhile.
+func (a *allocator) waitForExtension(ctx context.Context, pending *extension) error {
+	a.mutex.Unlock()
+	defer a.mutex.Lock()
+	select {
+	case <-pending.done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (a *allocator) getReservation(sequence *catalog.Sequence) *reservation {
+	if a.reservations[sequence.CounterID] == nil {
+		if len(a.reservations) >= a.retainedCount+minEvictionCount { // nothing reports a dropped sequence
+			maps.DeleteFunc(a.reservations, func(_ int64, r *reservation) bool {
+				wasIdle := r.isIdle
+				r.isIdle = true
+				return wasIdle && r.pending == nil
+			})
+			a.retainedCount = len(a.reservations)
+		}
+		a.reservations[sequence.CounterID] = &reservation{increment: sequence.Increment}
+	}
+	return a.reservations[sequence.CounterID]
+}
+
+func (a *allocator) startExtension(r *reservation, demand valueRequest) {
+	request := blockRequest{neededCount: demand.neededCount, surplusCount: demand.surplusCount, now: time.Now()}
+	size := min(r.takenCount*int64(reservationDuration)/max(int64(request.now.Sub(r.extendedAt)), 1), r.size*blockGrowth)
+	request.size = min(max(size, (demand.neededCount+demand.surplusCount)*blockGrowth, minReservationSize), maxBlockSize)
+	r.size, r.takenCount, r.extendedAt = request.size, 0, request.now
+	r.pending, r.mayExtendEarly = &extension{done: make(chan struct{})}, false
+	go a.runExtension(r, &allocation{sequence: demand.sequence, request: request, isDefinitionStable: demand.isDefinitionStable})
+}
+
+// runExtension takes the mutex.
+func (a *allocator) runExtension(r *reservation, update *allocation) {
+	err := a.owner.commitAllocation(context.Background(), update)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	r.pending.err = err
+	close(r.pending.done)
+	r.pending = nil
+	if err != nil {
+		return
+	}
+	r.isNearEnd = isNearEnd(&update.sequence, update.allocated.first)
+	r.mayExtendEarly = !r.isNearEnd
+	if r.values.endsAt(update.allocated.first-r.increment, r.increment) {
+		r.values.count += update.allocated.count
+	} else {
+		r.values, r.previous = update.allocated, update.before.state
+	}
+}
+
+// returnValues hands out again the count values that end with last, unless later ones have been taken.
+// Near the end of the sequence, where a move must leave no gap, it releases the mutex to store that.
+func (a *allocator) returnValues(ctx context.Context, counterID, last, count int64) error {
+	r := a.reservations[counterID]
+	if r == nil || count >= r.values.usedCount || r.getState().Value != last {
+		return nil
+	}
+	if r.values.usedCount -= count; !r.isNearEnd {
+		return nil
+	}
+	a.mutex.Unlock()
+	defer a.mutex.Lock()
+	return a.releaseReservation(ctx, counterID)
+}
+
+// takeUnusedValues takes the mutex and removes the reservation of a counter. Its results are those of sequenceCache.takeUnusedValues.
+func (a *allocator) takeUnusedValues(ctx context.Context, counterID int64) (last catalog.SequenceState, end int64, found bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	r := a.reservations[counterID]
+	if r == nil {
+		return last, 0, false
+	}
+	delete(a.reservations, counterID)
+	if r.pending != nil && a.waitForExtension(ctx, r.pending) != nil || r.values.count == 0 {
+		return last, 0, false
+	}
+	return r.getState(), r.values.getValue(r.values.count-1, r.increment), true
+}
+
+// releaseReservation takes the mutex, and returns the unused values of a counter to its row.
+func (a *allocator) releaseReservation(ctx context.Context, counterID int64) (err error) {
+	if last, end, found := a.takeUnusedValues(ctx, counterID); found {
+		_, _, err = a.owner.rewindCounter(ctx, &catalog.Sequence{CounterID: counterID}, last, end)
+	}
+	return err
+}
+
+// serveCall is the kv.Procedure of allocatorKey. It takes the mutex.
+func (a *allocator) serveCall(ctx context.Context, arguments []int64) ([]int64, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch {
+	case !a.checkTenure():
+		return nil, kv.ErrTenureEnded
+	case len(arguments) > 0 && (arguments[0] == takeOperation || arguments[0] == waitOperation):
+		return a.serveRequests(ctx, arguments[1:], arguments[0] == waitOperation)
+	case len(arguments) == 4 && arguments[0] == returnOperation:
+		return nil, a.returnValues(ctx, arguments[1], arguments[2], arguments[3])
+	case len(arguments) == 2 && arguments[0] == readOperation:
+		if r := a.reservations[arguments[1]]; r != nil && r.values.count > 0 {
+			return listStateFields(new(r.getState())).encodeValues(), nil
+		}
+		return nil, nil
+	}
+	return nil, fmt.Errorf("sequence allocator has no operation for arguments=%v", arguments)
+}
+
+func (a *allocator) serveRequests(ctx context.Context, encoded []int64, mayWait bool) (results []int64, err error) {
+	var request valueRequest
+	var grant valueGrant
+	requestFields, grantFields := request.listFields(), grant.listFields()
+	for len(encoded) > 0 {
+		if encoded, err = requestFields.decodeValues(encoded); err != nil {
+			return nil, err
+		}
+		if !mayWait {
+			grant = a.takeValues(&request.sequence, request.neededCount+request.surplusCount, request.isDefinitionStable)
+		} else if grant, err = a.waitForValues(ctx, &request); err != nil {
+			return nil, err
+		}
+		results = append(results, grantFields.encodeValues()...)
+	}
+	return results, nil
+}

@@ -1,0 +1,106 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
+	"spate/internal/sql/catalog"
+)
+
+// A statement asks the allocator for each of its first singleValueCount values, or surplusWaitCount near the end of the sequence.
+// Every further request multiplies the number that it has taken by blockGrowth.
+const singleValueCount = 4
+
+// isOrdered reports whether the values of sequence come from the allocator, and not from blocks of each node.
+func isOrdered(sequence *catalog.Sequence) bool { return sequence.Cache <= 1 }
+
+// statementValues holds what one statement has taken from an ordered sequence.
+type statementValues struct {
+	sequence     *catalog.Sequence
+	dependencies []kv.ObjectID
+	// values was granted during the request with requestNumber.
+	values        block
+	requestNumber uint64
+	// last is the latest of takenCount values.
+	last, takenCount int64
+}
+
+func (u *SequenceUsage) getValues(sequence *catalog.Sequence) *statementValues {
+	index := slices.IndexFunc(u.ordered, func(taken statementValues) bool { return taken.sequence.CounterID == sequence.CounterID })
+	if index < 0 {
+		index, u.ordered = len(u.ordered), append(u.ordered, statementValues{sequence: sequence, dependencies: []kv.ObjectID{sequence.GetObjectID()}})
+	}
+	u.ordered[index].sequence = sequence
+	return &u.ordered[index]
+}
+
+func (v *statementValues) chooseSurplusCount() int64 {
+	if v.takenCount < singleValueCount || v.takenCount < surplusWaitCount && isNearEnd(v.sequence, v.last) {
+		return 0
+	}
+	return min(v.takenCount*(blockGrowth-1), 1<<maxSurplusShift) - 1
+}
+
+func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence *catalog.Sequence, caller SequenceCaller, usage *SequenceUsage) (int64, error) {
+	transaction, taken := host.GetTransaction(), usage.getValues(sequence)
+	transaction.UseCatalog(taken.dependencies)
+	transaction.UseTenure()
+	// The statement of a cursor outlasts requests, and alternates with other statements of its session.
+	if taken.requestNumber != caller.RequestNumber || taken.last != caller.Previous.Value {
+		taken.values, taken.takenCount, taken.requestNumber = block{}, 0, caller.RequestNumber
+	}
+	if taken.values.isEmpty() {
+		// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
+		if value, ok := s.allocator.tryAdvance(sequence, schema.IsUncommitted()); ok {
+			taken.values = newValueRange(value, 1)
+		} else if err := s.fetchValues(host, taken, caller, schema.IsUncommitted()); err != nil {
+			return 0, err
+		}
+	}
+	taken.last = taken.values.takeValue(sequence.Increment)
+	if taken.takenCount == 0 && (max(taken.last, -taken.last) < keys.FirstSpreadInteger || isNearEnd(sequence, taken.last)) {
+		transaction.DisableRedirect() // it would discard the value, and a gap among the first IDs looks like a lost row
+	}
+	taken.takenCount++
+	return taken.last, nil
+}
+
+func (s *Sequences) fetchValues(host Host, taken *statementValues, caller SequenceCaller, isDefinitionStable bool) (err error) {
+	waiter := valueWaiter{isDefinitionStable: isDefinitionStable}
+	if host.GetSwitches().IsEnabled(tuning.SequenceSurplus) {
+		waiter.surplusCount = taken.chooseSurplusCount()
+		if waiter.surplusCount == 0 && !caller.HasSessionLocks && s.db.GetTenure(allocatorKey) == 0 {
+			waiter.horizon = host.GetTransaction().GetContentionHorizon()
+		}
+	}
+	fetch := func() (err error) {
+		taken.values, err = s.client.fetchValues(host.GetContext(), taken.sequence, waiter)
+		return err
+	}
+	for err = fetch(); errors.Is(err, errDefinitionLocked); {
+		waiter.isDefinitionStable = true
+		err = s.runUnderDefinitionLock(host, taken.sequence, fetch)
+	}
+	return err
+}
+
+// returnValues gives the allocator the values that a completed statement has not used.
+func (s *Sequences) returnValues(ctx context.Context, taken *statementValues) {
+	if unused := &taken.values; !unused.isEmpty() {
+		last := unused.getValue(unused.count-1, taken.sequence.Increment)
+		_, _ = s.db.CallOwner(ctx, allocatorKey, []int64{returnOperation, taken.sequence.CounterID, last, unused.countUnused()})
+	}
+}
+
+// readAllocatorState replaces state, which is that of the counter of sequence, by the allocator's if that has a reservation.
+func (s *Sequences) readAllocatorState(ctx context.Context, sequence *catalog.Sequence, state *catalog.SequenceState) error {
+	results, _, err := s.db.CallInTenure(ctx, allocatorKey, []int64{readOperation, sequence.CounterID})
+	if len(results) > 0 {
+		_, err = listStateFields(state).decodeValues(results)
+	}
+	return err
+}
