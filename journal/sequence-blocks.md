@@ -1,5 +1,7 @@
 # Sequences hand out blocks that grow with the rate
 
+Blocks now serve only sequences with `CACHE` above 1. The others have [one allocator](ordered-sequences.md).
+
 ## Problem
 
 A counter update is a commit of 30 to 60 ms. One per `nextval` would double the latency of every insert into a
