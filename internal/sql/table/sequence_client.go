@@ -180,11 +180,12 @@ func (c *allocatorClient) failQueue(q *requestQueue, err error) {
 
 // continueQueue follows the end of a call for q.
 func (c *allocatorClient) continueQueue(q *requestQueue, isContended bool) {
-	if len(q.waiters) > 0 {
+	switch {
+	case len(q.waiters) > 0:
 		c.scheduleQueue(q)
-	} else if !isContended {
+	case !isContended:
 		delete(c.queues, q.sequence.CounterID)
-	} else if len(c.queues) > maxIdleQueueCount {
+	case len(c.queues) > maxIdleQueueCount:
 		maps.DeleteFunc(c.queues, func(_ int64, other *requestQueue) bool { return len(other.waiters) == 0 })
 	}
 }
