@@ -52,6 +52,11 @@ type Options struct {
 	// Resumes, unless it is nil, continues a transaction of another node, and replaces Deferrable and FixesSnapshot. Whatever would
 	// need its earlier reads fails with *RetryError.
 	Resumes *FixedSnapshot
+	// KeepsSnapshot makes SyncWithLockHolders do nothing.
+	KeepsSnapshot bool
+	// IsInternal says that no client has requested the transaction's row locks, so NoWait, Skip and a lock timeout wait for
+	// them (I16). The transaction must be short, and must not wait for a row while it holds a lock.
+	IsInternal bool
 	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
 	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool
@@ -82,8 +87,7 @@ type Options struct {
 	// HolderAttempt, unless it is 0, makes Commit fail with reason CatalogHeld in place of a long wait for later holders, which would
 	// block other schema changes. It starts at 1, and the caller increments it after each such failure.
 	HolderAttempt int
-	// OwnerDeadline ends a wait for a partition's owner that starts before it, for a request that has already
-	// waited elsewhere (I12).
+	// OwnerDeadline is the argument of Txn.SetOwnerDeadline.
 	OwnerDeadline time.Time
 }
 
@@ -125,8 +129,13 @@ type Txn interface {
 	// Claim is a claiming Scan of candidates, in their order, in place of request.Span. It ignores request.KeyConditions.
 	// It returns the number of candidates that it examined. Consecutive candidates of one node cost one message.
 	Claim(ctx context.Context, request *ScanRequest, candidates [][]byte, entries []Entry) ([]Entry, int, error)
-	// Unlock releases the locks that Claim or a claiming Scan took on keys, unless the transaction has locked or written them otherwise.
+	// Unlock withdraws the latest locking read of each of keys, whose row the statement has rejected. It does nothing if the
+	// transaction has locked or written the key otherwise. The lock of a Get in a user index becomes implicit; any other is released.
 	Unlock(ctx context.Context, keys [][]byte) error
+	// StartSkippingScan and FinishSkippingScan enclose the Unlocked and claiming reads of a SKIP LOCKED query. With isExhausted,
+	// the query has found fewer rows than it could use, and a change that makes another row match is a conflict, unless that row was skipped.
+	StartSkippingScan()
+	FinishSkippingScan(ctx context.Context, isExhausted bool) error
 	// Prefetch asks the owners of keys to load their blocks from storage. It reads nothing and does not wait.
 	Prefetch(keys [][]byte)
 	// Write locks and applies mutations in order, with one message per node. After *KeyExistsError an
@@ -136,6 +145,12 @@ type Txn interface {
 	// other transactions' deltas on that row.
 	Add(ctx context.Context, key []byte, deltas []Delta) (AddResult, error)
 
+	// SyncWithLockHolders makes later reads include every commit of the earlier holders of the transaction's locks (I16).
+	// It must precede each statement.
+	SyncWithLockHolders(ctx context.Context) error
+	// RecordSessionLock counts a lock that the session has acquired in another transaction as one of those.
+	RecordSessionLock()
+
 	// CreateSavepoint returns the current position in the transaction, which is greater than the savepoints in use. It costs nothing.
 	CreateSavepoint() Savepoint
 	// GetSavepoint returns the latest savepoint that has not been released.
@@ -143,14 +158,14 @@ type Txn interface {
 	// ReleaseSavepoints declares that the savepoints after kept will not be used again. What the transaction has done since
 	// kept is then undone, hidden or moved to files only together with what it does next.
 	ReleaseSavepoints(kept Savepoint)
-	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. Reads stay
-	// validated and locks stay held, except those on sequences.
+	// RollbackTo undoes the writes, deltas and catalog changes made since savepoint. It releases the locks on rows and
+	// sequences, and the pinned ones, taken since then. What was read under them is validated, like the other reads. With
+	// Options.LockReads, the row locks become implicit instead.
 	RollbackTo(ctx context.Context, savepoint Savepoint) error
-	// RollbackAndUnlock is RollbackTo that also releases the locks on rows and sequences, and the pinned ones, taken since savepoint. What
-	// was read under them is validated instead. With Options.LockReads, rows stay locked. The caller must discard the results
+	// RollbackAndUnlock is RollbackTo that does not verify the speculation since savepoint. The caller must discard the results
 	// since savepoint that Confirm has not followed.
 	RollbackAndUnlock(ctx context.Context, savepoint Savepoint) error
-	// RestartFrom is RollbackTo that also forgets the reads made since savepoint and takes a new
+	// RestartFrom is RollbackTo that keeps the locks as implicit ones, forgets the reads made since savepoint and takes a new
 	// snapshot. After a *RetryError it lets a statement whose results nobody has seen run again. If it
 	// fails, the whole transaction must be retried.
 	RestartFrom(ctx context.Context, savepoint Savepoint) error
@@ -211,7 +226,10 @@ type Txn interface {
 	AllowLearnedLocks(isAllowed bool)
 	// DisableRedirect clears Options.Redirect. The transaction stays usable after a *RedirectError.
 	DisableRedirect()
-	// SetLockTimeout bounds each later lock wait, which then fails with ErrLockUnavailable. 0 is no bound.
+	// SetOwnerDeadline is for a request that has already waited elsewhere (I12). The waits for a partition's owner that start before
+	// deadline together last at most as long as from now until deadline. The zero value removes the bound.
+	SetOwnerDeadline(deadline time.Time)
+	// SetLockTimeout bounds each later wait for a requested lock, which then fails with ErrLockUnavailable. 0 is no bound.
 	SetLockTimeout(timeout time.Duration)
 	// GetPriority returns the value for Options.Priority of a retry.
 	GetPriority() uint64
@@ -257,7 +275,7 @@ const (
 	// policy Skip, and then claims: it reads as Unlocked does, and locks the entries that it returns.
 	Exclusive
 	// Unlocked finds candidates for SKIP LOCKED: it reads the latest versions, omits rows that others
-	// have locked, never waits and is not validated. Lock each candidate with wait policy Skip, and
+	// have locked, and is validated only through Txn.FinishSkippingScan. Lock each candidate with wait policy Skip, and
 	// evaluate the predicate again.
 	Unlocked
 )
@@ -272,10 +290,23 @@ const (
 	Skip
 )
 
+// LockScope says which keys a Shared or Exclusive Get asks to lock.
+type LockScope uint8
+
+// Lock scopes.
+const (
+	AnyKey LockScope = iota
+	// ExistingRow takes at most an implicit lock on an absent key.
+	ExistingRow
+	// AbsentKey neither locks an existing row nor waits for its updates. Only its existence is validated.
+	AbsentKey
+)
+
 // ReadOptions configures a read. The zero value is a snapshot read of all columns.
 type ReadOptions struct {
-	Mode ReadMode
-	Wait WaitPolicy
+	Mode  ReadMode
+	Wait  WaitPolicy
+	Scope LockScope
 	// Columns lists the columns that the caller uses; 0 means all, row.Existence alone means none.
 	// Writes to other columns do not conflict, and their returned values are unspecified.
 	// An Exclusive read always covers all columns.
@@ -290,7 +321,7 @@ type ReadOptions struct {
 	// read or locked others.
 	AllowsPrefix bool
 	// IsPinned postpones a planned move of the key of a Shared or Exclusive Get until the transaction ends. It is for
-	// a lock that guards something outside the database, which an abort would not undo.
+	// a lock that guards something outside the database, which an abort would not undo. If Before is not 0, the lock counts as taken there.
 	IsPinned bool
 	// InheritsLock makes a Shared or Exclusive Get take, ahead of all waiters, the lock that the transaction's parent or child has taken
 	// with one Get in that mode, and under which it has used no row.
@@ -406,8 +437,8 @@ type Statistics struct {
 	HasWrites      bool
 	// UpdatedIndexes holds the indexes in which the transaction has tried to write or to lock exclusively.
 	UpdatedIndexes IndexSet
-	// HasRequestedSharedLock is set once it has tried a Shared read of a user index.
-	HasRequestedSharedLock bool
+	// NeedsLatestVersions is set once it has tried a Shared read of a user index, or another that a fixed snapshot cannot serve.
+	NeedsLatestVersions bool
 }
 
 // HoldsLocks reports whether the transaction has written or locked exclusively.

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"spate/internal/kv"
 )
 
 // These tests are expected to fail: each passes while its bug shows.
@@ -32,16 +30,6 @@ func TestKnownBugCreateIndexAbortsWriterThatBeginsDuringBuild(t *testing.T) {
 		earlyWriter.requireRows("COMMIT")
 		require.NoError(t, build.wait(t))
 		lateWriter.requireSQLState("40001", "COMMIT")
-	})
-}
-
-// See journal/bug-locks-outlive-acknowledged-commit.md.
-func TestKnownBugSkipLockedSkipsRowOfCommitOnCutLink(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		s.commitOverCutLink()
-		value, err := s.begin(s.nodes[1]).Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip})
-		require.NoError(t, err)
-		require.Nil(t, value)
 	})
 }
 
@@ -84,16 +72,6 @@ func TestKnownBugSetvalWaitsForOtherDatabase(t *testing.T) {
 		holder.requireRows("COMMIT")
 		require.NoError(t, waiter.Exec(t.Context(), setValue).Close())
 		require.NoError(t, waiter.Close(t.Context()))
-	})
-}
-
-// See journal/bug-do-nothing-locks-existing-row.md.
-func TestKnownBugDoNothingLocksExistingRow(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "INSERT INTO counters VALUES (1, 0) ON CONFLICT DO NOTHING")
-		writer := s.openSession("SET lock_timeout = '1s'")
-		writer.requireSQLState("55P03", "UPDATE counters SET total = 5 WHERE id = 1")
-		writer.requireSQLState("55P03", "DELETE FROM counters WHERE id = 1")
 	})
 }
 
@@ -211,16 +189,5 @@ func TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts(t *testing.T) {
 		migrator.requireRows("COMMIT")
 		require.InDelta(t, 4, time.Since(start).Seconds(), 1)
 		require.Equal(t, "40001", getSQLState(write.wait(t)))
-	})
-}
-
-// PostgreSQL keeps the lock. See journal/bug-rollback-releases-advisory-lock-of-older-cursor.md.
-func TestKnownBugRollbackReleasesAdvisoryLockOfOlderCursor(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		holder := s.openSession("BEGIN", "DECLARE locks CURSOR FOR SELECT pg_try_advisory_xact_lock(g) FROM generate_series(1, 2) g", "SAVEPOINT nested", "FETCH locks")
-		other := s.openSession()
-		require.Equal(t, "[f]", other.requireRows("SELECT pg_try_advisory_xact_lock(1)"))
-		holder.requireRows("ROLLBACK TO nested")
-		require.Equal(t, "[t]", other.requireRows("SELECT pg_try_advisory_xact_lock(1)"))
 	})
 }

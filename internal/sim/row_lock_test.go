@@ -231,8 +231,9 @@ func TestDoNothingConflictsWithInsertAndDeleteOfItsKey(t *testing.T) {
 		for _, rows := range []string{"(1, 'x')", "(2, 'a')", "(1, 'x'), (1, 'x')", "(1, 'a'), (1, 'a')"} {
 			holder := s.openSession("BEGIN")
 			require.Empty(t, holder.requireRows("INSERT INTO users VALUES "+rows+" ON CONFLICT DO NOTHING RETURNING id"))
-			other.requireSQLState("55P03", "DELETE FROM users")
-			holder.requireRows("UPDATE counters SET total = total + 1; COMMIT")
+			other.requireRows("DELETE FROM users")
+			holder.requireSQLState("40001", "UPDATE counters SET total = total + 1; COMMIT")
+			other.requireRows("INSERT INTO users VALUES (1, 'a')")
 		}
 		for ending, expectedNote := range map[string]string{"COMMIT": "[first]", "ROLLBACK": "[second]"} {
 			for _, change := range []string{"", "INSERT INTO users VALUES (5, 'e', 'second'); COMMIT; BEGIN; DELETE FROM users WHERE id = 5;"} {
@@ -282,16 +283,15 @@ func TestDoNothingDoesNotDeadlockWithDeleteByLockHolder(t *testing.T) {
 	})
 }
 
-func TestDoNothingDoesNotOvertakeWaitingDelete(t *testing.T) {
+func TestDoNothingDoesNotDelayDelete(t *testing.T) {
 	const insert = "INSERT INTO counters VALUES (1, 7) ON CONFLICT DO NOTHING"
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder := s.openSession("BEGIN", insert)
-		deletion := s.openSession().startScript("DELETE FROM counters WHERE id = 1")
-		deletion.requireBlocked(t)
+		deleter := s.openSession("SET statement_timeout = '500ms'", "BEGIN", "DELETE FROM counters WHERE id = 1")
 		youngerInsert := s.openSession("BEGIN").startScript(insert + "; COMMIT")
 		youngerInsert.requireBlocked(t)
 		holder.requireRows("COMMIT")
-		require.NoError(t, deletion.wait(t))
+		deleter.requireRows("COMMIT")
 		require.NoError(t, youngerInsert.wait(t))
 		require.Equal(t, "[7]", holder.requireRows("SELECT total FROM counters WHERE id = 1"))
 	})

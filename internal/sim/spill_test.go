@@ -458,12 +458,15 @@ func TestKnownBugRetryLosesSpilledLocksAtRollbackToSavepoint(t *testing.T) {
 			return retry
 		}
 		unspilled := startRetry(10)
-		require.ErrorIs(t, s.tryLedgerLock(0), kv.ErrLockUnavailable)
+		write := startCall(func() error { return s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(2, 0)).commit() })
+		write.requireBlocked(t)
 		require.NoError(t, unspilled.put(0, 1).commit())
+		require.NoError(t, write.wait(t))
 
 		spilled := startRetry(spilledRowCount)
-		require.NoError(t, s.tryLedgerLock(0), "the retry keeps its spilled locks: replace this test")
+		startedAt := time.Now()
 		require.NoError(t, s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(2, 0)).commit())
+		require.Less(t, time.Since(startedAt), 500*time.Millisecond, "the retry keeps its spilled locks: replace this test")
 		requireRetryable(t, kv.Conflict, spilled.put(0, 1).commit())
 	})
 }

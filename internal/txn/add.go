@@ -23,7 +23,7 @@ func (p *participant) addDelta(op *request, result *Result) blocker {
 		return next
 	}
 	entry := p.shard.locks.Find(key)
-	lockRequest := locktable.Request{Mode: locktable.Escrow, RankLimit: p.rankLimit, Origin: locktable.Explicit}
+	lockRequest := locktable.Request{Mode: locktable.Escrow, RankLimit: p.rankLimit, Origin: locktable.Explicit, Preempts: op.preempts}
 	for _, delta := range op.deltas {
 		lockRequest.Columns |= row.GetMask(delta.Column)
 	}
@@ -45,7 +45,7 @@ func (p *participant) addDelta(op *request, result *Result) blocker {
 		return blocker{isMiss: true}
 	}
 	if entry.ApplyBase(stored) == nil {
-		p.grantLock(entry, key, locktable.Request{Mode: locktable.Shared, Columns: row.Existence, Origin: locktable.Explicit})
+		p.protectExistence(op, owned, entry, key, true)
 		p.acceptLatestRead(owned, result)
 		return result.finishAdd(kv.NotMatched)
 	}

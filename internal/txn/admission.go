@@ -48,6 +48,7 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 func (r *remote) markContacted(op *request) {
 	op.IsFirst = !r.isContacted
 	r.isContacted = true
+	r.lockEpoch, r.skippingScan = op.LockEpoch, op.SkippingScan
 	r.isCalled.Store(true)
 	op.RunNanos = int64(r.runTime)
 	op.HasCredit = r.credit != nil && r.credit.Credit != admission.NoCredit

@@ -218,7 +218,8 @@ func (p *participant) confirmCatalog(result *Result) blocker {
 	t, use := p.txn, &p.txn.catalog
 	isWriter := t.statistics.HasWrites || use.needsLatest
 	// The previous holder of a lock may have changed the schema without changing a row that would advance the snapshot.
-	hasReadUnderLock := t.hasLocks && t.round == nil && usesAny(use.used[use.confirmedCount:], isWholeCatalog)
+	hasReadUnderLock := t.hasLocks && t.round == nil && usesAny(use.used[use.confirmedCount:], isWholeCatalog) ||
+		t.lockEpoch.number > 0 && len(use.used) > use.confirmedCount
 	through := p.snapshot
 	if isWriter || hasReadUnderLock {
 		through = hlc.Max - 1

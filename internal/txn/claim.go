@@ -54,10 +54,10 @@ func (p *participant) claimKeys(op *request, result *Result) blocker {
 		if !next.isZero() || result.Status != Result_OK {
 			return next
 		}
-		if entry := p.shard.locks.Find(key); entry.IsBlocked(&p.owner, claimRequest) || !row.Matches(value, op.conditions) {
+		if !row.Matches(value, op.conditions) {
 			value = nil
 		} else if value != nil {
-			p.grantLock(entry, key, claimRequest)
+			p.grantLock(p.shard.locks.Find(key), key, claimRequest)
 			result.Count++
 		}
 		result.Values = append(result.Values, value)
@@ -67,6 +67,9 @@ func (p *participant) claimKeys(op *request, result *Result) blocker {
 
 // Unlock implements kv.Txn.
 func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
+	if batch = t.removeLockedRows(batch); len(batch) == 0 {
+		return nil
+	}
 	return t.runBatch(ctx, len(batch), false, func(index int) []byte { return batch[index] },
 		func(indexes []int) *request {
 			op := t.newRequest(Operation_UNLOCK)
@@ -76,16 +79,23 @@ func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
 		func([]int, *Result) {})
 }
 
-// unlockKeys releases the locks that a claiming scan took on the keys of op.
+// unlockKeys implements kv.Txn.Unlock.
 func (p *participant) unlockKeys(op *request, result *Result) {
-	isReleased := map[*locktable.Entry]bool{}
-	for _, key := range op.Keys {
-		isReleased[p.engine.findEntry(key)] = true
-	}
-	previousCount := len(p.owner.ListLocks())
-	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
-		return lock.GetOrigin() == locktable.Claimed && isReleased[lock.GetEntry()]
-	})
-	p.memoryBytes -= int64(previousCount-len(p.owner.ListLocks())) * lockOverheadBytes
 	result.DoneCount = uint32(len(op.Keys))
+	isReleased := map[*locktable.Lock]bool{}
+	for _, key := range op.Keys {
+		lock := p.owner.FindLock(p.engine.findEntry(key))
+		if lock != nil && lock.GetOrigin() == locktable.Claimed {
+			isReleased[lock] = true
+		} else if columns := lock.DemoteSingleRead(); columns != 0 && keys.GetIndex(key) < keys.FirstUserID {
+			isReleased[lock] = true
+		} else if columns != 0 {
+			p.trackFormerLock(key, columns, op.Position)
+		}
+	}
+	if len(isReleased) > 0 {
+		p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool { return isReleased[lock] })
+		p.memoryBytes -= int64(len(isReleased)) * lockOverheadBytes
+		p.removeUnlockedPins()
+	}
 }

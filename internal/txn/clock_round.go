@@ -52,6 +52,13 @@ type clockRounds struct {
 	isRunning bool
 }
 
+// newEmptyClockRound returns a finished round that has no node's observed timestamp.
+func newEmptyClockRound(isVerified bool) *clockRound {
+	round := &clockRound{isVerified: isVerified, verificationDone: make(chan struct{})}
+	round.verifyOnce.Do(func() { close(round.verificationDone) })
+	return round
+}
+
 // getObservedTimestamp returns a timestamp above the clock of node at some time during the round, or 0. r may be nil.
 func (r *clockRound) getObservedTimestamp(node uint64) hlc.Timestamp {
 	if r == nil {

@@ -28,6 +28,9 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
+	if t.lockEpoch.hasOvertakenLock {
+		t.lockEpoch.hasOvertakenLock, t.requiredSnapshot = false, e.Clock.Now()
+	}
 	isProvisional := t.options.ReadsProvisionally && !isLast
 	if isProvisional {
 		if err := t.validateProvisionalReads(ctx); err != nil {

@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"time"
-
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
@@ -144,6 +142,9 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 		return nil, blocker{isMiss: true}
 	}
 	lockRequest, isLocking := p.getLockRequest(op, read.Columns)
+	if isLocking && lockRequest.Origin == locktable.Implicit && p.hasPreemptedLock(&target) {
+		isLocking = false // the write of the new holder waits for p
+	}
 	if isLocking && !own.IsComplete() {
 		switch next := p.findDelayedOlderWaiter(op, target.entry, lockRequest); {
 		case next.isZero():
@@ -160,13 +161,14 @@ func (p *participant) getKey(op *request, key []byte, result *Result) ([]byte, b
 	case own.IsComplete() && own.Kind == lsm.Put && lockRequest.Mode == locktable.Exclusive && op.GuardsKeys:
 		return p.guardKeysOfOwnRow(op, &target, lockRequest, own.Value, result)
 	case own.IsComplete():
+	case isLocking && op.UnlockedColumns != 0:
+		value, next = p.readPartlyLocked(op, &target, lockRequest, result)
+	case isLocking && kv.LockScope(op.Scope) == kv.AbsentKey:
+		value, next = p.lockIfAbsent(op, &target, lockRequest, result)
 	case isLocking:
 		value, next = p.readLocked(op, &target, lockRequest, result)
-		if value != nil && op.UnlockedColumns != 0 {
-			value, next = p.readLatest(op, &target, result)
-		}
 	case kv.ReadMode(op.Mode) == kv.Unlocked:
-		value, next = p.readUnlocked(&target)
+		value, next = p.readUnlocked(op, &target, result)
 	case p.readsLatest:
 		value, next = p.readLatest(op, &target, result)
 	default:
@@ -246,136 +248,4 @@ func (p *participant) dependOnWriters(entry *locktable.Entry, columns row.Mask) 
 		return p.dependOn(writer)
 	})
 	return blockingWriter
-}
-
-func (p *participant) readUnlocked(target *keyRead) ([]byte, blocker) {
-	next := p.findSpilledLock(target.Span.Start)
-	if next.other != nil || target.entry.IsLockedByOther(&p.owner) {
-		return nil, blocker{}
-	} else if !next.isZero() {
-		return nil, next
-	}
-	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start)
-	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
-	return target.entry.ApplyBase(stored), blocker{isMiss: !ok}
-}
-
-func (p *participant) readLocked(op *request, target *keyRead, lockRequest locktable.Request, result *Result) ([]byte, blocker) {
-	key, entry := target.Span.Start, target.entry
-	next := p.findSpilledConflict(key, lockRequest)
-	switch {
-	case next.isMiss:
-		return nil, next
-	case next.other != nil:
-		return nil, p.applyReadWaitPolicy(op, next, result)
-	case p.mustYieldToRelease(key):
-		return nil, blocker{isStall: true}
-	case op.InheritsLock && p.isLatchOnly:
-		return nil, blocker{needsCentral: true}
-	}
-	isBlocked := entry.IsBlocked(&p.owner, lockRequest)
-	if op.InheritsLock && p.releaseInheritedLock(entry) {
-		entry = p.shard.locks.Find(key)
-		isBlocked = entry.HasConflict(&p.owner, lockRequest)
-	}
-	if !isBlocked && p.needsCentralToLock(entry, lockRequest) {
-		return nil, blocker{needsCentral: true}
-	}
-	hasFilter := len(op.conditions) > 0 && p.owner.FindLock(entry) == nil && !entry.HasPreparedWrite(getConditionColumns(op))
-	var stored []byte
-	if !isBlocked || hasFilter {
-		var ok bool
-		stored, ok = p.readRow(target.owned, p.startRead(target.Columns), key)
-		if !ok {
-			return nil, blocker{isMiss: true}
-		}
-	}
-	if hasFilter && stored != nil && !row.Matches(stored, op.conditions) {
-		p.acceptRejectedRow(op, target, result)
-		return nil, blocker{}
-	} else if isBlocked {
-		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
-	}
-	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
-		p.history.addLockedRow(stored)
-	}
-	lock := p.grantLock(entry, key, lockRequest)
-	p.acceptLatestRead(target.owned, result)
-	if lockRequest.Origin.IsImplicit() {
-		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
-	}
-	if op.IsPinned {
-		p.pinnedKeys = append(p.pinnedKeys, lock.GetKey())
-		p.memoryBytes += readOverheadBytes
-	}
-	return entry.ApplyPrepared(stored, target.Columns), blocker{}
-}
-
-// guardKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
-func (p *participant) guardKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *Result) ([]byte, blocker) {
-	key, entry := target.Span.Start, target.entry
-	isSpilled := !p.owner.FindLock(entry).IsExclusive()
-	switch {
-	case p.needsCentralToLock(entry, lockRequest) || isSpilled && p.isLatchOnly:
-		return nil, blocker{needsCentral: true}
-	case entry.HasConflict(&p.owner, lockRequest) && entry.IsBlocked(&p.owner, lockRequest):
-		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
-	case !isSpilled:
-		p.grantLock(entry, key, lockRequest)
-	case !p.spill.findBound(key).excludesKeys:
-		p.engine.mu.latchAllShards()
-		p.spill.findBound(key).excludeKeys(op.Position)
-	}
-	return value, blocker{}
-}
-
-// acceptRejectedRow records that the latest version of a row fails the conditions of op, in place of locking it.
-func (p *participant) acceptRejectedRow(op *request, target *keyRead, result *Result) {
-	p.acceptLatestRead(target.owned, result)
-	if kv.WaitPolicy(op.Wait) != kv.Skip {
-		read := locktable.Read{Span: target.Span, Columns: getConditionColumns(op), Predicate: locktable.NewPredicate(op.conditions, nil)}
-		p.trackRead(target.owned, p.newTrackedRead(op, read, true))
-	}
-}
-
-// tryLock is kv.NoWait for a caller that repeats the read with kv.Block.
-const tryLock = kv.Skip + 1
-
-// applyReadWaitPolicy is applyWaitPolicy, except that kv.NoWait does not report the locks of commits that may have been
-// acknowledged. It waits for their outcomes as for an unavailable partition.
-func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *Result) blocker {
-	if kv.WaitPolicy(op.Wait) != kv.NoWait || p.rank != 0 {
-		return applyWaitPolicy(op, next, result)
-	} else if p.isLatchOnly {
-		return blocker{needsCentral: true}
-	}
-	holder := next.other
-	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
-		holder = getParticipant(owner)
-		return holder.mayBeAcknowledged()
-	})
-	switch {
-	case holder == nil || !holder.mayBeAcknowledged():
-		return applyWaitPolicy(op, next, result)
-	case time.Since(holder.preparedAt) >= unavailableTimeout:
-		return result.fail(errUnavailable)
-	}
-	return blocker{other: holder}
-}
-
-// mayBeAcknowledged reports whether the coordinator of p can have given up waiting for the reply to its outcome.
-func (p *participant) mayBeAcknowledged() bool {
-	return p.isPrepared() && p.conn != nil && (time.Since(p.preparedAt) >= releaseTimeout || p.conn.Context().Err() != nil)
-}
-
-// applyWaitPolicy returns next if op waits for locks.
-func applyWaitPolicy(op *request, next blocker, result *Result) blocker {
-	switch kv.WaitPolicy(op.Wait) {
-	case kv.NoWait, tryLock:
-		result.Status = Result_LOCK_UNAVAILABLE
-	case kv.Skip:
-	default:
-		return next
-	}
-	return blocker{}
 }

@@ -10,8 +10,9 @@ import (
 	"spate/internal/txn/locktable"
 )
 
-// A Snapshot read takes a lock for one of two reasons. A learned lock (sites.go) only saves retries, so it must not change a
-// result or cause a long wait. A retry lock (kv.Options.LockReads) prevents starvation, so it lasts while its transaction is active.
+// A Snapshot read takes a lock for one of two reasons. A learned lock (sites.go) only saves retries, so it must not
+// cause a long wait. A retry lock (kv.Options.LockReads) prevents starvation, so it lasts while its transaction is active.
+// Neither changes a result (wait_policy.go).
 
 // After idleTimeout without an operation, an interactive transaction loses its retry locks, and those of others stop waiting for
 // any transaction. Learned locks do both idleTimeout after its first lock.
@@ -27,7 +28,7 @@ func (p *participant) chooseLockOrigin(op *request) locktable.Origin {
 		p.hasLearnedLocks = true
 		return locktable.Learned
 	case p.summarizesReads(): // a summary also conflicts with keys that are not locked
-		return locktable.Explicit
+		return locktable.Unvalidated
 	}
 	return locktable.Implicit
 }
@@ -50,18 +51,6 @@ func (p *participant) isBlockedByIdleReader() bool {
 		reader.excludeLatchOnlySteps()
 		return reader.isIdle()
 	})
-}
-
-// handleLockTimeout fails the operation of p, unless a learned lock may be all that blocks it.
-func (p *participant) handleLockTimeout(result *Result) {
-	result.Status = Result_LOCK_UNAVAILABLE
-	for _, other := range p.listBlockers() {
-		other.excludeLatchOnlySteps()
-		if other.isOpen() && other.hasLearnedLocks {
-			other.releaseImplicitLocks()
-			result.Status = Result_OK
-		}
-	}
 }
 
 // countIdleTime, reportIdleTime and countLockedTime must be called once per sweepInterval, at the exclusive level.

@@ -19,11 +19,13 @@ type lockedRows struct {
 	writtenIndexes kv.IndexSet
 	// lockedIndexes holds the indexes in which the transaction may have an exclusive lock.
 	lockedIndexes kv.IndexSet
+	// reusedKeys holds the keys for which entries has answered a read, of which their owners do not know.
+	reusedKeys map[string]bool
 }
 
 // canUseLockedRows is limited to speculation, because a lost lock is noticed only at the next Confirm or Commit.
 func (t *Txn) canUseLockedRows(op *request) bool {
-	return op.Kind == Operation_GET && kv.ReadMode(op.Mode) == kv.Exclusive && !op.IsPinned && t.maySpeculate() &&
+	return op.Kind == Operation_GET && kv.ReadMode(op.Mode) == kv.Exclusive && !op.IsPinned && kv.LockScope(op.Scope) != kv.AbsentKey && t.maySpeculate() &&
 		!slices.ContainsFunc(op.Keys, func(key []byte) bool { return t.lockedRows.writtenIndexes.Contains(keys.GetIndex(key)) })
 }
 
@@ -54,8 +56,24 @@ func (t *Txn) readLockedRows(op *request, result *Result) bool {
 			return false
 		}
 		values = append(values, entries[index].Value)
+		if t.lockedRows.reusedKeys == nil {
+			t.lockedRows.reusedKeys = map[string]bool{}
+		}
+		t.lockedRows.reusedKeys[string(key)] = true
 	}
 	result.Values = values
 	result.DoneCount = uint32(len(op.Keys))
 	return true
+}
+
+// removeLockedRows forgets the rows at batch, and returns those keys of batch whose owners know of every locking read.
+func (t *Txn) removeLockedRows(batch [][]byte) (removed [][]byte) {
+	rows := &t.lockedRows
+	for _, key := range batch {
+		if !rows.reusedKeys[string(key)] && !t.speculation.hasBufferedRead(key) {
+			rows.entries = slices.DeleteFunc(rows.entries, func(entry kv.Entry) bool { return bytes.Equal(entry.Key, key) })
+			removed = append(removed, key)
+		}
+	}
+	return removed
 }

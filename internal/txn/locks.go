@@ -47,11 +47,15 @@ func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != 
 // getLockRequest returns the lock that a GET takes on each key, if any.
 func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest locktable.Request, isLocking bool) {
 	mode := kv.ReadMode(op.Mode)
-	lockRequest = locktable.Request{Mode: locktable.Shared, Columns: columns &^ op.UnlockedColumns, Origin: p.chooseLockOrigin(op), GuardsKeys: op.GuardsKeys}
+	lockRequest = locktable.Request{
+		Mode: locktable.Shared, Columns: columns &^ op.UnlockedColumns, Origin: p.chooseLockOrigin(op), GuardsKeys: op.GuardsKeys,
+		Preempts: op.preempts || op.isNonblocking(),
+	}
 	if kv.WaitPolicy(op.Wait) == kv.Block {
 		lockRequest.RankLimit = p.rankLimit
-	} else {
-		lockRequest.Preempts = true
+	}
+	if op.IsPinned {
+		lockRequest.Position = op.Before
 	}
 	if mode == kv.Exclusive || op.ImplicitLock == Operation_UPDATE_LOCK {
 		lockRequest.Mode = locktable.Exclusive
@@ -138,8 +142,7 @@ func (p *participant) isBlockedByReaders() bool {
 // Locks for existence ignore waiters, so deadlock victims that took theirs again could starve the transaction that they aborted for.
 // The results of kv.NoWait and kv.Skip depend only on the locks that are held.
 func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry, lockRequest locktable.Request) blocker {
-	isNonblocking := kv.WaitPolicy(op.Wait) == kv.NoWait || kv.WaitPolicy(op.Wait) == kv.Skip
-	if !op.LocksReads || isNonblocking || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
+	if !op.LocksReads || lockRequest.Preempts || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
 		return blocker{}
 	}
 	var excluder *locktable.Owner
@@ -154,7 +157,7 @@ func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry
 	case p.isLatchOnly:
 		return blocker{needsCentral: true}
 	case excluder != nil:
-		return blocker{other: getParticipant(excluder)}
+		return blocker{other: getParticipant(excluder), isForFairness: true}
 	}
 	writer := getParticipant(holder)
 	isDelayed := writer.blocker.awaitsReaders && bytes.Equal(writer.blockedWrite.key, entry.GetKey()) &&
@@ -162,7 +165,7 @@ func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry
 	if !isDelayed || slices.Contains(writer.listBlockingReaders(), p) { // p can have a range lock around the key
 		return blocker{}
 	}
-	return blocker{other: writer}
+	return blocker{other: writer, isForFairness: true}
 }
 
 // enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
@@ -191,31 +194,52 @@ func (p *participant) findPriorityWrite() *priorityWrite {
 	return nil
 }
 
-// releaseLocksSince follows rollBackTo. In system indexes it releases only pinned locks and those of sequences, so the catalog stays locked.
-func (p *participant) releaseLocksSince(savepoint uint32, keepsRowLocks bool) {
-	e, isPinned := p.engine, map[string]bool{}
+// rollBackLocks follows rollBackTo. In system indexes it undoes only pinned locks and those of sequences, so the catalog stays locked.
+// A statement that restarts, and a retry that locks its reads, keep implicit locks so that they do not conflict again.
+func (p *participant) rollBackLocks(op *request) {
+	e, isRestart, isPinned := p.engine, op.DiscardsReads, map[string]bool{}
 	for _, key := range p.pinnedKeys {
 		isPinned[string(key)] = true
 	}
-	if !keepsRowLocks && e.locks.UndoReservations(&p.owner, savepoint) {
+	if !isRestart && !op.LocksReads && e.locks.UndoReservations(&p.owner, op.Before) {
 		p.hasUndoneReservations = true
 	}
-	p.releaseMatchingLocks(savepoint, func(key []byte, columns row.Mask) bool {
-		if index := keys.GetIndex(key); keepsRowLocks || index < keys.FirstUserID {
-			return isPinned[string(key)] || index == keys.SequenceLockIndex
+	p.undoLocksSince(op.Before, func(key []byte, columns row.Mask) locktable.UndoAction {
+		index := keys.GetIndex(key)
+		switch isRow := index >= keys.FirstUserID; {
+		case !isRow && !isPinned[string(key)] && (isRestart || index != keys.SequenceLockIndex):
+			return locktable.Keep
+		case isRestart:
+			return locktable.Demote
+		case !isRow:
+			return locktable.Release
 		}
-		read := locktable.Read{Span: keys.Span{Start: key}, Columns: columns}
-		p.trackRead(p.findPartition(keys.GetRoute(key)), trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})
-		return true
+		p.trackFormerLock(key, columns, 0)
+		if op.LocksReads {
+			return locktable.Demote
+		}
+		return locktable.Release
 	})
-	p.pinnedKeys = slices.DeleteFunc(p.pinnedKeys, func(key []byte) bool { return p.owner.FindLock(e.findEntry(key)) == nil })
+	p.removeUnlockedPins()
 }
 
-// releaseMatchingLocks is locktable.Table.ReleaseSince for p.
-func (p *participant) releaseMatchingLocks(savepoint uint32, isReleased func(key []byte, columns row.Mask) bool) {
-	p.ordered = nil
+func (p *participant) removeUnlockedPins() {
+	p.pinnedKeys = slices.DeleteFunc(p.pinnedKeys, func(key []byte) bool {
+		lock := p.owner.FindLock(p.engine.findEntry(key))
+		return lock == nil || lock.GetOrigin().IsImplicit()
+	})
+}
+
+// trackFormerLock leaves columns of key, which a lock has protected until now, to validation.
+func (p *participant) trackFormerLock(key []byte, columns row.Mask, position uint32) {
+	read := locktable.Read{Span: keys.Span{Start: key}, Columns: columns}
+	p.trackRead(p.findPartition(keys.GetRoute(key)), trackedRead{Read: read, lastRecord: p.engine.Clock.GetLatest(), position: position})
+}
+
+// undoLocksSince is locktable.Table.UndoSince for p.
+func (p *participant) undoLocksSince(savepoint uint32, chooseAction func(key []byte, columns row.Mask) locktable.UndoAction) {
 	previousCount := len(p.owner.ListLocks())
-	p.engine.locks.ReleaseSince(&p.owner, savepoint, isReleased)
+	p.engine.locks.UndoSince(&p.owner, savepoint, chooseAction)
 	p.memoryBytes -= int64(previousCount-len(p.owner.ListLocks())) * lockOverheadBytes
 	p.wakeWaiters()
 }
@@ -235,7 +259,12 @@ func (p *participant) releaseInheritedLock(entry *locktable.Entry) bool {
 			return false
 		}
 		other.pinnedKeys = remainingKeys
-		other.releaseMatchingLocks(0, func(key []byte, _ row.Mask) bool { return isInherited(key) })
+		other.undoLocksSince(0, func(key []byte, _ row.Mask) locktable.UndoAction {
+			if isInherited(key) {
+				return locktable.Release
+			}
+			return locktable.Keep
+		})
 		return true
 	}
 	return false
@@ -255,13 +284,13 @@ func (p *participant) replaceLocksByReads() {
 		if lock.IsExclusive() || lock.HasReservations() {
 			read.Columns = row.AllColumns
 		}
-		if lock.GetOrigin() == locktable.Explicit {
+		if origin := lock.GetOrigin(); !origin.IsImplicit() && origin != locktable.Claimed {
 			p.reads = append(p.reads, trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})
 		}
 		return true
 	})
 	e.locks.ReleaseRanges(&p.owner, func(lock *locktable.Range) bool {
-		if lock.Origin == locktable.Explicit {
+		if !lock.IsImplicit() {
 			p.reads = append(p.reads, trackedRead{Read: lock.Read, lastRecord: e.Clock.GetLatest()})
 		}
 		return true

@@ -50,6 +50,7 @@ func (t *Txn) handleLostCall(ctx context.Context, r *remote, sentAt time.Time) e
 	if err != errNodeLost && t.round != nil && !r.needsConfirm && ctx.Err() == nil {
 		t.dropReader(r)
 		t.options.LimitOwnerWait(sentAt.Add(lostCallTimeout))
+		t.SetOwnerDeadline(t.options.OwnerDeadline)
 		return nil
 	}
 	t.failure = err
@@ -68,7 +69,7 @@ func (t *Txn) getLossError(r *remote, sentAt time.Time) *kv.RetryError {
 
 // GetFixedSnapshot implements kv.Txn.
 func (t *Txn) GetFixedSnapshot() (kv.FixedSnapshot, bool) {
-	if !t.isFixedReader() || t.hasLocks || t.failure != nil || t.conflict != nil || t.engine.catalogUnchangedSince.Load() > t.catalog.stamp {
+	if !t.isFixedReader() || t.hasLocks || t.lockEpoch.hasNewLock || t.failure != nil || t.conflict != nil || t.engine.catalogUnchangedSince.Load() > t.catalog.stamp {
 		return kv.FixedSnapshot{}, false
 	}
 	snapshot := kv.FixedSnapshot{Timestamp: t.snapshot, CatalogHash: t.engine.hashCatalog(t.catalog.committed), IsGlobal: t.isSnapshotGlobal}
@@ -86,12 +87,10 @@ func (t *Txn) resumeSnapshot(snapshot *kv.FixedSnapshot) error {
 	if e.hashCatalog(t.catalog.committed) != snapshot.CatalogHash {
 		return errSchemaChanged
 	}
-	round := &clockRound{isVerified: snapshot.IsGlobal, verificationDone: make(chan struct{})}
-	round.verifyOnce.Do(func() { close(round.verificationDone) })
 	e.Clock.Observe(snapshot.Timestamp)
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
-	t.round, t.isSnapshotGlobal, t.hasLostReads = round, snapshot.IsGlobal, true
+	t.round, t.isSnapshotGlobal, t.hasLostReads = newEmptyClockRound(snapshot.IsGlobal), snapshot.IsGlobal, true
 	t.snapshot, t.local.snapshot = snapshot.Timestamp, snapshot.Timestamp
 	return nil
 }

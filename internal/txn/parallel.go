@@ -179,7 +179,7 @@ func (t *Txn) joinOwners(ctx context.Context, span keys.Span) error {
 	t.joinedIndex = keys.GetIndex(span.Start)
 	var nodes []uint64
 	for _, owner := range t.divideSpans(span) {
-		if owner.node != t.engine.Node && !slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.node == owner.node }) {
+		if owner.node != t.engine.Node && !slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.node == owner.node && r.lockEpoch == t.lockEpoch.number }) {
 			nodes = append(nodes, owner.node)
 		}
 	}

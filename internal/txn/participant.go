@@ -35,7 +35,9 @@ type request struct {
 	// hasScannedFirstSpan is set while a scan is at its further spans.
 	hasScannedFirstSpan bool
 	// keepsLatch is set once a scan without the latch had to start again.
-	keepsLatch    bool
+	keepsLatch bool
+	// preempts is locktable.Request.Preempts. It is set once the lock timeout has expired.
+	preempts      bool
 	conditions    []row.Condition
 	keyConditions []kv.KeyCondition
 	deltas        []kv.Delta
@@ -61,8 +63,10 @@ type participant struct {
 	conn *rpc.Conn
 
 	snapshot hlc.Timestamp
-	// observedTimestamp is this node's clock at first contact (I10).
+	// observedTimestamp is this node's clock at the first contact in lockEpoch (I10).
 	observedTimestamp hlc.Timestamp
+	// provedLockEpoch is the lockEpoch of proofStart.
+	lockEpoch, provedLockEpoch uint32
 	// proofStart is the time after which the node must prove that it was unfenced (I5).
 	proofStart hlc.Timestamp
 	// observedStamp is at or above the stamp of every record that the transaction has observed.
@@ -70,6 +74,8 @@ type participant struct {
 
 	reads     []trackedRead
 	readIndex readIndex
+	// skippingScan is nil before the first SKIP LOCKED query.
+	skippingScan *skippingScan
 	// hasUndoneReservations is set once locktable.Table.UndoReservations has returned true.
 	hasUndoneReservations bool
 	// pinnedKeys holds the keys that were locked with kv.ReadOptions.IsPinned.
@@ -244,6 +250,7 @@ func (p *participant) release(failure *kv.RetryError) {
 	p.dependencies = nil
 	p.readIndex = readIndex{}
 	p.reads = nil
+	p.skippingScan = nil
 	p.waiters = nil
 	p.arena = nil
 	p.lastUsed = nil
@@ -286,6 +293,7 @@ func (p *participant) beginOperation(op *request) {
 	p.hasLocksElsewhere = op.HasLocks
 	p.readsLatest = op.ReadsLatest
 	p.isProvisional = op.IsProvisional
+	p.enterLockEpoch(op)
 	if op.ObservedTimestamp != 0 {
 		p.observedTimestamp = min(p.observedTimestamp, op.ObservedTimestamp)
 		p.hasFixedSnapshot = true
@@ -379,11 +387,9 @@ func (p *participant) runStep(op *request, result *Result) blocker {
 		return p.validateReads(op.Target, result)
 	case Operation_ROLLBACK_TO:
 		p.rollBackTo(op.Before, op.DiscardsReads)
-		if op.Unlocks {
-			p.releaseLocksSince(op.Before, op.LocksReads)
-		} else if op.UnlocksSequences {
-			p.releaseMatchingLocks(op.Before, func(key []byte, _ row.Mask) bool { return keys.GetIndex(key) == keys.SequenceLockIndex })
-		}
+		p.rollBackLocks(op)
+	case Operation_TRACK_SKIPPING_SCAN:
+		return p.trackSkippingScan(op, result)
 	case Operation_CONFIRM:
 		return p.confirmResults(op, result)
 	case Operation_CLAIM:

@@ -70,7 +70,7 @@ func (t *Txn) predictRead(ctx context.Context, node uint64, op *request, result 
 	kept := &Operation{
 		Kind: op.Kind, Mode: op.Mode, Columns: getReadColumns(op), Before: op.Before, Keys: op.Keys, SpanStart: op.SpanStart, SpanEnd: op.SpanEnd,
 		Limit: op.Limit, IsCountOnly: op.IsCountOnly, Reduction: op.Reduction, KeyConditions: op.KeyConditions, ExpectedResult: encodeReadResult(op, predicted),
-		GuardsKeys: op.GuardsKeys,
+		GuardsKeys: op.GuardsKeys, Scope: op.Scope,
 	}
 	if op.Kind == Operation_SCAN { // a GET may ignore its conditions
 		kept.Conditions = op.Conditions
@@ -141,11 +141,12 @@ func (t *Txn) yieldLocks(ctx context.Context, key []byte, op *request, isIndexCa
 
 // loadRows reads the latest versions of the rows of op, with all columns. ok is false if they cannot predict op.
 func (e *Engine) loadRows(ctx context.Context, op *Operation) (entries []kv.Entry, complete keys.Span, ok bool) {
-	reader, err := e.beginTransaction(ctx, kv.Options{MayTakeOverLocks: true, IsRerunnable: true, OwnerDeadline: time.Now().Add(connectTimeout)}, false)
+	reader, err := e.beginTransaction(ctx, kv.Options{MayTakeOverLocks: true, IsRerunnable: true}, false)
 	if err != nil {
 		return nil, complete, false
 	}
 	defer reader.Rollback()
+	reader.SetOwnerDeadline(time.Now().Add(connectTimeout))
 	reader.hasDependencies = true // see readsLatest
 	if op.Kind == Operation_GET {
 		values, err := reader.GetBatch(ctx, op.Keys, kv.ReadOptions{})

@@ -62,7 +62,7 @@ func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 			return
 		}
 		if p.summarizesReads() {
-			p.summarizeRead(summaryKey{owned.Range.Id, keys.GetIndex(added.Span.Start)}, added)
+			p.reads = summarizeRead(p.reads, p.readIndex.summaries, owned, added)
 			return
 		}
 	}
@@ -77,7 +77,11 @@ func (p *participant) trackRead(owned *nodestate.Owned, added trackedRead) {
 }
 
 func (p *participant) summarizesReads() bool {
-	return p.readIndex.sizeBytes > min(maxExactReadBytes, p.engine.MaxTransactionBytes/exactReadDivisor)
+	return p.readIndex.sizeBytes > p.engine.getExactReadBytes()
+}
+
+func (e *Engine) getExactReadBytes() int64 {
+	return min(maxExactReadBytes, e.MaxTransactionBytes/exactReadDivisor)
 }
 
 // covers reports whether r, which has no predicate, fails validation whenever the later read does.
@@ -86,18 +90,19 @@ func (r *trackedRead) covers(later *trackedRead) bool {
 		bytes.Equal(r.Span.Start, later.Span.Start) && bytes.Equal(r.Span.End, later.Span.End)
 }
 
-// summarizeRead widens the summary of a partition and an index to cover added.
-func (p *participant) summarizeRead(key summaryKey, added trackedRead) {
+// summarizeRead widens the summary of owned and an index to cover added. The values of summaries are indexes in reads.
+func summarizeRead(reads []trackedRead, summaries map[summaryKey]int, owned *nodestate.Owned, added trackedRead) []trackedRead {
 	if added.Span.End == nil {
 		added.Span.End = keys.Next(added.Span.Start)
 	}
-	index, exists := p.readIndex.summaries[key]
+	key := summaryKey{owned.Range.Id, keys.GetIndex(added.Span.Start)}
+	index, exists := summaries[key]
 	if !exists {
-		index = len(p.reads)
-		p.readIndex.summaries[key] = index
-		p.reads = append(p.reads, trackedRead{lastRecord: added.lastRecord, position: added.position})
+		index = len(reads)
+		summaries[key] = index
+		reads = append(reads, trackedRead{lastRecord: added.lastRecord, position: added.position})
 	}
-	summary := &p.reads[index]
+	summary := &reads[index]
 	if !exists || bytes.Compare(added.Span.Start, summary.Span.Start) < 0 {
 		summary.Span.Start = bytes.Clone(added.Span.Start)
 	}
@@ -107,6 +112,7 @@ func (p *participant) summarizeRead(key summaryKey, added trackedRead) {
 	summary.Columns |= added.Columns
 	summary.lastRecord = min(summary.lastRecord, added.lastRecord)
 	summary.position = min(summary.position, added.position)
+	return reads
 }
 
 // dropReadsSince stops validating the reads made since savepoint.

@@ -38,6 +38,8 @@ type remote struct {
 	isCalled atomic.Bool
 	// reportedIdleDuration, which the sweeper keeps, is at least the participant's idleDuration.
 	reportedIdleDuration time.Duration
+	// lockEpoch and skippingScan are the latest that a request has carried.
+	lockEpoch, skippingScan uint32
 	// hasServed is set once an operation there has had an effect.
 	hasServed    bool
 	hasReads     bool
@@ -71,6 +73,11 @@ func (t *Txn) fillHeader(op *request) {
 	op.LocksReads = t.options.LockReads
 	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites && !t.hasConfirmed
 	op.HasLocks = t.hasLocks
+	op.IsInternal = t.options.IsInternal
+	op.LockEpoch = t.lockEpoch.number
+	if scans := &t.skippingScans; scans.openCount > 0 {
+		op.SkippingScan, op.LocksSkippingScan = scans.number, t.options.LockReads || scans.hasConflicted
+	}
 	op.ReadsLatest = t.readsLatest()
 	op.IsInteractive = t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
@@ -127,6 +134,9 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	e := t.engine
 	if index := slices.IndexFunc(t.remotes, func(r *remote) bool { return r.node == node }); index >= 0 {
 		return t.remotes[index]
+	}
+	if !t.options.OwnerDeadline.IsZero() {
+		defer t.chargeOwnerWait(time.Now())
 	}
 	conn, err := e.connectToNode(ctx, node)
 	if err != nil || conn.Context().Err() != nil {
@@ -314,16 +324,27 @@ func (t *Txn) readCachedRows(node uint64, op *request, result *Result) bool {
 	return t.engine.Switches.IsEnabled(tuning.ReadCopies) && t.readCopies(node, op, result) || t.readLockedRows(op, result)
 }
 
+// SetOwnerDeadline implements kv.Txn.
+func (t *Txn) SetOwnerDeadline(deadline time.Time) {
+	t.options.OwnerDeadline = deadline
+	if !deadline.IsZero() {
+		t.ownerWaitBudget = time.Until(deadline)
+	}
+}
+
+func (t *Txn) chargeOwnerWait(startedAt time.Time) { t.ownerWaitBudget -= time.Since(startedAt) }
+
 // waitForOwner pauses briefly unless route is already known to have left owner.
 func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, deadline *time.Time) error {
 	e := t.engine
 	if deadline.IsZero() {
 		timeout := unavailableTimeout
-		if remaining := time.Until(t.options.OwnerDeadline); remaining > 0 {
-			timeout = min(timeout, remaining)
+		if time.Now().Before(t.options.OwnerDeadline) {
+			timeout = min(timeout, t.ownerWaitBudget)
 		}
 		*deadline = time.Now().Add(timeout)
 	}
+	defer t.chargeOwnerWait(time.Now())
 	changed := e.Cluster.Changed()
 	if e.Cluster.Locate(route).Owner == owner {
 		delay := rerouteDelay

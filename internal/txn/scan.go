@@ -118,8 +118,7 @@ func (s *scanner) emitRow(key, value []byte) bool {
 		s.lastKey = key
 		return false
 	}
-	if s.mode == unlockedScan && s.p.shard.locks.Find(key).IsLockedByOther(&s.p.owner) ||
-		s.mode == claimingScan && s.p.shard.locks.Find(key).IsBlocked(&s.p.owner, claimRequest) {
+	if s.mode >= unlockedScan && s.p.skipIfLocked(s.op, s.p.shard.locks.Find(key), s.mode == claimingScan) {
 		return true
 	}
 	s.read.Predicate.AddMatch(key)

@@ -26,14 +26,16 @@ func (s *scanner) protectBatch(owned *nodestate.Owned) blocker {
 		if p.mustYieldRangeToRelease(s.read.Span) {
 			return blocker{isStall: true}
 		}
-		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
+		if next := p.acceptSkippingRead(s.op, owned, s.read, s.result); !next.isZero() || s.result.Status != Result_OK {
+			return next
+		}
 		for _, key := range s.result.Keys {
 			if p.findSpilledLock(key).isZero() {
 				p.grantLock(p.shard.locks.Find(key), key, claimRequest)
 			}
 		}
 	case unlockedScan:
-		p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
+		return p.acceptSkippingRead(s.op, owned, s.read, s.result)
 	}
 	return blocker{}
 }

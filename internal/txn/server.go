@@ -70,7 +70,7 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 		return nil
 	} else if p == nil && op.IsFirst {
 		p = added
-		p.owner.Priority = op.Priority
+		p.owner.Priority, p.owner.IsInternal = op.Priority, op.IsInternal
 		e.distributed[id] = p
 		e.Clock.Observe(op.Snapshot)
 		p.start()

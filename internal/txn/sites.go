@@ -91,6 +91,8 @@ func (t *Txn) AllowLearnedLocks(isAllowed bool) {
 func (t *Txn) chooseImplicitLock(options *kv.ReadOptions, span keys.Span) Operation_ImplicitLock {
 	isExistenceCheck := span.End == nil && options.Columns == row.Existence
 	switch {
+	case options.UnlockedColumns != 0 && options.Wait == kv.Block && t.options.LockReads:
+		return Operation_SHARED_LOCK
 	case options.Mode != kv.Snapshot:
 		return Operation_NO_LOCK
 	case t.allowsLearnedLocks && t.engine.sites.isLocking(options.Site) && t.engine.Switches.IsEnabled(tuning.LearnedLocks):
@@ -113,6 +115,7 @@ func (t *Txn) recordSiteLock(site kv.ReadSite, span keys.Span, columns row.Mask)
 // recordWrite must precede every attempt to change columns of key.
 func (t *Txn) recordWrite(key []byte, columns row.Mask) {
 	t.hasRequestedRowLock = true
+	t.lockEpoch.hasNewLock = true
 	t.statistics.UpdatedIndexes.Add(keys.GetIndex(key))
 	t.lockedRows.writtenIndexes.Add(keys.GetIndex(key))
 	for index := range t.siteLocks {

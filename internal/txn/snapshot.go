@@ -73,6 +73,10 @@ func (t *Txn) FixSnapshot(ctx context.Context) error {
 	if t.round != nil || t.hasRowLocks() || t.statistics.HasWrites {
 		return nil
 	}
+	return t.advanceToNewRound(ctx)
+}
+
+func (t *Txn) advanceToNewRound(ctx context.Context) error {
 	e := t.engine
 	round := e.joinClockRound()
 	select {

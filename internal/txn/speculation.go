@@ -55,6 +55,17 @@ func (s *speculation) findNode(node uint64) int {
 	return slices.IndexFunc(s.buffered, func(buffered bufferedOperations) bool { return buffered.node == node })
 }
 
+func (s *speculation) hasBufferedRead(key []byte) bool {
+	for _, buffered := range s.buffered {
+		for _, op := range buffered.operations {
+			if slices.ContainsFunc(op.Keys, func(other []byte) bool { return bytes.Equal(other, key) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // bufferOperation keeps op for the next request to node and fills in its expected result, or returns false.
 func (t *Txn) bufferOperation(node uint64, op *request, expected *Result) bool {
 	if op.expectedCount == 0 || op.expectedCount > maxSpeculativeKeys || !t.maySpeculate() {

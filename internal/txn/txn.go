@@ -42,8 +42,12 @@ type Txn struct {
 	// position is the latest savepoint in use, and lastPosition the latest one created.
 	position, lastPosition uint32
 	lockTimeout            time.Duration
-	// sequenceLockPosition is the highest position at which a sequence was locked exclusively.
-	sequenceLockPosition uint32
+	// pinnedLockPosition is the highest position of a read with kv.ReadOptions.IsPinned.
+	pinnedLockPosition uint32
+	// ownerWaitBudget is what remains for the waits that start before options.OwnerDeadline.
+	ownerWaitBudget time.Duration
+	lockEpoch       lockEpoch
+	skippingScans   skippingScans
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
@@ -159,6 +163,7 @@ func (e *Engine) Begin(ctx context.Context, options kv.Options) (kv.Txn, error) 
 		t.Rollback()
 		return nil, err
 	}
+	t.SetOwnerDeadline(options.OwnerDeadline)
 	return &handle{Txn: t}, nil
 }
 
@@ -185,6 +190,7 @@ func (e *Engine) beginTransaction(ctx context.Context, options kv.Options, needs
 	t.snapshot = p.observedTimestamp
 	p.snapshot = p.observedTimestamp
 	p.id = vote.TransactionID{Coordinator: e.Node, Start: p.observedTimestamp}
+	p.owner.IsInternal = options.IsInternal
 	p.owner.Priority = cmp.Or(options.Priority, p.observedTimestamp)
 	isCatalogCurrent := e.catalog.isCurrent()
 	t.catalog.committed = e.catalog.current
@@ -218,14 +224,15 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	op.Columns = options.Columns
 	op.Before = uint32(options.Before)
 	op.IsPinned, op.InheritsLock = options.IsPinned, options.InheritsLock
-	if options.UnlockedColumns == 0 || !t.options.LockReads {
-		op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
-	}
+	op.Scope = uint32(options.Scope)
+	op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
 	op.HighColumns = options.HighColumns
-	if options.Mode == kv.Exclusive && keys.GetIndex(span.Start) == keys.SequenceLockIndex {
-		t.sequenceLockPosition = max(t.sequenceLockPosition, t.position)
+	if (options.Mode == kv.Shared || options.Mode == kv.Exclusive) && (options.IsPinned || keys.GetIndex(span.Start) >= keys.FirstUserID) {
+		t.lockEpoch.hasNewLock = true
 	}
-	t.hasPinnedLocks = t.hasPinnedLocks || options.IsPinned
+	if options.IsPinned {
+		t.hasPinnedLocks, t.pinnedLockPosition = true, max(t.pinnedLockPosition, t.position)
+	}
 	op.Site = uint32(options.Site)
 	op.conditions = conditions
 	op.ImplicitLock = t.chooseImplicitLock(options, span)
@@ -237,7 +244,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 	if options.Mode == kv.Exclusive && !options.IsPinned {
 		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
 	} else if options.Mode == kv.Shared && keys.GetIndex(span.Start) >= keys.FirstUserID {
-		t.statistics.HasRequestedSharedLock = true
+		t.statistics.NeedsLatestVersions = true
 	}
 	if options.Mode == kv.Exclusive || op.ImplicitLock == Operation_UPDATE_LOCK {
 		t.lockedRows.lockedIndexes.Add(keys.GetIndex(span.Start))
@@ -247,7 +254,7 @@ func (t *Txn) newReadRequest(kind Operation_Kind, options *kv.ReadOptions, span 
 
 func (t *Txn) newGetRequest(batch [][]byte, options *kv.ReadOptions) *request {
 	var filter []row.Condition
-	if options.Mode != kv.Shared && !t.options.LockReads {
+	if options.Mode != kv.Shared && (options.Mode != kv.Snapshot || !t.options.LockReads) {
 		filter = options.Filter
 	}
 	op := t.newReadRequest(Operation_GET, options, keys.Span{Start: batch[0]}, filter)
@@ -398,33 +405,29 @@ func (t *Txn) ReleaseSavepoints(kept kv.Savepoint) { t.position = uint32(kept) }
 
 // RollbackTo implements kv.Txn.
 func (t *Txn) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
-	return t.rollBackTo(ctx, savepoint, rollbackOptions{unlocksSequences: uint32(savepoint) <= t.sequenceLockPosition})
+	return t.rollBackTo(ctx, savepoint, false)
 }
 
 // RollbackAndUnlock implements kv.Txn.
 func (t *Txn) RollbackAndUnlock(ctx context.Context, savepoint kv.Savepoint) error {
 	t.speculation.dropSince(uint32(savepoint))
-	return t.rollBackTo(ctx, savepoint, rollbackOptions{unlocks: true})
+	return t.rollBackTo(ctx, savepoint, false)
 }
 
-type rollbackOptions struct{ discardsReads, unlocks, unlocksSequences bool }
-
-func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, options rollbackOptions) error {
+func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsReads bool) error {
 	t.lockedRows.entries = nil // any rollback releases spilled locks
 	t.recoverFromCancellation(uint32(savepoint))
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
-	t.catalog.rollBackTo(uint32(savepoint), options.discardsReads)
+	t.catalog.rollBackTo(uint32(savepoint), discardsReads)
 	t.dropLostReaders()
 	for _, node := range t.listNodes(func(r *remote) bool {
-		return options.discardsReads || options.unlocks && r.hasLocks || !t.isFixedReader()
+		return discardsReads || r.hasLocks && t.pinnedLockPosition >= uint32(savepoint) || !t.isFixedReader()
 	}) {
 		op := t.newRequest(Operation_ROLLBACK_TO)
 		op.Before = uint32(savepoint)
-		op.DiscardsReads = options.discardsReads
-		op.Unlocks = options.unlocks
-		op.UnlocksSequences = options.unlocksSequences
+		op.DiscardsReads = discardsReads
 		if _, err := t.runAt(ctx, node, op); err != nil {
 			t.failure = cmp.Or(t.failure, t.conflict, err)
 			return err
@@ -444,7 +447,7 @@ func (t *Txn) RestartFrom(ctx context.Context, savepoint kv.Savepoint) error {
 		t.conflict = nil
 	}
 	t.speculation.isDisabled = true
-	err := t.rollBackTo(ctx, savepoint, rollbackOptions{discardsReads: true})
+	err := t.rollBackTo(ctx, savepoint, true)
 	if err == nil {
 		err = t.refreshCatalog(ctx)
 	}

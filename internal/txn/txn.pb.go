@@ -45,10 +45,12 @@ const (
 	// COMMIT and READ_CATALOG are used within the coordinator's node only.
 	Operation_COMMIT       Operation_Kind = 11
 	Operation_READ_CATALOG Operation_Kind = 12
-	// Releases the locks that a claiming scan took on keys.
+	// kv.Txn.Unlock
 	Operation_UNLOCK Operation_Kind = 13
 	// Locks the first limit of keys that exist and are not locked. The result has a value for each key examined.
 	Operation_CLAIM Operation_Kind = 14
+	// Adds the reads of skipping_scan to those that are validated.
+	Operation_TRACK_SKIPPING_SCAN Operation_Kind = 15
 )
 
 // Enum value maps for Operation_Kind.
@@ -69,6 +71,7 @@ var (
 		12: "READ_CATALOG",
 		13: "UNLOCK",
 		14: "CLAIM",
+		15: "TRACK_SKIPPING_SCAN",
 	}
 	Operation_Kind_value = map[string]int32{
 		"GET":                   0,
@@ -86,6 +89,7 @@ var (
 		"READ_CATALOG":          12,
 		"UNLOCK":                13,
 		"CLAIM":                 14,
+		"TRACK_SKIPPING_SCAN":   15,
 	}
 )
 
@@ -276,9 +280,16 @@ type Operation struct {
 	// VALIDATE
 	Target uint64 `protobuf:"varint,23,opt,name=target,proto3" json:"target,omitempty"`
 	// ROLLBACK_TO
-	DiscardsReads    bool `protobuf:"varint,24,opt,name=discards_reads,json=discardsReads,proto3" json:"discards_reads,omitempty"`
-	Unlocks          bool `protobuf:"varint,47,opt,name=unlocks,proto3" json:"unlocks,omitempty"`
-	UnlocksSequences bool `protobuf:"varint,110,opt,name=unlocks_sequences,json=unlocksSequences,proto3" json:"unlocks_sequences,omitempty"`
+	DiscardsReads bool `protobuf:"varint,24,opt,name=discards_reads,json=discardsReads,proto3" json:"discards_reads,omitempty"`
+	// GET: kv.ReadOptions.Scope.
+	Scope uint32 `protobuf:"varint,47,opt,name=scope,proto3" json:"scope,omitempty"`
+	// kv.Options.IsInternal
+	IsInternal bool `protobuf:"varint,49,opt,name=is_internal,json=isInternal,proto3" json:"is_internal,omitempty"`
+	// Rises with each statement that follows a lock request. The participant then renews its observed timestamp.
+	LockEpoch uint32 `protobuf:"varint,50,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
+	// The number of the SKIP LOCKED query that is running, or 0. With locks_skipping_scan, its reads take implicit locks.
+	SkippingScan      uint32 `protobuf:"varint,51,opt,name=skipping_scan,json=skippingScan,proto3" json:"skipping_scan,omitempty"`
+	LocksSkippingScan bool   `protobuf:"varint,52,opt,name=locks_skipping_scan,json=locksSkippingScan,proto3" json:"locks_skipping_scan,omitempty"`
 	// GET: kv.ReadOptions.GuardsKeys.
 	GuardsKeys bool `protobuf:"varint,48,opt,name=guards_keys,json=guardsKeys,proto3" json:"guards_keys,omitempty"`
 	// GET: kv.ReadOptions.UnlockedColumns.
@@ -562,16 +573,37 @@ func (x *Operation) GetDiscardsReads() bool {
 	return false
 }
 
-func (x *Operation) GetUnlocks() bool {
+func (x *Operation) GetScope() uint32 {
 	if x != nil {
-		return x.Unlocks
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *Operation) GetIsInternal() bool {
+	if x != nil {
+		return x.IsInternal
 	}
 	return false
 }
 
-func (x *Operation) GetUnlocksSequences() bool {
+func (x *Operation) GetLockEpoch() uint32 {
 	if x != nil {
-		return x.UnlocksSequences
+		return x.LockEpoch
+	}
+	return 0
+}
+
+func (x *Operation) GetSkippingScan() uint32 {
+	if x != nil {
+		return x.SkippingScan
+	}
+	return 0
+}
+
+func (x *Operation) GetLocksSkippingScan() bool {
+	if x != nil {
+		return x.LocksSkippingScan
 	}
 	return false
 }
@@ -2074,7 +2106,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x86\x14\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x83\x15\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2106,9 +2138,14 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"conditions\x12(\n" +
 	"\x06deltas\x18\x16 \x03(\v2\x10.spate.txn.DeltaR\x06deltas\x12\x16\n" +
 	"\x06target\x18\x17 \x01(\x04R\x06target\x12%\n" +
-	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12\x18\n" +
-	"\aunlocks\x18/ \x01(\bR\aunlocks\x12+\n" +
-	"\x11unlocks_sequences\x18n \x01(\bR\x10unlocksSequences\x12\x1f\n" +
+	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12\x14\n" +
+	"\x05scope\x18/ \x01(\rR\x05scope\x12\x1f\n" +
+	"\vis_internal\x181 \x01(\bR\n" +
+	"isInternal\x12\x1d\n" +
+	"\n" +
+	"lock_epoch\x182 \x01(\rR\tlockEpoch\x12#\n" +
+	"\rskipping_scan\x183 \x01(\rR\fskippingScan\x12.\n" +
+	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x12\x1f\n" +
 	"\vguards_keys\x180 \x01(\bR\n" +
 	"guardsKeys\x12)\n" +
 	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12!\n" +
@@ -2152,7 +2189,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\vis_reported\x18> \x01(\bR\n" +
 	"isReported\x12\x1b\n" +
 	"\trun_nanos\x18? \x01(\x03R\brunNanos\x12.\n" +
-	"\x13is_coordinator_busy\x18@ \x01(\bR\x11isCoordinatorBusy\"\xd4\x01\n" +
+	"\x13is_coordinator_busy\x18@ \x01(\bR\x11isCoordinatorBusy\"\xed\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -2171,7 +2208,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\fREAD_CATALOG\x10\f\x12\n" +
 	"\n" +
 	"\x06UNLOCK\x10\r\x12\t\n" +
-	"\x05CLAIM\x10\x0e\"=\n" +
+	"\x05CLAIM\x10\x0e\x12\x17\n" +
+	"\x13TRACK_SKIPPING_SCAN\x10\x0f\"=\n" +
 	"\fImplicitLock\x12\v\n" +
 	"\aNO_LOCK\x10\x00\x12\x0f\n" +
 	"\vSHARED_LOCK\x10\x01\x12\x0f\n" +

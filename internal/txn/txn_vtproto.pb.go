@@ -45,8 +45,11 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsCountOnly = m.IsCountOnly
 	r.Target = m.Target
 	r.DiscardsReads = m.DiscardsReads
-	r.Unlocks = m.Unlocks
-	r.UnlocksSequences = m.UnlocksSequences
+	r.Scope = m.Scope
+	r.IsInternal = m.IsInternal
+	r.LockEpoch = m.LockEpoch
+	r.SkippingScan = m.SkippingScan
+	r.LocksSkippingScan = m.LocksSkippingScan
 	r.GuardsKeys = m.GuardsKeys
 	r.UnlockedColumns = m.UnlockedColumns
 	r.InheritsLock = m.InheritsLock
@@ -656,18 +659,6 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.UnlocksSequences {
-		i--
-		if m.UnlocksSequences {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.ReplyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyBytes))
 		i--
@@ -788,6 +779,44 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LocksSkippingScan {
+		i--
+		if m.LocksSkippingScan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.SkippingScan != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippingScan))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LockEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsInternal {
+		i--
+		if m.IsInternal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.GuardsKeys {
 		i--
 		if m.GuardsKeys {
@@ -800,13 +829,8 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.Unlocks {
-		i--
-		if m.Unlocks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Scope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scope))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2498,10 +2522,22 @@ func (m *Operation) SizeVT() (n int) {
 	if m.LocksReads {
 		n += 3
 	}
-	if m.Unlocks {
-		n += 3
+	if m.Scope != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
 	}
 	if m.GuardsKeys {
+		n += 3
+	}
+	if m.IsInternal {
+		n += 3
+	}
+	if m.LockEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
+	}
+	if m.SkippingScan != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippingScan))
+	}
+	if m.LocksSkippingScan {
 		n += 3
 	}
 	if m.HasCredit {
@@ -2543,9 +2579,6 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.ReplyBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplyBytes))
-	}
-	if m.UnlocksSequences {
-		n += 3
 	}
 	if m.UnlockedColumns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnlockedColumns))
@@ -4136,9 +4169,9 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			m.LocksReads = bool(v != 0)
 		case 47:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unlocks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
 			}
-			var v int
+			m.Scope = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4148,12 +4181,11 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Scope |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Unlocks = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GuardsKeys", wireType)
@@ -4174,6 +4206,84 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.GuardsKeys = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInternal = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)
+			}
+			m.LockEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippingScan", wireType)
+			}
+			m.SkippingScan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippingScan |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocksSkippingScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LocksSkippingScan = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCredit", wireType)
@@ -4436,26 +4546,6 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnlocksSequences", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnlocksSequences = bool(v != 0)
 		case 111:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlockedColumns", wireType)
@@ -8429,9 +8519,9 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.LocksReads = bool(v != 0)
 		case 47:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unlocks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
 			}
-			var v int
+			m.Scope = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8441,12 +8531,11 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Scope |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Unlocks = bool(v != 0)
 		case 48:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GuardsKeys", wireType)
@@ -8467,6 +8556,84 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.GuardsKeys = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInternal = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)
+			}
+			m.LockEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippingScan", wireType)
+			}
+			m.SkippingScan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippingScan |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocksSkippingScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LocksSkippingScan = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCredit", wireType)
@@ -8725,26 +8892,6 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnlocksSequences", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnlocksSequences = bool(v != 0)
 		case 111:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlockedColumns", wireType)

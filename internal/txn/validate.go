@@ -46,7 +46,7 @@ func (p *participant) validateReads(through hlc.Timestamp, result *Result) block
 	isMiss, lastChange := false, e.getLastChange(readShards)
 	for index := 0; index < len(p.reads) && result.Status == Result_OK; index++ {
 		tracked := &p.reads[index]
-		if lastChange > p.snapshot && !p.validateRead(tracked, through, result) {
+		if lastChange > p.snapshot && !p.validateRead(tracked, max(p.snapshot, tracked.lastRecord), through, result) {
 			isMiss = true
 		}
 		if result.Status != Result_OK {
@@ -104,9 +104,8 @@ func (p *participant) findPreparedChange(tracked *trackedRead, through hlc.Times
 	return nil, nil
 }
 
-// validateRead fails result if a commit changed tracked. It returns false if blocks are missing.
-func (p *participant) validateRead(tracked *trackedRead, through hlc.Timestamp, result *Result) bool {
-	after := max(p.snapshot, tracked.lastRecord)
+// validateRead fails result if a commit in (after, through] changed tracked. It returns false if blocks are missing.
+func (p *participant) validateRead(tracked *trackedRead, after, through hlc.Timestamp, result *Result) bool {
 	for span := tracked.Span; ; {
 		owned := p.findPartition(keys.GetRoute(span.Start))
 		if owned == nil {

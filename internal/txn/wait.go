@@ -37,6 +37,8 @@ type blocker struct {
 	// other is a transaction that must prepare or end first. With isRangeWait, it holds or waits for a range lock.
 	other       *participant
 	isRangeWait bool
+	// With isForFairness, other holds no conflicting lock.
+	isForFairness bool
 	// With awaitsReaders, other is one of the readers of participant.blockedWrite. With catalogWait, it is one of those that this awaits.
 	awaitsReaders bool
 	catalogWait   *CatalogChange
@@ -54,10 +56,11 @@ func (b blocker) isZero() bool { return b == blocker{} }
 
 func (b blocker) isTransactionWait() bool { return b.entry != nil || b.other != nil }
 
-// isLockWait is false for a stall, and if op asks for no lock and awaits the outcome of a prepared transaction.
+// isLockWait is false for a stall, for a read that waits for no requested lock, and if op asks for no lock and awaits the outcome of a prepared transaction.
 func (b blocker) isLockWait(op *request) bool {
 	asksForLock := op.Kind == Operation_WRITE || op.Kind == Operation_ADD || kv.ReadMode(op.Mode) != kv.Snapshot
-	return !b.isStall && (asksForLock || b.other == nil || !b.other.isPrepared())
+	mayWait := !op.isNonblocking() && kv.ReadMode(op.Mode) != kv.Unlocked
+	return !b.isStall && mayWait && (asksForLock || b.other == nil || !b.other.isPrepared())
 }
 
 // waitState belongs to one operation.
@@ -213,7 +216,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	case hasTimedOut && op.ImplicitLock != Operation_NO_LOCK:
 		op.ImplicitLock = Operation_NO_LOCK
 	case hasTimedOut:
-		p.handleLockTimeout(result)
+		p.handleLockTimeout(op, result, wait)
 	case isTimerDue && p.hasBlockerInDoubt():
 		result.fail(errOutage)
 	case isTimerDue && !next.isStall && !admission.ReportLockWait(ctx):

@@ -51,7 +51,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 	if p.mustYieldToRelease(write.Key) {
 		return blocker{isStall: true}
 	}
-	lockRequest := locktable.Request{Mode: locktable.Exclusive, RankLimit: p.rankLimit, Origin: locktable.Explicit}
+	lockRequest := locktable.Request{Mode: locktable.Exclusive, RankLimit: p.rankLimit, Origin: locktable.Explicit, Preempts: op.preempts}
 	if entry.IsBlocked(&p.owner, lockRequest) {
 		return blocker{entry: entry, request: lockRequest}
 	}
@@ -82,12 +82,13 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		p.spill.add(write.Key, &pending)
 		return blocker{}
 	}
-	lockRequest.IsDuplicateInsert = existing != nil
-	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
 	if existing != nil {
+		entry.VisitConflicts(&p.owner, lockRequest, p.dependOn)
+		p.protectExistence(op, owned, entry, write.Key, op.LocksReads)
 		result.Status = Result_KEY_EXISTS
 		return blocker{}
 	}
+	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
 	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isZero() {
 		return next
 	}
@@ -125,6 +126,9 @@ func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
 		p.memoryBytes -= int64(len(target.GetWrite().Value)) + writeOverheadBytes
 		p.engine.mu.latchShards(target.GetEntry().GetShardSet())
 		target.PopWrite()
+		if p.ordered != nil && target.GetWrite() == nil { // the lock may now be released
+			p.ordered.Delete(string(target.GetKey()))
+		}
 		p.undo = p.undo[:len(p.undo)-1]
 	}
 	p.orderedCount = min(p.orderedCount, len(p.undo))

@@ -37,8 +37,9 @@ const (
 // runWithRetries returns the last reply of the request.
 func (w *worker) runWithRetries() *protocol.Reply {
 	options := kv.Options{
-		Deferrable: w.settings.IsDeferrable && w.settings.IsReadOnly,
-		Redirect:   w.request.Placement == protocol.Placement_BY_FIRST_KEY,
+		Deferrable:    w.settings.IsDeferrable && w.settings.IsReadOnly,
+		KeepsSnapshot: w.settings.IsReadOnly && (w.settings.IsDeferrable || w.settings.RequestsSnapshot),
+		Redirect:      w.request.Placement == protocol.Placement_BY_FIRST_KEY,
 		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
 		MayYieldLocks:    true,
@@ -68,6 +69,8 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		err = w.beginTransaction(options)
 	default:
 		w.txn.DisableRedirect()
+		w.txn.SetOwnerDeadline(options.OwnerDeadline)
+		w.txn.SetLockTimeout(w.settings.LockTimeout)
 		w.txn.CompleteStatements(false)
 		err = w.updateSavepoints()
 	}
@@ -159,7 +162,7 @@ func (w *worker) recordConflict(retry *kv.RetryError) {
 		w.conflicts.count++
 		statistics := w.txn.GetStatistics()
 		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes
-		w.conflicts.isWriter = w.conflicts.isWriter || statistics.HoldsLocks() || statistics.HasRequestedSharedLock
+		w.conflicts.isWriter = w.conflicts.isWriter || statistics.HoldsLocks() || statistics.NeedsLatestVersions
 	}
 }
 

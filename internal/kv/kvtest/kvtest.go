@@ -522,6 +522,13 @@ func (t *transaction) DropIndex(_ context.Context, index keys.IndexID) error {
 
 // One node without storage never speculates, redirects or defers.
 
+func (*transaction) SyncWithLockHolders(context.Context) error { return nil }
+
+func (*transaction) FinishSkippingScan(context.Context, bool) error { return nil }
+
+func (*transaction) StartSkippingScan()         {}
+func (*transaction) RecordSessionLock()         {}
+func (*transaction) SetOwnerDeadline(time.Time) {}
 func (*transaction) Speculate(bool)             {}
 func (*transaction) DisableRedirect()           {}
 func (*transaction) Release()                   {}

@@ -2,6 +2,7 @@
 package settings
 
 import (
+	"cmp"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -32,6 +33,8 @@ const (
 	databaseName   = "spate.database"
 	databaseIDName = "spate.database_id"
 	userIDName     = "spate.user_id"
+	// requestedPrefix, before the name of an isolation parameter, names the level that the client has given.
+	requestedPrefix = "spate.requested."
 )
 
 // Settings is an immutable set of parameter values. Names are in lower case.
@@ -46,6 +49,8 @@ type Settings struct {
 	SlowThreshold            time.Duration
 	IsReadOnly, IsDeferrable bool
 	ReadsProvisionally       bool
+	// RequestsSnapshot says that the client has explicitly chosen REPEATABLE READ or SERIALIZABLE.
+	RequestsSnapshot bool
 	// Encoded holds the input of Decode, and Hash is its hash within this process.
 	Encoded unique.Handle[string]
 	Hash    uint64
@@ -115,6 +120,7 @@ func newSettings(values map[string]string) *Settings {
 	s.IsReadOnly = getValue(TransactionReadOnly) == "on"
 	s.IsDeferrable = getValue(TransactionDeferrable) == "on"
 	s.ReadsProvisionally = getValue(provisionalReads) == "on"
+	s.RequestsSnapshot = isSnapshotLevel(cmp.Or(values[requestedPrefix+TransactionIsolation], values[requestedPrefix+"default_"+TransactionIsolation]))
 	s.searchPath = getValue("search_path")
 	s.timeZone = getValue("timezone")
 	s.role = getValue("role")
@@ -168,8 +174,15 @@ func IsTransactionMode(name string) bool {
 	return name == TransactionIsolation || name == TransactionReadOnly || name == TransactionDeferrable
 }
 
+func isSnapshotLevel(level string) bool { return level == "serializable" || level == "repeatable read" }
+
 // With returns s with a validated value for name.
 func (s *Settings) With(name, value string) (*Settings, error) {
+	if strings.TrimPrefix(name, "default_") == TransactionIsolation {
+		if level := strings.ToLower(value); name != TransactionIsolation || isSnapshotLevel(level) != s.RequestsSnapshot {
+			s = s.withValue(requestedPrefix+name, level)
+		}
+	}
 	value, err := s.normalize(name, value)
 	if err != nil {
 		return nil, err

@@ -38,11 +38,7 @@ func (s *State) Set(name, value string, isLocal bool) error {
 	}
 	// The modes of the transaction in progress do not follow a change of their defaults.
 	if mode, found := strings.CutPrefix(name, "default_"); found && IsTransactionMode(mode) {
-		previous, _ := s.Current.Get(mode)
-		current, err = current.With(mode, previous)
-		if err != nil {
-			return err
-		}
+		current = current.withValuesOf(s.Current, mode)
 	}
 	s.Current, s.Session = current, session
 	if name == userName {

@@ -18,6 +18,8 @@ type Request struct {
 	DB    kv.DB
 	// Txn is the client's transaction.
 	Txn kv.Txn
+	// Position is the savepoint of Txn to which a transaction-level lock belongs.
+	Position kv.Savepoint
 	// Wait is kv.Block or kv.NoWait.
 	Wait kv.WaitPolicy
 	// Timeout bounds the wait for each other session. 0 is no bound.
@@ -35,7 +37,7 @@ func (r Request) convertOutcome(err error) (bool, error) {
 // LockForTransaction takes the lock in r.Txn. It reports false if r.Wait is kv.NoWait and another session has it.
 func (r Request) LockForTransaction(ctx context.Context) (bool, error) {
 	if r.Wait == kv.NoWait {
-		return r.convertOutcome(r.lock(ctx, r.Txn))
+		return r.tryLockForTransaction(ctx)
 	}
 	for isLocked := false; ; {
 		if !isLocked {
@@ -54,6 +56,18 @@ func (r Request) LockForTransaction(ctx context.Context) (bool, error) {
 			return false, err
 		}
 	}
+}
+
+// tryLockForTransaction unlocks the key if a conflicting grant appears before it is locked.
+func (r Request) tryLockForTransaction(ctx context.Context) (bool, error) {
+	if err := r.lockKey(ctx, r.Txn); err != nil {
+		return r.convertOutcome(err)
+	}
+	isGranted, err := r.convertOutcome(r.waitForGrants(ctx))
+	if !isGranted && err == nil {
+		err = r.Txn.Unlock(ctx, [][]byte{r.getKey(lockIndex)})
+	}
+	return isGranted, err
 }
 
 // waitInChild is waitForGrants while a child of r.Txn has its lock on the key, which then is not pinned. It reports whether r.Txn has the
@@ -87,7 +101,7 @@ func (r Request) inheritLock(ctx context.Context, txn kv.Txn) (isLocked bool, er
 }
 
 func (r Request) getLockOptions(txn kv.Txn) kv.ReadOptions {
-	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait, IsPinned: txn == r.Txn}
+	options := kv.ReadOptions{Mode: kv.Exclusive, Wait: r.Wait, IsPinned: txn == r.Txn, Before: r.Position}
 	if r.IsShared {
 		options.Mode = kv.Shared
 	}
@@ -139,16 +153,21 @@ func (r Request) isOwn(g grant) bool { return r.Owner.isOwnToken(r.Tuple, g.Toke
 
 // lock locks the key in txn, which excludes new conflicting grants, and waits for the existing ones.
 func (r Request) lock(ctx context.Context, txn kv.Txn) error {
+	if err := r.lockKey(ctx, txn); err != nil {
+		return err
+	}
+	return r.waitForGrants(ctx)
+}
+
+func (r Request) lockKey(ctx context.Context, txn kv.Txn) error {
 	if r.Wait == kv.NoWait {
 		// A request that will fail must not lock the key, because that makes compatible requests fail too.
 		if err := r.waitForGrants(ctx); err != nil {
 			return err
 		}
 	}
-	if _, err := txn.Get(ctx, r.getKey(lockIndex), r.getLockOptions(txn)); err != nil {
-		return err
-	}
-	return r.waitForGrants(ctx)
+	_, err := txn.Get(ctx, r.getKey(lockIndex), r.getLockOptions(txn))
+	return err
 }
 
 // waitForGrants returns when no other grant conflicts with r. Deadlock detection also follows the holders that it has not reached yet.

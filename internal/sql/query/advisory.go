@@ -61,7 +61,18 @@ func newAdvisoryFunctions(name string, wait kv.WaitPolicy, operation func(*Runti
 }
 
 func (r *Runtime) newLockRequest(target advisory.Target, wait kv.WaitPolicy) advisory.Request {
-	return advisory.Request{Target: target, Owner: r.session.Locks.GetOwner(), DB: r.engine.db, Txn: r.txn, Wait: wait, Timeout: r.session.Locks.Timeout}
+	return advisory.Request{
+		Target: target, Owner: r.session.Locks.GetOwner(), DB: r.engine.db, Txn: r.txn, Position: r.getLockPosition(), Wait: wait, Timeout: r.session.Locks.Timeout,
+	}
+}
+
+// getLockPosition returns the savepoint of a new advisory lock. As in PostgreSQL, that of a cursor's query lasts as long as
+// the cursor's subtransaction. An exception block must release it earlier.
+func (r *Runtime) getLockPosition() kv.Savepoint {
+	if r.cursorPosition != 0 && !r.hasEnteredExceptionBlock {
+		return r.cursorPosition
+	}
+	return r.txn.GetSavepoint()
 }
 
 func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy) (bool, error) {
@@ -74,7 +85,7 @@ func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy)
 			state.advisoryTuples = map[string]kv.Savepoint{}
 		}
 		if _, isHeld := state.advisoryTuples[target.Tuple]; !isHeld {
-			state.advisoryTuples[target.Tuple] = r.txn.GetSavepoint()
+			state.advisoryTuples[target.Tuple] = r.getLockPosition()
 		}
 	}
 	return isGranted, err
@@ -84,7 +95,11 @@ func (r *Runtime) lockForSession(target advisory.Target, wait kv.WaitPolicy) (bo
 	if _, isHeld := r.getTransactionState().advisoryTuples[target.Tuple]; isHeld {
 		return false, advisory.NewMixedUseError()
 	}
-	return r.session.Locks.Acquire(r.ctx, r.newLockRequest(target, wait))
+	isGranted, err := r.session.Locks.Acquire(r.ctx, r.newLockRequest(target, wait))
+	if isGranted {
+		r.txn.RecordSessionLock()
+	}
+	return isGranted, err
 }
 
 func (r *Runtime) unlockForSession(target advisory.Target, _ kv.WaitPolicy) (bool, error) {

@@ -240,7 +240,7 @@ func (n *insertion) plan(slotSet) *plan {
 func (n *insertion) buildStaged(input *plan, upsert step) step {
 	writer, getArbiters, candidate := n.writer, n.newArbiterGetter(), n.candidate.slots
 	processStaged := func(f *frame) error {
-		return f.batch.ProcessStaged(writer, getArbiters(f), func(values []types.Value) error {
+		return f.batch.ProcessStaged(writer, n.newConflictTarget(getArbiters(f)), func(values []types.Value) error {
 			copy(f.getRange(candidate), values)
 			return upsert(f)
 		})
@@ -276,6 +276,10 @@ func (n *insertion) newInserter(next step) step {
 	}
 }
 
+func (n *insertion) newConflictTarget(arbiters []*catalog.Index) table.ConflictTarget {
+	return table.ConflictTarget{Arbiters: arbiters, IsUpdate: n.candidate != n.after}
+}
+
 func (n *insertion) newUpserter(next step) step {
 	resolve := func(*frame) error { return nil }
 	if n.candidate != n.after {
@@ -291,7 +295,7 @@ func (n *insertion) newUpserter(next step) step {
 	writer, getArbiters, insert := n.writer, n.newArbiterGetter(), n.newInserter(next)
 	before, candidate, after := n.before.slots, n.candidate.slots, n.after.slots
 	return func(f *frame) error {
-		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), getArbiters(f))
+		existing, err := f.batch.FindConflict(writer, f.getRange(candidate), n.newConflictTarget(getArbiters(f)))
 		switch {
 		case err != nil:
 			return err

@@ -53,11 +53,14 @@ func (l *rowLock) getOptions(decoder *table.Decoder) kv.ReadOptions {
 	switch l.strength {
 	case ast.LockClauseStrength_LCS_FORKEYSHARE:
 		keyMask := table.GetUniqueKeyMask(l.source.table)
-		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Columns: keyMask | decoder.GetMask(), GuardsKeys: true, UnlockedColumns: decoder.GetMask() &^ keyMask}
+		return kv.ReadOptions{
+			Mode: kv.Shared, Wait: l.wait, Scope: kv.ExistingRow,
+			Columns: keyMask | decoder.GetMask(), GuardsKeys: true, UnlockedColumns: decoder.GetMask() &^ keyMask,
+		}
 	case ast.LockClauseStrength_LCS_FORSHARE:
-		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait}
+		return kv.ReadOptions{Mode: kv.Shared, Wait: l.wait, Scope: kv.ExistingRow}
 	}
-	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.wait, GuardsKeys: l.strength == ast.LockClauseStrength_LCS_FORUPDATE && !l.isForWrite}
+	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.wait, Scope: kv.ExistingRow, GuardsKeys: l.strength == ast.LockClauseStrength_LCS_FORUPDATE && !l.isForWrite}
 }
 
 func (s *scope) bindLocking(q *query, nodes []*ast.Node) {
@@ -222,7 +225,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	needed := request.needed.union(getInputs(rechecks...))
 	guards, _ := q.from.splitGuards(rechecks)
 	if scan := c.newClaimingScan(q, request, needed); scan != nil {
-		return c.planGuards(c.planFilter(scan.plan(), rechecks), guards)
+		return c.planGuards(c.planSkippingScan(c.planFilter(scan.plan(), rechecks)), guards)
 	}
 	locking := c.newLockingScan(q, request)
 	if locking != nil && (!c.callsVolatileRoutine || locking.path.isSingleKey()) {
@@ -242,7 +245,8 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		scanRequest.needed = scanRequest.needed.subtract(lock.source.slots).union(lock.source.getKeySlots())
 	}
 	scanRequest.needed = scanRequest.needed.union(sortInputs, compared)
-	result := sort(c.planFrom(c.omitConditionsOfUniqueRow(q), scanRequest), scanRequest.needed)
+	from := c.omitConditionsOfUniqueRow(q)
+	result := sort(c.planFrom(from, scanRequest), scanRequest.needed)
 	batchSize := request.demand
 	if c.callsVolatileRoutine || request.demand == nil && q.limit != nil {
 		batchSize = newFixedDemand(1)
@@ -252,7 +256,15 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		result = c.planLock(result, lock, rechecks, saved, needed, compared.intersect(lock.source.slots), batchSize)
 		saved = saved.union(needed.intersect(lock.source.slots))
 	}
-	return c.planGuards(c.planFilter(result, rechecks), guards)
+	if locked := result; from != q.from {
+		result = locked.wrap("Filter", func(next step) step { return c.build(locked, newUnlockingFilter(q.locks[0].source, rechecks, next)) })
+	} else {
+		result = c.planFilter(result, rechecks)
+	}
+	if slices.ContainsFunc(q.locks, func(lock *rowLock) bool { return lock.source.isUnlocked }) {
+		result = c.planSkippingScan(result)
+	}
+	return c.planGuards(result, guards)
 }
 
 // newLockingScan returns a scan by primary key that takes the locks of q itself, or nil if that would
@@ -264,6 +276,7 @@ func (c *compiler) newLockingScan(q *query, request planRequest) *tableScan {
 	}
 	lock := q.locks[0]
 	request.conjuncts = conjuncts
+	request.needed = request.needed.union(source.getKeySlots()) // for newUnlockingFilter
 	scan := c.newTableScan(source, request)
 	path := scan.path
 	if !path.isPoint || !path.index.IsPrimary() || path.list != nil && (q.limit != nil || request.demand != nil) ||

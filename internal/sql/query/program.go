@@ -205,6 +205,9 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 		}
 		r.txn.UseCatalog(p.heldRowTypes)
 	}
+	if err := r.txn.SyncWithLockHolders(r.ctx); err != nil {
+		return nil, err
+	}
 	r.txn.UseCatalog(p.dependencies)
 	if p.denial != nil {
 		return nil, new(*p.denial) // callers add context

@@ -67,6 +67,8 @@ type statementState struct {
 	trackedTargets []trackedTargets
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
+	// hasEnteredExceptionBlock is set by CreateSavepoint.
+	hasEnteredExceptionBlock bool
 
 	callDepth int
 	resourceUsage
@@ -402,6 +404,7 @@ func (r *Runtime) GetCatalogVersion() any {
 // CreateSavepoint implements plpgsql.Host.
 func (r *Runtime) CreateSavepoint() kv.Savepoint {
 	r.areBodiesUnchecked = false // The result of the block can depend on a violation.
+	r.hasEnteredExceptionBlock = true
 	return r.txn.CreateSavepoint()
 }
 

@@ -157,7 +157,7 @@ func (s *tableSource) newValueDecoder(needed slotSet) *table.Decoder {
 func (s *tableScan) plan() *plan {
 	s.reduced = s.planReduction(s.source.reduction)
 	result := s.describe(func(next step) step {
-		consume := newFilter(s.filter, next)
+		consume := s.newRowConsumer(next)
 		s.recordPrefetchable()
 		switch {
 		case s.path.isSingleKey() && s.fetchDecoder == nil:

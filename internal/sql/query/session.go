@@ -92,12 +92,13 @@ type transactionState struct {
 	startTime      time.Time
 }
 
-// RollBackTo undoes the SET CONSTRAINTS statements and the updates without effect since savepoint.
+// RollBackTo undoes the SET CONSTRAINTS statements, the advisory locks and the updates without effect since savepoint.
 // Call it with kv.Txn.RollbackTo and RestartFrom.
 func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 	if s.transaction != nil {
 		s.transaction.deferred.RollBackTo(savepoint)
 		s.transaction.cursors.rollBackTo(savepoint)
+		maps.DeleteFunc(s.transaction.advisoryTuples, func(_ string, position kv.Savepoint) bool { return position >= savepoint })
 	}
 }
 
@@ -106,14 +107,6 @@ func (s *Session) DiscardDeferredChecks() {
 	if s.transaction != nil {
 		s.transaction.deferred.Reset()
 		s.transaction = nil
-	}
-}
-
-// RollBackAndUnlock is RollBackTo for kv.Txn.RollbackAndUnlock.
-func (s *Session) RollBackAndUnlock(savepoint kv.Savepoint) {
-	s.RollBackTo(savepoint)
-	if s.transaction != nil {
-		maps.DeleteFunc(s.transaction.advisoryTuples, func(_ string, position kv.Savepoint) bool { return position >= savepoint })
 	}
 }
 

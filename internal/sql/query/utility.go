@@ -70,7 +70,7 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, e
 	const maxRetryDelay = 64 * time.Millisecond
 	// A deadlock through a session-level lock recurs in every attempt.
 	const maxDeadlockCount = 8
-	options, deadlockCount := kv.Options{Priority: r.txn.GetPriority(), HolderAttempt: 1}, 0
+	options, deadlockCount := kv.Options{Priority: r.txn.GetPriority(), HolderAttempt: 1, IsInternal: true}, 0
 	lockTimeout := r.session.Locks.Timeout
 	var firstDeadlockAt time.Time
 	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {

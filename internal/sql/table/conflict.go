@@ -26,6 +26,21 @@ type conflictState struct {
 	lockedBytes int
 }
 
+// ConflictTarget describes an ON CONFLICT clause.
+type ConflictTarget struct {
+	// Arbiters is nil for every unique index.
+	Arbiters []*catalog.Index
+	// IsUpdate is false for DO NOTHING, which locks only absent keys.
+	IsUpdate bool
+}
+
+func (t ConflictTarget) getReadOptions() kv.ReadOptions {
+	if t.IsUpdate {
+		return kv.ReadOptions{Mode: kv.Exclusive}
+	}
+	return kv.ReadOptions{Mode: kv.Exclusive, Scope: kv.AbsentKey}
+}
+
 // Stage keeps a copy of a row for ProcessStaged, and reports whether that should run now.
 func (b *Batch) Stage(values []types.Value) (isFull bool) {
 	c := &b.conflicts
@@ -38,7 +53,7 @@ func (b *Batch) Stage(values []types.Value) (isFull bool) {
 
 // ProcessStaged checks the staged rows, locks and reads what FindConflict needs, and then calls process for each.
 // Meanwhile nothing but b may write to the table.
-func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func(values []types.Value) error) error {
+func (b *Batch) ProcessStaged(w *Writer, target ConflictTarget, process func(values []types.Value) error) error {
 	rows := b.conflicts.staged
 	b.conflicts = conflictState{locked: map[string][]byte{}}
 	defer func() { b.conflicts.locked = nil }()
@@ -56,7 +71,7 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 			break
 		}
 		for _, index := range w.indexes {
-			if !w.isArbiter(index, arbiters) || index.IsEnforcedByScan() {
+			if !w.isArbiter(index, target.Arbiters) || index.IsEnforcedByScan() {
 				continue
 			}
 			// FindConflict evaluates the immutable key again, unless an earlier arbiter has a conflict.
@@ -69,7 +84,7 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 			}
 		}
 	}
-	if err := b.lockKeys(w, indexes, rowKeys); err != nil {
+	if err := b.lockKeys(w, target, indexes, rowKeys); err != nil {
 		return err
 	}
 	for _, values := range rows {
@@ -84,14 +99,14 @@ func (b *Batch) ProcessStaged(w *Writer, arbiters []*catalog.Index, process func
 }
 
 // lockKeys locks each key, which belongs to the corresponding entry of indexes, and the row that it leads to.
-func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte) error {
+func (b *Batch) lockKeys(w *Writer, target ConflictTarget, indexes []*indexEncoder, rowKeys [][]byte) error {
 	if err := b.Flush(); err != nil || len(rowKeys) == 0 {
 		return err
 	}
 	var primaryKeys [][]byte
-	err := kv.VisitRows(b.host.GetContext(), b.host.GetTransaction(), rowKeys, kv.ReadOptions{Mode: kv.Exclusive}, func(position int, value []byte) error {
+	err := kv.VisitRows(b.host.GetContext(), b.host.GetTransaction(), rowKeys, target.getReadOptions(), func(position int, value []byte) error {
 		b.conflicts.cacheRow(rowKeys[position], value)
-		if value == nil || indexes[position] == w.indexes[0] {
+		if value == nil || !target.IsUpdate || indexes[position] == w.indexes[0] {
 			return nil
 		}
 		values, err := w.decodeEntry(indexes[position], rowKeys[position], value)
@@ -103,7 +118,7 @@ func (b *Batch) lockKeys(w *Writer, indexes []*indexEncoder, rowKeys [][]byte) e
 	if err != nil {
 		return err
 	}
-	return b.lockKeys(w, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys)
+	return b.lockKeys(w, target, slices.Repeat(w.indexes[:1], len(primaryKeys)), primaryKeys)
 }
 
 // cacheRow sets the value of key in c.locked, or beyond maxLockedBytes removes it, so that lockRow reads it again.
@@ -127,17 +142,17 @@ func (w *Writer) isArbiter(index *indexEncoder, arbiters []*catalog.Index) bool 
 	return index.IsDeclaredUnique() && isEnforced && (index != w.indexes[0] || !w.hasRowID) && (arbiters == nil || slices.Contains(arbiters, index.Index))
 }
 
-// FindConflict implements ON CONFLICT. It returns the existing row, locked, with which values collides in
-// one of arbiters (in any unique index if arbiters is nil). Otherwise it returns nil, and the keys stay
+// FindConflict implements ON CONFLICT. It returns the existing row with which values collides in one of target.Arbiters.
+// That row is locked and complete only with target.IsUpdate. Otherwise it returns nil, and the keys stay
 // locked, so that InsertCompleted cannot fail on them. Like Insert, it checks values and sets generated columns.
-func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
+func (b *Batch) FindConflict(w *Writer, values []types.Value, target ConflictTarget) ([]types.Value, error) {
 	if isStaged := b.conflicts.locked != nil; !isStaged {
 		if err := b.completeRow(w, nil, values, nil); err != nil {
 			return nil, err
 		}
 	}
 	for _, index := range w.indexes {
-		if !w.isArbiter(index, arbiters) {
+		if !w.isArbiter(index, target.Arbiters) {
 			continue
 		}
 		key, canCollide, err := index.appendKey(b.host, nil, values)
@@ -145,12 +160,12 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, arbiters []*catalo
 			return nil, b.PreferEarlierError(err)
 		}
 		if index.RejectsNewDuplicates || index.IsEnforcedByScan() {
-			existing, err := b.lockDuplicate(w, index, values)
+			existing, err := b.lockDuplicate(w, target, index, values)
 			if existing != nil || err != nil {
 				return existing, err
 			}
 		} else if canCollide {
-			existing, err := b.lockRow(w, index, key)
+			existing, err := b.lockRow(w, target, index, key)
 			if existing != nil && err == nil {
 				err = b.checkEntryIsCurrent(w, index, key, existing)
 			}
@@ -176,12 +191,12 @@ func (b *Batch) checkEntryIsCurrent(w *Writer, index *indexEncoder, key []byte, 
 		WithDetail("The results of a routine in the index have changed.").WithHint("Drop the index, and create it again.")
 }
 
-// lockRow locks key in index, and returns the locked row that it leads to, or nil.
-func (b *Batch) lockRow(w *Writer, index *indexEncoder, key []byte) (values []types.Value, err error) {
+// lockRow locks key in index, and returns the row that it leads to, or nil, as FindConflict describes.
+func (b *Batch) lockRow(w *Writer, target ConflictTarget, index *indexEncoder, key []byte) (values []types.Value, err error) {
 	value, isLocked := b.conflicts.locked[string(key)]
 	if !isLocked {
 		if err = b.Flush(); err == nil {
-			value, err = b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive})
+			value, err = b.host.GetTransaction().Get(b.host.GetContext(), key, target.getReadOptions())
 		}
 	}
 	if value == nil || err != nil {
@@ -190,7 +205,18 @@ func (b *Batch) lockRow(w *Writer, index *indexEncoder, key []byte) (values []ty
 	if values, err = w.decodeEntry(index, key, value); err != nil || index == w.indexes[0] {
 		return values, err
 	}
-	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, values))
+	primaryKey := AppendPrimaryKey(nil, w.Table, values)
+	if target.IsUpdate {
+		return b.lockRow(w, target, w.indexes[0], primaryKey)
+	} else if !w.schema.MayHaveStaleEntries(index.Index) {
+		return values, nil
+	} else if err := b.Flush(); err != nil {
+		return nil, err
+	}
+	if value, err = b.host.GetTransaction().Get(b.host.GetContext(), primaryKey, kv.ReadOptions{}); value == nil || err != nil {
+		return nil, err
+	}
+	return w.decodeEntry(w.indexes[0], primaryKey, value)
 }
 
 func (w *Writer) decodeEntry(index *indexEncoder, key, value []byte) ([]types.Value, error) {

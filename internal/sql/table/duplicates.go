@@ -99,15 +99,15 @@ func (b *Batch) rejectNewDuplicates(w *Writer, oldValues, values []types.Value) 
 	return nil
 }
 
-// lockDuplicate returns the first row that collides with values in index, locked, or nil.
-func (b *Batch) lockDuplicate(w *Writer, index *indexEncoder, values []types.Value) ([]types.Value, error) {
+// lockDuplicate returns the first row that collides with values in index, or nil, as FindConflict describes.
+func (b *Batch) lockDuplicate(w *Writer, target ConflictTarget, index *indexEncoder, values []types.Value) ([]types.Value, error) {
 	duplicate, err := b.findDuplicate(index, nil, values)
 	if duplicate == nil {
 		return nil, err
 	}
 	existing, err := w.decodeEntry(index, duplicate.Key, duplicate.Value)
-	if err != nil {
-		return nil, err
+	if err != nil || !target.IsUpdate {
+		return existing, err
 	}
-	return b.lockRow(w, w.indexes[0], AppendPrimaryKey(nil, w.Table, existing))
+	return b.lockRow(w, target, w.indexes[0], AppendPrimaryKey(nil, w.Table, existing))
 }

@@ -6,7 +6,6 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
-	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 )
@@ -27,19 +26,19 @@ const (
 
 // Request asks for a lock on one key.
 type Request struct {
-	// Columns holds the columns that mode Shared reads, or that mode Escrow changes.
+	// Columns holds the columns that the request reads, or that mode Escrow changes. A requested exclusive lock covers all.
 	Columns row.Mask
 	// RankLimit lets the request follow the prepared owners of lower rank. With 0 it waits for their outcomes.
 	RankLimit hlc.Timestamp
 	Mode      Mode
 	Origin    Origin
-	// Preempts ignores Learned locks and their waiters. Mode Escrow cannot have it.
+	// Preempts makes the request conflict only with requested locks. See Entry.preemptLocks.
 	Preempts bool
 	// GuardsKeys makes a request in mode Shared conflict only with writes of its columns, and with exclusive locks that have it too.
 	// An open delta meets such a lock when it commits.
 	GuardsKeys bool
-	// IsDuplicateInsert says that a request in mode Exclusive reads only the existence of the row, and writes nothing.
-	IsDuplicateInsert bool
+	// Position, unless it is 0, is an earlier savepoint than Owner.Position to which the lock belongs.
+	Position uint32
 }
 
 // IsForExistence reports whether r keeps only the row, or the row under its keys, in existence.
@@ -113,22 +112,15 @@ func (e *Entry) ListOwners(yield func(*Owner) bool) {
 	}
 }
 
-// IsLockedByOther reports whether another owner has an exclusive lock that is not Learned.
-func (e *Entry) IsLockedByOther(owner *Owner) bool {
-	if e != nil && e.exclusive.isLearned() {
-		return e.barrier != nil && e.exclusive.owner != owner
-	}
-	holder := e.GetExclusiveOwner()
-	return holder != nil && holder != owner
-}
-
 // conflictsWith reports whether another owner's request must wait for l or follow it. Readers that are not open conflict
 // only with the write itself (see Table.VisitReaders), unless they are prepared and have asked for the lock.
 func (l *Lock) conflictsWith(request Request) bool {
-	isExclusive := l.isExclusive && (!request.Preempts || !l.isLearned())
-	readColumns := l.blockingColumns
+	isExclusive, readColumns, hasReservations := l.isExclusive, l.blockingColumns, l.HasReservations()
+	if request.Preempts {
+		isExclusive, readColumns, hasReservations = l.exclusiveOrigin.IsRequested(), l.requestedColumns, hasReservations && len(l.writes) > 0
+	}
 	if l.owner.state == Prepared && request.Mode == Exclusive {
-		readColumns &= l.explicitColumns
+		readColumns = l.requestedColumns
 	} else if l.owner.state != Open {
 		readColumns = 0
 	}
@@ -138,7 +130,7 @@ func (l *Lock) conflictsWith(request Request) bool {
 	case Escrow:
 		return isExclusive || readColumns&request.Columns != 0
 	default:
-		return isExclusive || readColumns != 0 || l.HasReservations() || l.sharesKeys && request.GuardsKeys
+		return isExclusive || readColumns != 0 || hasReservations || l.sharesKeys && request.GuardsKeys
 	}
 }
 
@@ -154,7 +146,7 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 		}
 		return
 	}
-	if request.Mode == Escrow && e.sharedColumns&request.Columns == 0 {
+	if request.Mode == Escrow && !request.Preempts && e.sharedColumns&request.Columns == 0 {
 		if latest := e.GetExclusiveOwner(); latest != nil {
 			visit(latest)
 		}
@@ -221,7 +213,7 @@ func (e *Entry) IsBlocked(owner *Owner, request Request) (isBlocked bool) {
 // isBehindWaiter reports whether granting request could starve the first waiter. Requests of the waiter's own kind may
 // overtake it, because what admits them also wakes it, unless it has used Table.SetOvertakingRefused.
 func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
-	if len(e.waiters) == 0 || request.IsForExistence() || owner.FindLock(e) != nil {
+	if len(e.waiters) == 0 || request.IsForExistence() || request.Preempts && e.isUserKey() || owner.FindLock(e) != nil {
 		return false
 	}
 	for _, waiter := range e.waiters {
@@ -363,7 +355,7 @@ func (e *Entry) insertWaiter(owner *Owner) {
 }
 
 func (e *Entry) isOlderRequest(owner, other *Owner) bool {
-	return owner.Priority < other.Priority && keys.GetIndex(e.key) >= keys.FirstUserID
+	return owner.Priority < other.Priority && e.isUserKey()
 }
 
 // hasLockOf differs from Owner.FindLock in that the latch of e suffices for any owner.

@@ -33,24 +33,6 @@ func (w *Write) ApplyTo(previous []byte) []byte {
 	return row.AppendSum(nil, previous, w.Value)
 }
 
-// Origin says why a lock was taken. A lock that is taken again keeps the greater origin.
-type Origin uint8
-
-// Origins.
-const (
-	// Implicit locks only avoid conflicts. Their reads are validated too, so they may be released at any time.
-	Implicit Origin = iota
-	// Learned locks are implicit exclusive locks, which a request with Preempts takes away.
-	Learned
-	// Claimed locks last until their transaction gives them up.
-	Claimed
-	// Explicit locks last until their transaction ends.
-	Explicit
-)
-
-// IsImplicit reports whether o is Implicit or Learned.
-func (o Origin) IsImplicit() bool { return o <= Learned }
-
 // Lock is what one owner has on one key.
 type Lock struct {
 	owner *Owner
@@ -60,9 +42,15 @@ type Lock struct {
 	index int
 	// sharedColumns holds the columns that the owner has read, and explicitColumns those of explicit requests.
 	sharedColumns, explicitColumns row.Mask
-	// blockingColumns is the part of sharedColumns that conflicts with an exclusive lock as such.
-	blockingColumns row.Mask
-	isExclusive     bool
+	// blockingColumns is the part of sharedColumns that conflicts with an exclusive lock as such, and requestedColumns the requested part of that.
+	blockingColumns, requestedColumns row.Mask
+	// guardedColumns is the part of sharedColumns that replaces preempted modes whose reads are not validated.
+	guardedColumns row.Mask
+	// exclusiveColumns holds the columns that the requests in mode Exclusive have read.
+	exclusiveColumns row.Mask
+	isExclusive      bool
+	// explicitCount counts the grants that were not implicit, up to 2.
+	explicitCount uint8
 	// keyColumns holds the explicit requests for existence or keys. blocksUpdates is set by any other, first at blockingPosition.
 	keyColumns       row.Mask
 	blocksUpdates    bool
@@ -71,8 +59,8 @@ type Lock struct {
 	sharesKeys, excludesKeys bool
 	// keyExclusionPosition is Owner.Position at the request that set excludesKeys.
 	keyExclusionPosition uint32
-	// readsAllColumns is set by a request in mode Exclusive that is neither implicit nor a duplicate insert.
-	readsAllColumns bool
+	// firstPosition is Owner.Position at the first request.
+	firstPosition uint32
 	// origin is the greatest of all requests, and exclusiveOrigin of those in mode Exclusive.
 	origin, exclusiveOrigin Origin
 	// The positions are Owner.Position at the first request in each mode that was not implicit.
@@ -201,11 +189,15 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 		lock = lockPool.Get().(*Lock)
 		lock.owner = owner
 		lock.entry = entry
+		lock.firstPosition = owner.Position
 		lock.attach(&entry.locks)
 		owner.locks = append(owner.locks, lock)
 	}
-	if request.Preempts && entry.exclusive != lock && entry.exclusive.isLearned() {
-		entry.exclusive.dropExclusiveMode()
+	if request.Preempts {
+		entry.preemptLocks(owner, request)
+	}
+	if !request.Origin.IsImplicit() {
+		lock.explicitCount = min(lock.explicitCount+1, 2)
 	}
 	lock.origin = max(lock.origin, request.Origin)
 	switch request.Mode {

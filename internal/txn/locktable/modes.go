@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"fmt"
 
 	"spate/internal/kv/row"
@@ -12,16 +13,19 @@ func (l *Lock) addSharedMode(request Request) {
 	l.sharesKeys = l.sharesKeys || request.GuardsKeys
 	if !request.IsForExistence() {
 		l.blockingColumns |= request.Columns &^ row.Existence
+		if request.Origin.IsRequested() {
+			l.requestedColumns |= request.Columns &^ row.Existence
+		}
 	}
 	if !request.Origin.IsImplicit() {
 		if l.explicitColumns == 0 {
-			l.sharedPosition = l.owner.Position
+			l.sharedPosition = l.recordUpgrade(request)
 		}
 		l.explicitColumns |= request.Columns
 		if request.IsForExistence() {
 			l.keyColumns |= request.Columns
 		} else if !l.blocksUpdates {
-			l.blocksUpdates, l.blockingPosition = true, l.owner.Position
+			l.blocksUpdates, l.blockingPosition = true, l.recordUpgrade(request)
 		}
 	}
 }
@@ -31,12 +35,15 @@ func (l *Lock) addExclusiveMode(request Request) {
 		panic(fmt.Sprintf("locktable: second exclusive lock on key %x", l.entry.key))
 	}
 	if l.exclusiveOrigin.IsImplicit() {
-		l.exclusivePosition = l.owner.Position
+		l.exclusivePosition = l.recordUpgrade(request)
 	}
 	l.isExclusive = true
-	l.readsAllColumns = l.readsAllColumns || !request.Origin.IsImplicit() && !request.IsDuplicateInsert
+	l.exclusiveColumns |= request.Columns
+	if request.Origin == Explicit {
+		l.exclusiveColumns = row.AllColumns
+	}
 	if request.GuardsKeys && !l.excludesKeys {
-		l.excludesKeys, l.keyExclusionPosition = true, l.owner.Position
+		l.excludesKeys, l.keyExclusionPosition = true, l.recordUpgrade(request)
 	}
 	l.exclusiveOrigin = max(l.exclusiveOrigin, request.Origin)
 	l.entry.exclusive = l
@@ -45,7 +52,7 @@ func (l *Lock) addExclusiveMode(request Request) {
 // dropExclusiveMode requires that l is exclusive and open, and has no put or delete. It wakes no waiter.
 func (l *Lock) dropExclusiveMode() {
 	l.isExclusive = false
-	l.readsAllColumns = false
+	l.exclusiveColumns = 0
 	l.excludesKeys = false
 	l.exclusiveOrigin = Implicit
 	l.entry.exclusive = nil
@@ -56,17 +63,22 @@ func (l *Lock) IsExclusiveSince(position uint32) bool {
 	return l.exclusiveOrigin == Explicit && l.exclusivePosition >= position && (l.explicitColumns == 0 || l.sharedPosition >= position) && l.undone == nil
 }
 
-// isLearned accepts a nil l.
-func (l *Lock) isLearned() bool { return l != nil && l.exclusiveOrigin == Learned }
-
-func (l *Lock) hasImplicitMode() bool {
-	return l.origin.IsImplicit() || l.isExclusive && l.exclusiveOrigin.IsImplicit() || l.sharedColumns != l.explicitColumns
+// recordUpgrade must precede each change of l that a rollback undoes. It returns the position of request.
+func (l *Lock) recordUpgrade(request Request) uint32 {
+	if owner := l.owner; owner.Position > l.firstPosition {
+		owner.upgradePosition = max(owner.upgradePosition, owner.Position)
+	}
+	return cmp.Or(request.Position, l.owner.Position)
 }
 
-// narrowLocks calls narrow for each lock of open owner on a single key, and releases those that it leaves without a mode.
-// narrow reports whether it has changed the lock.
-func (t *Table) narrowLocks(owner *Owner, narrow func(*Lock) bool) {
-	t.ReleaseKeys(owner, func(lock *Lock) bool {
+func (l *Lock) hasImplicitMode() bool {
+	return l.origin.IsImplicit() || l.isExclusive && l.exclusiveOrigin.IsImplicit() || l.sharedColumns != l.explicitColumns|l.guardedColumns
+}
+
+// narrowLocks calls narrow for each lock of open owner on a single key that has changed from position on, and releases those that it
+// leaves without a mode. narrow reports whether it has changed the lock.
+func (t *Table) narrowLocks(owner *Owner, position uint32, narrow func(*Lock) bool) {
+	t.releaseKeysSince(owner, position, func(lock *Lock) bool {
 		isChanged := narrow(lock)
 		if isChanged {
 			lock.entry.wakeOrDelete()
@@ -77,49 +89,83 @@ func (t *Table) narrowLocks(owner *Owner, narrow func(*Lock) bool) {
 
 // ReleaseImplicitLocks releases what open owner holds only through implicit requests.
 func (t *Table) ReleaseImplicitLocks(owner *Owner) {
-	t.narrowLocks(owner, func(lock *Lock) bool {
+	t.narrowLocks(owner, 0, func(lock *Lock) bool {
 		if !lock.hasImplicitMode() {
 			return false
 		}
 		if lock.isExclusive && lock.exclusiveOrigin.IsImplicit() {
 			lock.dropExclusiveMode()
 		}
-		lock.sharedColumns = lock.explicitColumns
+		lock.sharedColumns = lock.explicitColumns | lock.guardedColumns
 		lock.blockingColumns &= lock.explicitColumns
 		return true
 	})
 	t.ReleaseRanges(owner, (*Range).IsImplicit)
 }
 
-// ReleaseSince releases the modes that open owner has taken from position on, whose writes must be undone, on the keys for which
-// isReleased returns true. It receives the columns that those modes protect. Implicit modes and reservations stay.
-func (t *Table) ReleaseSince(owner *Owner, position uint32, isReleased func(key []byte, columns row.Mask) bool) {
-	t.narrowLocks(owner, func(lock *Lock) bool {
-		dropsExclusive := !lock.exclusiveOrigin.IsImplicit() && lock.exclusivePosition >= position
-		dropsShared := lock.explicitColumns != 0 && lock.sharedPosition >= position || lock.blocksUpdates && lock.blockingPosition >= position
-		columns := lock.explicitColumns
-		if dropsExclusive && lock.exclusiveOrigin == Explicit {
-			columns |= row.Existence
-			if lock.readsAllColumns {
-				columns = row.AllColumns
-			}
+// UndoAction says what a rollback does with the modes of a lock that are not implicit.
+type UndoAction uint8
+
+// Undo actions.
+const (
+	Keep UndoAction = iota
+	// Demote makes the modes Implicit.
+	Demote
+	Release
+)
+
+// UndoSince undoes the modes that open owner has taken from position on, whose writes must be undone. chooseAction receives
+// the columns that those modes protect. Implicit modes and reservations stay.
+func (t *Table) UndoSince(owner *Owner, position uint32, chooseAction func(key []byte, columns row.Mask) UndoAction) {
+	t.narrowLocks(owner, position, func(lock *Lock) bool { return lock.undoModesSince(position, chooseAction) })
+}
+
+// DemoteSingleRead makes l, which may be nil, Implicit if exactly one read has requested it. It returns the columns that the
+// owner must then validate, or 0.
+func (l *Lock) DemoteSingleRead() (readColumns row.Mask) {
+	if l != nil && l.explicitCount == 1 && len(l.writes) == 0 && !l.HasReservations() {
+		l.undoModesSince(0, func(_ []byte, columns row.Mask) UndoAction {
+			readColumns = columns
+			return Demote
+		})
+	}
+	return readColumns
+}
+
+// undoModesSince reports whether it has changed l.
+func (l *Lock) undoModesSince(position uint32, chooseAction func(key []byte, columns row.Mask) UndoAction) bool {
+	undoesExclusive := !l.exclusiveOrigin.IsImplicit() && l.exclusivePosition >= position
+	undoesShared := l.explicitColumns != 0 && l.sharedPosition >= position || l.blocksUpdates && l.blockingPosition >= position
+	undoesKeyExclusion := l.excludesKeys && l.keyExclusionPosition >= position
+	if !undoesExclusive && !undoesShared && !undoesKeyExclusion {
+		return false
+	}
+	columns := l.explicitColumns
+	if undoesExclusive {
+		columns |= l.exclusiveColumns
+	}
+	action := chooseAction(l.GetKey(), columns)
+	if action == Keep {
+		return false
+	}
+	l.excludesKeys = l.excludesKeys && !undoesKeyExclusion
+	if undoesExclusive && (action == Release || l.exclusiveOrigin == Claimed) {
+		l.dropExclusiveMode()
+	} else if undoesExclusive {
+		l.exclusiveOrigin = Implicit
+	}
+	if undoesShared {
+		if l.sharedPosition >= position {
+			l.keyColumns, l.sharesKeys = 0, false
 		}
-		dropsKeyExclusion := lock.excludesKeys && lock.keyExclusionPosition >= position
-		if !dropsExclusive && !dropsShared && !dropsKeyExclusion || !isReleased(lock.GetKey(), columns) {
-			return false
+		if action == Release {
+			l.sharedColumns = l.sharedColumns&^l.explicitColumns | l.keyColumns | l.guardedColumns
+			l.blockingColumns &^= l.explicitColumns
 		}
-		lock.excludesKeys = lock.excludesKeys && !dropsKeyExclusion
-		if dropsExclusive {
-			lock.dropExclusiveMode()
-		}
-		if dropsShared {
-			if lock.sharedPosition >= position {
-				lock.keyColumns, lock.sharesKeys = 0, false
-			}
-			lock.sharedColumns = lock.sharedColumns&^lock.explicitColumns | lock.keyColumns
-			lock.blockingColumns &^= lock.explicitColumns
-			lock.explicitColumns, lock.blocksUpdates = lock.keyColumns, false
-		}
-		return true
-	})
+		l.explicitColumns, l.requestedColumns, l.blocksUpdates = l.keyColumns, 0, false
+	}
+	if l.exclusiveOrigin.IsImplicit() && l.explicitColumns == 0 && !l.HasReservations() {
+		l.origin, l.explicitCount = l.exclusiveOrigin, 0
+	}
+	return true
 }

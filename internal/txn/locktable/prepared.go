@@ -16,8 +16,8 @@ func (t *Table) Prepare(owner *Owner, preparation Preparation) {
 		if len(lock.writes) > 0 {
 			lock.entry.appendPreparedWrite(lock)
 		}
-		if lock.isLearned() { // the owner has only read the row
-			lock.dropExclusiveMode()
+		if lock.isUnrequestedExclusive() { // the owner has only read the row
+			lock.downgradeExclusiveMode()
 		} else if lock.isExclusive {
 			lock.supersedePredecessors()
 		}
@@ -54,7 +54,7 @@ func (l *Lock) supersedePredecessors() {
 		other := entry.locks[index]
 		isSuperseded := other.isExclusive && len(other.writes) == 0 && !other.HasReservations()
 		if isComplete {
-			isSuperseded = other.isExclusive || other.HasReservations() || other.sharedColumns&l.GetWrittenColumns() != 0
+			isSuperseded = other.isExclusive || other.HasReservations() && other.guardedColumns == 0 || len(other.writes) > 0 || other.sharedColumns&l.GetWrittenColumns() != 0
 		}
 		if isSuperseded && other != l && other.owner.state == Prepared {
 			other.detach()

@@ -45,6 +45,9 @@ type Predicate struct {
 	keyFilter     lsm.KeyFilter
 	matchHashes   []uint64
 	highFields    *highFields
+	// With isForNewMatches, only a write whose new row may match is a change, unless the ascending excludedHashes has its key.
+	isForNewMatches bool
+	excludedHashes  []uint64
 	// The buffers save a typical predicate four allocations.
 	conditionBuffer [1]row.Condition
 	hashBuffer      [8]uint64
@@ -70,6 +73,28 @@ func NewPredicate(conditions []row.Condition, keyConditions []kv.KeyCondition) *
 
 // NewKeyPredicate returns a predicate that matches the keys in filter, which it retains.
 func NewKeyPredicate(filter lsm.KeyFilter) *Predicate { return &Predicate{keyFilter: filter} }
+
+// NewPhantomPredicate is NewPredicate for a read that a row can change only by matching.
+func NewPhantomPredicate(conditions []row.Condition, keyConditions []kv.KeyCondition) *Predicate {
+	p := NewPredicate(conditions, keyConditions)
+	if p == nil {
+		p = &Predicate{}
+	}
+	p.isForNewMatches = true
+	return p
+}
+
+// HashKey returns the element of the argument of ExcludeKeys that stands for key.
+func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// ExcludeKeys sets the keys whose writes a result of NewPhantomPredicate ignores. It retains hashes, which must ascend.
+func (p *Predicate) ExcludeKeys(hashes []uint64) { p.excludedHashes = hashes }
+
+// IsExcluded reports whether ExcludeKeys has named key.
+func (p *Predicate) IsExcluded(key []byte) bool {
+	_, isFound := slices.BinarySearch(p.excludedHashes, HashKey(key))
+	return isFound
+}
 
 // AddMatch records that the row at key matched. p may be nil.
 func (p *Predicate) AddMatch(key []byte) {
@@ -111,6 +136,8 @@ func (p *Predicate) isAffectedBy(key []byte, write *Write) bool {
 	switch {
 	case !p.MatchesKey(key):
 		return false
+	case p != nil && p.isForNewMatches:
+		return (write.Kind == lsm.Delta || write.Kind == lsm.Put && row.Matches(write.Value, p.conditions)) && !p.IsExcluded(key)
 	case p == nil || len(p.conditions) == 0 || slices.Contains(p.matchHashes, xxhash.Sum64(key)):
 		return true
 	case write.Kind == lsm.Delta:

@@ -27,7 +27,7 @@ type undoneReservations struct {
 
 // Reserve adds the reservations that Entry.DecideDeltas returned for the committed version stored.
 func (l *Lock) Reserve(stored []byte, reservations []escrow.Reservation) {
-	entry, position := l.entry, l.owner.Position
+	entry, position := l.entry, l.recordUpgrade(Request{})
 	if count := len(l.savedReservations); !l.HasReservations() {
 		l.reservationPosition = position
 	} else if position > l.reservationPosition && (count == 0 || position > l.savedReservations[count-1].position) {
@@ -55,7 +55,7 @@ func (l *Lock) markViolatedGuards(isViolated func(other *Lock) bool) {
 // UndoReservations withdraws the reservations that open owner has made from position on, whose writes must be undone, and reports
 // whether there were any. The owner must then validate Lock.GetUndoneGuards, and lock those columns when it prepares.
 func (t *Table) UndoReservations(owner *Owner, position uint32) (hasUndone bool) {
-	t.narrowLocks(owner, func(lock *Lock) bool {
+	t.narrowLocks(owner, position, func(lock *Lock) bool {
 		var kept escrow.Holder
 		index := slices.IndexFunc(lock.savedReservations, func(saved savedReservations) bool { return saved.position >= position })
 		switch {

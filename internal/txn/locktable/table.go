@@ -59,11 +59,15 @@ type Owner struct {
 	Priority uint64
 	// Position is the latest savepoint before the owner's next request.
 	Position uint32
+	// IsInternal says that no client has requested the owner's locks. It must not change while the owner has one.
+	IsInternal bool
 
-	state       State
-	preparation Preparation
-	locks       []*Lock
-	rangeLocks  []*rangeLock
+	// upgradePosition is the highest Position at which a lock from an earlier one has gained a mode or a reservation.
+	upgradePosition uint32
+	state           State
+	preparation     Preparation
+	locks           []*Lock
+	rangeLocks      []*rangeLock
 	// waitingAt is the entry in whose queue request is, or nil.
 	waitingAt         *Entry
 	request           Request
@@ -168,15 +172,26 @@ func (o *Owner) EndWithoutTable() {
 
 // ReleaseKeys releases the locks of open owner on single keys for which isReleased returns true.
 func (t *Table) ReleaseKeys(owner *Owner, isReleased func(*Lock) bool) {
+	t.releaseKeysSince(owner, 0, isReleased)
+}
+
+// releaseKeysSince is ReleaseKeys, and may omit the locks that have not changed from position on.
+func (t *Table) releaseKeysSince(owner *Owner, position uint32, isReleased func(*Lock) bool) {
 	owner.assertState(Open, "ReleaseKeys")
-	t.latchShards(owner.ListShards())
-	owner.locks = slices.DeleteFunc(owner.locks, func(lock *Lock) bool {
+	first, shards := len(owner.locks), ShardSet(0)
+	for first > 0 && max(owner.upgradePosition, owner.locks[first-1].firstPosition) >= position {
+		first--
+		shards |= owner.locks[first].entry.GetShardSet()
+	}
+	t.latchShards(shards)
+	kept := slices.DeleteFunc(owner.locks[first:], func(lock *Lock) bool {
 		if !isReleased(lock) {
 			return false
 		}
 		lock.remove()
 		return true
 	})
+	owner.locks = owner.locks[:first+len(kept)]
 }
 
 // ReleaseRanges releases the range locks of open owner for which isReleased returns true.

@@ -1,0 +1,50 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"spate/internal/kv"
+	"spate/internal/sql/table"
+)
+
+// A locking query keeps no requested lock on the rows that it rejects (I16). Validation protects them instead.
+
+var errRowAccepted = errors.New("the row satisfies the filter")
+
+// newUnlockingFilter is newFilter for a row of source that was locked before the first test of conjuncts.
+func newUnlockingFilter(source *tableSource, conjuncts []*expression, next step) step {
+	testRow := newFilter(conjuncts, func(*frame) error { return errRowAccepted })
+	return func(f *frame) error {
+		if err := testRow(f); errors.Is(err, errRowAccepted) {
+			return next(f)
+		} else if err != nil {
+			return err
+		}
+		return f.runtime.txn.Unlock(f.runtime.ctx, [][]byte{table.AppendPrimaryKey(nil, source.table, f.getRange(source.slots))})
+	}
+}
+
+// newRowConsumer returns the step that applies the filter of s.
+func (s *tableScan) newRowConsumer(next step) step {
+	if s.options.Scope == kv.ExistingRow && len(s.filter) > 0 {
+		return newUnlockingFilter(s.source, s.filter, next)
+	}
+	return newFilter(s.filter, next)
+}
+
+// planSkippingScan validates the reads of input, which skips locked rows, unless its consumer stops it.
+func (c *compiler) planSkippingScan(input *plan) *plan {
+	return input.wrap("", func(next step) step {
+		run := c.build(input, next)
+		return func(f *frame) error {
+			f.runtime.txn.StartSkippingScan()
+			err := run(f)
+			if errors.Is(err, context.Canceled) { // the transaction of a cursor may have ended
+				return err
+			}
+			return cmp.Or(err, f.runtime.txn.FinishSkippingScan(f.runtime.ctx, err == nil))
+		}
+	})
+}
