@@ -44,6 +44,10 @@ old bodies during later schema changes.
 
 The first recomputation kept the old value of a generated column, because its row violated a check that was about to become `NOT VALID`. It now ignores those checks.
 
+About 2,000 generated views with whole rows, aliases and joins were then restored into PostgreSQL. They showed two wrong answers that the known cases
+had missed: a printed `x.*` with a repeated alias gained an added column, and `(j).id` chose the first of two columns of that name. Both are errors now.
+The remaining failures are views that PostgreSQL itself refuses (`sql.TestKnownBugQueriesThatPostgresCannotRestoreAreAccepted`).
+
 A rename under catalog version 3 stored an old view, or an old body with its own `SET search_path`, like a new one. The review cannot find those.
 
 ## Tests

@@ -59,3 +59,9 @@ func TestKnownBugHashIndexIsReportedAsBtree(t *testing.T) {
 	assertKnownDifference(t, "btree", "hash", "CREATE TABLE accounts (email text)", "CREATE INDEX emails ON accounts USING hash (email)",
 		"SELECT amname FROM pg_class JOIN pg_am ON pg_am.oid = relam WHERE pg_class.oid = 'emails'::regclass")
 }
+
+// See journal/old-definitions.md.
+func TestKnownBugQueriesThatPostgresCannotRestoreAreAccepted(t *testing.T) {
+	assertKnownDifference(t, "8|1", "42803", "SELECT n, count(*) FROM (SELECT 8 AS n) s")
+	assertKnownDifference(t, "8", "42703", "SELECT (coalesce(j)).n FROM ((SELECT 8 AS n) a CROSS JOIN (SELECT) b) j")
+}

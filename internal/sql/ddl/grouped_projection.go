@@ -31,7 +31,7 @@ func replaceGroupedProjections(query *ast.SelectStmt, bindings *catalog.Bindings
 	case join != nil:
 		replaceJoinRows(query, bindings, join)
 		return replaceProjectionsOfJoin(query, bindings, join)
-	case !bindings.NeedsRelation(projection):
+	case !bindings.NeedsRelation(projection) || hasListStar(query, bindings, projection.Alias.Aliasname):
 		return nil, nil
 	}
 	relation := catalog.GetProjectedRelation(projection.Subquery.GetSelectStmt())
@@ -86,6 +86,14 @@ func exposesAllColumns(query *ast.SelectStmt, bindings *catalog.Bindings, join *
 		row := bindings.JoinRows[reference]
 		return (len(reference.Fields) == 1 || getLastName(reference.Fields) == "") && first == join.GetAlias().GetAliasname() &&
 			(join == nil || row.Join != join || !slices.Equal(listDistinctNames(query, bindings, row), row.ColumnNames) && exposesAllColumns(query, bindings, nil))
+	})
+}
+
+// hasListStar reports whether query has a relationName.* that expandStars has kept because of repeated column names.
+func hasListStar(query *ast.SelectStmt, bindings *catalog.Bindings, relationName string) bool {
+	return slices.ContainsFunc(listNodes[*ast.ColumnRef](query), func(reference *ast.ColumnRef) bool {
+		_, isWholeRow := bindings.References[reference]
+		return !isWholeRow && slices.Equal(parser.GetNames(reference.Fields), []string{relationName, ""})
 	})
 }
 

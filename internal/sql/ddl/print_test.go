@@ -21,6 +21,8 @@ func TestViewIsRefusedOrRestorable(t *testing.T) {
 		"SELECT title, max(ROW(j.*)::text) FROM " + join + " GROUP BY id":                                      1,
 		"SELECT title, max((SELECT row_to_json(r)::text FROM (SELECT (j).*) r)) FROM " + join + " GROUP BY id": 1,
 		"SELECT title, json_agg(j) FROM " + join + ", (SELECT 8 AS j) r GROUP BY id":                           1,
+		"SELECT s::text FROM (SELECT x.* FROM shows x(title) GROUP BY 1) s":                                    1,
+		"SELECT (j).title FROM " + join + " GROUP BY id":                                                       2,
 		"SELECT (x).title FROM shows x(p) GROUP BY x":                                                          2,
 		"SELECT (x).*, count((x).id) FROM shows x GROUP BY x.*":                                                1,
 		"SELECT title FROM (SELECT x AS whole, (x).title FROM shows x GROUP BY whole) s":                       2,

@@ -425,8 +425,8 @@ func (s *scope) expandStar(node *ast.Node) (columns []column, isStar bool) {
 }
 
 // findAliasedSelection returns x.* or x.name if syntax starts with (x).* or (x).name, operand is the whole row of the relation x, and
-// its column aliases change the meaning. Otherwise it returns nil. Stored text ignores those aliases, so the caller must rewrite a new
-// definition, and a selection in stored text is only recorded.
+// that has no named type, or column aliases that change the meaning. Otherwise it returns nil. Stored text ignores those aliases, so the
+// caller must rewrite a new definition, and a selection in stored text is only recorded.
 func (s *scope) findAliasedSelection(syntax *ast.A_Indirection, operand *expression) *ast.ColumnRef {
 	if s.stored != nil && s.bindings == nil || operand.kind != callKind || operand.valueType.Fields == nil {
 		return nil
@@ -440,17 +440,20 @@ func (s *scope) findAliasedSelection(syntax *ast.A_Indirection, operand *express
 	}
 	reference := argument.GetColumnRef()
 	if reference != nil && argument != syntax.Arg {
-		operand = s.bind(argument)
+		castType := operand.valueType
+		if operand = s.bind(argument); !operand.valueType.Is(castType) {
+			return nil
+		}
 	}
 	source := s.findWholeRow(reference, operand)
-	if source == nil || source.rowType == nil || source.isScalar || operand.kind != callKind {
+	if source == nil || source.isScalar || operand.kind != callKind || s.stored != nil && source.rowType == nil {
 		return nil
 	} else if s.stored != nil {
 		s.recordAliasedSelection(syntax, source)
 		return nil
 	}
 	for index, alias := range source.columns {
-		if (step.GetAStar() != nil || alias.name == step.GetString_().GetSval()) && source.rowType.FindField(alias.name) != index {
+		if (step.GetAStar() != nil || alias.name == step.GetString_().GetSval()) && (source.rowType == nil || source.rowType.FindField(alias.name) != index) {
 			return &ast.ColumnRef{Fields: []*ast.Node{reference.Fields[0], step}, Location: reference.Location}
 		}
 	}
