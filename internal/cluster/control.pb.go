@@ -707,7 +707,9 @@ type Usage struct {
 	// Sampled requests of a proxy, in the buckets of package latency.
 	LatencyCounts []uint64 `protobuf:"varint,4,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
 	// Errors that a proxy has sent to clients.
-	ClientErrors  uint64 `protobuf:"varint,15,opt,name=client_errors,json=clientErrors,proto3" json:"client_errors,omitempty"`
+	ClientErrors uint64 `protobuf:"varint,15,opt,name=client_errors,json=clientErrors,proto3" json:"client_errors,omitempty"`
+	// Attempts of PUTs that got a response such as 503 SlowDown.
+	ThrottledPuts uint64 `protobuf:"varint,14,opt,name=throttled_puts,json=throttledPuts,proto3" json:"throttled_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +775,13 @@ func (x *Usage) GetLatencyCounts() []uint64 {
 func (x *Usage) GetClientErrors() uint64 {
 	if x != nil {
 		return x.ClientErrors
+	}
+	return 0
+}
+
+func (x *Usage) GetThrottledPuts() uint64 {
+	if x != nil {
+		return x.ThrottledPuts
 	}
 	return 0
 }
@@ -2348,13 +2357,14 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\"A\n" +
 	"\x0fIsolationReport\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xdc\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x83\x02\n" +
 	"\x05Usage\x12.\n" +
 	"\x13single_node_commits\x18\x01 \x01(\x04R\x11singleNodeCommits\x12,\n" +
 	"\x12multi_node_commits\x18\x02 \x01(\x04R\x10multiNodeCommits\x12)\n" +
 	"\x10storage_requests\x18\x03 \x03(\x04R\x0fstorageRequests\x12%\n" +
 	"\x0elatency_counts\x18\x04 \x03(\x04R\rlatencyCounts\x12#\n" +
-	"\rclient_errors\x18\x0f \x01(\x04R\fclientErrors\"\xde\x01\n" +
+	"\rclient_errors\x18\x0f \x01(\x04R\fclientErrors\x12%\n" +
+	"\x0ethrottled_puts\x18\x0e \x01(\x04R\rthrottledPuts\"\xde\x01\n" +
 	"\vRequestLoad\x12'\n" +
 	"\x0fcompleted_count\x18\x01 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\rrefused_count\x18\x02 \x01(\x04R\frefusedCount\x12*\n" +

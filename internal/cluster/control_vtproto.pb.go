@@ -209,6 +209,7 @@ func (m *Usage) CloneVT() *Usage {
 	r.SingleNodeCommits = m.SingleNodeCommits
 	r.MultiNodeCommits = m.MultiNodeCommits
 	r.ClientErrors = m.ClientErrors
+	r.ThrottledPuts = m.ThrottledPuts
 	if rhs := m.StorageRequests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1384,6 +1385,11 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientErrors))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.ThrottledPuts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThrottledPuts))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.LatencyCounts) > 0 {
 		var pksize2 int
@@ -3089,6 +3095,9 @@ func (m *Usage) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ThrottledPuts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThrottledPuts))
 	}
 	if m.ClientErrors != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientErrors))
@@ -5181,6 +5190,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottledPuts", wireType)
+			}
+			m.ThrottledPuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThrottledPuts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 15:
 			if wireType != 0 {
@@ -10081,6 +10109,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatencyCounts", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottledPuts", wireType)
+			}
+			m.ThrottledPuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThrottledPuts |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 15:
 			if wireType != 0 {

@@ -9,6 +9,7 @@ func NewUsage(store objstore.Store) *Usage {
 		for _, counters := range reliable.GetCounters() {
 			usage.StorageRequests = append(usage.StorageRequests, uint64(counters.Requests+counters.Retries+counters.Hedges))
 		}
+		usage.ThrottledPuts = uint64(reliable.GetCounters()[objstore.OpPut].Refusals)
 	}
 	return usage
 }
@@ -18,6 +19,7 @@ func (u *Usage) AddIncrease(previous, current *Usage) {
 	u.SingleNodeCommits += getIncrease(previous.GetSingleNodeCommits(), current.GetSingleNodeCommits())
 	u.MultiNodeCommits += getIncrease(previous.GetMultiNodeCommits(), current.GetMultiNodeCommits())
 	u.ClientErrors += getIncrease(previous.GetClientErrors(), current.GetClientErrors())
+	u.ThrottledPuts += getIncrease(previous.GetThrottledPuts(), current.GetThrottledPuts())
 	u.StorageRequests = addIncreases(u.StorageRequests, previous.GetStorageRequests(), current.GetStorageRequests())
 	u.LatencyCounts = addIncreases(u.LatencyCounts, previous.GetLatencyCounts(), current.GetLatencyCounts())
 }

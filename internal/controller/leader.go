@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
 	"spate/internal/cluster/activity"
@@ -36,6 +38,7 @@ type leader struct {
 	electedAt      time.Time
 	writer         *cluster.Writer
 	sealStore      sealStore
+	probeWrites    singleflight.Group
 	recovery       *recovery.Service
 	monitor        *monitor
 	reports        reports

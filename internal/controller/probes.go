@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"path"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -94,7 +95,7 @@ func (l *leader) probeHead(node uint64) {
 	if err == nil { // A store limits the reads and the writes of a prefix separately.
 		writeCtx, cancelWrite := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 		defer cancelWrite()
-		err = l.writeProbeObject(writeCtx, name+"-")
+		err = l.writeProbeObject(writeCtx, path.Dir(path.Dir(name))+"/")
 	}
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadLatency(node, time.Since(start)) })
 	if objstore.IsTransient(err) {

@@ -112,7 +112,7 @@ func (r *retention) retireNodes(d *draft.Draft, nodes []*cluster.Node) {
 
 func (l *leader) newCollectorConfig() gc.Config {
 	return gc.Config{
-		Store: l.Store, GetView: l.client.GetView, Interval: l.LogRetention / 4, Logger: l.Logger,
+		Store: l.Store, GetView: l.client.GetView, GetUsage: l.usage.getTotal, Interval: l.LogRetention / 4, Logger: l.Logger,
 		RecordCollected: func(slots map[uint64]uint64) {
 			l.mustUpdate(func(d *draft.Draft) {
 				for id, slot := range slots {

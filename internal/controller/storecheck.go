@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"crypto/rand"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -47,12 +46,13 @@ func (l *leader) probeWrite() {
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveWrite(time.Now(), err == nil) })
 }
 
-// writeProbeObject writes a temporary object whose name starts with prefix.
-func (l *leader) writeProbeObject(ctx context.Context, prefix string) error {
-	name := prefix + rand.Text()
-	_, err := l.Store.Put(ctx, name, []byte(name), objstore.Condition{})
-	if err == nil {
-		l.background.Go(func() { _ = l.Store.Delete(l.ctx, []string{name}) }) // A failure leaves only a few bytes.
-	}
+// writeProbeObject overwrites an object in directory. After a throttled PUT it first waits, which limits the rate of the probes.
+func (l *leader) writeProbeObject(ctx context.Context, directory string) error {
+	_, err, _ := l.probeWrites.Do(directory, func() (any, error) {
+		if objstore.NewReliable(l.Store).WasThrottledSince(objstore.OpPut, time.Now().Add(-storeReportInterval)) {
+			ctxtime.Sleep(ctx, liveness.ProbeTimeout/2)
+		}
+		return l.Store.Put(objstore.WithFinalThrottling(ctx), directory+"write-probe", []byte{0}, objstore.Condition{DiscardsReplaced: true})
+	})
 	return err
 }

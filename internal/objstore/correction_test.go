@@ -18,6 +18,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"spate/internal/base/priority"
+
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/stretchr/testify/require"
 )
@@ -114,8 +116,9 @@ func TestErrorsOfDeletedKeysAreClassified(t *testing.T) {
 
 func TestThrottlingLengthensTheBackoff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		class := priority.Read
 		countAttempts := func(failure *ResponseError) (attemptCount int) {
-			ctx, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
+			ctx, cancel := context.WithTimeout(priority.WithClass(t.Context(), class), 250*time.Millisecond)
 			defer cancel()
 			_, err := runWithRetries(ctx, NewReliable(nil), OpPut, 0, func(context.Context) (struct{}, error) {
 				attemptCount++
@@ -126,6 +129,8 @@ func TestThrottlingLengthensTheBackoff(t *testing.T) {
 		}
 		require.Equal(t, 5, countAttempts(&ResponseError{StatusCode: 503, Code: "SlowDown"}))
 		require.GreaterOrEqual(t, countAttempts(&ResponseError{StatusCode: 503, Code: "ServiceUnavailable"}), 7)
+		class = priority.Control
+		require.Contains(t, []int{6, 7}, countAttempts(&ResponseError{StatusCode: 503, Code: "SlowDown"}))
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"spate/internal/base/ctxtime"
 )
 
 // A race is racerCount concurrent creates of each of racedNameCount names. journal/unsafe-stores.md has the
@@ -22,6 +24,8 @@ const (
 	probeRaceCount = 3
 	// raceValidity is how long CheckAtomicity reuses a race that found no violation.
 	raceValidity = 2 * time.Second
+
+	throttledDeletionInterval = 500 * time.Millisecond
 )
 
 // ProbePrefix starts the names of the temporary objects of Probe and CheckAtomicity.
@@ -82,13 +86,24 @@ func (r *Reliable) CheckAtomicity(ctx context.Context) error {
 		return nil
 	}
 	names, err := raceCreates(ctx, r, probeRaceCount)
-	go func() { _ = r.Delete(ctx, names) }() // A failure leaves only a few bytes.
+	go r.deleteGradually(ctx, names)
 	if err == nil {
 		check.passedAt = time.Now()
 	} else if errors.Is(err, ErrUnsupportedStore) {
 		check.violation.Store(&err)
 	}
 	return err
+}
+
+// deleteGradually deletes one name per throttledDeletionInterval if PUTs have just been throttled. A failure leaves only a few bytes.
+func (r *Reliable) deleteGradually(ctx context.Context, names []string) {
+	if !r.WasThrottledSince(OpPut, time.Now().Add(-raceValidity)) {
+		_ = r.Delete(ctx, names)
+		return
+	}
+	for ; len(names) > 0 && ctxtime.Sleep(ctx, throttledDeletionInterval); names = names[1:] {
+		_ = r.Delete(ctx, names[:1])
+	}
 }
 
 // raceCreates runs raceCount races at once and returns the names that the caller must delete.
@@ -108,7 +123,9 @@ func raceReplacements(ctx context.Context, store Store, names []string) error {
 	for _, name := range names {
 		racers.Go(func() error {
 			object, err := store.Head(ctx, name)
-			if err != nil {
+			if errors.Is(err, ErrNotFound) {
+				return nil // Every create was throttled.
+			} else if err != nil {
 				return err
 			}
 			return racePuts(ctx, store, name, "If-Match", Condition{IfMatch: object.ETag})
@@ -123,8 +140,8 @@ func racePuts(ctx context.Context, store Store, name, header string, condition C
 	var winnerCount atomic.Int32
 	for racer := range racerCount {
 		racers.Go(func() error {
-			_, err := store.Put(ctx, name, fmt.Append(nil, header, racer), condition)
-			if errors.Is(err, ErrPreconditionFailed) {
+			_, err := store.Put(WithFinalThrottling(ctx), name, fmt.Append(nil, header, racer), condition)
+			if errors.Is(err, ErrPreconditionFailed) || isThrottled(err) { // A retry would not be concurrent.
 				return nil
 			} else if err != nil {
 				return err

@@ -54,9 +54,9 @@ type classState struct {
 }
 
 type operationState struct {
-	windows                          [sizeClassCount]latencyWindow
-	requests, retries, hedges, bytes atomic.Int64
-	throttledAt                      atomic.Pointer[time.Time]
+	windows                                    [sizeClassCount]latencyWindow
+	requests, retries, hedges, bytes, refusals atomic.Int64
+	throttledAt                                atomic.Pointer[time.Time]
 }
 
 // Counters holds the totals of one operation. The store saw Requests + Retries + Hedges attempts.
@@ -64,6 +64,8 @@ type Counters struct {
 	Requests, Retries, Hedges int64
 	// Bytes counts the object bytes of successful requests.
 	Bytes int64
+	// Refusals counts responses such as 503 SlowDown.
+	Refusals int64
 }
 
 // NewReliable wraps store. It returns store itself if that is already a Reliable.
@@ -157,7 +159,7 @@ func (r *Reliable) countBytes(ctx context.Context, op Operation, name string, by
 func (r *Reliable) GetCounters() (counters [OperationCount]Counters) {
 	for op := range r.operations {
 		state := &r.operations[op]
-		counters[op] = Counters{state.requests.Load(), state.retries.Load(), state.hedges.Load(), state.bytes.Load()}
+		counters[op] = Counters{state.requests.Load(), state.retries.Load(), state.hedges.Load(), state.bytes.Load(), state.refusals.Load()}
 	}
 	return counters
 }

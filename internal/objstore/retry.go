@@ -34,12 +34,22 @@ const (
 // unbudgetedBackoffs holds, by class, the least back-off of a retry beyond the budget.
 var unbudgetedBackoffs = [priority.ClassCount]time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond}
 
+// maxThrottledBackoffs orders the classes on a store whose rate limit does not know them: who asks more often gets more of it.
+var maxThrottledBackoffs = [priority.ClassCount]time.Duration{100 * time.Millisecond, 250 * time.Millisecond, maxBackoff, maxBackoff}
+
 type retriedRejectionsKey struct{}
 
 // WithRetriedRejections makes a Reliable also retry the responses that mean ErrRejected, for a caller that could only
 // exit otherwise. An operator can repair a key, a policy or a proxy. An oversized body is still an error.
 func WithRetriedRejections(ctx context.Context) context.Context {
 	return context.WithValue(ctx, retriedRejectionsKey{}, true)
+}
+
+type finalThrottlingKey struct{}
+
+// WithFinalThrottling makes a Reliable return a response such as 503 SlowDown. The retries of probes would sustain the overload.
+func WithFinalThrottling(ctx context.Context) context.Context {
+	return context.WithValue(ctx, finalThrottlingKey{}, true)
 }
 
 func shouldRetry(ctx context.Context, err error) bool {
@@ -94,12 +104,20 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 		failing = r.failures.recordFailure(op, failing, granted.start, err)
 		if isThrottled(err) {
 			class.Refusals.Add(1)
+			state.refusals.Add(1)
 			state.throttledAt.Store(new(time.Now()))
 		} else if !errors.Is(err, errStaleConnection) {
 			endpointOffset++
 		}
 		if elapsed >= timeout {
 			timeout = min(2*timeout, maxAttemptTimeout)
+		}
+		if isThrottled(err) {
+			if ctx.Value(finalThrottlingKey{}) != nil {
+				r.failures.recordAbandonment(op, failing)
+				return result, err
+			}
+			backoff = min(backoff, maxThrottledBackoffs[kind.class])
 		}
 		if ctx.Err() != nil || !r.waitForRetry(ctx, kind.class, backoff) {
 			break

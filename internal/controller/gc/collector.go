@@ -5,6 +5,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/recovery"
@@ -43,6 +45,8 @@ type Config struct {
 	Store objstore.Store
 	// GetView returns a durable version of the cluster state.
 	GetView func() *cluster.View
+	// GetUsage, if not nil, returns the totals of all processes.
+	GetUsage func() *cluster.Usage
 	// RecordCollected stores Node.CollectedSlot for the nodes with the given IDs.
 	RecordCollected func(slots map[uint64]uint64)
 	Interval        time.Duration
@@ -52,6 +56,7 @@ type Config struct {
 // Collector holds what one cycle leaves for the next. Losing it costs only time.
 type Collector struct {
 	config Config
+	budget deletionBudget
 	// garbageFiles are deleted one cycle after they were found, so that a read that began before a
 	// compaction can finish.
 	garbageFiles []string
@@ -69,7 +74,7 @@ func New(config Config) *Collector { return &Collector{config: config, sealCount
 
 // Run collects every Config.Interval until ctx ends.
 func Run(ctx context.Context, config Config) {
-	collector := New(config)
+	ctx, collector := priority.WithClass(ctx, priority.Background), New(config)
 	// Counting from the clock lets short terms reach a sweep too.
 	for cycle := time.Now().UnixNano()/int64(config.Interval) + 1; ; cycle++ {
 		for start := time.Now(); time.Since(start) < config.Interval; {
@@ -122,12 +127,31 @@ func newGroup(ctx context.Context) (*errgroup.Group, context.Context) {
 	return group, ctx
 }
 
-func (c *Collector) deleteObjects(ctx context.Context, names []string) error {
-	group, ctx := newGroup(ctx)
-	for batch := range slices.Chunk(names, deleteBatchSize) {
-		group.Go(func() error { return c.config.Store.Delete(ctx, batch) })
+// getDeletionRate is deletionBudget.updateRate.
+func (c *Collector) getDeletionRate() float64 {
+	if c.config.GetUsage == nil {
+		return 0
 	}
-	return group.Wait()
+	return c.budget.updateRate(time.Now(), c.config.GetUsage())
+}
+
+func (c *Collector) deleteObjects(ctx context.Context, names []string) error {
+	return c.writeWithinBudget(ctx, names, deleteBatchSize, c.config.Store.Delete)
+}
+
+// writeWithinBudget passes names to write, up to maxBatchSize at a time.
+func (c *Collector) writeWithinBudget(ctx context.Context, names []string, maxBatchSize int, write func(context.Context, []string) error) error {
+	group, groupCtx := newGroup(ctx)
+	for rate := c.getDeletionRate(); len(names) > 0 && groupCtx.Err() == nil; rate = c.getDeletionRate() {
+		batch := names[:min(len(names), maxBatchSize)]
+		if rate > 0 {
+			batch = batch[:min(len(batch), 1+int(rate/throttledBatchesPerSecond))]
+			ctxtime.Sleep(groupCtx, time.Duration(float64(len(batch))/rate*float64(time.Second)))
+		}
+		names = names[len(batch):]
+		group.Go(func() error { return write(groupCtx, batch) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // visitObjects calls visit for every object of kind, one call at a time.

@@ -341,7 +341,7 @@ func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
 	l.startedCount++
 	slot.startedAt = time.Now()
 	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
-	interval := l.pacer.closeSlot(slot.startedAt, l.store.WasThrottledSince(objstore.OpPut, l.pacer.closedAt))
+	interval := l.pacer.closeSlot(slot.startedAt, l.store.GetCounters()[objstore.OpPut].Refusals)
 	return slot, interval
 }
 
