@@ -144,6 +144,7 @@ type testCluster struct {
 	// hungStartCount is the number of following instances that never register.
 	hungStartCount atomic.Int64
 	listGate       gate
+	isFull         atomic.Bool
 
 	mu        sync.Mutex
 	instances map[string]*computeInstance
@@ -211,6 +212,9 @@ func (c *testCluster) getActiveController() *process {
 }
 
 func (c *testCluster) Start(_ context.Context, name string) error {
+	if !c.HasCapacity() {
+		return provision.ErrNoCapacity
+	}
 	started := &computeInstance{process: c.newProcess(), startedAt: time.Now(), exited: make(chan struct{})}
 	c.mu.Lock()
 	started.zone = c.chooseZone()

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -201,8 +202,14 @@ func (s *instanceSet) delayStarts(cause error) {
 	s.recordDecision(fmt.Sprintf("start no node for %s", s.startBackoff), cause.Error())
 }
 
+// hasRegainedCapacity reports whether the cause of the last failed start has ended, as at the return of a zone.
+func (s *instanceSet) hasRegainedCapacity() bool {
+	reporter, canReport := s.Provisioner.(provision.CapacityReporter)
+	return canReport && errors.Is(s.startErr, provision.ErrNoCapacity) && reporter.HasCapacity()
+}
+
 func (s *instanceSet) startInstances(count int, reason string) {
-	if count <= 0 || time.Now().Before(s.nextStartAt) {
+	if count <= 0 || time.Now().Before(s.nextStartAt) && !s.hasRegainedCapacity() {
 		return
 	}
 	s.recordDecision(fmt.Sprintf("start %d nodes", count), reason)

@@ -73,3 +73,18 @@ func TestNodesReturnToEmptyZoneAndScaleInKeepsThemSpread(t *testing.T) {
 		c.checkRows(rowCount, 1)
 	})
 }
+
+// HasCapacity implements provision.CapacityReporter.
+func (c *testCluster) HasCapacity() bool { return !c.isFull.Load() }
+
+func TestReplacementsStartAsSoonAsCapacityReturns(t *testing.T) {
+	runCluster(t, controller.Policy{MinNodes: 2}, func(t *testing.T, c *testCluster) {
+		c.isFull.Store(true)
+		c.getInstance(1).kill()
+		time.Sleep(40 * time.Second)
+		c.isFull.Store(false)
+		start := time.Now()
+		c.waitForNodes(2)
+		require.Less(t, time.Since(start), 3*time.Second)
+	})
+}

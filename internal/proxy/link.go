@@ -29,7 +29,9 @@ const (
 	closeTicks   = int(protocol.MaxPartitionWait/tickInterval) - 2
 	// undetectedTicks covers the silence before the ping is sent and after the last tick.
 	undetectedTicks = 3
-	openTimeout     = 2 * time.Second
+	// With minQuietCallCount calls and no reply for a tick, new requests wait as soon as the ping is sent.
+	minQuietCallCount = 4
+	openTimeout       = 2 * time.Second
 )
 
 // link is one connection to a node. Its transactions end with it.
@@ -164,7 +166,8 @@ func (l *link) getCallCount() uint64 {
 
 // watch returns when the link has ended. It pings a node from which no reply has come, and reports
 // through reportSilence for how long that node is silent. While hasSuspects, it pings an idle node too, which may share the fault.
-func (l *link) watch(reportSilence func(silentTicks int), hasSuspects *atomic.Bool) {
+// setQuiet tells whether new requests should wait for the answer to a ping.
+func (l *link) watch(reportSilence func(silentTicks int), setQuiet func(bool), hasSuspects *atomic.Bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var (
@@ -194,17 +197,21 @@ func (l *link) watch(reportSilence func(silentTicks int), hasSuspects *atomic.Bo
 			}
 		}
 		l.silenceNanos.Store(int64(silentTicks+undetectedTicks) * int64(tickInterval))
+		setQuiet(silentTicks > 0)
 		reportSilence(silentTicks)
 		if silentTicks >= closeTicks {
 			l.close()
 		}
-		isWaiting := l.getCallCount() != replyCount || l.isRestricted.Load()
+		pendingCount := l.getCallCount() - replyCount
+		isWaiting := pendingCount != 0 || l.isRestricted.Load()
 		if quietTicks > 0 && (isWaiting || hasSuspects.Load() || quietTicks%idleTicks == 0) && !isPinging.Load() {
 			isPinging.Store(true)
+			setQuiet(pendingCount >= minQuietCallCount)
 			status := &protocol.Status{}
 			l.conn.Go(protocol.MethodPing, &cluster.Empty{}, status, func(err error) {
 				if err == nil {
 					l.recordStatus(status.DurableSlot, status.IsRestricted)
+					setQuiet(false)
 					isPinging.Store(false)
 				}
 			})

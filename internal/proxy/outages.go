@@ -44,19 +44,26 @@ type outageSet struct {
 	nodeCount int
 }
 
-// recordOutage starts the outage of node unless it has one. silence is how long the node has answered nothing, and l may be nil.
-func (s *outageSet) recordOutage(node uint64, l *link, silence time.Duration) {
+// recordOutage starts the outage of node unless it has one. l is its last link, or nil.
+func (s *outageSet) recordOutage(node uint64, l *link) {
+	started := outage{start: time.Now()}
+	if l != nil {
+		started.callCount = int64(l.getCallCount() - l.replyCount.Load())
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current, hasOutage := s.byNode[node]
-	if !hasOutage {
-		current.start = time.Now().Add(-silence)
-		if l != nil {
-			current.callCount = int64(l.getCallCount() - l.replyCount.Load())
-		}
+	if _, hasOutage := s.byNode[node]; !hasOutage {
+		s.byNode[node] = started
 	}
-	current.isSilent = current.isSilent || silence >= suspectTicks*tickInterval
-	s.byNode[node] = current
+}
+
+func (s *outageSet) markSilent(node uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if current, hasOutage := s.byNode[node]; hasOutage {
+		current.isSilent = true
+		s.byNode[node] = current
+	}
 }
 
 func (s *outageSet) endOutage(node uint64) {

@@ -55,8 +55,10 @@ type node struct {
 	link atomic.Pointer[link]
 	// isSuspected is set while the node cannot be connected to, or does not answer.
 	isSuspected atomic.Bool
-	// isQuiet is set while a ping has been unanswered for a tick. New requests then stay at the proxy, which can still refuse them.
+	// isQuiet is set from the first sign of a failure. New requests then stay at the proxy, which can still refuse them.
+	// quietMu orders its changes with those of router.outages.
 	isQuiet atomic.Bool
+	quietMu sync.Mutex
 	// wasDelayed is set if a ping has been unanswered for delayedTicks since the last heartbeat.
 	wasDelayed atomic.Bool
 }
@@ -120,7 +122,7 @@ func (r *router) updateNodes(view *cluster.View) {
 	r.nodes.Store(&nodes)
 	for _, n := range previous {
 		if view.IsFenced(n.peer.Node) {
-			r.outages.recordOutage(n.peer.Node, n.link.Load(), 0)
+			r.outages.recordOutage(n.peer.Node, n.link.Load())
 			n.stop()
 		}
 	}
@@ -134,14 +136,15 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			l.sender = r.senders.GetSender(l.conn)
 			r.tasks.Go(func() { r.serveLink(ctx, l) })
 			n.link.Store(l)
-			r.markAvailable(n)
+			r.setQuiet(n, false)
+			r.notifyChanged()
 			wakeup.Send(r.heartbeatNeeded)
 			stop := context.AfterFunc(ctx, l.close)
-			l.watch(func(silentTicks int) { r.recordSilence(n, silentTicks) }, &r.hasSuspects)
+			l.watch(func(silentTicks int) { r.recordSilence(n, silentTicks) }, func(isQuiet bool) { r.setQuiet(n, isQuiet) }, &r.hasSuspects)
 			stop()
 		}
 		if ctx.Err() == nil {
-			r.outages.recordOutage(n.peer.Node, l, 0)
+			r.setQuiet(n, true)
 		}
 		ctxtime.Sleep(ctx, redialDelay)
 	}
@@ -152,22 +155,29 @@ func (r *router) recordSilence(n *node, silentTicks int) {
 		n.wasDelayed.Store(true)
 	}
 	r.setSuspected(n, silentTicks >= suspectTicks)
-	if silentTicks > 0 {
-		r.outages.recordOutage(n.peer.Node, n.link.Load(), time.Duration(silentTicks)*tickInterval)
-		n.isQuiet.Store(true)
-	} else if n.isQuiet.Load() {
-		r.markAvailable(n)
+	if silentTicks >= suspectTicks {
+		r.outages.markSilent(n.peer.Node)
 	}
 }
 
-func (r *router) markAvailable(n *node) {
-	n.isQuiet.Store(false)
-	r.outages.endOutage(n.peer.Node)
-	r.notifyChanged()
+func (r *router) setQuiet(n *node, isQuiet bool) {
+	n.quietMu.Lock()
+	defer n.quietMu.Unlock()
+	switch wasQuiet := n.isQuiet.Swap(isQuiet); {
+	case wasQuiet == isQuiet:
+	case isQuiet:
+		r.outages.recordOutage(n.peer.Node, n.link.Load())
+	default:
+		r.outages.endOutage(n.peer.Node)
+		r.notifyChanged()
+	}
 }
 
 func (r *router) setSuspected(n *node, isSuspected bool) {
 	wasSuspected := n.isSuspected.Swap(isSuspected)
+	if wasSuspected && !isSuspected {
+		r.notifyChanged()
+	}
 	if wasSuspected || !isSuspected {
 		return
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -29,8 +30,8 @@ type zoneLoad struct {
 	connectionCount int32
 	// twoRowPercent is the share of requests that increment a second row.
 	twoRowPercent int
-	// After clientTimeout, unless that is 0, a client closes its connection.
-	clientTimeout time.Duration
+	// A request waits up to poolTimeout for a connection, which it closes after a further clientTimeout. 0 selects statementTimeout.
+	poolTimeout, clientTimeout time.Duration
 }
 
 // zoneRequest is one finished request of a zoneLoad.
@@ -119,23 +120,34 @@ func (c *zonedCluster) startLoad(load zoneLoad, rowCount int64) {
 			if random.IntN(100) < load.twoRowPercent {
 				rows = append(rows, (rows[0]+1+random.Int64N(rowCount-1))%rowCount)
 			}
-			clients.Go(func() { c.incrementRows(pool, rows, load.clientTimeout) })
+			clients.Go(func() { c.incrementRows(pool, rows, load) })
 		}
 	})
 }
 
-func (c *zonedCluster) incrementRows(pool *pgxpool.Pool, rows []int64, timeout time.Duration) {
-	if timeout == 0 {
-		timeout = statementTimeout
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+var errNoPooledConnection = fmt.Errorf("%w: the pool is exhausted", errNotConnected)
+
+func (load zoneLoad) sendIncrement(pool *pgxpool.Pool, rows []int64) error {
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(load.poolTimeout, statementTimeout))
 	defer cancel()
-	request := zoneRequest{rows: rows, start: time.Now()}
-	if len(rows) == 1 {
-		_, request.err = pool.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id = $1", rows[0])
-	} else {
-		_, request.err = pool.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id IN ($1, $2)", rows[0], rows[1])
+	conn, err := pool.Acquire(ctx)
+	if err != nil {
+		return errNoPooledConnection
 	}
+	defer conn.Release()
+	ctx, cancel = context.WithTimeout(context.Background(), cmp.Or(load.clientTimeout, statementTimeout))
+	defer cancel()
+	if len(rows) == 1 {
+		_, err = conn.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id = $1", rows[0])
+	} else {
+		_, err = conn.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id IN ($1, $2)", rows[0], rows[1])
+	}
+	return err
+}
+
+func (c *zonedCluster) incrementRows(pool *pgxpool.Pool, rows []int64, load zoneLoad) {
+	request := zoneRequest{rows: rows, start: time.Now()}
+	request.err = load.sendIncrement(pool, rows)
 	request.end = time.Now()
 	c.requestsMu.Lock()
 	defer c.requestsMu.Unlock()
@@ -236,7 +248,7 @@ func (c *zonedCluster) summarizeRequests(start, end time.Time, matches func(zone
 			summary.goodCount++
 		}
 	}
-	c.t.Logf("requests of %v: %+v, the slowest took %v", end.Sub(start), summary, summary.maxLatency)
+	c.t.Logf("%d requests in %v: %d good, %d errors, the slowest took %v", summary.count, end.Sub(start), summary.goodCount, summary.errorCount, summary.maxLatency)
 	require.Positive(c.t, summary.count)
 	return summary
 }

@@ -88,7 +88,7 @@ func (c *Cluster) delayStorage() (meanNanos *atomic.Int64) {
 func TestStorageBrownOutCausesNoFailoverAndEnds(t *testing.T) {
 	for _, delay := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
-			load := zoneLoad{requestRate: 100, connectionCount: 30, twoRowPercent: 25, clientTimeout: 2 * time.Second}
+			load := zoneLoad{requestRate: 100, connectionCount: 30, twoRowPercent: 25, poolTimeout: time.Second, clientTimeout: 2 * time.Second}
 			runZonedCluster(t, Options{NodeCount: 6}, load, func(t *testing.T, c *zonedCluster) {
 				meanNanos := c.delayStorage()
 				meanNanos.Store(int64(delay))

@@ -174,6 +174,13 @@ func (a *Agents) chooseAgent() *agent {
 	})
 }
 
+// HasCapacity implements CapacityReporter.
+func (a *Agents) HasCapacity() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.chooseAgent() != nil
+}
+
 // GetNextZone implements ZoneChooser.
 func (a *Agents) GetNextZone() string {
 	a.mu.Lock()
@@ -190,7 +197,7 @@ func (a *Agents) Start(ctx context.Context, name string) error {
 	chosen := a.chooseAgent()
 	if chosen == nil {
 		a.mu.Unlock()
-		return errors.New("every reachable agent runs its maximum of nodes")
+		return ErrNoCapacity
 	}
 	chosen.startCount++
 	chosen.seenAt[name] = time.Now()

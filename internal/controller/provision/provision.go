@@ -3,6 +3,7 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -45,4 +46,13 @@ type FaultRecorder interface {
 type ZoneChooser interface {
 	// GetNextZone returns the zone that the next Start would use, or "" if that is unknown. It does not block.
 	GetNextZone() string
+}
+
+// ErrNoCapacity is the error of a Start for which no machine has room.
+var ErrNoCapacity = errors.New("every reachable agent runs its maximum of nodes")
+
+// CapacityReporter is a Provisioner that can return ErrNoCapacity.
+type CapacityReporter interface {
+	// HasCapacity reports whether the last List found room for an instance. It does not block.
+	HasCapacity() bool
 }
