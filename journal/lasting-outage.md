@@ -26,3 +26,25 @@ is inferred from the logs. A blocked reader reproduces a lost connection in the 
 
 A ping that is unanswered for 100 ms is now repeated on a second connection, which carries nothing else. Its answer also keeps the first from being closed, for up to 10 s. Opening
 that connection only on demand spares a large cluster a second full mesh.
+
+## A third of the nodes at once
+
+A third of the traffic fills a pool long before the shared 2 s end, and that wait began again for each request once the node was sealed. In the simulator, 400 requests/s use 75
+connections, two of six nodes fall silent, and their recovery is held for 4 s (`TestSilentZoneLeavesConnectionsForOtherPartitions`). One run each:
+
+| Proxy | Slowest request for a healthy partition |
+|---|---|
+| The shared wait lasts through the recovery; no limit on waiters | 1.69 s |
+| Waiters get half of the connections; requests are sent until a ping is unanswered for a tick | 0.89 s, probably a new connection that prepared its statement on a lost node |
+| The same; a busy link sends none while its ping is in flight | 0.14 s |
+
+A request that has been sent cannot be refused, so holding must start early, and costs only a round trip when it is wrong. Refusing starts with the suspicion, 0.4 s later. Refusing after 0.1 s
+was not built: two nodes of a busy machine are often that late. A closed loop always ends with all its clients at the failed node, so a limit of half would make every failover visible. One node
+therefore gets 1,024 waiters, which covers 1.3 s of a quarter of 3,000 requests/s. With 16 instead, 16 of 549 requests failed.
+
+Requests that wait at a healthy coordinator for a lost participant are outside this limit, and fail early only after 1.6 s. A node cannot see whether a pool is full.
+
+## Clients that have left
+
+At full scale, clients timed out and reconnected while their old sessions waited for outcomes, and five proxies ran out of descriptors. A proxy now closes such a socket after 1 s and cancels its
+request. PostgreSQL would finish the statement, but then each timeout adds work that nobody awaits. The second of delay lets a client send a short statement and leave.

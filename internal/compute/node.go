@@ -189,7 +189,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.registerTransferHandlers(handlers)
 	backup.Register(handlers, n.Engine, sqlEngine, reporter)
 	n.recoveredLookups = &recovery.RecoveredLookups{Store: n.Store, Cluster: n.cluster, MaxParallelSlots: maxRecoveredLookupSlots}
-	(&recovery.Delegate{Store: n.Store, HasFreeMemory: types.HasFreeMemory}).Register(handlers)
+	if config.Switches.IsEnabled(tuning.DelegatedReplay) {
+		(&recovery.Delegate{Store: n.Store, HasFreeMemory: types.HasFreeMemory}).Register(handlers)
+	}
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.Handle(handlers, protocol.MethodRetainSnapshot, n.retainSnapshot)
 	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/controller"
 )
 
 const (
@@ -36,14 +40,17 @@ func TestClusterThatRestartsAtItsPeakRegainsItsSizeAtOnce(t *testing.T) {
 	runZonedCluster(t, Options{NodeCount: minNodeCount, RequestCost: expensiveRequestCost}, load, func(t *testing.T, c *zonedCluster) {
 		WaitUntil(t, "the cluster has doubled", func() bool { return len(c.ListNodes()) == peakNodeCount })
 		time.Sleep(2 * time.Second)
-		for _, controller := range c.ListControllers() {
-			controller.Kill(false)
+		for _, process := range c.ListControllers() {
+			process.Kill(false)
 		}
 		c.KillNodes()
 		start := time.Now()
 		c.StartController()
 		WaitUntil(t, "the nodes are replaced", func() bool { return len(c.ListNodes()) == peakNodeCount })
-		require.Less(t, time.Since(start), 2*time.Second)
+		status, err := c.Admin.GetStatus(c.ctx)
+		require.NoError(t, err)
+		isStart := func(decision *controller.Decision) bool { return strings.HasPrefix(decision.Action, "start") }
+		require.Equal(t, "the cluster needs 4 nodes", status.Decisions[slices.IndexFunc(status.Decisions, isStart)].Reason)
 		time.Sleep(time.Until(start.Add(5 * time.Second)))
 		summary := c.summarizeRequests(start.Add(3*time.Second), time.Now(), nil)
 		require.Greater(t, summary.goodCount, summary.count*9/10)

@@ -26,6 +26,7 @@ const (
 	UnlatchedReads
 	DeferredCommit
 	FixedSnapshots
+	DelegatedReplay
 
 	SubqueryMerging
 	WithInlining
@@ -83,6 +84,7 @@ var optimizationNames = [optimizationCount]string{
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
+	DelegatedReplay: "DelegatedReplay",
 	SequenceSurplus: "SequenceSurplus",
 }
 
