@@ -38,6 +38,9 @@ type Status = replica.Status
 
 // Server is one storage node.
 type Server struct {
+	// Counters holds the totals of the S3 API.
+	Counters s3api.Counters
+
 	config Config
 	node   atomic.Pointer[replica.Node] // nil while the node is reading its disk.
 }
@@ -100,7 +103,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 	s3Handler := s3api.NewHandler(s3api.Options{
 		AccessKeyID: config.AccessKeyID, SecretAccessKey: config.SecretAccessKey,
 		MinLatency: config.MinLatency, MaxLatency: config.MaxLatency, Faults: s3api.Faults(config.Faults),
-		GetNode: s.node.Load,
+		GetNode: s.node.Load, Counters: &s.Counters,
 	})
 	peerTLS := config.PeerTLS
 	if peerTLS != nil {
@@ -108,8 +111,10 @@ func (s *Server) Run(ctx context.Context) (err error) {
 		peerTLS.ClientAuth = max(peerTLS.ClientAuth, tls.RequireAndVerifyClientCert)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.serveHTTP(ctx, config.S3Listener, config.S3TLS, s3Handler) })
-	group.Go(func() error { return s.serveHTTP(ctx, config.PeerListener, peerTLS, http.HandlerFunc(s.servePeer)) })
+	group.Go(func() error { return s.serveHTTP(ctx, config.S3Listener, config.S3TLS, s3Handler, nil) })
+	group.Go(func() error {
+		return s.serveHTTP(ctx, config.PeerListener, peerTLS, http.HandlerFunc(s.servePeer), replica.NewHTTP2Config())
+	})
 	group.Go(func() error { return s.superviseNode(ctx) })
 	return group.Wait()
 }
@@ -159,17 +164,25 @@ func (c *Config) listen() (err error) {
 	return nil
 }
 
-func (s *Server) serveHTTP(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler) error {
+// serveHTTP serves only HTTP/1.1 if http2Config is nil.
+func (s *Server) serveHTTP(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, handler http.Handler, http2Config *http.HTTP2Config) error {
 	listener = s3api.WrapListener(socket.WrapListener(listener))
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
+		if http2Config != nil {
+			tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		}
 		listener = tls.NewListener(listener, tlsConfig)
 	}
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10,
 		ConnContext: s3api.AttachConnection, ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		Protocols: &http.Protocols{}, HTTP2: http2Config,
 	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(http2Config != nil)
+	server.Protocols.SetUnencryptedHTTP2(http2Config != nil)
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -12,8 +12,6 @@ import (
 // None of them affects safety.
 const (
 	tickInterval = 20 * time.Millisecond
-	// failureTicks is the silence after which a peer is dead and its shards elect another leader.
-	failureTicks = 5
 	// campaignDelayTicks, plus a round trip, separates the campaigns of the two survivors, so that they do not split the vote.
 	campaignDelayTicks = 2
 	// heartbeatTicks can exceed one because pings, not heartbeats, detect failures.
@@ -69,12 +67,13 @@ func (s *shard) tick() {
 		return
 	}
 	// A timeout during the fsync of a vote would restart the election, on a slow disk forever.
-	if s.ticksSinceRaftTick++; s.ticksSinceRaftTick >= s.getRaftTickDivisor() && (s.isLeader() || s.votePosition <= s.node.syncedPosition) {
+	isSyncingVote := !s.isLeader() && s.votePosition > s.node.syncedPosition
+	if s.ticksSinceRaftTick++; s.ticksSinceRaftTick >= s.getRaftTickDivisor() && !isSyncingVote && !s.isWaitingForOnlyPeer() {
 		s.ticksSinceRaftTick = 0
 		s.raft.Tick()
 	}
 	// A former leader learns the outcome of its proposals only through its own disk.
-	if !s.hasQuorum() || (!s.isLeader() && s.node.stalledTicks >= stalledDiskTicks) {
+	if peers := s.getPeers(); peers[0].isLost() && peers[1].isLost() || (!s.isLeader() && s.node.stalledTicks >= stalledDiskTicks) {
 		s.failProposals(ErrUnavailable, math.MaxUint64)
 		s.failReads()
 	}
@@ -90,6 +89,12 @@ func (s *shard) tick() {
 	}
 	s.log.trim(neededIndex, retainedLogBytes)
 	s.log.trim(s.applied.index, maxRetainedLogBytes)
+}
+
+// isWaitingForOnlyPeer reports whether one replica is lost and the other is late. No election could succeed sooner than it answers.
+func (s *shard) isWaitingForOnlyPeer() bool {
+	peers := s.getPeers()
+	return peers[0].isLost() != peers[1].isLost() && min(peers[0].silentTicks, peers[1].silentTicks) > failureTicks
 }
 
 // getRaftTickDivisor uses the nearest live replica on a leader and the farthest on any other, so
@@ -143,7 +148,7 @@ func (s *shard) tickLeader() (neededIndex uint64) {
 	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if p := s.node.peers[getNodeIndex(id)]; p != nil && p.isAlive {
 			neededIndex = min(neededIndex, max(progress.Match, progress.PendingSnapshot))
-			isCurrent[p.index] = progress.State == tracker.StateReplicate && progress.Match+maxTransferLag >= s.log.getLast().index
+			isCurrent[p.index] = progress.State == tracker.StateReplicate && !p.isCatchingUp(s) && progress.Match+maxTransferLag >= s.log.getLast().index
 		}
 	})
 	s.chooseStandby(isCurrent)

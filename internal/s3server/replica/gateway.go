@@ -13,6 +13,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/base/placement"
+	"spate/internal/base/priority"
 	"spate/internal/s3server/disk"
 )
 
@@ -54,6 +55,11 @@ func (n *Node) Put(ctx context.Context, delay *Delay, name string, data []byte, 
 	if op.object.isInline() {
 		defer release()
 		op.body = encoded
+		if priority.GetClass(ctx, priority.Log) > priority.Log { // The body travels to both followers, beside the pings.
+			if err := n.NewTransfer(ctx, op.object.Size).sendChunk((replicaCount-1)*len(encoded), func() {}); err != nil {
+				return err
+			}
+		}
 	} else {
 		delay.Wait()
 		var err error
@@ -79,7 +85,7 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 		return 0, ErrDiskFull
 	}
 	start, outcomes := time.Now(), make(chan outcome, replicaCount)
-	uploadCtx, cancel := context.WithTimeout(n.ctx, bulkTransferTimeout)
+	uploadCtx, cancel := context.WithTimeout(priority.WithClass(n.ctx, priority.GetClass(ctx, priority.Background)), bulkTransferTimeout)
 	cancelWithRequest := context.AfterFunc(ctx, cancel)
 	defer cancelWithRequest()
 	var uploads sync.WaitGroup
@@ -172,18 +178,22 @@ func (n *Node) readBlocks(ctx context.Context, shardIndex int, object Object, en
 	return nil, ErrBodyUnavailable
 }
 
-// getReadOrder returns the replicas of a shard, beginning with this node. An unhealthy peer comes last.
+// getReadOrder returns the replicas of a shard, beginning with this node. An unhealthy or suspected peer comes last.
 func (n *Node) getReadOrder(shardIndex int) []int {
 	replicas := n.getReplicas(shardIndex)
 	firstRank := max(slices.Index(replicas[:], n.options.NodeIndex), 0)
 	order := slices.Concat(replicas[firstRank:], replicas[:firstRank])
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if index := slices.IndexFunc(order, func(nodeIndex int) bool { return n.peers[nodeIndex] != nil && !n.peers[nodeIndex].isHealthy }); index >= 0 {
-		unhealthyIndex := order[index]
-		order = append(slices.Delete(order, index, index+1), unhealthyIndex)
+	var preferred, avoided []int
+	for _, nodeIndex := range order {
+		if p := n.peers[nodeIndex]; p == nil || p.isAlive && p.isHealthy {
+			preferred = append(preferred, nodeIndex)
+		} else {
+			avoided = append(avoided, nodeIndex)
+		}
 	}
-	return order
+	return append(preferred, avoided...)
 }
 
 // Delete removes objects, atomically within each shard.

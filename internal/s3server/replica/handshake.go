@@ -36,6 +36,10 @@ func newProtocolError(protocol string) error {
 		peerProtocol, protocol)
 }
 
+func (p *peer) getRedialInterval() time.Duration {
+	return redialInterval * time.Duration(p.getPingTicks())
+}
+
 // runDialer asks for the peer's identity while there is no stream to it, and opens one if the peer has a higher index.
 func (p *peer) runDialer() {
 	var lastError string
@@ -46,7 +50,7 @@ func (p *peer) runDialer() {
 			lastError = err.Error()
 			p.node.logger.Warn("cannot connect to a peer", "peer", p.index, "error", err)
 		}
-		if !ctxtime.Sleep(p.node.ctx, redialInterval*time.Duration(p.getPingTicks())) {
+		if !ctxtime.Sleep(p.node.ctx, p.getRedialInterval()) {
 			return
 		}
 	}

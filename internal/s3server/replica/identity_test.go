@@ -53,7 +53,7 @@ func TestDirectoryWithDataJoinsOnlyAStoreThatItFounded(t *testing.T) {
 func TestOtherProtocolVersionsAreRefused(t *testing.T) {
 	const upgradeStep = "stop every process, then start the new version"
 	n := openIdleShard(t).node
-	for _, protocol := range []string{"", "spate-storage/3"} {
+	for _, protocol := range []string{"", "spate-storage/2"} {
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/stream", nil), httptest.NewRecorder()
 		request.Header = http.Header{"Upgrade": {"spate-storage/1"}, headerSender: {"0"}, headerRecipient: {"2 of 3"}, headerProtocol: {protocol}}
 		n.ServeHTTP(response, request)

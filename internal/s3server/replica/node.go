@@ -44,10 +44,9 @@ type Options struct {
 
 // Node is one run of a storage node. After a failure it is closed, and a new Node recovers from the disk.
 type Node struct {
-	options   Options
-	logger    *slog.Logger
-	transport *http.Transport
-	handler   http.Handler
+	options Options
+	logger  *slog.Logger
+	handler http.Handler
 	// handshakeTransport reuses no connection, which could lead to a machine that has lost its name.
 	handshakeTransport *http.Transport
 
@@ -72,6 +71,7 @@ type Node struct {
 
 	diskReadCount         atomic.Int32 // Reads of bodies in progress.
 	throttle              throttle
+	sendWindow            sendWindow
 	writeLimit, readLimit *rate.Limiter
 
 	batchMu   sync.Mutex
@@ -89,6 +89,8 @@ type Node struct {
 	stalledTicks   int  // Ticks since the journal last made progress on a waiting write.
 	isFull         bool
 	slowdown       slowdown
+	markerPeer     *peer
+	suspicionCount int64
 
 	liveBytes     map[uint32]int64 // By journal segment.
 	obsoleteFiles []string
@@ -105,15 +107,14 @@ var errClosed = errors.New("the node is closed")
 func Open(options Options) (*Node, error) {
 	nodeCount := len(options.PeerAddresses)
 	n := &Node{
-		options: options, logger: options.Logger, transport: newPeerTransport(options.PeerTLS),
+		options: options, logger: options.Logger, sendWindow: sendWindow{limit: minSendWindow},
 		shards: make([]*shard, nodeCount), peers: make([]*peer, nodeCount), leaderHints: make([]atomic.Int32, nodeCount),
-		runID: generateID(), directoryID: generateID(), handshakeTransport: newPeerTransport(options.PeerTLS),
+		runID: generateID(), directoryID: generateID(), handshakeTransport: newHandshakeTransport(options.PeerTLS),
 		lastRequestID: rand.Uint64(), liveBytes: map[uint32]int64{}, slowdown: slowdown{startedAt: time.Now()},
 		throttle:   throttle{limit: 4 * minBytesPerTick},
 		writeLimit: newRateLimit(options.MaxWriteRate / float64(nodeCount)), readLimit: newRateLimit(options.MaxReadRate / float64(nodeCount)),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	n.handshakeTransport.DisableKeepAlives = true
 	n.handler = n.newPeerHandler()
 	for i := range nodeCount {
 		if s := newShard(n, i); s.hasReplica(options.NodeIndex) {
@@ -178,7 +179,6 @@ func (n *Node) Close() {
 	n.stop(errClosed)
 	n.mu.Unlock()
 	n.goroutines.Wait()
-	n.transport.CloseIdleConnections()
 	for _, directory := range []*disk.Directory{n.rootDirectory, n.journalDirectory, n.bodyDirectory} {
 		if directory != nil {
 			_ = directory.Close()
@@ -289,6 +289,7 @@ func (n *Node) tick() {
 		n.isFlushNeeded = n.stalledTicks > 1
 	}
 	n.detectSlowdown()
+	n.tickSendWindow()
 	for _, p := range n.peers {
 		if p != nil {
 			p.tick()

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"spate/internal/base/priority"
 	"spate/internal/s3server/disk"
 )
 
@@ -66,6 +67,7 @@ func (n *Node) newPeerHandler() http.Handler {
 				refuseRequest(w, err)
 				return
 			}
+			r = r.WithContext(priority.WithClass(r.Context(), priority.ParseClass(r.Header.Get(priority.Header))))
 			reply, err := handle(n.shards[shardIndex], w, r)
 			switch {
 			case errors.Is(err, ErrDiskFull):
@@ -77,7 +79,7 @@ func (n *Node) newPeerHandler() http.Handler {
 			default:
 				w.Header().Set("Content-Length", strconv.Itoa(len(reply)))
 				w.Header().Set("Content-Type", "application/octet-stream")
-				_, _ = w.Write(reply)
+				_ = n.newCallTransfer(r.Context(), reply).Send(reply, w.Write)
 			}
 		})
 	}

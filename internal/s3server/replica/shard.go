@@ -10,14 +10,15 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"spate/internal/base/placement"
 	"spate/internal/s3server/disk"
 )
 
 const (
-	replicaCount = 3
+	replicaCount = placement.ReplicaCount
 	noLeader     = -1
 
-	maxAppendBytes      = 512 << 10
+	maxAppendBytes      = 128 << 10
 	maxInflightAppends  = 8192
 	maxInflightBytes    = 16 << 20
 	maxUncommittedBytes = 64 << 20
@@ -240,6 +241,10 @@ func (s *shard) send(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 && !p.needsProbe[s.index]:
 		// Raft announces each commit with an empty append, which doubles the packets of a PUT. The next
 		// append or heartbeat carries the commit index too.
+	case message.GetType() == raftpb.MsgApp && p.silentTicks > lostTicks:
+	case message.GetType() == raftpb.MsgApp && s.shouldPace(p, message):
+		p.needsProbe[s.index] = false
+		s.enqueueCatchUp(p, message)
 	default:
 		if message.GetType() == raftpb.MsgApp {
 			p.needsProbe[s.index] = false

@@ -46,6 +46,8 @@ type Status struct {
 	ForwardedRequests int64 `json:"forwarded_requests"`
 	CorruptBodies     int64 `json:"corrupt_bodies"`
 	RepairedBodies    int64 `json:"repaired_bodies"`
+	// Suspicions counts how often a live peer became silent or disconnected.
+	Suspicions int64 `json:"suspicions"`
 }
 
 // ShardStatus describes one replica.
@@ -73,6 +75,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		NodeIndex: n.options.NodeIndex, Serving: n.ctx.Err() == nil && !n.isDiskHung(), DiskFull: n.isFull, Slow: n.slowdown.IsSlow(),
 		ForwardedRequests: n.forwardedRequests.Load(), CorruptBodies: n.corruptBodies.Load(), RepairedBodies: n.repairedBodies.Load(),
+		Suspicions: n.suspicionCount,
 	}
 	for _, s := range n.localShards {
 		status.Serving = status.Serving && s.leader != noLeader && s.hasQuorum()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"spate/internal/base/priority"
 )
 
 const (
@@ -74,16 +76,14 @@ func (t *throttle) reserve(startTime time.Time, size int) <-chan struct{} {
 	return t.waiters[index].granted
 }
 
-// ReceiveLargeBody fills buffer from reader as fast as small writes allow. An earlier startTime goes first.
+// ReceiveLargeBody fills buffer from reader as fast as small writes allow. An earlier startTime goes first. A body of
+// Control or Log does not wait.
 func (n *Node) ReceiveLargeBody(ctx context.Context, startTime time.Time, reader io.Reader, buffer []byte) error {
+	isThrottled := priority.GetClass(ctx, priority.Background) > priority.Log
 	for chunk := range slices.Chunk(buffer, throttleChunkSize) {
-		if granted := n.throttle.reserve(startTime, len(chunk)); granted != nil {
-			select {
-			case <-granted:
-			case <-ctx.Done():
-				return ctx.Err()
-			case <-n.ctx.Done():
-				return ErrUnavailable
+		if isThrottled {
+			if err := n.waitForGrant(ctx, n.throttle.reserve(startTime, len(chunk))); err != nil {
+				return err
 			}
 		}
 		if _, err := io.ReadFull(reader, chunk); err != nil {
@@ -91,4 +91,19 @@ func (n *Node) ReceiveLargeBody(ctx context.Context, startTime time.Time, reader
 		}
 	}
 	return nil
+}
+
+// waitForGrant returns at once if granted is nil.
+func (n *Node) waitForGrant(ctx context.Context, granted <-chan struct{}) error {
+	if granted == nil {
+		return nil
+	}
+	select {
+	case <-granted:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.ctx.Done():
+		return ErrUnavailable
+	}
 }

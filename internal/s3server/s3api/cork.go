@@ -9,9 +9,6 @@ import (
 	"sync"
 )
 
-// maxCorkedBytes is the largest body that is worth copying to save a packet.
-const maxCorkedBytes = 64 << 10
-
 var corkBuffers = sync.Pool{New: func() any { return &bytes.Buffer{} }}
 
 // corkableConn can join writes. Package http sends the first 4 KiB of a response by themselves, which costs both
@@ -71,15 +68,15 @@ func AttachConnection(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, conn)
 }
 
-// writeBody ignores errors, which occur for HEAD and for a client that has gone.
-func writeBody(ctx context.Context, w http.ResponseWriter, body []byte) {
-	conn, isCorkable := ctx.Value(connectionKey{}).(*corkableConn)
-	if !isCorkable || len(body) == 0 || len(body) > maxCorkedBytes {
-		_, _ = w.Write(body)
-		return
+// writeChunk sends a part of a body, and the head if that is still buffered, with one system call.
+func (r *request) writeChunk(chunk []byte) (count int, err error) {
+	conn, isCorkable := r.Context().Value(connectionKey{}).(*corkableConn)
+	if !isCorkable {
+		return r.w.Write(chunk)
 	}
 	conn.joinWrites(func() {
-		_, _ = w.Write(body)
-		_ = http.NewResponseController(w).Flush()
+		count, err = r.w.Write(chunk)
+		_ = http.NewResponseController(r.w).Flush()
 	})
+	return count, err
 }

@@ -3,6 +3,7 @@
 package s3api
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -17,6 +18,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"spate/internal/base/latency"
+	"spate/internal/base/priority"
 	"spate/internal/s3server/replica"
 )
 
@@ -25,14 +28,23 @@ const (
 	maxBucketLength = 63
 	// maxDocumentSize bounds the body of any request other than a PUT of an object.
 	maxDocumentSize = 2 << 20
-	// maxConcurrentRequests and largeBodyBudget bound the node's memory.
-	maxConcurrentRequests = 8192
-	largeBodyBudget       = 2 * replica.MaxObjectSize
+	// largeBodyBudget bounds the memory for the large bodies of Control and Log, and again for those of the other classes.
+	largeBodyBudget = 2 * replica.MaxObjectSize
 	// bodyReadTimeout bounds the wait for the next bytes of a large body.
 	bodyReadTimeout = 10 * time.Second
 	// maxPercentBeforeEffect bounds the part of a request's injected latency that precedes its effect.
 	maxPercentBeforeEffect = 95
 )
+
+// maxConcurrentRequests holds, by class, the number of requests of all classes above which it is refused.
+var maxConcurrentRequests = [priority.ClassCount]int64{8192, 7168, 5120, 3072}
+
+// Counters holds the totals by class.
+type Counters [priority.ClassCount]struct {
+	// Bytes counts the bodies of requests and responses. Refusals counts the requests that overload answered with SlowDown.
+	Requests, Bytes, Refusals atomic.Int64
+	Latency                   latency.Histogram
+}
 
 // Faults gives the share of requests that suffer each injected fault. s3server.Faults documents the fields.
 type Faults struct {
@@ -49,15 +61,16 @@ type Options struct {
 	MinLatency, MaxLatency       time.Duration
 	Faults                       Faults
 	// GetNode returns the running node, or nil while it restarts.
-	GetNode func() *replica.Node
+	GetNode  func() *replica.Node
+	Counters *Counters
 }
 
 // Handler is the S3 API.
 type Handler struct {
-	options      Options
-	verifier     verifier
-	requestCount atomic.Int64
-	largeBodies  *semaphore.Weighted
+	options                     Options
+	verifier                    verifier
+	requestCount                atomic.Int64
+	largeBodies, largeLogBodies *semaphore.Weighted
 }
 
 // NewHandler returns a Handler.
@@ -65,13 +78,15 @@ func NewHandler(options Options) *Handler {
 	return &Handler{
 		options:     options,
 		verifier:    verifier{accessKeyID: options.AccessKeyID, secretAccessKey: options.SecretAccessKey},
-		largeBodies: semaphore.NewWeighted(largeBodyBudget),
+		largeBodies: semaphore.NewWeighted(largeBodyBudget), largeLogBodies: semaphore.NewWeighted(largeBodyBudget),
 	}
 }
 
 // request is an authenticated request whose body has been read and verified.
 type request struct {
 	*http.Request
+	ctx         context.Context
+	class       priority.Class
 	w           http.ResponseWriter
 	node        *replica.Node
 	bucket, key string
@@ -83,22 +98,31 @@ type request struct {
 	releaseBody func()
 }
 
+// Context returns the context of the HTTP request, with its class.
+func (r *request) Context() context.Context { return r.ctx }
+
 func (r *request) getName(key string) string { return r.bucket + "/" + key }
 
 // response is a result that has not been sent. Its headers are already in the ResponseWriter.
 type response struct {
 	status int
 	body   []byte
-	// writeRest, if set, sends what follows body.
-	writeRest func(io.Writer) error
+	// restSize bytes follow body. readRest returns some of them, from offset.
+	restSize int64
+	readRest func(offset int64) ([]byte, error)
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	defer h.requestCount.Add(-1)
-	r := &request{Request: httpRequest, w: w}
+	class := priority.ParseClass(httpRequest.Header.Get(priority.Header))
+	r, counters := &request{Request: httpRequest, ctx: priority.WithClass(httpRequest.Context(), class), class: class, w: w}, &h.options.Counters[class]
+	counters.Requests.Add(1)
+	defer counters.Latency.RecordSince(time.Now())
 	var err error = errSlowDown
-	if h.requestCount.Add(1) <= maxConcurrentRequests {
+	if h.requestCount.Add(1) <= maxConcurrentRequests[class] && !h.isLinkOverloaded(r) {
 		err = h.readRequest(r)
+	} else {
+		counters.Refusals.Add(1)
 	}
 	defer func() {
 		if r.releaseBody != nil {
@@ -122,11 +146,31 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	if drawFault(h.options.Faults.LostReplyProbability) {
 		panic(http.ErrAbortHandler)
 	}
-	w.WriteHeader(reply.status)
-	writeBody(r.Context(), w, reply.body)
-	if reply.writeRest != nil && reply.writeRest(w) != nil {
+	counters.Bytes.Add(int64(len(r.body)+len(reply.body)) + reply.restSize)
+	if r.sendResponse(reply) != nil {
 		panic(http.ErrAbortHandler) // The client must not take a partial body for the whole.
 	}
+}
+
+func (h *Handler) isLinkOverloaded(r *request) bool {
+	node := h.options.GetNode()
+	return r.Method == http.MethodGet && node != nil && node.IsOverloaded(r.class)
+}
+
+func (r *request) sendResponse(reply response) error {
+	r.w.WriteHeader(reply.status)
+	if reply.status >= http.StatusMultipleChoices || len(reply.body) == 0 {
+		_, _ = r.w.Write(reply.body) // It fails for HEAD, and for a client that has gone.
+		return nil
+	}
+	transfer := r.node.NewTransfer(r.Context(), int64(len(reply.body))+reply.restSize)
+	err := transfer.Send(reply.body, r.writeChunk)
+	for offset := int64(0); err == nil && offset < reply.restSize; offset += int64(len(reply.body)) {
+		if reply.body, err = reply.readRest(offset); err == nil {
+			err = transfer.Send(reply.body, r.writeChunk)
+		}
+	}
+	return err
 }
 
 func drawFault(probability float64) bool { return probability > 0 && rand.Float64() < probability }
@@ -186,10 +230,14 @@ func (h *Handler) readBody(r *request) error {
 	case size > maxSize:
 		return &apiError{http.StatusBadRequest, "EntityTooLarge", fmt.Sprintf("The body exceeds %d bytes.", maxSize)}
 	case size > replica.MaxInlineSize:
-		if h.largeBodies.Acquire(r.Context(), size) != nil {
+		budget := h.largeBodies
+		if r.class <= priority.Log {
+			budget = h.largeLogBodies
+		}
+		if budget.Acquire(r.Context(), size) != nil {
 			return errSlowDown
 		}
-		r.releaseBody = func() { h.largeBodies.Release(size) }
+		r.releaseBody = func() { budget.Release(size) }
 		// A client that stalls must not hold the budget forever.
 		controller := http.NewResponseController(r.w)
 		body = deadlineReader{r.Body, controller}

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -109,18 +108,8 @@ func getObject(r *request) (response, error) {
 		if reply.body, err = readChunk(start); err != nil {
 			return response{}, err
 		}
-		reply.writeRest = func(w io.Writer) error {
-			for offset := start + replica.MaxReadSize; offset < end; offset += replica.MaxReadSize {
-				chunk, err := readChunk(offset)
-				if err == nil {
-					_, err = w.Write(chunk)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		}
+		restStart := start + int64(len(reply.body))
+		reply.restSize, reply.readRest = end-restStart, func(offset int64) ([]byte, error) { return readChunk(restStart + offset) }
 	}
 	header := r.w.Header()
 	if isRange {
