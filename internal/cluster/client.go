@@ -25,6 +25,8 @@ const (
 	// A connection on which the controller has sent nothing for redialTickCount times refreshInterval is replaced. After
 	// a cut, it would wait for TCP's backoff, which is as long as the cut.
 	redialTickCount = 8
+	// A connection is not replaced within minRedialInterval of the last, since the handshakes of all nodes would keep a busy controller silent.
+	minRedialInterval = 5 * time.Second
 )
 
 var (
@@ -56,9 +58,9 @@ type Client struct {
 	// isFollowingTerm is set during the read that ObserveTerm has started.
 	isFollowingTerm atomic.Bool
 
-	// The times of the last read from storage and the last reply of a controller, as durations since created.
-	created            time.Time
-	readAt, answeredAt atomic.Int64
+	// The times of the last read from storage, the last reply of a controller and the last redial, as durations since created.
+	created                        time.Time
+	readAt, answeredAt, redialedAt atomic.Int64
 }
 
 // NewClient returns a client whose view is version 0, with one unowned range, until Run or Refresh
@@ -66,6 +68,7 @@ type Client struct {
 func NewClient(store objstore.Store, pool *rpc.Pool) *Client {
 	c := &Client{store: objstore.NewReliable(store), pool: pool, stateRead: NewSharedRead(), created: time.Now()}
 	c.readAt.Store(-int64(maxRefreshInterval))
+	c.redialedAt.Store(-int64(minRedialInterval))
 	initial := &routing{view: newEmptyView(), changed: make(chan struct{})}
 	initial.term, initial.endTerm = context.WithCancel(context.Background())
 	c.current.Store(initial)
@@ -272,7 +275,8 @@ func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, respo
 			}
 			tickCount++
 			conn := c.pool.FindConn(current.view.GetControllerPeer())
-			if tickCount%redialTickCount == 0 && conn != nil && !conn.HasReceivedWithin(redialTickCount*refreshInterval) {
+			if tickCount%redialTickCount == 0 && conn != nil && !conn.HasReceivedWithin(redialTickCount*refreshInterval) && c.getAge(&c.redialedAt) >= minRedialInterval {
+				c.recordTime(&c.redialedAt)
 				conn.Close()
 			}
 		}

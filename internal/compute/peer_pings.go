@@ -3,9 +3,10 @@ package compute
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/rpc"
@@ -22,6 +23,10 @@ const (
 	redialTickCount = 15
 	// maxBacklogDuration is how long a connection may be silent while its peer answers on another.
 	maxBacklogDuration = 10 * time.Second
+	// Pings open up to maxPingDialBurst connections of each pool at once, and then one per pingDialInterval. On busy machines
+	// all nodes are suspected in turn, and the handshakes of every pair would keep them busy. See journal/storage-overload.md.
+	maxPingDialBurst = 6
+	pingDialInterval = 2 * time.Second
 )
 
 // peerReport holds DelayedNodes and UnreachableNodes of cluster.Heartbeat.
@@ -38,16 +43,27 @@ type ping struct {
 type peerPinger struct {
 	ctx             context.Context
 	pool, sparePool *rpc.Pool
+	// spareDials counts only completed handshakes, so that dead peers do not use it up.
+	suspectDials, spareDials *rate.Limiter
 }
 
 func (n *Node) runPeerPings() {
-	pinger := peerPinger{ctx: n.ctx, pool: n.Engine.Pool, sparePool: rpc.NewPool(n.ctx, n.config.Network, nil)}
+	pinger := peerPinger{
+		ctx: n.ctx, pool: n.Engine.Pool, sparePool: rpc.NewPool(n.ctx, n.config.Network, nil),
+		suspectDials: rate.NewLimiter(rate.Every(pingDialInterval), maxPingDialBurst), spareDials: rate.NewLimiter(rate.Every(pingDialInterval), maxPingDialBurst),
+	}
 	pings := map[uint64]*ping{}
 	for ctxtime.Sleep(n.ctx, peerTickInterval) {
 		view := n.cluster.GetView()
 		pinger.sparePool.Disconnect(func(peer rpc.Peer) bool { return view.IsFenced(peer.Node) })
 		maps.DeleteFunc(pings, func(_ uint64, p *ping) bool { return p.isAnswered.Load() })
-		for _, id := range n.listSuspects() {
+		for _, id := range n.evidence.requests.Load().GetSuspectNodes() {
+			peer, err := view.FindLivePeer(id)
+			if err == nil && pings[id] == nil && id != n.ID && (pinger.pool.FindConn(peer) != nil || pinger.suspectDials.Allow()) {
+				pings[id] = &ping{}
+			}
+		}
+		for _, id := range n.listOwnSuspects() {
 			if pings[id] == nil && id != n.ID {
 				pings[id] = &ping{}
 			}
@@ -82,8 +98,7 @@ func (n *Node) runPeerPings() {
 	}
 }
 
-func (n *Node) listSuspects() []uint64 {
-	suspects := slices.Clone(n.evidence.requests.Load().GetSuspectNodes())
+func (n *Node) listOwnSuspects() (suspects []uint64) {
 	for _, peer := range n.Engine.Pool.ListUnresponsive(2 * peerTickInterval) {
 		suspects = append(suspects, peer.Node)
 	}
@@ -97,7 +112,8 @@ func (n *Node) listSuspects() []uint64 {
 
 func (g peerPinger) advancePing(p *ping, peer rpc.Peer) {
 	p.silentTickCount++
-	if p.silentTickCount%redialTickCount == 0 {
+	canDial := g.spareDials.Tokens() >= 1
+	if p.silentTickCount%redialTickCount == 0 && canDial {
 		for _, conn := range []*rpc.Conn{g.pool.FindConn(peer), g.sparePool.FindConn(peer)} {
 			if conn != nil {
 				conn.Close()
@@ -105,7 +121,7 @@ func (g peerPinger) advancePing(p *ping, peer rpc.Peer) {
 		}
 	}
 	g.startPing(p, peer, g.pool, &p.isRunning)
-	if p.silentTickCount > 1 {
+	if p.silentTickCount > 1 && (canDial || g.sparePool.FindConn(peer) != nil) {
 		g.startPing(p, peer, g.sparePool, &p.isRunningOnSpare)
 	}
 }
@@ -117,8 +133,12 @@ func (g peerPinger) startPing(p *ping, peer rpc.Peer, pool *rpc.Pool, isRunning 
 	}
 	go func() {
 		defer isRunning.Store(false)
+		isSpareDial := pool == g.sparePool && pool.FindConn(peer) == nil
 		if pool.Ping(g.ctx, peer) != nil {
 			return
+		}
+		if isSpareDial && g.spareDials.Tokens() > 0 {
+			g.spareDials.Reserve()
 		}
 		p.isAnswered.Store(true)
 		if conn := g.pool.FindConn(peer); conn != nil && conn.HasReceivedWithin(maxBacklogDuration) {
