@@ -122,6 +122,14 @@ func (p *Process) WatchStorage(server *s3server.Server) {
 		sink.AddCounter("storage_forwarded_requests", "Requests forwarded to a shard's leader.", status.ForwardedRequests)
 		sink.AddCounter("storage_corrupt_bodies", "Bodies whose checksum failed.", status.CorruptBodies)
 		sink.AddCounter("storage_repaired_bodies", "Bodies fetched from another replica.", status.RepairedBodies)
+		sink.AddCounter("storage_suspicions", "Times that a live peer became silent or disconnected.", status.Suspicions)
+		for class := range priority.ClassCount {
+			sink, counters := sink.WithLabel("class", class.String()), &server.Counters[class]
+			sink.AddCounter("storage_requests", "S3 requests.", counters.Requests.Load())
+			sink.AddCounter("storage_bytes", "Bodies of S3 requests and responses.", counters.Bytes.Load())
+			sink.AddCounter("storage_refusals", "S3 requests refused for overload.", counters.Refusals.Load())
+			sink.AddHistogram("storage_request_seconds", "Duration of S3 requests.", &counters.Latency)
+		}
 		for _, shard := range status.Shards {
 			sink := sink.WithLabel("shard", strconv.Itoa(shard.Index))
 			sink.AddFlag("storage_leader", "1 if this node leads the shard.", shard.Leader == status.NodeIndex)
