@@ -61,6 +61,10 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Logf("seed %d has fingerprint %x", seed, runRandomFaults(t, seed, counters))
 	}
+	printCounters(counters)
+}
+
+func printCounters(counters Counters) {
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
 		fmt.Printf("counter %s %d\n", name, counters[name])
 	}

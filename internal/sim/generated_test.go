@@ -1,0 +1,48 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/sim"
+	"spate/internal/sim/sqlgen"
+	"spate/internal/sql/pgtest"
+)
+
+var (
+	shrinkRuns    = flag.Int("shrink-runs", 0, "number of runs in which to shrink a failure of generated SQL")
+	skippedChecks = flag.String("skip-checks", "skipped-rows,claim-scans,read-after-lock,sequence-order", "checks of generated SQL to omit, separated by commas")
+)
+
+// TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.
+func TestGeneratedSQL(t *testing.T) { runGeneratedSQL(t, nil) }
+
+// A replay on PostgreSQL also finds the bugs that do not depend on concurrency or on an optimization.
+func TestGeneratedSQLMatchesPostgres(t *testing.T) {
+	pgtest.Connect(t, nil) // skips the test without a server
+	runGeneratedSQL(t, func(t *testing.T) *pgconn.PgConn {
+		conn := pgtest.Connect(t, nil)
+		require.NoError(t, conn.Exec(t.Context(), "SET synchronous_commit = off; CREATE FUNCTION spate_split(text, text) RETURNS int RETURN 0").Close())
+		return conn
+	})
+}
+
+func runGeneratedSQL(t *testing.T, connectReference sqlgen.ConnectFunc) {
+	runner := &sqlgen.Runner{Counters: sim.Counters{}, ConnectReference: connectReference}
+	for name := range strings.SplitSeq(*skippedChecks, ",") {
+		runner.SkippedChecks = append(runner.SkippedChecks, sqlgen.Check(name))
+	}
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.SeedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			if failure := runner.RunScript(t, sqlgen.GenerateScript(seed)); failure != nil {
+				t.Error(runner.ShrinkFailure(t, failure, *shrinkRuns).FormatReport())
+			}
+		})
+	}
+	sim.PrintCounters(runner.Counters)
+}

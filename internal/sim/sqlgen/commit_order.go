@@ -1,0 +1,104 @@
+package sqlgen
+
+import (
+	"slices"
+	"sync"
+
+	"spate/internal/base/hlc"
+	"spate/internal/cluster"
+	"spate/internal/compute"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
+)
+
+// commitAttempt holds what the logs have of one attempt to commit.
+type commitAttempt struct {
+	// instance names the coordinator.
+	instance string
+	// proposal is the highest stamp of its COMMIT and PREPARE records, and outcome the commit timestamp that a node has logged.
+	proposal, outcome hlc.Timestamp
+	dependencies      []*commitAttempt
+}
+
+// getTimestamp returns the commit timestamp. If only recovery has decided the transaction, it follows from the votes.
+func (a *commitAttempt) getTimestamp() hlc.Timestamp {
+	if a.outcome == 0 {
+		a.outcome = a.proposal
+		for _, dependency := range a.dependencies {
+			a.outcome = max(a.outcome, dependency.getTimestamp()+1)
+		}
+	}
+	return a.outcome
+}
+
+type requestKey struct{ instance, requestID string }
+
+// commitObserver finds the commit timestamps of the clients' transactions. They only propose a serial order, which the replay verifies.
+type commitObserver struct {
+	mu            sync.Mutex
+	bySession     map[uint32][]*commitAttempt
+	byRequest     map[requestKey]*commitAttempt
+	byTransaction map[vote.TransactionID]*commitAttempt
+}
+
+func newCommitObserver() *commitObserver {
+	return &commitObserver{
+		bySession: map[uint32][]*commitAttempt{}, byRequest: map[requestKey]*commitAttempt{}, byTransaction: map[vote.TransactionID]*commitAttempt{},
+	}
+}
+
+func (o *commitObserver) configureNode(config *compute.Config) {
+	instance := config.Instance
+	config.ObserveRecord = func(stamp hlc.Timestamp, record *nodestate.Record) { o.observeRecord(instance, stamp, record) }
+	config.ObserveCommit = func(sessionPID uint32, requestID []byte) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		attempt := &commitAttempt{instance: instance}
+		o.bySession[sessionPID] = append(o.bySession[sessionPID], attempt)
+		o.byRequest[requestKey{instance, string(requestID)}] = attempt
+	}
+}
+
+// observeRecord relies on the coordinator, whose record has the request ID, to prepare first.
+func (o *commitObserver) observeRecord(instance string, stamp hlc.Timestamp, record *nodestate.Record) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	id := vote.TransactionID{Coordinator: record.Coordinator, Start: record.Start}
+	attempt := o.byRequest[requestKey{instance, string(record.RequestId)}]
+	if attempt == nil {
+		attempt = o.byTransaction[id]
+	}
+	if attempt == nil {
+		attempt = &commitAttempt{} // of an internal transaction, which can be a dependency
+	}
+	switch record.Kind {
+	case nodestate.Record_COMMIT:
+		attempt.proposal = stamp
+	case nodestate.Record_PREPARE:
+		o.byTransaction[id], attempt.proposal = attempt, max(attempt.proposal, stamp)
+		for _, dependency := range record.Dependencies {
+			attempt.dependencies = append(attempt.dependencies, o.byTransaction[vote.TransactionID{Coordinator: dependency.Coordinator, Start: dependency.Start}])
+		}
+	case nodestate.Record_OUTCOME:
+		attempt.outcome = max(attempt.outcome, record.CommitTimestamp)
+	default:
+	}
+}
+
+// takeFinalAttempt returns the attempt that decides the transaction which the session has just ended, or nil. A fenced node can
+// still run a request that the proxy has repeated elsewhere, so the attempts of live nodes take precedence.
+func (o *commitObserver) takeFinalAttempt(sessionPID uint32, view *cluster.View) *commitAttempt {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	attempts := o.bySession[sessionPID]
+	delete(o.bySession, sessionPID)
+	for _, attempt := range slices.Backward(attempts) {
+		if slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.Instance == attempt.instance && node.IsLive() }) {
+			return attempt
+		}
+	}
+	if len(attempts) == 0 {
+		return nil
+	}
+	return attempts[len(attempts)-1]
+}

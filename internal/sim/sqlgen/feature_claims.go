@@ -1,0 +1,178 @@
+package sqlgen
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const seatsPerSection = 24
+
+// seatLock annotates a statement that asks to lock the seats of a section from firstID to lastID.
+type seatLock struct {
+	section, firstID, lastID int
+	// endsWithStatement is set if the statement itself rolls the locks back.
+	endsWithStatement bool
+}
+
+// seatClaim annotates a statement that locks up to limit free seats with SKIP LOCKED, and returns their IDs.
+type seatClaim struct {
+	section, limit int
+	// holder, unless it is 0, is assigned to the seats.
+	holder    int
+	isOrdered bool
+}
+
+// addClaims adds claims of free seats, and statements whose implicit locks must not hide those seats (I16).
+func addClaims(g *grammar) {
+	g.addSetup("CREATE TABLE seats (section int, id int, holder int, PRIMARY KEY (section, id))")
+	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d FROM generate_series(0, %d) n", seatsPerSection, g.keyCount*seatsPerSection-1)
+	if !g.isChosen(3) {
+		g.addSetup("CREATE INDEX ON seats %s", g.pickText("(section, id) WHERE holder IS NULL", "(section, holder, id)", "(holder, section, id)"))
+	}
+	g.addSetup(`CREATE FUNCTION claim_seat(int, int) RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE claimed int; BEGIN %s;
+  RETURN QUERY UPDATE seats SET holder = $2 WHERE section = $1 AND id = claimed RETURNING id; END $$`, g.pickText(
+		"SELECT id INTO claimed FROM seats WHERE section = $1 AND holder IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+		"SELECT id INTO claimed FROM seats WHERE section = $1 AND holder IS NULL ORDER BY id FOR UPDATE SKIP LOCKED"))
+	g.addSetup(`CREATE FUNCTION try_section(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE seats SET holder = 0 WHERE section = $1; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN 0; END $$`)
+	g.addSplits("seats", g.keyCount)
+	g.addTable(tableDescription{name: "seats", keyColumn: "section", valueColumn: "holder", hasOwnChecks: true})
+	queries := []func(section int) Statement{
+		func(section int) Statement {
+			return newStatement("SELECT count(*) FROM seats WHERE section = ? AND holder IS NULL", section)
+		},
+		func(section int) Statement {
+			return newOrderedQuery("SELECT id, holder FROM seats WHERE section = ? ORDER BY id", section)
+		},
+	}
+	g.addQueries(func() Statement { return pickRandom(g.shape, queries...)(g.drawKey()) })
+
+	lockSeats := func(text string, count int) func() Statement {
+		return func() Statement {
+			lock := seatLock{section: g.drawKey(), firstID: g.values.IntN(seatsPerSection/count) * count}
+			lock.lastID = lock.firstID + count - 1
+			return newStatement(text, lock.section, lock.firstID, lock.lastID).withAnnotation(lock)
+		}
+	}
+	release := lockSeats("UPDATE seats SET holder = NULL WHERE section = ? AND id BETWEEN ? AND ?", 4)
+	others := selectProductions(g, release, release,
+		lockSeats("SELECT holder FROM seats WHERE section = ? AND id BETWEEN ? AND ? "+g.drawLockingClause(), 1),
+		newProduction(fmt.Sprintf("INSERT INTO seats (section, id) SELECT ?, generate_series(0, %d) ON CONFLICT DO NOTHING", seatsPerSection-1), g.drawKey),
+		func() Statement {
+			section := g.drawKey()
+			return newStatement("SELECT try_section(?)", section).withAnnotation(seatLock{section: section, lastID: seatsPerSection, endsWithStatement: true})
+		})
+	g.addStatements(append(others, func() Statement { return g.drawClaim(g.drawKey()) })...)
+	g.transactions = append(g.transactions, func() Transaction {
+		if g.isChosen(3) {
+			return g.newTransaction(append([]Statement{pickRandom(g.shape, others...)()}, g.drawFragments(g.shape.IntN(2))...)...)
+		}
+		section := g.drawKey()
+		var statements []Statement
+		if g.isChosen(2) {
+			statements = append(statements, pickRandom(g.shape, queries...)(section))
+		}
+		return g.newTransaction(slices.Concat(statements, []Statement{g.drawClaim(section)}, g.drawFragments(g.shape.IntN(2)))...)
+	})
+}
+
+func (g *grammar) drawClaim(section int) (s Statement) {
+	claim := seatClaim{section: section, limit: pickRandom(g.shape, 1, 1, 2, 3), holder: 1 + g.values.IntN(99), isOrdered: !g.isChosen(4)}
+	order := ""
+	if claim.isOrdered {
+		order = " ORDER BY id"
+	}
+	scan := fmt.Sprintf("FROM seats WHERE section = ? AND holder IS NULL%s LIMIT %d %s SKIP LOCKED", order, claim.limit, g.pickText("FOR UPDATE", "FOR NO KEY UPDATE"))
+	switch g.shape.IntN(4) {
+	case 0:
+		s, claim.holder = newStatement("SELECT id "+scan, section), 0
+	case 1:
+		s = newStatement("UPDATE seats SET holder = ? WHERE (section, id) IN (SELECT section, id "+scan+") RETURNING id", claim.holder, section)
+	case 2:
+		s = newStatement("WITH free AS (SELECT id "+scan+") UPDATE seats SET holder = ? FROM free WHERE section = ? AND seats.id = free.id RETURNING seats.id",
+			section, claim.holder, section)
+	default:
+		s, claim.limit, claim.isOrdered = newStatement("SELECT claim_seat(?, ?)", section, claim.holder), 1, true
+	}
+	s.replay = claim.replay
+	return s.withAnnotation(claim)
+}
+
+// replay verifies that the claimed seats were free, and that the claim had a reason to skip each other one.
+func (c seatClaim) replay(r *replayer, e *execution, observed *Result) (Result, *Failure) {
+	freeSeats := r.runText("SELECT id FROM seats WHERE section = ? AND holder IS NULL", c.section)
+	if occupied := subtractRows(observed.Rows, freeSeats.Rows); len(occupied) > 0 || len(observed.Rows) > c.limit {
+		return Result{}, newFailure(CheckResults, e, "a claim of %d seats returned %v, of which %v are not free", c.limit, observed.Rows, occupied)
+	}
+	claimed := observed.listIntegers()
+	skipped := slices.DeleteFunc(freeSeats.listIntegers(), func(id int) bool {
+		return slices.Contains(claimed, id) || len(claimed) == c.limit && (!c.isOrdered || id > slices.Max(claimed))
+	})
+	// After a fault, locks can outlive their transaction's reply.
+	if len(skipped) > 0 && r.script.Faults != AllFaults {
+		r.incrementCounter("ClaimsWithSkippedRows")
+		if failure := c.checkSkippedSeats(r.history, e, observed, skipped); failure != nil && r.isChecked(failure.Check) {
+			return Result{}, failure
+		}
+	}
+	if c.holder != 0 {
+		update := r.runText("UPDATE seats SET holder = ? WHERE section = ? AND id = ANY ('{"+strings.Join(observed.Rows, ",")+"}')", c.holder, c.section)
+		if update.Code != "" {
+			return update, nil
+		}
+	}
+	return *observed, nil
+}
+
+// checkSkippedSeats receives the seats that are free at the claim's position in the serial order, and that it has passed.
+func (c seatClaim) checkSkippedSeats(h *history, e *execution, observed *Result, skipped []int) *Failure {
+	// A scan that skips a row is not validated, so it also misses the seats that are released until its transaction ends.
+	lockedIDs, unknownCount := c.listRequestedLocks(h, e, e.startedAt, e.end.ReceivedAt)
+	unexplained := slices.DeleteFunc(slices.Clone(skipped), func(id int) bool { return slices.Contains(lockedIDs, id) })
+	if len(unexplained) > unknownCount {
+		return newFailure(CheckSkippedRows, e, "a claim skipped the free seats %v of section %d, of which clients can have asked to lock at most %d",
+			unexplained, c.section, unknownCount)
+	}
+	lockedIDs, unknownCount = c.listRequestedLocks(h, e, observed.SentAt, observed.ReceivedAt)
+	if len(observed.Rows) < c.limit && len(lockedIDs)+unknownCount == 0 {
+		return newFailure(CheckClaimScans, e, "a claim that met no lock and ended before its limit missed the seats %v of section %d", skipped, c.section)
+	}
+	return nil
+}
+
+// listRequestedLocks returns the seats that transactions other than e can have locked on request between start and end. unknownCount
+// bounds the further ones of claims whose results the history lacks, because they failed or the server repeated them.
+func (c seatClaim) listRequestedLocks(h *history, e *execution, start, end time.Duration) (ids []int, unknownCount int) {
+	start -= 2 * h.script.Cluster.MaxNetworkLatency // The release of a lock on another node may follow the reply to an error.
+	for _, other := range h.executions {
+		if other == e || !other.overlaps(start, end) {
+			continue
+		}
+		for index, statement := range other.Statements {
+			result := &other.end
+			if index < len(other.results) {
+				result = &other.results[index]
+			}
+			if result.SentAt > end || index > len(other.results) && other.Mode.isInteractive() {
+				break
+			}
+			isRunning := result.ReceivedAt >= start
+			switch lock := statement.annotation.(type) {
+			case seatLock:
+				for id := lock.firstID; id <= lock.lastID && lock.section == c.section && (isRunning || !lock.endsWithStatement); id++ {
+					ids = append(ids, id)
+				}
+			case seatClaim:
+				if lock.section == c.section {
+					ids = append(ids, result.listIntegers()...)
+					if isRunning || result.Code != "" {
+						unknownCount += lock.limit
+					}
+				}
+			}
+		}
+	}
+	return ids, unknownCount
+}

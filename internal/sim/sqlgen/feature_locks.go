@@ -1,0 +1,90 @@
+package sqlgen
+
+import "slices"
+
+// versionAccess annotates a statement that returns the version of one row of documents, which only increases.
+type versionAccess struct {
+	id      int
+	isWrite bool
+}
+
+// lockGrant annotates a statement that takes the exclusive lock for one row of documents.
+type lockGrant struct{ id int }
+
+// addLocks adds critical sections: a client takes an advisory lock or locks a row, and then uses a row of another table.
+func addLocks(g *grammar) {
+	g.addSetup("CREATE TABLE mutexes (id int PRIMARY KEY, owner int)")
+	g.addSetup("CREATE TABLE documents (id int PRIMARY KEY, version int NOT NULL DEFAULT 0)")
+	for _, name := range []string{"mutexes", "documents"} {
+		g.addSetup("INSERT INTO %s SELECT generate_series(0, %d)", name, g.keyCount-1)
+		g.addSplits(name, g.keyCount)
+	}
+	g.addTable(tableDescription{name: "documents", keyColumn: "id", valueColumn: "version", hasOwnChecks: true})
+	g.addQueries(newProduction("SELECT sum(version) FROM documents"), newOrderedProduction("SELECT id, version, owner FROM documents JOIN mutexes USING (id) ORDER BY id"))
+	g.addChanges(newProduction("SELECT 1 FROM pg_advisory_xact_lock(?)", g.drawKey), newProduction("SELECT 1 FROM pg_advisory_xact_lock_shared(?)", g.drawKey))
+
+	readVersion := func(id int) Statement {
+		return newStatement("SELECT version FROM documents WHERE id = ?", id).withAnnotation(versionAccess{id: id})
+	}
+	g.addStatements(func() Statement { return readVersion(g.drawKey()) }, func() Statement {
+		s := newStatement("SELECT pg_try_advisory_xact_lock(?)", g.drawKey())
+		s.replay = acceptObservedResult
+		return s
+	})
+	lockTexts := pickRandom(g.shape, []string{"SELECT pg_advisory_xact_lock(?)"}, []string{
+		"SELECT id FROM mutexes WHERE id = ? FOR UPDATE", "SELECT id FROM mutexes WHERE id = ? FOR NO KEY UPDATE", "UPDATE mutexes SET owner = 1 WHERE id = ?",
+	})
+	g.transactions = append(g.transactions, func() Transaction {
+		id := g.drawKey()
+		statements := g.drawFragments(pickRandom(g.shape, 0, 0, 1))
+		statements = append(statements, newStatement(g.pickText(lockTexts...), id).withAnnotation(lockGrant{id}), readVersion(id))
+		if !g.isChosen(4) {
+			write := newStatement("UPDATE documents SET version = version + 1 WHERE id = ? RETURNING version", id)
+			statements = append(statements, write.withAnnotation(versionAccess{id: id, isWrite: true}))
+		}
+		return g.newTransaction(statements...)
+	})
+	g.checks = append(g.checks, historyCheck{CheckRealTime, checkFreshReads}, historyCheck{CheckReadAfterLock, checkReadsAfterLocks})
+}
+
+// findMissedWrite returns a committed write that read does not reflect although mustPrecede is true for its transaction.
+func findMissedWrite(h *history, read annotatedResult[versionAccess], mustPrecede func(writer *execution) bool) *execution {
+	for write := range listAnnotatedResults[versionAccess](h.executions...) {
+		if write.annotation == (versionAccess{id: read.annotation.id, isWrite: true}) && write.execution.isCommitted() && mustPrecede(write.execution) &&
+			slices.Compare(write.listIntegers(), read.listIntegers()) > 0 {
+			return write.execution
+		}
+	}
+	return nil
+}
+
+// checkFreshReads holds under any clock skew, and also for transactions that abort later.
+func checkFreshReads(h *history) *Failure {
+	for read := range listAnnotatedResults[versionAccess](h.executions...) {
+		hasEnded := func(writer *execution) bool { return writer.end.ReceivedAt < read.execution.startedAt }
+		if writer := findMissedWrite(h, read, hasEnded); writer != nil {
+			return newFailure(CheckRealTime, read.execution, "version %v of document %d lacks the acknowledged write of %s", read.Rows, read.annotation.id, writer.getName())
+		}
+	}
+	return nil
+}
+
+// checkReadsAfterLocks verifies I16, also for transactions that abort later. A transaction that had its lock before another asked for
+// it is an earlier holder.
+func checkReadsAfterLocks(h *history) *Failure {
+	for grant := range listAnnotatedResults[lockGrant](h.executions...) {
+		isEarlierHolder := func(writer *execution) bool {
+			return slices.ContainsFunc(slices.Collect(listAnnotatedResults[lockGrant](writer)), func(other annotatedResult[lockGrant]) bool {
+				return other.annotation == grant.annotation && other.ReceivedAt < grant.SentAt
+			})
+		}
+		for read := range listAnnotatedResults[versionAccess](grant.execution) {
+			if read.index < grant.index || read.annotation.id != grant.annotation.id {
+				continue
+			} else if holder := findMissedWrite(h, read, isEarlierHolder); holder != nil {
+				return newFailure(CheckReadAfterLock, read.execution, "version %v of document %d lacks the write of the earlier lock holder, %s", read.Rows, read.annotation.id, holder.getName())
+			}
+		}
+	}
+	return nil
+}
