@@ -14,11 +14,17 @@ import (
 )
 
 func TestSequenceServesManyNodes(t *testing.T) {
+	for _, cache := range []string{"CACHE 1", "CACHE 2"} {
+		t.Run(cache, func(t *testing.T) { checkSequenceOnManyNodes(t, cache) })
+	}
+}
+
+func checkSequenceOnManyNodes(t *testing.T, cache string) {
 	options := getScenarioOptions()
 	options.NodeCount = 80
 	Run(t, options, func(t *testing.T, c *Cluster) {
 		s := &sqlScenario{scenario: &scenario{Cluster: c, t: t}, proxy: c.StartProxy(), client: newSQLClient(t, c, rand.New(rand.NewPCG(1, 1)))}
-		s.client.mustRunScript("CREATE SEQUENCE ids")
+		s.client.mustRunScript("CREATE SEQUENCE ids " + cache)
 		var mutex sync.Mutex
 		var values []int64
 		var longest time.Duration

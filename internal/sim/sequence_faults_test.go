@@ -22,7 +22,6 @@ var testedSequences = map[string]int64{"ascending": 1, "descending": -3, "bounde
 type sequenceWorkload struct {
 	t       *testing.T
 	cluster *Cluster
-	admin   *sqlClient
 	group   []byte
 
 	mutex sync.Mutex
@@ -46,12 +45,11 @@ type takenValues struct {
 func newSequenceWorkload(t *testing.T, c *Cluster) *sequenceWorkload {
 	c.StartProxy()
 	c.StartProxy()
-	w := &sequenceWorkload{
-		t: t, cluster: c, admin: newSQLClient(t, c, rand.New(rand.NewPCG(1, 1))), highest: map[string]int64{}, committed: map[sequenceValue]bool{},
-	}
-	w.admin.mustRunScript(fmt.Sprintf(`CREATE TABLE accounts (id int PRIMARY KEY, last_value bigint); INSERT INTO accounts SELECT generate_series(0, %d);
+	w := &sequenceWorkload{t: t, cluster: c, highest: map[string]int64{}, committed: map[sequenceValue]bool{}}
+	admin := newSQLClient(t, c, rand.New(rand.NewPCG(1, 1)))
+	admin.mustRunScript(fmt.Sprintf(`CREATE TABLE accounts (id int PRIMARY KEY, last_value bigint); INSERT INTO accounts SELECT generate_series(0, %d);
 		CREATE SEQUENCE ascending; CREATE SEQUENCE descending INCREMENT -3; CREATE SEQUENCE bounded MAXVALUE 1000000 CYCLE`, sequenceAccountCount-1))
-	w.group = splitTable(w.admin, "accounts", 1, sequenceAccountCount)
+	w.group = splitTable(admin, "accounts", 1, sequenceAccountCount)
 	return w
 }
 
@@ -126,8 +124,9 @@ func (w *sequenceWorkload) drawRoute(random *rand.Rand) []byte {
 }
 
 func (w *sequenceWorkload) checkFinalState() {
+	client := newSQLClient(w.t, w.cluster, rand.New(rand.NewPCG(1, 1)))
 	for name := range testedSequences {
-		value := parseInteger(w.admin.mustRunScript(fmt.Sprintf("SELECT nextval('%s')", name))[0].Rows[0][0])
+		value := parseInteger(client.mustRunScript(fmt.Sprintf("SELECT nextval('%s')", name))[0].Rows[0][0])
 		w.recordCommit([]takenValues{{name, w.highest[name], []int64{value}}})
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -71,6 +72,7 @@ func TestNextvalWaitsForNoStorageRequestOfAllocator(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.setIsolated(s.nodes[2].Process, true)
 		require.EqualValues(t, 2, session.requireInteger(formatNextval(0)))
+		require.False(t, s.getView().IsFenced(s.nodes[2].ID), "the statement must not wait for a successor")
 	})
 }
 
@@ -128,6 +130,31 @@ func TestChangeOfCacheKeepsSequenceOrdered(t *testing.T) {
 			previous = value
 		}
 	})
+}
+
+func TestConcurrentValuesListsLeaveNoSequenceGap(t *testing.T) {
+	for _, item := range []string{"0", "abs(0)"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.openSession("CREATE TABLE lines (id bigserial, other_id int GENERATED ALWAYS AS IDENTITY, amount int)")
+			insert := "INSERT INTO lines (amount) VALUES (0)" + strings.Repeat(", ("+item+")", 999)
+			var calls []pendingCall
+			start := make(chan struct{})
+			for index := range 6 {
+				session := s.openSession("BEGIN", fmt.Sprint("SELECT total FROM counters WHERE id = ", index%2))
+				calls = append(calls, startCall(func() error {
+					<-start
+					_, err := session.fetchRows(insert)
+					_, commitErr := session.fetchRows("COMMIT")
+					return errors.Join(err, commitErr)
+				}))
+			}
+			close(start)
+			for _, call := range calls {
+				require.NoError(t, call.wait(t))
+			}
+			require.Equal(t, "[6000 6000]", s.openSession().requireRows("SELECT max(id), max(other_id) FROM lines"))
+		})
+	}
 }
 
 // runLockHolders lets 64 clients lock row 0 and take a value under that lock, for one second. foreignCount of them have another

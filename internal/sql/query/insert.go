@@ -23,6 +23,8 @@ type insertion struct {
 	source *query
 	// evaluationOrder lists the positions of rows if their order matters and is not that of the table.
 	evaluationOrder []int
+	// sequenceCounts counts, by column position, the elements of rows that take a value of the column's sequence.
+	sequenceCounts []int64
 
 	// arbiters is nil without a conflict target. parameterizedTarget replaces it if the target has parameters.
 	arbiters            []*catalog.Index
@@ -142,6 +144,7 @@ func (n *insertion) completeRow(targets []*catalog.Column, values []*expression)
 	for position, value := range row {
 		if value == nil {
 			row[position] = n.newDefault(n.writer.Table.Columns[position])
+			n.countSequenceUse(position)
 		}
 	}
 	return row
@@ -225,6 +228,7 @@ func (n *insertion) plan(slotSet) *plan {
 		source := n.planQuery(n.source, getInputs(n.rows[0]...), nil)
 		input = newPlan("", nil, func(next step) step { return n.build(source, values.link(next)) }, source)
 	}
+	input = n.withSequenceDemand(input)
 	return newPlan("Insert on "+n.writer.Table.Name, n.before.slots.union(n.after.slots), func(next step) step {
 		if n.statement.OnConflictClause == nil {
 			return n.build(input, n.withBeforeTriggers(catalog.OnInsert, n.candidate, n.newInserter(next)))

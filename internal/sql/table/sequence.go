@@ -63,6 +63,8 @@ type SequenceUsage struct {
 	// bounded lists the sequences near their end from which the statement may have taken surplus values.
 	bounded []*catalog.Sequence
 	ordered []statementValues
+	// expectedCounts holds the part of each ExpectValues that has not been taken.
+	expectedCounts map[types.OID]int64
 }
 
 // SequenceCaller describes the session that calls nextval.

@@ -145,14 +145,13 @@ func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64, isDef
 	if r == nil || r.values.isEmpty() {
 		return valueGrant{}
 	}
-	grant := valueGrant{first: r.values.getValue(r.values.usedCount, r.increment), count: min(maxCount, r.values.countUnused())}
-	r.values.usedCount += grant.count
-	r.takenCount += grant.count
+	taken := r.values.takeValues(maxCount, r.increment)
+	r.takenCount += taken.count
 	r.isIdle = false
 	if r.mayExtendEarly && r.values.countUnused() <= r.size/2 {
 		a.startExtension(r, valueRequest{sequence: *sequence, neededCount: 1, surplusCount: maxCount - 1, isDefinitionStable: isDefinitionStable})
 	}
-	return grant
+	return valueGrant{first: taken.first, count: taken.count}
 }
 
 // waitForValues releases the mutex while it waits for an extension.

@@ -52,9 +52,11 @@ func (b *block) getValue(index, increment int64) int64 {
 	return b.first + (index/b.width*b.stride+index%b.width)*increment
 }
 
-func (b *block) takeValue(increment int64) int64 {
-	b.usedCount++
-	return b.getValue(b.usedCount-1, increment)
+// takeValues returns up to maxCount values of b, which must be contiguous.
+func (b *block) takeValues(maxCount, increment int64) block {
+	taken := newValueRange(b.getValue(b.usedCount, increment), min(maxCount, b.countUnused()))
+	b.usedCount += taken.count
+	return taken
 }
 
 // endsAt reports whether the unused values of b are consecutive and end with value.

@@ -61,8 +61,8 @@ type valueWaiter struct {
 
 // fetchValues takes the mutex, and returns from 1 to 1 + waiter.surplusCount values.
 func (c *allocatorClient) fetchValues(ctx context.Context, sequence *catalog.Sequence, waiter valueWaiter) (block, error) {
-	if value, ok := c.takeSharedOrEnqueue(sequence, &waiter); ok {
-		return newValueRange(value, 1), nil
+	if values := c.takeSharedOrEnqueue(sequence, &waiter); !values.isEmpty() {
+		return values, nil
 	}
 	select {
 	case <-waiter.done:
@@ -76,7 +76,7 @@ func (c *allocatorClient) fetchValues(ctx context.Context, sequence *catalog.Seq
 }
 
 // takeSharedOrEnqueue takes the mutex.
-func (c *allocatorClient) takeSharedOrEnqueue(sequence *catalog.Sequence, waiter *valueWaiter) (value int64, ok bool) {
+func (c *allocatorClient) takeSharedOrEnqueue(sequence *catalog.Sequence, waiter *valueWaiter) block {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	q := c.queues[sequence.CounterID]
@@ -87,7 +87,7 @@ func (c *allocatorClient) takeSharedOrEnqueue(sequence *catalog.Sequence, waiter
 	q.sequence = sequence
 	if waiter.horizon != 0 && waiter.horizon < q.sentAt {
 		if !q.shared.isEmpty() {
-			return q.shared.takeValue(sequence.Increment), true
+			return q.shared.takeValues(1+waiter.surplusCount, sequence.Increment)
 		}
 		q.isSharedShort = true
 	}
@@ -95,7 +95,7 @@ func (c *allocatorClient) takeSharedOrEnqueue(sequence *catalog.Sequence, waiter
 	if q.waiters = append(q.waiters, waiter); len(q.waiters) == 1 {
 		c.scheduleQueue(q)
 	}
-	return 0, false
+	return block{}
 }
 
 // discardShared takes the mutex. A call in flight then shares no value of the counter either.

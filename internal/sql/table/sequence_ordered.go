@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv/keys"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/types"
 )
 
 // A statement asks the allocator for each of its first singleValueCount values, or surplusWaitCount near the end of the sequence.
@@ -38,6 +39,22 @@ func (u *SequenceUsage) getValues(sequence *catalog.Sequence) *statementValues {
 	return &u.ordered[index]
 }
 
+// ExpectValues declares that the statement is about to take count values of sequence.
+func (u *SequenceUsage) ExpectValues(sequence types.OID, count int64) {
+	if u.expectedCounts == nil {
+		u.expectedCounts = map[types.OID]int64{}
+	}
+	u.expectedCounts[sequence] = count
+}
+
+// countExpectedValue records that one value of sequence is taken, and returns how many more are expected.
+func (u *SequenceUsage) countExpectedValue(sequence types.OID) int64 {
+	if u.expectedCounts[sequence] > 0 {
+		u.expectedCounts[sequence]--
+	}
+	return u.expectedCounts[sequence]
+}
+
 func (v *statementValues) chooseSurplusCount() int64 {
 	if v.takenCount < singleValueCount || v.takenCount < surplusWaitCount && isNearEnd(v.sequence, v.last) {
 		return 0
@@ -53,15 +70,16 @@ func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence 
 	if taken.requestNumber != caller.RequestNumber || taken.last != caller.Previous.Value {
 		taken.values, taken.takenCount, taken.requestNumber = block{}, 0, caller.RequestNumber
 	}
+	expectedCount := usage.countExpectedValue(sequence.OID)
 	if taken.values.isEmpty() {
 		// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
 		if value, ok := s.allocator.tryAdvance(sequence, schema.IsUncommitted()); ok {
 			taken.values = newValueRange(value, 1)
-		} else if err := s.fetchValues(host, taken, caller, schema.IsUncommitted()); err != nil {
+		} else if err := s.fetchValues(host, taken, caller, expectedCount, schema.IsUncommitted()); err != nil {
 			return 0, err
 		}
 	}
-	taken.last = taken.values.takeValue(sequence.Increment)
+	taken.last = taken.values.takeValues(1, sequence.Increment).first
 	if taken.takenCount == 0 && (max(taken.last, -taken.last) < keys.FirstSpreadInteger || isNearEnd(sequence, taken.last)) {
 		transaction.DisableRedirect() // it would discard the value, and a gap among the first IDs looks like a lost row
 	}
@@ -69,11 +87,11 @@ func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence 
 	return taken.last, nil
 }
 
-func (s *Sequences) fetchValues(host Host, taken *statementValues, caller SequenceCaller, isDefinitionStable bool) (err error) {
+func (s *Sequences) fetchValues(host Host, taken *statementValues, caller SequenceCaller, expectedCount int64, isDefinitionStable bool) (err error) {
 	waiter := valueWaiter{isDefinitionStable: isDefinitionStable}
 	if host.GetSwitches().IsEnabled(tuning.SequenceSurplus) {
-		waiter.surplusCount = taken.chooseSurplusCount()
-		if waiter.surplusCount == 0 && !caller.HasSessionLocks && s.db.GetTenure(allocatorKey) == 0 {
+		waiter.surplusCount = max(taken.chooseSurplusCount(), expectedCount)
+		if waiter.surplusCount == expectedCount && !caller.HasSessionLocks && s.db.GetTenure(allocatorKey) == 0 {
 			waiter.horizon = host.GetTransaction().GetContentionHorizon()
 		}
 	}
