@@ -132,9 +132,11 @@ func TestClustersOfEarlierBuildsKilledUnderLoadUpgradeWhole(t *testing.T) {
 					c.KillNodes()
 				}
 				time.Sleep(2 * time.Minute) // for a sweep
-				for name, object := range readObjects(t, c.Store) {
-					if node, _, isSlot := layout.Slot.ParseName(name); isSlot && node < firstNewID {
-						require.Len(t, object, sealLength, "%s was not collected", name)
+				objects, err := c.Store.List(t.Context(), "")
+				require.NoError(t, err)
+				for _, object := range objects {
+					if node, _, isSlot := layout.Slot.ParseName(object.Name); isSlot && node < firstNewID {
+						require.EqualValues(t, sealLength, object.Size, "%s was not collected", object.Name)
 					}
 				}
 			})
