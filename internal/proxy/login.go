@@ -67,29 +67,25 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 }
 
 // authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
-func (c *client) authenticate(user, database string) (*protocol.Login, error) {
-	login, err := c.proxy.findLogin(user, database)
-	if err != nil {
-		return nil, err
-	}
+func (c *client) authenticate(login *protocol.Login, user, database string) error {
 	credentials, err := scramverifier.Parse(login.Verifier)
 	if err != nil {
 		credentials = c.proxy.newMockCredentials(user)
 	}
 	switch isValid, err := c.runSCRAM(credentials); {
 	case err != nil:
-		return nil, err
+		return err
 	case !isValid:
-		return nil, sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
+		return sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
 	case !login.CanLogIn:
-		return nil, sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)
+		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)
 	case login.DatabaseId == 0:
-		return nil, catalog.NewUndefinedDatabaseError(database)
+		return catalog.NewUndefinedDatabaseError(database)
 	case !login.CanConnect:
-		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
+		return sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied for database "%s"`, database).
 			WithDetail("User does not have CONNECT privilege.")
 	}
-	return login, nil
+	return nil
 }
 
 // publishLogin adds the session to later listings. If a listing since listingCount has missed it, it checks the session's role OIDs:

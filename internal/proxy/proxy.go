@@ -43,6 +43,7 @@ type proxy struct {
 	poller *epoll.Poller
 	pacer  pacer
 	tasks  *taskQueue
+	logins *loginQueue
 	budget memoryBudget
 	// messageMemory bounds the sum of the clients' accounts.
 	messageMemory *quota.Pool
@@ -76,6 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	p := &proxy{Config: config, stopping: ctx, budget: newMemoryBudget(config.MemoryBytes), tasks: newTaskQueue(), clients: map[uint32]*client{}}
 	p.setConnectionLimits()
+	p.logins = newLoginQueue(getLoginSlotCount())
 	p.queries = newQueryCache(p.budget.cacheBytes)
 	p.messageMemory = quota.NewBoundedThrottle(p.budget.messageBytes, p.getMaxMessageMemory)
 	p.retainedMemory = newRetainedMemory(config, p.budget.rowBytes)

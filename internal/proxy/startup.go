@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
+	"net"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"spate/internal/base/socket"
+	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
@@ -32,22 +34,36 @@ const (
 
 // logIn runs the start-up phase, up to the first ReadyForQuery.
 func (c *client) logIn() error {
-	version, body, err := c.negotiateEncryption()
+	version, body, err := c.readStartupPacket() // An unencrypted cancellation waits for no login.
 	if err != nil {
+		return err
+	}
+	task := c.proxy.logins.startLogin()
+	defer task.endLogin()
+	c.setStream(loginConn{c.socket, task})
+	defer func() {
+		if !c.isEncrypted() {
+			c.setStream(c.socket)
+		}
+	}()
+	if version, body, err = c.negotiateEncryption(version, body); err != nil {
 		return err
 	}
 	parameters, err := c.decodeStartup(version, body)
 	if err != nil {
 		return err
 	}
-	if _, isEncrypted := c.stream.(*tls.Conn); !isEncrypted && !socket.IsLoopback(c.socket.RemoteAddr()) {
+	if !c.isEncrypted() && !socket.IsLoopback(c.socket.RemoteAddr()) {
 		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, "connections from other hosts must use TLS").
 			WithHint("Connect with sslmode=require or stricter.")
 	}
 	user, database := parameters["user"], cmp.Or(parameters["database"], parameters["user"])
 	listingCount := c.proxy.completeListingCount.Load()
-	login, err := c.authenticate(user, database)
-	if err != nil {
+	var login *protocol.Login
+	if task.runWithoutSlot(func() { login, err = c.proxy.findLogin(user, database) }); err != nil {
+		return err
+	}
+	if err := c.authenticate(login, user, database); err != nil {
 		return err
 	}
 	c.initialSettings = settings.New(user, database).WithLogin(login.RoleId, login.IsSuperuser).WithDatabaseID(login.DatabaseId)
@@ -57,7 +73,7 @@ func (c *client) logIn() error {
 			return err
 		}
 	}
-	if c.initialSettings, err = c.proxy.resolveRoleParameter(c.initialSettings); err != nil {
+	if task.runWithoutSlot(func() { c.initialSettings, err = c.proxy.resolveRoleParameter(c.initialSettings) }); err != nil {
 		return err
 	}
 	c.initialSettings = c.initialSettings.WithResetValues()
@@ -68,7 +84,7 @@ func (c *client) logIn() error {
 	if limit := c.proxy.MaxConnections; openCount > int64(limit) {
 		return sqlerr.New(sqlerr.TooManyConnections, "sorry, too many clients already").WithDetail("The limit is %d connections.", limit)
 	}
-	if err := c.publishLogin(listingCount); err != nil {
+	if task.runWithoutSlot(func() { err = c.publishLogin(listingCount) }); err != nil {
 		return err
 	}
 	c.reportSettings()
@@ -78,35 +94,54 @@ func (c *client) logIn() error {
 	return c.proxy.stopping.Err()
 }
 
-// negotiateEncryption returns the start-up message, or io.EOF after a cancellation.
-func (c *client) negotiateEncryption() (version uint32, body []byte, err error) {
-	for range 3 {
-		body, err = c.input.readUntyped(maxLoginMessageBytes)
-		if err != nil {
-			return 0, nil, err
-		} else if len(body) < 4 {
-			break
-		}
-		version, body = binary.BigEndian.Uint32(body), body[4:]
+func (c *client) setStream(stream net.Conn) { c.stream, c.input.source = stream, stream }
+
+func (c *client) isEncrypted() bool {
+	_, isEncrypted := c.stream.(*tls.Conn)
+	return isEncrypted
+}
+
+func newStartupPacketError() error {
+	return sqlerr.New(sqlerr.ProtocolViolation, "invalid startup packet")
+}
+
+// readStartupPacket returns io.EOF after a cancellation.
+func (c *client) readStartupPacket() (version uint32, body []byte, err error) {
+	body, err = c.input.readUntyped(maxLoginMessageBytes)
+	if err != nil {
+		return 0, nil, err
+	} else if len(body) < 4 {
+		return 0, nil, newStartupPacketError()
+	}
+	version, body = binary.BigEndian.Uint32(body), body[4:]
+	if version == cancelRequestCode && len(body) >= 4 {
+		c.proxy.cancelRequest(binary.BigEndian.Uint32(body), body[4:])
+		return 0, nil, io.EOF
+	}
+	return version, body, nil
+}
+
+// negotiateEncryption takes the client's first packet, and returns the start-up message.
+func (c *client) negotiateEncryption(version uint32, body []byte) (_ uint32, _ []byte, err error) {
+	for requestCount := 1; version == sslRequestCode || version == gssRequestCode; requestCount++ {
 		switch {
-		case version == cancelRequestCode && len(body) >= 4:
-			c.proxy.cancelRequest(binary.BigEndian.Uint32(body), body[4:])
-			return 0, nil, io.EOF
-		case version != sslRequestCode && version != gssRequestCode:
-			return version, body, nil
+		case requestCount > 2:
+			return 0, nil, newStartupPacketError()
 		case c.input.hasBuffered():
 			return 0, nil, sqlerr.New(sqlerr.ProtocolViolation, "received unencrypted data after an encryption request")
-		case version == gssRequestCode || c.proxy.TLS == nil || c.stream != c.socket:
+		case version == gssRequestCode || c.proxy.TLS == nil || c.isEncrypted():
 			c.output = append(c.output, 'N')
 			c.flushOutput()
 		default:
 			c.output = append(c.output, 'S')
 			c.flushOutput()
-			c.stream = tls.Server(c.socket, c.proxy.TLS)
-			c.input.source = c.stream
+			c.setStream(tls.Server(c.stream, c.proxy.TLS))
+		}
+		if version, body, err = c.readStartupPacket(); err != nil {
+			return 0, nil, err
 		}
 	}
-	return 0, nil, sqlerr.New(sqlerr.ProtocolViolation, "invalid startup packet")
+	return version, body, nil
 }
 
 func (c *client) decodeStartup(version uint32, body []byte) (map[string]string, error) {
