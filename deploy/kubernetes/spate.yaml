@@ -28,18 +28,29 @@ metadata: {name: spate-compute}
 template:
   metadata:
     labels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: compute}
+    annotations: {cluster-autoscaler.kubernetes.io/safe-to-evict: "true"} # its owner and its emptyDir would keep the machine
   spec:
     serviceAccountName: spate
     terminationGracePeriodSeconds: 30 # a node waits up to 25 s to be drained
     securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
+    topologySpreadConstraints: # DoNotSchedule would keep replacements pending while a zone is down
+      - maxSkew: 1
+        topologyKey: topology.kubernetes.io/zone
+        whenUnsatisfiable: ScheduleAnyway
+        labelSelector: {matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: compute}}
+      - maxSkew: 1
+        topologyKey: kubernetes.io/hostname
+        whenUnsatisfiable: ScheduleAnyway
+        labelSelector: {matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: compute}}
     containers:
       - name: spate
         image: spate:latest
         args: [compute, --data-dir=/etc/spate, "--listen=:7000", --advertise=$(POD_IP), "--monitor-listen=:9100",
-               --instance=$(POD_NAME), --node-cores=2, --memory-limit=2GiB]
+               --instance=$(POD_NAME), --zone=$(ZONE), --node-cores=2, --memory-limit=2GiB]
         env:
           - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
         envFrom: [{secretRef: {name: spate-aws, optional: true}}]
         ports: [{name: monitor, containerPort: 9100}]
         # No probes: the controller detects a failed node sooner, and proxies do not reach nodes through a Service.
@@ -74,6 +85,10 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: controller}}
+        - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector: {matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: controller}}
@@ -81,9 +96,10 @@ spec:
         - name: spate
           image: spate:latest
           args: [controller, --data-dir=/etc/spate, "--listen=:7000", --advertise=$(POD_IP), "--monitor-listen=:9100",
-                 --provisioner=kubernetes, --min-nodes=4, --max-nodes=32]
+                 --zone=$(ZONE), --provisioner=kubernetes, --min-nodes=4, --max-nodes=32]
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           envFrom: [{secretRef: {name: spate-aws, optional: true}}]
           ports: [{name: monitor, containerPort: 9100}]
           readinessProbe:
@@ -119,10 +135,15 @@ spec:
   template:
     metadata:
       labels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: proxy}
+      annotations: {cluster-autoscaler.kubernetes.io/safe-to-evict: "true"}
     spec:
       serviceAccountName: spate
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: proxy}}
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
@@ -130,7 +151,9 @@ spec:
       containers:
         - name: spate
           image: spate:latest
-          args: [proxy, --data-dir=/etc/spate, "--listen=:5433", "--admin-listen=:8433", "--monitor-listen=:9100"]
+          args: [proxy, --data-dir=/etc/spate, "--listen=:5433", "--admin-listen=:8433", "--monitor-listen=:9100", --zone=$(ZONE)]
+          env:
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           envFrom: [{secretRef: {name: spate-aws, optional: true}}]
           ports: [{name: sql, containerPort: 5433}, {name: admin, containerPort: 8433}, {name: monitor, containerPort: 9100}]
           readinessProbe:
@@ -166,3 +189,30 @@ spec:
   ports:
     - {name: sql, port: 5433, targetPort: sql}
     - {name: admin, port: 8433, targetPort: admin}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: spate-compute}
+spec:
+  minAvailable: 3 # --min-nodes less one; pods without a scalable owner allow only this form
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: compute}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: spate-controller}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: controller}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: spate-proxy}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {app.kubernetes.io/name: spate, app.kubernetes.io/component: proxy}

@@ -163,7 +163,7 @@ func startAPIServer(t *testing.T) *apiServer {
 // getLocalArguments returns the arguments of a pod's container as a kubelet expands them.
 func getLocalArguments(pod podObject) (arguments []string) {
 	for _, argument := range pod.Spec.Containers[0].Args {
-		arguments = append(arguments, strings.NewReplacer("$(POD_IP)", "127.0.0.1", "$(POD_NAME)", pod.Metadata.Name).Replace(argument))
+		arguments = append(arguments, strings.NewReplacer("$(POD_IP)", "127.0.0.1", "$(ZONE)", "", "$(POD_NAME)", pod.Metadata.Name).Replace(argument))
 	}
 	return arguments
 }
@@ -224,7 +224,7 @@ func checkProvisioner(t *testing.T, s *apiServer) {
 		require.Equal(t, expected, names)
 	}
 	WaitUntil(t, time.Minute, "the role binding is in effect", func() bool { _, err := provisioner.List(ctx); return err == nil })
-	for _, name := range []string{"a", "b", "exited", "foreign", "orphaned", "terminating"} {
+	for _, name := range []string{"a", "b", "exited", "foreign", "orphaned", "terminating", "unknown"} {
 		require.NoError(t, provisioner.Start(ctx, name))
 	}
 	require.ErrorContains(t, provisioner.Start(ctx, "a"), "already exists")
@@ -234,13 +234,14 @@ func checkProvisioner(t *testing.T, s *apiServer) {
 	}
 	require.NoError(t, s.setPhase("orphaned", "Failed")) // as the pod garbage collector does without a kubelet
 	patchPod("exited/status", `{"status": {"phase": "Failed", "containerStatuses": [{"name": "spate", "state": {"terminated": {"exitCode": 1}}}]}}`)
+	patchPod("unknown/status", `{"status": {"phase": "Failed", "containerStatuses": [{"name": "spate", "state": {"terminated": {"exitCode": 137, "reason": "ContainerStatusUnknown"}}}]}}`)
 	patchPod("foreign", `{"metadata": {"labels": {"`+kubernetes.TemplateLabel+`": "other"}}}`)
 	patchPod("terminating", `{"metadata": {"finalizers": ["example.com/test"]}}`)
 	for _, name := range []string{"b", "b", "foreign", "terminating"} {
 		require.NoError(t, provisioner.Stop(ctx, name))
 	}
 	require.Error(t, provisioner.Stop(ctx, ""))
-	for name, expected := range map[string]bool{"a": false, "terminating": false, "b": false, "foreign": false, "orphaned": false, "exited": true} {
+	for name, expected := range map[string]bool{"a": false, "terminating": false, "b": false, "foreign": false, "orphaned": false, "unknown": false, "exited": true} {
 		hasExited, err := provisioner.HasExited(ctx, name)
 		require.NoError(t, err)
 		require.Equal(t, expected, hasExited, name)

@@ -23,9 +23,6 @@ const TemplateLabel = "spate-pod-template"
 // listInterval spares the API server, because the controller lists several times a second.
 const listInterval = time.Second
 
-// zoneSpreadFormat is only a preference, or the replacements for a lost zone could not start in the others.
-const zoneSpreadFormat = `[{"maxSkew":1,"topologyKey":"topology.kubernetes.io/zone","whenUnsatisfiable":"ScheduleAnyway","labelSelector":{"matchLabels":{%q:%q}}}]`
-
 var objectName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 type metadata struct {
@@ -55,7 +52,7 @@ type pod struct {
 type podStatus struct{ ContainerStatuses []containerStatus }
 
 type containerStatus struct {
-	State struct{ Terminated *struct{} }
+	State struct{ Terminated *struct{ Reason string } }
 }
 
 type podList struct{ Items []pod }
@@ -115,9 +112,6 @@ func (p *Provisioner) Start(ctx context.Context, name string) error {
 	}
 	created.Metadata.Labels[TemplateLabel] = p.template
 	created.Spec["restartPolicy"] = json.RawMessage(`"Never"`) // a drained node exits, and must not come back
-	if created.Spec["topologySpreadConstraints"] == nil {
-		created.Spec["topologySpreadConstraints"] = fmt.Appendf(nil, zoneSpreadFormat, TemplateLabel, p.template)
-	}
 	defer p.invalidateList()
 	return p.client.call(ctx, http.MethodPost, "pods", created, nil)
 }
@@ -143,7 +137,10 @@ func (p *Provisioner) HasExited(ctx context.Context, name string) (bool, error) 
 		return false, err
 	}
 	statuses := pods.Items[0].Status.ContainerStatuses
-	mayRun := func(status containerStatus) bool { return status.State.Terminated == nil }
+	mayRun := func(status containerStatus) bool {
+		// The kubelet gives this reason for a container that it cannot find, whose exit it has not observed.
+		return status.State.Terminated == nil || status.State.Terminated.Reason == "ContainerStatusUnknown"
+	}
 	return len(statuses) > 0 && !slices.ContainsFunc(statuses, mayRun), nil
 }
 
