@@ -10,7 +10,8 @@ import (
 const (
 	// maxSpareConnections are accepted past the limit, to carry a cancellation or to be told of the limit.
 	maxSpareConnections = 1024
-	// maxReservedDescriptors are left for nodes, storage and temporary files.
+	// An eighth of the descriptors, within these bounds, is left for nodes, storage and temporary files.
+	minReservedDescriptors = 2048
 	maxReservedDescriptors = 4096
 	// A client counts as gone once it has closed its socket for hangUpCheckCount checks. Until then, what it sent last can finish.
 	hangUpCheckInterval = 500 * time.Millisecond
@@ -22,7 +23,8 @@ func (p *proxy) setConnectionLimits() {
 	spareCount := maxSpareConnections
 	if limit := p.MaxDescriptors; limit > 0 {
 		spareCount = min(spareCount, limit/8)
-		if allowedCount := limit - min(maxReservedDescriptors, limit/4) - spareCount; allowedCount < p.MaxConnections {
+		reservedCount := min(max(limit/8, minReservedDescriptors), maxReservedDescriptors, limit/4)
+		if allowedCount := limit - reservedCount - spareCount; allowedCount < p.MaxConnections {
 			p.Logger.Info("the limit of open files lowers the connection limit", "open_files", limit, "max_connections", allowedCount)
 			p.MaxConnections = allowedCount
 		}

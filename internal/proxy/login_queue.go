@@ -32,12 +32,17 @@ type loginTask struct {
 	granted  chan struct{}
 }
 
+// newTask returns a task that precedes all later ones.
+func (q *loginQueue) newTask() *loginTask {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.lastSequence++
+	return &loginTask{queue: q, sequence: q.lastSequence, granted: make(chan struct{}, 1)}
+}
+
 // startLogin waits for a slot. The caller must call endLogin.
 func (q *loginQueue) startLogin() *loginTask {
-	q.mu.Lock()
-	q.lastSequence++
-	t := &loginTask{queue: q, sequence: q.lastSequence, granted: make(chan struct{}, 1)}
-	q.mu.Unlock()
+	t := q.newTask()
 	t.acquireSlot()
 	return t
 }

@@ -119,7 +119,11 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (p *proxy) acceptClients() {
+	acceptor := p.logins.newTask()
 	for p.stopping.Err() == nil {
+		// While logins queue, this accepts one connection per step of theirs.
+		acceptor.acquireSlot()
+		acceptor.releaseSlot()
 		socket, err := p.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			<-p.stopping.Done()
