@@ -76,7 +76,7 @@ func (t *Txn) fillHeader(op *request) {
 	op.IsInternal = t.options.IsInternal
 	op.LockEpoch = t.lockEpoch.number
 	if scans := &t.skippingScans; scans.openCount > 0 {
-		op.SkippingScan, op.LocksSkippingScan = scans.number, t.options.LockReads || scans.hasConflicted
+		op.SkippingScan, op.LocksSkippingScan = scans.number, t.options.LockReads || scans.conflictCount >= lockingConflictCount
 	}
 	op.ReadsLatest = t.readsLatest()
 	op.IsInteractive = t.options.ReadsProvisionally

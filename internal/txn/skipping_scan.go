@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,9 +18,11 @@ import (
 // skippingScans is the coordinator's state. Queries that are open at the same time share a number, and so their reads.
 type skippingScans struct {
 	number, openCount uint32
-	// hasConflicted makes a statement that restarts lock its reads.
-	hasConflicted bool
+	conflictCount     int
 }
+
+// lockingConflictCount is the number of conflicts from which a query that restarts locks its reads, and so delays a queue's producers.
+const lockingConflictCount = 3
 
 // StartSkippingScan implements kv.Txn.
 func (t *Txn) StartSkippingScan() {
@@ -42,7 +45,7 @@ func (t *Txn) FinishSkippingScan(ctx context.Context, isExhausted bool) error {
 	nodes := t.listNodes(func(r *remote) bool { return r.skippingScan == scans.number })
 	calls, err := t.runOnNodes(ctx, nodes, &Operation{Kind: Operation_TRACK_SKIPPING_SCAN})
 	if err != nil {
-		scans.hasConflicted = true
+		scans.conflictCount++
 		return err
 	}
 	advanceTo := t.snapshot
@@ -64,8 +67,8 @@ type skippingScan struct {
 	newestCommit   hlc.Timestamp
 	// decidedHolder is a transaction whose row the running read has skipped, although its commit may have been acknowledged.
 	decidedHolder *participant
-	// isStale is set if a read has had such a holder, or has missed a prepared write.
-	isStale bool
+	// missedWriter is such a holder, or a prepared transaction whose matching row a read has missed.
+	missedWriter *participant
 
 	readBuffer [1]trackedRead
 	hashBuffer [8]uint64
@@ -150,7 +153,7 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 			return waitForEnd(undecided, result)
 		}
 	}
-	scan.isStale = scan.isStale || undecided != nil
+	scan.missedWriter = cmp.Or(undecided, scan.missedWriter)
 	scan.newestCommit = max(scan.newestCommit, p.read.NewestCommit, owned.OldestSnapshot())
 	scan.addRead(owned, p.newTrackedRead(op, read, true), p.engine.getExactReadBytes())
 	return blocker{}
@@ -186,7 +189,9 @@ func (p *participant) tryLockRead(read locktable.Read) {
 // trackSkippingScan first validates the reads from their own time, because the snapshot may have advanced without them.
 func (p *participant) trackSkippingScan(op *request, result *Result) blocker {
 	scan := p.ensureSkippingScan(op)
-	if scan.isStale {
+	if writer := scan.missedWriter; writer != nil && writer.isPrepared() { // an earlier retry would miss it again
+		return waitForEnd(writer, result)
+	} else if writer != nil {
 		p.engine.Statistics.Conflicts.Add(1)
 		return result.fail(errPrepareConflict)
 	}
