@@ -9,6 +9,6 @@ granted without queueing. A waiter that holds a lock on the row precedes all wai
 **Fix.** The attempt is reverted, so the insert queues for the exclusive lock. Ordering such holders by age was rejected: it would leave
 [the deadlock with deletions](bug-do-nothing-then-delete-deadlocks.md).
 
-**Cost.** `DO NOTHING` locks the existing row.
+**Cost.** `DO NOTHING` locked the existing row, until [validation replaced that lock](bug-do-nothing-locks-existing-row.md).
 
 **Test.** `sim.TestDoNothingDoesNotOvertakeWaitingWriter`.

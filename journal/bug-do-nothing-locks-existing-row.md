@@ -1,7 +1,7 @@
 # ON CONFLICT DO NOTHING locks the existing row
 
 Found by an independent tester (a model). An open transaction whose insert has done nothing blocks updates and deletions of the existing row, and
-other such inserts. In PostgreSQL it blocks nothing. The bug is open.
+other such inserts. In PostgreSQL it blocks nothing.
 
 **Cause.** `DO NOTHING` shares the exclusive read of `DO UPDATE`.
 
@@ -10,6 +10,8 @@ on to write the row then upgraded a shared lock, which [starved other writers](b
 [deadlocked with deletions](bug-do-nothing-then-delete-deadlocks.md). Overlapping holders also [starved deletions](bug-do-nothing-stream-starves-delete.md).
 These are worse than a wait for one transaction, so the change was reverted.
 
-**Rejected.** Validating the read without a lock would turn a deletion's wait into `40001` for the inserter.
+**Fix.** The owner locks an absent key, and only validates the existence of a present one. It waits for an open insert or deletion, as PostgreSQL does.
 
-**Test.** `sim.TestKnownBugDoNothingLocksExistingRow` passes while the bug shows.
+**Cost.** If the row is deleted before a transaction that writes commits, that one gets `40001`.
+
+**Tests.** `sim.TestDoNothingValidatesOnlyExistence`, `sim.TestDoNothingWaitsOnlyForInsertOrDelete`.

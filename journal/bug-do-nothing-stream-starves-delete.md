@@ -8,6 +8,6 @@ was granted while the deletion waited, so its holders overlapped without end.
 
 **Fix.** The attempt is reverted, so a later insert queues behind the deletion, which then took 1.5 s.
 
-**Cost.** `DO NOTHING` locks the existing row.
+**Cost.** `DO NOTHING` locked the existing row, until [validation replaced that lock](bug-do-nothing-locks-existing-row.md).
 
-**Test.** `sim.TestDoNothingDoesNotOvertakeWaitingDelete`.
+**Test.** `sim.TestDoNothingDoesNotDelayDelete`.

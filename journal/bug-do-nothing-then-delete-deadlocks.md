@@ -8,6 +8,6 @@ existence. The deletion waited for that lock, while its holder waited for the ex
 
 **Fix.** The attempt is reverted, so the second session waits without a lock.
 
-**Cost.** `DO NOTHING` locks the existing row.
+**Cost.** `DO NOTHING` locked the existing row, until [validation replaced that lock](bug-do-nothing-locks-existing-row.md).
 
 **Test.** `sim.TestDoNothingDoesNotDeadlockWithDeleteByLockHolder`.

@@ -11,14 +11,13 @@ same.
 If a node does not answer in time, its locks outlive the reply. There `NOWAIT` waits for the outcome of a holder that has been
 prepared for 250 ms or has lost its coordinator, and gives `40001` once the holder is 1.5 s old.
 
-**Open.** In that case `SKIP LOCKED` skips the row until the node has the outcome, which any other participant can supply after
-400 ms. Skipped rows are outside the transaction, so no result is wrong.
+`SKIP LOCKED` waits in the same way for a row that it reads by key, and in a scan only if it would otherwise return too few rows.
 
-**Rejected.** Waiting for all prepared holders makes each claim of a seat wait for the committing buyers. The rule of `NOWAIT`
+**Rejected.** Waiting for all prepared holders makes each claim of a seat wait for the committing buyers. The rule of `NOWAIT` in every scan
 would stop every consumer of a queue for as long as one row's outcome is unknown. Holding the reply until the node is sealed
 breaks the bound of 2 s for every commit during a failure.
 
 **Cost.** One round trip and one reply per participant for a transaction with locks on another node.
 
 **Test.** `sim.TestLocksAreReleasedWhenTransactionHasEnded`, `sim.TestNoWaitReportsNoLockOfAcknowledgedCommit`.
-`sim.TestKnownBugSkipLockedSkipsRowOfCommitOnCutLink` passes while the open part shows.
+`sim.TestSkipLockedWaitsForCommitOnCutLink` covers `SKIP LOCKED`.

@@ -4,6 +4,6 @@ Found by an independent tester (a model). A cursor declared before a savepoint c
 
 **Cause.** A lock belongs to the savepoint that is current when it is taken, not to that of its cursor.
 
-**Open.** No fix was tried. PostgreSQL's manual says that a rollback releases a lock taken after the savepoint, which is what Spate does.
+**Fix.** The lock counts as taken where the cursor was declared. Once the query has entered an `EXCEPTION` block, which must be able to release it, the current savepoint applies as before.
 
-**Test.** `sim.TestKnownBugRollbackReleasesAdvisoryLockOfOlderCursor`.
+**Test.** `sim.TestRollbackKeepsAdvisoryLockOfOlderCursor`.
