@@ -172,12 +172,13 @@ func TestSkipLockedWaitsForCommitOnCutLink(t *testing.T) {
 		scanner.StartSkippingScan()
 		_, err := scanner.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Unlocked})
 		require.NoError(t, err)
-		requireRetryable(t, kv.Conflict, scanner.FinishSkippingScan(s.ctx, true))
+		validation := startCall(func() error { return scanner.FinishSkippingScan(s.ctx, true) })
 
 		time.AfterFunc(100*time.Millisecond, func() { s.nodes[0].Process.SetCut(s.nodes[1].Process, false) })
 		value, err := s.begin(s.nodes[1]).Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip})
 		require.NoError(t, err)
 		require.NotNil(t, value)
+		requireRetryable(t, kv.Conflict, validation.wait(t))
 	})
 }
 
