@@ -244,3 +244,20 @@ func TestRestartedStatementKeepsNoRequestedLock(t *testing.T) {
 		}
 	})
 }
+
+func TestLockingReadsOfAbsentKeyFindNothing(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const read = "SELECT total FROM counters WHERE id = 5 FOR "
+		strengths := []string{"UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"}
+		holder, other := s.openSession(), s.openSession("SET lock_timeout = 20")
+		for _, held := range strengths {
+			for _, requested := range strengths {
+				for _, policy := range []string{"", " NOWAIT", " SKIP LOCKED"} {
+					holder.requireRows("BEGIN; " + read + held)
+					require.Empty(t, other.requireRows(read+requested+policy))
+					holder.requireRows("COMMIT")
+				}
+			}
+		}
+	})
+}

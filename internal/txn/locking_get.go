@@ -56,6 +56,9 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	if isBlocked {
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	} else if (isRejected || isAbsent) && !p.summarizesReads() {
+		if lockRequest.IsForExistence() { // without GuardsKeys, its columns would conflict with an exclusive lock
+			lockRequest.Columns = row.Existence
+		}
 		lockRequest.Origin, lockRequest.GuardsKeys = locktable.Implicit, false
 	}
 	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
