@@ -35,8 +35,9 @@ type transcript struct {
 	outcomes           map[int]outcome
 }
 
-func recordTranscript(t *testing.T, reference database, seed uint64, statementCount int) *transcript {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+func newGenerator(seed uint64) *generator { return &generator{Rand: rand.New(rand.NewPCG(seed, 0))} }
+
+func recordTranscript(t *testing.T, reference database, g *generator, statementCount int) *transcript {
 	recorded := &transcript{generator: g, schema: g.generateSchema(), outcomes: map[int]outcome{}}
 	for range statementCount {
 		if g.isOneIn(5) {
@@ -105,9 +106,12 @@ func forEachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 
 func TestGeneratedStatementsMatchPostgres(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		reference := connectPostgres(t)
-		require.Nil(t, reference.run("SET statement_timeout = '2s'").err)
-		recordTranscript(t, reference, seed, 500).compare(t, newClient(t, sql.Options{}), func() {})
+		for _, callsRoutines := range []bool{false, true} {
+			reference, g := connectPostgres(t), newGenerator(seed)
+			g.callsRoutines = callsRoutines
+			require.Nil(t, reference.run("SET statement_timeout = '2s'").err)
+			recordTranscript(t, reference, g, 500).compare(t, newClient(t, sql.Options{}), func() {})
+		}
 	})
 }
 
@@ -115,7 +119,7 @@ func TestGeneratedStatementsMatchPostgres(t *testing.T) {
 // PostgreSQL for the same seeds.
 func TestGeneratedStatementsOnSplitTables(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		recorded := recordTranscript(t, newClient(t, sql.Options{}), seed, 150)
+		recorded := recordTranscript(t, newClient(t, sql.Options{}), newGenerator(seed), 150)
 		runOnCluster(t, func(t *testing.T, cluster *sim.Cluster, c *client) {
 			recorded.compare(t, c, func() {
 				recorded.splitTables(t, c)
@@ -141,7 +145,7 @@ func TestGeneratedStatementsOnRunningCluster(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		reference := connectPostgres(t)
 		require.Nil(t, reference.run("SET statement_timeout = '2s'").err)
-		recorded := recordTranscript(t, reference, seed, 500)
+		recorded := recordTranscript(t, reference, newGenerator(seed), 500)
 		connection, err := pgconn.Connect(t.Context(), readFile(datadir.DSNFile))
 		require.NoError(t, err)
 		defer connection.Close(t.Context())

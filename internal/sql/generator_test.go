@@ -14,6 +14,8 @@ type generator struct {
 	*rand.Rand
 	tables     []generatedTable
 	aliasCount int
+	// callsRoutines adds true conditions that call a volatile routine, so that statements get the plan for side effects.
+	callsRoutines bool
 }
 
 type generatedColumn struct{ name, typeName string }
@@ -285,7 +287,7 @@ func (g *generator) generateFrom(outer visibleColumns, depth int) (string, visib
 		}
 		condition := g.generateEquality(right, visible)
 		if g.isOneIn(3) {
-			condition += " AND " + g.generateCondition(right.join(visible), visible, 0)
+			condition += " AND " + g.generateCondition(right.join(visible), visible, 0) + g.generateCall(right.join(visible))
 		}
 		text, visible = fmt.Sprintf("%s %s %s ON %s", text, kind, rightText, condition), visible.join(right)
 	}
@@ -302,9 +304,16 @@ func (g *generator) generateEquality(own, other visibleColumns) string {
 func (g *generator) generateFromWhere(outer visibleColumns, depth int) (string, visibleColumns) {
 	text, visible := g.generateFrom(outer, depth)
 	if !g.isOneIn(4) {
-		text += " WHERE " + g.generateCondition(visible, outer, depth)
+		text += " WHERE " + g.generateCondition(visible, outer, depth) + g.generateCall(visible)
 	}
 	return " FROM " + text, visible
+}
+
+func (g *generator) generateCall(visible visibleColumns) string {
+	if !g.callsRoutines || g.isOneIn(3) {
+		return ""
+	}
+	return " AND " + g.choose("get_one()", "get_one()", "(SELECT get_one())") + " >= num_nulls(" + pick(g, visible.columns).name + ")"
 }
 
 // generateAggregate returns an aggregate of type typeName over a column of visible.

@@ -75,6 +75,7 @@ func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *pl
 	j.volatile, j.conjuncts = partitionItems(conditions, (*expression).isVolatile)
 	outerVolatile, outerConjuncts := partitionItems(request.conjuncts, (*expression).isVolatile)
 	j.conjuncts = append(j.conjuncts, outerConjuncts...)
+	j.moveConditionsToLeaves(operands)
 	stages := j.listStages(operands)
 	if len(operands) > 1 {
 		j.conjuncts = c.addImpliedEqualities(j.conjuncts, j.pending)
@@ -91,6 +92,27 @@ func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *pl
 		}
 	}
 	return c.planGuards(j.planMemoReset(c.planFilter(j.result, outerVolatile)), guards)
+}
+
+// moveConditionsToLeaves passes a volatile condition to the only operand that it reads, if that has side effects, which the condition
+// may then precede. One that has side effects itself stays behind the joins.
+func (j *conservativeJoin) moveConditionsToLeaves(operands []joinOperand) {
+	for index, operand := range operands {
+		if !operand.node.hasSideEffects || operand.isOuter {
+			continue
+		}
+		takesSideEffects := len(operands) == 1 && (operand.node.refusesLock || !j.needsEarlySort())
+		var local []*expression
+		others := j.node.provides.subtract(operand.node.provides)
+		local, j.volatile = partitionItems(j.volatile, func(e *expression) bool {
+			return e.inputs.overlaps(operand.node.provides) && !e.inputs.overlaps(others) && (!e.hasSideEffects || takesSideEffects)
+		})
+		if len(operands) == 1 {
+			j.conjuncts = append(j.conjuncts, local...)
+		} else if local != nil {
+			operands[index].node = newJoin(innerJoin, local, operand.node)
+		}
+	}
 }
 
 // joinStage joins operands, then tests the volatile conditions, and then joins call unless that is nil.
@@ -213,10 +235,12 @@ func (j *conservativeJoin) addOuterJoin(operand joinOperand) {
 	j.result = j.planFilter(j.planJoin(j.result, operand.node, request, canOrder, true), ready)
 }
 
+func (j *conservativeJoin) needsEarlySort() bool { return len(j.request.order) > 0 && j.request.demand != nil }
+
 // sortBeforeCall establishes the order of a consumer that may stop early, so that no call is made for the rows that it omits.
 func (j *conservativeJoin) sortBeforeCall() {
 	keyInputs := getInputs(getSortValues(j.request.order)...)
-	if len(j.request.order) > 0 && j.request.demand != nil && !j.result.isOrdered && !keyInputs.overlaps(j.pending) {
+	if j.needsEarlySort() && !j.result.isOrdered && !keyInputs.overlaps(j.pending) {
 		j.result = j.planSort(j.result, j.request.order, j.request.needed.union(getInputs(j.conjuncts...)), nil)
 	}
 }

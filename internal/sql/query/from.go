@@ -42,7 +42,7 @@ type fromNode struct {
 	// estimates holds those of a join, by request.
 	estimates map[string]estimate
 
-	// A leaf has a table, or else planLeaf, which applies no conjunct of its request.
+	// A leaf has a table, or else planLeaf, which need not apply the conjuncts of its request.
 	table       *tableSource
 	planLeaf    func(request planRequest) *plan
 	rowEstimate float64
@@ -54,7 +54,7 @@ type fromNode struct {
 	hasSideEffects bool
 	// rowNumber is the slot that identifies a row of a leaf other than a table.
 	rowNumber slotSet
-	// isTarget is set for the table that UPDATE or DELETE changes, which counts as written after the other relations.
+	// isTarget is set for the table that UPDATE or DELETE changes, which does not count as written before the other relations.
 	isTarget bool
 
 	// presence is the slot of relation.presence, if the node has one.
@@ -361,11 +361,7 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 func (c *compiler) planSubqueryScan(q *query, targets []column, request planRequest) *plan {
 	needed := request.needed.union(getInputs(request.conjuncts...))
 	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.hasSideEffects })
-	slots := getInputs(getValues(targets)...)
-	input := c.planAssignedQuery(q, assignments, slots, request)
-	return newPlan("", slots, func(next step) step {
-		return c.build(input, newAssigner(assignments, next))
-	}, input)
+	return c.planAssignedQuery(q, assignments, getInputs(getValues(targets)...), request)
 }
 
 // bindJoin returns the join as a relation without a name, and the relations inside it.

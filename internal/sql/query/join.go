@@ -37,7 +37,7 @@ func (c *compiler) planFrom(node *fromNode, request planRequest) (result *plan) 
 	case node.table != nil:
 		result = c.planTable(node.table, request)
 	case node.kind == noJoin:
-		result = c.planFilter(c.planNumberedLeaf(node, request), request.conjuncts)
+		result = c.planRemainingFilter(c.planNumberedLeaf(node, request), request.conjuncts)
 	case node.isPresenceUsed && node.presence != nil:
 		late, early := splitByInputs(request.conjuncts, node.presence)
 		result = c.planInnerJoin(node, planRequest{conjuncts: early, needed: request.needed.union(getInputs(late...)), demand: request.getUnorderedDemand()})

@@ -21,7 +21,7 @@ func (c *compiler) planNumberedLeaf(node *fromNode, request planRequest) *plan {
 	known := node.provides.union(node.requires)
 	request.conjuncts = filterItems(request.conjuncts, func(e *expression) bool { return len(e.inputs.subtract(known)) == 0 })
 	input, slot := node.planLeaf(request), node.rowNumber[0]
-	return newPlan("", input.provides.union(node.rowNumber), func(next step) step {
+	result := newPlan("", input.provides.union(node.rowNumber), func(next step) step {
 		rowCount := newState[int64](c)
 		run := c.build(input, func(f *frame) error {
 			*rowCount.get(f)++
@@ -33,6 +33,8 @@ func (c *compiler) planNumberedLeaf(node *fromNode, request planRequest) *plan {
 			return run(f)
 		}
 	}, input)
+	result.applied = input.applied
+	return result
 }
 
 // getRowIdentity returns slots whose values differ between any two rows of n.
@@ -47,7 +49,8 @@ func (n *fromNode) getRowIdentity() slotSet {
 func (n *fromNode) getPrefixIdentity(slots slotSet) slotSet {
 	for last := len(n.children) - 1; last >= 0 && n.kind != fullJoin && !n.presence.overlaps(slots); last-- {
 		if slots.overlaps(n.children[last].provides) {
-			return n.children[last].getPrefixIdentity(slots).union(mapItems(n.children[:last], (*fromNode).getRowIdentity)...)
+			earlier := filterItems(n.children[:last], func(child *fromNode) bool { return !child.isTarget || slots.overlaps(child.provides) })
+			return n.children[last].getPrefixIdentity(slots).union(mapItems(earlier, (*fromNode).getRowIdentity)...)
 		}
 	}
 	return n.getRowIdentity()

@@ -4,9 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"spate/internal/kv/tuning"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/types"
 )
 
 // plan is a physical operator.
@@ -23,6 +21,8 @@ type plan struct {
 	isOrdered bool
 	// isSingleRow is set if there is at most one row.
 	isSingleRow bool
+	// applied holds the volatile conjuncts that the result of fromNode.planLeaf has tested, and that must not run again.
+	applied []*expression
 	// scan is set if the operator is a tableScan.
 	scan     *tableScan
 	adaptive *adaptiveScan
@@ -340,58 +340,5 @@ func (s *limitState) passTie(f *frame, keys []evaluator, isFull error, next step
 func planResult() *plan {
 	result := newPlan("Result", nil, func(next step) step { return next })
 	result.isOrdered, result.isSingleRow = true, true
-	return result
-}
-
-// acceptsOuterConditions reports whether removing input rows of q only removes output rows.
-func (q *query) acceptsOuterConditions() bool {
-	return !q.isDistinctOn && q.limit == nil && q.offset == nil && len(q.level.windows)+len(q.level.setCalls) == 0
-}
-
-// planAssignedQuery plans q for a consumer that performs assignments to slots, and then applies
-// the conjuncts of request. Where it is valid, those that an index can use also apply inside q. So do all others if q is
-// volatile, so that it locks no row and calls no function for a row that they reject. As in PostgreSQL, subplans then stay outside.
-func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots slotSet, request planRequest) *plan {
-	computed := getAssignedSlots(slices.Concat(q.groupValues, q.sortValues, q.lockedValues))
-	substitutes := filterItems(assignments, func(a assignment) bool {
-		return q.acceptsOuterConditions() && !a.value.isVolatile() && !a.value.inputs.overlaps(computed) &&
-			(!q.isGrouped || slices.ContainsFunc(q.groupKeys, a.value.isEqual))
-	})
-	var pushed, afterHaving []*expression
-	for _, conjunct := range request.conjuncts {
-		used := filterItems(substitutes, func(a assignment) bool { return conjunct.inputs.contains(a.slot) })
-		if len(used) == 0 || len(used) < len(conjunct.inputs.intersect(slots)) || conjunct.isVolatile() || q.isVolatile && containsSubplan(conjunct) ||
-			!q.isVolatile && !c.isEnabled(tuning.PredicatePushdown) {
-			continue
-		}
-		switch found := listRestrictions([]*expression{conjunct}, slots); {
-		case found != nil && found[0].operand.kind == slotKind:
-			pushed = append(pushed, newComparison(found[0].accepted, used[0].value, found[0].value))
-		case q.isVolatile && q.having != nil:
-			afterHaving = append(afterHaving, c.newSubstitution(conjunct, used))
-		case q.isVolatile:
-			pushed = append(pushed, c.newSubstitution(conjunct, used))
-		}
-	}
-	restricted := *q
-	restricted.from, restricted.afterHaving = newJoin(innerJoin, pushed, q.from), afterHaving
-	return c.planQuery(&restricted, getAssignmentInputs(assignments), request.getUnorderedDemand())
-}
-
-// containsSubplan reports whether e has a subquery that is correlated, or is the operand of IN, ANY or ALL.
-func containsSubplan(e *expression) bool {
-	return e.kind == subqueryKind && (len(e.inputs) > 0 || e.valueType.Is(types.AnyArray)) || slices.ContainsFunc(e.arguments, containsSubplan)
-}
-
-// newSubstitution returns e with the values of assignments in place of their slots. It equals no other expression.
-func (c *compiler) newSubstitution(e *expression, assignments []assignment) *expression {
-	assign := newAssigner(assignments, func(*frame) error { return nil })
-	result := newExpression(callKind, "substitution", e.valueType, func(f *frame) (types.Value, error) {
-		if err := assign(f); err != nil {
-			return types.Null, err
-		}
-		return e.evaluate(f)
-	}, append(mapItems(assignments, func(a assignment) *expression { return a.value }), e)...)
-	result.index, result.inputs = c.allocateSlots(1), result.inputs.subtract(getAssignedSlots(assignments))
 	return result
 }

@@ -27,7 +27,7 @@ type query struct {
 	groupKeys   []*expression
 	having      *expression
 	sortValues  []assignment
-	// afterHaving holds conditions of an outer query, which may fail for a group that having rejects.
+	// afterHaving holds the conditions of an outer query that need a whole group.
 	afterHaving []*expression
 
 	distinctKeys []*expression

@@ -15,8 +15,10 @@ type setArm struct {
 	assignments []assignment
 }
 
+// planArm applies the volatile conjuncts of request.
 func (c *compiler) planArm(arm setArm, request planRequest) *plan {
-	return c.planAssignments(c.planAssignedQuery(arm.query, arm.assignments, getAssignedSlots(arm.assignments), request), arm.assignments)
+	input := c.planAssignedQuery(arm.query, arm.assignments, getAssignedSlots(arm.assignments), request)
+	return c.planRemainingFilter(input, filterItems(request.conjuncts, (*expression).isVolatile))
 }
 
 // bindSetColumns gives q the columns of the set operation statement over left and right.
@@ -43,8 +45,12 @@ func (s *scope) bindSetColumns(q *query, statement *ast.SelectStmt, left, right 
 func (s *scope) bindSetOperation(q *query, statement *ast.SelectStmt, left, right *query) {
 	slots, leftArm, rightArm := s.bindSetColumns(q, statement, left, right)
 	keys := getValues(q.columns)
-	q.from = &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows}
+	q.from = &fromNode{provides: slots, requires: q.level.outerInputs, rowEstimate: subqueryRows, hasSideEffects: left.hasSideEffects || right.hasSideEffects}
 	q.from.planLeaf = func(request planRequest) *plan {
+		volatile, others := partitionItems(request.conjuncts, (*expression).isVolatile)
+		if statement.Op != ast.SetOperation_SETOP_UNION || !statement.All {
+			volatile, request.conjuncts = nil, others
+		}
 		var result *plan
 		if statement.Op == ast.SetOperation_SETOP_UNION {
 			result = s.planAppend(slots, s.planArm(leftArm, request), s.planArm(rightArm, request))
@@ -55,6 +61,7 @@ func (s *scope) bindSetOperation(q *query, statement *ast.SelectStmt, left, righ
 		if !statement.All {
 			result = s.planDistinct(result, keys)
 		}
+		result.applied = volatile
 		return result
 	}
 }
