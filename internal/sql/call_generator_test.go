@@ -15,7 +15,7 @@ import (
 	"spate/internal/sql/pgtest"
 )
 
-// This file holds what the generators of statements with side effects share. A seed gives schemasPerSeed schemas with 100 statements each.
+// This file holds what the generators of statements with side effects share. A seed gives the data, the indexes and 100 statements.
 
 // generateCallSchema returns tables t0 to t2 with the columns id, a and b, of which only a can be NULL. Each write_ function logs its
 // arguments in calls, and returns the same as its pure_ counterpart.
@@ -60,15 +60,13 @@ func loadCallSchema(t *testing.T, seed uint64, databases ...database) {
 // checkEachSeed is forEachSeed for the property that prepare returns. rapid shrinks a failure. Its seed is global, so seeds run in sequence.
 func checkEachSeed(t *testing.T, prepare func(t *testing.T, seed uint64) func(*rapid.T)) {
 	require.NoError(t, flag.Set("rapid.nofailfile", "true"))
-	for seed := *firstSeed * schemasPerSeed; seed < (*firstSeed+*seedCount)*schemasPerSeed; seed++ {
-		t.Run(fmt.Sprintf("%d.%d", seed/schemasPerSeed, seed%schemasPerSeed), func(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			require.NoError(t, flag.Set("rapid.seed", strconv.FormatUint(seed<<32+1, 10)))
 			rapid.Check(t, prepare(t, seed))
 		})
 	}
 }
-
-const schemasPerSeed = 4
 
 // drawer makes the choices of a generator through rapid, which shrinks each toward its first option.
 type drawer struct{ *rapid.T }

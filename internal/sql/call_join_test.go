@@ -160,7 +160,9 @@ func (j *generatedJoin) formatClauses(relations relationSet, conditions []joinPa
 func (j *generatedJoin) getOperand(position int) relationSet {
 	prefix := relationSet(2)<<position - 1
 	if j.relations[position].on == "" || slices.ContainsFunc(j.relations[:position+1], func(part joinPart) bool { return part.arguments != "" }) ||
-		slices.ContainsFunc(j.conditions, func(part joinPart) bool { return part.arguments != "" && j.findClause(part) >= 0 && prefix.includes(part.reads) }) {
+		slices.ContainsFunc(j.conditions, func(part joinPart) bool {
+			return part.arguments != "" && j.findClause(part) >= 0 && prefix.includes(part.reads)
+		}) {
 		return 1 << position
 	}
 	return prefix

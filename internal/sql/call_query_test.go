@@ -39,9 +39,11 @@ func (d *queryDrawer) drawNestedEffect(argument string) string {
 
 func (d *queryDrawer) drawWhere() string {
 	conditions := []string{d.outerColumn + " > 0"} // PostgreSQL may reuse the rows of a query that reads no outer row.
-	for range d.drawInteger(0, 2) {
-		comparison := d.choose("s.id", "s.b", d.outerColumn) + d.drawOperator() + d.drawConstant()
-		conditions = append(conditions, d.choose(comparison, comparison, d.drawGuard()))
+	for _, column := range []string{"s.id", "s.b", d.outerColumn} {
+		if d.isOneIn(3) {
+			comparison := column + d.drawOperator() + d.drawConstant()
+			conditions = append(conditions, d.choose(comparison, comparison, d.drawGuard()))
+		}
 	}
 	return " WHERE " + joinConditions(conditions)
 }
@@ -68,7 +70,7 @@ func (d *queryDrawer) drawQuery() string {
 	case 6:
 		return "SELECT s.id, " + d.drawNestedEffect("s.id") + " FROM (SELECT *" + source + order + limit + " FOR UPDATE) s"
 	}
-	return "SELECT s.id, " + d.drawNestedEffect("s.id") + " FROM (" + d.drawQuery() + ") s (id, b) WHERE s.b IS DISTINCT FROM s.id" + limit
+	return "SELECT s.id, " + d.drawNestedEffect("s.id") + " FROM (SELECT * FROM (" + d.drawQuery() + ") s OFFSET 0) s (id, b) WHERE s.b IS DISTINCT FROM s.id" + limit
 }
 
 // drawFilteredSubquery is drawQuery for a condition that applies inside a subquery, before its calls.

@@ -172,7 +172,7 @@ func (w *worker) executeStatement(step *protocol.Step, prepared *sql.Statement) 
 // executeBound runs prepared with w.parameters.
 func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) error {
 	out := &w.output
-	request := sql.Request{Parameters: w.parameters, Rows: out}
+	request := sql.Request{Parameters: w.parameters, Rows: out, IsInTransactionBlock: !w.isAlone()}
 	if prepared.IsStandalone {
 		request.CommitProgress, request.ResumeToken = w.commitProgress, w.request.ResumeToken
 	}

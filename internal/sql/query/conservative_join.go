@@ -235,7 +235,9 @@ func (j *conservativeJoin) addOuterJoin(operand joinOperand) {
 	j.result = j.planFilter(j.planJoin(j.result, operand.node, request, canOrder, true), ready)
 }
 
-func (j *conservativeJoin) needsEarlySort() bool { return len(j.request.order) > 0 && j.request.demand != nil }
+func (j *conservativeJoin) needsEarlySort() bool {
+	return len(j.request.order) > 0 && j.request.demand != nil
+}
 
 // sortBeforeCall establishes the order of a consumer that may stop early, so that no call is made for the rows that it omits.
 func (j *conservativeJoin) sortBeforeCall() {

@@ -224,6 +224,9 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	rechecks := q.from.listRechecks()
 	needed := request.needed.union(getInputs(rechecks...))
 	guards, _ := q.from.splitGuards(rechecks)
+	if guards == nil && !q.locks[0].isForWrite { // The lock is the side effect.
+		guards = filterItems(rechecks, q.from.isGuard)
+	}
 	if scan := c.newClaimingScan(q, request, needed); scan != nil {
 		return c.planGuards(c.planSkippingScan(c.planFilter(scan.plan(), rechecks)), guards)
 	}

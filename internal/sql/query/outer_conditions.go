@@ -16,7 +16,9 @@ func (q *query) canFilterBy(value *expression) bool {
 	return q.limit == nil && q.offset == nil && !value.isVolatile() && !slices.ContainsFunc(value.inputs, isComputedLate) &&
 		!value.inputs.overlaps(getAssignedSlots(slices.Concat(q.groupValues, q.sortValues, q.lockedValues))) &&
 		(!q.isDistinctOn || slices.ContainsFunc(q.distinctKeys, value.isEqual)) &&
-		allItems(q.level.windows, func(w *window) bool { return slices.ContainsFunc(getSortValues(w.keys[:w.partitionCount]), value.isEqual) })
+		allItems(q.level.windows, func(w *window) bool {
+			return slices.ContainsFunc(getSortValues(w.keys[:w.partitionCount]), value.isEqual)
+		})
 }
 
 func (l *queryLevel) getAggregateSlots() slotSet {
