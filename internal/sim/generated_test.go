@@ -16,7 +16,7 @@ import (
 
 var (
 	shrinkRuns    = flag.Int("shrink-runs", 0, "number of runs in which to shrink a failure of generated SQL")
-	skippedChecks = flag.String("skip-checks", "skipped-rows,claim-scans,read-after-lock,sequence-order", "checks of generated SQL to omit, separated by commas")
+	skippedChecks = flag.String("skip-checks", "", "checks of generated SQL to omit, separated by commas")
 )
 
 // TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.

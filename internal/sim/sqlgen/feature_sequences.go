@@ -22,7 +22,7 @@ func addSequences(g *grammar) {
 		newProduction("SELECT count(*), max(id) FROM events WHERE topic = ?", g.drawKey),
 	)
 	g.addChanges(
-		newProduction("DELETE FROM events WHERE id IN (SELECT id FROM events ORDER BY id LIMIT 2"+g.pickText("", " FOR UPDATE")+") RETURNING id"),
+		newProduction("DELETE FROM events WHERE id = ANY (ARRAY(SELECT id FROM events ORDER BY id LIMIT 2"+g.pickText("", " FOR UPDATE")+")) RETURNING id"),
 		newProduction("UPDATE events SET attempts = attempts + 1 WHERE id = (SELECT max(id) FROM events WHERE topic = ?)", g.drawKey),
 	)
 	insert := func() Statement {

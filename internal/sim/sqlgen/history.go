@@ -68,7 +68,9 @@ type history struct {
 	script *Script
 	// executions is in the order of startedAt.
 	executions []*execution
-	finalRows  []string
+	// lockWaits holds the rows of spate_lock_waits shortly before the first request timed out.
+	lockWaits []string
+	finalRows []string
 }
 
 type historyCheck struct {
@@ -159,6 +161,9 @@ func (f *Failure) FormatReport() string {
 		if len(f.history.executions) <= maxReportedExecutions || f.execution != nil && e.overlaps(f.execution.startedAt, f.execution.end.ReceivedAt) {
 			fmt.Fprintln(&text, e)
 		}
+	}
+	for _, wait := range f.history.lockWaits {
+		fmt.Fprintln(&text, "-- lock wait:", wait)
 	}
 	return text.String()
 }

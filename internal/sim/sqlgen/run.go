@@ -81,7 +81,7 @@ type concurrentRun struct {
 	hasFaults atomic.Bool
 	// failure stops all clients.
 	failure atomic.Pointer[Failure]
-	// mu guards executions and unresolved.
+	// mu guards executions, lockWaits and unresolved.
 	mu sync.Mutex
 	// unresolved holds, by session, the transactions with an unknown outcome. They can commit after their client has left.
 	unresolved map[uint32]*execution
@@ -198,7 +198,9 @@ func (r *concurrentRun) runClient(client int) {
 		transaction := &r.script.Clients[client][index]
 		time.Sleep(max(transaction.Delay, transaction.StartTime-time.Since(r.origin)))
 		for attemptCount := 0; r.failure.Load() == nil; time.Sleep(retryDelay) {
+			stallTimer := time.AfterFunc(requestTimeout-time.Second, func() { r.recordLockWaits(process) })
 			e := c.runTransaction(transaction)
+			stallTimer.Stop()
 			e.client = client
 			r.addExecution(e, c.conn.PID())
 			if e.hasUnknownOutcome() || c.conn.IsClosed() {
@@ -217,6 +219,17 @@ func (r *concurrentRun) runClient(client int) {
 				break
 			}
 		}
+	}
+}
+
+func (r *concurrentRun) recordLockWaits(process *sim.Process) {
+	c := r.openConnection(process, rand.New(rand.NewPCG(0, 0)))
+	defer c.close()
+	waits := c.runText("SELECT node, lock_type, relation, key, waiter_pid, waiter_query, blocker_pid, blocker_query FROM spate_lock_waits")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lockWaits == nil {
+		r.lockWaits = waits.Rows
 	}
 }
 
