@@ -10,6 +10,8 @@ import (
 // scheduleCount is the number of network schedules under which a smaller script may fail.
 const scheduleCount = 3
 
+const reportDuration = 20 * time.Second
+
 // shrinker removes parts of a script while the same check fails.
 type shrinker struct {
 	t       *testing.T
@@ -23,7 +25,7 @@ type shrinker struct {
 func (r *Runner) ShrinkFailure(t *testing.T, failure *Failure, maxRuns int) *Failure {
 	s := &shrinker{t: t, runner: *r, failure: failure, remainingRuns: maxRuns}
 	s.runner.Counters = nil
-	for previous := (*Failure)(nil); previous != s.failure && s.remainingRuns > 0 && failure.Check != checkSetup; {
+	for previous := (*Failure)(nil); previous != s.failure && s.mayContinue() && failure.Check != checkSetup; {
 		previous = s.failure
 		for level := range s.failure.GetScript().Faults {
 			if s.tryChange(func(script *Script) { script.Faults, script.Cluster.IsPlacementManual = level, level == NoFaults }) {
@@ -40,9 +42,15 @@ func (r *Runner) ShrinkFailure(t *testing.T, failure *Failure, maxRuns int) *Fai
 	return s.failure
 }
 
+// mayContinue leaves time for the report before the test's timeout.
+func (s *shrinker) mayContinue() bool {
+	deadline, hasDeadline := s.t.Deadline()
+	return s.remainingRuns > 0 && (!hasDeadline || time.Until(deadline) > reportDuration)
+}
+
 // tryChange keeps the result of change if that still fails. change receives a shallow copy.
 func (s *shrinker) tryChange(change func(*Script)) bool {
-	for schedule := uint64(0); schedule < scheduleCount && s.remainingRuns > 0; schedule++ {
+	for schedule := uint64(0); schedule < scheduleCount && s.mayContinue(); schedule++ {
 		s.remainingRuns--
 		script := *s.failure.GetScript()
 		script.Cluster.Seed += schedule
