@@ -16,11 +16,14 @@ import (
 
 var (
 	shrinkRuns    = flag.Int("shrink-runs", 0, "number of runs in which to shrink a failure of generated SQL")
+	featureNames  = flag.String("features", "", "features of generated SQL, separated by commas; by default each seed draws them")
 	skippedChecks = flag.String("skip-checks", "", "checks of generated SQL to omit, separated by commas")
 )
 
 // TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.
 func TestGeneratedSQL(t *testing.T) { runGeneratedSQL(t, nil) }
+
+func splitList(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 // A replay on PostgreSQL also finds the bugs that do not depend on concurrency or on an optimization.
 func TestGeneratedSQLMatchesPostgres(t *testing.T) {
@@ -34,12 +37,12 @@ func TestGeneratedSQLMatchesPostgres(t *testing.T) {
 
 func runGeneratedSQL(t *testing.T, connectReference sqlgen.ConnectFunc) {
 	runner := &sqlgen.Runner{Counters: sim.Counters{}, ConnectReference: connectReference}
-	for name := range strings.SplitSeq(*skippedChecks, ",") {
+	for _, name := range splitList(*skippedChecks) {
 		runner.SkippedChecks = append(runner.SkippedChecks, sqlgen.Check(name))
 	}
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.SeedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			if failure := runner.RunScript(t, sqlgen.GenerateScript(seed)); failure != nil {
+			if failure := runner.RunScript(t, sqlgen.GenerateScript(seed, splitList(*featureNames)...)); failure != nil {
 				t.Error(runner.ShrinkFailure(t, failure, *shrinkRuns).FormatReport())
 			}
 		})

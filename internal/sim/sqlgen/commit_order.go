@@ -9,12 +9,11 @@ import (
 	"spate/internal/compute"
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
+	"spate/internal/sim"
 )
 
 // commitAttempt holds what the logs have of one attempt to commit.
 type commitAttempt struct {
-	// instance names the coordinator.
-	instance string
 	// proposal is the highest stamp of its COMMIT and PREPARE records, and outcome the commit timestamp that a node has logged.
 	proposal, outcome hlc.Timestamp
 	dependencies      []*commitAttempt
@@ -35,15 +34,18 @@ type requestKey struct{ instance, requestID string }
 
 // commitObserver finds the commit timestamps of the clients' transactions. They only propose a serial order, which the replay verifies.
 type commitObserver struct {
+	// cluster is set before the first client connects.
+	cluster *sim.Cluster
+
 	mu            sync.Mutex
-	bySession     map[uint32][]*commitAttempt
+	bySession     map[uint32]*commitAttempt
 	byRequest     map[requestKey]*commitAttempt
 	byTransaction map[vote.TransactionID]*commitAttempt
 }
 
 func newCommitObserver() *commitObserver {
 	return &commitObserver{
-		bySession: map[uint32][]*commitAttempt{}, byRequest: map[requestKey]*commitAttempt{}, byTransaction: map[vote.TransactionID]*commitAttempt{},
+		bySession: map[uint32]*commitAttempt{}, byRequest: map[requestKey]*commitAttempt{}, byTransaction: map[vote.TransactionID]*commitAttempt{},
 	}
 }
 
@@ -53,8 +55,11 @@ func (o *commitObserver) configureNode(config *compute.Config) {
 	config.ObserveCommit = func(sessionPID uint32, requestID []byte) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		attempt := &commitAttempt{instance: instance}
-		o.bySession[sessionPID] = append(o.bySession[sessionPID], attempt)
+		attempt := &commitAttempt{}
+		// A fenced node can still run a request that the proxy has repeated elsewhere.
+		if o.bySession[sessionPID] == nil || !o.isFenced(instance) {
+			o.bySession[sessionPID] = attempt
+		}
 		o.byRequest[requestKey{instance, string(requestID)}] = attempt
 	}
 }
@@ -85,20 +90,18 @@ func (o *commitObserver) observeRecord(instance string, stamp hlc.Timestamp, rec
 	}
 }
 
-// takeFinalAttempt returns the attempt that decides the transaction which the session has just ended, or nil. A fenced node can
-// still run a request that the proxy has repeated elsewhere, so the attempts of live nodes take precedence.
-func (o *commitObserver) takeFinalAttempt(sessionPID uint32, view *cluster.View) *commitAttempt {
+// takeFinalAttempt returns the attempt that decides the transaction which the session has just ended, or nil.
+func (o *commitObserver) takeFinalAttempt(sessionPID uint32) *commitAttempt {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	attempts := o.bySession[sessionPID]
-	delete(o.bySession, sessionPID)
-	for _, attempt := range slices.Backward(attempts) {
-		if slices.ContainsFunc(view.Nodes, func(node *cluster.Node) bool { return node.Instance == attempt.instance && node.IsLive() }) {
-			return attempt
-		}
-	}
-	if len(attempts) == 0 {
-		return nil
-	}
-	return attempts[len(attempts)-1]
+	defer delete(o.bySession, sessionPID)
+	return o.bySession[sessionPID]
+}
+
+func (o *commitObserver) isFenced(instance string) bool {
+	return slices.ContainsFunc(o.cluster.ListAllNodes(), func(node *sim.Node) bool {
+		view := o.cluster.State.GetView()
+		// While a node is being sealed it can still commit, and no proxy repeats its requests yet.
+		return node.Process.Name == instance && view.IsFenced(node.ID) && view.GetNode(node.ID).GetState() != cluster.NodeState_SEALING
+	})
 }

@@ -2,6 +2,7 @@ package sqlgen
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,7 +15,9 @@ import (
 // A script uses a random subset of the features, so that the few which it has meet often. Each of tableFeatures adds tables and
 // their statements. compositeFeatures run afterwards, in order, and build on those.
 var (
-	tableFeatures     = []func(*grammar){addCounters, addItems, addForeignKeys, addClaims, addLocks, addSequences}
+	tableFeatures = map[string]func(*grammar){
+		"counters": addCounters, "items": addItems, "foreign-keys": addForeignKeys, "claims": addClaims, "locks": addLocks, "sequences": addSequences,
+	}
 	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addSchemaChanges}
 )
 
@@ -184,14 +187,20 @@ func drawClusterOptions(seed uint64, random *rand.Rand) sim.Options {
 	}
 }
 
-// GenerateScript returns the script of seed.
-func GenerateScript(seed uint64) *Script {
+// GenerateScript returns the script of seed. featureNames, unless it is empty, replaces the random subset of tableFeatures.
+func GenerateScript(seed uint64, featureNames ...string) *Script {
 	random := rand.New(rand.NewPCG(seed, 6))
 	script := &Script{Cluster: drawClusterOptions(seed, random), Faults: pickRandom(random, NoFaults, Moves, AllFaults)}
 	script.Cluster.IsPlacementManual = script.Faults == NoFaults
 	g := &grammar{Script: script, shape: random, values: random, keyCount: pickRandom(random, 2, 4, 8, maxRouteKey)}
-	for _, index := range random.Perm(len(tableFeatures))[:pickRandom(random, 1, 1, 2, 2, 3, len(tableFeatures))] {
-		tableFeatures[index](g)
+	if len(featureNames) == 0 {
+		allNames := slices.Sorted(maps.Keys(tableFeatures))
+		for _, index := range random.Perm(len(allNames))[:pickRandom(random, 1, 1, 2, 2, 3, len(allNames))] {
+			featureNames = append(featureNames, allNames[index])
+		}
+	}
+	for _, name := range featureNames {
+		tableFeatures[name](g)
 	}
 	for _, addFeature := range compositeFeatures {
 		if g.isChosen(3) {

@@ -48,6 +48,7 @@ func (r *Runner) RunScript(t *testing.T, script *Script) (failure *Failure) {
 	h, observer, options := &history{script: script}, newCommitObserver(), script.Cluster
 	options.ConfigureNode = observer.configureNode
 	sim.Run(t, options, func(_ *testing.T, c *sim.Cluster) {
+		observer.cluster = c
 		run := &concurrentRun{history: h, cluster: c, observer: observer}
 		failure = run.recordHistory()
 		if r.Counters != nil {
@@ -128,7 +129,7 @@ func (r *concurrentRun) recordHistory() *Failure {
 // resolveCommits leaves execution.commit set only where a log has the transaction's writes.
 func (r *concurrentRun) resolveCommits() {
 	for sessionPID, e := range r.unresolved {
-		e.commit = r.observer.takeFinalAttempt(sessionPID, r.cluster.State.GetView())
+		e.commit = r.observer.takeFinalAttempt(sessionPID)
 	}
 	r.observer.mu.Lock()
 	defer r.observer.mu.Unlock()
@@ -240,7 +241,7 @@ func (r *concurrentRun) addExecution(e *execution, sessionPID uint32) {
 	if e.hasUnknownOutcome() {
 		r.unresolved[sessionPID] = e
 	} else {
-		e.commit = r.observer.takeFinalAttempt(sessionPID, r.cluster.State.GetView())
+		e.commit = r.observer.takeFinalAttempt(sessionPID)
 	}
 	for _, result := range append(slices.Clip(e.results), e.end) {
 		if result.Code == requestTimedOut {

@@ -3,6 +3,7 @@ package sqlgen
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"spate/internal/kv/tuning"
 )
