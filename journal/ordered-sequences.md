@@ -26,8 +26,8 @@ machine, and calls then get slower and larger. A call that needs a reservation t
 
 ## Memory snapshots
 
-An allocator whose machine is reverted would repeat values, and other nodes would commit them. Only a durable record per call could rule that out. Instead, each call
-starts a slot for which nobody waits, callers ping the allocator so that a revert breaks their connections, and the first call of a connection waits for a freshness proof.
+An allocator whose machine is reverted would repeat values, and other nodes would commit them. Only a durable record per call could rule that out. Instead, a slot for which
+nobody waits follows each call within 20 ms, callers ping the allocator so that a revert breaks their connections, and the first call of a connection waits for a freshness proof.
 That leaves a snapshot younger than one ping, and a revert before the slot is sent.
 
 ## Contended rows
@@ -37,8 +37,40 @@ that is written under its account's lock is not in the order of its IDs. That is
 
 Instead a call takes extra values for the transactions that were already queued when it was sent, and the node hands them out in order. They are invalid
 for a transaction once a lock holder from another coordinator has passed through one of its shards, or it has called another node. Unused ones are gaps.
+In `TestHoldersOfContendedRowShareCallsToAllocator`, in virtual time with a round trip of 12 ms, 64 clients commit 612 transactions with this and 132 without.
 
 ## Statements with many rows
 
-From its fifth value a statement takes three times as many as it has used, up to 65,536, and returns the rest when it ends. That leaves no gap unless another has taken a value
+A `VALUES` list takes its exact count in one call. From its fifth value, any other statement takes three times as many as it has used, up to 65,536, and returns the rest when it ends. That leaves no gap unless another has taken a value
 meanwhile. A million rows need 27 calls. On the allocator's own node each value is taken under a mutex, with no surplus.
+
+## Measured cost
+
+Four two-core nodes over loopback, with 10 to 30 ms of storage latency. Both builds ran at the same time on an overloaded machine, so small differences mean little.
+
+| Workload | Blocks (`f32a0160`) | Allocator |
+|---|---|---|
+| Outbox rows delivered of 100, five runs | 75 to 83 | 100 |
+| One client's insert, six medians of 60 | 50 to 53 ms | 55 to 57 ms |
+| The same after 2.2 s of idleness, six medians of 5 | 94 to 110 ms | 48 to 62 ms |
+| `VALUES` with 100 rows | 50 to 56 ms | 55 to 60 ms |
+| `COPY` of a million rows, six runs | 2.8 to 3.7 s | 2.3 to 2.9 s |
+| Default on-sale, which has no sequence, at 1,500/s: p50, p99, CPU per request | 86 ms, 197 ms, 732 µs | 83 ms, 189 ms, 705 µs |
+| ORM on-sale at 1,500/s, default placement | 68 ms, 133 ms, 1,033 µs | 68 ms, 154 ms, 1,019 µs |
+| ORM on-sale at 3,000/s, with the allocator moved to another node; 5% of commits on several nodes | 66 ms, 144 ms, 642 µs | 66 ms, 143 ms, 790 µs |
+| The same with 30% | 67 ms, 203 ms, 744 µs | 72 ms, 149 ms, 842 µs |
+
+The last two rows pair runs by the placement that they happened to get, so those runs were not simultaneous. At that rate over loopback nearly every call travels alone.
+
+In the simulator, 6,000 clients on 50 nodes with a mean round trip of 3.5 ms selected three values each: 147,000 requests/s with a p50 of 40.3 ms, against 153,000 and 38.9 ms
+with `CACHE 2` (one run). CPU time and packets are free there, and the calls overlap the read's freshness proof, so this shows only that no queue forms. Nothing has run on separate machines.
+
+## Wrong guess
+
+The slot that follows a call seemed free, since nobody waits for it. Started at once, it made an insert on the allocator's node take 68 ms in place of 52: the caller's prepare arrived just too late for it.
+
+## Not built
+
+- One call for all sequences of a request. A request with three makes three in series.
+- Handing the reservation over in a planned move, which would leave no gap.
+- A redirect after a value below 65,536. It would leave a gap among a table's first IDs, so those inserts commit from whichever node received them.

@@ -22,6 +22,10 @@ import (
 // connection, and the first call on the next one asks for a freshness proof.
 const keepaliveInterval = 250 * time.Millisecond
 
+// A slot follows each call within markerSlotDelay, so that an earlier memory snapshot fails that proof. A slot that started at
+// once would delay the one with the caller's prepare.
+const markerSlotDelay = 20 * time.Millisecond
+
 type tenureState struct {
 	// announcedThrough is a timestamp from before the last completed announcement.
 	announcedThrough atomic.Uint64
@@ -94,8 +98,8 @@ func (e *Engine) pingOwner(conn *rpc.Conn, owner uint64, route []byte) {
 }
 
 func (e *Engine) handleTenureCall(ctx context.Context, call *TenureCall) (*TenureReply, error) {
-	// The slot makes the log differ from that of an earlier memory snapshot. Only a call with NeedsProof may wait for it.
-	arrival, _ := e.Log.StartProof()
+	arrival := e.Clock.Now()
+	time.AfterFunc(markerSlotDelay, func() { e.Log.Notify(wal.Barrier{Stamp: arrival}, func(error) {}) })
 	if call.NeedsProof {
 		if err := e.Log.Wait(ctx, wal.Barrier{Arrival: arrival}); err != nil {
 			return nil, err
