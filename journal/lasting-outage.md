@@ -48,3 +48,4 @@ Requests that wait at a healthy coordinator for a lost participant are outside t
 
 At full scale, clients timed out and reconnected while their old sessions waited for outcomes, and five proxies ran out of descriptors. A proxy now closes such a socket after 1 s and cancels its
 request. PostgreSQL would finish the statement, but then each timeout adds work that nobody awaits. The second of delay lets a client send a short statement and leave.
+That alone missed pgx, which cancels, sends Terminate and keeps its socket open for 15 s. A cancelled request that still waits therefore also looks at the type of the next message.

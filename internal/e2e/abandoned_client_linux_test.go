@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
@@ -26,13 +27,19 @@ func TestProxyClosesSocketsOfClientsThatHaveLeft(t *testing.T) {
 		require.NoError(t, err)
 		return len(entries)
 	}
+	var openConns []*pgconn.PgConn
 	var abandonRequests []func()
 	for index := range clientCount {
 		conn := c.Connect().PgConn()
+		if index%2 == 1 {
+			openConns = append(openConns, conn)
+		}
 		abandonRequests = append(abandonRequests, func() {
 			conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("INSERT INTO items VALUES (%d)", index)})
 			require.NoError(t, conn.Frontend().Flush())
-			require.NoError(t, conn.Conn().Close())
+			if index%2 == 0 {
+				require.NoError(t, conn.Conn().Close())
+			}
 		})
 	}
 	connectedCount, replicas := countDescriptors(), c.ListServing(admin.RoleStorage)
@@ -41,5 +48,11 @@ func TestProxyClosesSocketsOfClientsThatHaveLeft(t *testing.T) {
 	for _, abandonRequest := range abandonRequests {
 		abandonRequest()
 	}
-	WaitUntil(t, 20*time.Second, "the proxy has closed the sockets", func() bool { return countDescriptors() < connectedCount-clientCount/2 })
+	time.Sleep(200 * time.Millisecond) // The requests begin to commit, and can no longer be cancelled.
+	for _, conn := range openConns {   // as pgx does after a timeout
+		require.NoError(t, conn.CancelRequest(t.Context()))
+		conn.Frontend().Send(&pgproto3.Terminate{})
+		require.NoError(t, conn.Frontend().Flush())
+	}
+	WaitUntil(t, 20*time.Second, "the proxy has closed the sockets", func() bool { return countDescriptors() < connectedCount-clientCount*3/4 })
 }

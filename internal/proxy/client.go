@@ -55,8 +55,8 @@ type client struct {
 	secretKey  [4]byte
 	isCounted  bool
 	// isSlotReleased undoes isCounted. proxy.mu guards hangUpCount, the checks that found the socket closed by the client.
-	isSlotReleased atomic.Bool
-	hangUpCount    uint8
+	isSlotReleased, hasSentTerminate atomic.Bool
+	hangUpCount                      uint8
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
 	// isIdle is set from ReadyForQuery until the next message.
@@ -126,6 +126,7 @@ func (c *client) handleMessages() {
 		if c.exchange.isSentAhead {
 			if !c.exchange.isAnswered.Load() {
 				c.warnOfStorageFailure()
+				c.checkForTerminate()
 				return
 			}
 			c.proxy.pacer.awaitingCount.Add(-1)

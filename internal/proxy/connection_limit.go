@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/cluster"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -42,7 +43,7 @@ func (p *proxy) canAddClient() bool {
 func (p *proxy) closeAbandonedSockets() {
 	for ctxtime.Sleep(p.router.ctx, hangUpCheckInterval) {
 		p.forEachClient(func(c *client) {
-			if !c.isPolled || !c.polled.IsHungUp() || c.isAbandoned() {
+			if !c.isPolled || !c.polled.IsHungUp() && !c.hasSentTerminate.Load() || c.isAbandoned() {
 				return
 			}
 			c.hangUpCount++
@@ -57,6 +58,32 @@ func (p *proxy) closeAbandonedSockets() {
 			_ = c.socket.Close()
 		})
 	}
+}
+
+// checkForTerminate sets hasSentTerminate if Terminate follows a request that was cancelled and still waits. After a timeout, pgx sends
+// both, and then keeps its socket open for 15 s.
+func (c *client) checkForTerminate() {
+	if !c.isPolled || !c.exchange.isCancelled.Load() {
+		return
+	}
+	c.polled.SetNonBlocking(true)
+	defer c.polled.SetNonBlocking(false)
+	if c.input.peekType() == 'X' {
+		c.hasSentTerminate.Store(true)
+	}
+}
+
+// waitForOutcome returns the result of pending, or nil if that is unknown or the session is ending.
+func (c *client) waitForOutcome(pending *lookup) *cluster.LookupResponse_Outcome {
+	for !c.hasSentTerminate.Load() {
+		select {
+		case <-pending.done:
+			return pending.outcome
+		case <-time.After(hangUpCheckInterval):
+			c.checkForTerminate()
+		}
+	}
+	return nil
 }
 
 // isAbandoned requires proxy.mu.

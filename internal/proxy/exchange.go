@@ -281,7 +281,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 		return nil, errNodeLost
 	}
 	c.proxy.Counters.Lookups.Add(1)
-	switch outcome := c.proxy.router.lookUpOutcome(l, t.id, e.firstSlot); outcome.GetStatus() {
+	switch outcome := c.waitForOutcome(c.proxy.router.startLookup(l, t.id, e.firstSlot)); outcome.GetStatus() {
 	case cluster.LookupResponse_NOT_COMMITTED:
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:

@@ -39,9 +39,9 @@ type lookup struct {
 	done    chan struct{}
 }
 
-// lookUpOutcome finds out whether the last request of a transaction on the closed link l has committed
-// (I11). No slot from firstSlot on was known to be durable when the request was sent. nil means unknown.
-func (r *router) lookUpOutcome(l *link, transaction, firstSlot uint64) *cluster.LookupResponse_Outcome {
+// startLookup finds out whether the last request of a transaction on the closed link l has committed
+// (I11). No slot from firstSlot on was known to be durable when the request was sent.
+func (r *router) startLookup(l *link, transaction, firstSlot uint64) *lookup {
 	own := &lookup{requestID: protocol.AppendRequestID(nil, l.id, transaction), firstSlot: firstSlot, done: make(chan struct{})}
 	queue := &l.lookups
 	queue.mu.Lock()
@@ -57,8 +57,7 @@ func (r *router) lookUpOutcome(l *link, transaction, firstSlot uint64) *cluster.
 		slices.SortFunc(lookups, func(a, b *lookup) int { return cmp.Compare(a.firstSlot, b.firstSlot) })
 		go r.resolveLookups(l, lookups, time.Now().Add(lookupTimeout))
 	}
-	<-own.done
-	return own.outcome
+	return own
 }
 
 // resolveLookups finishes lookups, which ascend by firstSlot.

@@ -45,6 +45,21 @@ func (r *reader) peekHeader() (messageType byte, size int, err error) {
 	return r.buffer[r.start], int(binary.BigEndian.Uint32(r.buffer[r.start+1:])) - 4, nil
 }
 
+// peekType returns the type of the next message, or 0 if the source fails. Unlike peekHeader, it leaves earlier bodies valid.
+func (r *reader) peekType() byte {
+	if r.remainingBytes > 0 {
+		return pgwire.CopyData
+	}
+	if !r.hasBuffered() {
+		var first [1]byte
+		if count, _ := r.source.Read(first[:]); count == 0 { // the next read meets a lasting error again
+			return 0
+		}
+		r.unreadMessages(first[:])
+	}
+	return r.buffer[r.start]
+}
+
 // splitMessage follows peekHeader, and turns the body of size bytes into CopyData messages, which are ignored outside COPY.
 func (r *reader) splitMessage(size int) {
 	r.start += pgwire.HeaderLength
