@@ -171,6 +171,7 @@ func (t *Txn) excludeHolders(ctx context.Context) (openGates func(), err error) 
 		}
 		hasHolders := errors.Is(err, kv.ErrLockUnavailable) || isDeadlock(err)
 		if err == nil || hasHolders && timeout >= maxGateTimeout {
+			t.engine.runLocked(func() { t.engine.removeChild(&child.local) }) // from now on t waits itself
 			return child.Rollback, nil
 		}
 		child.Rollback()

@@ -128,7 +128,7 @@ const releaseTimeout = 250 * time.Millisecond
 func (t *Txn) sendOutcome(commit hlc.Timestamp, done func()) {
 	outcome := &Outcome{Coordinator: t.local.id.Coordinator, Start: t.local.id.Start, CommitTimestamp: commit}
 	// Until now deadlock probes had to find the coordinator, even if its local participant had been aborted.
-	t.engine.runLocked(func() { delete(t.engine.distributed, t.local.id) })
+	t.engine.runLocked(t.hideFromProbes)
 	remotes := t.remotes
 	timer := time.AfterFunc(releaseTimeout, done)
 	var pendingCount atomic.Int32

@@ -106,7 +106,7 @@ func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) b
 		age := cmp.Or(cmp.Compare(next.owner.Priority, probe.InitiatorPriority),
 			cmp.Compare(next.id.Coordinator, probe.InitiatorCoordinator), cmp.Compare(next.id.Start, probe.InitiatorStart))
 		switch {
-		case !next.isOpen() || age > 0 || visited[next]:
+		case !next.isOpen() && !next.isChild || age > 0 || visited[next]: // the parent of an aborted child keeps its locks
 		case age == 0:
 			return true
 		case next.awaited != nil:
@@ -128,6 +128,14 @@ func (p *participant) followWaits(probe *Probe, visited map[*participant]bool) b
 		}
 	}
 	return false
+}
+
+// hideFromProbes must follow the last call of t to another node. It requires the central mutex.
+func (t *Txn) hideFromProbes() {
+	delete(t.engine.distributed, t.local.id)
+	if t.local.isChild && t.local.hasEnded() {
+		t.engine.removeChild(&t.local)
+	}
 }
 
 func (t *Txn) forwardProbeToCalledNodes(probe *Probe) {

@@ -233,7 +233,7 @@ func (p *participant) release(failure *kv.RetryError) {
 	if p.conn != nil && failure != nil {
 		e.aborted[p.id] = abortedParticipant{p.conn, failure}
 	}
-	if p.isChild {
+	if p.isChild && len(p.txn.remotes) == 0 { // otherwise it can still wait on another node
 		e.removeChild(p)
 	}
 	if p.catalogGate != nil {

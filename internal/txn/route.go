@@ -225,7 +225,7 @@ func (t *Txn) removeRemote(index int) {
 	e.runLocked(func() {
 		t.remotes = slices.Delete(t.remotes, index, index+1)
 		if len(t.remotes) == 0 {
-			delete(e.distributed, t.local.id)
+			t.hideFromProbes()
 		}
 	})
 }

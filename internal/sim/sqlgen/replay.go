@@ -200,7 +200,9 @@ func (r *replayer) rollBackUnchanged(e *execution) *Failure {
 
 func (r *replayer) findFirstError(statements []Statement) Result {
 	for _, statement := range statements {
-		if result := r.runStatement(statement, false); result.Code != "" {
+		if statement.replay != nil {
+			continue // Its result is unknown, and no error depends on it.
+		} else if result := r.runStatement(statement, false); result.Code != "" {
 			return result
 		}
 	}
