@@ -8,21 +8,29 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Client stands for all S3 clients in Network.Cut.
 const Client = -1
 
+const relayBufferSize = 32 << 10
+
 // Network carries every connection of a Cluster through relays. A cut link holds its bytes and resets
 // nothing, as TCP does across a network partition.
 type Network struct {
-	mu       sync.Mutex
-	cutLinks map[[2]int]chan struct{} // Closed by Heal.
-	delays   map[int]time.Duration    // By node.
+	// PeerConnectionCount counts the connections that nodes have opened to each other.
+	PeerConnectionCount atomic.Int64
+
+	mu        sync.Mutex
+	cutLinks  map[[2]int]chan struct{} // Closed by Heal.
+	delays    map[int]time.Duration    // By node.
+	sendRates map[int]*rate.Limiter    // By node.
 }
 
 func newNetwork() *Network {
-	return &Network{cutLinks: map[[2]int]chan struct{}{}, delays: map[int]time.Duration{}}
+	return &Network{cutLinks: map[[2]int]chan struct{}{}, delays: map[int]time.Duration{}, sendRates: map[int]*rate.Limiter{}}
 }
 
 // Cut stops the bytes that sender sends to recipient.
@@ -49,6 +57,13 @@ func (n *Network) SetDelay(node int, delay time.Duration) {
 	n.delays[node] = delay
 }
 
+// SetSendRate makes everything that node sends pass through one FIFO queue of bytesPerSecond.
+func (n *Network) SetSendRate(node int, bytesPerSecond rate.Limit) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sendRates[node] = rate.NewLimiter(bytesPerSecond, relayBufferSize)
+}
+
 // Heal ends every cut.
 func (n *Network) Heal() {
 	n.mu.Lock()
@@ -63,11 +78,14 @@ func (n *Network) Heal() {
 func (n *Network) copyBytes(ctx context.Context, link [2]int, source, connection net.Conn) {
 	destination := &delayedWriter{connection: connection}
 	defer destination.close()
-	buffer := make([]byte, 32<<10)
+	buffer := make([]byte, relayBufferSize)
 	for {
 		count, readErr := source.Read(buffer)
 		n.mu.Lock()
 		healed, delay := n.cutLinks[link], n.delays[link[0]]+n.delays[link[1]]
+		if limit := n.sendRates[link[0]]; limit != nil && healed == nil {
+			delay += limit.ReserveN(time.Now(), count).Delay()
+		}
 		n.mu.Unlock()
 		if healed != nil {
 			select {
@@ -134,6 +152,9 @@ func (n *Network) newRelay(t testing.TB, dialer, acceptor int) *relay {
 			incoming, err := r.listener.Accept()
 			if err != nil {
 				return
+			}
+			if dialer != Client {
+				n.PeerConnectionCount.Add(1)
 			}
 			outgoing, err := r.dialTarget()
 			if err != nil {
