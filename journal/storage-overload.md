@@ -1,0 +1,66 @@
+# Overload of storage must not sustain itself (I15)
+
+## Problem
+
+At 400,000 requests/s, the loss of a third of the machines left no goodput for 46 s, although the lost nodes were recovered in 5 s. The surviving storage nodes
+declared each other dead 3,007 times. A scale-out from 4 to 300 local nodes at 400 requests/s also stopped storage for minutes.
+
+A small model reproduces the first: nine storage nodes with links of 40 Mbit/s and nine compute nodes in network namespaces, on four cores, at 4,000 requests/s. A third of each is cut off.
+
+**What saturated was CPU time.** Sampled each second of the outage, the cores were 0 to 3% idle, while the links carried 6 to 22 Mbit/s and had no queue. Beside
+other jobs, goodput stayed at zero until the load ended, with at most 11 Mbit/s. A burst on a link may start the collapse, which such samples would miss; what sustains it is the work that timeouts cause.
+A cancelled call between storage nodes closed its connection, so each retry cost a mutual TLS handshake, which delayed the next ping. Which resource saturated at full scale is still unknown.
+
+## Design
+
+**Client** (`objstore/admission.go`, `hedge.go`, `retry.go`), for any store:
+
+- An object's name implies one of four priorities. Reads and background work wait for windows of bytes, per endpoint. The windows start unlimited, so a healthy store is not slowed, and halve while 30% of recent attempts are slow or refused.
+- Slow is relative to a baseline that only lightly loaded attempts can raise. So a brown-out raises it and the window reopens, while the client's own queue cannot.
+- A suspected endpoint gets its calls hedged at the other replicas. Retries and those hedges have a budget per priority.
+- A miss repeats a warming read that is in progress. Joining it would make the miss wait at the lower priority.
+
+**Built-in store** (`s3server/replica/send_window.go`, `liveness.go`, `catch_up.go`):
+
+- A node sends a marker to a peer after its body bytes. On a FIFO link the echo proves that they have left. That bounds the queue of all connections together, without knowing the link's rate.
+- A suspicion starts an election. It is not raised early if no election could succeed, as when a zone is down. Requests fail after 1 s without a majority. A silent stream is closed once a new connection works, or after 10 s.
+  A node that has forwarded an operation still stops waiting for a suspected leader, because that is its only way to reach the next; the leader's work and the connection remain.
+- Calls between nodes use HTTP/2 from the standard library. A returning replica's backlog is background work.
+
+**Compute nodes** (`compute/peer_pings.go`, `cluster/client.go`): pings and redials have a budget of handshakes.
+
+## Results
+
+On an idle machine of 32 cores. The later build also has the controller's faster failover, which saves about a second here.
+
+| Measurement | Before | After |
+|---|---|---|
+| The model: longest outage, s | 5.7 | 1.5, 1.7, 1.7 |
+| The model: false suspicions | 143 | 0, 0, 0 |
+| 4 to 300 one-core nodes and back, at 400 requests/s | Storage unavailable after 143 s | No failed request; worst second's p99 392 ms |
+| `TestReplicaLossStall`, SIGSTOP, ms | 170 to 185 | 178 to 189 |
+| `TestCost`, server and client µs: PUT at 800/s | 506, 234 | 572, 259 |
+| PUT at 8,000/s | 240, 161 | 225, 151 |
+| GET at 4,000/s | 231, 172 | 236, 173 |
+| `TestBulkLoad`: MiB/s; p99 of small PUTs, ms | 365; 91 | 328; 73 |
+
+Each figure is one run. The client's and the store's changes were not measured apart in the model. Their tests isolate them: in virtual time, 2,000 readers on a link of 10 MB/s
+delay a log write by under 400 ms, where their bytes take 2 s. `TestZoneIsLostAndReturnsWhileReadsSaturateTheLinks` writes 25 slots in 3 to 5 s; the earlier code did not within 20 s.
+
+## Wrong guesses
+
+- **The links.** We designed the send window for them before we had clean samples. It is kept, because two storage machines did saturate theirs in [an earlier run](endpoint-cascade.md).
+- **The 256 connections of a starting node.** The local cluster uses no TLS to storage, so it never opened them. With all storage changes, 40 nodes on four busy cores still collapsed in four runs of four.
+  Profiles showed 41% of the compute nodes' time in TLS handshakes with each other. A slow dial made a node a suspect, and every other node then dialed it twice. With the
+  budget, the next run had no failed request. That run also included the rule that no endpoint is marked down while all are silent.
+- **Forgetting a window after 3 s without a decrease.** A long queue drains for longer than that, so the window reopened at its end and log writes took 2.9 s. Waiters now keep it.
+- **Twice the longest recent silence as the limit.** On a busy machine a paused replica then stalled writes for 330 ms. It is 1.5 times.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| A rate limit for sending, like [that for receiving](storage-throttle.md) | It must guess the first rate: a high one fills a slow link, and a low one delays the preload of a hot range |
+| Refusing requests when a storage node lacks CPU time | A refusal costs nearly as much as a small read, and the clients' windows see that latency |
+| Priorities in `--max-write-rate` | It imitates a store that has none |
+| One write budget for all processes | Each client reacts only to its own refusals |
