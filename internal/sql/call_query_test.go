@@ -64,7 +64,11 @@ func (d *queryDrawer) drawQuery() string {
 		return "SELECT s.b, sum(s.id + " + d.drawNestedEffect("s.id") + ")::int" + source + " GROUP BY s.b HAVING " +
 			d.choose("s.b", "count(*)", d.outerColumn, "count(*) > 1 AND s.b") + d.drawOperator() + d.drawConstant() + " ORDER BY s.b + 0 * count(*)" + limit
 	case 4:
-		return "WITH w AS (SELECT s.id, " + d.drawEffect("s.id") + source + order + ") SELECT * FROM w" + limit
+		outerOrder := ""
+		if d.isOneIn(2) {
+			order, outerOrder = " ORDER BY s.id DESC", " ORDER BY 1"+d.choose(" DESC", "")
+		}
+		return "WITH w AS (SELECT s.id, " + d.drawEffect("s.id") + source + order + ") SELECT * FROM w" + outerOrder + limit
 	case 5:
 		return d.drawFilteredSubquery(source)
 	case 6:

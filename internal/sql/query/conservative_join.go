@@ -19,6 +19,8 @@ type conservativeJoin struct {
 	// conjuncts and volatile hold the conditions that result does not apply yet.
 	conjuncts, volatile []*expression
 	memoTables          []stateKey[memoTable]
+	// joinInputs holds the slots that operands, and conditions on several operands, read.
+	joinInputs slotSet
 }
 
 // joinOperand is an operand of an inner join, or the right side of a left join with the conditions of its ON clause.
@@ -130,8 +132,12 @@ func (j *conservativeJoin) listStages(operands []joinOperand) (stages []joinStag
 		if operands[index].position = index; operands[index].node.isTarget {
 			operands[index].position = len(operands)
 		}
-		j.requireSlots(operands[index].node.getRequires().union(getInputs(operands[index].conditions...)))
+		j.joinInputs = j.joinInputs.union(operands[index].node.getRequires(), getInputs(operands[index].conditions...))
 	}
+	j.requireSlots(j.joinInputs)
+	j.joinInputs = j.joinInputs.union(getInputs(filterItems(j.conjuncts, func(e *expression) bool {
+		return len(filterItems(operands, func(o joinOperand) bool { return e.inputs.overlaps(o.node.provides) })) > 1
+	})...))
 	allIdentity := j.node.getRowIdentity()
 	for remaining := operands; ; {
 		stage := joinStage{operands: remaining}
@@ -207,8 +213,11 @@ func (j *conservativeJoin) addOperands(operands []joinOperand) {
 		j.result, j.conjuncts = j.planOperands(j.result, items, j.conjuncts, j.pending, j.request)
 		items = nil
 	}
+	var postponed []*fromNode
 	for _, operand := range operands {
 		switch {
+		case len(operands) > 1 && j.canPostpone(operand):
+			postponed = append(postponed, operand.node)
 		case !operand.isOuter:
 			items = append(items, operand.node)
 		case j.result == nil:
@@ -218,7 +227,20 @@ func (j *conservativeJoin) addOperands(operands []joinOperand) {
 			j.addOuterJoin(operand)
 		}
 	}
+	for _, node := range postponed {
+		if items != nil {
+			joinItems()
+		}
+		items = []*fromNode{node}
+	}
 	joinItems()
+}
+
+// canPostpone reports whether operand has side effects that should wait for a row of the other operands, to which nothing joins it.
+// It is then read whole, so a subquery qualifies only if the consumer needs all rows.
+func (j *conservativeJoin) canPostpone(operand joinOperand) bool {
+	node := operand.node
+	return node.hasSideEffects && !operand.isOuter && (node.inner == nil || j.request.demand == nil) && !node.provides.overlaps(j.joinInputs)
 }
 
 // takeConjuncts removes node from j.pending, and returns the conjuncts that are then ready.
@@ -231,7 +253,7 @@ func (j *conservativeJoin) takeConjuncts(node *fromNode) (ready []*expression) {
 
 func (j *conservativeJoin) addOuterJoin(operand joinOperand) {
 	ready := j.takeConjuncts(operand.node)
-	request, canOrder := j.request.forOperand(operand.conditions, j.request.needed, j.pending)
+	request, canOrder := j.request.forOperand(addStrictConditions(operand.conditions, ready, operand.node), j.request.needed, j.pending)
 	j.result = j.planFilter(j.planJoin(j.result, operand.node, request, canOrder, true), ready)
 }
 
@@ -264,7 +286,7 @@ func (j *conservativeJoin) addCall(call joinOperand, identity slotSet) {
 		return
 	}
 	after, left := j.takeConjuncts(call.node), j.result
-	request := planRequest{conjuncts: call.conditions, needed: j.request.needed}
+	request := planRequest{conjuncts: addStrictConditions(call.conditions, after, call.node), needed: j.request.needed}
 	if !call.isOuter {
 		after, request.conjuncts = splitByInputs(after, j.node.provides.subtract(call.getSlots()))
 	}

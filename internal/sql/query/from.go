@@ -361,7 +361,10 @@ func (c *compiler) newSubqueryRelation(q *query, isNullable bool) *relation {
 func (c *compiler) planSubqueryScan(q *query, targets []column, request planRequest) *plan {
 	needed := request.needed.union(getInputs(request.conjuncts...))
 	assignments := filterItems(c.assignColumns(q, targets), func(a assignment) bool { return needed.contains(a.slot) || a.value.hasSideEffects })
-	return c.planAssignedQuery(q, assignments, getInputs(getValues(targets)...), request)
+	request, isOrdered := q.omitProvidedOrder(targets, request)
+	result := c.planAssignedQuery(q, assignments, getInputs(getValues(targets)...), request)
+	result.isOrdered = isOrdered
+	return result
 }
 
 // bindJoin returns the join as a relation without a name, and the relations inside it.

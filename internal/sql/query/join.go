@@ -150,7 +150,7 @@ func (c *compiler) planLeftJoin(node *fromNode, request planRequest) *plan {
 	leftRequest, canOrder := request.forOperand(before, needed.union(getInputs(node.conditions...), right.getRequires()), right.provides)
 	leftPlan := c.planFrom(left, leftRequest)
 	leftPlan.isOrdered = leftPlan.isOrdered && canOrder
-	request.conjuncts, request.needed = node.conditions, needed
+	request.conjuncts, request.needed = addStrictConditions(node.conditions, after, right), needed
 	return c.planFilter(c.planJoin(leftPlan, right, request, true, true), after)
 }
 

@@ -33,7 +33,7 @@ func (c *compiler) planNumberedLeaf(node *fromNode, request planRequest) *plan {
 			return run(f)
 		}
 	}, input)
-	result.applied = input.applied
+	result.applied, result.isOrdered = input.applied, input.isOrdered
 	return result
 }
 

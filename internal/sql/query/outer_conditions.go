@@ -60,6 +60,39 @@ func (c *compiler) planAssignedQuery(q *query, assignments []assignment, slots s
 	return result
 }
 
+// omitProvidedOrder removes the order from request if q, whose columns are read as targets, has side effects and yields its rows in
+// that order. A second sort would read all rows.
+func (q *query) omitProvidedOrder(targets []column, request planRequest) (_ planRequest, isOrdered bool) {
+	if !q.hasSideEffects || len(request.order) > len(q.order) {
+		return request, false
+	}
+	for position, key := range request.order {
+		index := slices.IndexFunc(getValues(targets), key.value.isEqual)
+		if index < 0 {
+			return request, false
+		}
+		if key.value = q.columns[index].value; !key.isEqual(q.order[position]) {
+			return request, false
+		}
+	}
+	request.order = nil
+	return request, true
+}
+
+// addStrictConditions returns on, the ON clause of a left join with right. If right has side effects, the result also has those
+// conditions of where that read only right and reject its row of NULLs, so that they can precede those effects.
+func addStrictConditions(on, where []*expression, right *fromNode) []*expression {
+	isColumn := func(e *expression) bool { return e.kind == slotKind && right.provides.contains(e.index) }
+	strict := filterItems(where, func(e *expression) bool {
+		isStrict := e.kind == comparisonKind || e.kind == isNotNullKind || e.kind == notKind || e.membership != nil
+		return (isColumn(e) || isStrict && slices.ContainsFunc(e.arguments, isColumn)) && !e.isVolatile() && len(e.inputs.subtract(right.provides)) == 0
+	})
+	if len(strict) == 0 || !right.containsSideEffects() {
+		return on
+	}
+	return slices.Concat(on, strict)
+}
+
 // planRemainingFilter is planFilter without the conjuncts that input has applied.
 func (c *compiler) planRemainingFilter(input *plan, conjuncts []*expression) *plan {
 	return c.planFilter(input, filterItems(conjuncts, func(e *expression) bool { return !slices.Contains(input.applied, e) }))

@@ -231,14 +231,17 @@ func (s *scope) bindCommonTableReference(cte *commonTable, isNullable bool) *rel
 		if cte.referenceCount == 1 && !isForced {
 			return s.planSubqueryScan(q, columns, request)
 		}
+		request, isOrdered := q.omitProvidedOrder(columns, request)
 		demand := request.getUnorderedDemand()
 		if q.command != "" {
 			demand = nil
 		}
 		s.planMaterialization(cte, demand != nil)
-		return newPlan("CTE Scan on "+name, slots, func(next step) step {
+		result := newPlan("CTE Scan on "+name, slots, func(next step) step {
 			return func(f *frame) error { return cte.emitRows(f, slots, demand, next) }
 		})
+		result.isOrdered = isOrdered
+		return result
 	}
 	return &relation{columns: columns, node: node}
 }

@@ -82,6 +82,79 @@ SELECT sell_set(id) FROM orders ORDER BY id LIMIT 1 OFFSET 1
 SELECT take_calls()
     SELECT 1: take_calls integer[]
     {1,2}
+SELECT * FROM (SELECT id, sell(id) FROM orders ORDER BY id DESC) s ORDER BY id DESC LIMIT 2
+    SELECT 2: id integer, sell integer
+    5|5
+    4|4
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {5,4}
+WITH sold AS (SELECT rank, sell(id) FROM orders ORDER BY rank, id) SELECT * FROM sold ORDER BY rank LIMIT 2
+    SELECT 2: rank integer, sell integer
+    5|5
+    6|4
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {5,4}
+SELECT * FROM (SELECT id, sell(id) FROM orders ORDER BY id DESC) s ORDER BY id LIMIT 2
+    SELECT 2: id integer, sell integer
+    1|1
+    2|2
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {5,4,3,2,1}
+-- The conditions of an outer query precede the outputs of a subquery.
+SELECT * FROM (SELECT id, sell_set(id) FROM orders) s WHERE id % 4 = 0
+    SELECT 1: id integer, sell_set integer
+    4|4
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {4}
+SELECT * FROM (SELECT id, sell(id) FROM orders) s WHERE id < 2 + (clock_timestamp() IS NULL)::int
+    SELECT 1: id integer, sell integer
+    1|1
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {1}
+SELECT * FROM (SELECT count(*), sell(order_id) FROM items GROUP BY order_id) s WHERE count > 1
+    SELECT 1: count bigint, sell integer
+    3|2
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {2}
+SELECT * FROM (SELECT order_id, sell(id), count(*) OVER (PARTITION BY order_id) FROM items) s WHERE order_id = 4
+    SELECT 1: order_id integer, sell integer, count bigint
+    4|4|1
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {4}
+SELECT * FROM items i LEFT JOIN (SELECT id, sell(id) FROM orders) s ON i.order_id = s.id WHERE s.id = 4
+    SELECT 1: id integer, order_id integer, id integer, sell integer
+    4|4|4|4
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {4}
+SELECT o.id FROM orders o LEFT JOIN LATERAL (SELECT id, sell(id) FROM items WHERE order_id = o.id) s ON true WHERE s.id IN (3, 4)
+    SELECT 2: id integer
+    2
+    4
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {3,4}
+SELECT o.id FROM orders o LEFT JOIN LATERAL (SELECT id, sell(id) FROM items WHERE order_id = o.id) s ON true WHERE coalesce(s.id, 0) = 0
+    SELECT 3: id integer
+    1
+    3
+    5
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    {1,2,3,4}
+-- An operand that is joined to no other one runs last.
+SELECT * FROM orders o, (SELECT sell(7)) s WHERE o.rank > 100
+    SELECT 0: id integer, rank integer, sell integer
+SELECT take_calls()
+    SELECT 1: take_calls integer[]
+    null
 -- A subquery runs once per row of the innermost query that it reads.
 SELECT (SELECT rank FROM orders WHERE id = (SELECT sell(n))) FROM unnest(ARRAY[2, 2, 3]) n
     SELECT 3: rank integer
