@@ -34,3 +34,47 @@ loop omits a row that the body changed only if it has not been fetched yet.
 
 **Wrong guess.** Treating the body as a volatile routine of the query would have reused existing code, but that mode locks row by row and has no claiming scan, and
 the on-sale's `hold_seats` claims its seats in such a loop. So the first batch runs on the ordinary plan, and the query becomes a cursor only when that batch is full.
+
+## Costs
+
+`BenchmarkOnSale` measures the SQL engine alone. These are medians and ranges of 7 alternating runs on a busy machine, so they resolve no less than about 10%. The second build has other changes too.
+
+| Request | f32a0160, µs | With this plan, µs | Allocations in both |
+|---|---|---|---|
+| Hold | 15.1 (12.3 to 19.8) | 15.4 (14.1 to 17.3) | 10 |
+| Pay | 10.1 (7.7 to 12.6) | 9.3 (8.7 to 11.1) | 7 |
+| Release | 10.2 (7.3 to 12.1) | 10.0 (8.8 to 11.0) | 7 |
+
+A sort before a call cannot discard rows, because the call may reject any number. Without an index it can exceed the statement's memory (`TestKnownBugSortBeforeCallExceedsMemory`;
+also seed 249 of `TestGeneratedStatementsMatchPostgres`). The first version also ignored an index on the first sort key alone: 113 ms instead of 15 for 50,000 rows, as an
+independent tester (a model) found. It now sorts one group of ties at a time.
+
+## Generators
+
+| Test | Oracle |
+|---|---|
+| `TestGeneratedJoinCalls...` | Each writing function has a pure twin. The guarantees become a query over the twins that lists the expected calls, and runs on PostgreSQL or on Spate's ordinary plan. |
+| `TestGeneratedQueryCallsMatchPostgres` | One relation, so PostgreSQL's plan does not matter. It compares rows, calls, a sequence, and the row and advisory locks that a second session sees on a simulated cluster. |
+| `TestGeneratedStatementsMatchPostgres` | A second pass adds true conditions that call a volatile routine, and compares the rows. |
+
+The join generator found that the target of `UPDATE ... FROM` multiplied the calls of a condition, and the query generator that `FOR UPDATE` by key locked its row under a false guard.
+It also confirmed that outer conditions did not reach subqueries with set-returning functions, windows or aggregates. Handwritten probes found three more gaps that no grammar had:
+a repeated `ORDER BY` over a subquery, a strict condition above a left join, and an operand without a join condition.
+
+With one fix reverted through a build overlay, and `-seed-count 30 -failfast`:
+
+| Reverted | Edit | First failing seed, statement |
+|---|---|---|
+| Volatile condition before a call | `scripts/check-mutations condition-before-call` | 1, 1 |
+| Position of a lateral call | `call-position` | 1, 1 |
+| Condition once per row | `condition-memoization` | 1, 2 |
+| Set-returning output after the sort | `planQuery` ignores `hasSideEffects` | 1, 11 |
+| `HAVING` before the grouping | No `copyHavingToWhere` | 1, 13 |
+| Incremental `FOR` loop | `applyRowUsage` ignores `IsLoop` | 1, 27 |
+| Subquery cached per outer row | `newSubquery` finds no level | 2, 10 |
+| Row limit of `SELECT INTO` | `applyRowUsage` ignores `Limit` | 4, 19 |
+
+Those numbers are for the grammar of 49580d0b. Seeds 100 to 249 of both call generators, 30,000 statements, passed there.
+
+**Wrong guess.** PostgreSQL's count looked independent of its plan for any output of one table. But it does not see a volatile call inside a subquery as volatile, and evaluates it before a sort.
+The generator therefore uses such subqueries only where nothing sorts.

@@ -243,6 +243,10 @@ func (j *generatedJoin) drawStatement() (text, requiredCalls, allowedCalls strin
 	if hasFirst && j.isOneIn(3) {
 		key, limit := j.choose("r0.id", "r0.b", "-r0.id"), j.drawInteger(1, 4)
 		query := "SELECT " + key + clauses + " ORDER BY 1"
+		if j.isOneIn(3) { // An index gives only the first key.
+			key = "r0.b * 100 - r0.id"
+			query = "SELECT " + key + clauses + " ORDER BY r0.b, r0.id DESC"
+		}
 		last := fmt.Sprintf("(%s LIMIT 1 OFFSET %d)", query, limit-1)
 		requiredCalls, _ = j.formatExpectedCalls("(" + key + " < " + last + ") IS NOT FALSE")
 		allowedCalls, _ = j.formatExpectedCalls("(" + key + " <= " + last + ") IS NOT FALSE")

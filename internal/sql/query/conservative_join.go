@@ -84,9 +84,10 @@ func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *pl
 	}
 	j.requireSlots(getInputs(outerVolatile...))
 	for _, stage := range stages {
-		j.addOperands(stage.operands)
 		if stage.call != nil || slices.ContainsFunc(stage.conditions, hasSideEffects) {
-			j.sortBeforeCall()
+			j.addSortedOperands(stage.operands)
+		} else {
+			j.addOperands(stage.operands)
 		}
 		j.result = c.planFilter(j.result, stage.conditions)
 		if stage.call != nil {
@@ -261,12 +262,25 @@ func (j *conservativeJoin) needsEarlySort() bool {
 	return len(j.request.order) > 0 && j.request.demand != nil
 }
 
-// sortBeforeCall establishes the order of a consumer that may stop early, so that no call is made for the rows that it omits.
-func (j *conservativeJoin) sortBeforeCall() {
-	keyInputs := getInputs(getSortValues(j.request.order)...)
-	if j.needsEarlySort() && !j.result.isOrdered && !keyInputs.overlaps(j.pending) {
-		j.result = j.planSort(j.result, j.request.order, j.request.needed.union(getInputs(j.conjuncts...)), nil)
+// addSortedOperands is addOperands that establishes the order of a consumer that may stop early, so that no call is made for the
+// rows that it omits.
+func (j *conservativeJoin) addSortedOperands(operands []joinOperand) {
+	leading, order := *j, j.request.order
+	j.addOperands(operands)
+	if !j.needsEarlySort() || j.result.isOrdered || getInputs(getSortValues(order)...).overlaps(j.pending) {
+		return
 	}
+	needed, restrictions := j.request.needed.union(getInputs(j.conjuncts...)), listRestrictions(leading.conjuncts, j.node.provides)
+	leadingCount := 1 + slices.IndexFunc(order, func(key sortKey) bool { return findEquality(restrictions, key.value) == nil })
+	// Planning nested queries twice would take exponential time.
+	if leadingCount > 0 && leadingCount < len(order) && allItems(operands, func(o joinOperand) bool { return o.node.hasOnlyTables() }) {
+		leading.request.order = order[:leadingCount]
+		if leading.addOperands(operands); leading.result.isOrdered {
+			j.result = j.planIncrementalSort(leading.result, order, leadingCount, needed)
+			return
+		}
+	}
+	j.result = j.planSort(j.result, order, needed, nil)
 }
 
 // addCall joins call, once for each value of identity unless that is nil.
