@@ -10,4 +10,8 @@ Found by an independent tester (a model). After the migrations of several applic
 
 **Numbers.** Live heap after 500 and 1,000 `ADD COLUMN` statements on 300 tables, each followed by a prepared `UPDATE`; one run each: 67 and 146 MB before, 25 and 29 MB after. What remains are the 8 versions of `catalog.Cache`.
 
-**Test.** `TestStatementTableRetainsNoOldCatalog`: 50 versions without the fix, 8 with it.
+**The same fault in PL/pgSQL.** Each embedded statement kept the version for which it was last compiled, and each version keeps its routines.
+A loop of 500 schema changes on 200 tables took a node with a limit of 256 MiB to 746 MiB. What a call compiles after its version has changed is now held weakly,
+and compiled again after a garbage collection. The peak is 221 MiB, and 216 MiB without schema changes; one run each.
+
+**Test.** `sql.TestRunningRoutineRetainsNoOldCatalog`. `TestStatementTableRetainsNoOldCatalog`: 50 versions without the fix, 8 with it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"weak"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/parser"
@@ -18,6 +19,9 @@ type embeddedSQL struct {
 	isStatement bool
 	usage       RowUsage
 	prepared    atomic.Pointer[preparedSQL]
+	// transient replaces prepared after the catalog version has changed during a call. It is weak, because each compiled form retains
+	// its version, and a migration creates one for each schema change.
+	transient atomic.Pointer[weak.Pointer[preparedSQL]]
 }
 
 // preparedSQL is valid for one catalog version, and for one shape of each record variable that it reads.
@@ -48,9 +52,9 @@ func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
 		if err := f.refreshRowTypes(); err != nil {
 			return nil, err
 		}
-		f.catalogVersion = version
+		f.catalogVersion, f.hasChangedVersion = version, f.catalogVersion != nil
 	}
-	if prepared := e.prepared.Load(); prepared != nil && prepared.catalogVersion == version && f.loadParameters(prepared.references) {
+	if prepared := e.findPrepared(version); prepared != nil && f.loadParameters(prepared.references) {
 		return prepared, nil
 	}
 	scope := &variableScope{frame: f, names: e.names}
@@ -66,8 +70,25 @@ func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
 	}
 	prepared.references = scope.references
 	f.loadParameters(prepared.references)
-	e.prepared.Store(prepared)
+	if f.hasChangedVersion {
+		e.transient.Store(new(weak.Make(prepared)))
+	} else {
+		e.prepared.Store(prepared)
+	}
 	return prepared, nil
+}
+
+// findPrepared returns the compiled form for version, or nil.
+func (e *embeddedSQL) findPrepared(version any) *preparedSQL {
+	if prepared := e.prepared.Load(); prepared != nil && prepared.catalogVersion == version {
+		return prepared
+	}
+	if transient := e.transient.Load(); transient != nil {
+		if prepared := transient.Value(); prepared != nil && prepared.catalogVersion == version {
+			return prepared
+		}
+	}
+	return nil
 }
 
 func (p *preparedSQL) compileStatement(host Host, text string, scope Scope, usage RowUsage) (err error) {

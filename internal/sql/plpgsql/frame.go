@@ -34,6 +34,8 @@ type frame struct {
 	// alteredTypes holds the row types that differ, in catalogVersion, from those with which their variables were declared.
 	alteredTypes   map[*variable]*types.Type
 	catalogVersion any
+	// hasChangedVersion is set once catalogVersion has differed from that at the start of the call.
+	hasChangedVersion bool
 	// addedFields holds, for a row variable, the columns that its table has gained since its last assignment.
 	addedFields map[*variable][]types.Field
 	// iterationCount wraps around when a loop should yield.
