@@ -183,13 +183,16 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 	isHashed := c.needsAdaptiveScan(q.from)
 	isUnfiltered := func(aggregate *aggregateCall) bool { return aggregate.filter == trueConstant }
 	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) > 0 && allItems(aggregates, isUnfiltered) &&
-		!q.from.needsConservativeScan() {
-		if len(aggregates) == 1 && !isHashed {
+		!slices.ContainsFunc(conjuncts, repeatsSideEffects) {
+		guards, conjuncts := q.from.splitGuards(conjuncts)
+		if len(aggregates) == 1 && !isHashed && len(guards) == 0 {
 			if counted := c.planCount(source, conjuncts, aggregates[0]); counted != nil {
 				return counted
 			}
 		}
-		input = c.planExtrema(source, conjuncts, aggregates, request.needed)
+		if input = c.planExtrema(source, conjuncts, aggregates, request.needed); input != nil {
+			input = c.planGuards(input, guards)
+		}
 	}
 	var reduced *reduction
 	if input == nil {

@@ -41,13 +41,6 @@ func (n *fromNode) containsSideEffects() bool {
 	})
 }
 
-// needsConservativeScan reports whether n, which is one filtered table, has side effects that only planFrom orders correctly.
-func (n *fromNode) needsConservativeScan() bool {
-	_, conditions := n.flatten()
-	guards, others := partitionItems(conditions, n.isGuard)
-	return slices.ContainsFunc(others, repeatsSideEffects) || len(guards) > 0 && n.containsSideEffects()
-}
-
 // isRepeatable reports whether a second scan of n yields the same rows and has no further side effects.
 func (n *fromNode) isRepeatable() bool {
 	return !n.containsNode(func(node *fromNode) bool {
