@@ -48,7 +48,18 @@ About 2,000 generated views with whole rows, aliases and joins were then restore
 had missed: a printed `x.*` with a repeated alias gained an added column, and `(j).id` chose the first of two columns of that name. Both are errors now.
 The remaining failures are views that PostgreSQL itself refuses (`sql.TestKnownBugQueriesThatPostgresCannotRestoreAreAccepted`).
 
-A rename under catalog version 3 stored an old view, or an old body with its own `SET search_path`, like a new one. The review cannot find those.
+A rename under catalog version 3 stored an old view, or an old body with its own `SET search_path`, like a new one.
+An independent tester (a model) made such a body delete 3 rows instead of 1. The review now refuses it if a column hides an argument that it never reads.
+The others cannot be told from definitions that were created again under version 3, which must keep working, so they keep that version's meaning.
+
+The tester also found:
+
+- **A quoted body of version 3 was refused** if it equalled the deparser's output, as the standard bodies of version 2 do. That now needs a hidden argument,
+  or any object in the database that dates from version 2.
+- **`pg_dump` omitted an index that the upgrade had made invalid**, although it was unique and enforced. A warning did not help, because `pg_dump` prints
+  those only with `--verbose`. `indisvalid` is now true for it under the empty search path that `pg_dump` sets.
+
+Counting a `GRANT` as an explained revision was rejected: default privileges give the same grants without one, so a rename could pass unnoticed.
 
 ## Tests
 

@@ -159,8 +159,9 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 			expression.HasOutdatedEntries = true
 		}
 	}
-	if stored.Version <= 3 && hasOldDefinition(stored.getObject()) {
-		stored.getObject().GetHeader().NeedsReview = true
+	if object := stored.getObject(); object != nil && stored.Version <= 3 {
+		header := object.GetHeader()
+		header.NeedsReview, header.PrecedesVersion3 = hasOldDefinition(object), stored.Version <= 2
 	}
 	return &stored, nil
 }
@@ -177,7 +178,8 @@ func hasOldDefinition(object Object) bool {
 		return !object.Query.HasExactDependencies
 	case *Function:
 		if body := object.StandardBody; body != nil {
-			return !body.HasExactDependencies || object.HasCreationPath
+			// Body is empty unless the routine was stored again after its creation.
+			return !body.HasExactDependencies || object.HasCreationPath || object.SearchPath != nil && object.Body != ""
 		}
 		return object.Language == "sql" && object.SearchPath != nil && strings.HasSuffix(object.Body, ";\n")
 	}

@@ -61,8 +61,12 @@ func storeOldFormat[T catalog.Object](t *testing.T, session *spateSession, query
 	storeModifiedObject(t, session, query, modify, `,"HasTrustedOwner":true`, `,"HasExactDependencies":true`)
 }
 
-// storeModifiedObject lets modify change the object that query selects, stores it in catalog version 3 without omittedFields, and runs the upgrade.
 func storeModifiedObject[T catalog.Object](t *testing.T, session *spateSession, query string, modify func(object T), omittedFields ...string) {
+	storeInVersion(t, session, query, 3, modify, omittedFields...)
+}
+
+// storeInVersion lets modify change the object that query selects, stores it in a catalog version without omittedFields, and runs the upgrade.
+func storeInVersion[T catalog.Object](t *testing.T, session *spateSession, query string, version int, modify func(object T), omittedFields ...string) {
 	oid := queryOID(t, session, query)
 	txn, err := session.db.Begin(t.Context(), kv.Options{})
 	require.NoError(t, err)
@@ -73,7 +77,7 @@ func storeModifiedObject[T catalog.Object](t *testing.T, session *spateSession, 
 	modify(schema.GetObject(oid).(T))
 	data, err := catalog.Encode(schema.GetObject(oid))
 	require.NoError(t, err)
-	data = regexp.MustCompile(`^\{"Version":\d+`).ReplaceAll(data, []byte(`{"Version":3`))
+	data = regexp.MustCompile(`^\{"Version":\d+`).ReplaceAll(data, fmt.Appendf(nil, `{"Version":%d`, version))
 	for _, field := range omittedFields {
 		data = bytes.ReplaceAll(data, []byte(field), nil)
 	}

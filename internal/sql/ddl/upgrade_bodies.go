@@ -16,8 +16,9 @@ import (
 
 // Versions up to 2 stored a RETURN or BEGIN ATOMIC body like a quoted one, and did not adapt it to added or renamed columns.
 
-// reviewRoutine binds the names of such a body, or refuses function if they may have changed their meaning.
-func (c *change) reviewRoutine(function *catalog.Function) error {
+// reviewRoutine binds the names of such a body, or refuses function if they may have changed their meaning. isOldDatabase is
+// false if nothing shows that the database existed in those versions.
+func (c *change) reviewRoutine(function *catalog.Function, isOldDatabase bool) error {
 	converted := *function
 	if function.StandardBody == nil {
 		converted.StandardBody = &catalog.Expression{Text: function.Body, SearchPath: function.SearchPath}
@@ -33,6 +34,9 @@ func (c *change) reviewRoutine(function *catalog.Function) error {
 		return nil
 	}
 	root, bindings, err := bindText(c.host, c.schema, definition)
+	if appearsNew(function, isOldDatabase) && !isTemporaryFailure(err) && (err != nil || !hasHiddenArgument(function, root, bindings)) {
+		return nil
+	}
 	if err == nil {
 		err = c.checkColumnsUnchanged(function, root, bindings)
 	}
@@ -42,15 +46,44 @@ func (c *change) reviewRoutine(function *catalog.Function) error {
 	if err == nil {
 		err = c.checkMeaning(definition, root, bindings)
 	}
-	switch failure := sqlerr.Convert(err); {
+	switch {
 	case err == nil:
 		*function = converted
-	case slices.Contains([]sqlerr.Code{"08", "40", "57", "58"}, failure.Code[:2]):
-		return err // Another attempt can succeed.
+	case isTemporaryFailure(err):
+		return err
 	default:
-		c.refuseRoutine(function, failure.Message)
+		c.refuseRoutine(function, sqlerr.Convert(err).Message)
 	}
 	return nil
+}
+
+func isTemporaryFailure(err error) bool {
+	return err != nil && slices.Contains([]sqlerr.Code{"08", "40", "57", "58"}, sqlerr.Convert(err).Code[:2])
+}
+
+// appearsNew reports whether function is stored as if version 3 had created it. After a rename in that version, so is an older
+// routine with a SET clause.
+func appearsNew(function *catalog.Function, isOldDatabase bool) bool {
+	if function.StandardBody == nil {
+		return !isOldDatabase
+	}
+	return function.StandardBody.HasExactDependencies && !function.HasCreationPath
+}
+
+// hasHiddenArgument reports whether root, the body of function, has the name of an input argument, but never reads that argument.
+func hasHiddenArgument(function *catalog.Function, root *ast.Node, bindings *catalog.Bindings) bool {
+	usedNumbers := slices.Collect(maps.Values(bindings.Arguments))
+	for _, parameter := range listNodes[*ast.ParamRef](root) {
+		usedNumbers = append(usedNumbers, int(parameter.Number))
+	}
+	inputs := slices.DeleteFunc(slices.Clone(function.Arguments), func(argument *catalog.Argument) bool { return !argument.IsInput() })
+	for reference := range bindings.References {
+		index := slices.IndexFunc(inputs, func(input *catalog.Argument) bool { return input.Name == getLastName(reference.Fields) })
+		if index >= 0 && inputs[index].Name != "" && len(reference.Fields) == 1 && !slices.Contains(usedNumbers, index+1) {
+			return true
+		}
+	}
+	return false
 }
 
 // isDeparsedBody reports whether the text of definition is exactly what the deparser prints for a body without utility statements.

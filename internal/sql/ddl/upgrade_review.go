@@ -33,12 +33,13 @@ func listUnreviewed(schema *catalog.Catalog) []catalog.Object {
 }
 
 func (c *change) reviewObjects(objects []catalog.Object) error {
+	isOldDatabase := slices.ContainsFunc(catalog.List[catalog.Object](c.schema), hasVersion2Origin)
 	for _, object := range objects[:min(len(objects), reviewBatchSize)] {
 		if err := updateObject(c, object.GetHeader().OID, func(object catalog.Object) error {
 			object.GetHeader().NeedsReview = false
 			switch object := object.(type) {
 			case *catalog.Function:
-				return c.reviewRoutine(object)
+				return c.reviewRoutine(object, isOldDatabase)
 			case *catalog.View:
 				c.reviewView(object)
 			case *catalog.Table:
@@ -55,6 +56,13 @@ func (c *change) reviewObjects(objects []catalog.Object) error {
 	}
 	c.storedQueries = nil // No existing definition may make the upgrade fail.
 	return nil
+}
+
+// hasVersion2Origin reports whether object shows that a version up to 2 has created it.
+func hasVersion2Origin(object catalog.Object) bool {
+	function, isFunction := object.(*catalog.Function)
+	return object.GetHeader().PrecedesVersion3 || isFunction && function.HasCreationPath ||
+		slices.ContainsFunc(catalog.ListDefinitions(object), func(definition catalog.Definition) bool { return !definition.HasExactDependencies })
 }
 
 func (c *change) reviewTable(owner *catalog.Table) {

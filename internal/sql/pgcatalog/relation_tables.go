@@ -164,10 +164,16 @@ func (b *builder) fillIndexes() {
 		b.addRow(columns{
 			"indexrelid": index.OID, "indrelid": index.Table.OID, "indnatts": len(index.Keys) + len(index.Include), "indnkeyatts": len(index.Keys),
 			"indisunique": index.IsDeclaredUnique(), "indnullsnotdistinct": index.NullsNotDistinct, "indisprimary": index.IsPrimary(), "indimmediate": true,
-			"indisvalid": !index.WriteOnly, "indisready": true, "indislive": true, "indkey": slices.Concat(index.GetKeyColumns(), index.Include),
+			"indisvalid": b.isReportedValid(index), "indisready": true, "indislive": true, "indkey": slices.Concat(index.GetKeyColumns(), index.Include),
 			"indcollation": collations, "indclass": classes, "indoption": options, "indexprs": getOptional(strings.Join(expressions, ", ")), "indpred": predicate,
 		})
 	}
+}
+
+// isReportedValid returns indisvalid. pg_dump, which empties the search path, skips an invalid index without a message. It must not
+// skip one that an upgrade could not rebuild, because that is complete and may be unique.
+func (b *builder) isReportedValid(index *catalog.Index) bool {
+	return !index.WriteOnly || !index.IsUnfinished() && strings.Join(b.Path, "") == ""
 }
 
 func (b *builder) fillConstraints() {
