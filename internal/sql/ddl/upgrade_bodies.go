@@ -35,7 +35,7 @@ func (c *change) reviewRoutine(function *catalog.Function, isOldDatabase bool) e
 	}
 	root, bindings, err := bindText(c.host, c.schema, definition)
 	if appearsNew(function, isOldDatabase) && !isTemporaryFailure(err) && (err != nil || !hasHiddenArgument(function, root, bindings)) {
-		return nil
+		return nil //nolint:nilerr // Every call of function reports that error.
 	}
 	if err == nil {
 		err = c.checkColumnsUnchanged(function, root, bindings)
