@@ -24,6 +24,7 @@ One paused node takes 0.81 s. In all rows but the first, the new controller also
   inherits nothing within 2.3 s after it lacked half of the answers itself.
 - **Simultaneous silence gets 0.8 s instead of 1.5 s.** The long timeout guards against overload, which delays nodes at different times. The cost: an interruption of 0.6 to 1.4 s on a machine with several
   nodes now replaces them, as it always did for one. The first version tested for simultaneity after 0.6 s, and sealed two groups that had fallen silent 0.35 s apart.
+  It also needed most proxies to confirm the loss. An idle one pings once a second, so 3 of 28 runs took over 1.6 s. With one proxy, 80 runs took 1.02 to 1.18 s, and 1.05 to 1.33 s with the active controller.
 
 ## Replay
 

@@ -119,6 +119,16 @@ func (d *Detector) isUnreachableForMostProxies(now time.Time, n *node) bool {
 	return 2*reportCount > proxyCount
 }
 
+// isUnreachableForAnyProxy considers the proxies that reach half of the nodes. An idle one notices a loss late.
+func (d *Detector) isUnreachableForAnyProxy(now time.Time, n *node) bool {
+	for _, report := range d.proxies {
+		if d.reachesHalfOfNodes(now, report) && report.isReporting(now, n.id) {
+			return true
+		}
+	}
+	return false
+}
+
 // isLossConfirmedByProxies is isUnreachableForMostProxies, unless only the proxies on the controller's machine say so.
 func (d *Detector) isLossConfirmedByProxies(now time.Time, n *node) bool {
 	for _, report := range d.proxies {

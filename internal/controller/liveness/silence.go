@@ -12,7 +12,7 @@ const (
 	silenceTimeout     = 600 * time.Millisecond
 	longSilenceTimeout = 1500 * time.Millisecond
 	correlationDivisor = 10
-	// cutTimeout replaces longSilenceTimeout for nodes that fell silent together and that the proxies have lost too, while
+	// cutTimeout replaces longSilenceTimeout for nodes that fell silent together and that a proxy has lost too, while
 	// all others are prompt. Overload delays nodes at different times.
 	cutTimeout = 800 * time.Millisecond
 	// A node whose log still grows serves its clients, and is sealed only after maxHeartbeatGap.
@@ -158,7 +158,7 @@ func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts)
 	}
 	gap := now.Sub(n.heartbeatAt)
 	n.silence.isCut = n.silence.isCut || counts.isSimultaneous && gap >= cutTimeout
-	isConfirmedCut := n.silence.isCut && d.isolation.since.IsZero() && (d.isUnreachableForMostProxies(now, n) || d.IsUnreachableForAllProxies(now, n.id))
+	isConfirmedCut := n.silence.isCut && d.isolation.since.IsZero() && d.isUnreachableForAnyProxy(now, n)
 	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) && !isConfirmedCut {
 		return ""
 	}
