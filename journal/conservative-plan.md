@@ -78,3 +78,10 @@ Those numbers are for the grammar of 49580d0b. Seeds 100 to 249 of both call gen
 
 **Wrong guess.** PostgreSQL's count looked independent of its plan for any output of one table. But it does not see a volatile call inside a subquery as volatile, and evaluates it before a sort.
 The generator therefore uses such subqueries only where nothing sorts.
+
+## Calls on the nullable side of an outer join
+
+An independent tester (a model) compared the calls of generated queries with and without indexes. `orders o LEFT JOIN (payments p CROSS JOIN LATERAL refund(p.id))
+ON p.id = o.id WHERE o.id = 1` made one call if `o.id` was unique, and otherwise one for each payment. As in PostgreSQL, `p.id = 1` is now derived first
+(`sql.TestImpliedEqualityPrecedesCallsInOuterJoin`). Without such an equality, that side can still run whole. Running it for each outer row would repeat
+the call for a payment with several matches.

@@ -21,6 +21,8 @@ type conservativeJoin struct {
 	memoTables          []stateKey[memoTable]
 	// joinInputs holds the slots that operands, and conditions on several operands, read.
 	joinInputs slotSet
+	// required holds the initial conjuncts.
+	required []*expression
 }
 
 // joinOperand is an operand of an inner join, or the right side of a left join with the conditions of its ON clause.
@@ -82,6 +84,7 @@ func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *pl
 	if len(operands) > 1 {
 		j.conjuncts = c.addImpliedEqualities(j.conjuncts, j.pending)
 	}
+	j.required = j.conjuncts
 	j.requireSlots(getInputs(outerVolatile...))
 	for _, stage := range stages {
 		if stage.call != nil || slices.ContainsFunc(stage.conditions, hasSideEffects) {
@@ -254,7 +257,8 @@ func (j *conservativeJoin) takeConjuncts(node *fromNode) (ready []*expression) {
 
 func (j *conservativeJoin) addOuterJoin(operand joinOperand) {
 	ready := j.takeConjuncts(operand.node)
-	request, canOrder := j.request.forOperand(addStrictConditions(operand.conditions, ready, operand.node), j.request.needed, j.pending)
+	on := j.addOuterEqualities(operand.conditions, j.required, operand.node, j.node.provides)
+	request, canOrder := j.request.forOperand(addStrictConditions(on, ready, operand.node), j.request.needed, j.pending)
 	j.result = j.planFilter(j.planJoin(j.result, operand.node, request, canOrder, true), ready)
 }
 

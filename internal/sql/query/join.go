@@ -150,7 +150,9 @@ func (c *compiler) planLeftJoin(node *fromNode, request planRequest) *plan {
 	leftRequest, canOrder := request.forOperand(before, needed.union(getInputs(node.conditions...), right.getRequires()), right.provides)
 	leftPlan := c.planFrom(left, leftRequest)
 	leftPlan.isOrdered = leftPlan.isOrdered && canOrder
-	request.conjuncts, request.needed = addStrictConditions(node.conditions, after, right), needed
+	required, _ := left.listRequiredConditions()
+	on := c.addOuterEqualities(node.conditions, slices.Concat(before, required), right, node.provides)
+	request.conjuncts, request.needed = addStrictConditions(on, after, right), needed
 	return c.planFilter(c.planJoin(leftPlan, right, request, true, true), after)
 }
 

@@ -93,6 +93,18 @@ func addStrictConditions(on, where []*expression, right *fromNode) []*expression
 	return slices.Concat(on, strict)
 }
 
+// addOuterEqualities returns on, the ON clause of a left join with right. If right has side effects, the result also has the equalities
+// of right that follow from on and from required, which every row of the enclosing join, whose slots are provides, must satisfy.
+func (c *compiler) addOuterEqualities(on, required []*expression, right *fromNode, provides slotSet) []*expression {
+	if !right.containsSideEffects() {
+		return on
+	}
+	_, required = splitByInputs(required, right.provides)
+	_, known := partitionItems(slices.Concat(required, on), (*expression).isVolatile)
+	implied, _ := splitByInputs(c.addImpliedEqualities(known, provides)[len(known):], right.provides)
+	return slices.Concat(on, implied)
+}
+
 // planRemainingFilter is planFilter without the conjuncts that input has applied.
 func (c *compiler) planRemainingFilter(input *plan, conjuncts []*expression) *plan {
 	return c.planFilter(input, filterItems(conjuncts, func(e *expression) bool { return !slices.Contains(input.applied, e) }))
