@@ -23,6 +23,21 @@ var (
 // TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.
 func TestGeneratedSQL(t *testing.T) { runGeneratedSQL(t, nil) }
 
+// These tests use one feature and no fault, so that scripts/check-mutations needs few seeds.
+func TestGeneratedClaims(t *testing.T)    { runFeature(t, "claims", 24) }
+func TestGeneratedLocks(t *testing.T)     { runFeature(t, "locks", 6) }
+func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences", 6) }
+
+func runFeature(t *testing.T, featureName string, seedCount uint64) {
+	for seed := range seedCount {
+		script := sqlgen.GenerateScript(*sim.FirstSeed+seed, featureName)
+		script.Faults = sqlgen.NoFaults
+		if failure := new(sqlgen.Runner).RunScript(t, script); failure != nil {
+			t.Fatalf("seed %d: %s", *sim.FirstSeed+seed, failure.FormatReport())
+		}
+	}
+}
+
 func splitList(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 // A replay on PostgreSQL also finds the bugs that do not depend on concurrency or on an optimization.

@@ -24,6 +24,7 @@ const (
 	unknownOutcome       = "40003"
 	lockNotAvailable     = "55P03"
 	queryCanceled        = "57014"
+	adminShutdown        = "57P01"
 	connectionFailure    = "08006"
 	requestTimedOut      = "timeout"
 )

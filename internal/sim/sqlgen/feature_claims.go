@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-const seatsPerSection = 24
+const maxSeatsPerSection = 24
 
 // seatLock annotates a statement that asks to lock the seats of a section from firstID to lastID.
 type seatLock struct {
@@ -26,8 +26,10 @@ type seatClaim struct {
 
 // addClaims adds claims of free seats, and statements whose implicit locks must not hide those seats (I16).
 func addClaims(g *grammar) {
+	seatsPerSection, sectionCount := pickRandom(g.shape, 8, maxSeatsPerSection, maxSeatsPerSection), min(g.keyCount, 4)
+	drawSection := func() int { return g.drawKey() % sectionCount }
 	g.addSetup("CREATE TABLE seats (section int, id int, holder int, PRIMARY KEY (section, id))")
-	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d FROM generate_series(0, %d) n", seatsPerSection, g.keyCount*seatsPerSection-1)
+	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d FROM generate_series(0, %d) n", seatsPerSection, sectionCount*seatsPerSection-1)
 	if !g.isChosen(3) {
 		g.addSetup("CREATE INDEX ON seats %s", g.pickText("(section, id) WHERE holder IS NULL", "(section, holder, id)", "(holder, section, id)"))
 	}
@@ -37,7 +39,7 @@ func addClaims(g *grammar) {
 		"SELECT id INTO claimed FROM seats WHERE section = $1 AND holder IS NULL ORDER BY id FOR UPDATE SKIP LOCKED"))
 	g.addSetup(`CREATE FUNCTION try_section(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
   UPDATE seats SET holder = 0 WHERE section = $1; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN 0; END $$`)
-	g.addSplits("seats", g.keyCount)
+	g.addSplits("seats", sectionCount)
 	g.addTable(tableDescription{name: "seats", keyColumn: "section", valueColumn: "holder", hasOwnChecks: true})
 	queries := []func(section int) Statement{
 		func(section int) Statement {
@@ -47,11 +49,11 @@ func addClaims(g *grammar) {
 			return newOrderedQuery("SELECT id, holder FROM seats WHERE section = ? ORDER BY id", section)
 		},
 	}
-	g.addQueries(func() Statement { return pickRandom(g.shape, queries...)(g.drawKey()) })
+	g.addQueries(func() Statement { return pickRandom(g.shape, queries...)(drawSection()) })
 
 	lockSeats := func(text string, count int) func() Statement {
 		return func() Statement {
-			lock := seatLock{section: g.drawKey(), firstID: g.values.IntN(seatsPerSection/count) * count}
+			lock := seatLock{section: drawSection(), firstID: g.values.IntN(seatsPerSection/count) * count}
 			lock.lastID = lock.firstID + count - 1
 			return newStatement(text, lock.section, lock.firstID, lock.lastID).withAnnotation(lock)
 		}
@@ -59,17 +61,18 @@ func addClaims(g *grammar) {
 	release := lockSeats("UPDATE seats SET holder = NULL WHERE section = ? AND id BETWEEN ? AND ?", 4)
 	others := selectProductions(g, release, release,
 		lockSeats("SELECT holder FROM seats WHERE section = ? AND id BETWEEN ? AND ? "+g.drawLockingClause(), 1),
-		newProduction(fmt.Sprintf("INSERT INTO seats (section, id) SELECT ?, generate_series(0, %d) ON CONFLICT DO NOTHING", seatsPerSection-1), g.drawKey),
+		newProduction(fmt.Sprintf("INSERT INTO seats (section, id) SELECT ?, generate_series(0, %d) ON CONFLICT DO NOTHING", seatsPerSection-1), drawSection),
 		func() Statement {
-			section := g.drawKey()
+			section := drawSection()
 			return newStatement("SELECT try_section(?)", section).withAnnotation(seatLock{section: section, lastID: seatsPerSection, endsWithStatement: true})
 		})
-	g.addStatements(append(others, func() Statement { return g.drawClaim(g.drawKey()) })...)
+	others = append(others, lockSeats("UPDATE seats SET holder = NULL WHERE section = ? AND id BETWEEN ? AND ? AND holder IS NOT NULL", 8))
+	g.addStatements(append(others, func() Statement { return g.drawClaim(drawSection()) })...)
 	g.transactions = append(g.transactions, func() Transaction {
-		if g.isChosen(3) {
-			return g.newTransaction(append([]Statement{pickRandom(g.shape, others...)()}, g.drawFragments(g.shape.IntN(2))...)...)
+		if g.values.IntN(3) == 0 {
+			return g.newTransaction(append([]Statement{pickRandom(g.values, others...)()}, g.drawFragments(g.shape.IntN(2))...)...)
 		}
-		section := g.drawKey()
+		section := drawSection()
 		var statements []Statement
 		if g.isChosen(2) {
 			statements = append(statements, pickRandom(g.shape, queries...)(section))
@@ -79,7 +82,7 @@ func addClaims(g *grammar) {
 }
 
 func (g *grammar) drawClaim(section int) (s Statement) {
-	claim := seatClaim{section: section, limit: pickRandom(g.shape, 1, 1, 2, 3), holder: 1 + g.values.IntN(99), isOrdered: !g.isChosen(4)}
+	claim := seatClaim{section: section, limit: pickRandom(g.shape, 1, 1, 1, 2, 3, maxSeatsPerSection), holder: 1 + g.values.IntN(99), isOrdered: !g.isChosen(4)}
 	order := ""
 	if claim.isOrdered {
 		order = " ORDER BY id"
@@ -155,7 +158,7 @@ func (c seatClaim) listRequestedLocks(h *history, e *execution, start, end time.
 			if index < len(other.results) {
 				result = &other.results[index]
 			}
-			if result.SentAt > end || index > len(other.results) && other.Mode.isInteractive() {
+			if result.SentAt > end || index >= len(other.results)+other.BatchSize && other.Mode.isInteractive() {
 				break
 			}
 			isRunning := result.ReceivedAt >= start

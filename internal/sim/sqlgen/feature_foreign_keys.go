@@ -21,6 +21,10 @@ func addForeignKeys(g *grammar) {
 	g.addSplits("payments", orderCount)
 	g.addTable(tableDescription{name: "customers", keyColumn: "id", valueColumn: "balance"})
 	g.addTable(tableDescription{name: "orders", keyColumn: "customer_id", valueColumn: "total"})
+	g.schemaChanges = append(g.schemaChanges, []string{"TRUNCATE payments"}, []string{
+		"ALTER TABLE payments DROP CONSTRAINT payments_order_id_fkey", "TRUNCATE payments",
+		"ALTER TABLE payments ADD CONSTRAINT payments_order_id_fkey FOREIGN KEY (order_id) REFERENCES orders",
+	})
 
 	key, amount, order := g.drawKey, g.drawAmount, func() int { return g.values.IntN(orderCount) }
 	g.addQueries(

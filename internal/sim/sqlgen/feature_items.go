@@ -29,6 +29,10 @@ func addItems(g *grammar) {
 		}
 	}
 	g.addTable(tableDescription{name: "items", keyColumn: "shop", valueColumn: "price"})
+	g.addSetup("CREATE FUNCTION get_fee() RETURNS int STABLE RETURN 1")
+	g.schemaChanges = append(g.schemaChanges,
+		[]string{"CREATE OR REPLACE FUNCTION get_fee() RETURNS int STABLE RETURN 1", "CREATE OR REPLACE FUNCTION get_fee() RETURNS int STABLE RETURN 2"},
+		[]string{"CREATE UNIQUE INDEX IF NOT EXISTS items_copied ON items (id) WHERE id > 18", "DROP INDEX IF EXISTS items_copied", "DELETE FROM items WHERE id > 18"})
 	addItemQueries(g)
 	addItemChanges(g)
 	g.addStatements(g.drawItemCopy, func() Statement {
@@ -116,6 +120,7 @@ func addItemChanges(g *grammar) {
 		newProduction(fmt.Sprintf("INSERT INTO items (shop, id, category) SELECT ?, n, ? FROM generate_series(0, %d) n ON CONFLICT DO NOTHING", itemsPerShop-1), key, category),
 		g.newItemProduction("INSERT INTO items (shop, id, price) SELECT ?, ?, count(*) % 7 FROM items WHERE {} ON CONFLICT (shop, id) DO UPDATE SET price = excluded.price", key, id),
 		g.newItemProduction("UPDATE items SET price = (price + ?) % 7 WHERE {}", amount),
+		g.newItemProduction("UPDATE items SET price = get_fee() WHERE {}"),
 		g.newItemProduction("UPDATE items SET category = ? WHERE {} RETURNING shop, id, price", category),
 		g.newItemProduction("UPDATE items SET note = right(note || ?::text, 6) WHERE {}", amount),
 		newProduction("UPDATE items SET price = price + 1 WHERE shop = ? AND id = ? AND price < 7", key, id),

@@ -1,6 +1,9 @@
 package sqlgen
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // versionAccess annotates a statement that returns the version of one row of documents, which only increases.
 type versionAccess struct {
@@ -10,6 +13,8 @@ type versionAccess struct {
 
 // lockGrant annotates a statement that takes the exclusive lock for one row of documents.
 type lockGrant struct{ id int }
+
+const sessionLockText = "SELECT pg_advisory_lock(1, ?)"
 
 // addLocks adds critical sections: a client takes an advisory lock or locks a row, and then uses a row of another table.
 func addLocks(g *grammar) {
@@ -31,7 +36,7 @@ func addLocks(g *grammar) {
 		s.replay = acceptObservedResult
 		return s
 	})
-	lockTexts := pickRandom(g.shape, []string{"SELECT pg_advisory_xact_lock(?)"}, []string{
+	lockTexts := pickRandom(g.shape, []string{"SELECT pg_advisory_xact_lock(?)"}, []string{sessionLockText}, []string{
 		"SELECT id FROM mutexes WHERE id = ? FOR UPDATE", "SELECT id FROM mutexes WHERE id = ? FOR NO KEY UPDATE", "UPDATE mutexes SET owner = 1 WHERE id = ?",
 	})
 	g.transactions = append(g.transactions, func() Transaction {
@@ -42,9 +47,28 @@ func addLocks(g *grammar) {
 			write := newStatement("UPDATE documents SET version = version + 1 WHERE id = ? RETURNING version", id)
 			statements = append(statements, write.withAnnotation(versionAccess{id: id, isWrite: true}))
 		}
-		return g.newTransaction(statements...)
+		transaction := g.newTransaction(statements...)
+		if lockTexts[0] == sessionLockText {
+			transaction.Cleanup = "SELECT pg_advisory_unlock_all()"
+		}
+		return transaction
 	})
-	g.checks = append(g.checks, historyCheck{CheckRealTime, checkFreshReads}, historyCheck{CheckReadAfterLock, checkReadsAfterLocks})
+	g.checks = append(g.checks, historyCheck{CheckRealTime, checkFreshReads}, historyCheck{CheckReadAfterLock, checkReadsAfterLocks},
+		historyCheck{CheckMutualExclusion, checkMutualExclusion})
+}
+
+// checkMutualExclusion verifies that two transactions which commit never know at the same time that they hold the same lock.
+func checkMutualExclusion(h *history) *Failure {
+	grants := slices.Collect(listAnnotatedResults[lockGrant](h.executions...))
+	grants = slices.DeleteFunc(grants, func(grant annotatedResult[lockGrant]) bool { return !grant.execution.isCommitted() })
+	for index, grant := range grants {
+		for _, other := range grants[:index] {
+			if grant.annotation == other.annotation && max(grant.ReceivedAt, other.ReceivedAt) < min(grant.execution.end.SentAt, other.execution.end.SentAt) {
+				return newFailure(CheckMutualExclusion, grant.execution, "it held lock %d together with %s", grant.annotation.id, other.execution.getName())
+			}
+		}
+	}
+	return nil
 }
 
 // findMissedWrite returns a committed write that read does not reflect although mustPrecede is true for its transaction.
@@ -73,6 +97,9 @@ func checkFreshReads(h *history) *Failure {
 // it is an earlier holder.
 func checkReadsAfterLocks(h *history) *Failure {
 	for grant := range listAnnotatedResults[lockGrant](h.executions...) {
+		if strings.Contains(grant.execution.Begin, "ISOLATION LEVEL") {
+			continue // It may keep its snapshot.
+		}
 		isEarlierHolder := func(writer *execution) bool {
 			return slices.ContainsFunc(slices.Collect(listAnnotatedResults[lockGrant](writer)), func(other annotatedResult[lockGrant]) bool {
 				return other.annotation == grant.annotation && other.ReceivedAt < grant.SentAt

@@ -21,6 +21,7 @@ func addTriggers(g *grammar) {
   RETURN NEW; END $$`, source.keyColumn, source.valueColumn)
 	g.addSetup("CREATE TRIGGER summary %s ON %s FOR EACH ROW EXECUTE FUNCTION update_summary()",
 		g.pickText("AFTER INSERT OR UPDATE OR DELETE", "BEFORE INSERT OR UPDATE OR DELETE", "AFTER UPDATE OF "+source.valueColumn), source.name)
+	g.schemaChanges = append(g.schemaChanges, []string{"ALTER TABLE " + source.name + " DISABLE TRIGGER summary", "ALTER TABLE " + source.name + " ENABLE TRIGGER summary"})
 	g.addQueries(newProduction("SELECT total, change_count FROM summaries WHERE id = ?", g.drawKey), newProduction("SELECT sum(total) FROM summaries"))
 }
 

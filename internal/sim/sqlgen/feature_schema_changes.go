@@ -23,10 +23,12 @@ func addSchemaChanges(g *grammar) {
 		}
 		if !target.hasOwnChecks {
 			changes = append(changes,
+				[]string{"ALTER TABLE {table} ADD COLUMN extra int DEFAULT 2", "ALTER TABLE {table} ALTER extra TYPE bigint USING extra % 5 + {value}"},
 				[]string{"ALTER TABLE {table} ADD CONSTRAINT bounded CHECK ({value} <> 11)" + g.pickText("", " NOT VALID"), "ALTER TABLE {table} DROP CONSTRAINT bounded"},
 				[]string{"ALTER TABLE {table} ADD COLUMN doubled int GENERATED ALWAYS AS (2 * {value}) STORED", "ALTER TABLE {table} DROP COLUMN doubled"},
 				[]string{"ALTER TABLE {table} ADD COLUMN extra int DEFAULT 1", "UPDATE {table} SET extra = extra + 1 WHERE {key} = 0", "ALTER TABLE {table} DROP COLUMN extra"})
 		}
+		changes = append(changes, g.schemaChanges...)
 		statements := append(g.drawFragments(pickRandom(g.shape, 0, 0, 1)), drawChange(target, pickRandom(g.shape, changes...)...))
 		return g.newTransaction(append(statements, g.drawFragments(pickRandom(g.shape, 0, 0, 1))...)...)
 	}

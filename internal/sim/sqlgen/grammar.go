@@ -18,7 +18,7 @@ var (
 	tableFeatures = map[string]func(*grammar){
 		"counters": addCounters, "items": addItems, "foreign-keys": addForeignKeys, "claims": addClaims, "locks": addLocks, "sequences": addSequences,
 	}
-	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addSchemaChanges}
+	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addProvisionalReads, addSchemaChanges}
 )
 
 // grammar holds the productions of one script.
@@ -37,8 +37,11 @@ type grammar struct {
 	transactions []func() Transaction
 	// rareTransactions would leave no time for the others if they were as frequent.
 	rareTransactions []func() Transaction
+	// schemaChanges holds, for each change of a feature's own objects, the statements that make and undo it.
+	schemaChanges [][]string
 	// needsBlock is set by a production whose statements need an interactive transaction.
-	needsBlock bool
+	needsBlock         bool
+	readsProvisionally bool
 }
 
 // tableDescription lets composite features use a table.
@@ -157,7 +160,15 @@ func (g *grammar) newTransaction(statements ...Statement) Transaction {
 			transaction.ThinkTime = 1200 * time.Millisecond // An idle transaction loses its implicit locks.
 		}
 		if g.values.IntN(12) == 0 {
-			transaction.End = "ROLLBACK"
+			transaction.End, transaction.DisconnectDelay = "ROLLBACK", pickRandom(g.values, 0, time.Duration(g.values.IntN(100))*time.Millisecond)
+		}
+		transaction.BatchSize = pickRandom(g.shape, 1, 1, 1, 2, 3, 100)
+		if g.isChosen(8) {
+			transaction.Begin += " ISOLATION LEVEL " + g.pickText("REPEATABLE READ", "SERIALIZABLE")
+		}
+		if g.readsProvisionally && g.isChosen(2) {
+			setting := Statement{Text: "SET LOCAL spate.provisional_reads = on", annotation: provisionalReads{}}
+			transaction.Statements = append([]Statement{setting}, statements...)
 		}
 	}
 	return transaction
@@ -191,7 +202,6 @@ func drawClusterOptions(seed uint64, random *rand.Rand) sim.Options {
 func GenerateScript(seed uint64, featureNames ...string) *Script {
 	random := rand.New(rand.NewPCG(seed, 6))
 	script := &Script{Cluster: drawClusterOptions(seed, random), Faults: pickRandom(random, NoFaults, Moves, AllFaults)}
-	script.Cluster.IsPlacementManual = script.Faults == NoFaults
 	g := &grammar{Script: script, shape: random, values: random, keyCount: pickRandom(random, 2, 4, 8, maxRouteKey)}
 	if len(featureNames) == 0 {
 		allNames := slices.Sorted(maps.Keys(tableFeatures))

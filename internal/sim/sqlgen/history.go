@@ -25,7 +25,7 @@ type execution struct {
 func (e *execution) isCommitted() bool { return e.end.Code == "" && e.end.Tag != "ROLLBACK" }
 
 func (e *execution) hasUnknownOutcome() bool {
-	return e.end.Code == unknownOutcome || e.end.Code == connectionFailure
+	return e.end.Code == unknownOutcome || e.end.Code == connectionFailure || e.end.Code == adminShutdown
 }
 
 func (e *execution) overlaps(start, end time.Duration) bool {
@@ -46,7 +46,7 @@ func (e *execution) String() string {
 		fmt.Fprintf(&text, "\n  %s; -- %.4f to %.4f: %v", sql, result.SentAt.Seconds(), result.ReceivedAt.Seconds(), result)
 	}
 	if e.Mode.isInteractive() {
-		fmt.Fprintf(&text, "\n  %s;", e.Begin)
+		fmt.Fprintf(&text, ", %d statements per request\n  %s;", e.BatchSize, e.Begin)
 	}
 	for index, statement := range e.Statements {
 		sql := statement.formatWithLiterals()
@@ -60,6 +60,9 @@ func (e *execution) String() string {
 		}
 	}
 	addLine(cmp.Or(e.End, "-- end of request"), &e.end)
+	if e.Cleanup != "" {
+		fmt.Fprintf(&text, "\n  %s;", e.Cleanup)
+	}
 	return text.String()
 }
 
@@ -106,17 +109,18 @@ type Check string
 
 // docs/testing.md describes the checks.
 const (
-	checkSetup         Check = "setup"
-	CheckErrors        Check = "errors"
-	CheckProgress      Check = "progress"
-	CheckResults       Check = "results"
-	CheckFinalState    Check = "final-state"
-	CheckIndexes       Check = "indexes"
-	CheckRealTime      Check = "real-time"
-	CheckSkippedRows   Check = "skipped-rows"
-	CheckClaimScans    Check = "claim-scans"
-	CheckReadAfterLock Check = "read-after-lock"
-	CheckSequences     Check = "sequence-order"
+	checkSetup           Check = "setup"
+	CheckErrors          Check = "errors"
+	CheckProgress        Check = "progress"
+	CheckResults         Check = "results"
+	CheckFinalState      Check = "final-state"
+	CheckIndexes         Check = "indexes"
+	CheckRealTime        Check = "real-time"
+	CheckSkippedRows     Check = "skipped-rows"
+	CheckClaimScans      Check = "claim-scans"
+	CheckReadAfterLock   Check = "read-after-lock"
+	CheckMutualExclusion Check = "mutual-exclusion"
+	CheckSequences       Check = "sequence-order"
 )
 
 // Failure is a violation of a check.

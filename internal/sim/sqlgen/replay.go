@@ -68,12 +68,9 @@ func newReader(e *execution, writers []*execution) *reader {
 	return r
 }
 
-// hasSerializableResults reports whether the results of e, which committed no write, are promised to be those of a serial order.
+// hasSerializableResults is also true for most transactions that abort, because their clients see only confirmed results.
 func (e *execution) hasSerializableResults() bool {
-	if e.end.Tag == "ROLLBACK" {
-		return false
-	}
-	return !e.hasUnknownOutcome() && e.end.Code != serializationFailure && !dependsOnTiming(e.end.Code)
+	return e.isCommitted() || !slices.ContainsFunc(e.Statements, func(s Statement) bool { return s.annotation == provisionalReads{} })
 }
 
 func dependsOnTiming(code string) bool { return code == lockNotAvailable || code == queryCanceled }
@@ -173,6 +170,9 @@ func (r *replayer) replayExecution(e *execution) (statementCount int, mismatch *
 		end = r.runText("COMMIT")
 	case e.isCommitted():
 		return statementCount, r.rollBackUnchanged(e)
+	case e.end.Code == "" || endsTransaction(e.end.Code) || dependsOnTiming(e.end.Code):
+		r.runText("ROLLBACK")
+		return statementCount, nil
 	default:
 		end = r.findFirstError(e.Statements[len(e.results):])
 		r.runText("ROLLBACK")

@@ -46,7 +46,7 @@ func (r *Runner) incrementCounter(name string) {
 // RunScript returns the first failure of script, or nil.
 func (r *Runner) RunScript(t *testing.T, script *Script) (failure *Failure) {
 	h, observer, options := &history{script: script}, newCommitObserver(), script.Cluster
-	options.ConfigureNode = observer.configureNode
+	options.ConfigureNode, options.IsPlacementManual = observer.configureNode, script.Faults == NoFaults
 	sim.Run(t, options, func(_ *testing.T, c *sim.Cluster) {
 		observer.cluster = c
 		run := &concurrentRun{history: h, cluster: c, observer: observer}
@@ -204,7 +204,7 @@ func (r *concurrentRun) runClient(client int) {
 			stallTimer.Stop()
 			e.client = client
 			r.addExecution(e, c.conn.PID())
-			if e.hasUnknownOutcome() || c.conn.IsClosed() {
+			if e.hasUnknownOutcome() || e.DisconnectDelay > 0 || c.conn.IsClosed() || e.Cleanup != "" && c.runText(e.Cleanup).Code != "" {
 				c.close()
 				c = r.openConnection(process, random)
 			}
@@ -246,50 +246,25 @@ func (r *concurrentRun) addExecution(e *execution, sessionPID uint32) {
 	for _, result := range append(slices.Clip(e.results), e.end) {
 		if result.Code == requestTimedOut {
 			r.failure.CompareAndSwap(nil, newFailure(CheckProgress, e, "%v", &result))
-		} else if !r.isCodeAllowed(result.Code) {
+		} else if !r.isCodeAllowed(e, result.Code) {
 			r.failure.CompareAndSwap(nil, newErrorFailure(e, "unexpected SQLSTATE", &result))
 		}
 	}
 }
 
 // isCodeAllowed rejects the errors that the replay would not notice, because it gets them too or omits their transactions.
-func (r *concurrentRun) isCodeAllowed(code string) bool {
+func (r *concurrentRun) isCodeAllowed(e *execution, code string) bool {
 	switch code {
 	case "", serializationFailure, lockNotAvailable, queryCanceled:
 		return true
-	case unknownOutcome, connectionFailure:
+	case unknownOutcome, adminShutdown:
 		return r.script.Faults == AllFaults
+	case connectionFailure:
+		return r.script.Faults == AllFaults || e.DisconnectDelay > 0
 	case "25P02", "3B001", "34000": // in a failed transaction; a savepoint or cursor that an error has prevented
 		return true
 	case "21000", "P0001", "42703", "42701", "42704", "42710", "42P07", "55006": // these depend on the rows or on earlier schema changes
 		return true
 	}
 	return strings.HasPrefix(code, "23")
-}
-
-func endsTransaction(code string) bool {
-	return code == serializationFailure || code == connectionFailure || code == requestTimedOut
-}
-
-func (c *connection) runTransaction(transaction *Transaction) *execution {
-	e := &execution{Transaction: transaction, startedAt: time.Since(c.origin)}
-	if !e.Mode.isInteractive() {
-		e.results, e.end = c.sendRequest(e.Statements, e.Mode == Pipeline)
-		return e
-	}
-	if e.end = c.runText(e.Begin); e.end.Code != "" {
-		return e
-	}
-	for _, statement := range e.Statements {
-		result := c.runStatement(statement, e.Mode == InteractiveExtended)
-		if endsTransaction(result.Code) {
-			e.end = result
-			e.end.ReceivedAt = c.runText("ROLLBACK").ReceivedAt
-			return e
-		}
-		e.results = append(e.results, result)
-		time.Sleep(e.ThinkTime)
-	}
-	e.end = c.runText(e.End)
-	return e
 }

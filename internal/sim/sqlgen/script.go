@@ -56,8 +56,14 @@ type Transaction struct {
 	Mode Mode
 	// Begin and End, which is COMMIT or ROLLBACK, enclose an interactive transaction.
 	Begin, End string
+	// BatchSize is the number of statements, Begin and End included, in each request of an interactive transaction.
+	BatchSize  int
 	Statements []Statement
-	// Delay precedes the transaction, which also starts no earlier than StartTime. ThinkTime follows each statement of an interactive one.
+	// Cleanup, unless it is empty, follows each attempt. If it fails, the client closes its connection.
+	Cleanup string
+	// After DisconnectDelay, unless it is 0, the client closes its connection.
+	DisconnectDelay time.Duration
+	// Delay precedes the transaction, which also starts no earlier than StartTime. ThinkTime follows each request of an interactive one.
 	Delay, StartTime, ThinkTime time.Duration
 
 	// isReplayOmitted is set if the transaction affects no result, and cannot run in a transaction block.

@@ -29,7 +29,7 @@ func (r *Runner) ShrinkFailure(t *testing.T, failure *Failure, maxRuns int) *Fai
 	for previous := (*Failure)(nil); previous != s.failure && s.mayContinue() && failure.Check != checkSetup; {
 		previous = s.failure
 		for level := range s.failure.GetScript().Faults {
-			if s.tryChange(func(script *Script) { script.Faults, script.Cluster.IsPlacementManual = level, level == NoFaults }) {
+			if s.tryChange(func(script *Script) { script.Faults = level }) {
 				break
 			}
 		}
