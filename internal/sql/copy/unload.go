@@ -8,7 +8,6 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/kv"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -31,7 +30,7 @@ func (p *plan) unloadRows(host Host, query *ast.Node, output io.Writer) (rowCoun
 		err = host.RunQuery(query, u.writeRow)
 	} else {
 		selected := make([]types.Value, len(p.positions))
-		err = table.Scan(host, p.table, kv.Snapshot, func(values []types.Value) error {
+		err = table.ScanColumns(host, p.table, p.positions, func(values []types.Value) error {
 			for index, position := range p.positions {
 				selected[index] = values[position]
 			}

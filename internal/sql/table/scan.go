@@ -13,9 +13,19 @@ import (
 // Scan calls visit for each row of table in key order. values is valid only during the call. visit may
 // write; the scan does not see those writes.
 func Scan(host Host, table *catalog.Table, mode kv.ReadMode, visit func(values []types.Value) error) error {
+	return scanTable(host, table, NewFullDecoder(table.Primary), kv.ReadOptions{Mode: mode}, visit)
+}
+
+// ScanColumns is Scan with kv.Snapshot that reads, and so conflicts on, only the columns at positions.
+func ScanColumns(host Host, table *catalog.Table, positions []int, visit func(values []types.Value) error) error {
+	decoder := NewDecoder(table.Primary, positions)
+	return scanTable(host, table, decoder, kv.ReadOptions{Mode: kv.Snapshot, HighColumns: decoder.GetHighColumns()}, visit)
+}
+
+func scanTable(host Host, table *catalog.Table, decoder *Decoder, options kv.ReadOptions, visit func(values []types.Value) error) error {
 	host.GetTransaction().UseCatalog([]kv.ObjectID{table.GetObjectID()})
-	options := kv.ReadOptions{Mode: mode, Before: host.GetTransaction().CreateSavepoint()}
-	return scanSpan(host, table.Primary, NewFullDecoder(table.Primary), GetSpan(table.Primary), options, visit)
+	options.Before = host.GetTransaction().CreateSavepoint()
+	return scanSpan(host, table.Primary, decoder, GetSpan(table.Primary), options, visit)
 }
 
 func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, options kv.ReadOptions, visit func(values []types.Value) error) error {
