@@ -42,6 +42,7 @@ type fixture struct {
 	overloadCount   atomic.Int64
 	epoch           atomic.Uint64
 	lastTransaction atomic.Uint64
+	lockTimeout     atomic.Int64
 }
 
 // Locate gives the routes that start with 0xff to another node, and makes the first byte the range ID.
