@@ -43,9 +43,12 @@ was not built: two nodes of a busy machine are often that late. A closed loop al
 therefore gets 1,024 waiters, which covers 1.3 s of a quarter of 3,000 requests/s. With 16 instead, 16 of 549 requests failed.
 
 Requests that wait at a healthy coordinator for a lost participant are outside this limit, and fail early only after 1.6 s. A node cannot see whether a pool is full.
+Nor can a proxy tell pools apart. With a second, idle pool of the same size on real processes, healthy requests of the busy one still had a worst 5 s p99 of 1.1 to 1.4 s. An eighth of the connections instead of half
+gave 1.0 s, but raised that of the lost partitions from 1.8-2.3 to 2.9 s, on a machine that was twice as busy. It was not kept.
 
 ## Clients that have left
 
 At full scale, clients timed out and reconnected while their old sessions waited for outcomes, and five proxies ran out of descriptors. A proxy now closes such a socket after 1 s and cancels its
 request. PostgreSQL would finish the statement, but then each timeout adds work that nobody awaits. The second of delay lets a client send a short statement and leave.
 That alone missed pgx, which cancels, sends Terminate and keeps its socket open for 15 s. A cancelled request that still waits therefore also looks at the type of the next message.
+The first version also ended clients that had only shut down their sending direction, which an independent tester (a model) found. The proxy now sends a `ParameterStatus`, and acts on the reset.

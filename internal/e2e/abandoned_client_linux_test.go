@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -55,4 +56,13 @@ func TestProxyClosesSocketsOfClientsThatHaveLeft(t *testing.T) {
 		require.NoError(t, conn.Frontend().Flush())
 	}
 	WaitUntil(t, 20*time.Second, "the proxy has closed the sockets", func() bool { return countDescriptors() < connectedCount-clientCount*3/4 })
+}
+
+func TestClientThatOnlyStopsSendingGetsItsReplies(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0")
+	conn := c.Connect().PgConn()
+	results := conn.Exec(t.Context(), "SELECT pg_sleep(2.5)")
+	require.NoError(t, conn.Conn().(*net.TCPConn).CloseWrite())
+	require.NoError(t, results.Close())
 }

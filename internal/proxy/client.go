@@ -29,8 +29,8 @@ const (
 
 // client is one client connection and its session. One goroutine at a time uses it, except where noted.
 type client struct {
-	// storageFailed wakes waitForReply. warnedRequestStart identifies the last request that was warned.
-	storageFailed      chan struct{}
+	// noticeNeeded wakes waitForReply. warnedRequestStart identifies the last request that was warned.
+	noticeNeeded       chan struct{}
 	warnedRequestStart time.Time
 
 	state atomic.Int32
@@ -54,9 +54,11 @@ type client struct {
 	processID  uint32
 	secretKey  [4]byte
 	isCounted  bool
-	// isSlotReleased undoes isCounted. proxy.mu guards hangUpCount, the checks that found the socket closed by the client.
-	isSlotReleased, hasSentTerminate atomic.Bool
-	hangUpCount                      uint8
+	// isSlotReleased undoes isCounted.
+	isSlotReleased, hasSentTerminate, needsProbe atomic.Bool
+	// proxy.mu guards isAbandoned and hangUpCount, the checks that found the end of the client's input.
+	isAbandoned bool
+	hangUpCount uint32
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
 	// isIdle is set from ReadyForQuery until the next message.
@@ -107,7 +109,7 @@ func newClient(p *proxy, socket net.Conn) *client {
 	c.initializeInlineStorage()
 	c.portals.memory = p.retainedMemory
 	c.locks.owner.ID = rand.Uint64()
-	c.storageFailed = make(chan struct{}, 1)
+	c.noticeNeeded = make(chan struct{}, 1)
 	c.state.Store(clientRunning)
 	c.initializeExchange()
 	return c
@@ -126,7 +128,7 @@ func (c *client) handleMessages() {
 		if c.exchange.isSentAhead {
 			if !c.exchange.isAnswered.Load() {
 				c.warnOfStorageFailure()
-				c.checkForTerminate()
+				c.checkPresence()
 				return
 			}
 			c.proxy.pacer.awaitingCount.Add(-1)

@@ -3,8 +3,12 @@ package proxy
 import (
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -43,21 +47,40 @@ func (p *proxy) canAddClient() bool {
 func (p *proxy) closeAbandonedSockets() {
 	for ctxtime.Sleep(p.router.ctx, hangUpCheckInterval) {
 		p.forEachClient(func(c *client) {
-			if !c.isPolled || !c.polled.IsHungUp() && !c.hasSentTerminate.Load() || c.isAbandoned() {
+			if !c.isPolled || !c.polled.IsHungUp() && !c.hasSentTerminate.Load() || c.isAbandoned {
 				return
 			}
 			c.hangUpCount++
-			if !c.isAbandoned() {
-				return
+			if c.hangUpCount >= hangUpCheckCount && (c.polled.IsReset() || c.hasSentTerminate.Load()) {
+				c.closeAbandonedSocket()
+			} else if c.hangUpCount >= hangUpCheckCount-1 {
+				c.needsProbe.Store(true)
+				wakeup.Send(c.noticeNeeded)
+				c.Wake()
 			}
-			p.abandonedCount++
-			if c.describeSession() != nil {
-				c.releaseConnectionSlot()
-			}
-			c.terminate(sqlerr.New(sqlerr.ConnectionFailure, "connection to client lost"))
-			_ = c.socket.Close()
 		})
 	}
+}
+
+// closeAbandonedSocket requires proxy.mu.
+func (c *client) closeAbandonedSocket() {
+	c.isAbandoned = true
+	c.proxy.abandonedCount++
+	if c.describeSession() != nil {
+		c.releaseConnectionSlot()
+	}
+	c.terminate(sqlerr.New(sqlerr.ConnectionFailure, "connection to client lost"))
+	_ = c.socket.Close()
+}
+
+// checkPresence collects the evidence for closeAbandonedSockets while a request waits. A client that has only shut down its
+// sending direction still reads, and only a write tells it from one that is gone.
+func (c *client) checkPresence() {
+	if c.needsProbe.CompareAndSwap(true, false) && c.fatalErr == nil {
+		probe := &pgproto3.ParameterStatus{Name: "integer_datetimes", Value: "on"}
+		_ = c.write(pgwire.Append(nil, probe)) // the write of the reply meets the same error
+	}
+	c.checkForTerminate()
 }
 
 // checkForTerminate sets hasSentTerminate if Terminate follows a request that was cancelled and still waits. After a timeout, pgx sends
@@ -75,19 +98,16 @@ func (c *client) checkForTerminate() {
 
 // waitForOutcome returns the result of pending, or nil if that is unknown or the session is ending.
 func (c *client) waitForOutcome(pending *lookup) *cluster.LookupResponse_Outcome {
-	for !c.hasSentTerminate.Load() {
+	for !c.hasSentTerminate.Load() && !c.polled.IsReset() {
 		select {
 		case <-pending.done:
 			return pending.outcome
 		case <-time.After(hangUpCheckInterval):
-			c.checkForTerminate()
+			c.checkPresence()
 		}
 	}
 	return nil
 }
-
-// isAbandoned requires proxy.mu.
-func (c *client) isAbandoned() bool { return c.hangUpCount == hangUpCheckCount }
 
 // releaseConnectionSlot requires that the client has been counted. Any goroutine may call it, repeatedly.
 func (c *client) releaseConnectionSlot() {

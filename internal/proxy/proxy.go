@@ -161,7 +161,7 @@ func (p *proxy) removeClient(c *client) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.clients, c.processID)
-	if c.isAbandoned() {
+	if c.isAbandoned {
 		p.abandonedCount--
 	}
 	p.connections.Done()

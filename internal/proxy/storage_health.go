@@ -29,7 +29,7 @@ func (p *proxy) watchStorage() {
 		}
 		p.Logger.Error("no transaction can commit", "error", health.Message)
 		p.forEachClient(func(c *client) {
-			wakeup.Send(c.storageFailed)
+			wakeup.Send(c.noticeNeeded)
 			c.Wake()
 		})
 	}
@@ -51,10 +51,11 @@ func (p *proxy) getUnavailableError() error {
 func (c *client) waitForReply() error {
 	for {
 		c.warnOfStorageFailure()
+		c.checkPresence()
 		select {
 		case err := <-c.exchange.done:
 			return err
-		case <-c.storageFailed:
+		case <-c.noticeNeeded:
 		case <-c.exchange.timeout:
 			c.exchange.isTimedOut = true
 			c.cancelRequest()

@@ -23,7 +23,7 @@ type Conn struct {
 	isClosed   atomic.Bool
 	// isReadable is set by an event, and cleared by a read that empties the socket, so no read gets EAGAIN. The end of
 	// the stream raises no event after the data that precedes it has been read, so isHungUp stays set.
-	isReadable, isHungUp, isWritable atomic.Bool
+	isReadable, isHungUp, isReset, isWritable atomic.Bool
 	// isWaiting asks for a signal on wake.
 	isWaiting     atomic.Bool
 	isNonBlocking bool
@@ -39,13 +39,19 @@ type Conn struct {
 // SetNonBlocking selects whether Read returns ErrWouldBlock instead of waiting.
 func (c *Conn) SetNonBlocking(isNonBlocking bool) { c.isNonBlocking = isNonBlocking }
 
-// IsHungUp reports whether the peer has closed or reset the connection.
+// IsHungUp reports whether the peer sends no more.
 func (c *Conn) IsHungUp() bool { return c.isHungUp.Load() }
+
+// IsReset reports whether the peer receives no more either.
+func (c *Conn) IsReset() bool { return c.isReset.Load() }
 
 func (c *Conn) notify(events uint32) {
 	const endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&(unix.EPOLLOUT|endEvents) != 0 {
 		c.isWritable.Store(true)
+	}
+	if events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		c.isReset.Store(true)
 	}
 	if events&endEvents != 0 {
 		c.isHungUp.Store(true)

@@ -30,3 +30,6 @@ func (*Conn) SetNonBlocking(bool) {}
 
 // IsHungUp returns false.
 func (*Conn) IsHungUp() bool { return false }
+
+// IsReset returns false.
+func (*Conn) IsReset() bool { return false }
