@@ -134,7 +134,10 @@ type Txn interface {
 	Unlock(ctx context.Context, keys [][]byte) error
 	// StartSkippingScan and FinishSkippingScan enclose the Unlocked and claiming reads of a SKIP LOCKED query. With isExhausted,
 	// the query has found fewer rows than it could use, and a change that makes another row match is a conflict, unless that row was skipped.
-	StartSkippingScan()
+	// The same holds with isOrdered if the query has skipped no row, or is still open at Commit.
+	StartSkippingScan(isOrdered bool)
+	// BoundSkippingScan limits those conflicts to the rows that may precede the query's latest one. It retains bound.
+	BoundSkippingScan(bound OrderBound)
 	FinishSkippingScan(ctx context.Context, isExhausted bool) error
 	// Prefetch asks the owners of keys to load their blocks from storage. It reads nothing and does not wait.
 	Prefetch(keys [][]byte)

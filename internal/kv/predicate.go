@@ -17,13 +17,48 @@ type KeyCondition struct {
 // MatchesKey reports whether key satisfies every condition.
 func MatchesKey(key []byte, conditions []KeyCondition) bool {
 	for index := range conditions {
-		condition, tuple := &conditions[index], key[keys.PrefixLength:]
-		for range min(condition.Element, len(tuple)) {
-			tuple = tuple[keys.GetElementLength(tuple):]
-		}
-		element := tuple[:keys.GetElementLength(tuple)]
-		if condition.Accepted&(row.Less<<(1+bytes.Compare(element, condition.Operand))) == 0 {
+		if condition := &conditions[index]; condition.Accepted&condition.compareKey(key) == 0 {
 			return false
+		}
+	}
+	return true
+}
+
+func (c *KeyCondition) compareKey(key []byte) row.Ordering {
+	tuple := key[keys.PrefixLength:]
+	for range min(c.Element, len(tuple)) {
+		tuple = tuple[keys.GetElementLength(tuple):]
+	}
+	return row.Less << (1 + bytes.Compare(tuple[:keys.GetElementLength(tuple)], c.Operand))
+}
+
+// OrderBound is a position in the order of a query. It has a term for each leading sort key that an index stores.
+type OrderBound []OrderTerm
+
+// OrderTerm compares one sort key in the entries of Index: with Key if that has an Operand, and otherwise with Field. The accepted
+// results exclude an entry from preceding the bound.
+type OrderTerm struct {
+	Index keys.IndexID
+	Key   KeyCondition
+	Field row.Condition
+}
+
+// MayPrecede returns false only if the entry does not precede b. value is nil if it is unknown.
+func (b OrderBound) MayPrecede(key, value []byte) bool {
+	for index := range b {
+		var result row.Ordering
+		switch term := &b[index]; {
+		case term.Index != keys.GetIndex(key):
+			continue
+		case len(term.Key.Operand) > 0:
+			result = term.Key.compareKey(key)
+		case value != nil:
+			result = term.Field.CompareRow(value)
+		}
+		if (b[index].Key.Accepted|b[index].Field.Accepted)&result != 0 {
+			return false
+		} else if result != row.Equal {
+			return true
 		}
 	}
 	return true

@@ -169,7 +169,7 @@ func TestSkipLockedWaitsForCommitOnCutLink(t *testing.T) {
 	runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {
 		s.commitOverCutLink()
 		scanner := s.begin(s.nodes[1])
-		scanner.StartSkippingScan()
+		scanner.StartSkippingScan(false)
 		_, err := scanner.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Unlocked})
 		require.NoError(t, err)
 		validation := startCall(func() error { return scanner.FinishSkippingScan(s.ctx, true) })

@@ -172,6 +172,9 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	defer exitOnPanic()
 	e := t.engine
 	t.scoreSiteLocks()
+	if err := t.trackOpenSkippingScan(ctx); err != nil {
+		return err
+	}
 	if !t.statistics.HasWrites {
 		return t.confirmResults(ctx, true)
 	} else if t.hasLostReads {

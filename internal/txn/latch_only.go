@@ -70,7 +70,7 @@ func (p *participant) findLatchOnlyShard(op *request, result *Result) *shard {
 
 // isSelfContained reports whether op concerns the whole transaction, which only this node knows. It needs no lock.
 func (p *participant) isSelfContained(op *request) bool {
-	return (op.Kind == Operation_COMMIT || op.Kind == Operation_CONFIRM || op.Kind == Operation_VALIDATE) &&
+	return (op.Kind == Operation_COMMIT || op.Kind == Operation_CONFIRM || op.Kind == Operation_VALIDATE || op.Kind == Operation_TRACK_SKIPPING_SCAN) &&
 		p.anchorShard != nil && len(p.txn.remotes) == 0 && len(p.txn.copyUses) == 0
 }
 
@@ -79,8 +79,10 @@ func (p *participant) isSelfContained(op *request) bool {
 func (p *participant) latchWholeTransaction(op *request) bool {
 	e := p.engine
 	shards := p.anchorShard.locks.GetShardSet() | p.owner.ListShards()
-	if op.Kind != Operation_CONFIRM {
-		shards |= p.listReadShards()
+	if op.Kind == Operation_TRACK_SKIPPING_SCAN {
+		shards |= p.listReadShards(p.ensureSkippingScan(op).reads)
+	} else if op.Kind != Operation_CONFIRM {
+		shards |= p.listReadShards(p.reads)
 	}
 	for next := range e.listShards(shards &^ p.shard.locks.GetShardSet()) {
 		isAcquired := next.latch.TryLockBriefly()

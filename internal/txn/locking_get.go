@@ -20,7 +20,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	case next.isMiss:
 		return nil, next
 	case next.other != nil:
-		return nil, p.applyReadWaitPolicy(op, next, result)
+		return nil, p.handleSpilledConflict(op, target, lockRequest, next, result)
 	case p.mustYieldToRelease(key):
 		return nil, blocker{isStall: true}
 	case op.InheritsLock && p.isLatchOnly:
@@ -46,7 +46,8 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	}
 	isRejected := hasFilter && stored != nil && !row.Matches(stored, op.conditions)
 	isAbsent := needsRow && entry.ApplyBase(stored) == nil
-	if isRejected && !op.LocksReads || isBlocked && lockRequest.Preempts && (isRejected || isAbsent && !entry.HasPreparedWrite(row.Existence)) {
+	if isRejected && (!op.LocksReads || p.isLockTableFull()) ||
+		isBlocked && lockRequest.Preempts && (isRejected || isAbsent && !entry.HasPreparedWrite(row.Existence)) {
 		p.acceptRejectedRow(op, target, result)
 		return nil, blocker{}
 	}
@@ -55,11 +56,11 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	}
 	if isBlocked {
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
-	} else if (isRejected || isAbsent) && !p.summarizesReads() {
+	} else if isRejected || isAbsent {
 		if lockRequest.IsForExistence() { // without GuardsKeys, its columns would conflict with an exclusive lock
 			lockRequest.Columns = row.Existence
 		}
-		lockRequest.Origin, lockRequest.GuardsKeys = locktable.Implicit, false
+		lockRequest.Origin, lockRequest.GuardsKeys = min(lockRequest.Origin, p.chooseUnrequestedOrigin(isAbsent)), false
 	}
 	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
 		p.history.addLockedRow(stored)
@@ -77,6 +78,31 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		return nil, blocker{}
 	}
 	return entry.ApplyPrepared(stored, target.Columns), blocker{}
+}
+
+// chooseUnrequestedOrigin returns the origin of a lock on a key whose row is absent or rejected.
+func (p *participant) chooseUnrequestedOrigin(isAbsent bool) locktable.Origin {
+	switch {
+	case !p.summarizesReads():
+		return locktable.Implicit
+	case isAbsent:
+		return locktable.AbsentKey
+	}
+	return locktable.Unvalidated
+}
+
+// handleSpilledConflict is applyReadWaitPolicy for a key that next.other has spilled. As in the lock table, an absent row fails no read.
+func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRequest locktable.Request, next blocker, result *Result) blocker {
+	next.isUnrequested = next.isUnwritten && kv.LockScope(op.Scope) == kv.AbsentKey
+	if kv.LockScope(op.Scope) == kv.ExistingRow && next.other.isOpen() {
+		if stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start); !ok {
+			return blocker{isMiss: true}
+		} else if stored == nil && (lockRequest.Preempts || op.LockTimeoutNanos > 0) {
+			p.acceptRejectedRow(op, target, result)
+			return blocker{}
+		}
+	}
+	return p.applyReadWaitPolicy(op, next, result)
 }
 
 // guardKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
@@ -138,8 +164,9 @@ func (p *participant) lockIfAbsent(op *request, target *keyRead, lockRequest loc
 	if !ok {
 		return nil, blocker{isMiss: true}
 	} else if entry.ApplyBase(stored) == nil {
+		lockRequest.Origin = locktable.AbsentKey // a conflict in another index can prevent the insert
 		if len(p.reads) < maxImplicitAbsentKeys {
-			lockRequest.Origin = locktable.Implicit // a conflict in another index can prevent the insert
+			lockRequest.Origin = locktable.Implicit
 		}
 		return p.readLocked(op, target, lockRequest, result)
 	}

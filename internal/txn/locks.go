@@ -157,7 +157,7 @@ func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry
 	case p.isLatchOnly:
 		return blocker{needsCentral: true}
 	case excluder != nil:
-		return blocker{other: getParticipant(excluder), isForFairness: true}
+		return blocker{other: getParticipant(excluder), isUnrequested: true}
 	}
 	writer := getParticipant(holder)
 	isDelayed := writer.blocker.awaitsReaders && bytes.Equal(writer.blockedWrite.key, entry.GetKey()) &&
@@ -165,7 +165,7 @@ func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry
 	if !isDelayed || slices.Contains(writer.listBlockingReaders(), p) { // p can have a range lock around the key
 		return blocker{}
 	}
-	return blocker{other: writer, isForFairness: true}
+	return blocker{other: writer, isUnrequested: true}
 }
 
 // enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.

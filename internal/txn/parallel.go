@@ -106,15 +106,15 @@ func newNodeCalls(nodes []uint64, op *Operation) []*nodeCall {
 // runOnNodes runs op on all of nodes at once, and returns the first error that one reports.
 func (t *Txn) runOnNodes(ctx context.Context, nodes []uint64, op *Operation) ([]*nodeCall, error) {
 	calls := newNodeCalls(nodes, op)
-	if err := t.callAll(ctx, calls); err != nil {
-		return nil, err
+	return calls, t.runCalls(ctx, calls)
+}
+
+func (t *Txn) runCalls(ctx context.Context, calls []*nodeCall) error {
+	err := t.callAll(ctx, calls)
+	for index := 0; err == nil && index < len(calls); index++ {
+		err = t.convertStatus(&calls[index].result)
 	}
-	for _, call := range calls {
-		if err := t.convertStatus(&call.result); err != nil {
-			return nil, err
-		}
-	}
-	return calls, nil
+	return err
 }
 
 // joinNodes makes each of nodes that can be reached a participant.

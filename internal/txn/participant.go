@@ -41,6 +41,7 @@ type request struct {
 	conditions    []row.Condition
 	keyConditions []kv.KeyCondition
 	deltas        []kv.Delta
+	orderBound    kv.OrderBound
 	requestRecord kv.RequestRecord
 	// expectedCount is the number of keys or writes of an operation that may be sent speculatively.
 	expectedCount int

@@ -124,6 +124,7 @@ func (t *Txn) recordResult(result *Result) {
 	t.mayHaveLostLocks = t.mayHaveLostLocks || result.HasMovedPartition
 	t.hasLocks = t.hasLocks || result.HasLocks
 	t.isContended = t.isContended || result.IsContended
+	t.skippingScans.hasSkippedRow = t.skippingScans.hasSkippedRow || result.HasSkippedRow
 	t.engine.scoreConflict(result)
 	t.statistics.StorageReads += int(result.StorageReads)
 	t.statistics.PartitionCount += int(result.PartitionCount)

@@ -119,6 +119,7 @@ func (s *scanner) emitRow(key, value []byte) bool {
 		return false
 	}
 	if s.mode >= unlockedScan && s.p.skipIfLocked(s.op, s.p.shard.locks.Find(key), s.mode == claimingScan) {
+		s.result.HasSkippedRow = s.result.HasSkippedRow || s.mode == claimingScan
 		return true
 	}
 	s.read.Predicate.AddMatch(key)
@@ -321,7 +322,7 @@ func (p *participant) scanBatch(op *request, result *Result) blocker {
 	}
 	result.Keys = result.Keys[:0]
 	result.Values = result.Values[:0]
-	result.Count = 0
+	result.Count, result.HasSkippedRow = 0, false
 	s := scanner{p: p, op: op, result: result, limit: p.scaleBatchBound(op, p.engine.getMaxScanEntries()), reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
 	s.mode = mode
 	s.read.Columns = columns

@@ -7,50 +7,87 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/nodestate"
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
 )
 
-// A SKIP LOCKED query that has enough rows depends only on those, which it has locked. One that is exhausted also says that no other
-// row matches, apart from those that it has skipped. So a participant keeps the query's reads apart, and validates them only in
-// that case. See journal/bug-skip-locked-write-skew.md.
+// A SKIP LOCKED query that has enough rows in any order depends only on those, which it has locked. One that is exhausted also says
+// that no other row matches, apart from those that it has skipped. An ordered one that has skipped nothing says so of the rows
+// before its last. So a participant keeps the query's reads apart, and validates them only in those cases.
+// See journal/bug-skip-locked-write-skew.md.
 
 // skippingScans is the coordinator's state. Queries that are open at the same time share a number, and so their reads.
 type skippingScans struct {
 	number, openCount uint32
 	conflictCount     int
+	// The other fields describe the queries with number. isShared is set if there are several.
+	isOrdered, isShared, hasSkippedRow bool
+	bound                              kv.OrderBound
 }
 
 // lockingConflictCount is the number of conflicts from which a query that restarts locks its reads, and so delays a queue's producers.
 const lockingConflictCount = 3
 
 // StartSkippingScan implements kv.Txn.
-func (t *Txn) StartSkippingScan() {
+func (t *Txn) StartSkippingScan(isOrdered bool) {
 	scans := &t.skippingScans
 	if scans.openCount == 0 {
-		scans.number++
+		*scans = skippingScans{number: scans.number + 1, conflictCount: scans.conflictCount}
 	}
+	scans.isShared = scans.openCount > 0
+	scans.isOrdered = scans.isOrdered || isOrdered
 	scans.openCount++
 	t.statistics.NeedsLatestVersions = true
 }
 
+// BoundSkippingScan implements kv.Txn.
+func (t *Txn) BoundSkippingScan(bound kv.OrderBound) { t.skippingScans.bound = bound }
+
 // FinishSkippingScan implements kv.Txn.
-func (t *Txn) FinishSkippingScan(ctx context.Context, isExhausted bool) error {
-	scans := &t.skippingScans
-	defer func() { scans.openCount-- }()
-	if !isExhausted {
-		return nil
+func (t *Txn) FinishSkippingScan(ctx context.Context, isExhausted bool) (err error) {
+	if isExhausted {
+		err = t.trackSkippingScan(ctx, nil)
+	} else if t.skippingScans.openCount == 1 {
+		err = t.trackOpenSkippingScan(ctx)
 	}
+	t.skippingScans.openCount--
+	return err
+}
+
+// trackOpenSkippingScan follows the last read of the open queries, if there are any.
+func (t *Txn) trackOpenSkippingScan(ctx context.Context) error {
+	switch scans := &t.skippingScans; {
+	case scans.openCount == 0 || !scans.isOrdered:
+	case scans.isShared:
+		return t.trackSkippingScan(ctx, nil)
+	case !scans.hasSkippedRow:
+		return t.trackSkippingScan(ctx, scans.bound)
+	}
+	return nil
+}
+
+func (t *Txn) trackSkippingScan(ctx context.Context, bound kv.OrderBound) (err error) {
 	t.dropLostReaders()
-	nodes := t.listNodes(func(r *remote) bool { return r.skippingScan == scans.number })
-	calls, err := t.runOnNodes(ctx, nodes, &Operation{Kind: Operation_TRACK_SKIPPING_SCAN})
-	if err != nil {
-		scans.conflictCount++
-		return err
-	}
+	hasScanned := func(r *remote) bool { return r.skippingScan == t.skippingScans.number }
+	op := t.newRequest(Operation_TRACK_SKIPPING_SCAN)
+	op.orderBound = bound
 	advanceTo := t.snapshot
-	for _, call := range calls {
-		advanceTo = max(advanceTo, call.result.AdvanceTo)
+	if slices.ContainsFunc(t.remotes, hasScanned) {
+		calls := newNodeCalls(t.listNodes(hasScanned), op.Operation)
+		for _, call := range calls {
+			call.op.orderBound = bound
+		}
+		err = t.runCalls(ctx, calls)
+		for index := 0; err == nil && index < len(calls); index++ {
+			advanceTo = max(advanceTo, calls[index].result.AdvanceTo)
+		}
+	} else if _, err = t.runAt(ctx, t.engine.Node, op); err == nil {
+		advanceTo = t.result.AdvanceTo
+	}
+	if err != nil {
+		t.skippingScans.conflictCount++
+		return err
 	}
 	return t.requireSnapshot(ctx, advanceTo)
 }
@@ -69,6 +106,8 @@ type skippingScan struct {
 	decidedHolder *participant
 	// missedWriter is such a holder, or a prepared transaction whose matching row a read has missed.
 	missedWriter *participant
+	// hasUntrackedMiss is set unless the validation of reads would meet the rows of every missed writer.
+	hasUntrackedMiss bool
 
 	readBuffer [1]trackedRead
 	hashBuffer [8]uint64
@@ -144,8 +183,10 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 	slices.Sort(skipped)
 	read.Predicate = locktable.NewPhantomPredicate(op.conditions, op.keyConditions)
 	read.Predicate.ExcludeKeys(skipped)
-	if undecided == nil {
-		undecided = p.findPreparedWriter(&read, hlc.Max)
+	tracked := p.newTrackedRead(op, read, true)
+	hasUntrackedMiss := undecided != nil || p.engine.findPreparedSpill(&read, hlc.Max) != nil
+	for writer := p.findPreparedWriter(&read, hlc.Max); writer != nil; writer = p.findPreparedWriter(&read, tracked.lastRecord) {
+		undecided, tracked.lastRecord = cmp.Or(undecided, writer), writer.proposal-1
 	}
 	if op.LocksSkippingScan {
 		p.tryLockRead(read) // the lock comes first, so that no further writer can prepare while p waits
@@ -154,8 +195,9 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 		}
 	}
 	scan.missedWriter = cmp.Or(undecided, scan.missedWriter)
+	scan.hasUntrackedMiss = scan.hasUntrackedMiss || hasUntrackedMiss
 	scan.newestCommit = max(scan.newestCommit, p.read.NewestCommit, owned.OldestSnapshot())
-	scan.addRead(owned, p.newTrackedRead(op, read, true), p.engine.getExactReadBytes())
+	scan.addRead(owned, tracked, p.engine.getExactReadBytes())
 	return blocker{}
 }
 
@@ -189,26 +231,35 @@ func (p *participant) tryLockRead(read locktable.Read) {
 // trackSkippingScan first validates the reads from their own time, because the snapshot may have advanced without them.
 func (p *participant) trackSkippingScan(op *request, result *Result) blocker {
 	scan := p.ensureSkippingScan(op)
-	if writer := scan.missedWriter; writer != nil && writer.isPrepared() { // an earlier retry would miss it again
+	switch writer := scan.missedWriter; {
+	case writer == nil:
+	case p.isLatchOnly:
+		return blocker{needsCentral: true}
+	case op.orderBound != nil && !scan.hasUntrackedMiss:
+	case writer.isPrepared(): // an earlier retry would miss it again
 		return waitForEnd(writer, result)
-	} else if writer != nil {
+	default:
 		p.engine.Statistics.Conflicts.Add(1)
 		return result.fail(errPrepareConflict)
 	}
-	excluded := slices.Sorted(slices.Values(scan.excludedHashes))
+	excluded := slices.Clone(scan.excludedHashes)
+	slices.Sort(excluded)
 	for _, index := range scan.summaries {
 		scan.reads[index].Predicate = locktable.NewPhantomPredicate(nil, nil)
 	}
-	var needed []trackedRead
+	needed := make([]trackedRead, 0, 1)
 	for _, tracked := range scan.reads {
 		tracked.Predicate.ExcludeKeys(excluded)
+		tracked.Predicate.SetBound(op.orderBound)
 		if tracked.Span.End == nil && tracked.Predicate.IsExcluded(tracked.Span.Start) {
 			continue
 		}
 		p.latchShards(p.findShards(tracked.Span))
 		if ok := p.validateRead(&tracked, tracked.lastRecord, hlc.Max, result); !ok || result.Status != Result_OK {
 			return blocker{isMiss: result.Status == Result_OK}
-		} else if writer, lock := p.findPreparedChange(&tracked, hlc.Max); writer != nil {
+		} else if writer, lock := p.findPreparedChange(&tracked, hlc.Max); writer != nil && scan.missedWriter != nil {
+			return waitForEnd(getParticipant(writer), result)
+		} else if writer != nil {
 			p.failRead(&tracked, errPrepareConflict, slices.Clone(lock.GetKey()), lock.GetWrittenColumns(), result)
 			return blocker{}
 		}

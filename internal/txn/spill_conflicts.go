@@ -98,13 +98,14 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 		if bound != nil && bound.columns != 0 {
 			_, isLocked, ok = other.spill.rows.Get(p.startSpillRead(0), key)
 		}
+		isUnwritten := !isLocked
 		if bound != nil && bound.hasLocks && ok && !isLocked {
 			isLocked, ok = other.spill.rows.HasLock(p.startSpillRead(0), key)
 		}
 		if !ok {
 			return blocker{isMiss: true}
 		} else if isLocked {
-			return blocker{other: other}
+			return blocker{other: other, isUnwritten: isUnwritten}
 		}
 	}
 	return blocker{}

@@ -239,7 +239,7 @@ func (x Result_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Status.Descriptor instead.
 func (Result_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Operation is a coordinator's request to one participant, which runs one at a time.
@@ -290,6 +290,8 @@ type Operation struct {
 	// The number of the SKIP LOCKED query that is running, or 0. With locks_skipping_scan, its reads take implicit locks.
 	SkippingScan      uint32 `protobuf:"varint,51,opt,name=skipping_scan,json=skippingScan,proto3" json:"skipping_scan,omitempty"`
 	LocksSkippingScan bool   `protobuf:"varint,52,opt,name=locks_skipping_scan,json=locksSkippingScan,proto3" json:"locks_skipping_scan,omitempty"`
+	// TRACK_SKIPPING_SCAN: a kv.OrderBound.
+	OrderTerms []*OrderTerm `protobuf:"bytes,53,rep,name=order_terms,json=orderTerms,proto3" json:"order_terms,omitempty"`
 	// GET: kv.ReadOptions.GuardsKeys.
 	GuardsKeys bool `protobuf:"varint,48,opt,name=guards_keys,json=guardsKeys,proto3" json:"guards_keys,omitempty"`
 	// GET: kv.ReadOptions.UnlockedColumns.
@@ -606,6 +608,13 @@ func (x *Operation) GetLocksSkippingScan() bool {
 		return x.LocksSkippingScan
 	}
 	return false
+}
+
+func (x *Operation) GetOrderTerms() []*OrderTerm {
+	if x != nil {
+		return x.OrderTerms
+	}
+	return nil
 }
 
 func (x *Operation) GetGuardsKeys() bool {
@@ -975,6 +984,67 @@ func (x *Condition) GetIsList() bool {
 	return false
 }
 
+// OrderTerm is a kv.OrderTerm.
+type OrderTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Key           *Condition             `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Field         *Condition             `protobuf:"bytes,3,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderTerm) Reset() {
+	*x = OrderTerm{}
+	mi := &file_internal_txn_txn_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderTerm) ProtoMessage() {}
+
+func (x *OrderTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_txn_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderTerm.ProtoReflect.Descriptor instead.
+func (*OrderTerm) Descriptor() ([]byte, []int) {
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OrderTerm) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *OrderTerm) GetKey() *Condition {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *OrderTerm) GetField() *Condition {
+	if x != nil {
+		return x.Field
+	}
+	return nil
+}
+
 // Delta is a kv.Delta.
 type Delta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -990,7 +1060,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_txn_txn_proto_msgTypes[2]
+	mi := &file_internal_txn_txn_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1072,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[2]
+	mi := &file_internal_txn_txn_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1085,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{2}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delta) GetColumn() uint32 {
@@ -1086,7 +1156,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_txn_txn_proto_msgTypes[3]
+	mi := &file_internal_txn_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1168,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[3]
+	mi := &file_internal_txn_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1181,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{3}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatalogChange) GetEntry() uint64 {
@@ -1226,13 +1296,15 @@ type Result struct {
 	IsContended bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// The operation used a partition that this node acquired after the transaction began.
 	HasMovedPartition bool `protobuf:"varint,23,opt,name=has_moved_partition,json=hasMovedPartition,proto3" json:"has_moved_partition,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A claiming scan has skipped a matching entry.
+	HasSkippedRow bool `protobuf:"varint,25,opt,name=has_skipped_row,json=hasSkippedRow,proto3" json:"has_skipped_row,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_txn_txn_proto_msgTypes[4]
+	mi := &file_internal_txn_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1316,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[4]
+	mi := &file_internal_txn_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1329,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetStatus() Result_Status {
@@ -1435,6 +1507,13 @@ func (x *Result) GetHasMovedPartition() bool {
 	return false
 }
 
+func (x *Result) GetHasSkippedRow() bool {
+	if x != nil {
+		return x.HasSkippedRow
+	}
+	return false
+}
+
 // Outcome ends a transaction at a participant. If it is a call, the empty reply follows the release of the locks.
 type Outcome struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1448,7 +1527,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_txn_txn_proto_msgTypes[5]
+	mi := &file_internal_txn_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1539,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[5]
+	mi := &file_internal_txn_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1552,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetCoordinator() uint64 {
@@ -1508,7 +1587,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_internal_txn_txn_proto_msgTypes[6]
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1599,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[6]
+	mi := &file_internal_txn_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1612,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cancellation) GetCoordinator() uint64 {
@@ -1570,7 +1649,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1661,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1674,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetInitiatorCoordinator() uint64 {
@@ -1666,7 +1745,7 @@ type IdleReport struct {
 
 func (x *IdleReport) Reset() {
 	*x = IdleReport{}
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1757,7 @@ func (x *IdleReport) String() string {
 func (*IdleReport) ProtoMessage() {}
 
 func (x *IdleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1770,7 @@ func (x *IdleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleReport.ProtoReflect.Descriptor instead.
 func (*IdleReport) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IdleReport) GetCoordinator() uint64 {
@@ -1725,7 +1804,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1816,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1829,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Prefetch) GetKeys() [][]byte {
@@ -1771,7 +1850,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1862,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1875,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClockReading) GetTimestamp() uint64 {
@@ -1824,7 +1903,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1915,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1928,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retention) GetCoordinator() uint64 {
@@ -1877,7 +1956,7 @@ type RetainedSnapshot struct {
 
 func (x *RetainedSnapshot) Reset() {
 	*x = RetainedSnapshot{}
-	mi := &file_internal_txn_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1968,7 @@ func (x *RetainedSnapshot) String() string {
 func (*RetainedSnapshot) ProtoMessage() {}
 
 func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1981,7 @@ func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshot.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetainedSnapshot) GetSnapshot() uint64 {
@@ -1932,7 +2011,7 @@ type ReadLeaseRequest struct {
 
 func (x *ReadLeaseRequest) Reset() {
 	*x = ReadLeaseRequest{}
-	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2023,7 @@ func (x *ReadLeaseRequest) String() string {
 func (*ReadLeaseRequest) ProtoMessage() {}
 
 func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2036,7 @@ func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadLeaseRequest) GetHolder() uint64 {
@@ -2000,7 +2079,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2091,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2104,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{14}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -2060,7 +2139,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_txn_txn_proto_msgTypes[15]
+	mi := &file_internal_txn_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2151,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_txn_proto_msgTypes[15]
+	mi := &file_internal_txn_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2164,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_txn_txn_proto_rawDescGZIP(), []int{15}
+	return file_internal_txn_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProcedureCall) GetIndex() uint32 {
@@ -2106,7 +2185,7 @@ var File_internal_txn_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x83\x15\n" +
+	"\x16internal/txn/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xba\x15\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2145,7 +2224,9 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\n" +
 	"lock_epoch\x182 \x01(\rR\tlockEpoch\x12#\n" +
 	"\rskipping_scan\x183 \x01(\rR\fskippingScan\x12.\n" +
-	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x12\x1f\n" +
+	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x125\n" +
+	"\vorder_terms\x185 \x03(\v2\x14.spate.txn.OrderTermR\n" +
+	"orderTerms\x12\x1f\n" +
 	"\vguards_keys\x180 \x01(\bR\n" +
 	"guardsKeys\x12)\n" +
 	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12!\n" +
@@ -2222,7 +2303,11 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\bencoding\x18\x05 \x01(\rR\bencoding\x12\x14\n" +
 	"\x05scale\x18\x06 \x01(\rR\x05scale\x12\x18\n" +
 	"\amissing\x18\a \x01(\rR\amissing\x12\x17\n" +
-	"\ais_list\x18\b \x01(\bR\x06isList\"\xbf\x01\n" +
+	"\ais_list\x18\b \x01(\bR\x06isList\"u\n" +
+	"\tOrderTerm\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12&\n" +
+	"\x03key\x18\x02 \x01(\v2\x14.spate.txn.ConditionR\x03key\x12*\n" +
+	"\x05field\x18\x03 \x01(\v2\x14.spate.txn.ConditionR\x05field\"\xbf\x01\n" +
 	"\x05Delta\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12#\n" +
@@ -2247,7 +2332,7 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\xd4\a\n" +
+	" \x01(\bR\fisAnnotation\"\xfc\a\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -2276,7 +2361,8 @@ const file_internal_txn_txn_proto_rawDesc = "" +
 	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
-	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\"\x90\x01\n" +
+	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\x12&\n" +
+	"\x0fhas_skipped_row\x18\x19 \x01(\bR\rhasSkippedRow\"\x90\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +
@@ -2351,46 +2437,50 @@ func file_internal_txn_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_txn_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_txn_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
 	(Result_Status)(0),          // 2: spate.txn.Result.Status
 	(*Operation)(nil),           // 3: spate.txn.Operation
 	(*Condition)(nil),           // 4: spate.txn.Condition
-	(*Delta)(nil),               // 5: spate.txn.Delta
-	(*CatalogChange)(nil),       // 6: spate.txn.CatalogChange
-	(*Result)(nil),              // 7: spate.txn.Result
-	(*Outcome)(nil),             // 8: spate.txn.Outcome
-	(*Cancellation)(nil),        // 9: spate.txn.Cancellation
-	(*Probe)(nil),               // 10: spate.txn.Probe
-	(*IdleReport)(nil),          // 11: spate.txn.IdleReport
-	(*Prefetch)(nil),            // 12: spate.txn.Prefetch
-	(*ClockReading)(nil),        // 13: spate.txn.ClockReading
-	(*Retention)(nil),           // 14: spate.txn.Retention
-	(*RetainedSnapshot)(nil),    // 15: spate.txn.RetainedSnapshot
-	(*ReadLeaseRequest)(nil),    // 16: spate.txn.ReadLeaseRequest
-	(*Grant)(nil),               // 17: spate.txn.Grant
-	(*ProcedureCall)(nil),       // 18: spate.txn.ProcedureCall
-	(*cluster.Range)(nil),       // 19: spate.cluster.Range
+	(*OrderTerm)(nil),           // 5: spate.txn.OrderTerm
+	(*Delta)(nil),               // 6: spate.txn.Delta
+	(*CatalogChange)(nil),       // 7: spate.txn.CatalogChange
+	(*Result)(nil),              // 8: spate.txn.Result
+	(*Outcome)(nil),             // 9: spate.txn.Outcome
+	(*Cancellation)(nil),        // 10: spate.txn.Cancellation
+	(*Probe)(nil),               // 11: spate.txn.Probe
+	(*IdleReport)(nil),          // 12: spate.txn.IdleReport
+	(*Prefetch)(nil),            // 13: spate.txn.Prefetch
+	(*ClockReading)(nil),        // 14: spate.txn.ClockReading
+	(*Retention)(nil),           // 15: spate.txn.Retention
+	(*RetainedSnapshot)(nil),    // 16: spate.txn.RetainedSnapshot
+	(*ReadLeaseRequest)(nil),    // 17: spate.txn.ReadLeaseRequest
+	(*Grant)(nil),               // 18: spate.txn.Grant
+	(*ProcedureCall)(nil),       // 19: spate.txn.ProcedureCall
+	(*cluster.Range)(nil),       // 20: spate.cluster.Range
 }
 var file_internal_txn_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
 	4,  // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
-	5,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
-	6,  // 3: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
-	3,  // 4: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
-	4,  // 5: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
-	1,  // 6: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
-	2,  // 7: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	19, // 8: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	7,  // 9: spate.txn.Result.further:type_name -> spate.txn.Result
-	15, // 10: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
+	5,  // 3: spate.txn.Operation.order_terms:type_name -> spate.txn.OrderTerm
+	7,  // 4: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
+	3,  // 5: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
+	4,  // 6: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
+	1,  // 7: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
+	4,  // 8: spate.txn.OrderTerm.key:type_name -> spate.txn.Condition
+	4,  // 9: spate.txn.OrderTerm.field:type_name -> spate.txn.Condition
+	2,  // 10: spate.txn.Result.status:type_name -> spate.txn.Result.Status
+	20, // 11: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	8,  // 12: spate.txn.Result.further:type_name -> spate.txn.Result
+	16, // 13: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_txn_proto_init() }
@@ -2404,7 +2494,7 @@ func file_internal_txn_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_txn_proto_rawDesc), len(file_internal_txn_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

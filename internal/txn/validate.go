@@ -41,7 +41,7 @@ func (p *participant) validateReads(through hlc.Timestamp, result *Result) block
 	}
 	p.validateCopies(through, result)
 	p.validateUndoneReservations(result)
-	readShards := p.listReadShards()
+	readShards := p.listReadShards(p.reads)
 	p.latchShards(readShards)
 	isMiss, lastChange := false, e.getLastChange(readShards)
 	for index := 0; index < len(p.reads) && result.Status == Result_OK; index++ {
@@ -87,9 +87,9 @@ func (p *participant) findShards(span keys.Span) locktable.ShardSet {
 	return e.getShard(first).locks.GetShardSet()
 }
 
-func (p *participant) listReadShards() (shards locktable.ShardSet) {
-	for index := range p.reads {
-		shards |= p.findShards(p.reads[index].Span)
+func (p *participant) listReadShards(reads []trackedRead) (shards locktable.ShardSet) {
+	for index := range reads {
+		shards |= p.findShards(reads[index].Span)
 	}
 	return shards
 }

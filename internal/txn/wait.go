@@ -37,8 +37,8 @@ type blocker struct {
 	// other is a transaction that must prepare or end first. With isRangeWait, it holds or waits for a range lock.
 	other       *participant
 	isRangeWait bool
-	// With isForFairness, other holds no conflicting lock.
-	isForFairness bool
+	// With isUnrequested, no client has requested a conflicting lock of other. With isUnwritten, other has spilled a lock without a write.
+	isUnrequested, isUnwritten bool
 	// With awaitsReaders, other is one of the readers of participant.blockedWrite. With catalogWait, it is one of those that this awaits.
 	awaitsReaders bool
 	catalogWait   *CatalogChange

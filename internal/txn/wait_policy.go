@@ -74,7 +74,7 @@ func (p *participant) handleLockTimeout(op *request, result *Result, wait *waitS
 	}
 	op.preempts = true
 	for _, other := range p.listBlockers() {
-		if p.blocker.entry == nil && !p.blocker.isForFairness && other.hasImplicitLocks() && other.isOpen() {
+		if p.blocker.entry == nil && !p.blocker.isUnrequested && other.hasImplicitLocks() && other.isOpen() {
 			other.releaseImplicitLocks()
 		}
 	}
@@ -94,5 +94,5 @@ func (p *participant) isBlockedByClient() bool {
 	case next.other != nil && next.catalogWait == nil && p.spill != nil: // other can be a reader of a spilled key
 		return !next.other.isOpen() || !next.other.hasImplicitLocks()
 	}
-	return !p.blocker.isForFairness
+	return !p.blocker.isUnrequested
 }

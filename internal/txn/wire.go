@@ -18,17 +18,15 @@ func (r *request) encode() {
 	r.Conditions = nil
 	r.KeyConditions = nil
 	r.Deltas = nil
+	r.OrderTerms = nil
 	for _, condition := range r.keyConditions {
-		r.KeyConditions = append(r.KeyConditions, &Condition{
-			Column: uint32(condition.Element), Accepted: uint32(condition.Accepted), Bytes: condition.Operand,
-		})
+		r.KeyConditions = append(r.KeyConditions, encodeKeyCondition(condition))
 	}
 	for _, condition := range r.conditions {
-		operand := condition.Operand
-		r.Conditions = append(r.Conditions, &Condition{
-			Column: operand.Column, Accepted: uint32(condition.Accepted), Integer: operand.Integer, Bytes: operand.Bytes,
-			Encoding: uint32(condition.Encoding), Scale: uint32(condition.Scale), Missing: uint32(condition.Missing), IsList: condition.IsList,
-		})
+		r.Conditions = append(r.Conditions, encodeCondition(condition))
+	}
+	for _, term := range r.orderBound {
+		r.OrderTerms = append(r.OrderTerms, &OrderTerm{Index: uint32(term.Index), Key: encodeKeyCondition(term.Key), Field: encodeCondition(term.Field)})
 	}
 	for _, delta := range r.deltas {
 		r.Deltas = append(r.Deltas, &Delta{
@@ -85,15 +83,13 @@ func decodeRequest(op *Operation, node uint64) (*request, error) {
 // decode reverses encode.
 func (r *request) decode() {
 	for _, condition := range r.Conditions {
-		r.conditions = append(r.conditions, row.Condition{
-			Operand: row.Field{Column: condition.Column, Integer: condition.Integer, Bytes: condition.Bytes}, Accepted: row.Ordering(condition.Accepted),
-			Encoding: row.Encoding(condition.Encoding), Scale: uint8(condition.Scale), Missing: row.Ordering(condition.Missing), IsList: condition.IsList,
-		})
+		r.conditions = append(r.conditions, decodeCondition(condition))
 	}
 	for _, condition := range r.KeyConditions {
-		r.keyConditions = append(r.keyConditions, kv.KeyCondition{
-			Element: int(condition.Column), Operand: condition.Bytes, Accepted: row.Ordering(condition.Accepted),
-		})
+		r.keyConditions = append(r.keyConditions, decodeKeyCondition(condition))
+	}
+	for _, term := range r.OrderTerms {
+		r.orderBound = append(r.orderBound, kv.OrderTerm{Index: keys.IndexID(term.Index), Key: decodeKeyCondition(term.Key), Field: decodeCondition(term.Field)})
 	}
 	for _, delta := range r.Deltas {
 		r.deltas = append(r.deltas, kv.Delta{
@@ -101,4 +97,26 @@ func (r *request) decode() {
 			Condition: kv.Interval{Min: delta.ConditionMin, Max: delta.ConditionMax}, Bounds: kv.Interval{Min: delta.BoundsMin, Max: delta.BoundsMax},
 		})
 	}
+}
+
+func encodeCondition(c row.Condition) *Condition {
+	return &Condition{
+		Column: c.Operand.Column, Accepted: uint32(c.Accepted), Integer: c.Operand.Integer, Bytes: c.Operand.Bytes,
+		Encoding: uint32(c.Encoding), Scale: uint32(c.Scale), Missing: uint32(c.Missing), IsList: c.IsList,
+	}
+}
+
+func decodeCondition(c *Condition) row.Condition {
+	return row.Condition{
+		Operand: row.Field{Column: c.GetColumn(), Integer: c.GetInteger(), Bytes: c.GetBytes()}, Accepted: row.Ordering(c.GetAccepted()),
+		Encoding: row.Encoding(c.GetEncoding()), Scale: uint8(c.GetScale()), Missing: row.Ordering(c.GetMissing()), IsList: c.GetIsList(),
+	}
+}
+
+func encodeKeyCondition(c kv.KeyCondition) *Condition {
+	return &Condition{Column: uint32(c.Element), Accepted: uint32(c.Accepted), Bytes: c.Operand}
+}
+
+func decodeKeyCondition(c *Condition) kv.KeyCondition {
+	return kv.KeyCondition{Element: int(c.GetColumn()), Operand: c.GetBytes(), Accepted: row.Ordering(c.GetAccepted())}
 }

@@ -59,6 +59,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *Resu
 		return blocker{needsCentral: true}
 	}
 	if next := p.findSpilledLock(write.Key); !next.isZero() {
+		next.isUnrequested = next.isUnwritten && write.MustNotExist
 		return next
 	}
 	var existing []byte

@@ -526,14 +526,15 @@ func (*transaction) SyncWithLockHolders(context.Context) error { return nil }
 
 func (*transaction) FinishSkippingScan(context.Context, bool) error { return nil }
 
-func (*transaction) StartSkippingScan()         {}
-func (*transaction) RecordSessionLock()         {}
-func (*transaction) SetOwnerDeadline(time.Time) {}
-func (*transaction) Speculate(bool)             {}
-func (*transaction) DisableRedirect()           {}
-func (*transaction) Release()                   {}
-func (*transaction) AllowDeferral(bool)         {}
-func (*transaction) NotifyDeferred(func(error)) { panic("NotifyDeferred without kv.ErrDeferred") }
+func (*transaction) StartSkippingScan(bool)          {}
+func (*transaction) BoundSkippingScan(kv.OrderBound) {}
+func (*transaction) RecordSessionLock()              {}
+func (*transaction) SetOwnerDeadline(time.Time)      {}
+func (*transaction) Speculate(bool)                  {}
+func (*transaction) DisableRedirect()                {}
+func (*transaction) Release()                        {}
+func (*transaction) AllowDeferral(bool)              {}
+func (*transaction) NotifyDeferred(func(error))      { panic("NotifyDeferred without kv.ErrDeferred") }
 
 func (t *transaction) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
 

@@ -139,8 +139,8 @@ func (c seatClaim) checkSkippedSeats(h *history, e *execution, observed *Result,
 			unexplained, c.section, unknownCount)
 	}
 	lockedIDs, unknownCount = c.listRequestedLocks(h, e, observed.SentAt, observed.ReceivedAt)
-	if len(observed.Rows) < c.limit && len(lockedIDs)+unknownCount == 0 {
-		return newFailure(CheckClaimScans, e, "a claim that met no lock and ended before its limit missed the seats %v of section %d", skipped, c.section)
+	if len(lockedIDs)+unknownCount == 0 {
+		return newFailure(CheckClaimScans, e, "a claim that met no lock missed the seats %v of section %d", skipped, c.section)
 	}
 	return nil
 }

@@ -102,7 +102,11 @@ func (c *compiler) parseHandlers(body action) action {
 	return func(f *frame) error {
 		savepoint, restoreSettings := f.host.CreateSavepoint(), f.host.SaveSettings()
 		err := body(f)
-		if _, isJump := err.(*jump); err == nil || isJump || !isCatchable(err) || f.host.GetContext().Err() != nil { //nolint:errorlint // A jump is never wrapped.
+		_, isJump := err.(*jump) //nolint:errorlint // A jump is never wrapped.
+		if err := f.host.LeaveExceptionBlock(err == nil || isJump); err != nil {
+			return err
+		}
+		if err == nil || isJump || !isCatchable(err) || f.host.GetContext().Err() != nil {
 			return err
 		}
 		caught := sqlerr.Convert(f.locateError(err))

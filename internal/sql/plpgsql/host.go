@@ -41,6 +41,8 @@ type Host interface {
 
 	// CreateSavepoint and RollbackTo are those of kv.Txn. Exception blocks use them.
 	CreateSavepoint() kv.Savepoint
+	// LeaveExceptionBlock follows the body of each block that has called CreateSavepoint.
+	LeaveExceptionBlock(hasSucceeded bool) error
 	RollbackTo(ctx context.Context, savepoint kv.Savepoint) error
 	// SaveSettings returns a function that undoes later calls of set_config. Call it just before RollbackTo.
 	SaveSettings() (restore func())

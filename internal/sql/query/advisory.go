@@ -69,10 +69,31 @@ func (r *Runtime) newLockRequest(target advisory.Target, wait kv.WaitPolicy) adv
 // getLockPosition returns the savepoint of a new advisory lock. As in PostgreSQL, that of a cursor's query lasts as long as
 // the cursor's subtransaction. An exception block must release it earlier.
 func (r *Runtime) getLockPosition() kv.Savepoint {
-	if r.cursorPosition != 0 && !r.hasEnteredExceptionBlock {
+	if r.cursorPosition != 0 && r.exceptionDepth == 0 {
 		return r.cursorPosition
 	}
 	return r.txn.GetSavepoint()
+}
+
+type blockLock struct {
+	target   advisory.Target
+	position kv.Savepoint
+}
+
+func (r *Runtime) dropBlockLocks(savepoint kv.Savepoint) {
+	r.blockLocks = slices.DeleteFunc(r.blockLocks, func(lock blockLock) bool { return lock.position >= savepoint })
+}
+
+// LeaveExceptionBlock implements plpgsql.Host. The outermost block passes its locks on to the cursor.
+func (r *Runtime) LeaveExceptionBlock(hasSucceeded bool) (err error) {
+	if r.exceptionDepth--; r.exceptionDepth > 0 {
+		return nil
+	}
+	for index := 0; hasSucceeded && err == nil && index < len(r.blockLocks); index++ {
+		_, err = r.lockForTransaction(r.blockLocks[index].target, kv.Block)
+	}
+	r.blockLocks = nil
+	return err
 }
 
 func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy) (bool, error) {
@@ -84,8 +105,11 @@ func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy)
 		if state.advisoryTuples == nil {
 			state.advisoryTuples = map[string]kv.Savepoint{}
 		}
-		if _, isHeld := state.advisoryTuples[target.Tuple]; !isHeld {
+		if position, isHeld := state.advisoryTuples[target.Tuple]; !isHeld || r.getLockPosition() < position {
 			state.advisoryTuples[target.Tuple] = r.getLockPosition()
+		}
+		if r.cursorPosition != 0 && r.exceptionDepth > 0 {
+			r.blockLocks = append(r.blockLocks, blockLock{target, r.getLockPosition()})
 		}
 	}
 	return isGranted, err

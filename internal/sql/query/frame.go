@@ -70,7 +70,9 @@ func (k stateKey[T]) get(f *frame) *T {
 }
 
 // newStopSignal returns an error with which one operator ends its input early.
-func newStopSignal() error { return errors.New("no more rows are needed") }
+func newStopSignal() error { return stopSignal{errors.New("no more rows are needed")} }
+
+type stopSignal struct{ error }
 
 // ignoreSignal returns nil if err is signal. A signal is never wrapped.
 func ignoreSignal(err, signal error) error {

@@ -227,8 +227,10 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 	if guards == nil && !q.locks[0].isForWrite { // The lock is the side effect.
 		guards = filterItems(rechecks, q.from.isGuard)
 	}
-	if scan := c.newClaimingScan(q, request, needed); scan != nil {
-		return c.planGuards(c.planSkippingScan(c.planFilter(scan.plan(), rechecks)), guards)
+	if scan := c.newClaimingScan(q, request, needed.union(sortInputs.intersect(q.from.provides))); scan != nil {
+		index := scan.path.index
+		readsAhead := index.Group.IsSharded() || index.RowGroup != 0 || scan.path.list != nil
+		return c.planGuards(c.planSkippingScan(q, c.planFilter(scan.plan(), rechecks), readsAhead), guards)
 	}
 	locking := c.newLockingScan(q, request)
 	if locking != nil && (!c.callsVolatileRoutine || locking.path.isSingleKey()) {
@@ -265,7 +267,7 @@ func (c *compiler) planLockedRows(q *query, request planRequest, sortInputs slot
 		result = c.planFilter(result, rechecks)
 	}
 	if slices.ContainsFunc(q.locks, func(lock *rowLock) bool { return lock.source.isUnlocked }) {
-		result = c.planSkippingScan(result)
+		result = c.planSkippingScan(q, result, true)
 	}
 	return c.planGuards(result, guards)
 }

@@ -34,6 +34,11 @@ func (p *accessPath) pushCondition(source *tableSource, conjunct *expression) (c
 	} else if conjunct.kind == isNotNullKind {
 		condition = pushedCondition{column: source.getColumn(conjunct.arguments[0]), accepted: row.Less | row.Equal | row.Greater}
 	}
+	return p.locateColumn(source, condition)
+}
+
+// locateColumn completes condition for the position of its column in the index of p.
+func (p *accessPath) locateColumn(source *tableSource, condition pushedCondition) (_ pushedCondition, isPushed bool) {
 	if condition.column == nil || table.CanFilter(p.index.Index, condition.column) {
 		return condition, condition.column != nil
 	}

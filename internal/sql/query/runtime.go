@@ -67,8 +67,9 @@ type statementState struct {
 	trackedTargets []trackedTargets
 	// cursorPosition is the result of Request.WaitForFetch, or 0.
 	cursorPosition kv.Savepoint
-	// hasEnteredExceptionBlock is set by CreateSavepoint.
-	hasEnteredExceptionBlock bool
+	// exceptionDepth counts the open exception blocks, and blockLocks holds the advisory locks that a cursor's query has taken in them.
+	exceptionDepth int
+	blockLocks     []blockLock
 
 	callDepth int
 	resourceUsage
@@ -404,7 +405,7 @@ func (r *Runtime) GetCatalogVersion() any {
 // CreateSavepoint implements plpgsql.Host.
 func (r *Runtime) CreateSavepoint() kv.Savepoint {
 	r.areBodiesUnchecked = false // The result of the block can depend on a violation.
-	r.hasEnteredExceptionBlock = true
+	r.exceptionDepth++
 	return r.txn.CreateSavepoint()
 }
 
@@ -412,6 +413,7 @@ func (r *Runtime) CreateSavepoint() kv.Savepoint {
 func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error {
 	r.namespace = nil // The handler has restored search_path and role.
 	r.session.RollBackTo(savepoint)
+	r.dropBlockLocks(savepoint)
 	return r.txn.RollbackTo(ctx, savepoint)
 }
 

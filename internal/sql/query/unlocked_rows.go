@@ -1,8 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"context"
 	"errors"
 
 	"spate/internal/kv"
@@ -32,19 +30,4 @@ func (s *tableScan) newRowConsumer(next step) step {
 		return newUnlockingFilter(s.source, s.filter, next)
 	}
 	return newFilter(s.filter, next)
-}
-
-// planSkippingScan validates the reads of input, which skips locked rows, unless its consumer stops it.
-func (c *compiler) planSkippingScan(input *plan) *plan {
-	return input.wrap("", func(next step) step {
-		run := c.build(input, next)
-		return func(f *frame) error {
-			f.runtime.txn.StartSkippingScan()
-			err := run(f)
-			if errors.Is(err, context.Canceled) { // the transaction of a cursor may have ended
-				return err
-			}
-			return cmp.Or(err, f.runtime.txn.FinishSkippingScan(f.runtime.ctx, err == nil))
-		}
-	})
 }

@@ -207,6 +207,9 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 		lock.addExclusiveMode(request)
 	case Escrow:
 	}
+	if request.Position != 0 {
+		lock.lowerPosition(request)
+	}
 	return lock
 }
 

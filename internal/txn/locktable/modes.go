@@ -49,6 +49,15 @@ func (l *Lock) addExclusiveMode(request Request) {
 	l.entry.exclusive = l
 }
 
+// lowerPosition makes a mode that l had before request survive the rollbacks that request does.
+func (l *Lock) lowerPosition(request Request) {
+	if request.Mode == Exclusive {
+		l.exclusivePosition = min(l.exclusivePosition, request.Position)
+	} else {
+		l.sharedPosition, l.blockingPosition = min(l.sharedPosition, request.Position), min(l.blockingPosition, request.Position)
+	}
+}
+
 // dropExclusiveMode requires that l is exclusive and open, and has no put or delete. It wakes no waiter.
 func (l *Lock) dropExclusiveMode() {
 	l.isExclusive = false
@@ -58,9 +67,10 @@ func (l *Lock) dropExclusiveMode() {
 	l.entry.exclusive = nil
 }
 
-// IsExclusiveSince reports whether l is explicit and exclusive, and its owner had at most an implicit lock before position.
+// IsExclusiveSince reports whether l is exclusive with the origin Explicit or AbsentKey, and its owner had at most an implicit lock before position.
 func (l *Lock) IsExclusiveSince(position uint32) bool {
-	return l.exclusiveOrigin == Explicit && l.exclusivePosition >= position && (l.explicitColumns == 0 || l.sharedPosition >= position) && l.undone == nil
+	return (l.exclusiveOrigin == Explicit || l.exclusiveOrigin == AbsentKey) && l.exclusivePosition >= position &&
+		(l.explicitColumns == 0 || l.sharedPosition >= position) && l.undone == nil
 }
 
 // recordUpgrade must precede each change of l that a rollback undoes. It returns the position of request.

@@ -18,6 +18,8 @@ const (
 	Learned
 	// Unvalidated locks are the only protection of a read that requested no lock.
 	Unvalidated
+	// AbsentKey locks are Unvalidated ones on keys without a row.
+	AbsentKey
 	// Claimed locks last until their transaction gives them up.
 	Claimed
 	// Explicit locks last until their transaction ends.
@@ -90,7 +92,7 @@ func (e *Entry) preemptLocks(owner *Owner, request Request) {
 // downgradeExclusiveMode requires isUnrequestedExclusive.
 func (l *Lock) downgradeExclusiveMode() {
 	switch l.exclusiveOrigin {
-	case Unvalidated:
+	case Unvalidated, AbsentKey:
 		l.guardColumns(l.exclusiveColumns)
 	case Implicit:
 		l.sharedColumns |= l.exclusiveColumns

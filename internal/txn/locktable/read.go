@@ -48,6 +48,7 @@ type Predicate struct {
 	// With isForNewMatches, only a write whose new row may match is a change, unless the ascending excludedHashes has its key.
 	isForNewMatches bool
 	excludedHashes  []uint64
+	bound           kv.OrderBound
 	// The buffers save a typical predicate four allocations.
 	conditionBuffer [1]row.Condition
 	hashBuffer      [8]uint64
@@ -89,6 +90,9 @@ func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 // ExcludeKeys sets the keys whose writes a result of NewPhantomPredicate ignores. It retains hashes, which must ascend.
 func (p *Predicate) ExcludeKeys(hashes []uint64) { p.excludedHashes = hashes }
+
+// SetBound makes a result of NewPhantomPredicate ignore the rows that do not precede bound, which it retains.
+func (p *Predicate) SetBound(bound kv.OrderBound) { p.bound = bound }
 
 // IsExcluded reports whether ExcludeKeys has named key.
 func (p *Predicate) IsExcluded(key []byte) bool {
@@ -137,7 +141,9 @@ func (p *Predicate) isAffectedBy(key []byte, write *Write) bool {
 	case !p.MatchesKey(key):
 		return false
 	case p != nil && p.isForNewMatches:
-		return (write.Kind == lsm.Delta || write.Kind == lsm.Put && row.Matches(write.Value, p.conditions)) && !p.IsExcluded(key)
+		mayMatch := write.Kind == lsm.Delta && p.bound.MayPrecede(key, nil) ||
+			write.Kind == lsm.Put && row.Matches(write.Value, p.conditions) && p.bound.MayPrecede(key, write.Value)
+		return mayMatch && !p.IsExcluded(key)
 	case p == nil || len(p.conditions) == 0 || slices.Contains(p.matchHashes, xxhash.Sum64(key)):
 		return true
 	case write.Kind == lsm.Delta:
