@@ -14,11 +14,25 @@ statement waits for that outcome and runs again.
 | Validated scans | Conflicts at 2,000/s: functions, interactive | Requests/s with 400 connections: functions | Interactive |
 |---|---|---|---|
 | None (f32a0160) | 0, 0 | 6,805 and 5,866 | 4,578 and 3,714 |
-| **Those that end before their limit** | 0, 0 | 6,838 and 5,845 | 4,408 and 3,857 |
+| Those that end before their limit | 0, 0 | 6,838 and 5,845 | 4,408 and 3,857 |
 | All | 0, 51 to 52 (1% of the holds) | | |
 
 Validating all would also abort a queue's worker at nearly every insert, because a sort or a sharded index reads past the last returned row.
-So a query that reaches its limit treats a row that becomes available during its transaction as skipped.
+But validating only the exhausted ones left the same anomaly for `ORDER BY id LIMIT 1` and a released lower ID.
+
+**Scans that reach their limit** are therefore validated too, with three savings that keep them serializable:
+
+- Without an order, or with `ORDER BY random()`, any matching rows are a right answer, so nothing is validated.
+- Neither is a claiming scan that has skipped an entry. Other plans cannot tell whether a skipped row matched, or preceded the last.
+- The sort keys of the last row bound the conflicts. The owner compares a written row with them, for a sort as for a sharded index. A sort key that is an expression, or is
+  missing from the scanned index, bounds nothing.
+
+In the run above, with two seeds, 66 and 59 of about 5,040 interactive holds are retried, against 0, and no function call reaches its client with `40001`.
+The wrong guess was that the savings would lower that count: the on-sale's scans already stop at their last seat, so only the second applies to them.
+The validation needs no central mutex if the transaction has one node.
+
+A second tester found that `FOR KEY SHARE SKIP LOCKED` skipped a row whose insert was still prepared, after it had read the committed index entry on another node.
+A read that does not wait for locks now waits for a prepared insert.
 
 **Cost.** A queue that is nearly empty. With 2 producers and 6 workers that poll without a pause, for 8 s:
 
@@ -28,4 +42,4 @@ So a query that reaches its limit treats a row that becomes available during its
 | Locks its range at once | 149 | 149, 13 `40001` | 213 |
 | **Waits, and locks from the third conflict** | 200 | 171, 76 `40001` | 233 |
 
-**Tests.** `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.
+**Tests.** `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.

@@ -33,8 +33,11 @@ An expired `lock_timeout` removes implicit locks. It gives the others 1.5 s more
 **Wrong guesses.** The reports named five sources; a list of every grant gave twice as many. A coordinator's cache of locked rows hides a second locking read
 from the owner, so the owner alone cannot tell whether a rejected row's lock is still needed.
 
-**Limits.** Beyond 1,024 reads on a node, `DO NOTHING` keeps a requested lock on an absent key that it does not insert. So does any locking read of an absent key or, in a retry,
-of a rejected row once reads are summarized. That bounds the reads to validate.
+**Large transactions.** Beyond 1,024 reads on a node, `DO NOTHING` at first kept a requested lock on an absent key, and so did any locking read once reads were summarized.
+That bounded the reads to validate, but gave `55P03` for a row that does not exist. Those locks now have the origin `AbsentKey`: unrequested, but not validated, so an insert waits for them.
+Sorted files store no origin, so a read that meets a spilled lock checks whether the row exists.
+
+**Open.** A writer's `lock_timeout` removes a retry's locks, so the retry can starve. Keeping them would exceed that timeout for a lock that nobody requested.
 
 **Cost.** Each caught exception now releases locks. It visits only those of its block, unless the block has strengthened an older lock.
 

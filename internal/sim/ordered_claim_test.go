@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/kv"
+	"spate/internal/objstore/memstore"
 )
 
 // Only the tickets 101 and 102 are free. The index on code is sharded.
@@ -59,6 +60,18 @@ func TestLimitedSkipLockedScanIgnoresOtherClaims(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSkipLockedWaitsForCommittingInsert(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("DELETE FROM counters WHERE id IN (1, 2)", "BEGIN", "SELECT")
+		prepare := s.holdRequests(matchRecords(s.nodes[2].Process, memstore.BeforeEffect, isPrepare))
+		insertion := s.openSession().startScript("INSERT INTO counters VALUES (1, 0), (2, 0)")
+		prepare.waitForHit(nil)
+		time.AfterFunc(100*time.Millisecond, prepare.release)
+		require.Equal(t, "[1]", reader.requireRows("SELECT id FROM counters WHERE id = 1 FOR KEY SHARE SKIP LOCKED"))
+		require.NoError(t, insertion.wait(t))
+	})
 }
 
 func TestManyAbsentKeysOfDoNothingChangeNoResult(t *testing.T) {

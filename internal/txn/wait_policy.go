@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spate/internal/kv"
+	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
 )
 
@@ -26,7 +27,11 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *Res
 		return applyWaitPolicy(op, next, result)
 	}
 	holder := next.other
-	isAwaited := func() bool { return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged()) }
+	// The reader may have found the row through an index entry that has committed on another node.
+	isInserted := next.entry.HasPreparedWrite(row.Existence) && next.entry.ApplyBase(nil) != nil
+	isAwaited := func() bool {
+		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || isInserted && holder.isPrepared())
+	}
 	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
 		holder = getParticipant(owner)
 		return isAwaited()
