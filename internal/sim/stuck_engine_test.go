@@ -11,7 +11,7 @@ import (
 
 // getEngineMutex returns the mutex that every transaction of node needs.
 func getEngineMutex(node *Node) sync.Locker {
-	field := reflect.ValueOf(node.Engine).Elem().FieldByName("mu")
+	field := reflect.ValueOf(node.Engine.Engine).Elem().FieldByName("mu")
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(sync.Locker)
 }
 

@@ -1,0 +1,115 @@
+// Package catalog holds a node's copy of the catalog, and what a transaction has used of it. It does no I/O and takes no lock.
+package catalog
+
+import (
+	"bytes"
+	fmt "fmt"
+	"maps"
+	"slices"
+
+	"spate/internal/base/hlc"
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/txn/wire"
+)
+
+// The catalog is stored in keys.CatalogIndex and copied in the memory of every node. A transaction reads
+// its coordinator's copy; a schema change has every live node as a participant and writes all copies. So
+// schema changes serialize with other transactions by the ordinary rules.
+//
+// An entry is an object ID, a dropped index, or one of two locks.
+const (
+	DroppedIndexBase = 1 << 32
+	// LockEntryID orders schema changes. Each holds it from its first change.
+	LockEntryID = 1 << 33
+	// JoinLockEntryID orders schema changes and joining nodes. A schema change holds it only while it commits.
+	JoinLockEntryID = LockEntryID + 1
+)
+
+// EncodeKey returns the stored key of entry.
+func EncodeKey(entry uint64) []byte {
+	return keys.AppendInteger(keys.AppendPrefix(nil, keys.CatalogIndex, keys.SystemGroup), int64(entry))
+}
+
+// State is a node's copy of the catalog.
+type State struct {
+	current  *kv.Catalog
+	IsLoaded bool
+	// ChangedAt holds the commit timestamp of each entry that changed while this node was live, and an upper
+	// bound for the indexes dropped before.
+	ChangedAt map[uint64]hlc.Timestamp
+	// lastCommit produced current, at timestamp LastChange.
+	lastCommit *catalogCommit
+	LastChange hlc.Timestamp
+}
+
+// catalogCommit is a schema change that this node has applied. Only transactions that began before it refer to it.
+type catalogCommit struct {
+	timestamp hlc.Timestamp
+	// changes have no data.
+	changes []*wire.CatalogChange
+	next    *catalogCommit
+}
+
+// NewState returns a catalog that is not loaded.
+func NewState() State {
+	return State{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, ChangedAt: map[uint64]hlc.Timestamp{}, lastCommit: &catalogCommit{}}
+}
+
+func applyCatalogChanges(base *kv.Catalog, changes []*wire.CatalogChange) *kv.Catalog {
+	objects := maps.Clone(base.Objects)
+	for _, change := range changes {
+		switch {
+		case change.Entry >= DroppedIndexBase:
+		case change.IsDeleted:
+			delete(objects, kv.ObjectID(change.Entry))
+		default:
+			objects[kv.ObjectID(change.Entry)] = change.Data
+		}
+	}
+	return &kv.Catalog{Objects: objects}
+}
+
+// ApplyChanges installs a committed schema change.
+func (c *State) ApplyChanges(changes []*wire.CatalogChange, commit hlc.Timestamp) {
+	c.current = applyCatalogChanges(c.current, changes)
+	c.LastChange = max(c.LastChange, commit)
+	applied := &catalogCommit{timestamp: commit}
+	for _, change := range changes {
+		c.ChangedAt[change.Entry] = commit
+		applied.changes = append(applied.changes, &wire.CatalogChange{Entry: change.Entry, IsAdditive: change.IsAdditive, IsAnnotation: change.IsAnnotation})
+	}
+	c.lastCommit.next = applied
+	c.lastCommit = applied
+}
+
+// IsWholeCatalog reports whether id is kv.WholeCatalog or its equivalent for a database.
+func IsWholeCatalog(id kv.ObjectID) bool { return id >= 3<<30 }
+
+// HasUsedEarlierVersion reports whether one of uses has a version of a matching object that is not the latest.
+func (c *State) HasUsedEarlierVersion(uses []UsedObjects, matches func(kv.ObjectID) bool) bool {
+	return slices.ContainsFunc(uses, func(used UsedObjects) bool {
+		return slices.ContainsFunc(used.IDs, func(id kv.ObjectID) bool { return matches(id) && used.Stamp < c.ChangedAt[uint64(id)] })
+	})
+}
+
+// LoadEntries adds the stored entries, which were read at snapshot.
+func (c *State) LoadEntries(entries []kv.Entry, snapshot hlc.Timestamp) error {
+	// A change that was applied here while the load ran, and committed after it, takes precedence.
+	objects := maps.Clone(c.current.Objects)
+	maps.DeleteFunc(objects, func(id kv.ObjectID, _ []byte) bool { return c.ChangedAt[uint64(id)] <= snapshot })
+	for _, entry := range entries {
+		element, _, ok := keys.DecodeElement(entry.Key[keys.PrefixLength:])
+		if !ok {
+			return fmt.Errorf("catalog key %x has no entry ID", entry.Key)
+		}
+		if id := uint64(element.Integer); id >= DroppedIndexBase {
+			c.ChangedAt[id] = max(c.ChangedAt[id], snapshot)
+		} else if c.ChangedAt[id] <= snapshot {
+			objects[kv.ObjectID(id)] = bytes.Clone(entry.Value)
+		}
+	}
+	c.current = &kv.Catalog{Objects: objects}
+	c.IsLoaded = true
+	return nil
+}

@@ -1,0 +1,199 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"spate/internal/base/hlc"
+	"spate/internal/kv"
+	"spate/internal/txn/wire"
+)
+
+// UsedObjects is one declared dependency.
+type UsedObjects struct {
+	IDs      []kv.ObjectID
+	Position uint32
+	// Stamp is Use.stamp at the first use, or that of the latest catalog that IsUnchanged has accepted.
+	Stamp hlc.Timestamp
+	// IsResult is set by UseCatalogResult, and so is IsUnchanged unless the transaction keeps no further check.
+	IsResult    bool
+	IsUnchanged func(context.Context, *kv.Catalog) bool
+}
+
+// Use is a transaction's view of the catalog.
+type Use struct {
+	Committed *kv.Catalog
+	// lastCommit produced committed.
+	lastCommit *catalogCommit
+	// Stamp is a timestamp at which committed was current.
+	Stamp      hlc.Timestamp
+	Used       []UsedObjects
+	usedBuffer [1]UsedObjects
+	// The first ConfirmedCount entries of used preceded a Confirm, and the first CompletedCount also CompleteStatements.
+	ConfirmedCount, CompletedCount int
+	// ConfirmedWrites is used as of the last Confirm after a write. The engine's mutex guards it.
+	ConfirmedWrites []UsedObjects
+	// IsLocking is set by LockCatalog, and NeedsLatest from RequireLatestCatalog until the next Confirm.
+	IsLocking, NeedsLatest bool
+	Changes                []*wire.CatalogChange
+	// ResultCount counts the entries with IsUnchanged that used has had.
+	ResultCount int
+	// HasResults is set by UseCatalogResult. IsCommitting is set by validateCatalogResults.
+	HasResults, IsCommitting bool
+	// IsStreaming is the argument of the last CompleteStatements.
+	IsStreaming bool
+	// Held lists the objects of HoldCatalog.
+	Held atomic.Pointer[[]kv.ObjectID]
+	// positions holds the savepoint position of each change; changed caches committed plus changes.
+	positions []uint32
+	changed   *kv.Catalog
+}
+
+// RollBackTo undoes the changes made since savepoint, and with discardsUse also the dependencies.
+func (u *Use) RollBackTo(savepoint uint32, discardsUse bool) {
+	if count, _ := slices.BinarySearch(u.positions, savepoint); count < len(u.Changes) {
+		u.Changes = u.Changes[:count]
+		u.positions = u.positions[:count]
+		u.changed = nil
+	}
+	for discardsUse && len(u.Used) > 0 && u.Used[len(u.Used)-1].Position >= savepoint {
+		u.Used = u.Used[:len(u.Used)-1]
+	}
+	u.ConfirmedCount = min(u.ConfirmedCount, len(u.Used))
+	u.CompletedCount = min(u.CompletedCount, len(u.Used))
+}
+
+// UsesAny reports whether an object of uses matches.
+func UsesAny(uses []UsedObjects, matches func(kv.ObjectID) bool) bool {
+	return slices.ContainsFunc(uses, func(used UsedObjects) bool { return slices.ContainsFunc(used.IDs, matches) })
+}
+
+// IsOutdated reports whether a schema change that committed at or below through affects u.
+func (u *Use) IsOutdated(catalog *State, through hlc.Timestamp) bool {
+	if !UsesAny(u.Used, func(id kv.ObjectID) bool { return catalog.ChangedAt[uint64(id)] > u.Stamp }) {
+		return false
+	}
+	for applied := u.lastCommit.next; applied != nil; applied = applied.next {
+		if applied.timestamp <= through && u.IsAffectedBy(applied.changes, applied.timestamp) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsAffectedBy takes hlc.Max as the commit timestamp of undecided changes.
+func (u *Use) IsAffectedBy(changes []*wire.CatalogChange, commit hlc.Timestamp) bool {
+	return slices.ContainsFunc(changes, func(change *wire.CatalogChange) bool {
+		if change.IsAnnotation && u.IsStreaming {
+			return false
+		}
+		for index, used := range u.Used {
+			isExempt := change.IsAdditive && index < u.CompletedCount && (!used.IsResult || !u.IsCommitting) ||
+				used.IsUnchanged != nil && used.Stamp >= commit
+			if !isExempt && slices.ContainsFunc(used.IDs, func(id kv.ObjectID) bool { return change.Entry == uint64(id) }) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// GetCatalog is kv.Txn.GetCatalog.
+func (u *Use) GetCatalog() *kv.Catalog {
+	if len(u.Changes) == 0 {
+		return u.Committed
+	}
+	if u.changed == nil {
+		u.changed = applyCatalogChanges(u.Committed, u.Changes)
+		u.changed.Uncommitted = true
+	}
+	return u.changed
+}
+
+// GetCatalogBefore is kv.Txn.GetCatalogBefore.
+func (u *Use) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
+	count, _ := slices.BinarySearch(u.positions, uint32(savepoint))
+	switch count {
+	case len(u.Changes):
+		return u.GetCatalog()
+	case 0:
+		return u.Committed
+	}
+	earlier := applyCatalogChanges(u.Committed, u.Changes[:count])
+	earlier.Uncommitted = true
+	return earlier
+}
+
+// AddObjects records a dependency on objects at the savepoint position. It retains objects.
+func (u *Use) AddObjects(objects []kv.ObjectID, position uint32, isResult bool) {
+	if len(objects) == 0 {
+		return
+	}
+	if u.Used == nil {
+		u.Used = u.usedBuffer[:0]
+	}
+	if containsUse(u.Used[u.ConfirmedCount:], objects, isResult) {
+		return
+	}
+	if len(u.Used) == len(u.usedBuffer) {
+		u.Used = slices.Grow(u.Used, 7)
+	}
+	u.Used = append(u.Used, UsedObjects{objects, position, u.Stamp, isResult, nil})
+}
+
+// CompleteStatements is kv.Txn.CompleteStatements.
+func (u *Use) CompleteStatements(isStreaming bool) {
+	u.IsStreaming = isStreaming
+	completed := u.Used[:u.CompletedCount]
+	for _, used := range u.Used[u.CompletedCount:u.ConfirmedCount] {
+		if !containsUse(completed, used.IDs, used.IsResult) {
+			completed = append(completed, used)
+		}
+	}
+	u.Used = slices.Delete(u.Used, len(completed), u.ConfirmedCount)
+	u.ConfirmedCount = len(completed)
+	u.CompletedCount = len(completed)
+}
+
+// containsUse keeps a loop from growing the list.
+func containsUse(uses []UsedObjects, objects []kv.ObjectID, isResult bool) bool {
+	for _, used := range slices.Backward(uses) {
+		if used.IsUnchanged == nil && (used.IsResult || !isResult) && slices.Equal(used.IDs, objects) {
+			return true
+		}
+	}
+	return false
+}
+
+// AdvanceTo moves u to the version of state, which was current at stamp.
+func (u *Use) AdvanceTo(state *State, stamp hlc.Timestamp) {
+	u.lastCommit, u.Stamp = state.lastCommit, stamp
+	if u.Committed != state.current {
+		u.Committed, u.changed = state.current, nil
+	}
+}
+
+// AddChange records a change of the transaction at the savepoint position.
+func (u *Use) AddChange(change *wire.CatalogChange, position uint32) {
+	u.Changes = append(u.Changes, change)
+	u.positions = append(u.positions, position)
+	u.changed = nil
+}
+
+// ConfirmUses follows the validation of u in a Confirm.
+func (u *Use) ConfirmUses(isWriter bool) {
+	u.ConfirmedCount = len(u.Used)
+	u.NeedsLatest = false
+	if isWriter {
+		u.ConfirmedWrites = append(u.ConfirmedWrites[:0], u.Used...)
+	}
+}
+
+// ListHeld returns the objects of kv.Txn.HoldCatalog. It needs no lock.
+func (u *Use) ListHeld() []kv.ObjectID {
+	if held := u.Held.Load(); held != nil {
+		return *held
+	}
+	return nil
+}

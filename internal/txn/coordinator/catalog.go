@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"spate/internal/base/hlc"
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/txn/catalog"
+	"spate/internal/txn/wire"
+)
+
+// schemaChangeState concerns the transaction's own schema change, and those for which it waits.
+type schemaChangeState struct {
+	isLocked bool
+	// awaited lists the objects of WaitForHolders.
+	awaited []kv.ObjectID
+	// waitStart is the time of the first WaitForOpenWriters.
+	waitStart hlc.Timestamp
+	// needsOutcome is set once an undecided schema change may have been acknowledged.
+	needsOutcome bool
+	// requestID is the transaction's key in DB.undeliveredRequests.
+	requestID string
+}
+
+var errCatalogNotLocked = errors.New("a catalog change requires LockCatalog")
+
+func (t *Txn) refreshCatalog(ctx context.Context) error {
+	t.recheckCatalogResults(ctx)
+	op := t.newRequest(wire.Operation_READ_CATALOG)
+	op.AcceptsPreviousCatalog = !t.catalog.IsLocking && !t.schemaChanges.needsOutcome && !t.options.Deferrable
+	result, err := t.runAt(ctx, t.db.Node, op)
+	if err != nil {
+		return err
+	}
+	target := result.AdvanceTo
+	if coordinator := uint64(result.Count); coordinator != 0 {
+		if err := t.verifyUnacknowledged(ctx, coordinator); err != nil {
+			return err
+		}
+	}
+	return t.advanceSnapshot(ctx, target)
+}
+
+// GetCatalog implements kv.Txn.
+func (t *Txn) GetCatalog() *kv.Catalog {
+	return t.catalog.GetCatalog()
+}
+
+// GetCatalogBefore implements kv.Txn.
+func (t *Txn) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
+	return t.catalog.GetCatalogBefore(savepoint)
+}
+
+// RequireLatestCatalog implements kv.Txn.
+func (t *Txn) RequireLatestCatalog() { t.catalog.NeedsLatest = true }
+
+// UseCatalog implements kv.Txn.
+func (t *Txn) UseCatalog(objects []kv.ObjectID) { t.catalog.AddObjects(objects, t.position, false) }
+
+// CompleteStatements implements kv.Txn.
+func (t *Txn) CompleteStatements(isStreaming bool) {
+	t.catalog.CompleteStatements(isStreaming)
+}
+
+// LockCatalog implements kv.Txn.
+func (t *Txn) LockCatalog(ctx context.Context) error {
+	if t.schemaChanges.isLocked {
+		return nil
+	}
+	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.LockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+		return err
+	}
+	t.catalog.IsLocking = true
+	err := t.refreshCatalog(ctx)
+	t.schemaChanges.isLocked = err == nil
+	return err
+}
+
+// WriteCatalog implements kv.Txn.
+func (t *Txn) WriteCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	return t.writeCatalogEntry(ctx, uint64(object), bytes.Clone(data))
+}
+
+// ExtendCatalog implements kv.Txn.
+func (t *Txn) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	if err := t.WriteCatalog(ctx, object, data); err != nil {
+		return err
+	}
+	t.catalog.Changes[len(t.catalog.Changes)-1].IsAdditive = true
+	return nil
+}
+
+// AnnotateCatalog implements kv.Txn.
+func (t *Txn) AnnotateCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
+	if err := t.ExtendCatalog(ctx, object, data); err != nil {
+		return err
+	}
+	t.catalog.Changes[len(t.catalog.Changes)-1].IsAnnotation = true
+	return nil
+}
+
+// DropIndex implements kv.Txn.
+func (t *Txn) DropIndex(ctx context.Context, index keys.IndexID) error {
+	return t.writeCatalogEntry(ctx, catalog.DroppedIndexBase+uint64(index), []byte{})
+}
+
+func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) error {
+	if !t.schemaChanges.isLocked {
+		return errCatalogNotLocked
+	}
+	if err := t.Write(ctx, []kv.Mutation{{Key: catalog.EncodeKey(entry), Value: data}}); err != nil {
+		return err
+	}
+	t.catalog.AddChange(&wire.CatalogChange{Entry: entry, Data: data, IsDeleted: data == nil}, t.position)
+	return nil
+}
+
+// announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
+// is read while JoinLockEntryID is locked, so a node that registers later loads the result instead.
+func (t *Txn) announceCatalogChanges(ctx context.Context) error {
+	if len(t.catalog.Changes) == 0 {
+		return nil
+	}
+	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+		return err
+	}
+	return t.runOnAllNodes(ctx, &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, CatalogChanges: t.catalog.Changes})
+}
+
+// LoadCatalog reads the stored catalog. The node must have registered. Transactions wait until it succeeds.
+func (db *DB) LoadCatalog(ctx context.Context) error {
+	t, err := db.beginTransaction(ctx, kv.Options{}, false)
+	if err != nil {
+		return err
+	}
+	defer t.Rollback()
+	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Shared}); err != nil {
+		return err
+	}
+	var entries []kv.Entry
+	scan := &kv.ScanRequest{Span: keys.Span{Start: catalog.EncodeKey(0), End: catalog.EncodeKey(catalog.LockEntryID)}}
+	scan.Mode = kv.Shared
+	for !scan.Span.IsEmpty() {
+		entries, err = t.Scan(ctx, scan, entries)
+		if err != nil {
+			return err
+		}
+	}
+	if err := t.Commit(ctx, kv.RequestRecord{}); err != nil {
+		return err
+	}
+	return db.participants.InstallCatalog(entries, t.snapshot)
+}
+
+// hasReadCatalogUnderLock is true if the previous holder of a lock may have changed the schema without changing a row that would
+// advance the snapshot.
+func (t *Txn) hasReadCatalogUnderLock() bool {
+	unconfirmed := t.catalog.Used[t.catalog.ConfirmedCount:]
+	return t.hasLocks && t.round == nil && catalog.UsesAny(unconfirmed, catalog.IsWholeCatalog) || t.lockEpoch.number > 0 && len(unconfirmed) > 0
+}

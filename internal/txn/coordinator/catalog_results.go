@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"context"
+
+	"spate/internal/kv"
+	"spate/internal/txn/catalog"
+)
+
+// maxCatalogResultCount bounds the checks that a transaction keeps. Further results depend on their objects as a whole.
+const maxCatalogResultCount = 1024
+
+// UseCatalogResult implements kv.Txn.
+func (t *Txn) UseCatalogResult(objects []kv.ObjectID, isUnchanged func(context.Context, *kv.Catalog) bool) {
+	use := &t.catalog
+	use.HasResults = true
+	if t.options.IsRerunnable || use.ResultCount == maxCatalogResultCount {
+		t.catalog.AddObjects(objects, t.position, true)
+		return
+	}
+	use.ResultCount++
+	use.Used = append(use.Used, catalog.UsedObjects{IDs: objects, Position: t.position, Stamp: use.Stamp, IsResult: true, IsUnchanged: isUnchanged})
+}
+
+// recheckCatalogResults exempts each result that the node's latest catalog gives too from the changes up to that catalog.
+func (t *Txn) recheckCatalogResults(ctx context.Context) {
+	use := &t.catalog
+	if use.ResultCount == 0 || t.local.HasLatestCatalog() {
+		return
+	}
+	latest, err := t.db.beginTransaction(ctx, kv.Options{}, true)
+	if err != nil {
+		return // Validation reports the change.
+	}
+	latest.Rollback()
+	for index := range use.Used {
+		if used := &use.Used[index]; used.IsUnchanged != nil && used.IsUnchanged(ctx, latest.catalog.Committed) {
+			used.Stamp = latest.catalog.Stamp
+		}
+	}
+}
+
+// validateCatalogResults starts the commit of writes, for which each result must also hold under additive changes. It fails for
+// those that the node has applied; validateCatalog covers the later ones.
+func (t *Txn) validateCatalogResults(ctx context.Context) error {
+	if !t.catalog.HasResults {
+		return nil
+	}
+	t.recheckCatalogResults(ctx)
+	return t.local.ValidateCatalogResults()
+}

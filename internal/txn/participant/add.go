@@ -1,0 +1,134 @@
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/vote"
+	"spate/internal/kv"
+	"spate/internal/kv/row"
+	"spate/internal/txn/escrow"
+	"spate/internal/txn/locktable"
+	"spate/internal/txn/wire"
+)
+
+// maxOvertakingDuration is how long other deltas may overtake one that cannot be decided.
+const maxOvertakingDuration = 100 * time.Millisecond
+
+// addDelta decides a conditional change by escrow, or waits until a pending transaction has ended.
+func (p *participant) addDelta(op *request, result *wire.Result) blocker {
+	key := op.Keys[0]
+	owned, next := p.findOwned(key, result)
+	if owned == nil {
+		return next
+	}
+	entry := p.shard.locks.Find(key)
+	lockRequest := locktable.Request{Mode: locktable.Escrow, RankLimit: p.rankLimit, Origin: locktable.Explicit, Preempts: op.preempts}
+	for _, delta := range op.ColumnDeltas {
+		lockRequest.Columns |= row.GetMask(delta.Column)
+	}
+	switch {
+	case p.mustYieldToRelease(key):
+		return blocker{isStall: true}
+	case entry.IsBlocked(&p.owner, lockRequest):
+		return blocker{entry: entry, request: lockRequest}
+	case p.needsCentralToLock(entry, lockRequest):
+		return blocker{needsCentral: true}
+	case entry.GetExclusiveOwner() == &p.owner, p.spill.findBound(key) != nil:
+		return finishAdd(result, kv.NeedsLock)
+	}
+	if next := p.findSpilledLock(key); !next.isZero() {
+		return next
+	}
+	stored, ok := p.readRow(owned, p.startRead(row.AllColumns), key)
+	if !ok {
+		return blocker{isMiss: true}
+	}
+	if entry.ApplyBase(stored) == nil {
+		p.protectExistence(op, owned, entry, key, true)
+		p.acceptLatestRead(owned, result)
+		return finishAdd(result, kv.NotMatched)
+	}
+	var buffer [4]escrow.Reservation
+	decision, reservations := entry.DecideDeltas(&p.owner, stored, op.ColumnDeltas, buffer[:0])
+	write := locktable.Write{Columns: lockRequest.Columns, Position: op.Position, Kind: lsm.Delta}
+	switch {
+	case decision == escrow.Unsupported, decision == escrow.Undecided && p.mustNotWaitForOutcomes():
+		return finishAdd(result, kv.NeedsLock)
+	case decision == escrow.Undecided:
+		return blocker{entry: entry, request: lockRequest}
+	case decision == escrow.Applied:
+		if next := p.findBlockingReader(entry, key, &write); !next.isZero() {
+			return next
+		}
+	}
+	lock := p.grantLock(entry, key, lockRequest)
+	lock.Reserve(stored, reservations)
+	p.acceptLatestRead(owned, result)
+	if decision == escrow.NotMatched {
+		return finishAdd(result, kv.NotMatched)
+	}
+	write.Value = p.encodeDeltas(op.ColumnDeltas, lock.GetWrite())
+	p.pushWrite(lock, write)
+	return finishAdd(result, kv.Applied)
+}
+
+// overtakingState belongs to the wait of one undecided delta.
+type overtakingState struct {
+	// idleHolder is the transaction until whose end other deltas may overtake, or zero.
+	idleHolder vote.TransactionID
+	// Until refusedUntil they queue even behind an idle holder. refusalDuration is the length of that period.
+	refusedUntil    time.Time
+	refusalDuration time.Duration
+}
+
+// limitOvertaking makes later deltas queue behind that of p once it has been undecided for maxOvertakingDuration, because each adds a
+// reservation that can keep it undecided. Once a holder is idle, they continue until it ends, or it would block them all.
+// They then queue for a period that doubles each time, so p outlasts a series of holders that pause.
+func (p *participant) limitOvertaking(wait *waitState) {
+	state, now := &wait.overtaking, time.Now()
+	if now.Sub(wait.startedAt) < maxOvertakingDuration || p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
+		return
+	}
+	holders, noHolder := p.listBlockers(), vote.TransactionID{}
+	if state.idleHolder != noHolder && !slices.ContainsFunc(holders, func(other *participant) bool { return other.id == state.idleHolder }) {
+		duration := max(2*state.refusalDuration, idleTimeout)
+		*state = overtakingState{refusedUntil: now.Add(duration), refusalDuration: duration}
+	}
+	if state.idleHolder == noHolder && now.After(state.refusedUntil) {
+		state.idleHolder = findLongestIdle(holders)
+	}
+	p.engine.locks.SetOvertakingRefused(&p.owner, state.idleHolder == noHolder)
+}
+
+// findLongestIdle returns zero if none of candidates is idle.
+func findLongestIdle(candidates []*participant) (id vote.TransactionID) {
+	var idleSince time.Time
+	for _, candidate := range candidates {
+		candidate.excludeLatchOnlySteps()
+		if candidate.isIdle() && (idleSince.IsZero() || candidate.idleSince.Before(idleSince)) {
+			id, idleSince = candidate.id, candidate.idleSince
+		}
+	}
+	return id
+}
+
+// encodeDeltas returns the sum of deltas and previous, which may be nil.
+func (p *participant) encodeDeltas(deltas []kv.Delta, previous *locktable.Write) []byte {
+	var buffer [32]byte
+	encoded := buffer[:0]
+	for _, delta := range deltas {
+		encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
+	}
+	if previous != nil {
+		encoded = row.AppendSum(nil, previous.Value, encoded)
+	}
+	return p.retainBytes(encoded)
+}
+
+func finishAdd(result *wire.Result, outcome kv.AddResult) blocker {
+	result.Count = int64(outcome)
+	result.DoneCount = 1
+	return blocker{}
+}

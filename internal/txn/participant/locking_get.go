@@ -1,0 +1,199 @@
+package participant
+
+import (
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
+	"spate/internal/txn/locktable"
+	"spate/internal/txn/wire"
+)
+
+// maxImplicitAbsentKeys keeps a bulk insert from validating a read for each row.
+const maxImplicitAbsentKeys = 1024
+
+var existenceRequest = locktable.Request{Mode: locktable.Shared, Columns: row.Existence}
+
+func (p *participant) readLocked(op *request, target *keyRead, lockRequest locktable.Request, result *wire.Result) ([]byte, blocker) {
+	key, entry := target.Span.Start, target.entry
+	next := p.findSpilledConflict(key, lockRequest)
+	switch {
+	case next.isMiss:
+		return nil, next
+	case next.other != nil:
+		return nil, p.handleSpilledConflict(op, target, lockRequest, next, result)
+	case p.mustYieldToRelease(key):
+		return nil, blocker{isStall: true}
+	case op.InheritsLock && p.isLatchOnly:
+		return nil, blocker{needsCentral: true}
+	}
+	isBlocked := entry.IsBlocked(&p.owner, lockRequest)
+	if op.InheritsLock && p.releaseInheritedLock(entry) {
+		entry = p.shard.locks.Find(key)
+		isBlocked = entry.HasConflict(&p.owner, lockRequest)
+	}
+	if !isBlocked && p.needsCentralToLock(entry, lockRequest) {
+		return nil, blocker{needsCentral: true}
+	}
+	hasFilter := len(op.RowConditions) > 0 && !p.hasRequestedLock(entry) && !entry.HasPreparedWrite(op.GetConditionColumns())
+	needsRow := kv.LockScope(op.Scope) == kv.ExistingRow
+	var stored []byte
+	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts {
+		var ok bool
+		stored, ok = p.readRow(target.owned, p.startRead(target.Columns), key)
+		if !ok {
+			return nil, blocker{isMiss: true}
+		}
+	}
+	isRejected := hasFilter && stored != nil && !row.Matches(stored, op.RowConditions)
+	isAbsent := needsRow && entry.ApplyBase(stored) == nil
+	if isRejected && (!op.LocksReads || p.isLockTableFull()) ||
+		isBlocked && lockRequest.Preempts && (isRejected || isAbsent && !entry.HasPreparedWrite(row.Existence)) {
+		p.acceptRejectedRow(op, target, result)
+		return nil, blocker{}
+	}
+	if kv.WaitPolicy(op.Wait) == kv.Skip {
+		p.ensureSkippingScan(op).excludeKey(key)
+	}
+	if isBlocked {
+		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
+	} else if isRejected || isAbsent {
+		if lockRequest.IsForExistence() { // without GuardsKeys, its columns would conflict with an exclusive lock
+			lockRequest.Columns = row.Existence
+		}
+		lockRequest.Origin, lockRequest.GuardsKeys = min(lockRequest.Origin, p.chooseUnrequestedOrigin(isAbsent)), false
+	}
+	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
+		p.history.addLockedRow(stored)
+	}
+	lock := p.grantLock(entry, key, lockRequest)
+	p.acceptLatestRead(target.owned, result)
+	if lockRequest.Origin.IsImplicit() {
+		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
+	}
+	if op.IsPinned {
+		p.pinnedKeys = append(p.pinnedKeys, lock.GetKey())
+		p.memoryBytes += readOverheadBytes
+	}
+	if isRejected {
+		return nil, blocker{}
+	}
+	return entry.ApplyPrepared(stored, target.Columns), blocker{}
+}
+
+// chooseUnrequestedOrigin returns the origin of a lock on a key whose row is absent or rejected.
+func (p *participant) chooseUnrequestedOrigin(isAbsent bool) locktable.Origin {
+	switch {
+	case !p.summarizesReads():
+		return locktable.Implicit
+	case isAbsent:
+		return locktable.AbsentKey
+	}
+	return locktable.Unvalidated
+}
+
+// handleSpilledConflict is applyReadWaitPolicy for a key that next.other has spilled. As in the lock table, an absent row fails no read.
+func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRequest locktable.Request, next blocker, result *wire.Result) blocker {
+	next.isUnrequested = next.isUnwritten && kv.LockScope(op.Scope) == kv.AbsentKey
+	if kv.LockScope(op.Scope) == kv.ExistingRow && next.other.isOpen() {
+		if stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start); !ok {
+			return blocker{isMiss: true}
+		} else if stored == nil && (lockRequest.Preempts || op.LockTimeoutNanos > 0) {
+			p.acceptRejectedRow(op, target, result)
+			return blocker{}
+		}
+	}
+	return p.applyReadWaitPolicy(op, next, result)
+}
+
+// guardKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
+func (p *participant) guardKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *wire.Result) ([]byte, blocker) {
+	key, entry := target.Span.Start, target.entry
+	isSpilled := !p.owner.FindLock(entry).IsExclusive()
+	switch {
+	case p.needsCentralToLock(entry, lockRequest) || isSpilled && p.isLatchOnly:
+		return nil, blocker{needsCentral: true}
+	case entry.HasConflict(&p.owner, lockRequest) && entry.IsBlocked(&p.owner, lockRequest):
+		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
+	case !isSpilled:
+		p.grantLock(entry, key, lockRequest)
+	case !p.spill.findBound(key).excludesKeys:
+		p.engine.mu.latchAllShards()
+		p.spill.findBound(key).excludeKeys(op.Position)
+	}
+	return value, blocker{}
+}
+
+// acceptRejectedRow records that the latest version of a row fails the conditions of op, in place of locking it.
+func (p *participant) acceptRejectedRow(op *request, target *keyRead, result *wire.Result) {
+	p.acceptLatestRead(target.owned, result)
+	read := locktable.Read{Span: target.Span, Columns: op.GetConditionColumns(), Predicate: locktable.NewPredicate(op.RowConditions, nil)}
+	p.trackRead(target.owned, p.newTrackedRead(op, read, true))
+}
+
+func (p *participant) hasRequestedLock(entry *locktable.Entry) bool {
+	lock := p.owner.FindLock(entry)
+	return lock != nil && lock.GetOrigin().IsRequested()
+}
+
+// hasPreemptedLock reports whether p has a read lock on target although another transaction holds its row.
+func (p *participant) hasPreemptedLock(target *keyRead) bool {
+	lock := p.owner.FindLock(target.entry)
+	return lock != nil && target.Columns&^lock.GetSharedColumns() == 0 && target.entry.FindRequestedHolder(&p.owner) != nil
+}
+
+// readPartlyLocked is readLocked with op.UnlockedColumns. Their implicit lock comes first, so that p holds nothing while it waits.
+func (p *participant) readPartlyLocked(op *request, target *keyRead, lockRequest locktable.Request, result *wire.Result) ([]byte, blocker) {
+	if op.ImplicitLock != wire.Operation_NO_LOCK {
+		implicit := locktable.Request{Mode: locktable.Shared, Columns: target.Columns, RankLimit: lockRequest.RankLimit}
+		if _, next := p.readLocked(op, target, implicit, result); !next.isZero() {
+			return nil, next
+		}
+		target.entry = p.shard.locks.Find(target.Span.Start)
+	}
+	if value, next := p.readLocked(op, target, lockRequest, result); value == nil {
+		return nil, next
+	}
+	return p.readLatest(op, target, result)
+}
+
+// lockIfAbsent is readLocked for kv.AbsentKey. It waits for an open transaction that inserts or deletes the row.
+func (p *participant) lockIfAbsent(op *request, target *keyRead, lockRequest locktable.Request, result *wire.Result) ([]byte, blocker) {
+	key, entry, existence := target.Span.Start, target.entry, existenceRequest
+	existence.RankLimit = lockRequest.RankLimit
+	stored, ok := p.readRow(target.owned, p.startRead(row.AllColumns), key)
+	if !ok {
+		return nil, blocker{isMiss: true}
+	} else if entry.ApplyBase(stored) == nil {
+		lockRequest.Origin = locktable.AbsentKey // a conflict in another index can prevent the insert
+		if len(p.reads) < maxImplicitAbsentKeys {
+			lockRequest.Origin = locktable.Implicit
+		}
+		return p.readLocked(op, target, lockRequest, result)
+	}
+	delayed := p.findDelayedOlderWaiter(op, entry, existence)
+	switch next := p.findSpilledConflict(key, existence); {
+	case next.isMiss:
+		return nil, next
+	case next.other != nil:
+		return nil, applyWaitPolicy(op, next, result)
+	case op.LocksReads && p.mustYieldToRelease(key):
+		return nil, blocker{isStall: true}
+	case entry.IsBlocked(&p.owner, existence):
+		return nil, applyWaitPolicy(op, blocker{entry: entry, request: existence}, result)
+	case delayed.needsCentral || p.needsCentralToLock(entry, existence):
+		return nil, blocker{needsCentral: true}
+	}
+	entry.VisitConflicts(&p.owner, existence, p.dependOn)
+	p.acceptLatestRead(target.owned, result)
+	p.protectExistence(op, target.owned, entry, key, op.LocksReads && delayed.isZero())
+	return entry.ApplyBase(stored), blocker{}
+}
+
+// protectExistence follows a read of whether the latest version of key exists. isLocked adds an implicit lock, which must not be blocked.
+func (p *participant) protectExistence(op *request, owned *nodestate.Owned, entry *locktable.Entry, key []byte, isLocked bool) {
+	if isLocked {
+		p.grantLock(entry, key, existenceRequest)
+	}
+	p.trackRead(owned, p.newTrackedRead(op, locktable.Read{Span: keys.Span{Start: key}, Columns: row.Existence}, true))
+}

@@ -1,0 +1,35 @@
+package participant
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv/keys"
+	"spate/internal/txn/wire"
+)
+
+func TestOpenTransactionsShareMemory(t *testing.T) {
+	e, lastID := newTestEngine(t), int64(0)
+	// writeRows writes rows of 10,000 bytes, each in a statement of its own.
+	writeRows := func(txn *testTxn, rowCount int) *wire.Result {
+		result := &wire.Result{}
+		for ; result.Status == wire.Result_OK && rowCount > 0; rowCount-- {
+			lastID++
+			result = txn.writeRow(t, keys.AppendInteger(slices.Clone(testKey), lastID), make([]byte, 10_000))
+		}
+		return result
+	}
+	first, second, third := beginTestTxn(e), beginTestTxn(e), beginTestTxn(e)
+	require.Equal(t, wire.Result_OK, writeRows(first, 80).Status)
+	require.Equal(t, wire.Result_OK, writeRows(second, 80).Status)
+	exceeded := writeRows(third, 80)
+	require.Equal(t, wire.Result_TOO_LARGE, exceeded.Status)
+	assert.Equal(t, 2*e.MaxTransactionBytes, exceeded.Count)
+	require.Equal(t, wire.Result_OK, writeRows(beginTestTxn(e), 10).Status, "a small transaction")
+	first.End()
+	third.End()
+	assert.Equal(t, wire.Result_OK, writeRows(beginTestTxn(e), 80).Status)
+}

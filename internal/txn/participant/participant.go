@@ -1,0 +1,466 @@
+package participant
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"spate/internal/base/hlc"
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/engine/vote"
+	"spate/internal/engine/wal"
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
+	"spate/internal/rpc"
+	"spate/internal/txn/locktable"
+	"spate/internal/txn/wire"
+)
+
+// Estimates of bookkeeping memory, for the limits in Config.
+const (
+	LockOverheadBytes     = 200
+	writeOverheadBytes    = 56
+	readOverheadBytes     = 100
+	memtableOverheadBytes = 100
+)
+
+// request is an Operation in progress.
+type request struct {
+	wire.Request
+	// hasScannedFirstSpan is set while a scan is at its further spans.
+	hasScannedFirstSpan bool
+	// keepsLatch is set once a scan without the latch had to start again.
+	keepsLatch bool
+	// preempts is locktable.Request.Preempts. It is set once the lock timeout has expired.
+	preempts bool
+	// commitRecord is the memory for the record of a COMMIT.
+	commitRecord *nodestate.Record
+	// preceding holds the buffered operations that have yet to run before this one.
+	preceding []precedingOperation
+	// predecessor, which may be nil, must prepare or end before the operation runs.
+	predecessor *participant
+}
+
+// participant is the state of one transaction on one node. The central mutex guards it, but while mayRunLatchOnly is
+// set, a latch suffices for its own operation. Others may then use only its identity, its state and the fields for waits, unless
+// they call excludeLatchOnlySteps.
+type participant struct {
+	engine *Engine
+	id     vote.TransactionID
+	// owner holds the locks and the state: open, then prepared or not, then ended.
+	owner locktable.Owner
+	// local is set on the coordinator's node, conn elsewhere.
+	local *Local
+	conn  *rpc.Conn
+
+	snapshot hlc.Timestamp
+	// observedTimestamp is this node's clock at the first contact in lockEpoch (I10).
+	observedTimestamp hlc.Timestamp
+	// provedLockEpoch is the lockEpoch of proofStart.
+	lockEpoch, provedLockEpoch uint32
+	// proofStart is the time after which the node must prove that it was unfenced (I5).
+	proofStart hlc.Timestamp
+	// observedStamp is at or above the stamp of every record that the transaction has observed.
+	observedStamp hlc.Timestamp
+
+	reads     []trackedRead
+	readIndex readIndex
+	// skippingScan is nil before the first SKIP LOCKED query.
+	skippingScan *skippingScan
+	// hasUndoneReservations is set once locktable.Table.UndoReservations has returned true.
+	hasUndoneReservations bool
+	// pinnedKeys holds the keys that were locked with kv.ReadOptions.IsPinned.
+	pinnedKeys [][]byte
+	// undo names the lock of each write, in order.
+	undo []*locktable.Lock
+	// ordered holds the locks of undo[:orderedCount], for scans.
+	ordered        *btree.Map[string, *locktable.Lock]
+	orderedCount   int
+	writtenIndexes kv.IndexSet
+	spill          *spill
+	history        historyEstimate
+	catalogChanges []*wire.CatalogChange
+	catalogGate    *catalogGate
+	arena          []byte
+	memoryBytes    int64
+	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
+	countedBytes int64
+	exceedsShare bool
+
+	// proposal is nonzero once the participant is prepared.
+	proposal    hlc.Timestamp
+	preparedAt  time.Time
+	isResolving bool
+	commit      hlc.Timestamp
+	// failure says why the participant ended without committing.
+	failure *kv.RetryError
+	// activeIndex is the position in the activeList of anchorShard, or else of the engine.
+	activeIndex int
+	anchorShard *shard
+	buffers     *participantBuffers
+	// mayBeReferenced is set once code under the central mutex may have kept a pointer to p. isUnreferenced is set if p has ended
+	// before that.
+	mayBeReferenced, isUnreferenced bool
+
+	commitOrder
+	// outcomeCallbacks run under the central mutex once a prepared participant has ended.
+	outcomeCallbacks []func()
+	// pendingQueries holds the vote queries that wait for the running operation.
+	pendingQueries []rpc.Request
+	// readLease is set if the participant stands for a read copy on another node.
+	readLease *readLease
+
+	isRunning, isRerunnable, hasFixedSnapshot bool
+	// Only the participant's own operations change mayRunLatchOnly, under the central mutex.
+	mayRunLatchOnly bool
+	// The coordinator uses these two without a lock. They describe the end of its latest operation.
+	hadReads, hadEnded bool
+	// isLatchOnly is set while the operation holds the latches of shard and furtherShards, and no other lock. Another
+	// goroutine may read it only after excludeLatchOnlySteps, when it is false.
+	isLatchOnly   bool
+	furtherShards locktable.ShardSet
+	// shard is that of the partition which the current step uses.
+	shard *shard
+	// early is set during latch-only steps in a contended shard.
+	early  *earlyRead
+	cursor partitionCursor
+	// scanNanos is the time that the scans of a remote coordinator have taken.
+	scanNanos atomic.Int64
+	// lastAcquiredAt is the highest AcquiredAt of the partitions that the running operation has used.
+	lastAcquiredAt hlc.Timestamp
+	// idleDuration is the time since the transaction's last operation, as the sweeper counts it, and lockedDuration that since
+	// the participant's first lock.
+	idleDuration, lockedDuration time.Duration
+	// hasOperatedElsewhere is set by the coordinator for an operation on any node, and cleared by the sweeper.
+	hasOperatedElsewhere atomic.Bool
+	hasLearnedLocks      bool
+	idleSince            time.Time
+	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
+	rankLimit                                                   hlc.Timestamp
+	hasLocksElsewhere, readsLatest, isProvisional, isOneRequest bool
+	isContended                                                 bool
+	// isChild and awaited are set through kv.DB.
+	isChild bool
+	awaited *wire.WaitDeclaration
+	read    lsm.Read
+	blocker blocker
+	// blockedWrite is the argument of the last enqueueWrite.
+	blockedWrite *keyWrite
+	// yieldsLocks is Operation.YieldsLocks. overtakenReaders holds the transactions that overtakeReaders has chosen.
+	yieldsLocks      bool
+	overtakenReaders []vote.TransactionID
+	// cancelFetch is set while the operation waits for blocks.
+	cancelFetch func()
+	// isCancelled is set once the coordinator has cancelled the running operation.
+	isCancelled bool
+	// waitNumber identifies the current wait for one key, whatever its blockers, for deadlock probes.
+	waitNumber uint64
+	wake       chan struct{}
+	// waiters wait for this participant to prepare, to release a lock or to end.
+	waiters []*participant
+
+	firstUsed, lastUsed *nodestate.Owned
+	// lastUsedCount is the number of consecutive operations in lastUsed.
+	lastUsedCount int
+	// sampleIndex is a position in lastUsed.Load.Samples.
+	sampleIndex int
+}
+
+func (p *participant) isOpen() bool { return p.owner.GetState() == locktable.Open }
+
+func (p *participant) isPrepared() bool { return p.owner.GetState() == locktable.Prepared }
+
+func (p *participant) hasEnded() bool { return p.owner.GetState() == locktable.Ended }
+
+// start registers p, whose engine and ID are set, and starts its freshness proof (I5). It may run latch-only.
+func (p *participant) start() {
+	e := p.engine
+	p.owner.Transaction = p
+	p.acquireBuffers()
+	e.RecordPeer(p.id.Coordinator)
+	p.observedTimestamp = e.Log.StartRead()
+	p.proofStart = p.observedTimestamp
+	p.observedStamp = e.catalog.LastChange
+	if p.isLatchOnly {
+		p.anchorShard = p.shard
+		p.anchorShard.active.add(p)
+	} else {
+		e.centralActive.add(p)
+	}
+}
+
+// end releases p, whose operation may be running on another goroutine. It does nothing if p has ended.
+func (p *participant) end(failure *kv.RetryError) {
+	p.engine.mu.assertCentral()
+	p.excludeLatchOnlySteps()
+	if !p.hasEnded() {
+		p.release(failure)
+	}
+}
+
+// release is end for the operation of p itself, or for a prepared p. It may run latch-only after latchWholeTransaction.
+func (p *participant) release(failure *kv.RetryError) {
+	e := p.engine
+	p.recordForeignHolder()
+	if p.isLatchOnly {
+		p.owner.EndWithoutTable()
+		p.isUnreferenced = !p.mayBeReferenced
+	} else {
+		e.locks.End(&p.owner)
+	}
+	p.failure = failure
+	p.releaseSpill()
+	p.setCountedBytes(0)
+	if p.cancelFetch != nil {
+		p.cancelFetch()
+	}
+	if p.anchorShard != nil {
+		p.latchShards(p.anchorShard.locks.GetShardSet())
+		p.anchorShard.active.remove(p)
+	} else {
+		e.centralActive.remove(p)
+	}
+	if p.local == nil {
+		delete(e.distributed, p.id)
+	}
+	if p.conn != nil && failure != nil {
+		e.aborted[p.id] = abortedParticipant{p.conn, failure}
+	}
+	if p.isChild && len(p.local.peers) == 0 { // otherwise it can still wait on another node
+		e.removeChild(p)
+	}
+	if p.catalogGate != nil {
+		p.catalogGate.open()
+	}
+	if e.catalogWriter == p {
+		e.catalogWriter = nil
+		e.catalogUnchangedSince.Store(e.catalog.LastChange)
+	}
+	p.Wake()
+	p.wakeWaiters()
+	p.undo = nil
+	p.ordered = nil
+	p.dependencies = nil
+	p.readIndex = readIndex{}
+	p.reads = nil
+	p.skippingScan = nil
+	p.waiters = nil
+	p.arena = nil
+	p.lastUsed = nil
+	p.firstUsed = nil
+	p.releaseBuffers()
+}
+
+func (p *participant) getBarrier() wal.Barrier {
+	barrier := wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.proofStart}
+	if p.isProvisional {
+		barrier.Stamp = 0
+	}
+	return barrier
+}
+
+// retainBytes returns a copy of data that never changes.
+func (p *participant) retainBytes(data []byte) []byte {
+	if len(data) > cap(p.arena)-len(p.arena) {
+		p.arena = make([]byte, 0, max(len(data), min(2*cap(p.arena), 64<<10), 128))
+	}
+	offset := len(p.arena)
+	p.arena = append(p.arena, data...)
+	p.memoryBytes += int64(len(data))
+	return p.arena[offset:len(p.arena):len(p.arena)]
+}
+
+// beginOperation, step and finishOperation may run latch-only.
+func (p *participant) beginOperation(op *request) {
+	if latest := max(op.Snapshot, op.Rank); latest > p.snapshot { // the clock has passed p.snapshot
+		p.engine.Clock.Observe(latest)
+	}
+	p.snapshot = op.Snapshot
+	p.observedStamp = max(p.observedStamp, op.ObservedStamp)
+	p.isRunning = true
+	p.isCancelled = false
+	p.idleDuration = 0
+	p.isRerunnable = op.IsRerunnable
+	p.yieldsLocks = op.YieldsLocks
+	p.lastAcquiredAt = 0
+	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
+	p.hasLocksElsewhere = op.HasLocks
+	p.readsLatest = op.ReadsLatest
+	p.isProvisional = op.IsProvisional
+	p.enterLockEpoch(op)
+	if op.ObservedTimestamp != 0 {
+		p.observedTimestamp = min(p.observedTimestamp, op.ObservedTimestamp)
+		p.hasFixedSnapshot = true
+	}
+	if op.Kind == wire.Operation_PREPARE && p.local == nil {
+		p.rank = max(op.Rank, op.Snapshot)
+		p.coordinatorChainID = op.ChainId
+	}
+	p.rankLimit = 0
+	if op.MayTakeOver {
+		p.rankLimit = cmp.Or(p.rank, hlc.Max)
+	}
+}
+
+func (p *participant) finishOperation(result *wire.Result) {
+	p.isRunning = false
+	p.read = lsm.Read{}
+	wasQueued := p.engine.locks.DequeueRange(&p.owner)
+	if wasQueued {
+		p.wakeWaiters()
+	}
+	p.hadReads = len(p.reads) > 0 || p.hasUndoneReservations
+	p.hadEnded = p.hasEnded()
+	result.HasMovedPartition = p.lastAcquiredAt > p.id.Start
+	result.HasLocks = p.hasLocks()
+	result.IsContended = p.isContended
+	result.HasReads = p.hadReads
+	result.HasDependencies = p.pendingCount > 0 || p.dependencyCommit > p.snapshot
+}
+
+// runOperation repeats step until the operation is complete. next is the result of its latch-only steps. It releases the central
+// mutex while it waits. It returns an error if ctx ends or storage fails.
+func (p *participant) runOperation(ctx context.Context, op *request, result *wire.Result, next blocker) (err error) {
+	p.mayRunLatchOnly = false
+	p.mayBeReferenced = true
+	var wait waitState
+	for err == nil {
+		if next.needsCentral || next.isMiss && p.hasEnded() {
+			next = p.stepPreceding(op, result)
+		}
+		if next.isZero() {
+			break
+		}
+		err = p.waitFor(ctx, next, op.getRunning(), result, &wait)
+		if next.isMiss && err == nil {
+			next = p.stepOutsideCentral(op, result)
+		} else {
+			next = blocker{needsCentral: true}
+		}
+	}
+	p.stopWaiting(&wait)
+	return err
+}
+
+// runStep makes as much progress as it can without waiting, and returns what it must wait for.
+func (p *participant) runStep(op *request, result *wire.Result) blocker {
+	switch {
+	case result.Status != wire.Result_OK:
+		return blocker{}
+	case p.hasEnded():
+		return failOperation(result, p.failure)
+	case p.isLatchOnly && op.IsLarge:
+		return blocker{needsCentral: true}
+	case op.IsLarge && p.spill == nil:
+		p.ensureSpill()
+		return p.runStep(op, result)
+	case wire.IsAccess(op.Kind):
+		if exceeded := p.checkMemory(); exceeded != nil {
+			result.Status, result.Detail, result.Count = wire.Result_TOO_LARGE, exceeded.Name, exceeded.Limit
+			return blocker{}
+		}
+	}
+	if p.isLatchOnly && !wire.IsAccess(op.Kind) {
+		isLatched := p.isSelfContained(op) && p.latchWholeTransaction(op)
+		if !isLatched {
+			return blocker{needsCentral: true}
+		}
+	}
+	p.owner.Position = op.Position
+	switch op.Kind {
+	case wire.Operation_GET:
+		return p.getRows(op, result)
+	case wire.Operation_SCAN:
+		return p.scanSpans(op, result)
+	case wire.Operation_WRITE:
+		return p.applyWrites(op, result)
+	case wire.Operation_ADD:
+		return p.addDelta(op, result)
+	case wire.Operation_VALIDATE:
+		p.engine.Clock.Observe(op.Target)
+		return p.validateReads(op.Target, result)
+	case wire.Operation_ROLLBACK_TO:
+		p.rollBackTo(op.Before, op.DiscardsReads)
+		p.rollBackLocks(op)
+	case wire.Operation_TRACK_SKIPPING_SCAN:
+		return p.trackSkippingScan(op, result)
+	case wire.Operation_CONFIRM:
+		return p.confirmResults(op, result)
+	case wire.Operation_CLAIM:
+		return p.claimKeys(op, result)
+	case wire.Operation_UNLOCK:
+		p.unlockKeys(op, result)
+	case wire.Operation_WAIT_FOR_DEPENDENCIES:
+		return p.waitForDependencies(op, result)
+	case wire.Operation_JOIN:
+	case wire.Operation_CHANGE_CATALOG:
+		return p.announceCatalogChanges(op.CatalogChanges, result)
+	case wire.Operation_READ_CATALOG:
+		return p.readCatalog(op, result)
+	case wire.Operation_PREPARE, wire.Operation_COMMIT:
+		return p.logWrites(op, result)
+	}
+	return blocker{}
+}
+
+// confirmResults leaves the wait for getBarrier to its caller.
+func (p *participant) confirmResults(op *request, result *wire.Result) blocker {
+	if next := p.confirmCatalog(op, result); !next.isZero() {
+		return next
+	}
+	if op.ProvesLocks {
+		p.startLockProof(op)
+	}
+	if op.ReleasesLocks {
+		p.release(nil)
+	}
+	return blocker{}
+}
+
+// startLockProof makes getBarrier prove that the node is unfenced, so that no successor can have granted a lock that p holds.
+func (p *participant) startLockProof(op *request) {
+	if p.hasLocks() || op.NeedsCommitProof {
+		p.proofStart = p.engine.Log.StartRead()
+	}
+}
+
+// failOnKey is failOperation for a conflict on columns of key.
+func failOnKey(result *wire.Result, err *kv.RetryError, key []byte, columns row.Mask) blocker {
+	result.ConflictKey = key
+	result.ConflictColumns = columns
+	return failOperation(result, err)
+}
+
+// failOperation completes an operation with err, or with ErrEnded if that is nil.
+func failOperation(result *wire.Result, err *kv.RetryError) blocker {
+	result.SetRetryError(cmp.Or(err, wire.ErrEnded))
+	return blocker{}
+}
+
+// findOwned returns the partition of key and enters its shard. If that is nil, the step must return next: either the operation
+// is complete with NOT_OWNER, or the step must start again. It may run latch-only.
+func (p *participant) findOwned(key []byte, result *wire.Result) (owned *nodestate.Owned, next blocker) {
+	route := keys.GetRoute(key)
+	return p.useOwned(p.findPartition(route), route, result)
+}
+
+func (p *participant) useOwned(owned *nodestate.Owned, route []byte, result *wire.Result) (*nodestate.Owned, blocker) {
+	if owned == nil {
+		result.Status = wire.Result_NOT_OWNER
+		result.Hint = p.engine.Cluster.Locate(route)
+		return nil, blocker{}
+	}
+	isUninterrupted := p.enterShard(owned)
+	if !isUninterrupted {
+		return nil, blocker{hasChangedLatch: true}
+	}
+	p.observedStamp = max(p.observedStamp, owned.AcquiredAt)
+	p.lastAcquiredAt = max(p.lastAcquiredAt, owned.AcquiredAt)
+	p.countUse(owned, route, result)
+	return owned, blocker{}
+}

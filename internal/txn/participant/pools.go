@@ -1,0 +1,35 @@
+package participant
+
+import (
+	sync "sync"
+
+	"spate/internal/txn/locktable"
+)
+
+// New memory misses the processor's cache, and often has no page yet. So a transaction reuses that of the previous one on its
+// processor. See journal/engine-latches.md.
+
+var bufferPool = sync.Pool{New: func() any { return new(participantBuffers) }}
+
+// participantBuffers holds the first elements of a participant's lists, from its start to its end.
+type participantBuffers struct {
+	locks, undo [16]*locktable.Lock
+	reads       [6]trackedRead
+}
+
+func (p *participant) acquireBuffers() {
+	p.buffers = bufferPool.Get().(*participantBuffers)
+	p.owner.SetLockBuffer(p.buffers.locks[:0])
+	p.undo = p.buffers.undo[:0]
+	p.reads = p.buffers.reads[:0]
+}
+
+func (p *participant) releaseBuffers() {
+	if p.buffers != nil {
+		bufferPool.Put(p.buffers)
+		p.buffers = nil
+	}
+}
+
+// IsUnreferenced reports whether l has ended and its memory may be reused.
+func (l *Local) IsUnreferenced() bool { return l.isUnreferenced }

@@ -1,0 +1,198 @@
+package participant
+
+import (
+	"cmp"
+	"slices"
+
+	"spate/internal/base/hlc"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
+	"spate/internal/txn/locktable"
+	"spate/internal/txn/wire"
+)
+
+// A SKIP LOCKED query that has enough rows in any order depends only on those, which it has locked. One that is exhausted also says
+// that no other row matches, apart from those that it has skipped. An ordered one that has skipped nothing says so of the rows
+// before its last. So a participant keeps the query's reads apart, and validates them only in those cases.
+// See journal/bug-skip-locked-write-skew.md.
+
+// skippingScan holds what the latest SKIP LOCKED query has read at a participant. Its methods accept a nil receiver.
+type skippingScan struct {
+	number    uint32
+	reads     []trackedRead
+	sizeBytes int64
+	summaries map[summaryKey]int
+	// excludedHashes stands for the keys that were skipped or locked. Those from batchStart on belong to the running read.
+	excludedHashes []uint64
+	batchStart     int
+	newestCommit   hlc.Timestamp
+	// decidedHolder is a transaction whose row the running read has skipped, although its commit may have been acknowledged.
+	decidedHolder *participant
+	// missedWriter is such a holder, or a prepared transaction whose matching row a read has missed.
+	missedWriter *participant
+	// hasUntrackedMiss is set unless the validation of reads would meet the rows of every missed writer.
+	hasUntrackedMiss bool
+
+	readBuffer [1]trackedRead
+	hashBuffer [8]uint64
+}
+
+// ensureSkippingScan returns nil if op is not part of a SKIP LOCKED query.
+func (p *participant) ensureSkippingScan(op *request) *skippingScan {
+	if op.SkippingScan == 0 {
+		return nil
+	} else if p.skippingScan == nil || p.skippingScan.number != op.SkippingScan {
+		scan := &skippingScan{number: op.SkippingScan}
+		scan.reads, scan.excludedHashes = scan.readBuffer[:0], scan.hashBuffer[:0]
+		p.skippingScan = scan
+	}
+	return p.skippingScan
+}
+
+func (s *skippingScan) excludeKey(key []byte) {
+	if s != nil {
+		s.excludedHashes = append(s.excludedHashes, locktable.HashKey(key))
+	}
+}
+
+func (s *skippingScan) recordSkippedRow(key []byte, holder *participant) {
+	s.excludeKey(key)
+	if s != nil && holder.mayBeAcknowledged() {
+		s.decidedHolder = holder
+	}
+}
+
+// skipIfLocked reports whether an Unlocked or claiming read omits the row of entry, which may be nil.
+func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, isClaim bool) bool {
+	if holder := entry.FindRequestedHolder(&p.owner); holder != nil {
+		p.ensureSkippingScan(op).recordSkippedRow(entry.GetKey(), getParticipant(holder))
+		return true
+	} else if isClaim && entry.IsBlocked(&p.owner, claimRequest) {
+		p.ensureSkippingScan(op).excludeKey(entry.GetKey())
+		return true
+	}
+	return false
+}
+
+func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Result) ([]byte, blocker) {
+	key, read := target.Span.Start, p.startRead(target.Columns)
+	var value []byte
+	switch next := p.findSpilledLock(key); {
+	case next.other != nil:
+		p.ensureSkippingScan(op).recordSkippedRow(key, next.other)
+	case !next.isZero():
+		return nil, next
+	case !p.skipIfLocked(op, target.entry, op.Kind == wire.Operation_CLAIM):
+		stored, ok := p.readRow(target.owned, read, key)
+		if !ok {
+			return nil, blocker{isMiss: true}
+		}
+		value = target.entry.ApplyBase(stored)
+	}
+	return value, p.acceptSkippingRead(op, target.owned, target.Read, result)
+}
+
+// acceptSkippingRead follows an Unlocked or claiming read of owned. It may run latch-only.
+func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, read locktable.Read, result *wire.Result) blocker {
+	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
+	scan := p.ensureSkippingScan(op)
+	if scan == nil {
+		return blocker{}
+	}
+	skipped, undecided := scan.excludedHashes[scan.batchStart:], scan.decidedHolder
+	scan.batchStart, scan.decidedHolder = len(scan.excludedHashes), nil
+	if op.LocksSkippingScan && p.isLatchOnly {
+		return blocker{needsCentral: true}
+	}
+	slices.Sort(skipped)
+	read.Predicate = locktable.NewPhantomPredicate(op.RowConditions, op.ElementConditions)
+	read.Predicate.ExcludeKeys(skipped)
+	tracked := p.newTrackedRead(op, read, true)
+	hasUntrackedMiss := undecided != nil || p.engine.findPreparedSpill(&read, hlc.Max) != nil
+	for writer := p.findPreparedWriter(&read, hlc.Max); writer != nil; writer = p.findPreparedWriter(&read, tracked.lastRecord) {
+		undecided, tracked.lastRecord = cmp.Or(undecided, writer), writer.proposal-1
+	}
+	if op.LocksSkippingScan {
+		p.tryLockRead(read) // the lock comes first, so that no further writer can prepare while p waits
+		if undecided != nil && undecided.isPrepared() {
+			return waitForEnd(undecided, result)
+		}
+	}
+	scan.missedWriter = cmp.Or(undecided, scan.missedWriter)
+	scan.hasUntrackedMiss = scan.hasUntrackedMiss || hasUntrackedMiss
+	scan.newestCommit = max(scan.newestCommit, p.read.NewestCommit, owned.OldestSnapshot())
+	scan.addRead(owned, tracked, p.engine.getExactReadBytes())
+	return blocker{}
+}
+
+// addRead copies the span of added, or beyond maxExactBytes summarizes it.
+func (s *skippingScan) addRead(owned *nodestate.Owned, added trackedRead, maxExactBytes int64) {
+	if s.sizeBytes > maxExactBytes {
+		if s.summaries == nil {
+			s.summaries = map[summaryKey]int{}
+		}
+		s.reads = summarizeRead(s.reads, s.summaries, owned, added)
+		return
+	}
+	added.Span = keys.Span{Start: slices.Clone(added.Span.Start), End: slices.Clone(added.Span.End)}
+	s.sizeBytes += int64(readOverheadBytes + len(added.Span.Start) + len(added.Span.End) + added.Predicate.GetSizeBytes())
+	s.reads = append(s.reads, added)
+}
+
+// tryLockRead takes an implicit lock on read, which lies in p.shard, unless it would have to wait.
+func (p *participant) tryLockRead(read locktable.Read) {
+	if key := read.Span.Start; read.Span.End == nil {
+		entry, lockRequest := p.shard.locks.Find(key), locktable.Request{Mode: locktable.Shared, Columns: read.Columns}
+		if !p.isLockTableFull() && !p.mustYieldToRelease(key) && !entry.IsBlocked(&p.owner, lockRequest) {
+			p.grantLock(entry, key, lockRequest)
+		}
+	} else if lock := (locktable.Range{Read: read}); !p.mustYieldRangeToRelease(read.Span) && p.engine.locks.FindRangeBlocker(&p.owner, &lock) == nil {
+		lock.Span = p.retainSpan(lock.Span)
+		p.engine.locks.GrantRange(&p.owner, lock)
+	}
+}
+
+// trackSkippingScan first validates the reads from their own time, because the snapshot may have advanced without them.
+func (p *participant) trackSkippingScan(op *request, result *wire.Result) blocker {
+	scan := p.ensureSkippingScan(op)
+	switch writer := scan.missedWriter; {
+	case writer == nil:
+	case p.isLatchOnly:
+		return blocker{needsCentral: true}
+	case op.OrderBound != nil && !scan.hasUntrackedMiss:
+	case writer.isPrepared(): // an earlier retry would miss it again
+		return waitForEnd(writer, result)
+	default:
+		p.engine.Statistics.Conflicts.Add(1)
+		return failOperation(result, wire.ErrPrepareConflict)
+	}
+	excluded := slices.Clone(scan.excludedHashes)
+	slices.Sort(excluded)
+	for _, index := range scan.summaries {
+		scan.reads[index].Predicate = locktable.NewPhantomPredicate(nil, nil)
+	}
+	needed := make([]trackedRead, 0, 1)
+	for _, tracked := range scan.reads {
+		tracked.Predicate.ExcludeKeys(excluded)
+		tracked.Predicate.SetBound(op.OrderBound)
+		if tracked.Span.End == nil && tracked.Predicate.IsExcluded(tracked.Span.Start) {
+			continue
+		}
+		p.latchShards(p.findShards(tracked.Span))
+		if ok := p.validateRead(&tracked, tracked.lastRecord, hlc.Max, result); !ok || result.Status != wire.Result_OK {
+			return blocker{isMiss: result.Status == wire.Result_OK}
+		} else if writer, lock := p.findPreparedChange(&tracked, hlc.Max); writer != nil && scan.missedWriter != nil {
+			return waitForEnd(getParticipant(writer), result)
+		} else if writer != nil {
+			p.failRead(&tracked, wire.ErrPrepareConflict, slices.Clone(lock.GetKey()), lock.GetWrittenColumns(), result)
+			return blocker{}
+		}
+		needed = append(needed, tracked)
+	}
+	for _, tracked := range needed {
+		p.trackRead(p.findPartition(keys.GetRoute(tracked.Span.Start)), tracked)
+	}
+	result.AdvanceTo = scan.newestCommit
+	scan.reads, scan.summaries, scan.sizeBytes = nil, nil, 0
+	return blocker{}
+}

@@ -1,0 +1,101 @@
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"spate/internal/kv"
+	"spate/internal/kv/row"
+	"spate/internal/txn/locktable"
+	"spate/internal/txn/wire"
+)
+
+// kv.NoWait, kv.Skip and the lock timeout report only the locks that a client has requested (I16). They preempt the others, whose
+// owners then delay only the write, or wait for an owner that ends by itself. See journal/requested-locks.md.
+
+var errUnrequestedLock = &kv.RetryError{Cause: kv.Move, Detail: "an internal lock outlasted lock_timeout", Reason: kv.OwnerTimeout}
+
+func (r *request) isNonblocking() bool {
+	return kv.WaitPolicy(r.Wait) == kv.NoWait || kv.WaitPolicy(r.Wait) == kv.Skip
+}
+
+// applyReadWaitPolicy is applyWaitPolicy, except that it waits for internal transactions and for commits that may have been acknowledged.
+func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wire.Result) blocker {
+	if !op.isNonblocking() || p.rank != 0 || p.owner.IsInternal {
+		return applyWaitPolicy(op, next, result)
+	}
+	holder := next.other
+	// The reader may have found the row through an index entry that has committed on another node.
+	isInserted := next.entry.HasPreparedWrite(row.Existence) && next.entry.ApplyBase(nil) != nil
+	isAwaited := func() bool {
+		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || isInserted && holder.isPrepared())
+	}
+	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
+		holder = getParticipant(owner)
+		return isAwaited()
+	})
+	if !isAwaited() {
+		return applyWaitPolicy(op, next, result)
+	}
+	return waitForEnd(holder, result)
+}
+
+// waitForEnd waits for the outcome of a prepared holder as for an unavailable partition.
+func waitForEnd(holder *participant, result *wire.Result) blocker {
+	if holder.isPrepared() && time.Since(holder.preparedAt) >= wire.UnavailableTimeout {
+		return failOperation(result, wire.ErrUnavailable)
+	}
+	return blocker{other: holder}
+}
+
+// mayBeAcknowledged reports whether the coordinator of p can have given up waiting for the reply to its outcome. The latch of
+// any lock of p suffices.
+func (p *participant) mayBeAcknowledged() bool {
+	return p.isPrepared() && p.conn != nil && (time.Since(p.preparedAt) >= wire.ReleaseTimeout || p.conn.Context().Err() != nil)
+}
+
+// applyWaitPolicy returns next if op waits for locks.
+func applyWaitPolicy(op *request, next blocker, result *wire.Result) blocker {
+	switch kv.WaitPolicy(op.Wait) {
+	case kv.NoWait, wire.TryLock:
+		result.Status = wire.Result_LOCK_UNAVAILABLE
+	case kv.Skip:
+	default:
+		return next
+	}
+	return blocker{}
+}
+
+// handleLockTimeout fails op if it waits for a requested lock. Otherwise it removes what it can, and gives the rest UnavailableTimeout to end.
+func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *waitState) {
+	if p.isBlockedByClient() {
+		result.Status = wire.Result_LOCK_UNAVAILABLE
+		return
+	} else if op.preempts && time.Since(wait.timeoutStartedAt) >= time.Duration(op.LockTimeoutNanos)+wire.UnavailableTimeout {
+		failOperation(result, errUnrequestedLock)
+		return
+	}
+	op.preempts = true
+	for _, other := range p.listBlockers() {
+		if p.blocker.entry == nil && !p.blocker.isUnrequested && other.hasImplicitLocks() && other.isOpen() {
+			other.releaseImplicitLocks()
+		}
+	}
+}
+
+// isBlockedByClient reports whether p.blocker is a lock that a client has requested.
+func (p *participant) isBlockedByClient() bool {
+	p.engine.mu.latchAllShards()
+	switch next := p.blocker; {
+	case next.entry != nil:
+		return next.entry.IsBlockedByClient(&p.owner, next.request)
+	case next.awaitsReaders:
+		key, columns := p.blockedWrite.key, p.blockedWrite.write.Columns
+		return slices.ContainsFunc(p.listBlockingReaders(), func(reader *participant) bool {
+			return reader.owner.HasClientReadLock(p.engine.findEntry(key), key, columns)
+		})
+	case next.other != nil && next.catalogWait == nil && p.spill != nil: // other can be a reader of a spilled key
+		return !next.other.isOpen() || !next.other.hasImplicitLocks()
+	}
+	return !p.blocker.isUnrequested
+}

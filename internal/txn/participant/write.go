@@ -1,0 +1,141 @@
+package participant
+
+import (
+	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
+	"spate/internal/txn/locktable"
+	"spate/internal/txn/wire"
+)
+
+// applyWrites consumes op.Writes, which it retains.
+func (p *participant) applyWrites(op *request, result *wire.Result) blocker {
+	if p.engine.isFlushOverdue.Load() && len(p.undo) == 0 && p.spill == nil {
+		return blocker{isStall: true}
+	}
+	var write nodestate.Write
+	for len(op.Writes) > 0 {
+		if !p.prepareSpill(op.Position) {
+			return blocker{isSpill: true}
+		}
+		rest, err := nodestate.DecodeWrite(op.Writes, &write)
+		if err != nil || write.Kind == lsm.Delta {
+			result.Status = wire.Result_FAILED
+			result.Detail = "operation holds an invalid write"
+			return blocker{}
+		}
+		next := p.writeKey(op, &write, result)
+		for next.isMiss && len(rest) > 0 {
+			rest, err = nodestate.DecodeWrite(rest, &write)
+			if err == nil {
+				p.collectMisses(write.Key, write.MustNotExist, true)
+			}
+		}
+		if next.entry != nil || next.other != nil {
+			return applyWaitPolicy(op, next, result)
+		} else if !next.isZero() || result.Status != wire.Result_OK {
+			return next
+		}
+		op.Writes = rest
+		result.DoneCount++
+	}
+	return blocker{}
+}
+
+func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire.Result) blocker {
+	owned, next := p.findOwned(write.Key, result)
+	if owned == nil {
+		return next
+	}
+	entry := p.shard.locks.Find(write.Key)
+	if p.mustYieldToRelease(write.Key) {
+		return blocker{isStall: true}
+	}
+	lockRequest := locktable.Request{Mode: locktable.Exclusive, RankLimit: p.rankLimit, Origin: locktable.Explicit, Preempts: op.preempts}
+	if entry.IsBlocked(&p.owner, lockRequest) {
+		return blocker{entry: entry, request: lockRequest}
+	}
+	if p.needsCentralToLock(entry, lockRequest) {
+		return blocker{needsCentral: true}
+	}
+	if next := p.findSpilledLock(write.Key); !next.isZero() {
+		next.isUnrequested = next.isUnwritten && write.MustNotExist
+		return next
+	}
+	var existing []byte
+	if write.MustNotExist {
+		own, ok := p.findOwnWrite(entry, write.Key, 0)
+		if !ok {
+			return blocker{isMiss: true}
+		} else if !own.IsComplete() {
+			existing, ok = p.readRow(owned, p.startRead(row.AllColumns), write.Key)
+			if !ok {
+				return blocker{isMiss: true}
+			}
+			existing = entry.ApplyBase(existing)
+			p.acceptLatestRead(owned, result)
+		}
+		existing = own.ApplyTo(existing)
+	}
+	pending := locktable.Write{Value: write.Value, Columns: write.Columns, Position: op.Position, Kind: write.Kind}
+	bypassesLockTable := p.isBulkInsert(op.Position) && isNewRow(&pending) && entry == nil && existing == nil
+	if bypassesLockTable && !p.hasReader(write.Key, &pending) {
+		p.spill.add(write.Key, &pending)
+		return blocker{}
+	}
+	if existing != nil {
+		entry.VisitConflicts(&p.owner, lockRequest, p.dependOn)
+		p.protectExistence(op, owned, entry, write.Key, op.LocksReads)
+		result.Status = wire.Result_KEY_EXISTS
+		return blocker{}
+	}
+	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
+	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isZero() {
+		return next
+	}
+	p.pushWrite(lock, pending)
+	if entry == nil {
+		p.memoryBytes += int64(len(write.Key))
+	}
+	return blocker{}
+}
+
+// hasReader reports whether a range lock conflicts with write to key, which has no entry.
+func (p *participant) hasReader(key []byte, write *locktable.Write) (hasReader bool) {
+	p.engine.locks.VisitReaders(&p.owner, nil, key, write, true, func(*locktable.Owner) bool {
+		hasReader = true
+		return false
+	})
+	return hasReader
+}
+
+func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
+	target.PushWrite(write)
+	p.history.addWrite(target.GetKey(), &write)
+	p.undo = append(p.undo, target)
+	p.writtenIndexes.Add(keys.GetIndex(target.GetKey()))
+	p.memoryBytes += int64(len(write.Value)) + writeOverheadBytes
+}
+
+// rollBackTo undoes the writes made since savepoint. Locks and escrow guards stay.
+func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
+	for len(p.undo) > 0 {
+		target := p.undo[len(p.undo)-1]
+		if target.GetWrite().Position < savepoint {
+			break
+		}
+		p.memoryBytes -= int64(len(target.GetWrite().Value)) + writeOverheadBytes
+		p.engine.mu.latchShards(target.GetEntry().GetShardSet())
+		target.PopWrite()
+		if p.ordered != nil && target.GetWrite() == nil { // the lock may now be released
+			p.ordered.Delete(string(target.GetKey()))
+		}
+		p.undo = p.undo[:len(p.undo)-1]
+	}
+	p.orderedCount = min(p.orderedCount, len(p.undo))
+	p.rollBackSpill(savepoint)
+	if discardsReads {
+		p.dropReadsSince(savepoint)
+	}
+}
