@@ -1,7 +1,7 @@
 # One throttled prefix stops a node's commits
 
 Found by an independent tester (a model), in [the head of the log](bug-log-has-no-head-object.md). While every PUT under the prefix of a head got 503, its node
-committed nothing, and was sealed after 10 s. Partly open.
+committed nothing, and was sealed after 10 s. The stall remained until [the quorum ring](quorum-ring.md) replaced the head (`TestOneRefusedPrefixStallsNoLog`).
 
 **Cause.** A head has no spare name, and the controller tested only whether it could read the head and write elsewhere.
 

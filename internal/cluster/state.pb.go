@@ -507,7 +507,7 @@ type Node struct {
 	Checkpoint *CheckpointReference `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Slots below this one may be deleted. Never above checkpoint.replay_slot before RECOVERED.
 	TruncatedSlot uint64 `protobuf:"varint,5,opt,name=truncated_slot,json=truncatedSlot,proto3" json:"truncated_slot,omitempty"`
-	// The slot of the lowest seal.
+	// The number of slots in the sealed log.
 	EndSlot uint64 `protobuf:"varint,6,opt,name=end_slot,json=endSlot,proto3" json:"end_slot,omitempty"`
 	// How the provisioner identifies the process.
 	Instance string  `protobuf:"bytes,7,opt,name=instance,proto3" json:"instance,omitempty"`
@@ -525,7 +525,9 @@ type Node struct {
 	// Empty if the node runs an earlier release.
 	HostName string `protobuf:"bytes,20,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	// The value of --zone.
-	Zone          string `protobuf:"bytes,21,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,21,opt,name=zone,proto3" json:"zone,omitempty"`
+	// False if the node's log is of format version 5 or earlier.
+	HasRing       bool `protobuf:"varint,15,opt,name=has_ring,json=hasRing,proto3" json:"has_ring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,13 @@ func (x *Node) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *Node) GetHasRing() bool {
+	if x != nil {
+		return x.HasRing
+	}
+	return false
 }
 
 type CheckpointReference struct {
@@ -1192,7 +1201,7 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x05moves\x18\x01 \x01(\x04R\x05moves\x12\x16\n" +
 	"\x06splits\x18\x02 \x01(\x04R\x06splits\x12\x16\n" +
 	"\x06merges\x18\x03 \x01(\x04R\x06merges\x12\x14\n" +
-	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xc0\x04\n" +
+	"\x05seals\x18\x04 \x01(\x04R\x05seals\"\xdb\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12.\n" +
@@ -1212,7 +1221,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x1fnext_truncated_since_unix_nanos\x18\r \x01(\x03R\x1bnextTruncatedSinceUnixNanos\x120\n" +
 	"\x14recovered_unix_nanos\x18\x0e \x01(\x03R\x12recoveredUnixNanos\x12\x1b\n" +
 	"\thost_name\x18\x14 \x01(\tR\bhostName\x12\x12\n" +
-	"\x04zone\x18\x15 \x01(\tR\x04zone\"\xbc\x01\n" +
+	"\x04zone\x18\x15 \x01(\tR\x04zone\x12\x19\n" +
+	"\bhas_ring\x18\x0f \x01(\bR\ahasRing\"\xbc\x01\n" +
 	"\x13CheckpointReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vreplay_slot\x18\x02 \x01(\x04R\n" +

@@ -201,7 +201,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 
 	n.tasks.Go(func() { n.stop(log.Run(n.ctx)) })
-	n.tasks.Go(func() { log.RunWitnessChecks(n.ctx, freshnessProver{n, &wal.HeadWitness{Log: log}}) })
+	n.tasks.Go(func() {
+		log.RunWitnessChecks(n.ctx, n.witnesses, func() bool { return n.cluster.GetView().Witnesses != nil })
+	})
 	n.tasks.Go(func() { rpc.Serve(n.ctx, config.Listener, n.ID, handlers) })
 	n.tasks.Go(func() { n.cluster.Run(n.ctx) })
 	n.tasks.Go(func() { n.Engine.RunSweeper(n.ctx) })

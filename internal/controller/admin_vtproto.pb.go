@@ -161,10 +161,10 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.LoadHistory = tmpContainer
 	}
-	if rhs := m.HeadOutageNodes; rhs != nil {
+	if rhs := m.EntryOutageNodes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.HeadOutageNodes = tmpContainer
+		r.EntryOutageNodes = tmpContainer
 	}
 	if rhs := m.NodeFloors; rhs != nil {
 		tmpContainer := make([]*cluster.NodeFloor, len(rhs))
@@ -706,14 +706,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.HeadOutageNodes) > 0 {
+	if len(m.EntryOutageNodes) > 0 {
 		var pksize2 int
-		for _, num := range m.HeadOutageNodes {
+		for _, num := range m.EntryOutageNodes {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.HeadOutageNodes {
+		for _, num := range m.EntryOutageNodes {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1708,9 +1708,9 @@ func (m *Status) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.HeadOutageNodes) > 0 {
+	if len(m.EntryOutageNodes) > 0 {
 		l = 0
-		for _, e := range m.HeadOutageNodes {
+		for _, e := range m.EntryOutageNodes {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -3187,7 +3187,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.HeadOutageNodes = append(m.HeadOutageNodes, v)
+				m.EntryOutageNodes = append(m.EntryOutageNodes, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3222,8 +3222,8 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.HeadOutageNodes) == 0 {
-					m.HeadOutageNodes = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.EntryOutageNodes) == 0 {
+					m.EntryOutageNodes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3241,10 +3241,10 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.HeadOutageNodes = append(m.HeadOutageNodes, v)
+					m.EntryOutageNodes = append(m.EntryOutageNodes, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeadOutageNodes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryOutageNodes", wireType)
 			}
 		default:
 			iNdEx = preIndex

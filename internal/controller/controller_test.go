@@ -369,11 +369,13 @@ func TestCollectorKeepsOnlySealsAndReferencedFiles(t *testing.T) {
 		c.waitUntil("the node's checkpoints are deleted", func() bool { return c.countObjects(layout.Checkpoint, id) == 0 })
 		time.Sleep(2 * logRetention)
 		for name, expected := range map[string]error{
-			orphan: objstore.ErrNotFound, layout.Slot.Name(id, end-1): objstore.ErrNotFound, layout.Slot.Name(survivor, 0): objstore.ErrNotFound,
-			uploading: nil, layout.Slot.Name(id, end): nil,
+			orphan: objstore.ErrNotFound, layout.Segment.Name(id, end/wal.SlotsPerSegment-1): objstore.ErrNotFound,
+			layout.Segment.Name(survivor, 0): objstore.ErrNotFound,
+			uploading:                        nil, layout.Slot.Name(id, end%wal.RingSize): nil,
 		} {
-			_, err := store.Head(c.ctx, name)
+			object, err := store.Head(c.ctx, name)
 			require.ErrorIs(t, err, expected, name)
+			require.True(t, err != nil || name == uploading || wal.IsSeal(object), name)
 		}
 		require.Equal(t, 1, c.countObjects(layout.Checkpoint, survivor))
 		for _, node := range c.client.GetView().Nodes {

@@ -54,8 +54,8 @@ func (l *leader) probeListener(view *cluster.View, key taskKey) error {
 }
 
 func (l *leader) probeLog(probe liveness.Probe) {
-	if probe.NeedsHead {
-		l.background.Go(func() { l.probeHead(probe.Node) })
+	if probe.NeedsEntries {
+		l.background.Go(func() { l.probeEntries(probe.Node, l.monitor.getHealth(probe.Node).durableSlot) })
 	}
 	if probe.NeedsWrite {
 		l.background.Go(l.probeWrite)
@@ -87,20 +87,37 @@ func (l *leader) probeIsolationReport(node uint64) {
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveIsolationReport(time.Now(), node, sequence) })
 }
 
-func (l *leader) probeHead(node uint64) {
+// probeEntries tells the failure detector whether storage serves enough of the entries of a stalled slot.
+func (l *leader) probeEntries(node, slot uint64) {
+	start, names := time.Now(), wal.ListEntryNames(node, slot)
+	results := make(chan error, len(names))
+	for _, name := range names {
+		l.background.Go(func() { results <- l.probeEntry(name) })
+	}
+	answerCount := 0
+	for index := 0; index < len(names) && answerCount < objstore.QuorumSize; index++ {
+		if !objstore.IsTransient(<-results) {
+			answerCount++
+		}
+	}
+	l.monitor.updateDetector(func(detector *liveness.Detector) {
+		detector.ObserveEntryLatency(time.Now(), node, time.Since(start))
+		if answerCount < objstore.QuorumSize {
+			detector.ObserveEntryOutage(time.Now(), node)
+		}
+	})
+}
+
+// probeEntry also writes beside the entry, since a store limits the reads and the writes of a prefix separately.
+func (l *leader) probeEntry(name string) error {
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
-	name, start := wal.GetHeadName(node), time.Now()
-	_, err := l.Store.Head(ctx, name)
-	if err == nil { // A store limits the reads and the writes of a prefix separately.
-		writeCtx, cancelWrite := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
-		defer cancelWrite()
-		err = l.writeProbeObject(writeCtx, path.Dir(path.Dir(name))+"/")
+	if _, err := l.Store.Head(ctx, name); objstore.IsTransient(err) {
+		return err
 	}
-	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadLatency(node, time.Since(start)) })
-	if objstore.IsTransient(err) {
-		l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveHeadOutage(time.Now(), node) })
-	}
+	writeCtx, cancelWrite := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
+	defer cancelWrite()
+	return l.writeProbeObject(writeCtx, path.Dir(path.Dir(name))+"/")
 }
 
 // startLogSearches finds the ends of the logs of the sentinels that do not report to this new controller.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/base/priority"
 	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
@@ -203,11 +204,15 @@ func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 		return nil
 	}
 	durableSlot := max(l.monitor.getHealth(node.Id).durableSlot, node.Checkpoint.GetReplaySlot())
-	l.recovery.StartReplay(l.ctx, node, durableSlot)
+	l.recovery.StartReplay(l.ctx, node, max(wal.CountArchivedSlots(durableSlot), node.Checkpoint.GetReplaySlot()))
 	if err := l.checkAtomicity(); err != nil {
 		return err
 	}
-	end, err := wal.Seal(l.ctx, l.sealStore, node.Id, durableSlot)
+	sealLog := wal.SealLegacy
+	if node.HasRing {
+		sealLog = wal.Seal
+	}
+	end, err := sealLog(priority.WithClass(l.ctx, priority.Control), l.sealStore, node.Id, durableSlot)
 	if err != nil {
 		return err
 	}

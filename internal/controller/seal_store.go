@@ -11,7 +11,7 @@ import (
 // maxSealListCount lets a single seal list its log in two rounds.
 const maxSealListCount = 64
 
-// sealStore bounds the concurrent listings of all seals, which would otherwise delay the logs of the live nodes.
+// sealStore bounds the concurrent listings of all seals of legacy logs, which would otherwise delay the logs of the live nodes.
 type sealStore struct {
 	objstore.Store
 	listings *semaphore.Weighted

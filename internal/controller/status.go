@@ -146,8 +146,8 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	for _, node := range view.Nodes {
 		status.Nodes = append(status.Nodes, l.describeNode(node))
 		l.monitor.updateDetector(func(detector *liveness.Detector) {
-			if detector.HasHeadOutage(time.Now(), node.Id) {
-				status.HeadOutageNodes = append(status.HeadOutageNodes, node.Id)
+			if detector.HasEntryOutage(time.Now(), node.Id) {
+				status.EntryOutageNodes = append(status.EntryOutageNodes, node.Id)
 			}
 		})
 	}

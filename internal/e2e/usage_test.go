@@ -57,7 +57,7 @@ func (c *Cluster) describeUsage(ctx context.Context, store objstore.Store, clien
 	counts, sizes := map[layout.Kind]int{}, map[layout.Kind]int64{}
 	for _, object := range objects {
 		kind := layout.Kind("other")
-		for _, candidate := range []layout.Kind{layout.Slot, layout.Checkpoint, layout.File} {
+		for _, candidate := range []layout.Kind{layout.Slot, layout.Segment, layout.Body, layout.Checkpoint, layout.File} {
 			if _, _, ok := candidate.ParseName(object.Name); ok {
 				kind = candidate
 			}
@@ -66,7 +66,7 @@ func (c *Cluster) describeUsage(ctx context.Context, store objstore.Store, clien
 		sizes[kind] += object.Size
 	}
 	text += "; objects (count/MiB):"
-	for _, kind := range []layout.Kind{layout.Slot, layout.Checkpoint, layout.File, "other"} {
+	for _, kind := range []layout.Kind{layout.Slot, layout.Segment, layout.Body, layout.Checkpoint, layout.File, "other"} {
 		text += fmt.Sprintf(" %s=%d/%d", kind, counts[kind], sizes[kind]>>20)
 	}
 

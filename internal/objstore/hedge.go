@@ -149,7 +149,8 @@ func (a *hedgedAttempt[T]) sendHedge(ctx context.Context) error {
 }
 
 func (a *hedgedAttempt[T]) runHedge(ctx context.Context, number int) {
-	if ctx.Err() != nil || a.store.WasThrottledSince(a.kind.op, time.Now().Add(-throttledHedgePause)) {
+	round := getQuorumRound(ctx)
+	if ctx.Err() != nil || round.isFinished() || a.store.WasThrottledSince(a.kind.op, time.Now().Add(-throttledHedgePause)) {
 		return
 	}
 	hasBudget := a.store.hedges.takeTokens(requestsPerHedge)
@@ -159,12 +160,16 @@ func (a *hedgedAttempt[T]) runHedge(ctx context.Context, number int) {
 	if number < maxHedgesPerAttempt {
 		time.AfterFunc(a.hedgeDelay, func() { a.runHedge(ctx, number+1) })
 	}
-	_ = a.sendHedge(ctx) // The first attempt continues.
+	if !round.useReserve() {
+		_ = a.sendHedge(ctx) // The first attempt continues.
+	}
 }
 
 // runFailover retries at the endpoints that are not down, while the first attempt still waits.
 func (a *hedgedAttempt[T]) runFailover(failoverCount int32) {
-	for endpointOffset, backoff := 0, initialBackoff; a.store.waitForRetry(a.ctx, a.kind.class, backoff); endpointOffset++ {
+	round := getQuorumRound(a.ctx)
+	round.useReserve()
+	for endpointOffset, backoff := 0, initialBackoff; a.store.waitForRetry(a.ctx, a.kind.class, backoff) && !round.isFinished(); endpointOffset++ {
 		err := a.sendHedge(a.newSendContext(endpointOffset, failoverCount))
 		if a.ctx.Err() != nil {
 			return

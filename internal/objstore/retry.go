@@ -97,6 +97,9 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 		elapsed := time.Since(granted.start)
 		admission.releasePermit(granted, err, elapsed >= timeout)
 		if !shouldRetry(ctx, err) {
+			if next.hedgeDelay > 0 && getQuorumRound(ctx).isFinished() { // A slow server that is bypassed must not postpone the hedges.
+				elapsed = min(elapsed, max(next.hedgeDelay, time.Duration(window.outlierLatency.Load())))
+			}
 			window.addSample(elapsed)
 			r.failures.recordAnswer(op, failing)
 			return result, err
@@ -119,7 +122,11 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 			}
 			backoff = min(backoff, maxThrottledBackoffs[kind.class])
 		}
-		if ctx.Err() != nil || !r.waitForRetry(ctx, kind.class, backoff) {
+		round := getQuorumRound(ctx)
+		if !isThrottled(err) || backoff > initialBackoff { // Under a rate limit, a third replica that is not needed costs another request its turn.
+			round.useReserve()
+		}
+		if ctx.Err() != nil || !r.waitForRetry(ctx, kind.class, backoff) || round.isFinished() {
 			break
 		}
 		state.retries.Add(1)

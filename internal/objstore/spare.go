@@ -21,7 +21,7 @@ const (
 
 // GetSpareName returns the second name of an object of CreateWithSpare. It has another prefix on Amazon S3, and
 // another shard on the built-in store.
-func GetSpareName(name string) string { return placement.SpareDirectory + name }
+func GetSpareName(name string) string { return placement.SpareDirectories[0] + name }
 
 // CreateWithSpare is Create for an object that counts as stored under name or under its spare name. Hedges and
 // retries alternate between the two, so one slow or failed server does not delay it. Readers must try both names, and

@@ -22,7 +22,7 @@ const (
 	versionRemedy = "suspend versioning, or grant s3:ListBucketVersions and s3:DeleteObjectVersion and remove the Object Lock retention"
 )
 
-// ErrUndeletableVersions reports a bucket in which every update of a log's head would leave a version.
+// ErrUndeletableVersions reports a bucket in which every slot of a log would leave a version.
 var ErrUndeletableVersions = errors.New("the bucket keeps replaced versions, which slows commits")
 
 type versionCleanup struct {

@@ -4,12 +4,10 @@ package s3server_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"spate/internal/base/hlc"
-	"spate/internal/base/placement"
 	"spate/internal/engine/wal"
 	"spate/internal/objstore"
 	"spate/internal/s3server"
@@ -30,34 +28,24 @@ func TestLogLatencyPerFault(t *testing.T) {
 		{"cut from all", 0, func(c *s3servertest.Cluster) { c.Network.Isolate(0, 1, 2, s3servertest.Client) }},
 		{"stopped", 0, func(c *s3servertest.Cluster) { c.StopNode(0) }},
 	} {
-		for _, holdsHead := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/holds head=%t", c.name, holdsHead), func(t *testing.T) {
-				cluster := s3servertest.NewCluster(t, 3, func(config *s3server.Config) {
-					config.MinLatency, config.MaxLatency = defaultMinLatency, defaultMaxLatency
-					if config.NodeIndex == 0 {
-						config.MinLatency += c.extraLatency
-						config.MaxLatency += c.extraLatency
-					}
-				})
-				log := wal.NewLog(objstore.NewReliable(cluster.OpenClient()), findLogID(holdsHead), hlc.NewClock(time.Now), wal.DefaultSlotInterval)
-				go func() { _ = log.Run(t.Context()) }()
-				commit := func(ctx context.Context) error {
-					proof, _ := log.StartProof()
-					return log.Wait(ctx, wal.Barrier{Stamp: proof})
+		t.Run(c.name, func(t *testing.T) {
+			cluster := s3servertest.NewCluster(t, 3, func(config *s3server.Config) {
+				config.MinLatency, config.MaxLatency = defaultMinLatency, defaultMaxLatency
+				if config.NodeIndex == 0 {
+					config.MinLatency += c.extraLatency
+					config.MaxLatency += c.extraLatency
 				}
-				runOpenLoop(t, 500, 2*time.Second, commit)
-				time.AfterFunc(500*time.Millisecond, func() { c.fault(cluster) })
-				latencies := runOpenLoop(t, 500, 5*time.Second, commit)
-				t.Logf("p50 %v, p99 %v, max %v", getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
 			})
-		}
+			log := wal.NewLog(objstore.NewReliable(cluster.OpenClient()), 1, hlc.NewClock(time.Now), wal.DefaultSlotInterval)
+			go func() { _ = log.Run(t.Context()) }()
+			commit := func(ctx context.Context) error {
+				proof, _ := log.StartProof()
+				return log.Wait(ctx, wal.Barrier{Stamp: proof})
+			}
+			runOpenLoop(t, 500, 2*time.Second, commit)
+			time.AfterFunc(500*time.Millisecond, func() { c.fault(cluster) })
+			latencies := runOpenLoop(t, 500, 5*time.Second, commit)
+			t.Logf("p50 %v, p99 %v, max %v", getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
+		})
 	}
-}
-
-// findLogID returns the first log whose head is, or is not, in shard 0 of 3.
-func findLogID(isInFirstShard bool) (id uint64) {
-	for id = 1; (placement.Hash("bucket/test/"+wal.GetHeadName(id))%3 == 0) != isInFirstShard; {
-		id++
-	}
-	return id
 }

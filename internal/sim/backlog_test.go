@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/wal"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/objstore"
@@ -28,6 +29,16 @@ func (s *scenario) writeLargeVersions(versionCount int, amount int64) {
 	}
 }
 
+// countReadSlots returns how many of the archived or large slots of node a request fetches.
+func countReadSlots(node *Node, request memstore.Request) int64 {
+	for kind, slotCount := range map[layout.Kind]int64{layout.Segment: wal.SlotsPerSegment, layout.Body: 1} {
+		if id, _, _ := kind.ParseName(request.Name); id == node.ID && matchObjects(nil, objstore.OpGet, kind, memstore.BeforeEffect)(nil, request) {
+			return slotCount
+		}
+	}
+	return 0
+}
+
 func TestLookupFetchesFewLargeSlotsAtATime(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		const versionCount = 100
@@ -35,9 +46,9 @@ func TestLookupFetchesFewLargeSlotsAtATime(t *testing.T) {
 		s.pauseAllControllers() // The log stays whole.
 		s.writeLargeVersions(versionCount, 2)
 		var readCount atomic.Int64
-		isSlotRead := matchObjects(s.nodes[0].Process, objstore.OpGet, layout.Slot, memstore.BeforeEffect)
 		reads := s.holdRequests(func(p *Process, request memstore.Request) bool {
-			return isSlotRead(p, request) && readCount.Add(1) > 0
+			slotCount := countReadSlots(s.nodes[0], request)
+			return p == s.nodes[0].Process && slotCount > 0 && readCount.Add(slotCount) > 0
 		})
 		lookup := &cluster.LookupRequest{Node: s.nodes[0].ID, FirstSlot: firstSlot, RequestIds: [][]byte{requestID}}
 		response := &cluster.LookupResponse{}
@@ -72,12 +83,17 @@ func TestRecoveryUsesCheckpointsThatNoControllerRecorded(t *testing.T) {
 				return node == old.ID && matchObjects(nil, operation, kind, memstore.BeforeEffect)(p, request)
 			}
 		}
-		uploads, slotReads := s.recordRequests(matchOwnObjects(objstore.OpPut, layout.File)), s.recordRequests(matchOwnObjects(objstore.OpGet, layout.Slot))
+		uploads := s.recordRequests(matchOwnObjects(objstore.OpPut, layout.File))
+		var readCount atomic.Int64
+		s.recordRequests(func(_ *Process, request memstore.Request) bool {
+			readCount.Add(countReadSlots(old, request))
+			return false
+		})
 
 		s.StartController()
 		s.waitForRemoval(old)
 		require.Zero(t, len(uploads.listHits()), "recovery writes files only if it holds more than 8 MiB of rows")
-		require.Less(t, len(slotReads.listHits()), 200)
+		require.Less(t, readCount.Load(), int64(200))
 		s.requireDurableAmounts(3)
 	})
 }

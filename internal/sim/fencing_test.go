@@ -25,8 +25,7 @@ func TestOldOwnerWakesAfterItsLogIsCollected(t *testing.T) {
 		s.waitForOwner(0, old)
 		s.write(0, 2)
 		s.waitForRemoval(old)
-		_, err := s.Store.Head(s.ctx, layout.Slot.Name(old.ID, old.GetDurableSlot()-1))
-		require.ErrorIs(t, err, objstore.ErrNotFound, "the last slot of the old owner")
+		s.requireCollected(old)
 
 		s.holdViews(old.Process) // Only the seal may stop it.
 		old.Process.Resume()

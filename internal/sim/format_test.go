@@ -262,7 +262,7 @@ func requireFormats(t *testing.T, objects map[string][]byte, formats string) {
 		if !node.IsLive() {
 			continue
 		}
-		require.NoError(t, wal.Read(t.Context(), store, node.Id, node.Checkpoint.GetReplaySlot(), wal.UnknownEnd, func(slot *wal.Slot) error {
+		require.NoError(t, wal.Read(t.Context(), store, node.Id, node.Checkpoint.GetReplaySlot(), wal.UnknownEnd, wal.ReadOptions{IsLegacy: !node.HasRing}, func(slot *wal.Slot) error {
 			for _, entry := range slot.Records {
 				record := &nodestate.Record{}
 				require.NoError(t, record.UnmarshalVT(entry.Payload))

@@ -135,8 +135,10 @@ func TestClustersOfEarlierBuildsKilledUnderLoadUpgradeWhole(t *testing.T) {
 				objects, err := c.Store.List(t.Context(), "")
 				require.NoError(t, err)
 				for _, object := range objects {
-					if node, _, isSlot := layout.Slot.ParseName(object.Name); isSlot && node < firstNewID {
-						require.EqualValues(t, sealLength, object.Size, "%s was not collected", object.Name)
+					for _, kind := range []layout.Kind{layout.Slot, layout.Segment, layout.Body} {
+						if node, _, isOfKind := kind.ParseName(object.Name); isOfKind && node < firstNewID {
+							require.EqualValues(t, sealLength, object.Size, "%s was not collected", object.Name)
+						}
 					}
 				}
 			})

@@ -99,7 +99,7 @@ func checkReleaseWithSlowOutcome(t *testing.T, holder kv.Options) {
 		source := s.nodes[0]
 		// Storage is slow with the voter's slots for everyone, so the voter is not sealed.
 		isSlotPut := matchObjects(s.nodes[1].Process, objstore.OpPut, layout.Slot, memstore.BeforeEffect)
-		isSlotProbe := matchObjects(nil, objstore.OpHead, layout.Slot, memstore.BeforeEffect)
+		isSlotProbe := matchObjects(nil, objstore.OpGetRange, layout.Slot, memstore.BeforeEffect)
 		vote := s.holdRequests(func(p *Process, request memstore.Request) bool {
 			return isSlotPut(p, request) || isSlotProbe(p, request)
 		})

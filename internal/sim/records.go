@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -12,25 +12,22 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
 	"spate/internal/objstore"
-	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 
-// decodeRecords returns the records in the PUT of a slot, and none for a seal.
+// decodeRecords returns the records in the PUT of a slot, and none for any other request.
 func decodeRecords(request memstore.Request) (records []*nodestate.Record) {
-	ctx, store := context.Background(), memstore.New(memstore.Options{})
-	node, index, _ := layout.Slot.ParseName(request.Name)
-	_, _ = store.Put(ctx, request.Name, request.Data, objstore.Condition{})
-	_ = wal.Read(ctx, store, node, index, index+1, func(slot *wal.Slot) error {
-		for _, entry := range slot.Records {
-			record := &nodestate.Record{}
-			if err := record.UnmarshalVT(entry.Payload); err != nil {
-				panic(err)
-			}
-			records = append(records, record)
-		}
+	if request.Operation != objstore.OpPut {
 		return nil
-	})
+	}
+	entries, err := wal.DecodeRecords(request.Name, request.Data)
+	for _, entry := range entries {
+		record := &nodestate.Record{}
+		records, err = append(records, record), errors.Join(err, record.UnmarshalVT(entry.Payload))
+	}
+	if err != nil {
+		panic(err)
+	}
 	return records
 }
 
@@ -42,9 +39,7 @@ func (c *Cluster) WaitForCommitInFlight(t *testing.T, process *Process) {
 	started := make(chan struct{})
 	notify := sync.OnceFunc(func() { close(started) })
 	c.AddStoreHook(func(p *Process, request memstore.Request) error {
-		_, _, isSlot := layout.Slot.ParseName(request.Name)
-		if p == process && isSlot && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect &&
-			slices.ContainsFunc(decodeRecords(request), hasRequestID) {
+		if p == process && request.Phase == memstore.BeforeEffect && slices.ContainsFunc(decodeRecords(request), hasRequestID) {
 			notify()
 		}
 		return nil

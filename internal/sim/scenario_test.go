@@ -254,9 +254,8 @@ func matchObjects(process *Process, operation objstore.Operation, kind layout.Ki
 
 // matchRecords selects the PUTs of log slots that hold a record for which matches returns true.
 func matchRecords(process *Process, phase memstore.Phase, matches func(*nodestate.Record) bool) requestMatcher {
-	isSlot := matchObjects(process, objstore.OpPut, layout.Slot, phase)
 	return func(p *Process, request memstore.Request) bool {
-		return isSlot(p, request) && slices.ContainsFunc(decodeRecords(request), matches)
+		return (process == nil || p == process) && request.Phase == phase && slices.ContainsFunc(decodeRecords(request), matches)
 	}
 }
 

@@ -149,17 +149,22 @@ func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
 		view := s.getView()
 		node := view.GetNode(target.ID)
 		for slot, last := node.Checkpoint.GetReplaySlot(), target.GetDurableSlot()-1; slot < last; slot++ {
-			require.NoError(t, s.Store.Delete(s.ctx, wal.ListNames(node.Id, slot)))
+			entryNames := wal.ListEntryNames(node.Id, slot)
+			s.loseObjects(append(entryNames[:], wal.ListObjectNames(node.Id, slot/wal.SlotsPerSegment)...)...)
 		}
 		_, err := recovery.ListFiles(s.ctx, s.Store, node, recovery.ListHeldRanges(view)[node.Id])
 		require.ErrorIs(t, err, wal.ErrLostSlot)
 
 		withoutSlots := s.Store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot || request.Name == wal.GetHeadName(node.Id) {
+			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot {
 				return objstore.ErrNotFound
 			}
 			return nil
 		})
+		node = node.CloneVT()
+		if node.Checkpoint != nil {
+			node.Checkpoint.ReplaySlot = 0
+		}
 		_, err = recovery.ListFiles(s.ctx, withoutSlots, node, recovery.ListHeldRanges(view)[node.Id])
 		require.ErrorContains(t, err, "nor the log", "no later slot shows the loss")
 	})

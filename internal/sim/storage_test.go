@@ -1,18 +1,21 @@
 package sim
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"net/http"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
 	"spate/internal/objstore"
@@ -22,29 +25,77 @@ import (
 
 // appendEmptySlots continues the log of a paused node, as the node itself did before its machine was reverted.
 func (s *scenario) appendEmptySlots(node *Node, count uint64) {
-	const dataSlot = 4
+	const slotHeaderLength = 48
 	first := node.GetDurableSlot()
-	var previous []byte
-	for _, name := range wal.ListNames(node.ID, first-1) {
+	var segment []byte
+	var previousChecksum, archivedCount, archivedChecksum uint64
+	putObject := func(payload []byte, names ...string) {
+		object := layout.Wrap(names[0], payload)
+		for _, name := range names {
+			_, err := s.Store.Put(s.ctx, name, object, objstore.Condition{})
+			require.NoError(s.t, err)
+		}
+	}
+	s.Store.SetOptions(memstore.Options{})
+	defer s.Store.SetOptions(StoreOptions)
+	for index := (first - 1) / wal.SlotsPerSegment * wal.SlotsPerSegment; index < first+count; index++ {
+		var slot []byte
+		if names := wal.ListEntryNames(node.ID, index); index < first {
+			for _, object := range s.readEntries(node, index) {
+				slot = object[1 : len(object)-layout.TrailerLength]
+			}
+			archivedCount, archivedChecksum = binary.LittleEndian.Uint64(slot[16:]), binary.LittleEndian.Uint64(slot[24:])
+		} else {
+			clock := uint64(time.Now().UnixNano()) + index
+			body, _ := binary.Append([]byte{0}, binary.LittleEndian, []uint64{clock, clock + wal.LeaseDuration})
+			slot, _ = binary.Append(nil, binary.LittleEndian, []uint64{index, previousChecksum, archivedCount, archivedChecksum, index, xxhash.Sum64(body)})
+			slot = append(slot, body...)
+			putObject(append([]byte{0}, slot...), names[:objstore.QuorumSize]...)
+		}
+		previousChecksum = xxhash.Sum64(slot[:slotHeaderLength])
+		segment = append(binary.LittleEndian.AppendUint32(segment, uint32(len(slot))), slot...)
+		if (index+1)%wal.SlotsPerSegment == 0 {
+			putObject(segment, layout.Segment.Name(node.ID, index/wal.SlotsPerSegment))
+			segment, archivedCount, archivedChecksum = nil, index+1, previousChecksum
+		}
+	}
+}
+
+// readEntries returns the objects that hold a slot of node, by name.
+func (s *scenario) readEntries(node *Node, index uint64) map[string][]byte {
+	objects := map[string][]byte{}
+	for _, name := range wal.ListEntryNames(node.ID, index) {
+		if object, _, err := s.Store.Get(s.ctx, name); err == nil && binary.LittleEndian.Uint64(object[1:]) == index {
+			objects[name] = object
+		}
+	}
+	require.GreaterOrEqual(s.t, len(objects), objstore.QuorumSize)
+	return objects
+}
+
+// loseObjects deletes names, and returns those that existed.
+func (s *scenario) loseObjects(names ...string) map[string][]byte {
+	objects := map[string][]byte{}
+	for _, name := range names {
 		if object, _, err := s.Store.Get(s.ctx, name); err == nil {
-			previous = object
+			objects[name] = object
 		}
 	}
-	putObject := func(name string, condition objstore.Condition, fields ...any) []byte {
-		var payload bytes.Buffer
-		for _, field := range fields {
-			require.NoError(s.t, binary.Write(&payload, binary.LittleEndian, field))
+	require.NoError(s.t, s.Store.Delete(s.ctx, names))
+	return objects
+}
+
+// requireCollected checks that no entry or segment under its first name holds a slot of node.
+func (s *scenario) requireCollected(node *Node) {
+	objects, err := s.Store.List(s.ctx, "")
+	require.NoError(s.t, err)
+	for _, object := range objects {
+		entryOwner, _, isEntry := layout.Slot.ParseName(object.Name)
+		_, sequence, _ := layout.Segment.ParseName(object.Name)
+		if isEntry && entryOwner == node.ID || object.Name == layout.Segment.Name(node.ID, sequence) {
+			require.True(s.t, wal.IsSeal(object), object.Name)
 		}
-		object := layout.Wrap(name, payload.Bytes())
-		go func() { _, _ = s.Store.Put(s.ctx, name, object, condition) }()
-		return object
 	}
-	for index := first; index < first+count; index++ {
-		clock := uint64(time.Now().UnixNano()) + index
-		previous = putObject(layout.Slot.Name(node.ID, index), objstore.Condition{IfAbsent: true},
-			byte(dataSlot), clock, clock+wal.LeaseDuration, index, layout.GetChecksum(previous))
-	}
-	putObject(wal.GetHeadName(node.ID), objstore.Condition{}, first+count, layout.GetChecksum(previous), false)
 }
 
 // revertOwner returns the owner of account 0, paused at a slot that lies below its seal and has been collected.
@@ -55,11 +106,7 @@ func (s *scenario) revertOwner(stopsClock bool) *Node {
 	s.waitForOwner(0, old)
 	s.write(0, 2)
 	s.waitForRemoval(old)
-	for offset := range uint64(100) { // No heartbeat reported these slots, so the sealer has passed over them.
-		require.NoError(s.t, s.Store.Delete(s.ctx, wal.ListNames(old.ID, old.GetDurableSlot()+offset)[1:]))
-	}
-	_, err := s.Store.Head(s.ctx, layout.Slot.Name(old.ID, old.GetDurableSlot()))
-	require.ErrorIs(s.t, err, objstore.ErrNotFound, "the next slot of the old owner")
+	s.requireCollected(old)
 	return old
 }
 
@@ -96,53 +143,57 @@ func TestRevertedNodeWithStoppedClockExits(t *testing.T) {
 	})
 }
 
-func TestLostSlotStopsRecoveryUntilItIsRestored(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		old := s.nodes[0]
-		for _, controller := range s.ListControllers() {
-			controller.Kill(false)
-		}
-		name := layout.Slot.Name(old.ID, old.GetDurableSlot()+1)
-		for amount := range int64(5) {
-			require.NoError(t, s.begin(old).put(0, amount).commit())
-		}
-		old.Process.Kill(false)
-		data, _, err := s.Store.Get(s.ctx, name)
-		require.NoError(t, err)
-		require.NoError(t, s.Store.Delete(s.ctx, []string{name}))
-
-		s.StartController()
-		time.Sleep(15 * time.Second)
-		require.Equal(t, cluster.NodeState_SEALING, s.getView().GetNode(old.ID).GetState())
-		putObjects(t, s.Store, map[string][]byte{name: data})
-		s.requireAmounts(4)
-	})
+// commitAndKill leaves the amounts from 1 to lastAmount in the log of the first node, unknown to any controller.
+func (s *scenario) commitAndKill(lastAmount int64) (old *Node, lastCommitSlot uint64) {
+	old = s.nodes[0]
+	for _, controller := range s.ListControllers() {
+		controller.Kill(false)
+	}
+	s.holdRequests(matchObjects(old.Process, objstore.OpPut, layout.Checkpoint, memstore.BeforeEffect))
+	commits := s.recordRequests(matchRecords(old.Process, memstore.BeforeEffect, func(*nodestate.Record) bool { return true }))
+	for amount := range lastAmount {
+		require.NoError(s.t, s.begin(old).put(0, amount+1).commit())
+	}
+	old.Process.Kill(false)
+	time.Sleep(time.Second)
+	hits := commits.listHits()
+	return old, binary.LittleEndian.Uint64(hits[len(hits)-1].request.Data[1:])
 }
 
-func TestLostLastSlotsStopRecoveryUntilTheyAreRestored(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		old := s.nodes[0]
-		for _, controller := range s.ListControllers() {
-			controller.Kill(false)
-		}
-		require.NoError(t, s.begin(old).put(0, 1).commit())
-		firstLostSlot := old.GetDurableSlot()
-		require.NoError(t, s.begin(old).put(0, 2).commit())
-		old.Process.Kill(false)
-		time.Sleep(time.Second)
-		lostObjects := readObjects(t, s.Store)
-		maps.DeleteFunc(lostObjects, func(name string, _ []byte) bool {
-			node, index, isSlot := layout.Slot.ParseName(name)
-			return !isSlot || node != old.ID || index < firstLostSlot
+func TestLostSlotsStopRecoveryUntilTheyAreRestored(t *testing.T) {
+	const lastAmount = 2 * wal.RingSize
+	for name, listLostNames := range map[string]func(node, lastSlot uint64) []string{
+		"a segment": func(node, lastSlot uint64) []string {
+			return wal.ListObjectNames(node, (lastSlot-wal.RingSize)/wal.SlotsPerSegment)
+		},
+		"every copy of the last slots": func(node, lastSlot uint64) []string {
+			last, next := wal.ListEntryNames(node, lastSlot), wal.ListEntryNames(node, lastSlot+1)
+			return slices.Concat(last[:], next[:], wal.ListObjectNames(node, lastSlot/wal.SlotsPerSegment))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				old, lastSlot := s.commitAndKill(lastAmount)
+				lostObjects := s.loseObjects(listLostNames(old.ID, lastSlot)...)
+				s.StartController()
+				time.Sleep(15 * time.Second)
+				require.Contains(t, []cluster.NodeState{cluster.NodeState_SEALING, cluster.NodeState_SEALED}, s.getView().GetNode(old.ID).GetState())
+				putObjects(t, s.Store, lostObjects)
+				s.requireAmounts(lastAmount)
+			})
 		})
-		require.NoError(t, s.Store.Delete(s.ctx, slices.Collect(maps.Keys(lostObjects))))
+	}
+}
 
-		s.StartController()
-		time.Sleep(15 * time.Second)
-		require.Equal(t, cluster.NodeState_SEALING, s.getView().GetNode(old.ID).GetState())
-		putObjects(t, s.Store, lostObjects)
-		s.requireAmounts(2)
-	})
+func TestLostEntryOfLastSlotLosesNoCommit(t *testing.T) {
+	for keptIndex := range objstore.QuorumSize {
+		runScenario(t, func(_ *testing.T, s *scenario) {
+			names := slices.Sorted(maps.Keys(s.readEntries(s.commitAndKill(2))))
+			s.loseObjects(slices.Delete(names, keptIndex, keptIndex+1)...)
+			s.StartController()
+			s.requireDurableAmounts(2)
+		})
+	}
 }
 
 func TestNoSealIsWrittenAfterStoreLosesAtomicity(t *testing.T) {
@@ -159,39 +210,32 @@ func TestNoSealIsWrittenAfterStoreLosesAtomicity(t *testing.T) {
 }
 
 func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		s.write(0, 1)
+	// The logs of format version 4 have no head, so each seal lists its log.
+	Run(t, Options{Seed: 2, Objects: readArchive(t, "testdata/stores/4.json.gz").Objects}, func(t *testing.T, c *Cluster) {
+		s := &scenario{Cluster: c, t: t}
+		s.holdRequests(matchObjects(nil, objstore.OpList, layout.File, memstore.BeforeEffect)) // The collector would list logs too.
 		listings := s.holdRequests(func(_ *Process, request memstore.Request) bool {
-			return request.Operation == objstore.OpList && request.Phase == memstore.BeforeEffect && strings.Contains(request.Name, "/log/")
+			isOfOneLog := strings.Contains(request.Name, "/log/") && !strings.HasSuffix(request.Name, "/log/")
+			return request.Operation == objstore.OpList && request.Phase == memstore.BeforeEffect && isOfOneLog
 		})
-		heads := s.holdRequests(matchObjects(nil, objstore.OpGet, layout.Head, memstore.BeforeEffect))
-		s.KillNodes()
-		for _, node := range s.nodes {
-			s.waitForState(node, cluster.NodeState_SEALING)
-			require.NoError(t, s.Store.Delete(s.ctx, []string{wal.GetHeadName(node.ID)})) // as before format version 5
-		}
-		heads.release()
+		sealer := listings.waitForHit(nil).process
 		time.Sleep(convergenceDelay)
-		// The bound is per controller, and the standby may take over after all nodes have failed.
-		listingCounts, maxListingCount := map[*Process]int{}, 0
-		for _, hit := range listings.listHits() {
-			listingCounts[hit.process]++
-			maxListingCount = max(maxListingCount, listingCounts[hit.process])
-		}
-		require.Equal(t, 64, maxListingCount)
+		require.Equal(t, 64, len(slices.DeleteFunc(listings.listHits(), func(hit breakpointHit) bool { return hit.process != sealer })))
 		listings.release()
-		s.requireDurableAmounts(1)
+		WaitUntil(t, "every seal is complete", func() bool {
+			return !slices.ContainsFunc(s.getView().Nodes, func(node *cluster.Node) bool { return node.State == cluster.NodeState_SEALING })
+		})
 	})
 }
 
-func TestSlowServerOfOneHeadGetsNoNodeReplaced(t *testing.T) {
+func TestSlowServersOfOneLogGetNoNodeReplaced(t *testing.T) {
 	const unavailable = -1
 	for _, delay := range []time.Duration{200, 500, 900, 1500, 3000, unavailable} {
 		for _, interval := range []time.Duration{5, 500} {
 			t.Run(fmt.Sprintf("%d ms slower, a slot every %d ms", delay, interval), func(t *testing.T) {
 				runScenario(t, func(t *testing.T, s *scenario) {
 					s.AddStoreHook(func(_ *Process, request memstore.Request) error {
-						if request.Name == wal.GetHeadName(s.nodes[0].ID) && request.Phase == memstore.BeforeEffect {
+						if node, _, isEntry := layout.Slot.ParseName(request.Name); isEntry && node == s.nodes[0].ID && request.Phase == memstore.BeforeEffect {
 							if delay == unavailable {
 								return memstore.ErrInjected
 							}
@@ -234,13 +278,35 @@ func TestNodeWithoutStorageIsReplacedWhileStoreIsSlow(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-throttled-head-prefix-seals-healthy-node.md.
-func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
+func TestOneRefusedPrefixStallsNoLog(t *testing.T) {
+	for replica := range objstore.ReplicaCount {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			node := s.nodes[0]
+			prefix, _, _ := strings.Cut(wal.ListEntryNames(node.ID, node.GetDurableSlot())[replica], "/")
+			s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+				if request.Operation == objstore.OpPut && strings.HasPrefix(request.Name, prefix+"/") {
+					return &objstore.ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+				}
+				return nil
+			})
+			for amount := range int64(4 * wal.RingSize) {
+				start := time.Now()
+				require.NoError(t, s.begin(node).put(0, amount).commit())
+				require.Less(t, time.Since(start), convergenceDelay)
+			}
+		})
+	}
+}
+
+func TestTwoRefusedPrefixesStallALogWithoutASeal(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		node, repairTime := s.nodes[0], time.Now().Add(20*time.Second)
-		prefix, _, _ := strings.Cut(wal.GetHeadName(node.ID), "/")
+		names := wal.ListEntryNames(node.ID, node.GetDurableSlot())
+		isRefused := func(name string) bool {
+			return slices.ContainsFunc(names[1:], func(entry string) bool { return strings.HasPrefix(name, path.Dir(path.Dir(entry))) })
+		}
 		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
-			if request.Operation == objstore.OpPut && strings.HasPrefix(request.Name, prefix) && time.Now().Before(repairTime) {
+			if request.Operation == objstore.OpPut && isRefused(request.Name) && time.Now().Before(repairTime) {
 				return memstore.ErrInjected
 			}
 			return nil
@@ -251,12 +317,12 @@ func TestKnownBugRefusedPrefixOfHeadStallsItsLog(t *testing.T) {
 		require.Equal(t, cluster.NodeState_SERVING, s.getView().GetNode(node.ID).GetState())
 		status, err := s.Admin.GetStatus(s.ctx)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{node.ID}, status.HeadOutageNodes)
+		require.Contains(t, status.EntryOutageNodes, node.ID)
 		require.NoError(t, commit.wait(t))
 		time.Sleep(time.Second)
 		status, err = s.Admin.GetStatus(s.ctx)
 		require.NoError(t, err)
-		require.Empty(t, status.HeadOutageNodes)
+		require.Empty(t, status.EntryOutageNodes)
 	})
 }
 

@@ -43,7 +43,7 @@ func TestCollectionAndFailoverShareAWriteLimitWithCommits(t *testing.T) {
 	for _, c := range []struct {
 		writeRatePerNode    int
 		maxP99, maxFailover time.Duration
-	}{{58, 250 * time.Millisecond, 3 * time.Second}} {
+	}{{58, 200 * time.Millisecond, 3 * time.Second}, {12, time.Second, 15 * time.Second}} {
 		t.Run(fmt.Sprint(c.writeRatePerNode), func(t *testing.T) {
 			options := getScenarioOptions()
 			options.LogRetention, options.IsPlacementManual = 20*time.Second, true

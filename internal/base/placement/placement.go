@@ -9,14 +9,15 @@ import (
 // ReplicaCount is the number of nodes that hold a shard.
 const ReplicaCount = 3
 
-// SpareDirectory is a path segment that places a key on the shard after that of the same key without the segment.
-const SpareDirectory = "_spare/"
+// SpareDirectories holds path segments that place a key one and two shards after the same key without the segment.
+var SpareDirectories = [...]string{"_spare/", "_spare2/"}
 
 // Hash returns the hash of "bucket/key". Its remainder selects the shard.
 func Hash(bucketAndKey string) uint32 {
-	before, after, isSpare := strings.Cut(bucketAndKey, "/"+SpareDirectory)
-	if isSpare {
-		return Hash(before+"/"+after) + 1
+	for index, directory := range SpareDirectories {
+		if before, after, isSpare := strings.Cut(bucketAndKey, "/"+directory); isSpare {
+			return Hash(before+"/"+after) + uint32(index) + 1
+		}
 	}
 	return crc32.ChecksumIEEE([]byte(bucketAndKey))
 }

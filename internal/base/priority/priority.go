@@ -9,7 +9,7 @@ type Class int
 const (
 	// Control is for the cluster state, seals and probes.
 	Control Class = iota
-	// Log is for log slots, heads and checkpoints.
+	// Log is for log slots, segments and checkpoints.
 	Log
 	// Read is for the reads for which a client waits.
 	Read

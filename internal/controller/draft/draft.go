@@ -66,7 +66,7 @@ func (d *Draft) Register(request *cluster.RegisterRequest) uint64 {
 	}
 	node := &cluster.Node{
 		Id: d.NextNodeId, Address: request.Address, Instance: request.Instance, Pid: request.Pid,
-		Cores: request.Cores, Token: request.Token, HostName: request.HostName, Zone: request.Zone,
+		Cores: request.Cores, Token: request.Token, HostName: request.HostName, Zone: request.Zone, HasRing: true,
 	}
 	d.Nodes, d.NextNodeId, d.IsChanged = append(d.Nodes, node), node.Id+1, true
 	return node.Id

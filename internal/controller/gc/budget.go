@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"math"
 	"time"
 
 	"spate/internal/cluster"
@@ -13,6 +14,9 @@ const (
 	throttleMemory  = 30 * time.Second
 	deletionShare   = 0.2
 	minDeletionRate = 2
+	// The share doubles with each backlogDoublingTime that a deletion has taken, up to maxDeletionShare, so no backlog grows without bound.
+	backlogDoublingTime = 20 * time.Second
+	maxDeletionShare    = 2
 	// throttledBatchesPerSecond keeps each request far below the burst that a limit allows.
 	throttledBatchesPerSecond = 20
 	usageSampleInterval       = time.Second
@@ -26,7 +30,7 @@ type deletionBudget struct {
 }
 
 // updateRate returns how many objects may be deleted per second, or 0 for any number.
-func (b *deletionBudget) updateRate(now time.Time, usage *cluster.Usage) float64 {
+func (b *deletionBudget) updateRate(now time.Time, backlogAge time.Duration, usage *cluster.Usage) float64 {
 	if len(usage.GetStorageRequests()) == 0 {
 		return 0
 	}
@@ -41,5 +45,6 @@ func (b *deletionBudget) updateRate(now time.Time, usage *cluster.Usage) float64
 	if now.Sub(b.throttledAt) >= throttleMemory {
 		return 0
 	}
-	return max(deletionShare*b.acceptedRate, minDeletionRate)
+	share := min(deletionShare*math.Exp2(float64(backlogAge/backlogDoublingTime)), maxDeletionShare)
+	return max(share*b.acceptedRate, minDeletionRate)
 }

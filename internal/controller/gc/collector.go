@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/recovery"
-	"spate/internal/engine/wal"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 )
@@ -32,9 +30,9 @@ const (
 	// Marking reads the checkpoint of every node. One read at a time for nodesPerMarker nodes spreads that load
 	// over several seconds.
 	nodesPerMarker = 16
-	// sweepPeriod is the number of cycles between listings of all log slots, which are costly.
+	// sweepPeriod is the number of cycles between listings of all log segments, which are costly.
 	sweepPeriod = 40
-	// listedObjectsPerCycle makes the listing of spare names rarer as the seals of ended nodes accumulate.
+	// listedObjectsPerCycle makes the listing of spare names rarer as the tombstones of ended nodes accumulate.
 	listedObjectsPerCycle = 100_000
 	// deletionsPerCycle spreads the deletion of slots, which shares the store's write rate limit with the logs.
 	deletionsPerCycle = 15
@@ -65,12 +63,10 @@ type Collector struct {
 	// spareVersion is the version at the last listing of spare names, and spareListingDelay the cycles until the next.
 	spareVersion      uint64
 	spareListingDelay int
-	// sealCounts holds, for removed nodes, the number of slots that are known to be seals.
-	sealCounts map[uint64]int
 }
 
 // New returns a collector.
-func New(config Config) *Collector { return &Collector{config: config, sealCounts: map[uint64]int{}} }
+func New(config Config) *Collector { return &Collector{config: config} }
 
 // Run collects every Config.Interval until ctx ends.
 func Run(ctx context.Context, config Config) {
@@ -98,7 +94,7 @@ func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
 	c.garbageFiles = nil
 	view := c.config.GetView()
 	if view.Version == c.collectedVersion && !isSweep {
-		return c.deleteSpareSlots(ctx, view)
+		return c.deleteSpareObjects(ctx, view)
 	}
 	// Files come first: marking reads the checkpoints and slots that later versions allow to be deleted.
 	err := c.findGarbageFiles(ctx, view)
@@ -106,10 +102,11 @@ func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
 		view = c.config.GetView()
 		err = c.findGarbageFiles(ctx, view)
 	}
-	err = errors.Join(err, c.deleteTruncatedSlots(ctx, view), c.deleteSpareSlots(ctx, view), c.deleteCheckpoints(ctx, view),
+	err = errors.Join(err, c.deleteTruncatedSlots(ctx, view), c.deleteSpareObjects(ctx, view), c.sweepLogObjects(ctx, view, layout.Body),
+		c.deleteCheckpoints(ctx, view),
 		cluster.DeleteOldSnapshots(ctx, c.config.Store))
 	if err == nil && isSweep {
-		err = c.sweepSlots(ctx, view)
+		err = c.sweepLogObjects(ctx, view, layout.Segment)
 	}
 	if err == nil {
 		c.collectedVersion = view.Version
@@ -128,11 +125,11 @@ func newGroup(ctx context.Context) (*errgroup.Group, context.Context) {
 }
 
 // getDeletionRate is deletionBudget.updateRate.
-func (c *Collector) getDeletionRate() float64 {
+func (c *Collector) getDeletionRate(startedAt time.Time) float64 {
 	if c.config.GetUsage == nil {
 		return 0
 	}
-	return c.budget.updateRate(time.Now(), c.config.GetUsage())
+	return c.budget.updateRate(time.Now(), time.Since(startedAt), c.config.GetUsage())
 }
 
 func (c *Collector) deleteObjects(ctx context.Context, names []string) error {
@@ -142,9 +139,9 @@ func (c *Collector) deleteObjects(ctx context.Context, names []string) error {
 // writeWithinBudget passes names to write, up to maxBatchSize at a time.
 func (c *Collector) writeWithinBudget(ctx context.Context, names []string, maxBatchSize int, write func(context.Context, []string) error) error {
 	group, groupCtx := newGroup(ctx)
-	for rate := c.getDeletionRate(); len(names) > 0 && groupCtx.Err() == nil; rate = c.getDeletionRate() {
+	for startedAt := time.Now(); len(names) > 0 && groupCtx.Err() == nil; {
 		batch := names[:min(len(names), maxBatchSize)]
-		if rate > 0 {
+		if rate := c.getDeletionRate(startedAt); rate > 0 {
 			batch = batch[:min(len(batch), 1+int(rate/throttledBatchesPerSecond))]
 			ctxtime.Sleep(groupCtx, time.Duration(float64(len(batch))/rate*float64(time.Second)))
 		}
@@ -155,7 +152,7 @@ func (c *Collector) writeWithinBudget(ctx context.Context, names []string, maxBa
 }
 
 // visitObjects calls visit for every object of kind, one call at a time.
-func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit func(node, sequence uint64)) error {
+func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit func(node, sequence uint64, object objstore.Object)) error {
 	var mu sync.Mutex
 	group, ctx := newGroup(ctx)
 	for _, prefix := range kind.ListPrefixes() {
@@ -165,7 +162,7 @@ func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit fu
 			defer mu.Unlock()
 			for _, object := range objects {
 				if node, sequence, ok := kind.ParseName(object.Name); ok {
-					visit(node, sequence)
+					visit(node, sequence, object)
 				}
 			}
 			return err
@@ -174,52 +171,9 @@ func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit fu
 	return group.Wait()
 }
 
-// deleteTruncatedSlots deletes the first names of slots. It records its progress after each round, so that a
-// controller with a short term, or a throttled one, still reduces a backlog.
-func (c *Collector) deleteTruncatedSlots(ctx context.Context, view *cluster.View) error {
-	slotsPerNode := uint64(1 + concurrency*deleteBatchSize/max(len(view.Nodes), 1))
-	for offset := uint64(0); ; offset += slotsPerNode {
-		var names []string
-		collected := map[uint64]uint64{}
-		for _, node := range view.Nodes {
-			first := node.CollectedSlot + offset
-			for slot := first; slot < min(first+slotsPerNode, node.TruncatedSlot); slot++ {
-				names, collected[node.Id] = append(names, layout.Slot.Name(node.Id, slot)), slot+1
-			}
-		}
-		if err := c.deleteObjects(ctx, names); err != nil || len(names) == 0 {
-			return err
-		}
-		c.config.RecordCollected(collected)
-	}
-}
-
-// deleteSpareSlots lists the spare names, since few slots use theirs and each deleted name counts as a write.
-func (c *Collector) deleteSpareSlots(ctx context.Context, view *cluster.View) error {
-	if c.spareListingDelay > 0 {
-		c.spareListingDelay--
-		return nil
-	}
-	if view.Version == c.spareVersion {
-		return nil
-	}
-	objects, err := c.config.Store.List(ctx, objstore.GetSpareName(""))
-	var names []string
-	for _, object := range objects {
-		node, slot, ok := layout.Slot.ParseName(object.Name)
-		if ok && !wal.IsSeal(object) && (isRemoved(view, node) || slot < view.GetNode(node).GetTruncatedSlot()) {
-			names = append(names, object.Name)
-		}
-	}
-	if err = errors.Join(err, c.deleteObjects(ctx, names)); err == nil {
-		c.spareVersion, c.spareListingDelay = view.Version, (len(objects)-len(names))/listedObjectsPerCycle
-	}
-	return err
-}
-
 func (c *Collector) deleteCheckpoints(ctx context.Context, view *cluster.View) error {
 	var names []string
-	err := c.visitObjects(ctx, layout.Checkpoint, func(node, sequence uint64) {
+	err := c.visitObjects(ctx, layout.Checkpoint, func(node, sequence uint64, _ objstore.Object) {
 		if isRemoved(view, node) || sequence < view.GetNode(node).GetCheckpoint().GetSequence() {
 			names = append(names, layout.Checkpoint.Name(node, sequence))
 		}
@@ -232,7 +186,7 @@ func (c *Collector) deleteCheckpoints(ctx context.Context, view *cluster.View) e
 
 func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) error {
 	unmarked := map[lsm.FileID]bool{}
-	err := c.visitObjects(ctx, layout.File, func(node, sequence uint64) {
+	err := c.visitObjects(ctx, layout.File, func(node, sequence uint64, _ objstore.Object) {
 		writer := view.GetNode(node)
 		if isRemoved(view, node) || writer.GetState() == cluster.NodeState_RECOVERED || sequence < writer.GetCheckpoint().GetUploadWatermark() {
 			unmarked[lsm.FileID{Node: node, Sequence: sequence}] = true
@@ -266,53 +220,4 @@ func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) er
 		c.garbageFiles = append(c.garbageFiles, layout.FileName(file.Node, file.Sequence))
 	}
 	return nil
-}
-
-// sweepSlots deletes the slots below a truncation point, and those of removed nodes that hold data.
-func (c *Collector) sweepSlots(ctx context.Context, view *cluster.View) error {
-	var names []string
-	removedSlots := map[uint64][]uint64{}
-	err := c.visitObjects(ctx, layout.Slot, func(node, slot uint64) {
-		if isRemoved(view, node) {
-			removedSlots[node] = append(removedSlots[node], slot)
-		} else if slot < view.GetNode(node).GetTruncatedSlot() {
-			names = append(names, wal.ListNames(node, slot)...)
-		}
-	})
-	if err = errors.Join(err, c.deleteObjects(ctx, names)); err != nil {
-		return err
-	}
-	for node, slots := range removedSlots {
-		if len(slots) == c.sealCounts[node] {
-			continue
-		}
-		dataNames, err := c.findDataSlots(ctx, node, slots)
-		if err = errors.Join(err, c.deleteObjects(ctx, dataNames)); err != nil {
-			return err
-		}
-		c.sealCounts[node] = len(slots) - len(dataNames)
-	}
-	return nil
-}
-
-// findDataSlots returns the names of slots that hold data. slots may have duplicates.
-func (c *Collector) findDataSlots(ctx context.Context, node uint64, slots []uint64) ([]string, error) {
-	slots = slices.Compact(slices.Sorted(slices.Values(slots)))
-	names := make([][]string, len(slots))
-	group, ctx := newGroup(ctx)
-	for index, slot := range slots {
-		group.Go(func() error {
-			for _, name := range wal.ListNames(node, slot) {
-				contents, err := wal.ReadObject(ctx, c.config.Store, node, slot, name)
-				if err != nil {
-					return err
-				} else if contents != nil {
-					names[index] = append(names[index], name)
-				}
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
-	return slices.Concat(names...), err
 }

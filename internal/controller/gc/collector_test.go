@@ -2,6 +2,8 @@ package gc
 
 import (
 	"context"
+	"crypto/rand"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,33 +52,47 @@ func TestFilesAreKeptUnlessEveryNodeWasRead(t *testing.T) {
 	require.True(t, exists(t, store, ofLaterNode))
 }
 
-func TestSweepDeletesDataSlotsOfRemovedNodeButNoSeal(t *testing.T) {
+func TestEndedLogLeavesOnlySealsThatStillFenceItsWriter(t *testing.T) {
 	store := memstore.New(memstore.Options{})
 	clock := hlc.NewClock(time.Now)
-	log := wal.NewLog(store, 1, clock, wal.DefaultSlotInterval)
+	log := wal.NewLog(store, 1, clock, 0)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() { _ = log.Run(ctx) }()
-	require.NoError(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}))
+	large := &nodestate.Record{Result: make([]byte, 1<<20)}
+	_, _ = rand.Read(large.Result)
+	log.Append(large)
+	for range 2*wal.RingSize - 1 {
+		require.NoError(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}))
+	}
 	end, err := wal.Seal(ctx, store, 1, 0)
 	require.NoError(t, err)
-	require.NotZero(t, end)
-	objectCount := store.GetStats().ObjectCount
+	for sequence := range end / wal.SlotsPerSegment {
+		require.Eventually(t, func() bool {
+			return slices.ContainsFunc(wal.ListObjectNames(1, sequence), func(name string) bool { return exists(t, store, name) })
+		}, time.Minute, time.Millisecond)
+	}
+	_, err = wal.SealLegacy(ctx, store, 2, 0)
+	require.NoError(t, err)
 
-	require.NoError(t, newCollector(store, &cluster.State{Version: 1, NextNodeId: 2}).Collect(ctx, true))
-	require.False(t, exists(t, store, layout.Slot.Name(1, 0)))
-	require.Equal(t, objectCount-int64(end), store.GetStats().ObjectCount)
+	node := &cluster.Node{Id: 1, HasRing: true, State: cluster.NodeState_RECOVERED, CollectedSlot: end / 2, TruncatedSlot: end, EndSlot: end}
+	require.NoError(t, newCollector(store, &cluster.State{Version: 1, NextNodeId: 3, Nodes: []*cluster.Node{node}}).Collect(ctx, false))
+	require.NoError(t, newCollector(store, &cluster.State{Version: 2, NextNodeId: 3}).Collect(ctx, true))
+	objects, err := store.List(ctx, "")
+	require.NoError(t, err)
+	require.Len(t, slices.DeleteFunc(objects, wal.IsSeal), 1, "the head of the legacy log")
+	require.True(t, exists(t, store, layout.Segment.Name(2, 0)))
 	require.ErrorIs(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}), wal.ErrFenced)
 }
 
 func TestEveryCycleDeletesTruncatedSlotsUnderBothNames(t *testing.T) {
 	store := memstore.New(memstore.Options{})
-	_, err := wal.Seal(t.Context(), store, 1, 3)
+	_, err := wal.SealLegacy(t.Context(), store, 1, 3)
 	require.NoError(t, err)
 	sealCount := store.GetStats().ObjectCount
 	for node := uint64(1); node <= 2; node++ {
 		for slot := range uint64(3) {
-			for _, name := range wal.ListNames(node, slot)[2-node:] { // A node is removed once its first names are deleted.
+			for _, name := range wal.ListObjectNames(node, slot)[2-node:] { // A node is removed once its first names are deleted.
 				_, err := store.Put(t.Context(), name, make([]byte, 100), objstore.Condition{})
 				require.NoError(t, err)
 			}
@@ -85,7 +101,7 @@ func TestEveryCycleDeletesTruncatedSlotsUnderBothNames(t *testing.T) {
 	state := &cluster.State{Version: 1, NextNodeId: 3, Nodes: []*cluster.Node{{Id: 2, TruncatedSlot: 2}}}
 	require.NoError(t, newCollector(store, state).Collect(t.Context(), false))
 	require.Equal(t, sealCount+2, store.GetStats().ObjectCount)
-	for _, name := range wal.ListNames(2, 2) {
+	for _, name := range wal.ListObjectNames(2, 2) {
 		require.True(t, exists(t, store, name))
 	}
 }

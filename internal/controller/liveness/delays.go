@@ -42,8 +42,8 @@ func addSample(mean *time.Duration, delay, gap time.Duration) {
 func (n *node) observeDelays(gap, roundTrip time.Duration) {
 	n.delays.sampledTime += gap
 	addSample(&n.delays.roundTrip, roundTrip, gap)
-	// Neither an idle log nor one slot that stalls says how fast the network is.
-	if n.log.stall > 0 && n.log.advancedAt.Equal(n.heartbeatAt) {
+	// Neither an idle log, one slot that stalls nor slow storage says how fast the network is.
+	if n.log.stall > 0 && n.log.advancedAt.Equal(n.heartbeatAt) && n.heartbeatAt.Sub(n.log.slowEntriesAt) >= delayWindow {
 		addSample(&n.delays.logDelay, n.log.stall, gap)
 	} else if n.heartbeatAt.Sub(n.log.advancedAt) >= delayWindow {
 		n.delays.logDelay = 0

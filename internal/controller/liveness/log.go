@@ -36,9 +36,11 @@ type logEvidence struct {
 	isProbing         bool
 	// isStorageFast means that storage answered the last probe of the stalled slot within lateThreshold.
 	isStorageFast bool
-	// headOutageAt is when storage last failed to answer the controller for the head.
-	headOutageAt time.Time
-	series       stallSeries
+	// entryOutageAt is when storage last failed to answer the controller for two entries of the stalled slot.
+	entryOutageAt time.Time
+	// slowEntriesAt is when it last answered slowly for them.
+	slowEntriesAt time.Time
+	series        stallSeries
 }
 
 // observe returns the length of the stall that has ended, or 0.
@@ -68,8 +70,8 @@ type Probe struct {
 	Slots []uint64
 	// NeedsWrite also asks for a write of any object, and then a call of ObserveWrite.
 	NeedsWrite bool
-	// NeedsHead also asks for a read of the log's head, a call of ObserveHeadLatency, and one of ObserveHeadOutage if storage does not answer.
-	NeedsHead bool
+	// NeedsEntries also asks for a test of the stalled slot's entries, a call of ObserveEntryLatency, and one of ObserveEntryOutage if storage does not answer.
+	NeedsEntries bool
 	// NeedsIsolationReport also asks for a call of ObserveIsolationReport.
 	NeedsIsolationReport bool
 
@@ -100,7 +102,7 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	}
 	l.isProbing = true
 	l.probedAt = now
-	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsHead: continuesSeries || l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
+	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsEntries: continuesSeries || l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
 	switch {
 	case probe.isSilent && n.silence.foundSlot > 0:
 		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}
@@ -145,6 +147,9 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 	}
 	n.log.isProbing = false
 	isFast := result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold
+	if !probe.isSilent {
+		d.ObserveEntryLatency(now, n.id, now.Sub(probe.startedAt))
+	}
 	if n.log.series.count > 0 && !probe.isSilent {
 		n.log.series.observeProbe(isFast)
 	}
@@ -167,17 +172,17 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 	}
 }
 
-// ObserveHeadOutage records that the server of a node's head does not answer. That explains a stall, and no seal could complete.
-func (d *Detector) ObserveHeadOutage(now time.Time, id uint64) {
+// ObserveEntryOutage records that the servers of two entries of a node's stalled slot do not answer. That explains a stall, and no seal could complete.
+func (d *Detector) ObserveEntryOutage(now time.Time, id uint64) {
 	if n := d.nodes[id]; n != nil {
-		n.log.headOutageAt = now
+		n.log.entryOutageAt = now
 	}
 }
 
-// HasHeadOutage reports whether the log of node id stalls, and a recent call of ObserveHeadOutage explains that.
-func (d *Detector) HasHeadOutage(now time.Time, id uint64) bool {
+// HasEntryOutage reports whether the log of node id stalls, and a recent call of ObserveEntryOutage explains that.
+func (d *Detector) HasEntryOutage(now time.Time, id uint64) bool {
 	n := d.nodes[id]
-	return n != nil && n.log.stall >= stallTimeout && now.Sub(n.log.headOutageAt) < 3*ProbeTimeout
+	return n != nil && n.log.stall >= stallTimeout && now.Sub(n.log.entryOutageAt) < 3*ProbeTimeout
 }
 
 // writeEvidence shows whether storage accepts writes. A full store still answers the reads that keep the controller active.
@@ -252,7 +257,7 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
 	isPartitioned := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
 		worksForOthers && !n.isLate(now)
-	ownStall := min(l.stall, now.Sub(d.writes.outageAt), now.Sub(l.headOutageAt), now.Sub(d.startedAt)) // An outage may have ended the previous term.
+	ownStall := min(l.stall, now.Sub(d.writes.outageAt), now.Sub(l.entryOutageAt), now.Sub(d.startedAt)) // An outage may have ended the previous term.
 	if isPartitioned && ownStall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
 		ownStall >= d.endedStalls.extendTimeout(now, maxStallTimeout) {
 		return fmt.Sprintf("its log has stalled for %s", l.stall.Round(time.Millisecond))

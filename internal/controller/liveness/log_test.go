@@ -91,7 +91,7 @@ func TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain(t *testing.T) {
 	for name, test := range map[string]struct {
 		// The logs up to stalledCount stall stallCount times for stallLength, and advance by slotGap in between.
 		stalledCount, stallCount, slotGap uint64
-		stallLength, headLatency          time.Duration
+		stallLength, entryLatency         time.Duration
 		result                            ProbeResult
 		expected                          []uint64
 	}{
@@ -107,8 +107,8 @@ func TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain(t *testing.T) {
 		s := startScript(t)
 		start := s.now
 		s.answerProbe = func(probe Probe) ProbeResult {
-			if probe.NeedsHead {
-				s.ObserveHeadLatency(probe.Node, test.headLatency)
+			if probe.NeedsEntries {
+				s.ObserveEntryLatency(s.now, probe.Node, test.entryLatency)
 			}
 			return test.result
 		}

@@ -18,7 +18,7 @@ type stallSeries struct {
 	startedAt, countedAt, endedAt time.Time
 	// lastSlot is the highest slot whose stall continues the series.
 	lastSlot uint64
-	// isStorageFast means that storage has answered a probe of a stalled slot promptly. A slow answer, for the head too, ends the series.
+	// isStorageFast means that storage has answered a probe of a stalled slot promptly. A slow answer, for its entries too, ends the series.
 	isStorageFast bool
 	// isLossy means that the fault is the node's.
 	isLossy bool
@@ -43,10 +43,10 @@ func (s *stallSeries) observeProbe(isFast bool) {
 	}
 }
 
-// ObserveHeadLatency records how long storage took for the requests of Probe.NeedsHead.
-func (d *Detector) ObserveHeadLatency(id uint64, latency time.Duration) {
+// ObserveEntryLatency records how long storage took for the requests of Probe.NeedsEntries.
+func (d *Detector) ObserveEntryLatency(now time.Time, id uint64, latency time.Duration) {
 	if n := d.nodes[id]; n != nil && latency >= lateThreshold {
-		n.log.series = stallSeries{}
+		n.log.series, n.log.slowEntriesAt, n.delays.logDelay = stallSeries{}, now, 0
 	}
 }
 

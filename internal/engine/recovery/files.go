@@ -57,7 +57,8 @@ func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node, he
 	if node.State == cluster.NodeState_SEALED {
 		end = node.EndSlot
 	}
-	_, readErr := readRecords(ctx, store, node.Id, first, end, wal.ReadOptions{ReducePayload: removeWrites}, func(_ hlc.Timestamp, record *nodestate.Record) error {
+	options := wal.ReadOptions{IsLegacy: !node.HasRing, ReducePayload: removeWrites}
+	_, readErr := readRecords(ctx, store, node.Id, first, end, options, func(_ hlc.Timestamp, record *nodestate.Record) error {
 		for _, handoff := range record.Handoffs {
 			found[handoff.GetRange().GetEpoch()] = handoff.GetRange()
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/wal"
 	"spate/internal/objstore"
 )
 
@@ -96,7 +97,8 @@ func (l *RecoveredLookups) runBatch(ctx context.Context, node *cluster.Node, bat
 }
 
 func (l *RecoveredLookups) readOutcomes(ctx context.Context, node *cluster.Node, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
-	return lookUp(ctx, l.Store, request, node.TruncatedSlot, node.EndSlot, l.MaxParallelSlots, func() (*Final, error) {
+	options := wal.ReadOptions{IsLegacy: !node.HasRing, MaxParallelSlots: l.MaxParallelSlots}
+	return lookUp(ctx, l.Store, request, node.TruncatedSlot, node.EndSlot, options, func() (*Final, error) {
 		if l.loadFinal != nil {
 			return l.loadFinal(ctx, node.Id, node.Checkpoint)
 		}

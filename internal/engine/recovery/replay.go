@@ -33,7 +33,7 @@ type replayedLog struct {
 func readRecords(ctx context.Context, store objstore.Store, node, first, end uint64, options wal.ReadOptions,
 	visit func(hlc.Timestamp, *nodestate.Record) error,
 ) (lease hlc.Timestamp, err error) {
-	err = wal.ReadWithOptions(ctx, store, node, first, end, options, func(slot *wal.Slot) error {
+	err = wal.Read(ctx, store, node, first, end, options, func(slot *wal.Slot) error {
 		lease = slot.Lease
 		for _, entry := range slot.Records {
 			record := &nodestate.Record{}
@@ -106,18 +106,18 @@ func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node,
 	if err := log.state.Restore(checkpoint); err != nil {
 		return nil, err
 	}
-	return log, log.replaySlots(ctx, store, node.Id, end)
+	return log, log.replaySlots(ctx, store, node, end)
 }
 
-// skipCheckpointedSlots advances l.nextSlot, up to end, to the first slot that may hold a record after the checkpoint.
-func (l *replayedLog) skipCheckpointedSlots(ctx context.Context, store objstore.Store, node, end uint64) (err error) {
-	for l.nextSlot < end && err == nil {
+// skipCheckpointedSlots advances l.nextSlot, up to end, to within a segment of the first slot that may hold a record after the checkpoint.
+func (l *replayedLog) skipCheckpointedSlots(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) (err error) {
+	for l.nextSlot+wal.SlotsPerSegment < end && err == nil {
 		middle := (l.nextSlot + end) / 2
-		err = wal.Read(ctx, store, node, middle, middle+1, func(slot *wal.Slot) error {
+		err = wal.Read(ctx, store, node.Id, middle, middle+1, wal.ReadOptions{IsLegacy: !node.HasRing}, func(slot *wal.Slot) error {
 			if slot.Clock <= l.checkpointedThrough {
 				l.nextSlot = middle + 1
 			} else {
-				end = middle
+				end, l.isCheckpointUnrecorded = middle, false
 			}
 			return nil
 		})
@@ -126,13 +126,13 @@ func (l *replayedLog) skipCheckpointedSlots(ctx context.Context, store objstore.
 }
 
 // replaySlots applies the slots from l.nextSlot up to end. After an error, l must be discarded.
-func (l *replayedLog) replaySlots(ctx context.Context, store objstore.Store, node, end uint64) error {
+func (l *replayedLog) replaySlots(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) error {
 	if l.isCheckpointUnrecorded {
 		if err := l.skipCheckpointedSlots(ctx, store, node, end); err != nil {
 			return err
 		}
 	}
-	lease, err := readRecords(ctx, store, node, l.nextSlot, end, wal.ReadOptions{}, func(stamp hlc.Timestamp, record *nodestate.Record) error {
+	lease, err := readRecords(ctx, store, node.Id, l.nextSlot, end, wal.ReadOptions{IsLegacy: !node.HasRing}, func(stamp hlc.Timestamp, record *nodestate.Record) error {
 		if stamp <= l.checkpointedThrough {
 			return nil
 		}

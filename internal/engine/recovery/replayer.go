@@ -36,7 +36,7 @@ func (r *replayer) serveRequest(ctx context.Context, request *ReplayRequest) (re
 	}
 	defer r.lock.Release(1)
 	if r.log != nil && r.log.nextSlot <= request.EndSlot {
-		err = r.log.replaySlots(ctx, r.store, request.Node.GetId(), request.EndSlot)
+		err = r.log.replaySlots(ctx, r.store, request.Node, request.EndSlot)
 	} else {
 		r.log, err = replayPrefix(ctx, r.store, request.Node, request.EndSlot)
 	}

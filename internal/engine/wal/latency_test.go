@@ -19,7 +19,8 @@ func TestHedgesBoundTheLatencyOfRecords(t *testing.T) {
 		getQuantile := func(share float64) time.Duration { return latencies[int(share*float64(len(latencies)))] }
 		t.Logf("p50 %v, p99 %v, p99.67 %v, p99.9 %v; %d slots, %+v", getQuantile(0.5), getQuantile(0.99), getQuantile(0.9967), getQuantile(0.999),
 			log.GetDurableSlot(), store.GetStats())
-		require.Less(t, getQuantile(0.9967), 80*time.Millisecond+maxTestLatency, "the 99th percentile of a commit on three logs")
+		require.Less(t, getQuantile(0.5), maxTestLatency, "one storage round")
+		require.Less(t, getQuantile(0.9967), 70*time.Millisecond, "the 99th percentile of a commit on three logs")
 	})
 }
 

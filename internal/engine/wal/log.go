@@ -1,9 +1,9 @@
-// Package wal implements a compute node's log: numbered slots in object storage, several in flight,
-// each created only if absent, so that a seal in the next slot fences the writer (I1 to I5). A slot has two names
-// (objstore.GetSpareName). It holds data if either does, and is sealed if both are. A slot is durable once the log's head
-// counts it. The head reveals lost slots, and rejects a writer whose machine was reverted to a memory snapshot.
+// Package wal implements a compute node's log: numbered slots, several in flight, each written to two of the three entries
+// of one position in a ring (I1 to I5). Entries are replaced conditionally and never deleted, so a seal at the next position fences
+// the writer, and so does a clone of it that has advanced. Stored slots are copied into segments, which frees their positions.
+// See journal/quorum-ring.md.
 //
-// Positions in the log are timestamps. A record gets its stamp, and a slot its clock, from the node's
+// Waiters name timestamps. A record gets its stamp, and a slot its clock, from the node's
 // clock under one mutex. So a durable slot with a clock at or above timestamp T proves both that every
 // record stamped up to T is durable and that the node was unfenced after T was issued.
 package wal
@@ -28,13 +28,13 @@ import (
 const (
 	// LeaseDuration is how far a slot's lease extends beyond its clock.
 	LeaseDuration = hlc.Timestamp(300 * time.Millisecond)
-	// window is the most slots in flight. Seal relies on it.
+	// window is the most slots in flight.
 	window = 24
 	// maxSlotBytes bounds a slot with more than one record, far below the size limit of any store.
 	maxSlotBytes = 8 << 20
 )
 
-// ErrFenced reports that storage rejected a slot because a seal occupies it, or an update of a sealed head.
+// ErrFenced reports that storage rejected a slot or a segment because of a seal.
 var ErrFenced = errors.New("storage rejected the write: the log is sealed")
 
 // ErrReverted reports that storage knows log slots of this node that the process has not written.
@@ -47,7 +47,7 @@ type Payload interface {
 }
 
 // Barrier is satisfied by a durable slot whose clock is at least Stamp and whose lease is at least
-// Snapshot, together with a slot or a witness check that began after Arrival. The node's clock must have
+// Snapshot, together with a slot or a check that began after Arrival. The node's clock must have
 // reached all three.
 type Barrier struct{ Stamp, Snapshot, Arrival hlc.Timestamp }
 
@@ -58,12 +58,12 @@ func (b Barrier) getRequiredClock() hlc.Timestamp {
 type pendingSlot struct {
 	index     uint64
 	clock     hlc.Timestamp // hlc.Max while the slot is open
-	data      []byte        // the header and the records, until Run replaces them by the encoded object
+	data      []byte        // the body, until Run replaces it by the entry
 	startedAt time.Time
 	isStored  bool
-	callbacks []func(error)
-	done      chan struct{} // closed when the slot is durable or the log has failed
-	err       error
+	// provenClock is proven once this slot and all earlier ones are stored.
+	provenClock hlc.Timestamp
+	callbacks   []func(error)
 }
 
 // Log is the writer of one node's log.
@@ -72,33 +72,36 @@ type Log struct {
 	node  uint64
 	clock *hlc.Clock
 	wake  chan struct{}
-	// slotStored wakes the writer of the head.
-	slotStored chan struct{}
+	ring  [RingSize]*objstore.QuorumObject
+	// fail ends Run.
+	fail func(error)
 
 	durableClock atomic.Uint64
-	durableSlot  atomic.Uint64 // every lower slot is durable
+	durableSlot  atomic.Uint64 // every lower slot is stored
 	witness      witnessState
 
 	mu spinlock.Mutex
-	// pending holds startedCount slots in flight, then any that are full and wait for Run, then the open slot.
+	// pending holds startedCount slots that are in flight or await a proof, then any that are full and wait for Run, then the open slot.
 	pending      []*pendingSlot
 	startedCount int
 	isRequested  bool // the open slot must be written
 	// answeredSlotEnd follows the highest slot that is known to be stored.
 	answeredSlotEnd uint64
-	// headStartedAt is the start of the running update of the head, or zero.
-	headStartedAt time.Time
-	// recentHeads holds the last updates that have started, each at its SlotCount modulo the length.
-	recentHeads [2 * window]head
 	// endBySizeClass[class] follows the last closed slot whose length has class bits, or is 0.
 	endBySizeClass [bits.UintSize]uint64
 	pacer          pacer
 	err            error
+	archiveState
+	freshnessState
 }
 
 // NewLog returns the log of node, which must be a new node ID.
 func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval time.Duration) *Log {
-	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1), slotStored: make(chan struct{}, 1)}
+	log := &Log{store: objstore.NewReliable(store), node: node, clock: clock, wake: make(chan struct{}, 1)}
+	for index := range log.ring {
+		log.ring[index] = log.store.NewQuorumObject(ListEntryNames(node, uint64(index)))
+	}
+	log.checkNeeded = make(chan struct{}, 1)
 	log.SetPace(Pace{slotInterval, slotInterval})
 	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
@@ -110,11 +113,12 @@ func (l *Log) SetPace(pace Pace) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pacer.Pace = pace
+	l.checkPacer.Shortest = max(pace.Shortest, minCheckInterval)
 }
 
 // newOpenSlot takes an empty buffer for the slot's data.
 func newOpenSlot(buffer []byte) *pendingSlot {
-	return &pendingSlot{clock: hlc.Max, data: append(buffer, make([]byte, slotHeaderLength)...), done: make(chan struct{})}
+	return &pendingSlot{clock: hlc.Max, data: append(buffer, make([]byte, bodyHeaderLength)...)}
 }
 
 func (l *Log) getOpenSlot() *pendingSlot { return l.pending[len(l.pending)-1] }
@@ -140,7 +144,7 @@ func (l *Log) appendRecord(payload Payload, requestsSlot bool) hlc.Timestamp {
 	size := payload.SizeVT()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if length := len(l.getOpenSlot().data); length > slotHeaderLength && length+size > maxSlotBytes && l.err == nil {
+	if length := len(l.getOpenSlot().data); length > bodyHeaderLength && length+size > maxSlotBytes && l.err == nil {
 		l.closeSlot(newOpenSlot(nil))
 		l.signalWriter()
 	}
@@ -167,8 +171,11 @@ func (l *Log) StartProof() (hlc.Timestamp, uint64) {
 
 // IsSatisfied reports whether barrier is already satisfied.
 func (l *Log) IsSatisfied(barrier Barrier) bool {
-	durableClock := l.durableClock.Load()
-	return barrier.getRequiredClock() <= durableClock && barrier.Arrival <= max(durableClock, l.witness.confirmedClock.Load())
+	return barrier.getRequiredClock() <= l.durableClock.Load() && l.isFresh(barrier.Arrival)
+}
+
+func (l *Log) isFresh(arrival hlc.Timestamp) bool {
+	return arrival <= max(l.provenClock.Load(), l.witness.confirmedClock.Load())
 }
 
 // findSlot returns the first slot whose clock will reach required, or nil if a durable one has. It requires l.mu.
@@ -186,62 +193,54 @@ func (l *Log) findSlot(required hlc.Timestamp) *pendingSlot {
 	return slot
 }
 
-// findPending returns what barrier must wait for: nil, a slot that satisfies it, or a witness check after which
-// it must ask again. It requires l.mu.
-func (l *Log) findPending(barrier Barrier) (pending *pendingSlot, isCheck bool) {
-	if barrier.Arrival != 0 {
-		l.observeReader(barrier.Arrival)
-	}
-	slot := l.findSlot(barrier.getRequiredClock())
-	switch {
-	case barrier.Arrival <= max(l.durableClock.Load(), l.witness.confirmedClock.Load()), slot != nil && barrier.Arrival <= slot.clock:
-		return slot, false
-	case l.witness.isUsable.Load() && l.err == nil:
-		return l.witness.findCheck(barrier.Arrival), true
-	default:
-		return l.findSlot(barrier.Arrival), false
-	}
-}
-
 // Wait blocks until barrier is satisfied. If it fails, pending records may or may not be durable (I4).
 func (l *Log) Wait(ctx context.Context, barrier Barrier) error {
-	for {
-		l.mu.Lock()
-		pending, isCheck := l.findPending(barrier)
-		l.mu.Unlock()
-		if pending == nil {
-			return nil
-		}
-		select {
-		case <-pending.done:
-			if !isCheck {
-				return pending.err
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+	if barrier.Arrival == 0 && l.IsSatisfied(barrier) {
+		return nil
+	}
+	result := make(chan error, 1)
+	if l.Notify(barrier, func(err error) { result <- err }); len(result) > 0 {
+		return <-result
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
 // Notify is Wait with a callback, which may run before Notify returns and must not block.
 func (l *Log) Notify(barrier Barrier, callback func(error)) {
 	l.mu.Lock()
-	pending, isCheck := l.findPending(barrier)
-	err := l.err
-	switch {
-	case pending == nil:
-		l.mu.Unlock()
-		callback(nil)
-	case err != nil:
-		l.mu.Unlock()
+	isWaiting, err := l.addWaiter(barrier, callback)
+	l.mu.Unlock()
+	if !isWaiting {
 		callback(err)
-	case isCheck:
-		pending.callbacks = append(pending.callbacks, func(error) { l.Notify(barrier, callback) })
-		l.mu.Unlock()
-	default:
-		pending.callbacks = append(pending.callbacks, callback)
-		l.mu.Unlock()
 	}
+}
+
+// addWaiter requires l.mu.
+func (l *Log) addWaiter(barrier Barrier, callback func(error)) (isWaiting bool, err error) {
+	if barrier.Arrival != 0 {
+		l.observeReader(barrier.Arrival)
+	}
+	slot, isFresh := l.findSlot(barrier.getRequiredClock()), l.isFresh(barrier.Arrival)
+	switch {
+	case slot == nil && isFresh:
+		return false, nil
+	case l.err != nil:
+		return false, l.err
+	case isFresh || slot != nil && barrier.Arrival <= slot.clock:
+		slot.callbacks = append(slot.callbacks, callback)
+	case l.witness.isUsable.Load():
+		check := l.witness.findCheck(barrier.Arrival)
+		check.callbacks = append(check.callbacks, func(error) { l.Notify(barrier, callback) })
+	default:
+		l.readers = append(l.readers, waitingReader{barrier, callback})
+		l.requestProof(barrier.Arrival)
+	}
+	return true, nil
 }
 
 // GetDurableSlot returns the index below which every slot is durable.
@@ -268,49 +267,65 @@ func (l *Log) CountSlotsWithin(first uint64, byteCount int64) int {
 	return max(int(byteCount>>class), 1)
 }
 
-// GetStall returns the age of the oldest write in flight, of a slot or the head, or 0.
+// GetStall returns the age of the oldest slot that is not durable, or of a segment that the next slot waits for, or 0.
 func (l *Log) GetStall() (stall time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if index := l.countStoredSlots(); index < l.startedCount {
-		stall = time.Since(l.pending[index].startedAt)
+	if l.startedCount > 0 {
+		stall = time.Since(l.pending[0].startedAt)
 	}
-	if !l.headStartedAt.IsZero() {
-		stall = max(stall, time.Since(l.headStartedAt))
+	if len(l.segments) > 0 && l.isRingFull() {
+		stall = max(stall, time.Since(l.segments[0].startedAt))
 	}
 	return stall
 }
 
-// Run writes slots until ctx ends or another writer has taken a slot or the head, then fails every waiter and returns the cause.
+// isWindowFull is also true behind a slot that the store's rate limit delays. Later ones would compete with its retries. It requires l.mu.
+func (l *Log) isWindowFull() bool {
+	oldest := l.pending[0]
+	if oldest.isStored {
+		return l.startedCount >= window && !l.hasCheckFailed
+	}
+	return l.startedCount >= window || l.startedCount > 0 && time.Since(oldest.startedAt) > l.pacer.slotLatency*3/2 &&
+		l.store.WasThrottledSince(objstore.OpPut, oldest.startedAt)
+}
+
+// isRingFull requires l.mu.
+func (l *Log) isRingFull() bool { return l.pending[l.startedCount].index >= l.archived.count+RingSize }
+
+// Run writes slots until ctx ends or another writer has changed an entry, then fails every waiter and returns the cause.
 // Any other answer of storage only stalls the log. The controller seals the node if storage works for others.
 func (l *Log) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(objstore.WithRetriedRejections(ctx))
 	defer fail(nil)
-	go func() { fail(l.runHeadUpdates(ctx)) }()
+	l.fail = fail
+	go l.runChecks(ctx)
 	next := newOpenSlot(nil)
-	var encoder slotEncoder
+	encoder := slotEncoder{node: l.node}
 	for ctx.Err() == nil {
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
 		}
 		for ctx.Err() == nil {
-			slot, interval := l.startSlot(next)
+			slot, header, interval := l.startSlot(next)
 			if slot == nil {
 				break
 			}
 			records := slot.data
-			slot.data = encoder.encodeSlot(layout.Slot.Name(l.node, slot.index), records)
+			var body []byte
+			slot.data, body = encoder.encodeSlot(header, slot.clock, records)
 			next = newOpenSlot(recycleBuffer(records))
-			go l.storeSlot(ctx, slot, fail)
+			go l.storeSlot(ctx, slot, body)
 			time.Sleep(interval - time.Since(slot.startedAt))
 		}
 	}
 	l.mu.Lock()
 	l.err = context.Cause(ctx)
-	failed := l.pending
+	failed, readers := l.pending, l.readers
 	l.mu.Unlock()
 	finishSlots(failed, l.err)
+	l.notifyReaders(readers)
 	return l.err
 }
 
@@ -326,13 +341,13 @@ func (l *Log) closeSlot(next *pendingSlot) {
 // hasSlotToStart requires l.mu.
 func (l *Log) hasSlotToStart() bool { return l.isRequested || l.startedCount < len(l.pending)-1 }
 
-// startSlot returns the next slot to write, or nil if there is none or the window is full. If that is the open slot,
+// startSlot returns the next slot to write, or nil if there is none or the window or the ring is full. If that is the open slot,
 // next replaces it.
-func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
+func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, slotHeader, time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.hasSlotToStart() || l.startedCount >= window {
-		return nil, 0
+	if !l.hasSlotToStart() || l.isWindowFull() || l.isRingFull() {
+		return nil, slotHeader{}, 0
 	}
 	slot := l.pending[l.startedCount]
 	if slot == l.getOpenSlot() {
@@ -340,102 +355,92 @@ func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, time.Duration) {
 	}
 	l.startedCount++
 	slot.startedAt = time.Now()
-	encodeHeader(slot.data, slot.clock, l.durableSlot.Load())
 	interval := l.pacer.closeSlot(slot.startedAt, l.store.GetCounters()[objstore.OpPut].Refusals)
-	return slot, interval
+	l.nextSlotAt, l.hasCheckFailed = slot.startedAt.Add(interval), false
+	l.recordProofStart(slot.clock, slot.startedAt)
+	return slot, slotHeader{archived: l.archived, storedCount: l.durableSlot.Load()}, interval
 }
 
-// storeSlot creates slot, or calls fail.
-func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, fail func(error)) {
-	name := layout.Slot.Name(l.node, slot.index)
-	existing, err := l.store.CreateWithSpare(ctx, name, slot.data)
-	if existing != nil {
-		err = ErrFenced
+// storeSlot writes body, unless it is nil, and then the entries of slot.
+func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, body []byte) {
+	var isReadBack bool
+	var err error
+	if body != nil {
+		err = l.createObject(ctx, layout.Body.Name(l.node, slot.index), body)
+	}
+	if err == nil {
+		isReadBack, err = l.ring[slot.index%RingSize].Replace(ctx, slot.data)
+	}
+	if conflict, isConflict := errors.AsType[*objstore.ConflictError](err); isConflict {
+		err = l.explainConflict(slot.index, conflict)
 	}
 	if err != nil {
-		fail(fmt.Errorf("write slot %s: %w", name, err))
+		l.fail(fmt.Errorf("write slot %d: %w", slot.index, err))
 		return
 	}
 	l.mu.Lock()
 	slot.isStored, l.answeredSlotEnd = true, max(l.answeredSlotEnd, slot.index+1)
-	l.mu.Unlock()
-	wakeup.Send(l.slotStored)
+	l.pacer.observeLatency(time.Since(slot.startedAt))
+	if !isReadBack {
+		slot.provenClock = max(slot.provenClock, slot.clock)
+	}
+	l.advanceStoredSlots(ctx)
+	l.unlockAndRelease()
 }
 
-// runHeadUpdates makes stored slots durable, until it fails. One update covers all that were stored during the previous one.
-func (l *Log) runHeadUpdates(ctx context.Context) (err error) {
-	var current storedHead
-	for {
-		select {
-		case <-l.slotStored:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+func (l *Log) explainConflict(index uint64, conflict *objstore.ConflictError) (err error) {
+	var found entry
+	if conflict.Data != nil {
+		found, err = decodeEntry(l.node, index, conflict.Data)
+	}
+	switch {
+	case err != nil:
+	case found.state != openEntry:
+		err = ErrFenced
+	case found.slot != nil && found.slot.getIndex() >= index:
+		err = ErrReverted
+	default:
+		err = errors.New("object storage has lost an update, or a reverted machine has written an earlier slot")
+	}
+	return fmt.Errorf("log entry %s: %w", conflict.Name, err)
+}
+
+// advanceStoredSlots passes the slots that are stored together with all earlier ones. It requires l.mu.
+func (l *Log) advanceStoredSlots(ctx context.Context) {
+	isProven := true
+	for _, slot := range l.pending[l.durableSlot.Load()-l.pending[0].index:] {
+		if !slot.isStored {
+			break
 		}
-		last, next := l.startHeadUpdate()
-		if last == nil {
-			continue
-		}
-		switch current, err = replaceHead(ctx, l.store, l.node, current, next); {
-		case err != nil:
-			return err
-		case current.head == next:
-			l.markDurable(last)
-		case current.IsSealed:
-			return fmt.Errorf("write log head %s: %w", GetHeadName(l.node), ErrFenced)
-		case current.SlotCount < l.GetDurableSlot():
-			return fmt.Errorf("object storage has lost an update of log head %s: it counts %d of %d durable slots",
-				GetHeadName(l.node), current.SlotCount, l.GetDurableSlot())
-		default:
-			return fmt.Errorf("the log is at slot %d, but its head %s is at slot %d: %w", l.GetDurableSlot(), GetHeadName(l.node), current.SlotCount, ErrReverted)
-		}
+		l.durableSlot.Store(slot.index + 1)
+		l.provenClock.Store(max(slot.provenClock, l.provenClock.Load()))
+		l.archiveSlot(ctx, slot.data[1:len(slot.data)-layout.TrailerLength])
+		isProven = slot.clock <= l.provenClock.Load()
+	}
+	if !isProven {
+		l.neededClock = l.clock.Now()
+		wakeup.Send(l.checkNeeded)
 	}
 }
 
-// countStoredSlots counts the pending slots that are stored together with all earlier ones. It requires l.mu.
-func (l *Log) countStoredSlots() int {
-	return slices.IndexFunc(l.pending, func(slot *pendingSlot) bool { return !slot.isStored })
-}
-
-// startHeadUpdate returns the last slot that the next head can count, or nil, and that head.
-func (l *Log) startHeadUpdate() (*pendingSlot, head) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	count := l.countStoredSlots()
-	if count == 0 {
-		return nil, head{}
-	}
-	l.headStartedAt = time.Now()
-	last := l.pending[count-1]
-	next := head{SlotCount: last.index + 1, LastChecksum: layout.GetChecksum(last.data)}
-	l.recentHeads[next.SlotCount%uint64(len(l.recentHeads))] = next
-	return last, next
-}
-
-// hasWrittenHead reports whether stored is one of this process's recent updates of the head.
-func (l *Log) hasWrittenHead(stored head) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Contains(l.recentHeads[:], stored)
-}
-
-// markDurable finishes the pending slots up to last, unless Run has failed them.
-func (l *Log) markDurable(last *pendingSlot) {
-	l.mu.Lock()
+// unlockAndRelease finishes the stored slots and the readers that provenClock covers, unless Run has failed them.
+func (l *Log) unlockAndRelease() {
 	if l.err != nil {
 		l.mu.Unlock()
 		return
 	}
-	l.headStartedAt = time.Time{}
-	l.durableClock.Store(last.clock)
-	l.durableSlot.Store(last.index + 1)
-	count := slices.Index(l.pending, last) + 1
-	durable := l.pending[:count]
+	count := slices.IndexFunc(l.pending, func(slot *pendingSlot) bool { return !slot.isStored || slot.clock > l.provenClock.Load() })
+	durable, readers := l.pending[:count], l.takeProvenReaders()
+	if count > 0 {
+		l.durableClock.Store(durable[count-1].clock)
+	}
 	l.pending, l.startedCount = l.pending[count:], l.startedCount-count
 	if l.hasSlotToStart() {
 		l.signalWriter()
 	}
 	l.mu.Unlock()
 	finishSlots(durable, nil)
+	l.notifyReaders(readers)
 }
 
 func finishSlots(slots []*pendingSlot, err error) {
@@ -445,8 +450,6 @@ func finishSlots(slots []*pendingSlot, err error) {
 }
 
 func (s *pendingSlot) finish(err error) {
-	s.err = err
-	close(s.done)
 	for _, callback := range s.callbacks {
 		callback(err)
 	}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 const (
 	testNode = 7
-	// maxTestLatency bounds one storage round of runLogTest, such as an update of the head.
+	// maxTestLatency bounds one storage round of runLogTest.
 	maxTestLatency = 30 * time.Millisecond
 )
 
@@ -40,8 +41,12 @@ func runLogTest(t *testing.T, options memstore.Options, test func(*testing.T, *L
 	})
 }
 
-func readPayloads(t *testing.T, store objstore.Store, end uint64) (payloads []string, err error) {
-	err = Read(t.Context(), objstore.NewReliable(store), testNode, 0, end, func(slot *Slot) error {
+func readPayloads(t *testing.T, store objstore.Store, end uint64) ([]string, error) {
+	return readPayloadsWithOptions(t, store, end, ReadOptions{})
+}
+
+func readPayloadsWithOptions(t *testing.T, store objstore.Store, end uint64, options ReadOptions) (payloads []string, err error) {
+	err = Read(t.Context(), objstore.NewReliable(store), testNode, 0, end, options, func(slot *Slot) error {
 		for _, record := range slot.Records {
 			payloads = append(payloads, string(record.Payload))
 		}
@@ -67,7 +72,7 @@ func TestRetriedPutMeetsItsOwnFirstAttempt(t *testing.T) {
 func TestSlotIsMissingWhileLaterOnesExist(t *testing.T) {
 	var release chan struct{}
 	var hook memstore.Hook = func(_ context.Context, request memstore.Request) error {
-		if request.Name == layout.Slot.Name(testNode, 1) && request.Phase == memstore.BeforeEffect {
+		if strings.HasSuffix(request.Name, getEntryName(testNode, 1)) && request.Phase == memstore.BeforeEffect {
 			<-release
 		}
 		return nil
@@ -150,7 +155,7 @@ func TestReadRejectsMissingAndCorruptSlots(t *testing.T) {
 			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
 		}
 		name := layout.Slot.Name(testNode, 1)
-		require.NoError(t, store.Delete(t.Context(), []string{name}))
+		deleteEntries(t, store, 1)
 		_, err := readPayloads(t, store, 3)
 		require.ErrorIs(t, err, ErrMissingSlot)
 
@@ -165,7 +170,7 @@ func TestReadRejectsMissingAndCorruptSlots(t *testing.T) {
 
 func TestSlotIntervalFollowsTheRecordRate(t *testing.T) {
 	for recordInterval, expected := range map[time.Duration]time.Duration{
-		2 * time.Millisecond: 11 * time.Millisecond, 100 * time.Microsecond: DefaultSlotInterval,
+		2 * time.Millisecond: 17 * time.Millisecond, 100 * time.Microsecond: DefaultSlotInterval,
 	} {
 		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, _ *memstore.Store, _ <-chan error) {
 			log.SetPace(ChoosePace(4))

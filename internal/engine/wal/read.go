@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/cespare/xxhash/v2"
 
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 )
 
-// UnknownEnd makes Read stop where the head does. Without a head, it stops at the first slot that is absent or a seal, and
-// returns ErrLostSlot if any later slot shows that this one was durable.
+// UnknownEnd makes Read include every slot that was durable before the call, and perhaps some that never become so.
 const UnknownEnd = math.MaxUint64
 
 // readAhead is the number of slots that Read fetches in parallel.
@@ -22,8 +23,21 @@ const readAhead = 256
 // ErrMissingSlot reports a slot below the recorded end that is absent or a seal (I3).
 var ErrMissingSlot = errors.New("log slot below the recorded end holds no data")
 
-// ReadOptions bounds the memory of a read whose caller keeps few of the records.
+// ErrLostSlot reports that storage no longer has a slot that was durable.
+var ErrLostSlot = errors.New("object storage has lost a log slot with acknowledged commits")
+
+func newLostSlotError(name, evidence string) error {
+	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; restore that object, or restore a backup", ErrLostSlot, name, evidence)
+}
+
+func newMissingSlotError(name string, end uint64) error {
+	return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(name, fmt.Sprint("the end at slot ", end)))
+}
+
+// ReadOptions selects the log's format, and bounds the memory of a read whose caller keeps few of the records.
 type ReadOptions struct {
+	// IsLegacy means that the log is of format version 5 or earlier, and has no ring.
+	IsLegacy bool
 	// MaxParallelSlots lowers readAhead, unless it is 0.
 	MaxParallelSlots int
 	// ReducePayload, if not nil, replaces each payload of a slot that waits to be visited. Its result must not alias its argument.
@@ -39,74 +53,152 @@ func (o ReadOptions) reduceSlot(slot *Slot) {
 	}
 }
 
-type readResult struct {
-	slot *Slot
-	err  error
+// CountArchivedSlots returns how many of durableCount slots can certainly be read without a scan of the ring.
+func CountArchivedSlots(durableCount uint64) uint64 {
+	return (max(durableCount, RingSize) - RingSize + SlotsPerSegment - 1) / SlotsPerSegment * SlotsPerSegment
 }
 
-func newMissingSlotError(node, index, end uint64) error {
-	return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(node, index, fmt.Sprint("the end at slot ", end)))
-}
-
-// Read calls visit for the slots from first up to end, in order. The head, if there is one, must have reached end.
-//
-// It passes over the versions that a reverted machine has written. Such a machine starts at most window slots, so a
-// slot is part of the log if that many successors are chained to it, or all up to the last.
-func Read(ctx context.Context, store objstore.Store, node, first, end uint64, visit func(*Slot) error) error {
-	return ReadWithOptions(ctx, store, node, first, end, ReadOptions{}, visit)
-}
-
-// ReadWithOptions is Read with options.
-func ReadWithOptions(ctx context.Context, store objstore.Store, node, first, end uint64, options ReadOptions, visit func(*Slot) error) error {
-	if end == UnknownEnd {
-		if current, err := readHead(ctx, store, node); err != nil {
-			return err
-		} else if current.coversSlots(first) {
-			end = current.SlotCount
-		}
+// Read calls visit for the slots from first up to end, in order. They must be durable, or end must be the result of Seal.
+func Read(ctx context.Context, store objstore.Store, node, first, end uint64, options ReadOptions, visit func(*Slot) error) error {
+	if options.IsLegacy {
+		return readLegacyLog(ctx, store, node, first, end, options, visit)
 	}
-	var chain []*Slot
-	visitChain := func(keptCount int) (err error) {
-		for ; len(chain) > keptCount && err == nil; chain = chain[1:] {
-			err, chain[0] = visit(chain[0]), nil
-		}
-		return err
-	}
-	err := fetchSlots(ctx, store, node, first, end, options, func(slot *Slot) error {
-		chain = append(chain, slot)
-		if len(chain) > 1 && !slot.canFollow(chain[len(chain)-2].checksum) {
-			if err := repairChain(ctx, store, node, end, chain); err != nil {
-				return err
-			}
-		}
-		return visitChain(window)
-	})
-	if err != nil {
-		return err
-	}
-	return visitChain(0)
-}
-
-// repairChain replaces each slot of chain by the version that is part of the log.
-func repairChain(ctx context.Context, store objstore.Store, node, end uint64, chain []*Slot) (err error) {
-	for offset, fetched := range chain {
-		switch chain[offset], err = resolveSlot(ctx, store, node, fetched.Index); {
-		case err != nil:
-			return err
-		case chain[offset] == nil:
-			return newMissingSlotError(node, fetched.Index, end)
-		case offset > 0 && !chain[offset].canFollow(chain[offset-1].checksum):
-			return newMissingSlotError(node, fetched.Index-1, end)
-		}
-	}
-	return nil
-}
-
-// fetchSlots is Read, except that only the slot before end is certain to be the version that is part of the log.
-func fetchSlots(ctx context.Context, store objstore.Store, node, first, end uint64, options ReadOptions, visit func(*Slot) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var queue []chan readResult
+	r := &logReader{store: store, node: node, end: end}
+	r.getTail = shareResult(func() (ringTail, error) {
+		if end == UnknownEnd {
+			return readLiveTail(ctx, store, node, first)
+		}
+		return (&ringScan{store: store, node: node}).readTail(ctx, end, end)
+	})
+	if end == UnknownEnd {
+		tail, err := r.getTail()
+		if err != nil {
+			return err
+		}
+		r.end = tail.getEnd()
+	}
+	var getSegment func() ([]encodedSlot, error)
+	_, err := fetchSlots(first, r.end, options, func(index uint64) slotFetch {
+		if index == first || index%SlotsPerSegment == 0 {
+			getSegment = shareResult(func() ([]encodedSlot, error) { return r.readSegment(ctx, index/SlotsPerSegment) })
+		}
+		getOwnSegment := getSegment
+		return func() (*Slot, error) {
+			slots, err := getOwnSegment()
+			if err != nil {
+				return nil, err
+			} else if index%SlotsPerSegment >= uint64(len(slots)) {
+				return nil, newMissingSlotError(getEntryName(node, index), r.end)
+			}
+			return r.decodeSlot(ctx, slots[index%SlotsPerSegment])
+		}
+	}, visit)
+	return err
+}
+
+// readLiveTail scans a log that has at least storedCount slots.
+func readLiveTail(ctx context.Context, store objstore.Store, node, storedCount uint64) (tail ringTail, err error) {
+	for range 2 {
+		scan := &ringScan{store: store, node: node}
+		if tail, err = scan.readTail(ctx, storedCount, UnknownEnd); err == nil {
+			err = scan.checkEnd(tail.getEnd(), storedCount)
+		}
+		// A slot that a later header counts is lost, or was stored after its position was read.
+		if storedCount = tail.storedCount; err != nil || scan.checkEnd(tail.getEnd(), storedCount) == nil {
+			break
+		}
+	}
+	return tail, err
+}
+
+// shareResult is sync.OnceValues, whose mutex would stop the virtual time of a simulation.
+func shareResult[T any](load func() (T, error)) func() (T, error) {
+	var isStarted atomic.Bool
+	var result T
+	var err error
+	done := make(chan struct{})
+	return func() (T, error) {
+		if !isStarted.Swap(true) {
+			result, err = load()
+			close(done)
+		}
+		<-done
+		return result, err
+	}
+}
+
+type logReader struct {
+	store     objstore.Store
+	node, end uint64
+	getTail   func() (ringTail, error)
+}
+
+// readSegment returns the slots from the start of a segment. If that is not archived, they come from the ring.
+func (r *logReader) readSegment(ctx context.Context, sequence uint64) ([]encodedSlot, error) {
+	names, first := ListObjectNames(r.node, sequence), sequence*SlotsPerSegment
+	isSegment := func(payload []byte) bool { return len(payload) > 1 }
+	isArchived, firstNames := first < CountArchivedSlots(r.end), names
+	if !isArchived {
+		firstNames = names[:1] // The ring is more likely than the spare name.
+	}
+	payload, err := r.readPayload(ctx, firstNames, isSegment)
+	if payload == nil && err == nil && !isArchived {
+		var tail ringTail
+		if tail, err = r.getTail(); err != nil {
+			return nil, err
+		} else if first >= tail.first {
+			return tail.slots[min(first, tail.getEnd())-tail.first:], nil
+		}
+		payload, err = r.readPayload(ctx, names, isSegment)
+	}
+	if payload == nil {
+		return nil, cmp.Or(err, newMissingSlotError(names[0], r.end))
+	}
+	return decodeSegment(names[0], payload)
+}
+
+// readPayload returns the first payload under names that matches, or nil.
+func (r *logReader) readPayload(ctx context.Context, names []string, matches func([]byte) bool) ([]byte, error) {
+	for _, name := range names {
+		object, _, err := r.store.Get(ctx, name)
+		if errors.Is(err, objstore.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if payload, err := layout.Unwrap(names[0], object); err != nil || matches(payload) {
+			return payload, err
+		}
+	}
+	return nil, nil
+}
+
+func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot) (slot *Slot, err error) {
+	slot = &Slot{Index: encoded.getIndex()}
+	name, body := layout.Body.Name(r.node, slot.Index), []byte(encoded[slotHeaderLength:])
+	if len(body) == 0 {
+		body, err = r.readPayload(ctx, []string{name, objstore.GetSpareName(name)}, func(payload []byte) bool {
+			return xxhash.Sum64(payload) == encoded.getHeader().bodyChecksum // A clone may have taken the other name.
+		})
+		if body == nil {
+			return nil, cmp.Or(err, newMissingSlotError(name, r.end))
+		}
+	}
+	return slot, slot.decodeBody(name, body)
+}
+
+type slotFetch func() (*Slot, error)
+
+// fetchSlots runs the fetches from first up to end in parallel, and calls newFetch and visit in order. It returns the index of
+// the first fetch that gives no slot, or end.
+func fetchSlots(first, end uint64, options ReadOptions, newFetch func(index uint64) slotFetch, visit func(*Slot) error) (uint64, error) {
+	type fetchResult struct {
+		slot *Slot
+		err  error
+	}
+	var queue []chan fetchResult
 	maxDepth := min(cmp.Or(options.MaxParallelSlots, readAhead), readAhead)
 	depth := maxDepth
 	if end == UnknownEnd {
@@ -114,108 +206,22 @@ func fetchSlots(ctx context.Context, store objstore.Store, node, first, end uint
 	}
 	for index, next := first, first; index < end; index++ {
 		for ; next < end && len(queue) < depth; next++ {
-			fetched := make(chan readResult, 1)
+			fetch, fetched := newFetch(next), make(chan fetchResult, 1)
 			queue = append(queue, fetched)
-			go func(index uint64) {
-				read := readSlot
-				if index == end-1 {
-					read = resolveSlot
-				}
-				slot, err := read(ctx, store, node, index)
+			go func() {
+				slot, err := fetch()
 				options.reduceSlot(slot)
-				fetched <- readResult{slot, err}
-			}(next)
+				fetched <- fetchResult{slot, err}
+			}()
 		}
 		result := <-queue[0]
 		queue, depth = queue[1:], min(depth+1, maxDepth)
-		switch {
-		case result.err != nil:
-			return result.err
-		case result.slot == nil && end == UnknownEnd:
-			return checkEnd(ctx, store, node, index)
-		case result.slot == nil:
-			return newMissingSlotError(node, index, end)
+		if result.err != nil || result.slot == nil {
+			return index, result.err
 		}
 		if err := visit(result.slot); err != nil {
-			return err
+			return index, err
 		}
 	}
-	return nil
-}
-
-// FindSlot returns nil if an object exists under either name of a slot, and objstore.ErrNotFound if neither does.
-func FindSlot(ctx context.Context, store objstore.Store, node, index uint64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	names := ListNames(node, index)
-	results := make(chan error, len(names))
-	for _, name := range names { // The server of one name may be the reason that the writer used the other.
-		go func() {
-			_, err := store.Head(ctx, name)
-			results <- err
-		}()
-	}
-	failure := objstore.ErrNotFound
-	for range names {
-		err := <-results
-		if err == nil {
-			return nil
-		} else if !errors.Is(err, objstore.ErrNotFound) {
-			failure = err
-		}
-	}
-	return failure
-}
-
-// readSlot returns nil if neither name of the slot holds data.
-func readSlot(ctx context.Context, store objstore.Store, node, index uint64) (*Slot, error) {
-	for _, name := range ListNames(node, index) {
-		if slot, err := ReadObject(ctx, store, node, index, name); slot != nil || err != nil {
-			return slot, err
-		}
-	}
-	return nil, nil
-}
-
-// resolveSlot is readSlot for a slot that the head counts. Of two versions, it returns the one whose checksum the head or
-// the next slot holds.
-func resolveSlot(ctx context.Context, store objstore.Store, node, index uint64) (*Slot, error) {
-	var versions slotVersions
-	var reads errgroup.Group
-	for nameIndex, name := range ListNames(node, index) {
-		reads.Go(func() (err error) {
-			versions[nameIndex], err = ReadObject(ctx, store, node, index, name)
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	if versions[0] == nil || versions[1] == nil || versions[0].checksum == versions[1].checksum {
-		return cmp.Or(versions[:]...), nil
-	}
-	current, err := readHead(ctx, store, node)
-	if err != nil {
-		return nil, err
-	}
-	expected := current.LastChecksum
-	if index+1 < current.SlotCount {
-		next, err := resolveSlot(ctx, store, node, index+1)
-		if next == nil {
-			return nil, err
-		}
-		expected = next.previousChecksum
-	}
-	return versions.findVersion(func(slot *Slot) bool { return !slot.isChained || slot.checksum == expected }), nil
-}
-
-// ReadObject reads one of ListNames. It returns nil if that object is absent or a seal.
-func ReadObject(ctx context.Context, store objstore.Store, node, index uint64, name string) (*Slot, error) {
-	object, _, err := store.Get(ctx, name)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return decodeSlot(node, index, object)
+	return end, nil
 }

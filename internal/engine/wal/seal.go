@@ -1,115 +1,90 @@
 package wal
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/objstore"
 )
 
-// probeCount is the number of slots that one round of Seal tries to occupy.
-const probeCount = 2 * window
-
 // Seal fences the log of node and returns its end (I2). The node must be marked as sealing first, and every slot below
-// first must have been durable. The seals stop the writer, with which an update of the head could otherwise race forever.
+// first must have been durable. Slots become durable in order, so the seal of a dead writer takes one position.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
-	var current storedHead
-	var tail logTail
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		current, err = readHead(groupCtx, store, node)
-		return err
-	})
-	group.Go(func() (err error) {
-		tail, err = sealSlots(groupCtx, store, node, first)
-		return err
-	})
-	if err = group.Wait(); err == nil && current.SlotCount < tail.first {
-		current, err = readHead(ctx, store, node) // A live writer has advanced meanwhile.
-	}
-	for err == nil && !current.IsSealed {
-		if err = checkSealedTail(ctx, store, node, current, tail); err == nil {
-			current, err = replaceHead(ctx, store, node, current, tail.newSealedHead(current.head))
+	scan := &ringScan{store: store, node: node}
+	tail, err := scan.readTail(ctx, first, UnknownEnd)
+	for lostRaceCount := 0; err == nil && len(tail.undecided) > 0; {
+		var hasLostRace bool
+		if hasLostRace, err = scan.writeSeals(ctx, tail, lostRaceCount); hasLostRace && err == nil {
+			lostRaceCount++
+			clear(scan.positions[:])
+			err = scan.readPositions(ctx, 0, RingSize)
+		}
+		if err == nil {
+			tail, err = scan.readTail(ctx, first, UnknownEnd)
 		}
 	}
-	return current.SlotCount, err
-}
-
-// logTail holds the slots from first up to the lowest seal. Every slot below first was durable.
-type logTail struct {
-	first uint64
-	slots []slotVersions
-}
-
-func (t logTail) getSealIndex() uint64 { return t.first + uint64(len(t.slots)) }
-
-// newSealedHead extends current by the slots that continue it. They may be acknowledged, if storage has lost an update of the head.
-func (t logTail) newSealedHead(current head) head {
-	if current.SlotCount < t.first {
-		return head{SlotCount: t.getSealIndex(), IsSealed: true}
+	if err != nil {
+		return 0, err
 	}
-	for _, versions := range t.slots[current.SlotCount-t.first:] {
-		next := versions.findVersion(func(slot *Slot) bool { return slot.canFollow(current.LastChecksum) })
-		if next == nil {
-			break
-		}
-		current = head{SlotCount: next.Index + 1, LastChecksum: next.checksum}
-	}
-	current.IsSealed = true
-	return current
+	return tail.getEnd(), scan.checkEnd(tail.getEnd(), max(first, tail.storedCount))
 }
 
-// sealSlots writes seals until it knows the lowest.
+// writeSeals tries to seal the undecided positions of tail.
 //
-// A live writer can fill consecutive slots as fast as sealSlots finds them occupied. So after a round without a seal,
-// the probes spread out until one lands ahead of the writer, and then close in again. See journal/sealing.md.
-func sealSlots(ctx context.Context, store objstore.Store, node, first uint64) (logTail, error) {
-	for stride := uint64(1); ; {
-		versions, err := createSeals(ctx, store, node, first, stride)
-		if err != nil {
-			return logTail{}, err
-		}
-		var slots []*Slot
-		for _, pair := range versions {
-			slots = append(slots, cmp.Or(pair[:]...))
-		}
-		sealOffset := slices.Index(slots, nil)
-		if sealOffset < 0 {
-			first = max(first, slots[probeCount-1].DurableCount)
-			stride *= window
-			continue
-		}
-		end := first + uint64(sealOffset)*stride
-		if err := checkNotDurable(node, end, slots); err != nil {
-			return logTail{}, err
-		}
-		if stride == 1 || sealOffset == 0 {
-			return logTail{first, versions[:sealOffset]}, nil
-		}
-		first = max(first, slots[sealOffset-1].DurableCount)
-		stride = (end - first + probeCount - 2) / (probeCount - 1) // The last probe is at or after end.
+// A live writer fills those first, so after a lost race the seals also go ahead of it. If a lap of the writer is shorter than
+// a GET and a PUT, no ETag ever matches. A segment can be sealed without one, at a distance that grows until it overtakes the writer.
+func (s *ringScan) writeSeals(ctx context.Context, tail ringTail, lostRaceCount int) (bool, error) {
+	const maxDistanceExponent = 16
+	var isSelected [RingSize]bool
+	for _, index := range tail.undecided {
+		isSelected[index%RingSize] = true
 	}
-}
-
-// createSeals tries to seal probeCount slots that lie stride apart, and returns their data.
-func createSeals(ctx context.Context, store objstore.Store, node, first, stride uint64) ([]slotVersions, error) {
-	objects := make([]slotVersions, probeCount)
+	for distance := uint64(window / 2); lostRaceCount > 0 && distance < RingSize; distance += window / 2 {
+		isSelected[(tail.getEnd()+distance)%RingSize] = true
+	}
+	var hasLostRace atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
-	for offset := range objects {
-		index := first + uint64(offset)*stride
-		names := ListNames(node, index)
-		for nameIndex, name := range names {
+	for index := range uint64(RingSize) {
+		for replica := 0; isSelected[index] && replica < objstore.ReplicaCount; replica++ {
 			group.Go(func() error {
-				existing, err := objstore.Create(ctx, store, name, encodeSeal(names[0]))
-				if existing != nil {
-					objects[offset][nameIndex], err = decodeSlot(node, index, existing)
+				err := s.sealEntry(ctx, index, replica)
+				if errors.Is(err, objstore.ErrPreconditionFailed) {
+					hasLostRace.Store(true)
+					return nil
 				}
 				return err
 			})
 		}
 	}
-	return objects, group.Wait()
+	if lostRaceCount > 1 {
+		names := ListObjectNames(s.node, tail.getEnd()/SlotsPerSegment+1<<min(2*lostRaceCount, maxDistanceExponent))
+		for _, name := range names {
+			group.Go(func() error {
+				_, err := objstore.Create(ctx, s.store, name, encodeSeal(names[0]))
+				return err
+			})
+		}
+	}
+	err := group.Wait()
+	return hasLostRace.Load(), err
+}
+
+// sealEntry keeps the entry's slot, which may not be archived.
+func (s *ringScan) sealEntry(ctx context.Context, index uint64, replica int) error {
+	current := &s.positions[index][replica]
+	if current.state != openEntry {
+		return nil
+	}
+	sealed := entry{state: sealedEntry, slot: current.slot}
+	if current.slot == nil {
+		sealed.state = emptySeal
+	}
+	_, err := s.store.Put(ctx, ListEntryNames(s.node, index)[replica], sealed.encode(s.node, index), objstore.NewMatchCondition(current.etag))
+	if err == nil {
+		*current = sealed
+	}
+	return err
 }

@@ -10,12 +10,11 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/objstore"
-	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 
 // measureSeal seals a writer that starts a slot every 5 ms, from the position that it had lag earlier.
-func measureSeal(t *testing.T, options memstore.Options, lag time.Duration) (elapsed time.Duration) {
+func measureSeal(t *testing.T, options memstore.Options, lag, sealerDelay time.Duration) (elapsed time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		store := memstore.New(options)
 		ctx, cancel := context.WithTimeout(t.Context(), lag+time.Minute)
@@ -30,7 +29,13 @@ func measureSeal(t *testing.T, options memstore.Options, lag time.Duration) (ela
 		}()
 		time.Sleep(lag)
 		start := time.Now()
-		end, err := Seal(ctx, objstore.NewReliable(store), testNode, 0)
+		sealer := store.NewClient(func(_ context.Context, request memstore.Request) error {
+			if request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+				time.Sleep(sealerDelay)
+			}
+			return nil
+		})
+		end, err := Seal(ctx, sealer, testNode, 0)
 		elapsed = time.Since(start)
 		require.NoError(t, err)
 		require.ErrorIs(t, <-stopped, ErrFenced)
@@ -46,42 +51,30 @@ func TestSealOvertakesBusyWriterInFewRounds(t *testing.T) {
 		for lag, maxRoundCount := range map[time.Duration]time.Duration{100 * time.Millisecond: 3, 4 * time.Second: 3, 20 * time.Second: 5} {
 			options := memstore.Options{MinLatency: latency[0] * time.Millisecond, MaxLatency: latency[1] * time.Millisecond}
 			for options.Seed = range uint64(3) {
-				elapsed := measureSeal(t, options, lag)
+				elapsed := measureSeal(t, options, lag, 0)
 				t.Logf("latency %v to %v, lag %v: %v", options.MinLatency, options.MaxLatency, lag, elapsed)
-				require.LessOrEqual(t, elapsed, (maxRoundCount+2)*2*options.MaxLatency,
-					"a round is a PUT and a GET; the head takes two if the writer updates it during the first")
+				require.LessOrEqual(t, elapsed, (maxRoundCount+2)*2*options.MaxLatency, "a round is a GET and a PUT")
 			}
 		}
 	}
 }
 
-func TestLostSlotIsNotTakenForTheEnd(t *testing.T) {
-	for _, lost := range [][]uint64{{0}, {6}, {18}, {3, 4, 5}} {
-		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
-			for range 20 {
-				require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
-			}
-			objects := map[string][]byte{}
-			for _, index := range lost {
-				name := layout.Slot.Name(testNode, index)
-				objects[name], _, _ = store.Get(t.Context(), name)
-				require.NoError(t, store.Delete(t.Context(), []string{name}))
-			}
-			_, err := readPayloads(t, store, UnknownEnd)
-			require.ErrorIs(t, err, ErrLostSlot)
-			for range 2 {
-				_, err = Seal(t.Context(), store, testNode, 0)
-				require.ErrorIs(t, err, ErrLostSlot)
-				require.ErrorContains(t, err, layout.Slot.Name(testNode, lost[0])+" is gone")
-			}
-
-			for name, data := range objects {
-				_, err = store.Put(t.Context(), name, data, objstore.Condition{})
-				require.NoError(t, err)
-			}
-			end, err := Seal(t.Context(), store, testNode, 0)
-			require.NoError(t, err)
-			require.EqualValues(t, 20, end)
-		})
+func TestSealerThatIsSlowerThanALapOvertakesTheWriter(t *testing.T) {
+	for _, delay := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
+		elapsed := measureSeal(t, memstore.Options{MinLatency: 10 * time.Millisecond, MaxLatency: maxTestLatency}, time.Second, delay)
+		t.Logf("each PUT takes %v longer: %v", delay, elapsed)
+		require.Less(t, elapsed, 8*delay)
 	}
+}
+
+func TestSealOfDeadWriterTakesThreePuts(t *testing.T) {
+	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+		f.commitRecords(100)
+		before := f.store.GetStats().Requests
+		_, err := Seal(t.Context(), f.store, testNode, 97)
+		require.NoError(t, err)
+		after := f.store.GetStats().Requests
+		require.EqualValues(t, 3, after[objstore.OpPut]-before[objstore.OpPut])
+		require.Less(t, after[objstore.OpGet]-before[objstore.OpGet], int64(80))
+	})
 }

@@ -23,14 +23,13 @@ func TestLargeSlotsAreCompressed(t *testing.T) {
 		payloads, err := readPayloads(t, store, log.GetDurableSlot())
 		require.NoError(t, err)
 		require.Equal(t, expected, payloads)
-		require.Less(t, log.store.GetCounters()[objstore.OpPut].Bytes, int64(11_000))
+		require.Less(t, log.store.GetCounters()[objstore.OpPut].Bytes, int64(objstore.QuorumSize*11_000))
 	})
 }
 
 func TestInvalidCompressedSlotIsCorrupt(t *testing.T) {
-	name := layout.Slot.Name(testNode, 0)
-	for _, payload := range [][]byte{{compressedSlot}, {compressedSlot, 100, 0xff}, {compressedSlot, 1, 0, sealSlot}} {
-		_, err := decodeSlot(testNode, 0, layout.Wrap(name, payload))
+	for _, payload := range [][]byte{{compressedBody}, {compressedBody, 100, 0xff}, {compressedBody, 1, 0, sealMarker}} {
+		err := new(Slot).decodeBody("name", payload)
 		require.ErrorIs(t, err, layout.ErrCorrupt)
 	}
 }

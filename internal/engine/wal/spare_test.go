@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,8 +48,8 @@ func TestSlowPrefixesDoNotDelayTheLog(t *testing.T) {
 			time.AfterFunc(61*time.Second, func() { store.SetHook(nil) })
 			first, later := measureP99(log, 5*time.Second), measureP99(log, 55*time.Second)
 			t.Logf("8 of 64 prefixes take %v longer: p99 %v before, %v in the first 5 s, %v later", delay, usual, first, later)
-			require.Less(t, first, 65*time.Millisecond+maxTestLatency)
-			require.Less(t, later, 50*time.Millisecond+maxTestLatency+maxTestLatency/2, "a slot also waits for the running update of the head")
+			require.Less(t, first, 65*time.Millisecond)
+			require.Less(t, later, 50*time.Millisecond)
 
 			time.Sleep(time.Second)
 			end, err := Seal(t.Context(), store, testNode, 0)
@@ -60,14 +61,29 @@ func TestSlowPrefixesDoNotDelayTheLog(t *testing.T) {
 	}
 }
 
-func TestSlotUnderSpareNameOutranksSealUnderFirstName(t *testing.T) {
+func TestSlowServerOfAThirdOfTheEntriesDoesNotDelayTheLog(t *testing.T) {
+	for _, delay := range []time.Duration{80 * time.Millisecond, time.Hour} {
+		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+			measureP99(log, time.Second)
+			store.SetHook(func(ctx context.Context, request memstore.Request) error {
+				if strings.HasPrefix(request.Name, objstore.GetSpareName("")) && request.Phase == memstore.AfterEffect {
+					ctxtime.Sleep(ctx, delay)
+				}
+				return ctx.Err()
+			})
+			require.Less(t, measureP99(log, 30*time.Second), 60*time.Millisecond)
+		})
+	}
+}
+
+func TestSlotInTwoEntriesOutranksSealInThird(t *testing.T) {
 	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
-		name := layout.Slot.Name(testNode, 0)
-		_, err := objstore.Create(t.Context(), store, name, encodeSeal(name)) // A sealer that stopped halfway.
+		name := getEntryName(testNode, 0)
+		_, err := objstore.Create(t.Context(), store, name, entry{state: emptySeal}.encode(testNode, 0)) // A sealer that stopped halfway.
 		require.NoError(t, err)
 		sealer := store.NewClient(nil)
 		store.SetHook(func(_ context.Context, request memstore.Request) error {
-			if request.Name == name || request.Name == layout.Slot.Name(testNode, 1) {
+			if request.Name == name || request.Name == getEntryName(testNode, 1) {
 				return memstore.ErrInjected
 			}
 			return nil
@@ -119,5 +135,8 @@ func TestFindSlotSeesSlotUnderSpareName(t *testing.T) {
 		require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
 		require.NoError(t, FindSlot(t.Context(), store, testNode, 0))
 		require.ErrorIs(t, FindSlot(t.Context(), store, testNode, 1), objstore.ErrNotFound)
+		measureP99(log, time.Second)
+		require.NoError(t, FindSlot(t.Context(), store, testNode, 1))
+		require.ErrorIs(t, FindSlot(t.Context(), store.NewClient(nil), testNode, log.GetDurableSlot()), objstore.ErrNotFound)
 	})
 }

@@ -63,7 +63,7 @@ func TestBacklogIsCutIntoBoundedSlots(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Len(t, durableSlots, recordCount)
 		var previousClock hlc.Timestamp
-		require.NoError(t, Read(t.Context(), store, testNode, 1, UnknownEnd, func(slot *Slot) error {
+		require.NoError(t, Read(t.Context(), store, testNode, 1, UnknownEnd, ReadOptions{}, func(slot *Slot) error {
 			require.LessOrEqual(t, len(slot.Records)*len(payload), maxSlotBytes)
 			for _, record := range slot.Records {
 				require.True(t, previousClock < record.Stamp && record.Stamp < slot.Clock)

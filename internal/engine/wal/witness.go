@@ -16,7 +16,7 @@ const (
 	renewalAge = LeaseDuration / 3
 )
 
-// Witnesses prove without a slot that the node is not fenced. One goroutine calls both methods.
+// Witnesses prove without storage that the node is not fenced. One goroutine calls both methods.
 type Witnesses interface {
 	// WaitForRateLimit may delay a check, so that it serves more reads.
 	WaitForRateLimit()
@@ -29,7 +29,7 @@ type Witnesses interface {
 type witnessState struct {
 	// confirmedClock was issued before the last successful check began.
 	confirmedClock atomic.Uint64
-	// isUsable means that the last check succeeded; otherwise slots prove freshness.
+	// isUsable means that the last check succeeded; otherwise storage proves freshness.
 	isUsable, hasReaders atomic.Bool
 	// runningCheck and nextCheck hold only waiters and a clock. Each may be nil.
 	runningCheck, nextCheck    *pendingSlot
@@ -37,15 +37,8 @@ type witnessState struct {
 	successCount, failureCount atomic.Int64
 }
 
-// StartRead returns a new timestamp for Barrier.Arrival. Without witnesses it starts the slot that will cover
-// it, so that the proof overlaps the execution.
-func (l *Log) StartRead() hlc.Timestamp {
-	if l.witness.isUsable.Load() {
-		return l.clock.Now()
-	}
-	arrival, _ := l.StartProof()
-	return arrival
-}
+// StartRead returns a new timestamp for Barrier.Arrival. It starts no slot, which would delay the transaction's commit by the slot interval.
+func (l *Log) StartRead() hlc.Timestamp { return l.clock.Now() }
 
 // GetWitnessCounts returns how many checks succeeded, and how many failed or were not attempted.
 func (l *Log) GetWitnessCounts() (successCount, failureCount int64) {
@@ -58,14 +51,14 @@ func (w *witnessState) findCheck(arrival hlc.Timestamp) *pendingSlot {
 		return w.runningCheck
 	}
 	if w.nextCheck == nil {
-		w.nextCheck = &pendingSlot{done: make(chan struct{})}
+		w.nextCheck = &pendingSlot{}
 		wakeup.Send(w.wake)
 	}
 	return w.nextCheck
 }
 
 // RunWitnessChecks lets barriers use witnesses until ctx ends.
-func (l *Log) RunWitnessChecks(ctx context.Context, witnesses Witnesses) {
+func (l *Log) RunWitnessChecks(ctx context.Context, witnesses Witnesses, hasWitnesses func() bool) {
 	w := &l.witness
 	ticker := time.NewTicker(witnessRetryInterval)
 	defer ticker.Stop()
@@ -75,7 +68,7 @@ func (l *Log) RunWitnessChecks(ctx context.Context, witnesses Witnesses) {
 			witnesses.WaitForRateLimit()
 			l.runCheck(func() bool { return witnesses.Confirm(ctx) })
 		case <-ticker.C:
-			if w.hasReaders.Swap(false) && !w.isUsable.Load() {
+			if w.hasReaders.Swap(false) && !w.isUsable.Load() && hasWitnesses() {
 				l.runCheck(func() bool { return witnesses.Confirm(ctx) })
 			}
 		case <-ctx.Done():
@@ -93,7 +86,7 @@ func (l *Log) observeReader(arrival hlc.Timestamp) {
 	}
 }
 
-// runCheck wakes the waiters of the next check. If confirm fails, they go on to wait for a slot.
+// runCheck wakes the waiters of the next check. If confirm fails, they go on to wait for storage.
 func (l *Log) runCheck(confirm func() bool) {
 	w := &l.witness
 	l.mu.Lock()

@@ -18,7 +18,13 @@ type Kind string
 
 // Object families.
 const (
-	Slot       Kind = "log"
+	// Slot is for the entries of a log's ring. The sequence is the position.
+	Slot Kind = "ring"
+	// Segment is for archived slots. Up to format version 5, each slot was such an object.
+	Segment Kind = "log"
+	// Body is for the records of a large slot.
+	Body Kind = "body"
+	// Head is for the heads of the logs of format version 5.
 	Head       Kind = "head"
 	File       Kind = "file"
 	Checkpoint Kind = "checkpoint"
@@ -32,30 +38,34 @@ func (k Kind) Name(node, sequence uint64) string {
 	return fmt.Sprintf("%02x/%s/%d/%d", (node*23+sequence)%prefixCount, k, node, sequence)
 }
 
-// ListPrefixes returns the prefixes that together cover every object of the family.
+// ListPrefixes returns the prefixes that together cover every object of the family. They cover spare names only for Segment.
 func (k Kind) ListPrefixes() []string {
 	prefixes := make([]string, prefixCount)
 	for index := range prefixes {
 		prefixes[index] = fmt.Sprintf("%02x/%s/", index, k)
 	}
-	if k == Slot {
-		prefixes = append(prefixes, placement.SpareDirectory)
+	if k == Segment {
+		for _, prefix := range prefixes {
+			prefixes = append(prefixes, placement.SpareDirectories[0]+prefix)
+		}
 	}
 	return prefixes
 }
 
-// ListNodePrefixes returns the prefixes that together cover the first names of the objects of one node.
+// ListNodePrefixes returns the prefixes that together cover the objects of one node.
 func (k Kind) ListNodePrefixes(node uint64) []string {
-	prefixes := k.ListPrefixes()[:prefixCount]
+	prefixes := k.ListPrefixes()
 	for index := range prefixes {
 		prefixes[index] += strconv.FormatUint(node, 10) + "/"
 	}
 	return prefixes
 }
 
-// ParseName is the inverse of Name. It also accepts the spare name of a slot.
+// ParseName is the inverse of Name. It also accepts spare names.
 func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
-	name = strings.TrimPrefix(name, placement.SpareDirectory)
+	for _, directory := range placement.SpareDirectories {
+		name = strings.TrimPrefix(name, directory)
+	}
 	parts := strings.Split(name, "/")
 	if len(parts) != 4 {
 		return 0, 0, false
@@ -67,7 +77,10 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 
 // MayStartName reports whether the name of an object that a cluster needs can start with prefix.
 func MayStartName(prefix string) bool {
-	directories := slices.Concat(Slot.ListPrefixes(), Head.ListPrefixes(), File.ListPrefixes(), Checkpoint.ListPrefixes(), []string{"cluster/"})
+	directories := append([]string{"cluster/"}, placement.SpareDirectories[:]...)
+	for _, kind := range []Kind{Slot, Segment, Body, Head, File, Checkpoint} {
+		directories = append(directories, kind.ListPrefixes()...)
+	}
 	return slices.ContainsFunc(directories, func(directory string) bool {
 		return strings.HasPrefix(directory, prefix) || strings.HasPrefix(prefix, directory)
 	})
@@ -77,7 +90,7 @@ func MayStartName(prefix string) bool {
 func FileName(node, sequence uint64) string { return File.Name(node, sequence) }
 
 // FormatVersion is the newest envelope version that this build reads, and the one that it writes.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // TrailerLength is the number of bytes that Wrap appends.
 const TrailerLength = 8

@@ -112,8 +112,8 @@ func (o observation) getHealth() Health {
 		health.addCause(HealthDegraded, "no controller answers, so nothing fails over or scales, and the state of the nodes is unknown")
 	default:
 		health.addCausesOf(convertStatus(o.source))
-		if nodes := o.source.HeadOutageNodes; len(nodes) > 0 {
-			health.addCause(HealthDegraded, "storage fails requests for the log heads of compute nodes %v, so their commits wait", nodes)
+		if nodes := o.source.EntryOutageNodes; len(nodes) > 0 {
+			health.addCause(HealthDegraded, "storage fails requests for the logs of compute nodes %v, so their commits wait", nodes)
 		}
 	}
 	if o.storage.GetCondition() == cluster.StorageHealth_UNSAFE {

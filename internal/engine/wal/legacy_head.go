@@ -10,7 +10,7 @@ import (
 	"spate/internal/objstore/layout"
 )
 
-// head is the contents of the one object that records how far a log has advanced. It is replaced only conditionally and
+// head is the contents of the one object that records how far a legacy log has advanced. It is replaced only conditionally and
 // never deleted. The fields are stored in this order. See journal/bug-log-has-no-head-object.md.
 type head struct {
 	// SlotCount slots were stored before this head. It never falls, so no ETag repeats.
@@ -32,11 +32,10 @@ func (h storedHead) coversSlots(durableCount uint64) bool {
 	return h.etag != "" && h.SlotCount >= durableCount
 }
 
-// GetHeadName returns the name of the head of the log of node.
-func GetHeadName(node uint64) string { return layout.Head.Name(node, 0) }
+func getHeadName(node uint64) string { return layout.Head.Name(node, 0) }
 
 func readHead(ctx context.Context, store objstore.Store, node uint64) (storedHead, error) {
-	name := GetHeadName(node)
+	name := getHeadName(node)
 	object, etag, err := store.Get(ctx, name)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return storedHead{}, nil
@@ -56,11 +55,11 @@ func readHead(ctx context.Context, store objstore.Store, node uint64) (storedHea
 
 // replaceHead writes next if storage still holds previous. It returns what storage holds afterwards.
 func replaceHead(ctx context.Context, store objstore.Store, node uint64, previous storedHead, next head) (storedHead, error) {
-	name := GetHeadName(node)
+	name := getHeadName(node)
 	payload, _ := binary.Append(nil, binary.LittleEndian, next) // Every field has a fixed size.
 	object := layout.Wrap(name, payload)
 	for {
-		etag, err := store.Put(ctx, name, object, objstore.Condition{IfAbsent: previous.etag == "", IfMatch: previous.etag, DiscardsReplaced: true})
+		etag, err := store.Put(ctx, name, object, objstore.NewMatchCondition(previous.etag))
 		if err == nil {
 			return storedHead{next, etag}, nil
 		} else if !errors.Is(err, objstore.ErrPreconditionFailed) {

@@ -3,7 +3,6 @@ package wal
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -12,19 +11,11 @@ import (
 	"spate/internal/objstore/layout"
 )
 
-// ErrLostSlot reports that storage no longer has a slot that was durable.
-var ErrLostSlot = errors.New("object storage has lost a log slot with acknowledged commits")
-
-func newLostSlotError(node, index uint64, evidence string) error {
-	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; restore that object, or restore a backup",
-		ErrLostSlot, layout.Slot.Name(node, index), evidence)
-}
-
 // checkSealedTail returns ErrLostSlot if the lowest seal has replaced a durable slot. Without a current head, only a listing
 // finds the slots beyond a gap.
-func checkSealedTail(ctx context.Context, store objstore.Store, node uint64, current storedHead, tail logTail) error {
+func checkSealedTail(ctx context.Context, store objstore.Store, node uint64, current storedHead, tail legacyTail) error {
 	if current.SlotCount > tail.getSealIndex() {
-		return newLostSlotError(node, tail.getSealIndex(), GetHeadName(node))
+		return newLostSlotError(layout.Segment.Name(node, tail.getSealIndex()), getHeadName(node))
 	}
 	if current.coversSlots(tail.first) {
 		return nil
@@ -40,26 +31,24 @@ func checkSealedTail(ctx context.Context, store objstore.Store, node uint64, cur
 func findLastDataSlot(ctx context.Context, store objstore.Store, node uint64) (last uint64, err error) {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	for _, firstPrefix := range layout.Slot.ListNodePrefixes(node) {
-		for _, prefix := range []string{firstPrefix, objstore.GetSpareName(firstPrefix)} {
-			group.Go(func() error {
-				objects, err := store.List(ctx, prefix)
-				mu.Lock()
-				defer mu.Unlock()
-				for _, object := range objects {
-					if _, index, ok := layout.Slot.ParseName(object.Name); ok && !IsSeal(object) {
-						last = max(last, index)
-					}
+	for _, prefix := range layout.Segment.ListNodePrefixes(node) {
+		group.Go(func() error {
+			objects, err := store.List(ctx, prefix)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, object := range objects {
+				if _, index, ok := layout.Segment.ParseName(object.Name); ok && !IsSeal(object) {
+					last = max(last, index)
 				}
-				return err
-			})
-		}
+			}
+			return err
+		})
 	}
 	err = group.Wait()
 	return last, err
 }
 
-// checkLastSlot is checkNotDurable for the result of findLastDataSlot. No earlier slot has a higher DurableCount.
+// checkLastSlot is checkNotDurable for the result of findLastDataSlot. No earlier slot has a higher durableCount.
 func checkLastSlot(ctx context.Context, store objstore.Store, node, end, last uint64) error {
 	if last <= end {
 		return nil
@@ -74,15 +63,15 @@ func checkLastSlot(ctx context.Context, store objstore.Store, node, end, last ui
 // checkNotDurable returns ErrLostSlot if one of slots shows that the slot at end, which holds no data, was durable.
 func checkNotDurable(node, end uint64, slots []*Slot) error {
 	for _, slot := range slots {
-		if slot != nil && slot.DurableCount > end {
-			return newLostSlotError(node, end, layout.Slot.Name(node, slot.Index))
+		if slot != nil && slot.durableCount > end {
+			return newLostSlotError(layout.Segment.Name(node, end), layout.Segment.Name(node, slot.Index))
 		}
 	}
 	return nil
 }
 
-// checkEnd returns ErrLostSlot if a stored slot shows that the log does not end at index, which held no data when it was read.
-func checkEnd(ctx context.Context, store objstore.Store, node, index uint64) error {
+// checkLegacyEnd returns ErrLostSlot if a stored slot shows that the log does not end at index, which held no data when it was read.
+func checkLegacyEnd(ctx context.Context, store objstore.Store, node, index uint64) error {
 	last, err := findLastDataSlot(ctx, store, node)
 	if err != nil {
 		return err

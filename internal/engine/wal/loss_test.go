@@ -1,0 +1,195 @@
+package wal
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/hlc"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
+)
+
+func readObjects(t *testing.T, store objstore.Store) map[string][]byte {
+	listed, err := store.List(t.Context(), "")
+	require.NoError(t, err)
+	objects := map[string][]byte{}
+	for _, object := range listed {
+		objects[object.Name], _, err = store.Get(t.Context(), object.Name)
+		require.NoError(t, err)
+	}
+	return objects
+}
+
+// restoreObjects gives names the contents that they have in objects.
+func restoreObjects(t *testing.T, store objstore.Store, objects map[string][]byte, names ...string) {
+	require.NoError(t, store.Delete(t.Context(), names))
+	for _, name := range names {
+		if objects[name] != nil {
+			_, err := store.Put(t.Context(), name, objects[name], objstore.Condition{})
+			require.NoError(t, err)
+		}
+	}
+}
+
+func deleteEntries(t *testing.T, store objstore.Store, index uint64) []string {
+	names := ListEntryNames(testNode, index)
+	require.NoError(t, store.Delete(t.Context(), names[:]))
+	return names[:]
+}
+
+func TestLossOfAnyOneObjectOrUpdateIsRepairedOrReported(t *testing.T) {
+	for _, slotCount := range []int{1, SlotsPerSegment, RingSize + 5} {
+		runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+			f.commitRecords(max(slotCount-SlotsPerSegment, 0))
+			earlier := readObjects(t, f.store)
+			f.commitRecords(slotCount - len(f.acknowledged))
+			objects := readObjects(t, f.store)
+			for name := range objects {
+				for _, remaining := range []map[string][]byte{nil, earlier} {
+					store := memstore.New(memstore.Options{})
+					restoreObjects(t, store, objects, slices.Collect(maps.Keys(objects))...)
+					restoreObjects(t, store, remaining, name)
+					end, err := Seal(t.Context(), store, testNode, 0)
+					require.NoError(t, err, name)
+					payloads, err := readPayloads(t, store, end)
+					if _, _, isSegment := layout.Segment.ParseName(name); isSegment && err != nil {
+						require.ErrorContains(t, err, ErrLostSlot.Error()+": "+name+" is gone")
+					} else {
+						require.NoError(t, err, name)
+						require.Equal(t, f.acknowledged, payloads, name)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestWriterStaysFencedWithoutAnyOneSeal(t *testing.T) {
+	for _, name := range ListEntryNames(testNode, 2) {
+		runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+			f.requireAcknowledgedLog(0)
+			restoreObjects(t, f.store, nil, name)
+			require.ErrorIs(t, f.original.Wait(t.Context(), Barrier{Arrival: f.original.StartRead()}), ErrFenced)
+		})
+	}
+}
+
+// unconditionalStore skips the conditions of the PUTs to name.
+type unconditionalStore struct {
+	objstore.Store
+	name string
+}
+
+func (s unconditionalStore) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
+	if name == s.name {
+		condition = objstore.Condition{}
+	}
+	return s.Store.Put(ctx, name, data, condition)
+}
+
+func TestSealThatReplacesOneCopyLosesNoSlot(t *testing.T) {
+	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+		sealer := f.store.NewClient(func(_ context.Context, request memstore.Request) error {
+			if request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		time.AfterFunc(time.Second/2, func() { f.original.Append(text("record 2")) })
+		end, err := Seal(t.Context(), unconditionalStore{sealer, getEntryName(testNode, 2)}, testNode, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, f.original.GetDurableSlot())
+		require.EqualValues(t, 3, end)
+	})
+}
+
+func TestSlotThatReplacesOneSealIsNotAcknowledged(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	_, err := Seal(t.Context(), store, testNode, 0)
+	require.NoError(t, err)
+	log := NewLog(unconditionalStore{store, getEntryName(testNode, 0)}, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+	go func() { _ = log.Run(t.Context()) }()
+	require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("late"))}), ErrFenced)
+}
+
+func TestWriterExitsAtLostEntry(t *testing.T) {
+	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+		f.commitRecords(RingSize)
+		restoreObjects(t, f.store, nil, getEntryName(testNode, 0))
+		require.ErrorContains(t, f.original.Wait(t.Context(), Barrier{Stamp: f.original.Append(text("in doubt"))}), "has lost an update")
+		synctest.Wait()
+		f.requireAcknowledgedLog(1)
+	})
+}
+
+func TestSlotsWithoutAnyCopyAreReportedUntilTheyAreRestored(t *testing.T) {
+	for _, c := range []struct{ slotCount, firstLost, lostCount uint64 }{
+		{10, 0, 1}, {10, 3, 3}, {10, 8, 1}, {RingSize + 10, RingSize + 9, 1}, {RingSize + 10, RingSize, 10},
+	} {
+		runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+			f.commitRecords(int(c.slotCount))
+			objects := readObjects(t, f.store)
+			var lostNames []string
+			for offset := range c.lostCount {
+				lostNames = append(lostNames, deleteEntries(t, f.store, c.firstLost+offset)...)
+			}
+			expected := ErrLostSlot.Error() + ": " + getEntryName(testNode, c.firstLost) + " is gone"
+			_, err := readPayloads(t, f.store, UnknownEnd)
+			require.ErrorContains(t, err, expected, c)
+			for range 2 {
+				_, err = Seal(t.Context(), f.store, testNode, 0)
+				require.ErrorContains(t, err, expected, c)
+			}
+			restoreObjects(t, f.store, objects, lostNames...)
+			f.requireAcknowledgedLog(0)
+		})
+	}
+}
+
+func TestLargeSlotIsUploadedOnceAndItsLossIsReported(t *testing.T) {
+	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+		payload := make([]byte, 2*maxInlineBodyBytes)
+		_, _ = rand.Read(payload)
+		require.NoError(t, f.original.Wait(t.Context(), Barrier{Stamp: f.original.Append(text(payload))}))
+		f.acknowledged = append(f.acknowledged, string(payload))
+		f.commitRecords(SlotsPerSegment)
+		require.Less(t, f.store.GetStats().ByteCount, int64(len(payload)*11/10))
+		f.requireAcknowledgedLog(0)
+
+		name := layout.Body.Name(testNode, 0)
+		for _, remaining := range []map[string][]byte{nil, {name: layout.Wrap(name, make([]byte, bodyHeaderLength))}} {
+			restoreObjects(t, f.store, remaining, name)
+			_, err := readPayloads(t, f.store, 1)
+			require.ErrorContains(t, err, name+" is gone")
+		}
+	})
+}
+
+func TestReadOfRetiredRingFails(t *testing.T) {
+	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+		require.NoError(t, RetireEntry(t.Context(), f.store, getEntryName(testNode, 1)))
+		_, err := readPayloads(t, f.store, 2)
+		require.ErrorIs(t, err, ErrMissingSlot)
+		_, err = Seal(t.Context(), f.store, testNode, 0)
+		require.ErrorIs(t, err, ErrMissingSlot)
+	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-store-faults-that-no-client-sees.md.
+func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent(t *testing.T) {
+	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+		f.commitRecords(1)
+		deleteEntries(t, f.store, 2)
+		end, err := Seal(t.Context(), f.store, testNode, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, end, "3 slots were acknowledged")
+	})
+}

@@ -1,0 +1,156 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"spate/internal/objstore"
+)
+
+// archiveLag is about the number of slots that start before the segment of their predecessors is stored.
+const archiveLag = 4
+
+// position holds the entries that a scan has read at one position of the ring.
+type position [objstore.ReplicaCount]entry
+
+// findSuccessor returns the slot that continues previous, or nil. A clone of the writer can leave another version in one entry.
+// A slot with one copy may be durable too, if storage has lost the other.
+func (p *position) findSuccessor(previous logPrefix) (slot encodedSlot, hasQuorum bool) {
+	var versions []logPrefix
+	for _, current := range p {
+		if current.slot == nil || current.slot.getHeader().previous != previous {
+			continue
+		}
+		if slices.Contains(versions, current.slot.getPrefix()) {
+			return current.slot, true
+		}
+		if versions = append(versions, current.slot.getPrefix()); slot == nil {
+			slot = current.slot
+		}
+	}
+	return slot, false
+}
+
+func (p *position) isSealed() bool {
+	return !slices.ContainsFunc(p[:], func(e entry) bool { return e.state == openEntry })
+}
+
+// ringTail holds the slots of a log from the first that is not known to be archived.
+type ringTail struct {
+	first uint64
+	slots []encodedSlot
+	// storedCount slots are known to have been stored.
+	storedCount uint64
+	// undecided holds the indexes, up to and including the end, at which a writer can still store another slot than the tail has.
+	undecided []uint64
+}
+
+func (t ringTail) getEnd() uint64 { return t.first + uint64(len(t.slots)) }
+
+// ringScan reads the positions of a ring that its tail needs. The reads need no order, because a slot that has replaced
+// another shows that one to be archived.
+type ringScan struct {
+	store objstore.Store
+	node  uint64
+	// positions holds nil for those that are unread.
+	positions [RingSize]*position
+}
+
+// readPositions reads the unread positions of the slots from first up to end.
+func (s *ringScan) readPositions(ctx context.Context, first, end uint64) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index := first; index < min(end, first+RingSize); index++ {
+		if s.positions[index%RingSize] != nil {
+			continue
+		}
+		entries := &position{}
+		s.positions[index%RingSize] = entries
+		for replica, name := range ListEntryNames(s.node, index) {
+			group.Go(func() (err error) {
+				entries[replica], err = s.readEntry(ctx, index, name)
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (s *ringScan) readEntry(ctx context.Context, index uint64, name string) (entry, error) {
+	object, etag, err := s.store.Get(ctx, name)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return entry{}, nil
+	}
+	var result entry
+	if err == nil {
+		result, err = decodeEntry(s.node, index, object)
+	}
+	if result.etag = etag; result.state == tombstone {
+		err = fmt.Errorf("%w: the log has been collected", ErrMissingSlot)
+	}
+	if err != nil {
+		return entry{}, fmt.Errorf("read log entry %s: %w", name, err)
+	}
+	return result, nil
+}
+
+// followChain returns the tail up to the first position that is unread or has no successor.
+func (s *ringScan) followChain() (tail ringTail) {
+	var prefix logPrefix
+	for _, entries := range s.positions {
+		for replica := 0; entries != nil && replica < len(entries); replica++ {
+			if slot := entries[replica].slot; slot != nil {
+				header := slot.getHeader()
+				if tail.storedCount = max(tail.storedCount, header.storedCount); header.archived.count > prefix.count {
+					prefix = header.archived
+				}
+			}
+		}
+	}
+	for tail.first = prefix.count; s.positions[prefix.count%RingSize] != nil; {
+		entries := s.positions[prefix.count%RingSize]
+		slot, hasQuorum := entries.findSuccessor(prefix)
+		if !hasQuorum && !entries.isSealed() {
+			tail.undecided = append(tail.undecided, prefix.count)
+		}
+		if slot == nil {
+			break
+		}
+		tail.slots, prefix = append(tail.slots, slot), slot.getPrefix()
+	}
+	return tail
+}
+
+// readTail returns a tail that reaches maxEnd, or has every slot that was stored before the scan began. The log probably
+// ends soon after expectedEnd.
+func (s *ringScan) readTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {
+	first := (max(expectedEnd, archiveLag) - archiveLag) / SlotsPerSegment * SlotsPerSegment
+	for end := expectedEnd + SlotsPerSegment/2; ; end = first + window {
+		if err := s.readPositions(ctx, first, min(end, maxEnd)); err != nil {
+			return ringTail{}, err
+		}
+		tail := s.followChain()
+		if maxEnd == UnknownEnd && tail.getEnd() < RingSize && expectedEnd < RingSize { // In the first lap, only a later slot shows that entries are lost.
+			err := s.readPositions(ctx, 0, RingSize)
+			return s.followChain(), err
+		}
+		if first = tail.getEnd(); first >= maxEnd || s.positions[first%RingSize] != nil {
+			return tail, nil
+		}
+	}
+}
+
+// checkEnd returns ErrLostSlot if the log cannot end at end, whose position was read or sealed after storedCount slots were stored.
+func (s *ringScan) checkEnd(end, storedCount uint64) error {
+	if end < storedCount {
+		return newLostSlotError(getEntryName(s.node, end), fmt.Sprint("the count of ", storedCount, " slots"))
+	}
+	holdsPreviousLap := func(e entry) bool { return e.slot != nil && e.slot.getIndex()+RingSize >= end }
+	if end >= RingSize && end-RingSize < storedCount && !slices.ContainsFunc(s.positions[end%RingSize][:], holdsPreviousLap) {
+		return newLostSlotError(getEntryName(s.node, end), fmt.Sprint("slot ", end-1))
+	}
+	return nil
+}
