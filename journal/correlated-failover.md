@@ -49,6 +49,26 @@ if its own requests succeed. The first version gave the active controller 2.5 s 
 Resigning had also discarded the five false seals, which is why none took effect. So a seal that waits 4 s for its update is now withdrawn, and reports of peers need 10 s while many logs stall. In
 `TestStorageBrownOutCausesNoFailoverAndEnds`, one healthy node was sealed before.
 
+## Real processes
+
+Network namespaces on four cores per cluster; five clusters shared a quiet 32-core machine. The commits ran in turn, and `0af71be` also has the changes of [storage-overload.md](storage-overload.md). No run had a history
+check, and none sealed a healthy node. Seconds:
+
+| Fault | Measure | `f32a016` | `0af71be` |
+|---|---|---|---|
+| A third of nine storage and nine compute nodes; 4,000 requests/s, storage links of 40 Mbit/s | Longest outage | 3.02, 2.86, 3.15 | 1.85, 1.81, 1.92 |
+| One of three zones, with the active controller; 1,000 requests/s | Recovered after | 4.02, 4.20, 3.98 | 1.47, 1.45, 1.50 |
+| The same | Worst 5 s p99 of the lost partitions | 4.69, 4.84, 4.66 | 1.58, 1.54, 1.59 |
+| The same | That of the others, in a shared pool | 1.64, 1.57, 1.71 | 1.00, 0.98, 1.03 |
+| The zone returns | Their highest p99 of a second | 0.10, 0.09, 0.11 | 0.09, 0.09, 0.10 |
+| A machine with two of six nodes is cut off from its peers | Until the p99 stays below 0.4 s | 1.75, 1.75, 1.75 | 1.75, 1.5, 1.75 |
+| From storage | The same | 1.5, 1.5, 1.5 | 1.75, 1.5, 1.5 |
+| From the proxy | The same | 2.5, 1.75, 1.75 | 2.5, 1.5, 2.5 |
+| It loses 20% of the packets that it sends | The same | 5.75, 5.75, 11 | 6.25, 5.5, 6.25 |
+
+On a busy machine, the first row was 2.1 to 2.8 s. Before the store's own changes it was 23 s, in one run that was overloaded before the fault. The last row was 7 to 8.25 s in four runs there, and over 14 s in one,
+probably because a late timer makes a lossy node count as overloaded.
+
 ## Other states that might sustain themselves
 
 | State | Finding |
