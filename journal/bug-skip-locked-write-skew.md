@@ -32,7 +32,8 @@ The wrong guess was that the savings would lower that count: the on-sale's scans
 The validation needs no central mutex if the transaction has one node.
 
 A second tester found that `FOR KEY SHARE SKIP LOCKED` skipped a row whose insert was still prepared, after it had read the committed index entry on another node.
-A read that does not wait for locks now waits for a prepared insert.
+A read that does not wait for locks now waits for a prepared insert. `FOR UPDATE` skips in its unlocked fetch instead, and still duplicated 21 to 29 of 80 rows;
+its validation now counts such an insert as missed (`sim.TestUnlockedFetchOfCommittingInsertConflicts`).
 
 **Cost.** A queue that is nearly empty. With 2 producers and 6 workers that poll without a pause, for 8 s:
 

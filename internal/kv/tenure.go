@@ -26,4 +26,6 @@ type TenureUser interface {
 	// It then returns a timestamp that follows the request's arrival, and the last statement of every earlier holder of its locks
 	// that another node has coordinated.
 	GetContentionHorizon() uint64
+	// GetLockRequestCount returns a number that grows with each read that locks rows, and with each advisory lock.
+	GetLockRequestCount() int
 }

@@ -16,3 +16,6 @@ func (*transaction) UseTenure() {}
 
 // GetContentionHorizon implements kv.TenureUser.
 func (*transaction) GetContentionHorizon() uint64 { return 0 }
+
+// GetLockRequestCount implements kv.TenureUser.
+func (*transaction) GetLockRequestCount() int { return 0 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A statement asks the allocator for each of its first singleValueCount values, or surplusWaitCount near the end of the sequence.
-// Every further request multiplies the number that it has taken by blockGrowth.
+// Every further request multiplies the number that it has taken by blockGrowth. A lock request restarts that count.
 const singleValueCount = 4
 
 // isOrdered reports whether the values of sequence come from the allocator, and not from blocks of each node.
@@ -23,9 +23,10 @@ func isOrdered(sequence *catalog.Sequence) bool { return sequence.Cache <= 1 }
 type statementValues struct {
 	sequence     *catalog.Sequence
 	dependencies []kv.ObjectID
-	// values was granted during the request with requestNumber.
-	values        block
-	requestNumber uint64
+	// values was granted during the request with requestNumber, while kv.Txn.GetLockRequestCount was lockRequestCount.
+	values           block
+	requestNumber    uint64
+	lockRequestCount int
 	// last is the latest of takenCount values.
 	last, takenCount int64
 }
@@ -69,6 +70,14 @@ func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence 
 	// The statement of a cursor outlasts requests, and alternates with other statements of its session.
 	if taken.requestNumber != caller.RequestNumber || taken.last != caller.Previous.Value {
 		taken.values, taken.takenCount, taken.requestNumber = block{}, 0, caller.RequestNumber
+	}
+	// An earlier holder of a new lock may have taken values above the statement's surplus.
+	if count := transaction.GetLockRequestCount(); count != taken.lockRequestCount {
+		if !taken.values.isEmpty() {
+			s.returnValues(host.GetContext(), taken)
+			delete(usage.expectedCounts, sequence.OID) // a lock per row would otherwise discard the rest of the list each time
+		}
+		taken.values, taken.takenCount, taken.lockRequestCount = block{}, 0, count
 	}
 	expectedCount := usage.countExpectedValue(sequence.OID)
 	if taken.values.isEmpty() {

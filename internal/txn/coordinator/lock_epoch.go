@@ -22,7 +22,12 @@ type lockEpoch struct {
 }
 
 // RecordSessionLock implements kv.Txn.
-func (t *Txn) RecordSessionLock() { t.lockEpoch.hasNewLock = true }
+func (t *Txn) RecordSessionLock() { t.recordLockRequest() }
+
+func (t *Txn) recordLockRequest() {
+	t.lockEpoch.hasNewLock = true
+	t.lockRequestCount++
+}
 
 // SyncWithLockHolders implements kv.Txn.
 func (t *Txn) SyncWithLockHolders(ctx context.Context) error {

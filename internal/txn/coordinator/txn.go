@@ -48,9 +48,10 @@ type Txn struct {
 	// pinnedLockPosition is the highest position of a read with kv.ReadOptions.IsPinned.
 	pinnedLockPosition uint32
 	// ownerWaitBudget is what remains for the waits that start before options.OwnerDeadline.
-	ownerWaitBudget time.Duration
-	lockEpoch       lockEpoch
-	skippingScans   skippingScans
+	ownerWaitBudget  time.Duration
+	lockEpoch        lockEpoch
+	skippingScans    skippingScans
+	lockRequestCount int
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool
@@ -200,7 +201,7 @@ func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, 
 	op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
 	op.HighColumns = options.HighColumns
 	if (options.Mode == kv.Shared || options.Mode == kv.Exclusive) && (options.IsPinned || keys.GetIndex(span.Start) >= keys.FirstUserID) {
-		t.lockEpoch.hasNewLock = true
+		t.recordLockRequest()
 	}
 	if options.IsPinned {
 		t.hasPinnedLocks, t.pinnedLockPosition = true, max(t.pinnedLockPosition, t.position)
