@@ -11,8 +11,10 @@ var ErrTenureEnded = errors.New("the node no longer owns the key of the call")
 // Tenures lets the owner of a key answer calls from its memory, without a freshness proof. A tenure is an uninterrupted ownership
 // of the key. No transaction that commits receives a result of one tenure after the next has begun. spec/sequence.pml is the model.
 type Tenures interface {
-	// GetTenure identifies this node's tenure of key, or returns 0. A tenure begins with its first CallInTenure.
+	// GetTenure identifies this node's tenure of key, or returns 0. A tenure begins only while every live node answers.
 	GetTenure(key []byte) uint64
+	// MaintainTenure makes this node begin a tenure soon after each acquisition of key, and not with the first CallInTenure.
+	MaintainTenure(key []byte)
 	// CallInTenure runs the Procedure of the index of key, at least once, on the node that has the tenure of key. The procedure
 	// checks GetTenure where it takes effect. sentAt is a timestamp of this node from before the call.
 	CallInTenure(ctx context.Context, key []byte, arguments []int64) (results []int64, sentAt uint64, err error)

@@ -5,6 +5,9 @@ import "context"
 // GetTenure implements kv.Tenures.
 func (*DB) GetTenure([]byte) uint64 { return 1 }
 
+// MaintainTenure implements kv.Tenures.
+func (*DB) MaintainTenure([]byte) {}
+
 // CallInTenure implements kv.Tenures.
 func (db *DB) CallInTenure(ctx context.Context, key []byte, arguments []int64) (results []int64, sentAt uint64, err error) {
 	results, err = db.CallOwner(ctx, key, arguments)

@@ -83,6 +83,7 @@ func NewSequences(db kv.DB) *Sequences {
 	s.allocator = allocator{owner: s, awaitedCounts: map[int64]int64{}}
 	s.client = allocatorClient{db: db, queues: map[int64]*requestQueue{}}
 	db.RegisterProcedure(keys.SequenceAllocatorIndex, s.allocator.serveCall)
+	db.MaintainTenure(allocatorKey)
 	db.RegisterProcedure(counterIndex, s.serveAllocation)
 	db.RegisterProcedure(definitionIndex, s.serveRevocation)
 	return s

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/base/hlc"
-	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/rpc"
@@ -28,7 +27,7 @@ type Service struct {
 
 // NewService takes a function that returns when this node acquired the partition of key.
 func NewService(h *host.Host, findAcquisition func(key []byte) (acquiredAt hlc.Timestamp, isOwned bool)) *Service {
-	return &Service{Host: h, findAcquisition: findAcquisition, tenures: tenureState{announcement: cluster.NewSharedRead()}}
+	return &Service{Host: h, findAcquisition: findAcquisition}
 }
 
 // Register adds the handlers for the calls of other nodes.

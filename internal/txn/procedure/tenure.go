@@ -7,8 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"spate/internal/base/ctxtime"
-	"spate/internal/cluster"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
@@ -27,10 +28,16 @@ const keepaliveInterval = 250 * time.Millisecond
 // once would delay the one with the caller's prepare.
 const markerSlotDelay = 20 * time.Millisecond
 
+// acquisitionPollInterval separates the checks of MaintainTenure.
+const acquisitionPollInterval = 250 * time.Millisecond
+
+// announcementWaitTimeout bounds one call's wait for an announcement, so that CallInTenure keeps its own deadline.
+const announcementWaitTimeout = 200 * time.Millisecond
+
 type tenureState struct {
 	// announcedThrough is a timestamp from before the last completed announcement.
 	announcedThrough atomic.Uint64
-	announcement     *cluster.SharedRead
+	announcement     singleflight.Group
 	// provenConns has a *rpc.Conn as a key if its peer has proved its freshness, and is being pinged.
 	provenConns sync.Map
 }
@@ -41,6 +48,15 @@ func (s *Service) GetTenure(key []byte) uint64 {
 		return acquiredAt
 	}
 	return 0
+}
+
+// MaintainTenure implements kv.Tenures.
+func (s *Service) MaintainTenure(key []byte) {
+	go func() {
+		for ctxtime.Sleep(s.Context, acquisitionPollInterval) {
+			_ = s.beginTenure(s.Context, key) // the next check retries
+		}
+	}()
 }
 
 // CallInTenure implements kv.Tenures.
@@ -124,35 +140,42 @@ func (s *Service) runTenureCall(ctx context.Context, call *wire.TenureCall) (*wi
 	return &wire.TenureReply{Values: results.GetValues()}, err
 }
 
-// beginTenure returns once every live node has a view from after this node's acquisition of key. A node that registers later has one too.
+// beginTenure waits for an announcement. If that has started before this node's acquisition of key, GetTenure still returns 0.
 func (s *Service) beginTenure(ctx context.Context, key []byte) error {
 	if s.GetTenure(key) != 0 {
 		return nil
 	} else if _, isOwned := s.findAcquisition(key); !isOwned {
 		return kv.ErrTenureEnded
 	}
-	ctx, cancel := context.WithTimeout(ctx, wire.UnavailableTimeout)
+	select {
+	case result := <-s.tenures.announcement.DoChan("", func() (any, error) { return nil, s.announceTenure() }):
+		return result.Err
+	case <-time.After(announcementWaitTimeout):
+		return wire.ErrUnavailable
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// announceTenure gives every live node a view from after this node's acquisitions so far. A node that registers later has one too.
+func (s *Service) announceTenure() error {
+	ctx, cancel := context.WithTimeout(s.Context, wire.UnavailableTimeout)
 	defer cancel()
-	return s.tenures.announcement.Run(ctx, func() error {
-		if s.GetTenure(key) != 0 {
+	startedAt := s.Clock.Now()
+	err := s.callLiveNodes(ctx, func(node uint64) error {
+		if node == s.Node {
 			return nil
 		}
-		startedAt := s.Clock.Now()
-		err := s.callLiveNodes(ctx, func(node uint64) error {
-			if node == s.Node {
-				return nil
-			}
-			conn, err := s.ConnectToNode(ctx, node)
-			if err != nil {
-				return err
-			}
-			return conn.Call(ctx, wire.MethodAnnounceTenure, &wire.TenureAnnouncement{Version: s.Cluster.GetView().Version}, nil)
-		})
-		if err == nil {
-			s.tenures.announcedThrough.Store(startedAt)
+		conn, err := s.ConnectToNode(ctx, node)
+		if err != nil {
+			return err
 		}
-		return err
+		return conn.Call(ctx, wire.MethodAnnounceTenure, &wire.TenureAnnouncement{Version: s.Cluster.GetView().Version}, nil)
 	})
+	if err == nil {
+		s.tenures.announcedThrough.Store(startedAt)
+	}
+	return err
 }
 
 func (s *Service) handleTenureAnnouncement(ctx context.Context, announcement *wire.TenureAnnouncement) (*wire.TenureAnnouncement, error) {
