@@ -26,7 +26,7 @@ type skippingScan struct {
 	excludedHashes []uint64
 	batchStart     int
 	newestCommit   hlc.Timestamp
-	// decidedHolder is a transaction whose row the running read has skipped, although its commit may have been acknowledged.
+	// decidedHolder is a transaction whose row the running read has skipped, although its commit may be visible elsewhere.
 	decidedHolder *participant
 	// missedWriter is such a holder, or a prepared transaction whose matching row a read has missed.
 	missedWriter *participant
@@ -55,9 +55,9 @@ func (s *skippingScan) excludeKey(key []byte) {
 	}
 }
 
-func (s *skippingScan) recordSkippedRow(key []byte, holder *participant) {
+func (s *skippingScan) recordSkippedRow(key []byte, holder *participant, isInserted bool) {
 	s.excludeKey(key)
-	if s != nil && holder.mayBeAcknowledged() {
+	if s != nil && (holder.mayBeAcknowledged() || isInserted && holder.isPrepared()) {
 		s.decidedHolder = holder
 	}
 }
@@ -65,7 +65,7 @@ func (s *skippingScan) recordSkippedRow(key []byte, holder *participant) {
 // skipIfLocked reports whether an Unlocked or claiming read omits the row of entry, which may be nil.
 func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, isClaim bool) bool {
 	if holder := entry.FindRequestedHolder(&p.owner); holder != nil {
-		p.ensureSkippingScan(op).recordSkippedRow(entry.GetKey(), getParticipant(holder))
+		p.ensureSkippingScan(op).recordSkippedRow(entry.GetKey(), getParticipant(holder), hasPreparedInsert(entry))
 		return true
 	} else if isClaim && entry.IsBlocked(&p.owner, claimRequest) {
 		p.ensureSkippingScan(op).excludeKey(entry.GetKey())
@@ -79,7 +79,7 @@ func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Re
 	var value []byte
 	switch next := p.findSpilledLock(key); {
 	case next.other != nil:
-		p.ensureSkippingScan(op).recordSkippedRow(key, next.other)
+		p.ensureSkippingScan(op).recordSkippedRow(key, next.other, true) // a spilled write can be an insert
 	case !next.isZero():
 		return nil, next
 	case !p.skipIfLocked(op, target.entry, op.Kind == wire.Operation_CLAIM):

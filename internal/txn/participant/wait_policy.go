@@ -25,8 +25,7 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 		return applyWaitPolicy(op, next, result)
 	}
 	holder := next.other
-	// The reader may have found the row through an index entry that has committed on another node.
-	isInserted := next.entry.HasPreparedWrite(row.Existence) && next.entry.ApplyBase(nil) != nil
+	isInserted := hasPreparedInsert(next.entry)
 	isAwaited := func() bool {
 		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || isInserted && holder.isPrepared())
 	}
@@ -38,6 +37,11 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 		return applyWaitPolicy(op, next, result)
 	}
 	return waitForEnd(holder, result)
+}
+
+// hasPreparedInsert accepts a nil entry. A reader can find such a row through an index entry that has committed on another node.
+func hasPreparedInsert(entry *locktable.Entry) bool {
+	return entry.HasPreparedWrite(row.Existence) && entry.ApplyBase(nil) != nil
 }
 
 // waitForEnd waits for the outcome of a prepared holder as for an unavailable partition.
