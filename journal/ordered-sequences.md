@@ -20,6 +20,10 @@ counter's row. The hard part is a sealed allocator that keeps answering with val
 The plan was to overlap a proof with the commit. The last option needs none: a live caller discards the replies of a sealed node, and a sealed caller cannot
 commit. `spec/sequence.pml` is the model, and `txn/tenure.go` the mechanism, which knows nothing of sequences.
 
+The announcement first waited for the first call. An independent tester (a model) moved an idle allocator and then paused the controllers and an unrelated node: no insert
+committed in 7 s, against 126 with blocks. The owner now announces itself within 250 ms of the acquisition. A call waits 200 ms for that and is then repeated; with
+one wait of 1.5 s, a request that reached the successor late took 2.3 s.
+
 One allocator serves all sequences, because the cost is per message. A node has one call in flight, and the next carries all that arrived meanwhile. A `nextval` thus waits one to
 two round trips. At 3 ms, 50 nodes send at most 17,000 calls a second at any load. Beyond about 150 nodes that reaches the packet rate of a test
 machine, and calls then get slower and larger. A call that needs a reservation travels alone, so that it delays no other sequence.
@@ -29,6 +33,9 @@ machine, and calls then get slower and larger. A call that needs a reservation t
 An allocator whose machine is reverted would repeat values, and other nodes would commit them. Only a durable record per call could rule that out. Instead, a slot for which
 nobody waits follows each call within 20 ms, callers ping the allocator so that a revert breaks their connections, and the first call of a connection waits for a freshness proof.
 That leaves a snapshot younger than one ping, and a revert before the slot is sent.
+
+By reasoning, not by experiment, blocks had no such limit for stored values: only a node's own transactions used its block, and each left a record in its log.
+A call counter that callers echo does not close the window, because a caller that has been idle since the snapshot sees nothing wrong.
 
 ## Contended rows
 
@@ -43,6 +50,7 @@ In `TestHoldersOfContendedRowShareCallsToAllocator`, in virtual time with a roun
 
 A `VALUES` list takes its exact count in one call. From its fifth value, any other statement takes three times as many as it has used, up to 65,536, and returns the rest when it ends. That leaves no gap unless another has taken a value
 meanwhile. A million rows need 27 calls. On the allocator's own node each value is taken under a mutex, with no surplus.
+A lock request [ends the surplus](bug-sequence-surplus-outlasts-lock.md).
 
 ## Measured cost
 
