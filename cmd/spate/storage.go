@@ -45,7 +45,13 @@ func newStorageCommand() *cobra.Command {
 				}
 				server := s3server.NewServer(config)
 				node.monitor.WatchStorage(server)
-				return server.Run(ctx)
+				serverCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
+				defer stop()
+				context.AfterFunc(ctx, func() {
+					server.Leave()
+					stop()
+				})
+				return server.Run(serverCtx)
 			})
 		},
 	}
@@ -53,6 +59,7 @@ func newStorageCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&config.NodeIndex, "index", 0, "position of this node in --peers, from 0")
 	flags.StringSliceVar(&config.PeerAddresses, "peers", nil, "peer addresses of all storage nodes, at least three, in the same order on each")
+	flags.StringVar(&config.Zone, "zone", "", "availability zone of this machine; a new store puts each shard in three zones, and 'spate health' checks the layout")
 	flags.StringVar(&config.PeerListenAddress, "peer-listen", "", "address on which other storage nodes connect (default: this node's entry in --peers)")
 	flags.StringVar(&config.S3Address, "listen", "127.0.0.1:9000", "address of the S3 API: HTTP on loopback, else HTTPS")
 	flags.StringVar(&config.DataDirectory, "replica-dir", "", "directory of this node's replicas (default: DATA_DIR/storage/INDEX)")

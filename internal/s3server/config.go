@@ -20,6 +20,8 @@ type Config struct {
 	// order on every node. Addresses may change between starts; their number may not. Clients save a
 	// network hop if they list the S3 endpoints in this order too.
 	PeerAddresses []string
+	// Zone is the failure domain of the machine. A new store whose nodes name three or more puts each shard in three.
+	Zone string
 
 	// S3Listener serves the S3 API. If it is nil, the node listens on S3Address.
 	S3Listener net.Listener

@@ -30,7 +30,8 @@ const (
 	defaultSegmentBytes = 32 << 20
 	maxSegmentBytes     = 1 << 30
 	// reopenDelay separates attempts to recover from a disk error.
-	reopenDelay = time.Second
+	reopenDelay  = time.Second
+	leaveTimeout = 2 * time.Second
 )
 
 // Status describes a node. A signed GET of /?status returns it as JSON.
@@ -73,6 +74,15 @@ func (s *Server) GetStatus() Status {
 		return node.GetStatus()
 	}
 	return Status{NodeIndex: s.config.NodeIndex}
+}
+
+// Leave ends the node's service, and lets its next start succeed while another replica is down. Call it just before ending Run.
+func (s *Server) Leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	if node := s.node.Load(); node != nil {
+		node.Leave(ctx)
+	}
 }
 
 // Run serves until ctx ends, and then returns nil. It closes the listeners.
@@ -206,7 +216,7 @@ func (s *Server) superviseNode(ctx context.Context) error {
 	token := hmac.New(sha256.New, []byte(config.SecretAccessKey))
 	token.Write([]byte("spate storage peer"))
 	options := replica.Options{
-		NodeIndex: config.NodeIndex, PeerAddresses: config.PeerAddresses,
+		NodeIndex: config.NodeIndex, PeerAddresses: config.PeerAddresses, Zone: config.Zone,
 		PeerToken: hex.EncodeToString(token.Sum(nil)), PeerTLS: config.PeerTLS,
 		FileSystem: config.FileSystem, DataDirectory: config.DataDirectory, TrustDisk: config.TrustDisk,
 		MinFreeBytes: config.MinFreeBytes, SegmentBytes: config.SegmentBytes,
@@ -227,7 +237,10 @@ func (s *Server) superviseNode(ctx context.Context) error {
 			s.node.Store(nil)
 			node.Close()
 			err = node.Err()
-			options.TrustDisk = false
+			options = node.GetNextOptions()
+		}
+		if errors.Is(err, replica.ErrShardMapChanged) {
+			continue
 		}
 		if errors.Is(err, replica.ErrSuperseded) {
 			options.Logger.Warn("repeating recovery", "cause", err)

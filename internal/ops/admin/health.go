@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/placement"
 	"spate/internal/cluster"
 	"spate/internal/controller"
 	"spate/internal/ops/metrics"
@@ -52,7 +53,8 @@ type observation struct {
 	storageLatency time.Duration
 	storageErr     error
 	// storage is what the writes of the compute nodes show.
-	storage *cluster.StorageHealth
+	storage     *cluster.StorageHealth
+	storeLayout placement.Layout
 	// source is nil if no controller has answered.
 	source     *controller.Status
 	otherNodes []Node
@@ -72,6 +74,7 @@ func (s *Server) observeCluster(ctx context.Context) observation {
 			o.storage = s.state.FetchStorageHealth(ctx)
 		}
 	})
+	probes.Go(func() { o.storeLayout = s.store.FetchLayout(ctx) })
 	o.source = s.fetchCompleteStatus(ctx)
 	probes.Wait()
 	if o.source == nil && o.storageErr == nil && !o.storage.IsBlocking() {
@@ -111,7 +114,9 @@ func (o observation) getHealth() Health {
 	case o.source == nil:
 		health.addCause(HealthDegraded, "no controller answers, so nothing fails over or scales, and the state of the nodes is unknown")
 	default:
-		health.addCausesOf(convertStatus(o.source))
+		status := convertStatus(o.source)
+		health.addCausesOf(status)
+		health.addStoreZoneCauses(o.storeLayout, status.Nodes)
 		if nodes := o.source.EntryOutageNodes; len(nodes) > 0 {
 			health.addCause(HealthDegraded, "storage fails requests for the logs of compute nodes %v, so their commits wait", nodes)
 		}

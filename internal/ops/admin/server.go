@@ -58,6 +58,7 @@ type Server struct {
 	token    string
 	pool     *rpc.Pool
 	state    *cluster.Client
+	store    *objstore.Reliable
 	activity *activity.Service
 	timeline timeline
 }
@@ -67,7 +68,10 @@ type Server struct {
 func NewServer(ctx context.Context, store objstore.Store, network rpc.Network, adminToken string) *Server {
 	pool := rpc.NewPool(ctx, network, nil)
 	state := cluster.NewClient(store, pool)
-	return &Server{Controller: controller.NewClient(state), token: adminToken, pool: pool, state: state, activity: &activity.Service{Pool: pool, Cluster: state}}
+	return &Server{
+		Controller: controller.NewClient(state), token: adminToken, pool: pool, state: state, store: objstore.NewReliable(store),
+		activity: &activity.Service{Pool: pool, Cluster: state},
+	}
 }
 
 // Serve answers requests on listener until ctx ends.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"spate/internal/base/placement"
 )
 
 // addZoneCauses names each role that the loss of one zone would end. A cluster that is wholly in one zone is not degraded by
@@ -31,5 +33,22 @@ func (h *Health) addZoneCauses(nodes []Node) {
 		} else if len(zones) == 1 {
 			h.addCause(HealthDegraded, "the cluster cannot survive the loss of zone %q, which has every %s process", zones[0], role)
 		}
+	}
+}
+
+// addStoreZoneCauses is addZoneCauses for the built-in store.
+func (h *Health) addStoreZoneCauses(layout placement.Layout, nodes []Node) {
+	zones := slices.Clone(layout.Zones)
+	for _, node := range nodes {
+		zones = append(zones, node.Zone)
+	}
+	if len(slices.Compact(zones)) <= 1 {
+		return
+	}
+	if nodeIndex := slices.Index(layout.Zones, ""); nodeIndex >= 0 {
+		h.addCause(HealthDegraded, "storage node %d has no --zone, although others have", nodeIndex)
+	} else if zone, shardIndex := layout.FindCriticalZone(); shardIndex >= 0 {
+		h.addCause(HealthDegraded, "the cluster cannot survive the loss of zone %q, which has most replicas of storage shard %d (nodes %v)",
+			zone, shardIndex, layout.Shards[shardIndex])
 	}
 }

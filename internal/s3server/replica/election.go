@@ -74,8 +74,7 @@ func (s *shard) tick() {
 	}
 	// A former leader learns the outcome of its proposals only through its own disk.
 	if peers := s.getPeers(); peers[0].isLost() && peers[1].isLost() || (!s.isLeader() && s.node.stalledTicks >= stalledDiskTicks) {
-		s.failProposals(ErrUnavailable, math.MaxUint64)
-		s.failReads()
+		s.failRequests()
 	}
 	if !s.hasQuorum() {
 		s.lag = lag{}
@@ -89,6 +88,11 @@ func (s *shard) tick() {
 	}
 	s.log.trim(neededIndex, retainedLogBytes)
 	s.log.trim(s.applied.index, maxRetainedLogBytes)
+}
+
+func (s *shard) failRequests() {
+	s.failProposals(ErrUnavailable, math.MaxUint64)
+	s.failReads()
 }
 
 // isWaitingForOnlyPeer reports whether one replica is lost and the other is late. No election could succeed sooner than it answers.

@@ -61,7 +61,11 @@ func (p *peer) connect() error {
 	n := p.node
 	remote, err := p.fetchIdentity(n.ctx)
 	var accepted *stream
-	n.update(func() { p.identity, accepted = remote, p.stream })
+	n.update(func() {
+		if p.identity, accepted = remote, p.stream; err == nil {
+			p.zone = &remote.Zone
+		}
+	})
 	if accepted != nil {
 		<-accepted.ctx.Done()
 		return nil
@@ -141,6 +145,7 @@ func (p *peer) verifyDialer(ctx context.Context, runID uint64) error {
 	if err != nil {
 		return fmt.Errorf("its --peers has node %d at %s: %w", p.index, p.node.options.PeerAddresses[p.index], err)
 	}
+	p.node.update(func() { p.zone = &remote.Zone })
 	return p.checkSameStore(remote)
 }
 
@@ -173,12 +178,13 @@ type hello struct {
 	// acceptedRunID is the run with which the sender last had a stream to the recipient's index, or 0.
 	acceptedRunID uint64
 	// isVoter is true if the sender has had such a stream and takes part in a shard that both replicate.
-	isVoter bool
+	isVoter    bool
+	aliasRunID uint64
 }
 
 // supersedes reports whether the sender of h has accepted another process in place of runID, which sent other.
 func (h hello) supersedes(runID uint64, other hello) bool {
-	return other.isVoter && h.acceptedRunID != 0 && h.acceptedRunID != runID
+	return other.isVoter && h.acceptedRunID != 0 && h.acceptedRunID != runID && h.acceptedRunID != other.aliasRunID
 }
 
 // exchangeHellos ends the peer's current stream, and returns nil if a new one to runID may begin. handshakeNumber
@@ -189,12 +195,12 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 	var local hello
 	isLatest := false
 	n.update(func() {
-		if isLatest = handshakeNumber > p.latestHandshake; !isLatest {
+		if isLatest = handshakeNumber > p.latestHandshake && !n.hasLeft; !isLatest {
 			return
 		}
 		p.latestHandshake = handshakeNumber
 		p.dropStream() // Without a stream no shared shard can finish recovery, so local stays true.
-		local.acceptedRunID = p.acceptedRunID
+		local.acceptedRunID, local.aliasRunID = p.acceptedRunID, p.aliasRunID
 		for _, s := range p.sharedShards {
 			local.isVoter = local.isVoter || s.raft != nil && p.acceptedRunID != 0
 		}
@@ -203,7 +209,7 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 		return errors.New("a later handshake has begun")
 	}
 	if _, err := connection.Write(disk.AppendRecord(nil, 0, func(buffer []byte) []byte {
-		return appendBool(appendUvarints(buffer, local.acceptedRunID), local.isVoter)
+		return appendBool(appendUvarints(buffer, local.acceptedRunID, local.aliasRunID), local.isVoter)
 	})); err != nil {
 		return err
 	}
@@ -212,7 +218,7 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 		return err
 	}
 	d := decoder{rest: payload}
-	switch remote := (hello{acceptedRunID: d.readUvarint(), isVoter: d.readBool()}); {
+	switch remote := (hello{acceptedRunID: d.readUvarint(), aliasRunID: d.readUvarint(), isVoter: d.readBool()}); {
 	case d.err != nil:
 		return d.err
 	case remote.supersedes(n.runID, local):

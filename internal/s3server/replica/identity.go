@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// storeID identifies a store by the IDs of the directories that founded it, in the order of their node indexes. It is
-// empty until a directory has joined a store, and never changes afterwards. spec/store_id.pml models the rules.
+// storeID identifies a store by the IDs of the directories that founded it, in the order of their node indexes, and by its
+// shard map. It is empty until a directory has joined a store, and never changes afterwards. spec/store_id.pml models the rules.
 type storeID []uint64
 
 func (id storeID) String() string {
@@ -31,6 +31,7 @@ type identity struct {
 	RunID       uint64  `json:"run_id"`
 	DirectoryID uint64  `json:"directory_id"`
 	StoreID     storeID `json:"store_id"`
+	Zone        string  `json:"zone"`
 	// IsEmpty is true if no shard has a log entry.
 	IsEmpty   bool `json:"is_empty"`
 	TrustDisk bool `json:"trust_disk"`
@@ -40,7 +41,7 @@ type identity struct {
 // getIdentity requires the lock.
 func (n *Node) getIdentity() identity {
 	local := identity{
-		RunID: n.runID, DirectoryID: n.directoryID, StoreID: n.storeID, TrustDisk: n.options.TrustDisk,
+		RunID: n.runID, DirectoryID: n.directoryID, StoreID: n.storeID, Zone: n.options.Zone, TrustDisk: n.options.TrustDisk,
 		IsEmpty: !slices.ContainsFunc(n.localShards, func(s *shard) bool { return s.log.getLast() != initialPosition }),
 	}
 	if len(n.storeID) == 0 {
@@ -103,7 +104,7 @@ func (n *Node) listFounders(local identity) (storeID, error) {
 			return nil, errStoreHasNoID
 		}
 	}
-	return founders, n.checkOneHistory(identities)
+	return appendShardMap(founders, identities), n.checkOneHistory(identities)
 }
 
 // chooseStoreID returns the store that the identities of the peers let this directory join, or nil. It requires the lock.
@@ -121,11 +122,13 @@ func (n *Node) chooseStoreID() storeID {
 		return nil
 	}
 	// One replica is not enough: with two empty directories it would start a second history under the same ID.
-	for _, s := range n.localShards {
-		peers := s.getPeers()
-		for rank, p := range peers {
-			id := p.identity.StoreID
-			if len(id) > 0 && (slices.Equal(id, peers[1-rank].identity.StoreID) ||
+	for _, p := range n.peers {
+		if p == nil || len(p.identity.StoreID) == 0 {
+			continue
+		}
+		id := p.identity.StoreID
+		for _, peers := range n.listPeerPairs(id) {
+			if rank := slices.Index(peers[:], p); rank >= 0 && (slices.Equal(id, peers[1-rank].identity.StoreID) ||
 				(local.TrustDisk || p.identity.TrustDisk) && len(peers[1-rank].identity.StoreID) == 0) {
 				return id
 			}
@@ -141,6 +144,14 @@ func (n *Node) joinStore() error {
 			if len(n.storeID) == 0 {
 				id = n.chooseStoreID()
 			}
+			if id.getShardMap(len(n.peers)) == nil {
+				return
+			}
+			if n.getIdentity().IsEmpty {
+				n.nextStoreID = id
+				n.stop(ErrShardMapChanged)
+			}
+			id = nil
 		})
 		return id
 	}

@@ -1,8 +1,8 @@
-// Package replica is one node of the built-in store: its replicas of three Raft groups, their storage and
+// Package replica is one node of the built-in store: its replicas of some Raft groups, their storage and
 // repair, and the routing of any request to the leader of its shard.
 //
-// There are as many shards as nodes. Shard i has its replicas on nodes i, i+1 and i+2, and prefers them
-// as leader in that order. One lock guards all protocol state. Whichever goroutine has an input takes
+// There are as many shards as nodes. Shard i has its replicas on node i and two others, which lead
+// it in that order of preference. One lock guards all protocol state. Whichever goroutine has an input takes
 // it, steps Raft and queues the resulting I/O, so a request crosses few goroutines.
 package replica
 
@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"spate/internal/base/placement"
 	"spate/internal/s3server/disk"
 )
 
@@ -29,6 +30,7 @@ import (
 type Options struct {
 	NodeIndex     int
 	PeerAddresses []string
+	Zone          string
 	// PeerToken authenticates peer requests, in addition to PeerTLS.
 	PeerToken string
 	PeerTLS   *tls.Config
@@ -40,6 +42,9 @@ type Options struct {
 	SegmentBytes              int64
 	MaxWriteRate, MaxReadRate float64
 	Logger                    *slog.Logger
+
+	// joinedID is the nextStoreID of the previous run.
+	joinedID storeID
 }
 
 // Node is one run of a storage node. After a failure it is closed, and a new Node recovers from the disk.
@@ -51,6 +56,8 @@ type Node struct {
 	handshakeTransport *http.Transport
 
 	runID, directoryID uint64
+	// predecessorRun is the formatted ID of the last run on this disk, if that has left a handover.
+	predecessorRun string
 	// cachedHistory is the result of getHistory at historyReadAt.
 	cachedHistory history
 	historyReadAt time.Time
@@ -58,6 +65,9 @@ type Node struct {
 	checkpointMu sync.Mutex
 	// storeID changes under both checkpointMu and mu.
 	storeID storeID
+	// nextStoreID is set when the run ends with ErrShardMapChanged.
+	nextStoreID storeID
+	shardMap    placement.ShardMap // nil for the ring. It does not change during a run.
 
 	rootDirectory, journalDirectory, bodyDirectory *disk.Directory
 	journal                                        *disk.Journal
@@ -89,6 +99,7 @@ type Node struct {
 	stalledTicks   int  // Ticks since the journal last made progress on a waiting write.
 	isFull         bool
 	slowdown       slowdown
+	hasLeft        bool
 	markerPeer     *peer
 	suspicionCount int64
 
@@ -116,17 +127,6 @@ func Open(options Options) (*Node, error) {
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.handler = n.newPeerHandler()
-	for i := range nodeCount {
-		if s := newShard(n, i); s.hasReplica(options.NodeIndex) {
-			n.shards[i] = s
-			n.localShards = append(n.localShards, s)
-		}
-	}
-	for i := range nodeCount {
-		if i != options.NodeIndex {
-			n.peers[i] = newPeer(n, i)
-		}
-	}
 	if err := n.start(); err != nil {
 		n.Close()
 		return nil, err
@@ -136,6 +136,9 @@ func Open(options Options) (*Node, error) {
 
 func (n *Node) start() error {
 	if err := n.loadFromDisk(); err != nil {
+		return err
+	}
+	if err := n.takeHandoverMark(); err != nil {
 		return err
 	}
 	n.spawn(func() { n.stopOnError(n.journal.Run(n.ctx, n.finishSync)) })
@@ -301,11 +304,4 @@ func (n *Node) tick() {
 		isCommitSlow = isCommitSlow || s.isSlow
 	}
 	n.throttle.tick(isCommitSlow)
-}
-
-func (n *Node) getReplicas(shardIndex int) (replicas [replicaCount]int) {
-	for rank := range replicas {
-		replicas[rank] = (shardIndex + rank) % len(n.options.PeerAddresses)
-	}
-	return replicas
 }

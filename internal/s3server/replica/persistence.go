@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// A directory has formatVersion once it has a store ID, which a program that reads only version 1 would drop.
-	formatVersion               = 2
-	formatVersionWithoutStoreID = 1
-	checkpointName              = "checkpoint"
+	// A directory has the lowest version that can hold its store ID.
+	formatVersion                = 3
+	formatVersionWithoutShardMap = 2
+	formatVersionWithoutStoreID  = 1
+	checkpointName               = "checkpoint"
 )
 
 // ErrWrongDirectory reports a data directory that this node must not use.
@@ -118,10 +119,16 @@ func (n *Node) loadFromDisk() (err error) {
 	if n.journal, err = disk.OpenJournal(n.journalDirectory, int(n.options.SegmentBytes)); err != nil {
 		return err
 	}
+	var firstSegment uint32
+	var states []state
+	// The directory is empty if it has just joined, and its checkpoint is that of other shards.
+	if n.storeID, err = n.options.joinedID, fs.ErrNotExist; n.storeID == nil {
+		firstSegment, states, err = n.readCheckpoint()
+	}
+	n.createShards()
 	if err := n.loadBodyFiles(); err != nil {
 		return err
 	}
-	firstSegment, states, err := n.readCheckpoint()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -196,6 +203,8 @@ func (n *Node) writeCheckpointOfStore(id storeID) (info checkpointInfo, err erro
 		version := uint64(formatVersion)
 		if len(id) == 0 {
 			version = formatVersionWithoutStoreID
+		} else if n.shardMap == nil {
+			version = formatVersionWithoutShardMap
 		}
 		buffer = appendUvarints(buffer, version, uint64(n.options.NodeIndex), uint64(len(n.shards)), uint64(info.firstSegment), n.directoryID)
 		return appendUvarints(buffer, id...)
@@ -249,7 +258,7 @@ func (n *Node) readCheckpoint() (firstSegment uint32, states []state, err error)
 	if header.err != nil {
 		return 0, nil, fmt.Errorf("%w: the checkpoint's header is empty", disk.ErrCorrupt)
 	}
-	if version != formatVersion && version != formatVersionWithoutStoreID {
+	if version < formatVersionWithoutStoreID || version > formatVersion {
 		return 0, nil, fmt.Errorf("%w: %s has format version %d and this program reads version %d; upgrade it",
 			ErrWrongDirectory, n.options.DataDirectory, version, formatVersion)
 	}
@@ -264,7 +273,7 @@ func (n *Node) readCheckpoint() (firstSegment uint32, states []state, err error)
 	for len(header.rest) > 0 {
 		n.storeID = append(n.storeID, header.readUvarint())
 	}
-	for range n.localShards {
+	for range n.listPeerPairs(n.storeID) {
 		d, err := readNext()
 		if err != nil {
 			return 0, nil, err

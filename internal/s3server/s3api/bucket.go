@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"spate/internal/base/placement"
 	"spate/internal/s3server/replica"
 )
 
@@ -26,7 +28,9 @@ func executeBucketRequest(r *request) (response, error) {
 		if !r.node.GetStatus().Serving {
 			return response{}, errNotServing
 		}
-		return response{status: http.StatusOK}, nil
+		layout, err := json.Marshal(r.node.GetLayout())
+		r.w.Header().Set(placement.LayoutHeader, string(layout))
+		return response{status: http.StatusOK}, err
 	case r.Method == http.MethodGet && query.Get("list-type") == "2":
 		return listObjects(r, query)
 	case r.Method == http.MethodPost && query.Has("delete"):
