@@ -1,7 +1,8 @@
 // One shard of the built-in store. Machines 0 and 3 both have node index 0, and a connection to that index may reach
 // either at any time. Raft is reduced to one entry, which any two voters may commit, and to the votes that would lose it.
 // A connection ends at one side when that side accepts another; the other side does not notice.
-// With HANDOVER a voter may leave its last report with a peer as it stops, and the next run then needs only that peer.
+// With HANDOVER a voter may leave its last report with a peer as it stops, and the next run then needs only that peer. The shard
+// then starts with three voters, and only one machine at a time holds reports.
 //
 // configuration HANDOVER
 // variant NO_HANDOVER_FLOOR violates leader_has_committed_entry
@@ -30,7 +31,7 @@ bool leader_has_committed_entry;
 // third_run is the reporter's accepted_run for the remaining index.
 typedef Report { bool is_present; bool has_entry; bool is_voter; byte third_run }
 // alias is the run by which the remaining index knows a predecessor. successor is the first run accepted after a handover.
-typedef Handover { bool is_present; bool has_entry; byte third_run; byte alias; byte successor; byte run_id }
+typedef Handover { bool is_present; bool has_entry; unsigned third_run : 4; unsigned alias : 4; unsigned successor : 4; unsigned run_id : 4 }
 typedef Machine { byte run_id; bool has_entry; bool is_voter; bool has_floor; byte accepted_run[3]; Report report[3]; byte alias[3]; Handover handover[3] }
 Machine machine[MACHINE_COUNT];
 byte restart_count;
@@ -64,6 +65,13 @@ inline clear_handover(target) { target.is_present = false; target.has_entry = fa
 
 #define H B.handover[INDEX(a)]
 #define THIRD (3 - INDEX(a) - INDEX(b))
+#ifdef HANDOVER
+#define IS_IDLE(m) (m == a || !machine[m].report[NEXT(m)].is_present && !machine[m].report[PREVIOUS(m)].is_present)
+#define MAY_COLLECT (IS_IDLE(0) && IS_IDLE(1) && IS_IDLE(2) && IS_IDLE(3) && A.accepted_run[THIRD] != 0)
+#else
+#define MAY_COLLECT true
+#endif
+
 // A disk names the run that left it. Those of index 0 may be copies from any time.
 #ifdef NO_DISK_MARK
 #define HAS_DISK_MARK true
@@ -102,7 +110,7 @@ proctype Link(byte a; byte b) {
   do
   :: d_step { !IS_SUPERSEDED(a, b) && !IS_SUPERSEDED(b, a) -> add_stream(a, b); add_stream(b, a) }
   :: d_step {
-       IS_CONNECTED && !A.is_voter ->
+       IS_CONNECTED && !A.is_voter && MAY_COLLECT ->
        A.report[INDEX(b)].is_present = true; A.report[INDEX(b)].has_entry = B.has_entry;
        A.report[INDEX(b)].is_voter = B.is_voter; A.report[INDEX(b)].third_run = B.accepted_run[3 - INDEX(a) - INDEX(b)]
      }
@@ -154,6 +162,9 @@ init {
   atomic {
     for (a : 0 .. MACHINE_COUNT - 1) {
       A.run_id = a + 1; run Node(a);
+#ifdef HANDOVER
+      if :: a < 3 -> A.is_voter = true; A.accepted_run[NEXT(a)] = NEXT(a) + 1; A.accepted_run[PREVIOUS(a)] = PREVIOUS(a) + 1 :: else fi;
+#endif
       for (b : 0 .. MACHINE_COUNT - 1) { if :: INDEX(a) != INDEX(b) -> run Link(a, b) :: else fi }
     }
   }
