@@ -24,7 +24,7 @@ A cancelled call between storage nodes closed its connection, so each retry cost
 
 - A node sends a marker to a peer after its body bytes. On a FIFO link the echo proves that they have left. That bounds the queue of all connections together, without knowing the link's rate.
 - A suspicion starts an election. It is not raised early if no election could succeed, as when a zone is down. Requests fail after 1 s without a majority. A silent stream is closed once a new connection works, or after 10 s.
-  A node that has forwarded an operation still stops waiting for a suspected leader, because that is its only way to reach the next; the leader's work and the connection remain.
+  A node that forwards an operation and has no replica of its shard still stops waiting for a suspected leader, because that is its only way to reach the next; the leader's work and the connection remain.
 - Calls between nodes use HTTP/2 from the standard library. A returning replica's backlog is background work.
 
 **Compute nodes** (`compute/peer_pings.go`, `cluster/client.go`): pings and redials have a budget of handshakes.
@@ -53,6 +53,8 @@ delay a log write by under 400 ms, where their bytes take 2 s. `TestZoneIsLostAn
 - **The 256 connections of a starting node.** The local cluster uses no TLS to storage, so it never opened them. With all storage changes, 40 nodes on four busy cores still collapsed in four runs of four.
   Profiles showed 41% of the compute nodes' time in TLS handshakes with each other. A slow dial made a node a suspect, and every other node then dialed it twice. With the
   budget, the next run had no failed request. That run also included the rule that no endpoint is marked down while all are silent.
+- **That the stream speaks for the other connections.** An independent tester (a model) dropped only the idle HTTP/2 connections, as a firewall does, and uploads never worked again. Cancelling had replaced them before.
+  One is now closed if it is silent during a second of its peer's pings.
 - **Forgetting a window after 3 s without a decrease.** A long queue drains for longer than that, so the window reopened at its end and log writes took 2.9 s. Waiters now keep it.
 - **Twice the longest recent silence as the limit.** On a busy machine a paused replica then stalled writes for 330 ms. It is 1.5 times.
 

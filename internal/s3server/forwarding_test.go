@@ -1,6 +1,7 @@
 package s3server_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -28,4 +29,17 @@ func TestForwardedRequestsShareConnections(t *testing.T) {
 	}
 	require.NoError(t, requests.Wait())
 	require.Less(t, cluster.Network.PeerConnectionCount.Load()-initialCount, int64(requestCount/20))
+}
+
+func TestSilentCallConnectionsAreReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	store := objstore.NewReliable(cluster.OpenClient(0))
+	for range 2 {
+		_, err := store.Put(ctx, "name", make([]byte, 1<<20), objstore.Condition{})
+		require.NoError(t, err)
+		cluster.Network.CallGeneration.Add(1)
+	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -39,6 +40,10 @@ const (
 // and a preference that spreads leaders over the nodes.
 type election struct {
 	leader int // A node index, or noLeader.
+	// tenure ends when another leader than lastLeader is known, or that one is lost. A suspicion alone does not end it.
+	tenure     context.Context
+	endTenure  context.CancelFunc
+	lastLeader int
 	// fastElectionTerm is the last term with a known leader. Once an election has raised the term,
 	// repeating the fast path could interrupt that election forever.
 	fastElectionTerm uint64
@@ -58,6 +63,13 @@ func (s *shard) setLeader(leader int) {
 	if leader != noLeader && s.hardState.term != s.loggedTerm {
 		s.loggedTerm = s.hardState.term
 		s.node.logger.Info("leader changed", "shard", s.index, "leader", leader, "term", s.hardState.term)
+	}
+	if leader != noLeader && (s.tenure == nil || s.tenure.Err() != nil || leader != s.lastLeader) {
+		if s.tenure != nil {
+			s.endTenure()
+		}
+		s.tenure, s.endTenure = context.WithCancel(s.node.ctx)
+		s.lastLeader = leader
 	}
 	s.leader, s.standby = leader, standby{}
 }
@@ -129,6 +141,9 @@ func (s *shard) getCampaignDelay() (delay int) {
 }
 
 func (s *shard) tickFollower() {
+	if p := s.node.peers[s.lastLeader]; s.tenure != nil && s.leader == noLeader && p != nil && p.isLost() {
+		s.endTenure()
+	}
 	if s.leader != noLeader {
 		s.fastElectionTerm, s.leaderlessTicks = s.hardState.term, 0
 		if s.node.peers[s.leader].isAlive {

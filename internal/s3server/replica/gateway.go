@@ -249,7 +249,7 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 			delay.Wait()
 			hint := &n.leaderHints[shardIndex]
 			rank := hint.Load()
-			answer = n.forwardOperation(ctx, n.getReplicas(shardIndex)[rank], shardIndex, pathExecute, op)
+			answer = n.forwardOperation(ctx, callUntilSuspected, n.getReplicas(shardIndex)[rank], shardIndex, pathExecute, op)
 			if errors.Is(answer.err, errNotLeader) {
 				hint.CompareAndSwap(rank, (rank+1)%replicaCount)
 			}
@@ -257,7 +257,7 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 		if errors.Is(answer.err, errNotLeader) && attempt >= replicaCount {
 			if relays := n.listRelays(shardIndex); len(relays) > 0 {
 				delay.Wait()
-				answer = n.forwardOperation(ctx, relays[attempt%len(relays)], shardIndex, pathRelay, op)
+				answer = n.forwardOperation(ctx, callUntilSuspected, relays[attempt%len(relays)], shardIndex, pathRelay, op)
 			}
 		}
 		if !errors.Is(answer.err, errNotLeader) {
@@ -289,7 +289,7 @@ func (n *Node) listRelays(shardIndex int) (nodeIndexes []int) {
 
 func (s *shard) executeOrForward(ctx context.Context, op *operation, delay *Delay) result {
 	s.node.mu.Lock()
-	leader, isAvailable := s.leader, s.raft != nil && s.hasQuorum()
+	leader, tenure, isAvailable := s.leader, s.tenure, s.raft != nil && s.hasQuorum()
 	s.node.mu.Unlock()
 	switch {
 	case !isAvailable:
@@ -300,6 +300,9 @@ func (s *shard) executeOrForward(ctx context.Context, op *operation, delay *Dela
 		return s.execute(ctx, op, delay)
 	default:
 		delay.Wait()
-		return s.node.forwardOperation(ctx, leader, s.index, pathExecute, op)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(tenure, cancel)()
+		return s.node.forwardOperation(ctx, callUntilDisconnected, leader, s.index, pathExecute, op)
 	}
 }

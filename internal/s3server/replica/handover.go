@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
+	"strings"
 
 	"spate/internal/base/ctxtime"
-	"spate/internal/s3server/disk"
 )
 
 // A run that stops on purpose leaves its last report with the other replicas, which keep it in memory. The next run gets from one of
 // them everything that it may have forgotten, so it does not need the other. spec/replica_run.pml models the rules.
 
-// handoverMarkName is the file that names the run which has left, until the next one starts.
-const handoverMarkName = "handover"
+// handoverMarkPrefix and the ID of the run that has left name an empty file, until the next run starts.
+const handoverMarkPrefix = "handover-"
 
 // handover is the last state of a replica's run.
 type handover struct {
@@ -65,10 +64,7 @@ func (n *Node) Leave(ctx context.Context) {
 	if n.waitForGrant(ctx, synced) != nil {
 		return
 	}
-	if err := n.rootDirectory.WriteFile(handoverMarkName, func(file io.Writer) error {
-		_, err := io.WriteString(file, formatRunID(n.runID))
-		return err
-	}); err != nil {
+	if err := n.rootDirectory.WriteFile(handoverMarkPrefix+formatRunID(n.runID), func(io.Writer) error { return nil }); err != nil {
 		n.logger.Warn("the next start needs both other replicas", "error", err)
 	}
 	for isPending := true; isPending && ctxtime.Sleep(ctx, leaderPollInterval); {
@@ -81,16 +77,14 @@ func (n *Node) Leave(ctx context.Context) {
 
 // takeHandoverMark sets predecessorRun. Without the mark, a holder that has been replaced could offer the handover of an earlier run.
 func (n *Node) takeHandoverMark() error {
-	file, err := n.rootDirectory.Open(handoverMarkName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	names, err := n.rootDirectory.List()
+	for _, name := range names {
+		if run, isMark := strings.CutPrefix(name, handoverMarkPrefix); isMark {
+			// The first checkpoint syncs the directory before this run has a stream.
+			n.predecessorRun, err = run, errors.Join(err, n.rootDirectory.Remove(name))
+		}
 	}
-	mark, err := io.ReadAll(disk.NewPrefixReader(file))
-	n.predecessorRun = string(mark)
-	// The first checkpoint syncs the directory before this run has a stream.
-	return errors.Join(err, file.Close(), n.rootDirectory.Remove(handoverMarkName))
+	return err
 }
 
 func (s *shard) sendHandovers() (recipients []*stream) {

@@ -1,6 +1,7 @@
 package s3servertest
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"slices"
@@ -22,6 +23,8 @@ const relayBufferSize = 32 << 10
 type Network struct {
 	// PeerConnectionCount counts the connections that nodes have opened to each other.
 	PeerConnectionCount atomic.Int64
+	// CallGeneration, when raised, makes the existing HTTP/2 connections without TLS lose their requests.
+	CallGeneration atomic.Int64
 
 	mu        sync.Mutex
 	cutLinks  map[[2]int]chan struct{} // Closed by Heal.
@@ -79,8 +82,12 @@ func (n *Network) copyBytes(ctx context.Context, link [2]int, source, connection
 	destination := &delayedWriter{connection: connection}
 	defer destination.close()
 	buffer := make([]byte, relayBufferSize)
-	for {
+	for isCall, generation := false, n.CallGeneration.Load(); ; {
 		count, readErr := source.Read(buffer)
+		isCall = isCall || bytes.HasPrefix(buffer[:count], []byte("PRI * HTTP/2.0"))
+		if isCall && generation != n.CallGeneration.Load() {
+			count = 0
+		}
 		n.mu.Lock()
 		healed, delay := n.cutLinks[link], n.delays[link[0]]+n.delays[link[1]]
 		if limit := n.sendRates[link[0]]; limit != nil && healed == nil {
