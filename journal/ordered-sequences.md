@@ -37,6 +37,11 @@ That leaves a snapshot younger than one ping, and a revert before the slot is se
 By reasoning, not by experiment, blocks had no such limit for stored values: only a node's own transactions used its block, and each left a record in its log.
 A call counter that callers echo does not close the window, because a caller that has been idle since the snapshot sees nothing wrong.
 
+A second node would close it without a storage round, so "only a durable record" above is too strong. The allocator would release a value only after a round trip on one fixed connection to a peer,
+and discard its reservations whenever that connection fails or is slow. A reverted allocator could then use only new reservations, which its log fences. Confirming by a slot while the peer is slow is not safe,
+because a reverted connection looks slow before it looks broken. This was designed and not built. Every `nextval` would take one more round trip, also on the allocator's node, and a slow peer would cause gaps and storage waits.
+PostgreSQL repeats values after any revert, so the window stays as a documented assumption.
+
 ## Contended rows
 
 A round trip under a hot row's lock would limit the row to 200 to 400 transactions a second. Taking the value when the request arrives avoids that, but then a ledger
