@@ -8,13 +8,13 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv"
-	"spate/internal/sql/query"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/sqlerr"
 )
 
 // newTemplateKey returns key with a placeholder in place of each literal that isVariable marks, or of every
 // literal if isVariable is nil. A placeholder keeps the type and the sign, on which the plan and the syntax depend.
-func newTemplateKey(key cacheKey, literals []query.Literal, isVariable []bool) cacheKey {
+func newTemplateKey(key cacheKey, literals []bind.Literal, isVariable []bool) cacheKey {
 	var text strings.Builder
 	text.Grow(len(key.text) + 8*len(literals))
 	end := 0
@@ -42,7 +42,7 @@ func newTemplateKey(key cacheKey, literals []query.Literal, isVariable []bool) c
 // If only some are, another entry holds the template for the values of the others.
 func (e *Engine) prepareFromTemplate(ctx context.Context, txn kv.Txn, session *Session, key cacheKey, parse parseFunc) (statement *Statement, err error) {
 	defer sqlerr.RecoverPanic(&err)
-	literals, catalog := query.FindLiterals(key.text), txn.GetCatalog()
+	literals, catalog := bind.FindLiterals(key.text), txn.GetCatalog()
 	if len(literals) == 0 || catalog.Uncommitted {
 		return nil, nil
 	}
@@ -78,7 +78,7 @@ func (e *Engine) prepareFromTemplate(ctx context.Context, txn kv.Txn, session *S
 }
 
 // compileTemplate returns a statement without a program if no literal can be variable.
-func (e *Engine) compileTemplate(ctx context.Context, txn kv.Txn, session *Session, node *ast.Node, text string, literals []query.Literal) *Statement {
+func (e *Engine) compileTemplate(ctx context.Context, txn kv.Txn, session *Session, node *ast.Node, text string, literals []bind.Literal) *Statement {
 	template := &Statement{catalog: txn.GetCatalog()}
 	if p, isVariable, err := e.queries.CompileTemplate(ctx, txn, session, node, text, literals); err == nil && slices.Contains(isVariable, true) {
 		template.Columns, template.program, template.isVariable = p.Columns, p, isVariable

@@ -43,6 +43,8 @@ const (
 	LiteralRows
 	PlanVariants
 	ConstantFolding
+	HavingPushdown
+	OuterJoinReduction
 	SequenceSurplus
 	optimizationCount
 )
@@ -85,7 +87,7 @@ var optimizationNames = [optimizationCount]string{
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay",
-	SequenceSurplus: "SequenceSurplus",
+	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
 }
 
 var thresholds = [thresholdCount]struct {

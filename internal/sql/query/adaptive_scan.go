@@ -5,8 +5,10 @@ import (
 	"math/bits"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/statistics"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -22,14 +24,14 @@ const (
 
 // isCorrelated reports whether the prefix of p reads the row of another relation.
 func (p *accessPath) isCorrelated() bool {
-	return slices.ContainsFunc(p.prefix, func(element prefixElement) bool { return element.value != nil && len(element.value.inputs) > 0 })
+	return slices.ContainsFunc(p.prefix, func(element prefixElement) bool { return element.value != nil && len(element.value.Inputs) > 0 })
 }
 
 // newBreakEvenTest returns a function that reports whether probeCount probes along path have cost more than margin plus reading
 // the rows of source that satisfy local. It decides only at powers of two, so a few probes need no statistics.
-func (c *compiler) newBreakEvenTest(source *tableSource, path *accessPath, local []*expression) func(f *frame, probeCount int64, margin float64) bool {
+func (c *compiler) newBreakEvenTest(source *tree.TableSource, path *accessPath, local []*tree.Expression) func(f *frame, probeCount int64, margin float64) bool {
 	tableStatistics, alternatives := c.getStatistics(source), c.listPaths(source, planRequest{conjuncts: local})
-	alternatives = filterItems(alternatives, func(other *accessPath) bool { return other.list == nil || other.list.estimate == nil })
+	alternatives = collect.Filter(alternatives, func(other *accessPath) bool { return other.list == nil || other.list.estimate == nil })
 	firstTest := int64(2)
 	if path.isCorrelated() {
 		firstTest = 8
@@ -56,9 +58,9 @@ func (c *compiler) newBreakEvenTest(source *tableSource, path *accessPath, local
 type adaptiveScan struct {
 	*tableScan
 	// ownKeys equal outerKeys. local holds the conjuncts that apply to the hash table, and others those that apply to its matches.
-	ownKeys, local, others []*expression
-	outerKeys              []evaluator
-	saved                  slotSet
+	ownKeys, local, others []*tree.Expression
+	outerKeys              []*tree.Expression
+	saved                  tree.SlotSet
 	key                    stateKey[adaptiveScanState]
 }
 
@@ -82,36 +84,36 @@ func (s *adaptiveScanState) reset(f *frame) {
 // planTable plans a scan of source. If equalities tie it to an outer row, as in a nested loop or a correlated subquery, the scan
 // replaces itself with a hash table of its uncorrelated part once its runs have cost as much as building that. The total
 // is then within a small factor of the better method, whatever the number of outer rows.
-func (c *compiler) planTable(source *tableSource, request planRequest) *plan {
+func (c *compiler) planTable(source *tree.TableSource, request planRequest) *plan {
 	scan := c.newTableScan(source, request)
 	probe := scan.plan()
-	equalities, local, others := splitCorrelation(request.conjuncts, source.slots)
+	equalities, local, others := tree.SplitCorrelation(request.conjuncts, source.Slots)
 	// The hash table evaluates local and its keys for rows that the statement may not ask for, so they must not fail.
-	local, computed := partitionItems(local, func(e *expression) bool { return isColumnTest(source, e) })
-	equalities, computedKeys := partitionItems(equalities, func(r restriction) bool { return r.operand.kind == slotKind })
-	if len(equalities) == 0 || source.reduction != nil || source.isUnlocked || scan.options.IsForUpdate || len(request.order) > 0 && probe.isOrdered ||
-		slices.ContainsFunc(others, (*expression).isVolatile) || !c.isEnabled(tuning.AdaptiveScans) {
+	local, computed := collect.Partition(local, func(e *tree.Expression) bool { return isColumnTest(source, e) })
+	equalities, computedKeys := collect.Partition(equalities, func(r tree.Restriction) bool { return r.Operand.Kind == tree.SlotKind })
+	if len(equalities) == 0 || c.reductions[source] != nil || source.IsUnlocked || scan.options.IsForUpdate || len(request.order) > 0 && probe.isOrdered ||
+		slices.ContainsFunc(others, (*tree.Expression).IsVolatile) || !c.isEnabled(tuning.AdaptiveScans) {
 		return probe
 	}
 	a := &adaptiveScan{
 		tableScan: scan, local: local, key: newState[adaptiveScanState](c),
-		others:    slices.Concat(others, computed, mapItems(computedKeys, func(r restriction) *expression { return r.conjunct })),
-		ownKeys:   mapItems(equalities, func(r restriction) *expression { return r.operand }),
-		outerKeys: mapItems(equalities, func(r restriction) evaluator { return r.value.evaluate }),
+		others:    slices.Concat(others, computed, collect.Map(computedKeys, func(r tree.Restriction) *tree.Expression { return r.Conjunct })),
+		ownKeys:   collect.Map(equalities, func(r tree.Restriction) *tree.Expression { return r.Operand }),
+		outerKeys: collect.Map(equalities, func(r tree.Restriction) *tree.Expression { return r.Value }),
 	}
-	a.saved = source.slots.intersect(request.needed.union(getInputs(a.others...)))
+	a.saved = source.Slots.Intersect(request.needed.Union(tree.GetInputs(a.others...)))
 	result := probe.wrap("", func(next step) step { return a.link(probe, next) })
 	result.scan, result.adaptive = scan, a
 	return result
 }
 
 func (a *adaptiveScan) getHashRequest() planRequest {
-	return planRequest{conjuncts: a.local, needed: a.saved.union(getInputs(a.ownKeys...))}
+	return planRequest{conjuncts: a.local, needed: a.saved.Union(tree.GetInputs(a.ownKeys...))}
 }
 
 // newFiller returns a step that replaces the hash table with the rows of scan, or sets isTooLarge.
 func (a *adaptiveScan) newFiller(scan *tableScan) step {
-	isTooLarge, ownKeys := newStopSignal(), getEvaluators(a.ownKeys)
+	isTooLarge, ownKeys := newStopSignal(), a.ownKeys
 	run := a.build(scan.plan(), func(f *frame) error {
 		if f.runtime.memoryBytes > f.runtime.engine.memoryLimit/hashMemoryDivisor {
 			return isTooLarge
@@ -150,19 +152,19 @@ func (a *adaptiveScan) link(probe *plan, next step) step {
 }
 
 // planPreload returns outer, buffered so that the probes for a batch of its rows take one round of calls.
-func (a *adaptiveScan) planPreload(outer *plan, saved slotSet) *plan {
+func (a *adaptiveScan) planPreload(outer *plan, saved tree.SlotSet) *plan {
 	list := &keyList{membership: &membership{operands: a.ownKeys, list: func(f *frame) ([]types.Value, error) { return a.key.get(f).tuples.values, nil }}}
-	path, restrictions := newAccessPath(a.path.index, a.local), listRestrictions(a.local, a.source.slots)
+	path, restrictions := newAccessPath(a.path.index, a.local), tree.ListRestrictions(a.local, a.source.Slots)
 	path.matchPrefix(restrictions, list)
 	path.matchBounds(a.source, restrictions)
 	if path.list == nil || len(path.prefix) < len(a.path.prefix) || path.assumeBoundSelectivity() > a.path.assumeBoundSelectivity() ||
 		a.threshold != nil || !a.isShortProbe(a.source, a.path) {
 		return outer
 	}
-	return outer.wrap("Batch for "+a.source.table.Name, func(next step) step {
+	return outer.wrap("Batch for "+a.source.Table.Name, func(next step) step {
 		fill := a.newFiller(a.newPathScan(a.source, path, a.getHashRequest()))
 		addTuple := func(f *frame) error { return a.key.get(f).tuples.addSlots(f, nil, a.outerKeys...) }
-		batch := &batchLookup{saved: outer.provides.intersect(saved), state: newState[lookupState](a.compiler)}
+		batch := &batchLookup{saved: outer.provides.Intersect(saved), state: newState[lookupState](a.compiler)}
 		batch.appendKey = func(_ *frame, buffer []byte) ([]byte, error) { return buffer, nil }
 		batch.preload = func(f *frame, rows *rowBuffer) error {
 			state := a.key.get(f)
@@ -183,30 +185,30 @@ func (a *adaptiveScan) planPreload(outer *plan, saved slotSet) *plan {
 }
 
 // isShortProbe reports whether path runs once per outer row, and costs less for its rows than for its call.
-func (c *compiler) isShortProbe(source *tableSource, path *accessPath) bool {
+func (c *compiler) isShortProbe(source *tree.TableSource, path *accessPath) bool {
 	return path.isCorrelated() && c.estimateEntries(source, path) < callCost
 }
 
 // isColumnTest reports whether conjunct compares a column of source with values that no row affects.
-func isColumnTest(source *tableSource, conjunct *expression) bool {
+func isColumnTest(source *tree.TableSource, conjunct *tree.Expression) bool {
 	operand := conjunct
-	if r, isRestriction := findRestriction(conjunct, source.slots); isRestriction {
-		operand = r.operand
-	} else if conjunct.kind == isNullKind || conjunct.kind == isNotNullKind || conjunct.kind == notKind ||
-		conjunct.membership != nil && len(conjunct.membership.inputs) == 0 {
-		operand = conjunct.arguments[0]
+	if r, isRestriction := tree.FindRestriction(conjunct, source.Slots); isRestriction {
+		operand = r.Operand
+	} else if _, list := conjunct.GetMembership(); conjunct.Kind == tree.IsNullKind || conjunct.Kind == tree.IsNotNullKind || conjunct.Kind == tree.NotKind ||
+		list != nil && len(list.Inputs) == 0 {
+		operand = conjunct.Arguments[0]
 	}
-	return operand.kind == slotKind && !conjunct.isCostly
+	return operand.Kind == tree.SlotKind && !conjunct.IsCostly
 }
 
 // needsAdaptiveScan reports whether from is one table that an equality ties to an outer row, and whose aggregation gains more from
 // planTable than from running at the owner: each probe finds few rows, or no index serves it.
-func (c *compiler) needsAdaptiveScan(from *fromNode) bool {
-	source, conjuncts := from.getOnlyTable()
+func (c *compiler) needsAdaptiveScan(from *tree.FromNode) bool {
+	source, conjuncts := from.GetOnlyTable()
 	if source == nil {
 		return false
 	}
-	if equalities, _, _ := splitCorrelation(conjuncts, source.slots); len(equalities) == 0 {
+	if equalities, _, _ := tree.SplitCorrelation(conjuncts, source.Slots); len(equalities) == 0 {
 		return false
 	}
 	path := c.choosePath(source, planRequest{conjuncts: conjuncts})

@@ -3,8 +3,10 @@ package query
 import (
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/sql/advisory"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
@@ -21,9 +23,9 @@ var advisoryLockFunctions = slices.Concat(
 	[]*builtin.Function{{Name: "pg_advisory_unlock_all", Result: types.Void, Volatility: builtin.Volatile, Call: unlockAllForSession}},
 )
 
-// findSystemFunctions returns the overloads of name that are neither built in nor user-defined.
-func findSystemFunctions(schema, name string) []*builtin.Function {
-	matches := filterItems(advisoryLockFunctions, func(f *builtin.Function) bool { return f.Name == name && isSystemSchema(schema) })
+// FindSystemFunctions implements bind.Host.
+func (*Runtime) FindSystemFunctions(schema, name string) []*builtin.Function {
+	matches := collect.Filter(advisoryLockFunctions, func(f *builtin.Function) bool { return f.Name == name && bind.IsSystemSchema(schema) })
 	return append(matches, pgcatalog.FindFunctions(schema, name)...)
 }
 

@@ -3,78 +3,15 @@ package query
 import (
 	"slices"
 
-	"github.com/sqlc-dev/oliphant/ast"
-
+	"spate/internal/base/collect"
 	"spate/internal/sql/builtin"
-	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
-// aggregateCall is an aggregate of one query level.
-type aggregateCall struct {
-	call
-	isDistinct bool
-	order      []sortKey
-	// filter is TRUE if there is no FILTER clause.
-	filter *expression
-	result *expression
-}
-
-func (a *aggregateCall) getInputs() slotSet {
-	return getInputs(slices.Concat(a.arguments, getSortValues(a.order), []*expression{a.filter})...)
-}
-
-func (s *scope) bindAggregateFilter(syntax *ast.FuncCall, resolved call) *expression {
-	if len(resolved.arguments) == 0 && !syntax.AggStar {
-		panic(newFailure(sqlerr.WrongObjectType, "%s(*) must be used to call a parameterless aggregate function", resolved.function.Name))
-	}
-	if syntax.AggFilter == nil {
-		return trueConstant
-	}
-	return s.bindCondition(syntax.AggFilter, "FILTER", 0)
-}
-
-// bindAggregate binds a call whose arguments are bound. before holds the counts that preceded them.
-func (s *scope) bindAggregate(syntax *ast.FuncCall, resolved call, before referenceCounts) *expression {
-	added := &aggregateCall{
-		call: resolved, isDistinct: syntax.AggDistinct, filter: s.bindAggregateFilter(syntax, resolved),
-		order: s.inClause("aggregate function calls", 0).bindSortExpressions(syntax.AggOrder),
-	}
-	if after := s.level.references; after.own == before.own && after.outer > before.outer {
-		panic(newUnsupported("an aggregate over only the columns of an outer query"))
-	}
-	if s.features&allowsAggregates == 0 {
-		panic(newFailure(sqlerr.GroupingError, "aggregate functions are not allowed in %s", s.clause))
-	}
-	if added.isDistinct {
-		added.addDistinctOrder(s.compiler)
-	}
-	for _, earlier := range s.level.aggregates {
-		if earlier.isEqual(resolved) && earlier.isDistinct == added.isDistinct && earlier.filter.isEqual(added.filter) &&
-			slices.EqualFunc(earlier.order, added.order, sortKey.isEqual) && !slices.ContainsFunc(added.arguments, (*expression).isVolatile) {
-			return earlier.result
-		}
-	}
-	added.result = s.addDerivedSlot(resolved.function.Result, nil)
-	s.level.aggregates = append(s.level.aggregates, added)
-	return added.result
-}
-
-// addDistinctOrder sorts by every argument, which makes duplicates adjacent, as PostgreSQL does.
-func (a *aggregateCall) addDistinctOrder(c *compiler) {
-	for _, key := range a.order {
-		if !slices.ContainsFunc(a.arguments, key.value.isEqual) {
-			panic(newFailure(sqlerr.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"))
-		}
-	}
-	for _, argument := range a.arguments {
-		a.order = append(a.order, sortKey{value: c.requireOrdered(argument, "equality")})
-	}
-}
-
 // accumulate adds one row to aggregator, unless the function ignores it.
-func (c call) accumulate(f *frame, aggregator builtin.Aggregator, arguments []types.Value) error {
-	if c.function.Strict && slices.ContainsFunc(arguments, types.Value.IsNull) {
+func accumulate(c tree.Call, f *frame, aggregator builtin.Aggregator, arguments []types.Value) error {
+	if c.Function.Strict && slices.ContainsFunc(arguments, types.Value.IsNull) {
 		return nil
 	}
 	if err := f.countBytes(getRowSize(arguments)); err != nil {
@@ -111,12 +48,12 @@ func (g *groupState) reset(f *frame) {
 	g.accumulators = recycleBuffer(g.accumulators)
 }
 
-// aggregateRunner is the compiled form of an aggregateCall.
+// aggregateRunner is the compiled form of an AggregateCall.
 type aggregateRunner struct {
-	*aggregateCall
-	// evaluators computes the arguments and then the sort keys into scratch.
-	evaluators []evaluator
-	scratch    slotSet
+	*tree.AggregateCall
+	// expressions computes the arguments and then the sort keys into scratch.
+	expressions []*tree.Expression
+	scratch     tree.SlotSet
 	// addReduced is set if the input has a reduction.
 	addReduced func(f *frame, aggregator builtin.Aggregator) error
 }
@@ -124,7 +61,7 @@ type aggregateRunner struct {
 // addRow accumulates the current row, and charges the growth of the aggregate's state to the statement.
 func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) error {
 	retainer, isRetainer := a.Aggregator.(builtin.Retainer)
-	if !isRetainer || r.function.Result.Size > 0 {
+	if !isRetainer || r.Function.Result.Size > 0 {
 		return r.accumulateRow(f, a)
 	}
 	previousSize := retainer.GetSize()
@@ -135,8 +72,8 @@ func (r *aggregateRunner) addRow(f *frame, state *groupState, a accumulator) err
 }
 
 func (r *aggregateRunner) accumulateRow(f *frame, a accumulator) error {
-	if r.filter != trueConstant {
-		if isIncluded, err := r.filter.evaluate(f); err != nil || !isIncluded.Bool() {
+	if r.Filter != tree.TrueConstant {
+		if isIncluded, err := f.evaluate(r.Filter); err != nil || !isIncluded.Bool() {
 			return err
 		}
 	}
@@ -144,26 +81,26 @@ func (r *aggregateRunner) accumulateRow(f *frame, a accumulator) error {
 		return r.addReduced(f, a.Aggregator)
 	}
 	values := f.getRange(r.scratch)
-	if err := f.evaluateAll(r.evaluators, values); err != nil {
+	if err := f.evaluateAll(r.expressions, values); err != nil {
 		return err
 	}
 	if a.pending != nil {
 		return a.pending.addRow(f, values)
 	}
-	return r.accumulate(f, a, values)
+	return accumulate(r.Call, f, a, values)
 }
 
 func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error) {
-	if pending, count := a.pending, len(r.arguments); pending != nil {
-		if err := pending.sort(f, r.order, count); err != nil {
+	if pending, count := a.pending, len(r.Arguments); pending != nil {
+		if err := pending.sort(f, r.Order, count); err != nil {
 			return types.Null, err
 		}
 		for index := range pending.rowCount {
 			row := pending.getSorted(index)
-			if r.isDistinct && index > 0 && compareKeys(r.order, row[count:], pending.getSorted(index - 1)[count:]) == 0 {
+			if r.IsDistinct && index > 0 && compareKeys(r.Order, row[count:], pending.getSorted(index - 1)[count:]) == 0 {
 				continue
 			}
-			if err := r.accumulate(f, a, row[:count]); err != nil {
+			if err := accumulate(r.Call, f, a, row[:count]); err != nil {
 				return types.Null, err
 			}
 		}
@@ -172,19 +109,19 @@ func (r *aggregateRunner) getResult(f *frame, a accumulator) (types.Value, error
 }
 
 // planGrouping plans the FROM clause of q and its aggregation. calls precede the aggregation.
-func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *plan {
-	aggregates := q.level.aggregates
-	groupInputs := needed.union(getInputs(q.groupKeys...), getAssignmentInputs(q.groupValues))
+func (c *compiler) planGrouping(q *tree.Query, calls []*tree.SetCall, needed tree.SlotSet) *plan {
+	aggregates := q.Level.Aggregates
+	groupInputs := needed.Union(tree.GetInputs(q.GroupKeys...), tree.GetAssignmentInputs(q.GroupValues))
 	request := planRequest{needed: groupInputs}
 	for _, aggregate := range aggregates {
-		request.needed = request.needed.union(aggregate.getInputs())
+		request.needed = request.needed.Union(aggregate.GetInputs())
 	}
 	var input *plan
-	isHashed := c.needsAdaptiveScan(q.from)
-	isUnfiltered := func(aggregate *aggregateCall) bool { return aggregate.filter == trueConstant }
-	if source, conjuncts := q.from.getOnlyTable(); source != nil && len(q.groupKeys) == 0 && len(aggregates) > 0 && allItems(aggregates, isUnfiltered) &&
-		!slices.ContainsFunc(conjuncts, repeatsSideEffects) {
-		guards, conjuncts := q.from.splitGuards(conjuncts)
+	isHashed := c.needsAdaptiveScan(q.From)
+	isUnfiltered := func(aggregate *tree.AggregateCall) bool { return aggregate.Filter == tree.TrueConstant }
+	if source, conjuncts := q.From.GetOnlyTable(); source != nil && len(q.GroupKeys) == 0 && len(aggregates) > 0 && collect.All(aggregates, isUnfiltered) &&
+		!slices.ContainsFunc(conjuncts, tree.RepeatsSideEffects) {
+		guards, conjuncts := splitGuards(q.From, conjuncts)
 		if len(aggregates) == 1 && !isHashed && len(guards) == 0 {
 			if counted := c.planCount(source, conjuncts, aggregates[0]); counted != nil {
 				return counted
@@ -200,51 +137,51 @@ func (c *compiler) planGrouping(q *query, calls []*setCall, needed slotSet) *pla
 			input, reduced = c.planReducedFrom(q, groupInputs)
 		}
 		if input == nil {
-			input = c.planSetCalls(c.planFrom(q.from, request), calls, nil)
+			input = c.planSetCalls(c.planFrom(q.From, request), calls, nil)
 		}
-		input = c.planAssignments(input, q.groupValues)
+		input = c.planAssignments(input, q.GroupValues)
 	}
-	return c.planAggregate(input, q.groupKeys, aggregates, input.provides.intersect(needed), reduced)
+	return c.planAggregate(input, q.GroupKeys, aggregates, input.provides.Intersect(needed), reduced)
 }
 
 // planCount leaves count(*) to the owners of the data, or returns nil if they cannot evaluate conjuncts.
-func (c *compiler) planCount(source *tableSource, conjuncts []*expression, aggregate *aggregateCall) *plan {
-	if aggregate.function.Name != "count" || len(aggregate.arguments) > 0 {
+func (c *compiler) planCount(source *tree.TableSource, conjuncts []*tree.Expression, aggregate *tree.AggregateCall) *plan {
+	if aggregate.Function.Name != "count" || len(aggregate.Arguments) > 0 {
 		return nil
 	}
 	scan := c.newTableScan(source, planRequest{conjuncts: conjuncts})
 	if scan.path.isPoint || scan.fetchDecoder != nil || len(scan.filter) > 0 {
 		return nil
 	}
-	return scan.planCount(aggregate.result.index)
+	return scan.planCount(aggregate.Result.Index)
 }
 
 // planExtrema returns the rows that decide aggregates, or nil unless planExtremum has one for each.
-func (c *compiler) planExtrema(source *tableSource, conjuncts []*expression, aggregates []*aggregateCall, needed slotSet) *plan {
-	inputs := mapItems(aggregates, func(aggregate *aggregateCall) *plan { return c.planExtremum(source, conjuncts, aggregate, needed) })
+func (c *compiler) planExtrema(source *tree.TableSource, conjuncts []*tree.Expression, aggregates []*tree.AggregateCall, needed tree.SlotSet) *plan {
+	inputs := collect.Map(aggregates, func(aggregate *tree.AggregateCall) *plan { return c.planExtremum(source, conjuncts, aggregate, needed) })
 	if len(inputs) == 1 {
 		return inputs[0]
-	} else if slices.Contains(inputs, nil) || slices.ContainsFunc(conjuncts, (*expression).isVolatile) {
+	} else if slices.Contains(inputs, nil) || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
 		return nil
 	}
-	return c.planAppend(source.slots, inputs...)
+	return c.planAppend(source.Slots, inputs...)
 }
 
 // planExtremum returns the one row that decides min or max, or nil if no index yields it first.
-func (c *compiler) planExtremum(source *tableSource, conjuncts []*expression, aggregate *aggregateCall, needed slotSet) *plan {
-	isMaximum := aggregate.function.Name == "max"
-	if !isMaximum && aggregate.function.Name != "min" || aggregate.arguments[0].isVolatile() {
+func (c *compiler) planExtremum(source *tree.TableSource, conjuncts []*tree.Expression, aggregate *tree.AggregateCall, needed tree.SlotSet) *plan {
+	isMaximum := aggregate.Function.Name == "max"
+	if !isMaximum && aggregate.Function.Name != "min" || aggregate.Arguments[0].IsVolatile() {
 		return nil
 	}
-	argument := aggregate.arguments[0]
-	if argument.valueType.Kind == types.KindRecord {
+	argument := aggregate.Arguments[0]
+	if argument.ValueType.Kind == types.KindRecord {
 		return nil
 	}
-	one := &query{limit: newConstant(types.NewInt(1), types.Int8)}
+	one := &tree.Query{Limit: tree.NewConstant(types.NewInt(1), types.Int8)}
 	limit := c.newLimiter(one)
 	scan := c.newTableScan(source, planRequest{
-		conjuncts: append(slices.Clip(conjuncts), newNullTest(argument, false)), needed: needed,
-		order: []sortKey{{value: argument, isDescending: isMaximum, nullsFirst: isMaximum}}, demand: limit.getDemand(nil),
+		conjuncts: append(slices.Clip(conjuncts), tree.NewNullTest(argument, false)), needed: needed,
+		order: []tree.SortKey{{Value: argument, IsDescending: isMaximum, NullsFirst: isMaximum}}, demand: limit.getDemand(nil),
 	})
 	if !scan.path.isOrdered {
 		return nil
@@ -253,10 +190,10 @@ func (c *compiler) planExtremum(source *tableSource, conjuncts []*expression, ag
 }
 
 // planAggregate takes the reduction of input, or nil.
-func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*aggregateCall, saved slotSet, reduced *reduction) *plan {
-	runners := mapItems(aggregates, func(a *aggregateCall) aggregateRunner {
-		evaluators := getEvaluators(slices.Concat(a.arguments, getSortValues(a.order)))
-		runner := aggregateRunner{a, evaluators, newSlotRange(c.allocateSlots(len(evaluators)), len(evaluators)), nil}
+func (c *compiler) planAggregate(input *plan, keys []*tree.Expression, aggregates []*tree.AggregateCall, saved tree.SlotSet, reduced *reduction) *plan {
+	runners := collect.Map(aggregates, func(a *tree.AggregateCall) aggregateRunner {
+		expressions := slices.Concat(a.Arguments, tree.GetSortValues(a.Order))
+		runner := aggregateRunner{a, expressions, tree.NewSlotRange(c.AllocateSlots(len(expressions)), len(expressions)), nil}
 		if reduced != nil {
 			runner.addReduced = reduced.newAdder(runner)
 		}
@@ -264,8 +201,8 @@ func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*
 	})
 	addGroup := func(f *frame, state *groupState) error {
 		for _, aggregate := range aggregates {
-			added := accumulator{Aggregator: aggregate.function.NewAggregator()}
-			if len(aggregate.order) > 0 {
+			added := accumulator{Aggregator: aggregate.Function.NewAggregator()}
+			if len(aggregate.Order) > 0 {
 				added.pending = new(sortBuffer)
 			}
 			state.accumulators = append(state.accumulators, added)
@@ -275,16 +212,16 @@ func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*
 		}
 		return state.firstRows.addSlots(f, saved)
 	}
-	label, evaluators := "HashAggregate", getEvaluators(keys)
+	label := "HashAggregate"
 	if len(keys) == 0 {
 		label = "Aggregate"
 	}
-	results := getInputs(mapItems(aggregates, func(a *aggregateCall) *expression { return a.result })...)
-	return newPlan(label, input.provides.union(results), func(next step) step {
+	results := tree.GetInputs(collect.Map(aggregates, func(a *tree.AggregateCall) *tree.Expression { return a.Result })...)
+	return newPlan(label, input.provides.Union(results), func(next step) step {
 		key := newState[groupState](c)
 		run := c.build(input, func(f *frame) error {
 			state := key.get(f)
-			group, err := state.findGroup(f, evaluators, addGroup)
+			group, err := state.findGroup(f, keys, addGroup)
 			for index := 0; err == nil && index < len(runners); index++ {
 				err = runners[index].addRow(f, state, state.accumulators[group*len(runners)+index])
 			}
@@ -302,7 +239,7 @@ func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*
 			for group := 0; err == nil && group < state.firstRows.rowCount; group++ {
 				f.restoreSlots(saved, state.firstRows.getRow(group))
 				for index := 0; err == nil && index < len(runners); index++ {
-					f.slots[runners[index].result.index], err = runners[index].getResult(f, state.accumulators[group*len(runners)+index])
+					f.slots[runners[index].Result.Index], err = runners[index].getResult(f, state.accumulators[group*len(runners)+index])
 				}
 				if err == nil {
 					err = f.emit(next)
@@ -314,7 +251,7 @@ func (c *compiler) planAggregate(input *plan, keys []*expression, aggregates []*
 }
 
 // findGroup returns the number of the current row's group, which addGroup creates if it is new.
-func (g *groupState) findGroup(f *frame, keys []evaluator, addGroup func(f *frame, state *groupState) error) (int, error) {
+func (g *groupState) findGroup(f *frame, keys []*tree.Expression, addGroup func(f *frame, state *groupState) error) (int, error) {
 	if len(keys) == 0 {
 		return 0, nil
 	}

@@ -15,7 +15,7 @@ type ambiguousZoneKey struct {
 
 // mayRedefineZoneOf reports whether the statement can set a time zone in which index has an ambiguous one.
 func (c *compiler) mayRedefineZoneOf(index *catalog.Index) bool {
-	return (c.callsSetConfig || c.callsVolatileRoutine) && hasAmbiguousZone(c.namespace.catalog, index, types.AmbiguousConflict)
+	return (c.CallsSetConfig || c.CallsVolatileRoutine) && hasAmbiguousZone(c.Namespace.Catalog, index, types.AmbiguousConflict)
 }
 
 // hasAmbiguousZone reports whether index, or a routine that it can call, converts to a zone that may be an abbreviation with

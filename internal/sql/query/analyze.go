@@ -5,6 +5,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/statistics"
 )
@@ -14,8 +15,8 @@ func (e *Engine) getStatistics(definition *catalog.Table) *statistics.Table {
 	if e.Statistics == nil {
 		return nil
 	}
-	readable := filterItems(definition.ListIndexes(), func(index *catalog.Index) bool { return !index.WriteOnly })
-	return e.Statistics.GetTable(mapItems(readable, (*catalog.Index).GetEnclosingSpan))
+	readable := collect.Filter(definition.ListIndexes(), func(index *catalog.Index) bool { return !index.WriteOnly })
+	return e.Statistics.GetTable(collect.Map(readable, (*catalog.Index).GetEnclosingSpan))
 }
 
 // analyzeTables samples the tables of ANALYZE or VACUUM ANALYZE that the current role owns. statement may be nil.
@@ -28,12 +29,12 @@ func (r *Runtime) analyzeTables(statement *ast.VacuumStmt) error {
 	if err != nil {
 		return err
 	}
-	named := mapItems(statement.Rels, func(node *ast.Node) catalog.Object {
+	named := collect.Map(statement.Rels, func(node *ast.Node) catalog.Object {
 		name := node.GetVacuumRelation().Relation
-		return names.catalog.FindRelation(names.path, name.Schemaname, name.Relname)
+		return names.Catalog.FindRelation(names.Path, name.Schemaname, name.Relname)
 	})
-	analyzed := filterItems(catalog.List[*catalog.Table](names.catalog), func(definition *catalog.Table) bool {
-		return (len(named) == 0 || slices.Contains(named, catalog.Object(definition))) && names.access.CheckOwner(definition) == nil
+	analyzed := collect.Filter(catalog.List[*catalog.Table](names.Catalog), func(definition *catalog.Table) bool {
+		return (len(named) == 0 || slices.Contains(named, catalog.Object(definition))) && names.Access.CheckOwner(definition) == nil
 	})
-	return r.engine.Statistics.Analyze(r.ctx, r.txn, mapItems(analyzed, r.engine.getStatistics))
+	return r.engine.Statistics.Analyze(r.ctx, r.txn, collect.Map(analyzed, r.engine.getStatistics))
 }

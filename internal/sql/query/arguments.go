@@ -4,9 +4,10 @@ import (
 	"context"
 
 	"spate/internal/kv"
-	"spate/internal/sql/builtin"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -17,7 +18,7 @@ type Argument struct {
 	TypeName string
 }
 
-// EvaluateArguments returns the values of the expressions of an EXECUTE statement, one for each of parameterTypes.
+// EvaluateArguments returns the values of the expressions of an EXECUTE statement, one for each of ParameterTypes.
 func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Session, arguments []Argument, parameterTypes []*types.Type) (values []types.Value, err error) {
 	if len(arguments) != len(parameterTypes) {
 		return nil, sqlerr.New(sqlerr.SyntaxError, "wrong number of parameters for prepared statement")
@@ -25,21 +26,16 @@ func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Ses
 	r := e.acquireRuntime(foldingContext, txn, session)
 	values = make([]types.Value, len(arguments))
 	p, err := r.compile(nil, func(c *compiler, p *Program) {
-		s := c.newRootScope().inClause("EXECUTE parameters", 0)
-		s.isStored = true
-		expressions := make([]*expression, len(arguments))
+		expressions := make([]*tree.Expression, len(arguments))
 		for index, source := range arguments {
-			argument, target := s.bind(must(parser.ParseExpression(source.Expression))), parameterTypes[index]
+			target := parameterTypes[index]
 			if source.TypeName != "" {
-				target = must(r.ResolveType(source.TypeName))
+				target = failure.Must(r.ResolveType(source.TypeName))
 			}
-			if !argument.isUnknown() && argument.kind != rowKind && !builtin.CanCast(argument.valueType, target, builtin.Assignment) {
-				panic(newFailure(sqlerr.DatatypeMismatch, "parameter $%d of type %s cannot be coerced to the expected type %s",
-					index+1, argument.valueType.GetSQLName(), target.GetSQLName()))
-			}
-			expressions[index] = c.coerce(c.coerce(argument, target, builtin.Assignment), parameterTypes[index], builtin.Assignment)
+			expressions[index] = c.BindExecuteArgument(failure.Must(parser.ParseExpression(source.Expression)), index, target, parameterTypes[index])
 		}
-		p.run = func(f *frame) error { return f.evaluateAll(getEvaluators(expressions), values) }
+		c.effects = tree.GetEffects(expressions...)
+		p.run = func(f *frame) error { return f.evaluateAll(expressions, values) }
 	})
 	e.releaseRuntime(r)
 	if err == nil {

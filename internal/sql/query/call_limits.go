@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -19,9 +20,9 @@ type callLimits struct {
 	parsesDocuments bool
 }
 
-func newCallLimits(result *types.Type, arguments ...*expression) callLimits {
+func newCallLimits(result *types.Type, arguments ...*tree.Expression) callLimits {
 	isDocument := func(t *types.Type) bool { return t.Is(types.JSON) || t.Is(types.JSONB) }
-	return callLimits{isDocument(result) || slices.ContainsFunc(arguments, func(e *expression) bool { return isDocument(e.valueType) })}
+	return callLimits{isDocument(result) || slices.ContainsFunc(arguments, func(e *tree.Expression) bool { return isDocument(e.ValueType) })}
 }
 
 // runCall returns the result of call, whose arguments have argumentBytes.

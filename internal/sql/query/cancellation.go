@@ -13,9 +13,6 @@ const (
 	// operands or results of expressions.
 	yieldInterval = 256
 	stepBytes     = 256
-	// nodesPerCheck and workPerCheck are the increments of compiler.nodeCount and compiler.work between two checks.
-	nodesPerCheck = 1 << 10
-	workPerCheck  = 1 << 14
 )
 
 // addSteps returns an error if the statement is canceled, and otherwise lets other statements run from time to time.
@@ -51,12 +48,6 @@ func (r *Runtime) getCompilationContext() context.Context {
 		return r.compilationContext
 	}
 	return r.ctx
-}
-
-func (c *compiler) checkCancellation() {
-	if c.ctx != nil {
-		raiseIfError(c.ctx.Err())
-	}
 }
 
 // parseStoredText is parser.Parse until ctx, which may be nil, ends. It reserves no memory, because the caller may hold some.

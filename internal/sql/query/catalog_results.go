@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -28,7 +31,7 @@ func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) 
 		r.UseWholeCatalog()
 		return
 	}
-	engine, path, role, current := r.engine, names.declaredPath, names.access.Role.OID, r.session
+	engine, path, role, current := r.engine, names.DeclaredPath, names.Access.Role.OID, r.session
 	session := &Session{User: current.User, UserOID: current.UserOID, Database: current.Database, DatabaseOID: current.DatabaseOID, ProcessID: current.ProcessID}
 	r.txn.UseCatalogResult(r.listWholeCatalog(), func(ctx context.Context, source *kv.Catalog) bool {
 		defer sqlerr.RecoverPanic(new(error)) // a commit calls this, and ends the process on a panic
@@ -38,7 +41,7 @@ func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) 
 		if err != nil {
 			return false
 		}
-		later.namespace, later.catalogSource = getNamespace(version, path, version.GetAccess(role), types.NoConflict), source
+		later.namespace, later.catalogSource = bind.GetNamespace(version, path, version.GetAccess(role), types.NoConflict), source
 		return isUnchanged(later)
 	})
 }
@@ -47,16 +50,16 @@ func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) 
 type systemScan struct {
 	table *pgcatalog.Table
 	// slots has one element per column, and used those that the statement reads.
-	slots, used slotSet
+	slots, used tree.SlotSet
 	// filters are conditions of the scan that depend only on the row and the parameters.
-	filters []*expression
+	filters []*tree.Expression
 }
 
-func newSystemScan(table *pgcatalog.Table, slots slotSet, request planRequest) *systemScan {
-	filters := filterItems(request.conjuncts, func(conjunct *expression) bool {
-		return conjunct.volatility == builtin.Immutable && !conjunct.isCostly && len(conjunct.inputs.subtract(slots)) == 0
+func newSystemScan(table *pgcatalog.Table, slots tree.SlotSet, request planRequest) *systemScan {
+	filters := collect.Filter(request.conjuncts, func(conjunct *tree.Expression) bool {
+		return conjunct.Volatility == builtin.Immutable && !conjunct.IsCostly && len(conjunct.Inputs.Subtract(slots)) == 0
 	})
-	return &systemScan{table, slots, request.needed.union(getInputs(request.conjuncts...)), filters}
+	return &systemScan{table, slots, request.needed.Union(tree.GetInputs(request.conjuncts...)), filters}
 }
 
 // listRows returns all rows of the table, and declares the dependency of the transaction on them.
@@ -70,7 +73,7 @@ func (s *systemScan) listRows(f *frame) ([][]types.Value, error) {
 		f.runtime.UseWholeCatalog()
 		return rows, err
 	}
-	parameters, slotCount, stateCount := mapItems(f.parameters, types.Value.Clone), len(f.slots), len(f.states)
+	parameters, slotCount, stateCount := collect.Map(f.parameters, types.Value.Clone), len(f.slots), len(f.states)
 	f.runtime.UseCatalogResult(func(later pgcatalog.Host) bool {
 		laterRows, err := s.table.ListRows(later)
 		f := &frame{runtime: later.(*Runtime), parameters: parameters, slots: make([]types.Value, slotCount), states: make([]any, stateCount)}
@@ -83,15 +86,15 @@ func (s *systemScan) listRows(f *frame) ([][]types.Value, error) {
 func (s *systemScan) formatUsedValues(f *frame, rows [][]types.Value) (values []string) {
 	for _, row := range rows {
 		f.restoreSlots(s.slots, row)
-		if slices.ContainsFunc(s.filters, func(filter *expression) bool {
-			value, err := filter.evaluate(f)
+		if slices.ContainsFunc(s.filters, func(filter *tree.Expression) bool {
+			value, err := f.evaluate(filter)
 			return err == nil && (value.IsNull() || !value.Bool())
 		}) {
 			continue
 		}
 		values = append(values, "")
 		for position, column := range s.table.Columns {
-			if s.used.contains(s.slots[position]) {
+			if s.used.Contains(s.slots[position]) {
 				values = append(values, pgcatalog.FormatComparable(column.Type, row[position]))
 			}
 		}

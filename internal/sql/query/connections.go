@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"spate/internal/base/collect"
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster/activity"
 	"spate/internal/kv"
@@ -39,14 +40,14 @@ func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {
 		return nil, false
 	}
 	sessions, silentCount := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{MustBeComplete: true})
-	return mapItems(sessions, (*activity.Session).GetProcessId), silentCount == 0
+	return collect.Map(sessions, (*activity.Session).GetProcessId), silentCount == 0
 }
 
 // VacateDatabase implements ddl.Host.
 func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) error {
 	for deadline := time.Now().Add(vacateTimeout); r.engine.Activity != nil; {
 		sessions, silentCount := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{MustBeComplete: !isForced})
-		sessions = filterItems(sessions, func(session *activity.Session) bool { return session.DatabaseId == database.OID })
+		sessions = collect.Filter(sessions, func(session *activity.Session) bool { return session.DatabaseId == database.OID })
 		if len(sessions) == 0 && (silentCount == 0 || isForced) {
 			break
 		} else if time.Now().After(deadline) {

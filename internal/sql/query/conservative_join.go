@@ -3,6 +3,9 @@ package query
 import (
 	"slices"
 
+	"spate/internal/base/collect"
+	"spate/internal/sql/rewrite"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -11,25 +14,25 @@ import (
 // are written before it. Between two calls, the order and the methods of joins are free.
 type conservativeJoin struct {
 	*compiler
-	node    *fromNode
+	node    *tree.FromNode
 	request planRequest
 	// result joins the operands so far. It is nil before the first. pending holds the slots of the other operands.
 	result  *plan
-	pending slotSet
+	pending tree.SlotSet
 	// conjuncts and volatile hold the conditions that result does not apply yet.
-	conjuncts, volatile []*expression
+	conjuncts, volatile []*tree.Expression
 	memoTables          []stateKey[memoTable]
 	// joinInputs holds the slots that operands, and conditions on several operands, read.
-	joinInputs slotSet
+	joinInputs tree.SlotSet
 	// required holds the initial conjuncts.
-	required []*expression
+	required []*tree.Expression
 }
 
 // joinOperand is an operand of an inner join, or the right side of a left join with the conditions of its ON clause.
 type joinOperand struct {
-	node       *fromNode
+	node       *tree.FromNode
 	isOuter    bool
-	conditions []*expression
+	conditions []*tree.Expression
 	// isCall is set if the operand has side effects for each row to which it is joined.
 	isCall bool
 	// position counts the operands in written order.
@@ -37,28 +40,28 @@ type joinOperand struct {
 }
 
 // getSlots returns the slots that o provides or reads.
-func (o joinOperand) getSlots() slotSet {
-	return o.node.provides.union(o.node.getRequires(), getInputs(o.conditions...))
+func (o joinOperand) getSlots() tree.SlotSet {
+	return o.node.Provides.Union(o.node.GetRequires(), tree.GetInputs(o.conditions...))
 }
 
-func getProvidedSlots(operands []joinOperand) slotSet {
-	return slotSet(nil).union(mapItems(operands, func(o joinOperand) slotSet { return o.node.provides })...)
+func getProvidedSlots(operands []joinOperand) tree.SlotSet {
+	return tree.SlotSet(nil).Union(collect.Map(operands, func(o joinOperand) tree.SlotSet { return o.node.Provides })...)
 }
 
 // listOperands is node.flatten that also splits the left joins that contain a call.
-func (j *conservativeJoin) listOperands(node *fromNode) (operands []joinOperand, conditions []*expression) {
-	isLateralCall := func(item *fromNode) bool {
-		return item.containsSideEffects() && item.getRequires().overlaps(j.node.provides)
+func (j *conservativeJoin) listOperands(node *tree.FromNode) (operands []joinOperand, conditions []*tree.Expression) {
+	isLateralCall := func(item *tree.FromNode) bool {
+		return item.ContainsSideEffects() && item.GetRequires().Overlaps(j.node.Provides)
 	}
-	items, ownConditions := node.flatten()
+	items, ownConditions := node.Flatten()
 	for _, item := range items {
-		if item.kind == leftJoin {
-			parts, leftConditions := j.listOperands(&fromNode{kind: innerJoin, children: item.children[:1]})
+		if item.Kind == tree.LeftJoin {
+			parts, leftConditions := j.listOperands(&tree.FromNode{Kind: tree.InnerJoin, Children: item.Children[:1]})
 			parts = append(parts, joinOperand{
-				node: item.children[1], isOuter: true, conditions: item.conditions,
-				isCall: isLateralCall(item.children[1]) || slices.ContainsFunc(item.conditions, repeatsSideEffects),
+				node: item.Children[1], isOuter: true, conditions: item.Conditions,
+				isCall: isLateralCall(item.Children[1]) || slices.ContainsFunc(item.Conditions, tree.RepeatsSideEffects),
 			})
-			if slices.ContainsFunc(parts, isCallOperand) || slices.ContainsFunc(leftConditions, repeatsSideEffects) {
+			if slices.ContainsFunc(parts, isCallOperand) || slices.ContainsFunc(leftConditions, tree.RepeatsSideEffects) {
 				operands, conditions = append(operands, parts...), append(conditions, leftConditions...)
 				continue
 			}
@@ -70,14 +73,14 @@ func (j *conservativeJoin) listOperands(node *fromNode) (operands []joinOperand,
 
 func isCallOperand(o joinOperand) bool { return o.isCall }
 
-// planConservativeJoin is planInnerJoin for a node that containsSideEffects.
-func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *plan {
+// planConservativeJoin is planInnerJoin for a node that ContainsSideEffects.
+func (c *compiler) planConservativeJoin(node *tree.FromNode, request planRequest) *plan {
 	j := &conservativeJoin{compiler: c, node: node, request: request}
 	operands, conditions := j.listOperands(node)
-	guards, conditions := node.splitGuards(conditions)
+	guards, conditions := splitGuards(node, conditions)
 	j.pending = getProvidedSlots(operands)
-	j.volatile, j.conjuncts = partitionItems(conditions, (*expression).isVolatile)
-	outerVolatile, outerConjuncts := partitionItems(request.conjuncts, (*expression).isVolatile)
+	j.volatile, j.conjuncts = collect.Partition(conditions, (*tree.Expression).IsVolatile)
+	outerVolatile, outerConjuncts := collect.Partition(request.conjuncts, (*tree.Expression).IsVolatile)
 	j.conjuncts = append(j.conjuncts, outerConjuncts...)
 	j.moveConditionsToLeaves(operands)
 	stages := j.listStages(operands)
@@ -85,9 +88,9 @@ func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *pl
 		j.conjuncts = c.addImpliedEqualities(j.conjuncts, j.pending)
 	}
 	j.required = j.conjuncts
-	j.requireSlots(getInputs(outerVolatile...))
+	j.requireSlots(tree.GetInputs(outerVolatile...))
 	for _, stage := range stages {
-		if stage.call != nil || slices.ContainsFunc(stage.conditions, hasSideEffects) {
+		if stage.call != nil || slices.ContainsFunc(stage.conditions, (*tree.Expression).HasSideEffects) {
 			j.addSortedOperands(stage.operands)
 		} else {
 			j.addOperands(stage.operands)
@@ -104,19 +107,19 @@ func (c *compiler) planConservativeJoin(node *fromNode, request planRequest) *pl
 // may then precede. One that has side effects itself stays behind the joins.
 func (j *conservativeJoin) moveConditionsToLeaves(operands []joinOperand) {
 	for index, operand := range operands {
-		if !operand.node.hasSideEffects || operand.isOuter {
+		if !operand.node.HasSideEffects() || operand.isOuter {
 			continue
 		}
-		takesSideEffects := len(operands) == 1 && (operand.node.refusesLock || !j.needsEarlySort())
-		var local []*expression
-		others := j.node.provides.subtract(operand.node.provides)
-		local, j.volatile = partitionItems(j.volatile, func(e *expression) bool {
-			return e.inputs.overlaps(operand.node.provides) && !e.inputs.overlaps(others) && (!e.hasSideEffects || takesSideEffects)
+		takesSideEffects := len(operands) == 1 && (operand.node.GetSubquery() != nil || !j.needsEarlySort())
+		var local []*tree.Expression
+		others := j.node.Provides.Subtract(operand.node.Provides)
+		local, j.volatile = collect.Partition(j.volatile, func(e *tree.Expression) bool {
+			return e.Inputs.Overlaps(operand.node.Provides) && !e.Inputs.Overlaps(others) && (!e.HasSideEffects() || takesSideEffects)
 		})
 		if len(operands) == 1 {
 			j.conjuncts = append(j.conjuncts, local...)
 		} else if local != nil {
-			operands[index].node = newJoin(innerJoin, local, operand.node)
+			operands[index].node = tree.NewJoin(tree.InnerJoin, local, operand.node)
 		}
 	}
 }
@@ -124,25 +127,25 @@ func (j *conservativeJoin) moveConditionsToLeaves(operands []joinOperand) {
 // joinStage joins operands, then tests the volatile conditions, and then joins call unless that is nil.
 type joinStage struct {
 	operands   []joinOperand
-	conditions []*expression
+	conditions []*tree.Expression
 	call       *joinOperand
 	// identity is the key by which the rows of call are memoized, or nil if each of its input rows needs a call.
-	identity slotSet
+	identity tree.SlotSet
 }
 
 // listStages orders operands and j.volatile, and adds the slots that they read to j.request.
 func (j *conservativeJoin) listStages(operands []joinOperand) (stages []joinStage) {
 	for index := range operands {
-		if operands[index].position = index; operands[index].node.isTarget {
+		if operands[index].position = index; operands[index].node.IsTarget {
 			operands[index].position = len(operands)
 		}
-		j.joinInputs = j.joinInputs.union(operands[index].node.getRequires(), getInputs(operands[index].conditions...))
+		j.joinInputs = j.joinInputs.Union(operands[index].node.GetRequires(), tree.GetInputs(operands[index].conditions...))
 	}
 	j.requireSlots(j.joinInputs)
-	j.joinInputs = j.joinInputs.union(getInputs(filterItems(j.conjuncts, func(e *expression) bool {
-		return len(filterItems(operands, func(o joinOperand) bool { return e.inputs.overlaps(o.node.provides) })) > 1
+	j.joinInputs = j.joinInputs.Union(tree.GetInputs(collect.Filter(j.conjuncts, func(e *tree.Expression) bool {
+		return len(collect.Filter(operands, func(o joinOperand) bool { return e.Inputs.Overlaps(o.node.Provides) })) > 1
 	})...))
-	allIdentity := j.node.getRowIdentity()
+	allIdentity := j.node.GetRowIdentity()
 	for remaining := operands; ; {
 		stage := joinStage{operands: remaining}
 		var later []joinOperand
@@ -151,73 +154,73 @@ func (j *conservativeJoin) listStages(operands []joinOperand) (stages []joinStag
 			stage.operands, later = j.splitAtCall(remaining, *stage.call)
 		}
 		pending := getProvidedSlots(later)
-		joinedIdentity := allIdentity.subtract(pending)
+		joinedIdentity := allIdentity.Subtract(pending)
 		// As in PostgreSQL, a volatile condition that reads no relation runs for each row of the whole join.
-		stage.conditions, j.volatile = partitionItems(j.volatile, func(e *expression) bool {
-			return stage.call == nil || e.inputs.overlaps(j.node.provides) && !e.inputs.overlaps(pending)
+		stage.conditions, j.volatile = collect.Partition(j.volatile, func(e *tree.Expression) bool {
+			return stage.call == nil || e.Inputs.Overlaps(j.node.Provides) && !e.Inputs.Overlaps(pending)
 		})
-		stage.conditions = mapItems(stage.conditions, func(e *expression) *expression {
-			return j.memoizeCondition(e, getMemoKey(j.node.getPrefixIdentity(e.inputs), joinedIdentity))
+		stage.conditions = collect.Map(stage.conditions, func(e *tree.Expression) *tree.Expression {
+			return j.memoizeCondition(e, getMemoKey(j.node.GetPrefixIdentity(e.Inputs), joinedIdentity))
 		})
-		j.requireSlots(getInputs(stage.conditions...))
+		j.requireSlots(tree.GetInputs(stage.conditions...))
 		if stage.call == nil {
 			return append(stages, stage)
 		}
-		earlier := filterItems(operands, func(o joinOperand) bool { return o.position < stage.call.position })
+		earlier := collect.Filter(operands, func(o joinOperand) bool { return o.position < stage.call.position })
 		stage.identity = getMemoKey(getProvidedSlots(earlier), joinedIdentity)
 		j.requireSlots(stage.identity)
-		stages, remaining = append(stages, stage), filterItems(later, func(o joinOperand) bool { return o.node != stage.call.node })
+		stages, remaining = append(stages, stage), collect.Filter(later, func(o joinOperand) bool { return o.node != stage.call.node })
 	}
 }
 
 // getMemoKey returns the part of joinedIdentity that is in prefix, or nil if that is all of it.
-func getMemoKey(prefix, joinedIdentity slotSet) slotSet {
-	if key := joinedIdentity.intersect(prefix); len(key) < len(joinedIdentity) {
-		return append(slotSet{}, key...)
+func getMemoKey(prefix, joinedIdentity tree.SlotSet) tree.SlotSet {
+	if key := joinedIdentity.Intersect(prefix); len(key) < len(joinedIdentity) {
+		return append(tree.SlotSet{}, key...)
 	}
 	return nil
 }
 
-func (j *conservativeJoin) requireSlots(slots slotSet) {
-	j.request.needed = j.request.needed.union(slots)
+func (j *conservativeJoin) requireSlots(slots tree.SlotSet) {
+	j.request.needed = j.request.needed.Union(slots)
 }
 
 // splitAtCall returns those of operands that precede call, which is the first call among them, and the others. An operand is later
 // if it is joined to the result of a call, unless it is written before call and joined to the relations that call reads.
 func (j *conservativeJoin) splitAtCall(operands []joinOperand, call joinOperand) (before, later []joinOperand) {
-	calls, others := partitionItems(operands, isCallOperand)
-	edges := slices.Concat(mapItems(others, joinOperand.getSlots), mapItems(j.conjuncts, func(e *expression) slotSet { return e.inputs }))
-	earlier, following := partitionItems(operands, func(o joinOperand) bool { return o.position < call.position })
+	calls, others := collect.Partition(operands, isCallOperand)
+	edges := slices.Concat(collect.Map(others, joinOperand.getSlots), collect.Map(j.conjuncts, func(e *tree.Expression) tree.SlotSet { return e.Inputs }))
+	earlier, following := collect.Partition(operands, func(o joinOperand) bool { return o.position < call.position })
 	followingSlots := getProvidedSlots(following)
-	start := j.node.provides.subtract(getProvidedSlots(operands)).union(call.getSlots().intersect(getProvidedSlots(earlier)))
-	inputs := j.findConnectedSlots(start, earlier, filterItems(edges, func(edge slotSet) bool { return !edge.overlaps(followingSlots) }))
-	candidates := filterItems(others, func(o joinOperand) bool { return !o.node.provides.overlaps(inputs) })
+	start := j.node.Provides.Subtract(getProvidedSlots(operands)).Union(call.getSlots().Intersect(getProvidedSlots(earlier)))
+	inputs := j.findConnectedSlots(start, earlier, collect.Filter(edges, func(edge tree.SlotSet) bool { return !edge.Overlaps(followingSlots) }))
+	candidates := collect.Filter(others, func(o joinOperand) bool { return !o.node.Provides.Overlaps(inputs) })
 	dependent := j.findConnectedSlots(getProvidedSlots(calls), candidates, edges)
-	return partitionItems(operands, func(o joinOperand) bool { return !o.isCall && !o.getSlots().overlaps(dependent) })
+	return collect.Partition(operands, func(o joinOperand) bool { return !o.isCall && !o.getSlots().Overlaps(dependent) })
 }
 
 // findConnectedSlots returns reached with the slots of those candidates that edges connect to it.
-func (c *compiler) findConnectedSlots(reached slotSet, candidates []joinOperand, edges []slotSet) slotSet {
+func (c *compiler) findConnectedSlots(reached tree.SlotSet, candidates []joinOperand, edges []tree.SlotSet) tree.SlotSet {
 	for {
-		c.addWork(len(edges) + len(candidates))
-		adjacent := reached.union(filterItems(edges, func(edge slotSet) bool { return edge.overlaps(reached) })...)
+		c.AddWork(len(edges) + len(candidates))
+		adjacent := reached.Union(collect.Filter(edges, func(edge tree.SlotSet) bool { return edge.Overlaps(reached) })...)
 		var added []joinOperand
-		if added, candidates = partitionItems(candidates, func(o joinOperand) bool { return o.node.provides.overlaps(adjacent) }); added == nil {
+		if added, candidates = collect.Partition(candidates, func(o joinOperand) bool { return o.node.Provides.Overlaps(adjacent) }); added == nil {
 			return reached
 		}
-		reached = reached.union(getProvidedSlots(added))
+		reached = reached.Union(getProvidedSlots(added))
 	}
 }
 
 // addOperands joins operands, which are no calls.
 func (j *conservativeJoin) addOperands(operands []joinOperand) {
-	var items []*fromNode
+	var items []*tree.FromNode
 	joinItems := func() {
-		j.pending = j.pending.subtract(newJoin(innerJoin, nil, items...).provides)
+		j.pending = j.pending.Subtract(tree.NewJoin(tree.InnerJoin, nil, items...).Provides)
 		j.result, j.conjuncts = j.planOperands(j.result, items, j.conjuncts, j.pending, j.request)
 		items = nil
 	}
-	var postponed []*fromNode
+	var postponed []*tree.FromNode
 	for _, operand := range operands {
 		switch {
 		case len(operands) > 1 && j.canPostpone(operand):
@@ -225,7 +228,7 @@ func (j *conservativeJoin) addOperands(operands []joinOperand) {
 		case !operand.isOuter:
 			items = append(items, operand.node)
 		case j.result == nil:
-			items = []*fromNode{newJoin(leftJoin, operand.conditions, newJoin(innerJoin, nil, items...), operand.node)}
+			items = []*tree.FromNode{tree.NewJoin(tree.LeftJoin, operand.conditions, tree.NewJoin(tree.InnerJoin, nil, items...), operand.node)}
 		default:
 			joinItems()
 			j.addOuterJoin(operand)
@@ -235,7 +238,7 @@ func (j *conservativeJoin) addOperands(operands []joinOperand) {
 		if items != nil {
 			joinItems()
 		}
-		items = []*fromNode{node}
+		items = []*tree.FromNode{node}
 	}
 	joinItems()
 }
@@ -244,21 +247,22 @@ func (j *conservativeJoin) addOperands(operands []joinOperand) {
 // It is then read whole, so a subquery qualifies only if the consumer needs all rows.
 func (j *conservativeJoin) canPostpone(operand joinOperand) bool {
 	node := operand.node
-	return node.hasSideEffects && !operand.isOuter && (node.inner == nil || j.request.demand == nil) && !node.provides.overlaps(j.joinInputs)
+	_, isCommonTable := node.Source.(*tree.CommonTableSource)
+	return node.HasSideEffects() && !operand.isOuter && (node.GetSubquery() == nil && !isCommonTable || j.request.demand == nil) && !node.Provides.Overlaps(j.joinInputs)
 }
 
 // takeConjuncts removes node from j.pending, and returns the conjuncts that are then ready.
-func (j *conservativeJoin) takeConjuncts(node *fromNode) (ready []*expression) {
-	j.requireSlots(getInputs(j.conjuncts...))
-	j.pending = j.pending.subtract(node.provides)
-	j.conjuncts, ready = splitByInputs(j.conjuncts, j.pending)
+func (j *conservativeJoin) takeConjuncts(node *tree.FromNode) (ready []*tree.Expression) {
+	j.requireSlots(tree.GetInputs(j.conjuncts...))
+	j.pending = j.pending.Subtract(node.Provides)
+	j.conjuncts, ready = tree.SplitByInputs(j.conjuncts, j.pending)
 	return ready
 }
 
 func (j *conservativeJoin) addOuterJoin(operand joinOperand) {
 	ready := j.takeConjuncts(operand.node)
-	on := j.addOuterEqualities(operand.conditions, j.required, operand.node, j.node.provides)
-	request, canOrder := j.request.forOperand(addStrictConditions(on, ready, operand.node), j.request.needed, j.pending)
+	on := j.addOuterEqualities(operand.conditions, j.required, operand.node, j.node.Provides)
+	request, canOrder := j.request.forOperand(rewrite.AddStrictConditions(on, ready, operand.node), j.request.needed, j.pending)
 	j.result = j.planFilter(j.planJoin(j.result, operand.node, request, canOrder, true), ready)
 }
 
@@ -271,13 +275,13 @@ func (j *conservativeJoin) needsEarlySort() bool {
 func (j *conservativeJoin) addSortedOperands(operands []joinOperand) {
 	leading, order := *j, j.request.order
 	j.addOperands(operands)
-	if !j.needsEarlySort() || j.result.isOrdered || getInputs(getSortValues(order)...).overlaps(j.pending) {
+	if !j.needsEarlySort() || j.result.isOrdered || tree.GetInputs(tree.GetSortValues(order)...).Overlaps(j.pending) {
 		return
 	}
-	needed, restrictions := j.request.needed.union(getInputs(j.conjuncts...)), listRestrictions(leading.conjuncts, j.node.provides)
-	leadingCount := 1 + slices.IndexFunc(order, func(key sortKey) bool { return findEquality(restrictions, key.value) == nil })
+	needed, restrictions := j.request.needed.Union(tree.GetInputs(j.conjuncts...)), tree.ListRestrictions(leading.conjuncts, j.node.Provides)
+	leadingCount := 1 + slices.IndexFunc(order, func(key tree.SortKey) bool { return findEquality(restrictions, key.Value) == nil })
 	// Planning nested queries twice would take exponential time.
-	if leadingCount > 0 && leadingCount < len(order) && allItems(operands, func(o joinOperand) bool { return o.node.hasOnlyTables() }) {
+	if leadingCount > 0 && leadingCount < len(order) && collect.All(operands, func(o joinOperand) bool { return o.node.HasOnlyTables() }) {
 		leading.request.order = order[:leadingCount]
 		if leading.addOperands(operands); leading.result.isOrdered {
 			j.result = j.planIncrementalSort(leading.result, order, leadingCount, needed)
@@ -288,25 +292,25 @@ func (j *conservativeJoin) addSortedOperands(operands []joinOperand) {
 }
 
 // addCall joins call, once for each value of identity unless that is nil.
-func (j *conservativeJoin) addCall(call joinOperand, identity slotSet) {
+func (j *conservativeJoin) addCall(call joinOperand, identity tree.SlotSet) {
 	// No later operator may collect a batch of rows, for which the calls would run ahead of the consumer.
 	defer func() {
 		if j.result.isOrdered {
 			j.request.demand = newFixedDemand(1)
 		}
 	}()
-	if !call.node.getRequires().overlaps(j.node.provides) {
+	if !call.node.GetRequires().Overlaps(j.node.Provides) {
 		if identity != nil {
-			identity = identity.union(call.node.getRowIdentity())
+			identity = identity.Union(call.node.GetRowIdentity())
 		}
-		call.conditions = mapItems(call.conditions, func(e *expression) *expression { return j.memoizeCondition(e, identity) })
+		call.conditions = collect.Map(call.conditions, func(e *tree.Expression) *tree.Expression { return j.memoizeCondition(e, identity) })
 		j.addOuterJoin(call)
 		return
 	}
 	after, left := j.takeConjuncts(call.node), j.result
-	request := planRequest{conjuncts: addStrictConditions(call.conditions, after, call.node), needed: j.request.needed}
+	request := planRequest{conjuncts: rewrite.AddStrictConditions(call.conditions, after, call.node), needed: j.request.needed}
 	if !call.isOuter {
-		after, request.conjuncts = splitByInputs(after, j.node.provides.subtract(call.getSlots()))
+		after, request.conjuncts = tree.SplitByInputs(after, j.node.Provides.Subtract(call.getSlots()))
 	}
 	if left.isOrdered {
 		if request.demand = j.request.demand; request.demand != nil && len(j.pending) > 0 {
@@ -315,12 +319,12 @@ func (j *conservativeJoin) addCall(call joinOperand, identity slotSet) {
 	}
 	right := j.planFrom(call.node, request)
 	if input := right; identity != nil {
-		c, key, saved := j.compiler, j.addMemoTable(), input.provides.intersect(request.needed)
+		c, key, saved := j.compiler, j.addMemoTable(), input.provides.Intersect(request.needed)
 		right = input.wrap("Memoize", func(next step) step {
 			return newMemoizedStep(key, identity, saved, func(next step) step { return c.build(input, next) }, next)
 		})
 	}
-	joined := j.planNestedLoop(left, right, call.node.provides, call.isOuter)
+	joined := j.planNestedLoop(left, right, call.node.Provides, call.isOuter)
 	joined.isOrdered = left.isOrdered
 	j.result = j.planFilter(joined, after)
 }
@@ -331,22 +335,12 @@ func (j *conservativeJoin) addMemoTable() stateKey[memoTable] {
 }
 
 // memoizeCondition returns condition, evaluated once for each value of identity if it has side effects and identity is not nil.
-func (j *conservativeJoin) memoizeCondition(condition *expression, identity slotSet) *expression {
-	if identity == nil || !condition.hasSideEffects {
+func (j *conservativeJoin) memoizeCondition(condition *tree.Expression, identity tree.SlotSet) *tree.Expression {
+	if identity == nil || !condition.HasSideEffects() {
 		return condition
 	}
-	isTrue := j.allocateSlots(1)
-	run := newMemoizedStep(j.addMemoTable(), identity, nil, func(next step) step { return newFilter([]*expression{condition}, next) }, func(f *frame) error {
-		f.slots[isTrue] = trueValue
-		return nil
-	})
-	result := newExpression(callKind, "memoized", types.Bool, func(f *frame) (types.Value, error) {
-		f.slots[isTrue] = falseValue
-		err := run(f)
-		return f.slots[isTrue], err
-	}, condition)
-	result.inputs = result.inputs.union(identity)
-	return result
+	arguments := append([]*tree.Expression{condition}, newUntypedSlots(identity)...)
+	return tree.NewExpression(tree.Expression{Kind: tree.OncePerRowKind, ID: int(j.addMemoTable()), ValueType: types.Bool, Arguments: arguments})
 }
 
 // planMemoReset empties the memo tables whenever input starts again.

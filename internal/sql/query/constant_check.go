@@ -3,7 +3,8 @@ package query
 import (
 	"slices"
 
-	"spate/internal/sql/builtin"
+	"spate/internal/base/collect"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -11,11 +12,11 @@ import (
 // is shared by all values of its literals, so each execution starts with that evaluation.
 
 // withConstantCheck returns run, preceded by the evaluation of the constant calls in the output and the WHERE clause of q.
-func (c *compiler) withConstantCheck(q *query, run step) step {
-	if c.text == "" || len(q.from.children) == 0 {
+func (c *compiler) withConstantCheck(q *tree.Query, run step) step {
+	if c.Text == "" || len(q.From.Children) == 0 {
 		return run
 	}
-	checked := filterItems(append(getValues(q.columns), newJunction(andKind, q.from.conditions)), hasConstantCall)
+	checked := collect.Filter(append(tree.GetValues(q.Columns), tree.NewJunction(tree.AndKind, q.From.Conditions)), hasConstantCall)
 	if len(checked) == 0 {
 		return run
 	}
@@ -29,32 +30,22 @@ func (c *compiler) withConstantCheck(q *query, run step) step {
 	}
 }
 
-// isInvariant reports whether e depends only on constants and parameters.
-func (e *expression) isInvariant() bool {
-	return len(e.inputs) == 0 && e.volatility == builtin.Immutable && !e.isCostly
-}
-
-func hasConstantCall(e *expression) bool {
-	return e.kind == callKind && e.name != "ARRAY" && e.isInvariant() || slices.ContainsFunc(e.arguments, hasConstantCall)
-}
-
-// hasParameter reports whether e reads a parameter. Outside a client's statement, that is a variable or a column.
-func hasParameter(e *expression) bool {
-	return e.kind == parameterKind || slices.ContainsFunc(e.arguments, hasParameter)
+func hasConstantCall(e *tree.Expression) bool {
+	return e.IsCall() && e.Kind != tree.ArrayKind && e.Kind != tree.NestedArrayKind && e.IsInvariant() || slices.ContainsFunc(e.Arguments, hasConstantCall)
 }
 
 // reduceConstants evaluates the invariant parts of e that no other invariant part excludes. isKnown is set if they
 // decide the value of e.
-func (f *frame) reduceConstants(e *expression) (value types.Value, isKnown bool, err error) {
-	if e.isInvariant() {
-		value, err = e.evaluate(f)
+func (f *frame) reduceConstants(e *tree.Expression) (value types.Value, isKnown bool, err error) {
+	if e.IsInvariant() {
+		value, err = f.evaluate(e)
 		return value, true, err
 	}
-	if e.name == "CASE" {
+	if e.Kind == tree.CaseKind {
 		return f.reduceCase(e)
 	}
 	isFirstValue := true
-	for _, argument := range e.arguments {
+	for _, argument := range e.Arguments {
 		value, isKnown, err = f.reduceConstants(argument)
 		switch {
 		case err != nil:
@@ -62,23 +53,23 @@ func (f *frame) reduceConstants(e *expression) (value types.Value, isKnown bool,
 		case !isKnown:
 			isFirstValue = false
 		case value.IsNull():
-		case e.name == "COALESCE":
+		case e.Kind == tree.CoalesceKind:
 			return value, isFirstValue, nil
-		case e.kind == notKind:
+		case e.Kind == tree.NotKind:
 			return types.NewBool(!value.Bool()), true, nil
-		case e.kind == andKind && !value.Bool(), e.kind == orKind && value.Bool():
+		case e.Kind == tree.AndKind && !value.Bool(), e.Kind == tree.OrKind && value.Bool():
 			return value, true, nil
 		}
 	}
-	return types.Null, e.isAlwaysNull, nil
+	return types.Null, e.IsAlwaysNull, nil
 }
 
 // reduceCase is reduceConstants for CASE, whose arguments are the conditions, the ELSE result and the other results.
-func (f *frame) reduceCase(e *expression) (value types.Value, isKnown bool, err error) {
-	conditionCount := len(e.arguments) / 2
-	last, isOnlyBranch := e.arguments[conditionCount], true
-	for index, condition := range e.arguments[:conditionCount] {
-		result := e.arguments[conditionCount+1+index]
+func (f *frame) reduceCase(e *tree.Expression) (value types.Value, isKnown bool, err error) {
+	conditionCount := len(e.Arguments) / 2
+	last, isOnlyBranch := e.Arguments[conditionCount], true
+	for index, condition := range e.Arguments[:conditionCount] {
+		result := e.Arguments[conditionCount+1+index]
 		value, isKnown, err = f.reduceConstants(condition)
 		if err == nil && !isKnown {
 			isOnlyBranch = false

@@ -2,8 +2,8 @@ package query
 
 import (
 	"slices"
-	"strconv"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -11,104 +11,6 @@ import (
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
-
-// A value of a domain has the base type, so operators need not know domains. Their constraints are checked wherever a
-// value is stored, assigned, passed, returned or explicitly cast.
-
-// withDomainCheck returns e, whose type is target, followed by the constraints of the domain of target, if any.
-func (c *compiler) withDomainCheck(e *expression, target *types.Type) *expression {
-	if !target.HasDomain() {
-		return withoutDomain(e)
-	}
-	return c.newDomainCheck(e, target, builtin.CheckDomain)
-}
-
-func (c *compiler) newDomainCheck(e *expression, target *types.Type, check func(builtin.Session, *types.Type, types.Value) error) *expression {
-	evaluate := e.evaluate
-	c.callsVolatileRoutine = c.callsVolatileRoutine || c.namespace.catalog.TypeHasVolatileAccess(target)
-	checked := newExpression(callKind, "domain "+strconv.Itoa(int(target.GetDeclaredOID())), target, func(f *frame) (types.Value, error) {
-		value, err := evaluate(f)
-		if err != nil {
-			return types.Null, err
-		}
-		return callLimits{}.runCall(f, value.GetSize(), func() (types.Value, error) { return value, check(f.runtime, target, value) })
-	}, e)
-	checked.volatility = max(checked.volatility, builtin.Stable) // ALTER DOMAIN can change the outcome, but not the value.
-	return checked
-}
-
-// mayBeInferred reports whether e is a client's parameter, which can take a domain from its context without a check.
-func (c *compiler) mayBeInferred(e *expression) bool {
-	return e.kind == parameterKind && c.variables == nil
-}
-
-// withNullCheck returns converted, which is source as a value of target, followed by the constraints of its domain for NULL. A NULL
-// that has the domain already, as from an outer join, is accepted.
-func (c *compiler) withNullCheck(converted, source *expression, target *types.Type) *expression {
-	if target.Domain == 0 || source.valueType.Domain == target.Domain && !c.mayBeInferred(source) || converted.kind == constantKind && !converted.value.IsNull() {
-		return converted
-	}
-	return newExpression(callKind, "null of domain "+strconv.Itoa(int(target.Domain)), converted.valueType, func(f *frame) (types.Value, error) {
-		value, err := converted.evaluate(f)
-		if err == nil && value.IsNull() {
-			err = f.runtime.CheckDomain(target, value)
-		}
-		return value, err
-	}, converted)
-}
-
-// withUnvalidatedCheck returns converted, which was of type source, followed by the constraints of the domain of target if one is
-// NOT VALID. The writer of a table checks only the values that change.
-func (c *compiler) withUnvalidatedCheck(converted *expression, source, target *types.Type) *expression {
-	if source.GetDeclaredOID() == target.GetDeclaredOID() && !c.mayBeInferred(converted) || !c.namespace.catalog.HasUnvalidatedCheck(target) {
-		return converted
-	}
-	return c.withDomainCheck(converted, target)
-}
-
-// castExplicitly returns e as a value of target and its domain, if any.
-func (c *compiler) castExplicitly(e *expression, target *types.Type) *expression {
-	converted := c.coerce(e, target, builtin.Explicit)
-	if c.namespace.catalog.HasUnvalidatedCheck(target) && c.isColumnOfType(e, target) {
-		return converted
-	}
-	return c.withDomainCheck(converted, target)
-}
-
-// isColumnOfType reports whether e is a table column that is declared as target. Its value belongs to that domain even if
-// it violates a NOT VALID check.
-func (c *compiler) isColumnOfType(e *expression, target *types.Type) bool {
-	return e.valueType.GetDeclaredOID() == target.GetDeclaredOID() && slices.ContainsFunc(c.tableSources, func(source *tableSource) bool {
-		origin := source.getColumn(e)
-		return origin != nil && origin.Type.GetDeclaredOID() == target.GetDeclaredOID()
-	})
-}
-
-// omitChecksOfCopies exempts from a domain with a NOT VALID check the columns that rows and m.assignments fill only from columns
-// of that domain, unless a trigger can assign them.
-func (m *modification) omitChecksOfCopies(rows [][]*expression) {
-	if slices.ContainsFunc(m.writer.Table.Triggers, func(trigger *catalog.RowTrigger) bool { return trigger.IsBefore && trigger.Events != catalog.OnDelete }) {
-		return
-	}
-	for position, target := range m.writer.Table.Columns {
-		if target.Generated != nil || !m.namespace.catalog.HasUnvalidatedCheck(target.Type) {
-			continue
-		}
-		if allItems(rows, func(row []*expression) bool { return m.isColumnOfType(row[position], target.Type) }) &&
-			allItems(m.assignments, func(a assignment) bool {
-				return a.slot != m.after.slots[position] || m.isColumnOfType(a.value, target.Type)
-			}) {
-			m.writer = m.writer.WithoutDomainCheck(target)
-		}
-	}
-}
-
-func withoutDomain(e *expression) *expression {
-	if !e.valueType.HasDomain() {
-		return e
-	}
-	return e.withType(e.valueType.WithoutDomain())
-}
 
 // withParameterChecks returns run, preceded by the domain constraints of the parameter types that the client has declared.
 // declared holds nil for a type that is inferred.
@@ -204,30 +106,13 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 	return nil
 }
 
-// omitChecksOfColumns returns the function that calls t. It exempts from a domain with a NOT VALID check each argument whose
-// entry in sources is a column of that domain. An entry may be nil.
-func (c *compiler) omitChecksOfColumns(t *routine, sources []*expression) *builtin.Function {
-	checkedTypes := slices.Clone(t.function.Arguments)
-	for index, declared := range checkedTypes {
-		if sources[index] != nil && c.namespace.catalog.HasUnvalidatedCheck(declared) && c.isColumnOfType(sources[index], declared) {
-			checkedTypes[index] = declared.WithoutDomain()
-		}
-	}
-	if slices.Equal(checkedTypes, t.function.Arguments) {
-		return t.function
-	}
-	function := t.unchecked
-	addDomainChecks(&function, checkedTypes)
-	return &function
-}
-
 // addDomainChecks makes a routine check its arguments as argumentTypes, and its results, if any of them has a domain. NULL is
 // checked only where it is converted.
 func addDomainChecks(function *builtin.Function, argumentTypes []*types.Type) {
 	results := []*types.Type{function.Result}
 	isComposite := function.Result.Fields != nil
 	if isComposite {
-		results = mapItems(function.Result.Fields, func(field types.Field) *types.Type { return field.Type })
+		results = collect.Map(function.Result.Fields, func(field types.Field) *types.Type { return field.Type })
 	}
 	if !slices.ContainsFunc(slices.Concat(argumentTypes, results), (*types.Type).HasDomain) {
 		return

@@ -1,21 +1,22 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/base/quota"
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/statistics"
@@ -131,18 +132,18 @@ func (e *Engine) Compile(ctx context.Context, txn kv.Txn, session *Session, stat
 	defer e.releaseRuntime(r)
 	parameterOIDs = slices.Clone(parameterOIDs)
 	return r.compileAdaptive(nil, func(c *compiler, p *Program) {
-		c.text, c.infersParameters = text, true
-		c.parameterTypes = mapItems(parameterOIDs, func(oid types.OID) *types.Type {
+		c.Text, c.InfersParameters = text, true
+		c.ParameterTypes = collect.Map(parameterOIDs, func(oid types.OID) *types.Type {
 			if oid == 0 || oid == types.Unknown.OID {
 				return nil
 			}
-			declared := c.namespace.catalog.GetType(oid)
+			declared := c.Namespace.Catalog.GetType(oid)
 			if declared == nil || declared.Kind == types.KindNull {
-				panic(newUnsupported("a parameter of the type with OID %d", oid))
+				panic(failure.NewUnsupported("a parameter of the type with OID %d", oid))
 			}
 			return declared
 		})
-		declaredTypes := slices.Clone(c.parameterTypes)
+		declaredTypes := slices.Clone(c.ParameterTypes)
 		c.compileStatement(p, statement)
 		p.run = withParameterChecks(declaredTypes, p.run)
 	})
@@ -168,7 +169,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 		}
 	}()
 	r.request, r.namespace, r.catalogSource = request, p.namespace, txn.GetCatalog()
-	r.declareRoleSetting(p.namespace.catalog, session.GetRoleSetting())
+	r.declareRoleSetting(p.namespace.Catalog, session.GetRoleSetting())
 	rowCount, err = p.runRequest(r)
 	if err == nil {
 		err = r.splitRoutes.Flush(ctx, txn, e.split)
@@ -201,18 +202,15 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 // GetEnvironment returns the environment in which to parse the parameters of p.
 func (p *Program) GetEnvironment(session *Session) types.Environment {
 	for _, parameterType := range p.ParameterTypes {
-		if namesObjects(parameterType) {
+		if bind.NamesObjects(parameterType) {
 			return struct {
 				types.Environment
 				types.ObjectResolver
-			}{session, p.namespace.getResolver()}
+			}{session, p.namespace.GetResolver()}
 		}
 	}
 	return session
 }
-
-// namesObjects reports whether t is a type such as regclass, or an array of one.
-func namesObjects(t *types.Type) bool { return strings.HasPrefix(cmp.Or(t.Element, t).Name, "reg") }
 
 // clientSink passes rows to the sink of the client's request.
 type clientSink Runtime

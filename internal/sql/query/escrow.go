@@ -5,23 +5,25 @@ import (
 	"math"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
 // escrow runs an UPDATE that only adds to counters of one row as kv.Txn.Add, which does not exclude
 // other transactions' additions. The statement never learns a counter's value.
 type escrow struct {
-	*modification
+	*modificationPlanner
 	// key yields the primary key. read, which may be nil, reads the other columns that the statement uses.
 	key, read *tableScan
 	counters  []*counter
 	// filter holds the conjuncts that read no counter.
-	filter []*expression
+	filter []*tree.Expression
 	state  stateKey[escrowState]
 	// addedRows is compiler.changedRows if a join can yield a row twice, and otherwise nil.
 	addedRows *stateKey[keyTable]
@@ -30,10 +32,10 @@ type escrow struct {
 // counter is one assignment column = column ± amount.
 type counter struct {
 	column        *catalog.Column
-	amount        *expression
+	amount        *tree.Expression
 	isSubtraction bool
 	// conditions holds the restrictions of WHERE on the old value, and checks those of CHECK on the new one.
-	conditions, checks []restriction
+	conditions, checks []tree.Restriction
 }
 
 type escrowState struct {
@@ -49,62 +51,62 @@ const (
 )
 
 // planEscrow returns the escrow form of the ordinary update locked, or else locked.
-func (m *modification) planEscrow(locked *plan, needed slotSet) *plan {
-	if !m.isEnabled(tuning.Escrow) || m.locksAfterChange || m.mayChangeEarlier(m.selection.locks[0]) {
+func (m *modificationPlanner) planEscrow(locked *plan, needed tree.SlotSet) *plan {
+	if !m.isEnabled(tuning.Escrow) || m.LocksAfterChange || m.mayChangeEarlier(m.Selection.Locks[0]) {
 		return locked
 	}
-	items, conjuncts := m.selection.from.flatten()
+	items, conjuncts := m.Selection.From.Flatten()
 	if len(items) == 1 {
 		if e := m.newEscrow(conjuncts, needed); e != nil {
-			guards, _ := m.selection.from.splitGuards(conjuncts)
+			guards, _ := splitGuards(m.Selection.From, conjuncts)
 			return m.planGuards(e.plan(locked), guards)
 		}
 		return locked
 	}
-	conjuncts, outerConjuncts := splitByInputs(conjuncts, m.before.slots)
-	e, outer := m.newEscrow(conjuncts, needed), newJoin(innerJoin, outerConjuncts, items[1:]...)
-	if e == nil || m.selection.isVolatile || !m.isEnabled(tuning.JoinedEscrow) || m.estimateNode(outer, planRequest{}).rowCount > maxExpectedAdditions {
+	conjuncts, outerConjuncts := tree.SplitByInputs(conjuncts, m.Before.Slots)
+	e, outer := m.newEscrow(conjuncts, needed), tree.NewJoin(tree.InnerJoin, outerConjuncts, items[1:]...)
+	if e == nil || m.Selection.HasVolatilePart() || !m.isEnabled(tuning.JoinedEscrow) || m.estimateNode(outer, planRequest{}).rowCount > maxExpectedAdditions {
 		return locked
 	}
-	return e.planJoined(m.planFrom(outer, planRequest{needed: needed.union(getInputs(conjuncts...), getAssignmentInputs(m.assignments))}), locked)
+	return e.planJoined(m.planFrom(outer, planRequest{needed: needed.Union(tree.GetInputs(conjuncts...), tree.GetAssignmentInputs(m.Assignments))}), locked)
 }
 
 // newEscrow returns nil unless conjuncts give one row, and the statement qualifies. needed holds the slots that RETURNING reads.
-func (m *modification) newEscrow(conjuncts []*expression, needed slotSet) *escrow {
-	e, source := &escrow{modification: m}, m.before
-	var counterSlots slotSet
-	for _, a := range m.assignments {
+func (m *modificationPlanner) newEscrow(conjuncts []*tree.Expression, needed tree.SlotSet) *escrow {
+	e, source := &escrow{modificationPlanner: m}, m.Before
+	var counterSlots tree.SlotSet
+	for _, a := range m.Assignments {
 		added := m.findCounter(a)
-		if added == nil || needed.contains(a.slot) {
+		if added == nil || needed.Contains(a.Slot) {
 			return nil
 		}
-		e.counters, counterSlots = append(e.counters, added), counterSlots.union(slotSet{source.slots[added.column.Position]})
+		e.counters, counterSlots = append(e.counters, added), counterSlots.Union(tree.SlotSet{source.Slots[added.column.Position]})
 	}
 	slices.SortFunc(e.counters, func(a, b *counter) int { return cmp.Compare(a.column.ID, b.column.ID) })
 	e.key = m.newTableScan(source, planRequest{conjuncts: conjuncts})
 	if !e.key.path.isSingleKey() || !e.key.path.index.IsPrimary() {
 		return nil
 	}
-	conditions, filter := splitByInputs(e.key.path.residual, counterSlots)
+	conditions, filter := tree.SplitByInputs(e.key.path.residual, counterSlots)
 	checks, isValid := m.listChecks(counterSlots)
-	if !isValid || slices.ContainsFunc(filter, (*expression).isVolatile) ||
-		!e.addRestrictions(conditions, counterSlots, func(c *counter) *[]restriction { return &c.conditions }) ||
-		!e.addRestrictions(checks, counterSlots, func(c *counter) *[]restriction { return &c.checks }) {
+	if !isValid || slices.ContainsFunc(filter, (*tree.Expression).IsVolatile) ||
+		!e.addRestrictions(conditions, counterSlots, func(c *counter) *[]tree.Restriction { return &c.conditions }) ||
+		!e.addRestrictions(checks, counterSlots, func(c *counter) *[]tree.Restriction { return &c.checks }) {
 		return nil
 	}
 	// RETURNING reads m.after, which is a copy of m.before.
-	inputs := getInputs(filter...).union(needed, mapItems(m.after.getPositions(needed), func(position int) int { return source.slots[position] }))
+	inputs := tree.GetInputs(filter...).Union(needed, collect.Map(m.After.GetPositions(needed), func(position int) int { return source.Slots[position] }))
 	for _, c := range e.counters {
-		inputs = inputs.union(c.amount.inputs)
+		inputs = inputs.Union(c.amount.Inputs)
 		for _, r := range slices.Concat(c.conditions, c.checks) {
-			inputs = inputs.union(r.value.inputs)
+			inputs = inputs.Union(r.Value.Inputs)
 		}
 	}
-	if inputs.overlaps(counterSlots) {
+	if inputs.Overlaps(counterSlots) {
 		return nil
 	}
-	if inputs.overlaps(source.slots) {
-		keyConjuncts := filterItems(conjuncts, func(conjunct *expression) bool { return !slices.Contains(e.key.path.residual, conjunct) })
+	if inputs.Overlaps(source.Slots) {
+		keyConjuncts := collect.Filter(conjuncts, func(conjunct *tree.Expression) bool { return !slices.Contains(e.key.path.residual, conjunct) })
 		e.read = m.newTableScan(source, planRequest{conjuncts: keyConjuncts, needed: inputs})
 		e.read.options.IsForUpdate = false // An update lock would exclude the other additions.
 	}
@@ -113,54 +115,54 @@ func (m *modification) newEscrow(conjuncts []*expression, needed slotSet) *escro
 }
 
 // findCounter returns a as a counter, or nil.
-func (m *modification) findCounter(a assignment) *counter {
-	if !m.after.slots.contains(a.slot) {
+func (m *modificationPlanner) findCounter(a tree.Assignment) *counter {
+	if !m.After.Slots.Contains(a.Slot) {
 		return nil
 	}
-	column, sum := m.writer.Table.Columns[a.slot-m.after.slots[0]], a.value
-	if sum.kind == castKind && sum.name == column.Type.String() { // The bounds of the delta do the range check of this cast.
-		sum = sum.arguments[0]
+	column, sum := m.writer.Table.Columns[a.Slot-m.After.Slots[0]], a.Value
+	if sum.Kind == tree.CastKind && sum.Name == column.Type.String() { // The bounds of the delta do the range check of this cast.
+		sum = sum.Arguments[0]
 	}
-	if !m.writer.AllowsDelta(column) || sum.kind != callKind || sum.name != "+" && sum.name != "-" || len(sum.arguments) != 2 ||
-		!isExactNumber(sum) || sum.isVolatile() {
+	if !m.writer.AllowsDelta(column) || sum.Kind != tree.CallKind || sum.Name != "+" && sum.Name != "-" || len(sum.Arguments) != 2 ||
+		!isExactNumber(sum) || sum.IsVolatile() {
 		return nil
 	}
-	operand, amount := sum.arguments[0], sum.arguments[1]
-	if sum.name == "+" && m.before.getColumn(amount) == column {
+	operand, amount := sum.Arguments[0], sum.Arguments[1]
+	if sum.Name == "+" && m.Before.GetColumn(amount) == column {
 		operand, amount = amount, operand
 	}
-	if m.before.getColumn(operand) != column || !isExactNumber(amount) {
+	if m.Before.GetColumn(operand) != column || !isExactNumber(amount) {
 		return nil
 	}
-	return &counter{column: column, amount: amount, isSubtraction: sum.name == "-"}
+	return &counter{column: column, amount: amount, isSubtraction: sum.Name == "-"}
 }
 
-func isExactNumber(e *expression) bool {
-	return e.valueType.IsInteger() || e.valueType.Kind == types.KindNumeric
+func isExactNumber(e *tree.Expression) bool {
+	return e.ValueType.IsInteger() || e.ValueType.Kind == types.KindNumeric
 }
 
 // listChecks returns the conjuncts of CHECK constraints that read counterSlots. The others held before
 // the update and still do, which isValid confirms.
-func (m *modification) listChecks(counterSlots slotSet) (conjuncts []*expression, isValid bool) {
+func (m *modificationPlanner) listChecks(counterSlots tree.SlotSet) (conjuncts []*tree.Expression, isValid bool) {
 	for _, check := range m.writer.Table.Checks {
-		bound := m.bindStored(m.before, &check.Expression)
-		if check.NotValid || bound.volatility != builtin.Immutable {
+		bound := m.BindStored(m.Before, &check.Expression)
+		if check.NotValid || bound.Volatility != builtin.Immutable {
 			return nil, false
 		}
-		reading, _ := splitByInputs(splitConjuncts(bound), counterSlots)
+		reading, _ := tree.SplitByInputs(tree.SplitConjuncts(bound), counterSlots)
 		conjuncts = append(conjuncts, reading...)
 	}
 	return conjuncts, true
 }
 
 // addRestrictions adds each of conjuncts to a list of its counter. It fails unless each is an interval.
-func (e *escrow) addRestrictions(conjuncts []*expression, counterSlots slotSet, getList func(c *counter) *[]restriction) bool {
+func (e *escrow) addRestrictions(conjuncts []*tree.Expression, counterSlots tree.SlotSet, getList func(c *counter) *[]tree.Restriction) bool {
 	for _, conjunct := range conjuncts {
-		r, found := findRestriction(conjunct, counterSlots)
-		if !found || r.accepted == builtin.Less|builtin.Greater || !isExactNumber(r.value) {
+		r, found := tree.FindRestriction(conjunct, counterSlots)
+		if !found || r.Accepted == builtin.Less|builtin.Greater || !isExactNumber(r.Value) {
 			return false
 		}
-		index := slices.IndexFunc(e.counters, func(c *counter) bool { return c.column == e.before.getColumn(r.operand) })
+		index := slices.IndexFunc(e.counters, func(c *counter) bool { return c.column == e.Before.GetColumn(r.Operand) })
 		if index < 0 {
 			return false
 		}
@@ -172,21 +174,21 @@ func (e *escrow) addRestrictions(conjuncts []*expression, counterSlots slotSet, 
 
 // narrowInterval intersects interval with restrictions. isValid is false if a value is NULL or is no multiple of the
 // column's unit, or if the result is empty.
-func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []restriction) (_ kv.Interval, isValid bool, _ error) {
+func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []tree.Restriction) (_ kv.Interval, isValid bool, _ error) {
 	for _, r := range restrictions {
-		value, err := r.value.evaluate(f)
+		value, err := f.evaluate(r.Value)
 		bound, isExact := c.column.Type.CountUnits(value)
 		if err != nil || !isExact || bound == math.MinInt64 || bound == math.MaxInt64 {
 			return interval, false, err
 		}
 		margin := int64(1)
-		if r.accepted&builtin.Equal != 0 {
+		if r.Accepted&builtin.Equal != 0 {
 			margin = 0
 		}
-		if r.accepted&builtin.Less == 0 {
+		if r.Accepted&builtin.Less == 0 {
 			interval.Min = max(interval.Min, bound+margin)
 		}
-		if r.accepted&builtin.Greater == 0 {
+		if r.Accepted&builtin.Greater == 0 {
 			interval.Max = min(interval.Max, bound-margin)
 		}
 	}
@@ -195,7 +197,7 @@ func (c *counter) narrowInterval(f *frame, interval kv.Interval, restrictions []
 
 // evaluateDelta leaves every unusual case to the locked update by returning false.
 func (c *counter) evaluateDelta(f *frame) (delta kv.Delta, isValid bool, _ error) {
-	amount, err := c.amount.evaluate(f)
+	amount, err := f.evaluate(c.amount)
 	unitCount, isExact := c.column.Type.CountUnits(amount)
 	if err != nil || !isExact || unitCount == math.MinInt64 {
 		return delta, false, err
@@ -222,7 +224,7 @@ func (e *escrow) plan(locked *plan) *plan {
 // planJoined adds to the row that each row of outer identifies. If there are many, or Add cannot decide, locked updates the rest.
 func (e *escrow) planJoined(outer, locked *plan) *plan {
 	return newPlan("Escrow Update on "+e.writer.Table.Name, locked.provides, func(next step) step {
-		needsLocks, rowCount := newStopSignal(), e.allocateSlots(1)
+		needsLocks, rowCount := newStopSignal(), e.AllocateSlots(1)
 		runLocked := e.build(locked, next)
 		e.addedRows = e.changedRows
 		add := e.link(next, func(*frame) error { return needsLocks })
@@ -252,7 +254,7 @@ func (e *escrow) link(next, fallback step) step {
 		case result == kv.NeedsLock:
 			return fallback(f)
 		}
-		copy(f.getRange(e.after.slots), f.getRange(e.before.slots))
+		copy(f.getRange(e.After.Slots), f.getRange(e.Before.Slots))
 		return next(f)
 	})
 	if e.read == nil {

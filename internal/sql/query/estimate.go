@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv/keys"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -54,21 +56,16 @@ func (e estimate) getTotalCost(rowLimit float64) float64 {
 	return e.cost * min(1, earlyStopMargin*rowLimit/e.rowCount)
 }
 
-// isKnownAtStart reports whether e can be evaluated for an estimate, before the statement runs.
-func (e *expression) isKnownAtStart() bool {
-	return len(e.inputs) == 0 && !e.isCostly && !e.isVolatile()
-}
-
 // getStatistics returns nil if the engine keeps none.
-func (c *compiler) getStatistics(source *tableSource) *statistics.Table {
-	if source.statistics == nil {
-		source.statistics = c.runtime.engine.getStatistics(source.table)
+func (c *compiler) getStatistics(source *tree.TableSource) *statistics.Table {
+	if c.statistics[source.Table] == nil {
+		collect.SetEntry(&c.statistics, source.Table, c.runtime.engine.getStatistics(source.Table))
 	}
-	return source.statistics
+	return c.statistics[source.Table]
 }
 
 // estimateEntries returns the number of index entries that path reads.
-func (c *compiler) estimateEntries(source *tableSource, path *accessPath) float64 {
+func (c *compiler) estimateEntries(source *tree.TableSource, path *accessPath) float64 {
 	if path.isSingleKey() {
 		return 1
 	}
@@ -138,7 +135,7 @@ func (p *accessPath) assumeEntries() float64 {
 	if len(p.prefix) > 0 {
 		entryCount = max(4, prefixRows/math.Pow(4, float64(len(p.prefix)-1)))
 	}
-	if p.index.predicate != nil {
+	if p.index.Predicate != nil {
 		entryCount *= statistics.BoundSelectivity
 	}
 	return max(3, entryCount*p.assumeBoundSelectivity())
@@ -200,7 +197,7 @@ func (p *accessPath) peekPrefix(f *frame, tuple []types.Value) (prefix []byte, k
 		if !isKnown {
 			break
 		}
-		prefix, knownCount = types.AppendKey(prefix, value, p.index.elements[index].isDescending), index+1
+		prefix, knownCount = types.AppendKey(prefix, value, p.index.Elements[index].IsDescending), index+1
 	}
 	state.prefixBuffer = prefix
 	return prefix, knownCount
@@ -229,8 +226,8 @@ func (e prefixElement) peekValue(f *frame, tuple []types.Value) (_ types.Value, 
 		return types.Null, true
 	case e.value == nil && len(tuple) > 0:
 		return tuple[e.listField], true
-	case e.value != nil && e.value.isKnownAtStart():
-		value, err := e.value.evaluate(f)
+	case e.value != nil && e.value.IsKnownAtStart():
+		value, err := f.evaluate(e.value)
 		return value, err == nil
 	}
 	return types.Null, false
@@ -238,16 +235,16 @@ func (e prefixElement) peekValue(f *frame, tuple []types.Value) (_ types.Value, 
 
 // isKnownAtStart is true for a nil bound.
 func (b *keyBound) isKnownAtStart() bool {
-	return b == nil || allItems(b.values, (*expression).isKnownAtStart)
+	return b == nil || collect.All(b.values, (*tree.Expression).IsKnownAtStart)
 }
 
 // rankPaths returns the cheapest of paths for request.
-func (c *compiler) rankPaths(source *tableSource, paths []*accessPath, request planRequest) (*accessPath, estimate) {
+func (c *compiler) rankPaths(source *tree.TableSource, paths []*accessPath, request planRequest) (*accessPath, estimate) {
 	estimates, rowCount := make([]estimate, len(paths)), math.Inf(1)
-	entryCounts := mapItems(paths, func(path *accessPath) float64 { return c.estimateEntries(source, path) })
+	entryCounts := collect.Map(paths, func(path *accessPath) float64 { return c.estimateEntries(source, path) })
 	for index, path := range paths {
 		entryCount := entryCounts[index]
-		estimates[index] = estimate{cost: path.getCost(source, request, entryCount), isOrdered: path.isOrdered || path.isSingleKey()}
+		estimates[index] = estimate{cost: c.getPathCost(path, source, request, entryCount), isOrdered: path.isOrdered || path.isSingleKey()}
 		rowCount = min(rowCount, entryCount*math.Pow(filterSelectivity, float64(len(path.residual))))
 	}
 	best, lowest, rowLimit := 0, math.Inf(1), c.estimateRowLimit(request)
@@ -262,15 +259,15 @@ func (c *compiler) rankPaths(source *tableSource, paths []*accessPath, request p
 	return paths[best], estimates[best]
 }
 
-func (p *accessPath) getCost(source *tableSource, request planRequest, entryCount float64) float64 {
+func (c *compiler) getPathCost(p *accessPath, source *tree.TableSource, request planRequest, entryCount float64) float64 {
 	entryCost := 1.0
 	if p.isPoint {
 		entryCost = lookupCost
 	}
-	if !p.covers(source, request.needed.union(getInputs(p.residual...))) {
+	if !p.covers(source, request.needed.Union(tree.GetInputs(p.residual...))) {
 		entryCost += lookupCost
 	}
-	return entryCount*entryCost + getSemiJoinCost(p.residual, entryCount)
+	return entryCount*entryCost + c.getSemiJoinCost(p.residual, entryCount)
 }
 
 // getStartCost returns the cost of computing the list of p, and of the spans for its tuples beyond a few.
@@ -288,22 +285,22 @@ func (p *accessPath) getStartCost() float64 {
 // estimateRowLimit returns the number of rows after which the consumer of request stops.
 func (c *compiler) estimateRowLimit(request planRequest) float64 {
 	switch q := request.limited; {
-	case request.demand == nil, q != nil && q == c.fetchedQuery && q.limit == nil:
+	case request.demand == nil, q != nil && q == c.fetchedQuery && q.Limit == nil:
 		return math.Inf(1)
-	case q == nil || q.limit == nil:
+	case q == nil || q.Limit == nil:
 		return 1
 	default:
-		return max(1, c.estimateCount(q.limit, math.MaxInt32)+c.estimateCount(q.offset, 0))
+		return max(1, c.estimateCount(q.Limit, math.MaxInt32)+c.estimateCount(q.Offset, 0))
 	}
 }
 
 // estimateCount returns the value of a LIMIT or OFFSET, which may be nil.
-func (c *compiler) estimateCount(count *expression, absent int64) float64 {
+func (c *compiler) estimateCount(count *tree.Expression, absent int64) float64 {
 	if count == nil {
 		return float64(absent)
 	}
 	return c.assume(fmt.Sprintf("%p", count), func(f *frame) float64 {
-		if f == nil || !count.isKnownAtStart() {
+		if f == nil || !count.IsKnownAtStart() {
 			return limitRows
 		}
 		value, _ := evaluateCount(f, count, absent, "", "") // the execution reports an error
@@ -312,17 +309,17 @@ func (c *compiler) estimateCount(count *expression, absent int64) float64 {
 }
 
 // estimateQuery estimates all rows of q.
-func (c *compiler) estimateQuery(q *query) estimate {
-	if q.estimate != nil {
-		return *q.estimate
+func (c *compiler) estimateQuery(q *tree.Query) estimate {
+	if known := c.queryEstimates[q]; known != nil {
+		return *known
 	}
-	result := c.estimateNode(q.from, planRequest{needed: getInputs(getValues(q.columns)...)})
-	if q.isGrouped && len(q.groupKeys) == 0 {
+	result := c.estimateNode(q.From, planRequest{needed: tree.GetInputs(tree.GetValues(q.Columns)...)})
+	if q.IsGrouped && len(q.GroupKeys) == 0 {
 		result.rowCount = 1
-	} else if q.isGrouped || q.distinctKeys != nil {
+	} else if q.IsGrouped || q.DistinctKeys != nil {
 		result.rowCount *= filterSelectivity
 	}
-	result.rowCount = min(result.rowCount, max(1, c.estimateCount(q.limit, math.MaxInt64)))
-	q.estimate = &result
+	result.rowCount = min(result.rowCount, max(1, c.estimateCount(q.Limit, math.MaxInt64)))
+	collect.SetEntry(&c.queryEstimates, q, &result)
 	return result
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/sql/failure"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -41,10 +42,10 @@ func parseExplainOptions(nodes []*ast.Node) (isAnalyzed bool) {
 			isAnalyzed = !isOff
 		case option.Defname == "format":
 			if value != "text" {
-				panic(newUnsupported("EXPLAIN format %s", value))
+				panic(failure.NewUnsupported("EXPLAIN format %s", value))
 			}
 		case !slices.Contains(strings.Fields("verbose costs settings generic_plan buffers serialize wal timing summary memory"), option.Defname):
-			panic(newFailure(sqlerr.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname))
+			panic(failure.New(sqlerr.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname))
 		}
 	}
 	return isAnalyzed
@@ -53,10 +54,10 @@ func parseExplainOptions(nodes []*ast.Node) (isAnalyzed bool) {
 func (c *compiler) compileExplain(p *Program, statement *ast.ExplainStmt) {
 	isAnalyzed := parseExplainOptions(statement.Options)
 	c.countsRows = isAnalyzed
-	root := c.compileQuery(p, c.newRootScope().bindStatement(statement.Query), nil)
+	root := c.compileQuery(p, c.BindRoot(statement.Query), nil)
 	c.runDeferred()
 	if !isAnalyzed {
-		c.writeCommand = ""
+		c.WriteCommand = ""
 	}
 	run, subplans := p.run, c.subplans
 	p.command, p.Columns = "EXPLAIN", []types.Field{{Name: "QUERY PLAN", Type: types.Text}}

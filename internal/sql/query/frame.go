@@ -8,6 +8,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -17,9 +18,14 @@ import (
 // slots and calls the next step, so joins and correlated subqueries copy nothing. An operator that
 // reorders rows saves and restores the slots that later steps read.
 type frame struct {
-	runtime    *Runtime
+	runtime *Runtime
+	// program is nil in a frame that evaluates no subquery, default or literal of the session.
+	program    *Program
 	parameters []types.Value
 	slots      []types.Value
+	// operands is a stack of the arguments of running operations, of which operandCount are in use.
+	operands     []types.Value
+	operandCount int
 	// states holds the buffers of operators, created on first use.
 	states []any
 	// resettables lists the entries of states that hold data of the current execution.
@@ -53,8 +59,7 @@ type (
 type stateKey[T any] int
 
 func newState[T any](c *compiler) stateKey[T] {
-	c.stateCount++
-	return stateKey[T](c.stateCount - 1)
+	return stateKey[T](c.AllocateState())
 }
 
 func (k stateKey[T]) get(f *frame) *T {
@@ -83,19 +88,19 @@ func ignoreSignal(err, signal error) error {
 }
 
 // evaluateAll stores the value of each evaluator in results.
-func (f *frame) evaluateAll(evaluators []evaluator, results []types.Value) (err error) {
-	for index, evaluate := range evaluators {
-		if results[index], err = evaluate(f); err != nil {
+func (f *frame) evaluateAll(expressions []*tree.Expression, results []types.Value) (err error) {
+	for index, e := range expressions {
+		if results[index], err = f.evaluate(e); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// appendKey appends the encoded values of evaluators, and reports whether one is NULL.
-func (f *frame) appendKey(buffer []byte, evaluators []evaluator) (_ []byte, hasNull bool, _ error) {
-	for _, evaluate := range evaluators {
-		value, err := evaluate(f)
+// appendKey appends the encoded values of expressions, and reports whether one is NULL.
+func (f *frame) appendKey(buffer []byte, expressions []*tree.Expression) (_ []byte, hasNull bool, _ error) {
+	for _, e := range expressions {
+		value, err := f.evaluate(e)
 		if err != nil {
 			return buffer, false, err
 		}
@@ -108,13 +113,13 @@ func (f *frame) appendKey(buffer []byte, evaluators []evaluator) (_ []byte, hasN
 	return buffer, hasNull, nil
 }
 
-func (f *frame) restoreSlots(slots slotSet, values []types.Value) {
+func (f *frame) restoreSlots(slots tree.SlotSet, values []types.Value) {
 	for index, slot := range slots {
 		f.slots[slot] = values[index]
 	}
 }
 
-func (f *frame) clearSlots(slots slotSet) {
+func (f *frame) clearSlots(slots tree.SlotSet) {
 	for _, slot := range slots {
 		f.slots[slot] = types.Null
 	}
@@ -156,14 +161,14 @@ func (b *rowBuffer) getRow(index int) []types.Value {
 	return b.values[index*b.width : (index+1)*b.width]
 }
 
-// addSlots adds a row of the current values of slots, followed by the values of evaluators.
-func (b *rowBuffer) addSlots(f *frame, slots slotSet, evaluators ...evaluator) error {
+// addSlots adds a row of the current values of slots, followed by the values of expressions.
+func (b *rowBuffer) addSlots(f *frame, slots tree.SlotSet, expressions ...*tree.Expression) error {
 	start := len(b.values)
 	for _, slot := range slots {
 		b.values = append(b.values, f.slots[slot])
 	}
-	for _, evaluate := range evaluators {
-		value, err := evaluate(f)
+	for _, e := range expressions {
+		value, err := f.evaluate(e)
 		if err != nil {
 			return err
 		}
@@ -188,7 +193,7 @@ func (b *rowBuffer) finishRow(f *frame, start int) error {
 }
 
 // emitRows restores each row to slots and calls next.
-func (b *rowBuffer) emitRows(f *frame, slots slotSet, next step) error {
+func (b *rowBuffer) emitRows(f *frame, slots tree.SlotSet, next step) error {
 	for index := range b.rowCount {
 		f.restoreSlots(slots, b.getRow(index))
 		if err := f.emit(next); err != nil {
@@ -234,8 +239,8 @@ func (t *keyTable) reset(f *frame) {
 }
 
 // evaluateKey sets t.key, and reports whether one of its values is NULL.
-func (t *keyTable) evaluateKey(f *frame, evaluators []evaluator) (hasNull bool, err error) {
-	t.key, hasNull, err = f.appendKey(t.key[:0], evaluators)
+func (t *keyTable) evaluateKey(f *frame, expressions []*tree.Expression) (hasNull bool, err error) {
+	t.key, hasNull, err = f.appendKey(t.key[:0], expressions)
 	return hasNull, err
 }
 
@@ -266,4 +271,12 @@ func (t *keyTable) add(f *frame) (number int, isNew bool, err error) {
 	number = len(t.numbers)
 	t.numbers[string(t.key)] = number
 	return number, true, t.reserve(f, len(t.key)+keyOverhead)
+}
+
+// getRange returns the values of consecutive slots.
+func (f *frame) getRange(slots tree.SlotSet) []types.Value {
+	if len(slots) == 0 {
+		return nil
+	}
+	return f.slots[slots[0] : slots[0]+len(slots)]
 }

@@ -1,14 +1,19 @@
 package query
 
 import (
+	"context"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -41,15 +46,15 @@ func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := names.access.ResolveType(names.catalog, names.path, syntax)
+	resolved, err := names.Access.ResolveType(names.Catalog, names.Path, syntax)
 	if err != nil {
 		return nil, err
 	}
-	if owner := names.catalog.GetTypeOwner(resolved); owner != nil {
+	if owner := names.Catalog.GetTypeOwner(resolved); owner != nil {
 		schema, _ := catalog.SplitName(parser.GetNames(syntax.Names))
-		objects := append(names.listNamesOf(schema, owner), owner.GetHeader().GetObjectID())
+		objects := append(names.ListNamesOf(schema, owner), owner.GetHeader().GetObjectID())
 		r.txn.UseCatalog(objects)
-		r.dependencies = appendMissing(r.dependencies, objects...)
+		r.dependencies = collect.AppendMissing(r.dependencies, objects...)
 	}
 	return resolved, nil
 }
@@ -60,7 +65,7 @@ func (r *Runtime) GetCurrentType(t *types.Type) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	if current := names.catalog.GetType(t.GetDeclaredOID()); current != nil {
+	if current := names.Catalog.GetType(t.GetDeclaredOID()); current != nil {
 		return current, nil
 	}
 	return t, nil
@@ -73,7 +78,7 @@ func (r *Runtime) GetMissingValue(field types.Field) (types.Value, error) {
 		return types.Null, err
 	}
 	var missing row.Field
-	if owner, isTable := names.catalog.GetObject(field.OriginTable).(*catalog.Table); isTable {
+	if owner, isTable := names.Catalog.GetObject(field.OriginTable).(*catalog.Table); isTable {
 		if column := owner.FindColumn(field.Name); column != nil && uint16(column.ID) == field.OriginColumn {
 			missing.Decode(column.Missing)
 		}
@@ -84,19 +89,7 @@ func (r *Runtime) GetMissingValue(field types.Field) (types.Value, error) {
 // CompileExpression implements plpgsql.Host.
 func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
-		statement := must(r.parseOne("SELECT " + text)).GetSelectStmt()
-		q := c.newRootScope().bindSelect(statement)
-		if len(q.columns) != 1 {
-			panic(newFailure(sqlerr.SyntaxError, "query returned %d columns", len(q.columns)))
-		}
-		isScalar := q.from.kind == innerJoin && len(q.from.children)+len(q.from.conditions)+len(q.level.derived)+len(q.sortValues) == 0 &&
-			!q.isGrouped && q.limit == nil && q.offset == nil
-		if p.value = q.columns[0].value; !isScalar {
-			p.value = c.newSingleRowSubquery(q, c.resolveUnknown(p.value))
-		}
-		if c.modificationCount > 0 {
-			panic(newUnsupported("a data-modifying WITH query in an expression"))
-		}
+		p.value = c.BindRoutineExpression(failure.Must(r.parseOne("SELECT " + text)).GetSelectStmt())
 	})
 	if err != nil {
 		return nil, err
@@ -113,7 +106,7 @@ func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope, usage p
 	defer release()
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
 		c.rowUsage = usage
-		c.compileNestedStatement(p, must(r.parseOne(text)))
+		c.compileNestedStatement(p, failure.Must(r.parseOne(text)))
 	})
 	if err != nil {
 		return nil, err
@@ -129,17 +122,17 @@ func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
 	}
 	c.compileStatement(p, node)
 	if p.IsStandalone {
-		panic(newFailure(sqlerr.ActiveSQLTransaction, "this statement cannot be executed from a function"))
+		panic(failure.New(sqlerr.ActiveSQLTransaction, "this statement cannot be executed from a function"))
 	}
 	if p.Copy != nil {
-		panic(newFailure(sqlerr.FeatureNotSupported, "cannot COPY to or from the client in a function"))
+		panic(failure.New(sqlerr.FeatureNotSupported, "cannot COPY to or from the client in a function"))
 	}
 }
 
 func (r *Runtime) compileInnerQuery(node *ast.Node) (*Program, error) {
 	return r.compile(nil, func(c *compiler, p *Program) {
-		c.ctx, p.mayWrite = r.getCompilationContext(), true
-		c.compileQuery(p, c.newRootScope().bindStatement(node), nil)
+		c.Context, p.mayWrite = r.getCompilationContext(), true
+		c.compileQuery(p, c.BindRoot(node), nil)
 	})
 }
 
@@ -166,12 +159,20 @@ type functionSink func(row []types.Value) error
 
 func (s functionSink) AddRow(row []types.Value) (hasCapacity bool, err error) { return true, s(row) }
 
-// newParameterRelation returns a row of owner whose columns are the parameters of the program.
-func (c *compiler) newParameterRelation(owner *catalog.Table) *relation {
-	return &relation{
-		name: owner.Name, schema: c.namespace.catalog.GetSchemaName(owner.Schema), rowType: owner.RowType,
-		columns: mapItems(owner.GetVisibleColumns(), func(source *catalog.Column) column {
-			return column{source.Name, newParameter(source.Position, source.Type)}
-		}),
-	}
+// GetTemporarySchema implements bind.Host.
+func (r *Runtime) GetTemporarySchema() string { return r.session.GetTemporarySchema() }
+
+// ParseStoredText implements bind.Host.
+func (r *Runtime) ParseStoredText(ctx context.Context, text string) ([]parser.Statement, error) {
+	return r.engine.parseStoredText(ctx, text)
+}
+
+// EvaluateConstant implements bind.Host.
+func (r *Runtime) EvaluateConstant(e *tree.Expression) (_ types.Value, isValid bool) {
+	r.usesZoneAbbreviations = false // AT TIME ZONE is immutable, but sessions share the plan.
+	wereUnchecked := r.areBodiesUnchecked
+	r.areBodiesUnchecked = false // The plan also serves later statements.
+	value, err := (&frame{runtime: r, isFolding: true}).evaluate(e)
+	r.areBodiesUnchecked = wereUnchecked
+	return value, err == nil && !r.usesZoneAbbreviations
 }

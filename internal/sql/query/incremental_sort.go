@@ -1,6 +1,10 @@
 package query
 
-import "slices"
+import (
+	"slices"
+
+	"spate/internal/sql/tree"
+)
 
 type incrementalSortState struct {
 	// group holds the rows whose leading keys encode to groupKey.
@@ -17,8 +21,8 @@ func (s *incrementalSortState) reset(f *frame) {
 }
 
 // planIncrementalSort is planSort for an input that is ordered by the first leadingCount of keys. It holds one group of ties at a time.
-func (c *compiler) planIncrementalSort(input *plan, keys []sortKey, leadingCount int, needed slotSet) *plan {
-	saved, evaluators := input.provides.intersect(needed), getEvaluators(getSortValues(keys))
+func (c *compiler) planIncrementalSort(input *plan, keys []tree.SortKey, leadingCount int, needed tree.SlotSet) *plan {
+	saved, expressions := input.provides.Intersect(needed), tree.GetSortValues(keys)
 	return input.wrap("Incremental Sort", func(next step) step {
 		key := newState[incrementalSortState](c)
 		emitGroup := func(f *frame) error {
@@ -31,10 +35,10 @@ func (c *compiler) planIncrementalSort(input *plan, keys []sortKey, leadingCount
 			group.reset(f)
 			return err
 		}
-		addRow := func(f *frame) error { return key.get(f).group.addSlots(f, saved, evaluators...) }
+		addRow := func(f *frame) error { return key.get(f).group.addSlots(f, saved, expressions...) }
 		run := c.build(input, func(f *frame) (err error) {
 			state := key.get(f)
-			if state.key, _, err = f.appendKey(state.key[:0], evaluators[:leadingCount]); err != nil {
+			if state.key, _, err = f.appendKey(state.key[:0], expressions[:leadingCount]); err != nil {
 				return err
 			} else if slices.Equal(state.key, state.groupKey) {
 				return addRow(f)

@@ -1,21 +1,16 @@
 package query
 
-func (n *insertion) countSequenceUse(position int) {
-	if columns := n.writer.Table.Columns; columns[position].Sequence != 0 {
-		if n.sequenceCounts == nil {
-			n.sequenceCounts = make([]int64, len(columns))
-		}
-		n.sequenceCounts[position]++
-	}
-}
+import "spate/internal/sql/tree"
 
 // withSequenceDemand lets a VALUES list take all its values of a sequence in one call.
-func (n *insertion) withSequenceDemand(input *plan) *plan {
-	repeatCount, counts, columns := int64(1), n.sequenceCounts, n.writer.Table.Columns
-	if n.literalRows != nil {
-		repeatCount = int64(len(n.literalRows.Items) / n.literalRows.Width)
+func (n *insertionPlanner) withSequenceDemand(input *plan) *plan {
+	repeatCount, counts, columns := int64(1), n.SequenceCounts, n.writer.Table.Columns
+	if n.Source != nil {
+		if literals, isLiteral := n.Source.From.Source.(*tree.LiteralRowsSource); isLiteral {
+			repeatCount = int64(len(literals.Items) / len(literals.Slots))
+		}
 	}
-	if counts == nil || repeatCount == 1 && len(n.rows) == 1 {
+	if counts == nil || repeatCount == 1 && len(n.Rows) == 1 {
 		return input
 	}
 	return newPlan("", nil, func(next step) step {

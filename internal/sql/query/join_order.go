@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"spate/internal/base/collect"
+	"spate/internal/sql/tree"
 )
 
 // maxSearchedOperands bounds the joins for which every operand is tried as the first.
@@ -12,15 +15,15 @@ const maxSearchedOperands = 8
 
 // joinOrder is the beginning of a left-deep join.
 type joinOrder struct {
-	joined, remaining []*fromNode
+	joined, remaining []*tree.FromNode
 	// conjuncts holds those that read a slot of pending, which remaining provides.
-	conjuncts []*expression
-	pending   slotSet
+	conjuncts []*tree.Expression
+	pending   tree.SlotSet
 	estimate
 }
 
 // orderOperands returns the operands of an inner join in the order in which to join them.
-func (c *compiler) orderOperands(items []*fromNode, conjuncts []*expression, request planRequest) []*fromNode {
+func (c *compiler) orderOperands(items []*tree.FromNode, conjuncts []*tree.Expression, request planRequest) []*tree.FromNode {
 	order := c.startJoinOrder(items, conjuncts)
 	if len(order.remaining) <= 1 {
 		return append(order.joined, order.remaining...)
@@ -29,10 +32,10 @@ func (c *compiler) orderOperands(items []*fromNode, conjuncts []*expression, req
 }
 
 // startJoinOrder joins the operands that one key each identifies, which needs no statistics.
-func (c *compiler) startJoinOrder(items []*fromNode, conjuncts []*expression) joinOrder {
-	order := joinOrder{remaining: items, conjuncts: conjuncts, pending: newJoin(innerJoin, nil, items...).provides, estimate: estimate{0, 1, true}}
+func (c *compiler) startJoinOrder(items []*tree.FromNode, conjuncts []*tree.Expression) joinOrder {
+	order := joinOrder{remaining: items, conjuncts: conjuncts, pending: tree.NewJoin(tree.InnerJoin, nil, items...).Provides, estimate: estimate{0, 1, true}}
 	for len(order.remaining) > 1 {
-		index := slices.IndexFunc(order.remaining, func(item *fromNode) bool {
+		index := slices.IndexFunc(order.remaining, func(item *tree.FromNode) bool {
 			return order.canJoin(item) && c.isSingleKey(item, c.listReadyConjuncts(order, item))
 		})
 		if index < 0 {
@@ -45,32 +48,32 @@ func (c *compiler) startJoinOrder(items []*fromNode, conjuncts []*expression) jo
 }
 
 // isSingleKey reports whether node is one table, of which conjuncts give one key.
-func (c *compiler) isSingleKey(node *fromNode, conjuncts []*expression) bool {
-	source, conditions := node.getOnlyTable()
+func (c *compiler) isSingleKey(node *tree.FromNode, conjuncts []*tree.Expression) bool {
+	source, conditions := node.GetOnlyTable()
 	return source != nil && c.listPaths(source, planRequest{conjuncts: slices.Concat(conditions, conjuncts)})[0].isSingleKey()
 }
 
-func (o joinOrder) canJoin(item *fromNode) bool { return !item.getRequires().overlaps(o.pending) }
+func (o joinOrder) canJoin(item *tree.FromNode) bool { return !item.GetRequires().Overlaps(o.pending) }
 
 // listReadyConjuncts returns the conjuncts that apply when item is joined next.
-func (c *compiler) listReadyConjuncts(o joinOrder, item *fromNode) []*expression {
-	c.addWork(len(o.conjuncts) + len(o.pending))
-	others := o.pending.subtract(item.provides)
-	return filterItems(o.conjuncts, func(e *expression) bool { return e.inputs.overlaps(item.provides) && !e.inputs.overlaps(others) })
+func (c *compiler) listReadyConjuncts(o joinOrder, item *tree.FromNode) []*tree.Expression {
+	c.AddWork(len(o.conjuncts) + len(o.pending))
+	others := o.pending.Subtract(item.Provides)
+	return collect.Filter(o.conjuncts, func(e *tree.Expression) bool { return e.Inputs.Overlaps(item.Provides) && !e.Inputs.Overlaps(others) })
 }
 
-func (o joinOrder) withOperand(item *fromNode) joinOrder {
-	o.joined, o.pending = append(slices.Clip(o.joined), item), o.pending.subtract(item.provides)
-	o.remaining = filterItems(o.remaining, func(other *fromNode) bool { return other != item })
-	o.conjuncts, _ = splitByInputs(o.conjuncts, o.pending)
+func (o joinOrder) withOperand(item *tree.FromNode) joinOrder {
+	o.joined, o.pending = append(slices.Clip(o.joined), item), o.pending.Subtract(item.Provides)
+	o.remaining = collect.Filter(o.remaining, func(other *tree.FromNode) bool { return other != item })
+	o.conjuncts, _ = tree.SplitByInputs(o.conjuncts, o.pending)
 	return o
 }
 
 // searchJoinOrder tries each operand as the next after start, which has at most one row, and completes each order greedily.
 func (c *compiler) searchJoinOrder(start joinOrder, request planRequest) joinOrder {
-	candidates := mapItems(filterItems(start.remaining, start.canJoin), func(item *fromNode) joinOrder {
+	candidates := collect.Map(collect.Filter(start.remaining, start.canJoin), func(item *tree.FromNode) joinOrder {
 		order := start.withOperand(item)
-		itemRequest, canOrder := request.forOperand(c.listReadyConjuncts(start, item), request.needed.union(getInputs(order.conjuncts...)), order.pending)
+		itemRequest, canOrder := request.forOperand(c.listReadyConjuncts(start, item), request.needed.Union(tree.GetInputs(order.conjuncts...)), order.pending)
 		order.estimate = c.estimateNode(item, itemRequest)
 		order.cost, order.isOrdered = order.cost+start.cost, order.isOrdered && canOrder
 		return order
@@ -80,7 +83,7 @@ func (c *compiler) searchJoinOrder(start joinOrder, request planRequest) joinOrd
 	if len(start.remaining) > maxSearchedOperands {
 		candidates = []joinOrder{findCheapest(candidates, getCost)}
 	}
-	return findCheapest(mapItems(candidates, c.completeJoinOrder), getCost)
+	return findCheapest(collect.Map(candidates, c.completeJoinOrder), getCost)
 }
 
 func findCheapest(orders []joinOrder, getCost func(joinOrder) float64) joinOrder {
@@ -90,9 +93,9 @@ func findCheapest(orders []joinOrder, getCost func(joinOrder) float64) joinOrder
 // completeJoinOrder always takes the operand next that leaves the fewest rows.
 func (c *compiler) completeJoinOrder(order joinOrder) joinOrder {
 	for len(order.remaining) > 0 {
-		order = findCheapest(mapItems(filterItems(order.remaining, order.canJoin), func(item *fromNode) joinOrder {
+		order = findCheapest(collect.Map(collect.Filter(order.remaining, order.canJoin), func(item *tree.FromNode) joinOrder {
 			ready, next := c.listReadyConjuncts(order, item), order.withOperand(item)
-			_, local, _ := splitCorrelation(ready, item.provides)
+			_, local, _ := tree.SplitCorrelation(ready, item.Provides)
 			probe, whole := c.estimateNode(item, planRequest{conjuncts: ready}), c.estimateNode(item, planRequest{conjuncts: local})
 			probeCost := order.rowCount * probe.cost
 			if !c.isSingleKey(item, ready) {
@@ -107,42 +110,45 @@ func (c *compiler) completeJoinOrder(order joinOrder) joinOrder {
 }
 
 // estimateNode estimates one run of node under request.
-func (c *compiler) estimateNode(node *fromNode, request planRequest) (result estimate) {
+func (c *compiler) estimateNode(node *tree.FromNode, request planRequest) (result estimate) {
 	switch {
-	case node.table != nil:
-		_, result = c.rankPaths(node.table, c.listPaths(node.table, request), request)
+	case node.Table != nil:
+		_, result = c.rankPaths(node.Table, c.listPaths(node.Table, request), request)
 		return result
-	case node.kind == noJoin:
-		whole := estimate{cost: max(node.rowEstimate, 1), rowCount: max(node.rowEstimate, 1)}
-		if node.inner != nil {
-			whole = c.estimateQuery(node.inner)
-		}
-		equalities, _, _ := splitCorrelation(request.conjuncts, node.provides)
+	case node.Kind == tree.NoJoin:
+		whole := c.estimateLeaf(node)
+		equalities, _, _ := tree.SplitCorrelation(request.conjuncts, node.Provides)
 		result = estimate{whole.cost, whole.rowCount * math.Pow(filterSelectivity, float64(len(request.conjuncts))), len(request.order) == 0}
 		if len(equalities) > 0 {
 			result.rowCount = 1
 		}
 		return result
-	case node.kind == fullJoin:
+	case node.Kind == tree.FullJoin:
 		return estimate{cost: tableRows, rowCount: tableRows}
 	}
 	// Nested joins would otherwise be estimated a number of times that is exponential in their depth.
-	key := fmt.Sprintf("%v %d %t", mapItems(request.conjuncts, func(e *expression) string { return fmt.Sprintf("%p", e) }), len(request.order), request.demand == nil)
-	if _, isKnown := node.estimates[key]; !isKnown {
-		node.estimates[key] = c.estimateJoin(node, request)
+	key := joinEstimateKey{node, fmt.Sprintf("%v %d %t", collect.Map(request.conjuncts, func(e *tree.Expression) string { return fmt.Sprintf("%p", e) }), len(request.order), request.demand == nil)}
+	if _, isKnown := c.joinEstimates[key]; !isKnown {
+		collect.SetEntry(&c.joinEstimates, key, c.estimateJoin(node, request))
 	}
-	return node.estimates[key]
+	return c.joinEstimates[key]
 }
 
-func (c *compiler) estimateJoin(node *fromNode, request planRequest) estimate {
-	if node.kind == leftJoin {
-		_, request.conjuncts = splitByInputs(request.conjuncts, node.children[1].provides)
-		return c.estimateNode(node.children[0], request)
+func (c *compiler) estimateJoin(node *tree.FromNode, request planRequest) estimate {
+	if node.Kind == tree.LeftJoin {
+		_, request.conjuncts = tree.SplitByInputs(request.conjuncts, node.Children[1].Provides)
+		return c.estimateNode(node.Children[0], request)
 	}
-	items, conditions := node.flatten()
+	items, conditions := node.Flatten()
 	order := c.startJoinOrder(items, slices.Concat(conditions, request.conjuncts))
 	if len(items) == 0 {
 		return order.estimate
 	}
 	return c.searchJoinOrder(order, request).estimate
+}
+
+// joinEstimateKey identifies a join and a planRequest.
+type joinEstimateKey struct {
+	node    *tree.FromNode
+	request string
 }

@@ -7,6 +7,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 )
 
 // After a batch of maxBatchRows, a lookup of narrow rows reads up to maxLookupRows at once, of about lookupBytes in all.
@@ -19,7 +20,7 @@ const (
 // It keeps the order of its input.
 type batchLookup struct {
 	// saved holds the input's slots that later steps read.
-	saved slotSet
+	saved tree.SlotSet
 	// appendKey appends the key for the current row, or nothing if it has none.
 	appendKey  func(f *frame, buffer []byte) ([]byte, error)
 	options    kv.ReadOptions
@@ -131,7 +132,7 @@ func (l *batchLookup) flush(f *frame, state *lookupState, next step) error {
 
 // newDecoder returns a step that stores the row that was found, if any, in source and calls next.
 // copiesKey must be set if decoded values can alias the key.
-func (l *batchLookup) newDecoder(source *tableSource, decoder *table.Decoder, copiesKey bool, next step) step {
+func (l *batchLookup) newDecoder(source *tree.TableSource, decoder *table.Decoder, copiesKey bool, next step) step {
 	return func(f *frame) error {
 		entry := l.state.get(f).current
 		if entry.Value == nil {
@@ -140,7 +141,7 @@ func (l *batchLookup) newDecoder(source *tableSource, decoder *table.Decoder, co
 		if copiesKey {
 			entry.Key = bytes.Clone(entry.Key)
 		}
-		if err := decoder.Decode(entry.Key, entry.Value, f.getRange(source.slots)); err != nil {
+		if err := decoder.Decode(entry.Key, entry.Value, f.getRange(source.Slots)); err != nil {
 			return err
 		}
 		return next(f)

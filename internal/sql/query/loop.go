@@ -4,16 +4,17 @@ import (
 	"slices"
 
 	"spate/internal/sql/plpgsql"
+	"spate/internal/sql/tree"
 )
 
 // applyRowUsage prepares p, whose query is q, for c.rowUsage, and returns the demand of that consumer.
-func (c *compiler) applyRowUsage(p *Program, q *query) demand {
+func (c *compiler) applyRowUsage(p *Program, q *tree.Query) demand {
 	switch {
-	case !q.hasSideEffects:
+	case !q.HasSideEffects():
 	case c.rowUsage.Limit > 0:
 		c.fetchedQuery = q
 		return newFixedDemand(c.rowUsage.Limit)
-	case c.rowUsage.IsLoop && c.modificationCount == 0:
+	case c.rowUsage.IsLoop && len(c.TargetTables) == 0:
 		c.fetchedQuery = q
 		p.isLoop, p.mayWrite = true, true // The query must not see the writes of the body.
 		return func(f *frame) int64 { return f.sink.(plpgsql.LoopSink).GetCapacity() }

@@ -1,27 +1,24 @@
 package query
 
-import "spate/internal/sql/types"
+import (
+	"cmp"
 
-// addRowNumber gives node a rowNumber slot if it is a leaf other than a table, and returns node.
-func (c *compiler) addRowNumber(node *fromNode) *fromNode {
-	if node.kind == noJoin && node.table == nil && node.rowNumber == nil {
-		node.rowNumber = slotSet{c.allocateSlots(1)}
-		node.provides = node.provides.union(node.rowNumber)
-	}
-	return node
-}
+	"spate/internal/base/collect"
+	"spate/internal/sql/tree"
+	"spate/internal/sql/types"
+)
 
-// planNumberedLeaf is node.planLeaf that also sets node.rowNumber if request needs it.
-func (c *compiler) planNumberedLeaf(node *fromNode, request planRequest) *plan {
-	request.needed = request.needed.union(getInputs(request.conjuncts...))
-	if !node.rowNumber.overlaps(request.needed) {
-		return node.planLeaf(request)
+// planNumberedLeaf is planLeaf that also sets node.RowNumber if request needs it.
+func (c *compiler) planNumberedLeaf(node *tree.FromNode, request planRequest) *plan {
+	request.needed = request.needed.Union(tree.GetInputs(request.conjuncts...))
+	if !node.RowNumber.Overlaps(request.needed) {
+		return c.planLeaf(node, request)
 	}
 	// A row must have the same number in each scan, so no condition on another relation applies inside node.
-	known := node.provides.union(node.requires)
-	request.conjuncts = filterItems(request.conjuncts, func(e *expression) bool { return len(e.inputs.subtract(known)) == 0 })
-	input, slot := node.planLeaf(request), node.rowNumber[0]
-	result := newPlan("", input.provides.union(node.rowNumber), func(next step) step {
+	known := node.Provides.Union(node.Requires)
+	request.conjuncts = collect.Filter(request.conjuncts, func(e *tree.Expression) bool { return len(e.Inputs.Subtract(known)) == 0 })
+	input, slot := c.planLeaf(node, request), node.RowNumber[0]
+	result := newPlan("", input.provides.Union(node.RowNumber), func(next step) step {
 		rowCount := newState[int64](c)
 		run := c.build(input, func(f *frame) error {
 			*rowCount.get(f)++
@@ -35,25 +32,6 @@ func (c *compiler) planNumberedLeaf(node *fromNode, request planRequest) *plan {
 	}, input)
 	result.applied, result.isOrdered = input.applied, input.isOrdered
 	return result
-}
-
-// getRowIdentity returns slots whose values differ between any two rows of n.
-func (n *fromNode) getRowIdentity() slotSet {
-	if n.table != nil {
-		return n.table.getKeySlots()
-	}
-	return n.rowNumber.union(mapItems(n.children, (*fromNode).getRowIdentity)...)
-}
-
-// getPrefixIdentity is getRowIdentity for the relations of n up to the last one that provides one of slots, or for all if none does.
-func (n *fromNode) getPrefixIdentity(slots slotSet) slotSet {
-	for last := len(n.children) - 1; last >= 0 && n.kind != fullJoin && !n.presence.overlaps(slots); last-- {
-		if slots.overlaps(n.children[last].provides) {
-			earlier := filterItems(n.children[:last], func(child *fromNode) bool { return !child.isTarget || slots.overlaps(child.provides) })
-			return n.children[last].getPrefixIdentity(slots).union(mapItems(earlier, (*fromNode).getRowIdentity)...)
-		}
-	}
-	return n.getRowIdentity()
 }
 
 // memoTable holds the rows that a step has yielded for each value of its key.
@@ -72,8 +50,8 @@ func (m *memoTable) reset(f *frame) {
 
 // newMemoizedStep returns a step that runs the result of link once for each value of identity. For a repeated value, it restores
 // the saved slots of the same rows.
-func newMemoizedStep(key stateKey[memoTable], identity, saved slotSet, link func(next step) step, next step) step {
-	evaluators := mapItems(identity, func(slot int) evaluator { return func(f *frame) (types.Value, error) { return f.slots[slot], nil } })
+func newMemoizedStep(key stateKey[memoTable], identity, saved tree.SlotSet, link func(next step) step, next step) step {
+	expressions := newUntypedSlots(identity)
 	run := link(func(f *frame) error {
 		if err := key.get(f).rows.addSlots(f, saved); err != nil {
 			return err
@@ -82,7 +60,7 @@ func newMemoizedStep(key stateKey[memoTable], identity, saved slotSet, link func
 	})
 	return func(f *frame) error {
 		memo := key.get(f)
-		if _, err := memo.keys.evaluateKey(f, evaluators); err != nil {
+		if _, err := memo.keys.evaluateKey(f, expressions); err != nil {
 			return err
 		}
 		number, isNew, err := memo.keys.add(f)
@@ -103,4 +81,25 @@ func newMemoizedStep(key stateKey[memoTable], identity, saved slotSet, link func
 		}
 		return err
 	}
+}
+
+// newUntypedSlots returns expressions that serve only to compare or encode the values of slots.
+func newUntypedSlots(slots tree.SlotSet) []*tree.Expression {
+	return collect.Map(slots, func(slot int) *tree.Expression { return tree.NewSlot(slot, types.Unknown) })
+}
+
+func (f *frame) evaluateOncePerRow(e *tree.Expression) (types.Value, error) {
+	memo := stateKey[memoTable](e.ID).get(f)
+	if _, err := memo.keys.evaluateKey(f, e.Arguments[1:]); err != nil {
+		return types.Null, err
+	}
+	if number, found := memo.keys.find(); found {
+		return memo.rows.getRow(number)[0], nil
+	}
+	value, err := f.evaluate(e.Arguments[0])
+	if err != nil {
+		return types.Null, err
+	}
+	_, _, err = memo.keys.add(f)
+	return value, cmp.Or(err, memo.rows.addRow(f, []types.Value{value}))
 }

@@ -12,6 +12,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 )
 
@@ -21,7 +22,7 @@ func TestOlderTransactionGetsStatementMemoryFirst(t *testing.T) {
 		e := NewEngine(kvtest.New(), memoryLimit, nil)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		txn, session := must(e.db.Begin(ctx, kv.Options{})), &Session{UserOID: catalog.BootstrapRoleOID, TransactionTime: time.Now()}
+		txn, session := failure.Must(e.db.Begin(ctx, kv.Options{})), &Session{UserOID: catalog.BootstrapRoleOID, TransactionTime: time.Now()}
 		defer txn.Rollback()
 		time.Sleep(time.Millisecond)
 		for range 40 { // None releases its memory, as if it waited for a lock of txn.
@@ -30,16 +31,16 @@ func TestOlderTransactionGetsStatementMemoryFirst(t *testing.T) {
 		synctest.Wait()
 		measureStatement := func() time.Duration {
 			start := time.Now()
-			_, _, err := e.Execute(ctx, txn, session, must(e.Compile(t.Context(), txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
+			_, _, err := e.Execute(ctx, txn, session, failure.Must(e.Compile(t.Context(), txn, session, failure.Must(parser.ParseOne(text)), text, nil)), Request{})
 			require.NoError(t, err)
 			return time.Since(start)
 		}
 		require.Less(t, measureStatement(), 2*time.Second, "virtual time of the oldest transaction")
 		session.TransactionTime = time.Now()
 		reader := txn
-		txn = must(e.db.Begin(ctx, kv.Options{}))
+		txn = failure.Must(e.db.Begin(ctx, kv.Options{}))
 		defer txn.Rollback()
-		_, _, err := e.Execute(ctx, txn, session, must(e.Compile(t.Context(), txn, session, must(parser.ParseOne("CREATE TABLE written ()")), "", nil)), Request{})
+		_, _, err := e.Execute(ctx, txn, session, failure.Must(e.Compile(t.Context(), txn, session, failure.Must(parser.ParseOne("CREATE TABLE written ()")), "", nil)), Request{})
 		require.NoError(t, err)
 		require.Less(t, measureStatement(), time.Second, "virtual time of the youngest transaction, with locks")
 		txn = reader

@@ -6,6 +6,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -74,11 +75,11 @@ func (r *Runtime) ForgetRoutineChanges(target *catalog.Table, values []types.Val
 }
 
 // withChangeForgetting returns change, followed by ForgetRoutineChanges for the row in m.before if the statement cannot reach it again.
-func (m *modification) withChangeForgetting(change step) step {
-	if !m.callsVolatileRoutine || m.mayRepeatRows {
+func (m *modificationPlanner) withChangeForgetting(change step) step {
+	if !m.CallsVolatileRoutine || m.mayRepeatRows {
 		return change
 	}
-	target, before := m.writer.Table, m.before.slots
+	target, before := m.writer.Table, m.Before.Slots
 	return func(f *frame) error {
 		err := change(f)
 		f.runtime.ForgetRoutineChanges(target, f.getRange(before))
@@ -95,8 +96,8 @@ func (r *Runtime) hasChangingCaller(target *catalog.Table) bool {
 
 // withChangeTracking returns run, during which the changes that routines make to existing rows of its targets are recorded.
 func (c *compiler) withChangeTracking(run step) step {
-	targets := c.changedTables
-	if !c.callsVolatileRoutine || targets == nil {
+	targets := c.ChangedTables
+	if !c.CallsVolatileRoutine || targets == nil {
 		return run
 	}
 	return func(f *frame) error {
@@ -132,9 +133,9 @@ func (r *Runtime) hasLockingCaller(target *catalog.Table) bool {
 }
 
 // isChangedByRoutine reports whether a routine of the statement has written the row in source, whose table is in Program.trackedTables.
-func (f *frame) isChangedByRoutine(source *tableSource) bool {
+func (f *frame) isChangedByRoutine(source *tree.TableSource) bool {
 	cursors := &f.runtime.getTransactionState().cursors
-	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, source.table, f.getRange(source.slots)), f.before)
+	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, source.Table, f.getRange(source.Slots)), f.before)
 }
 
 // discardTrackedChanges frees the recorded changes unless an unfinished statement can need them.

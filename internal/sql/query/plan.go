@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 )
 
 // plan is a physical operator.
@@ -16,13 +18,13 @@ type plan struct {
 	// link returns the step that runs the operator and calls next for each row. Use compiler.build.
 	link func(next step) step
 	// provides holds the slots that a row may set.
-	provides slotSet
+	provides tree.SlotSet
 	// isOrdered is set if the rows have the order of the request.
 	isOrdered bool
 	// isSingleRow is set if there is at most one row.
 	isSingleRow bool
-	// applied holds the volatile conjuncts that the result of fromNode.planLeaf has tested, and that must not run again.
-	applied []*expression
+	// applied holds the volatile conjuncts that the result of FromNode.planLeaf has tested, and that must not run again.
+	applied []*tree.Expression
 	// scan is set if the operator is a tableScan.
 	scan     *tableScan
 	adaptive *adaptiveScan
@@ -30,7 +32,7 @@ type plan struct {
 	counters stateKey[planCounters]
 }
 
-func newPlan(label string, provides slotSet, link func(next step) step, children ...*plan) *plan {
+func newPlan(label string, provides tree.SlotSet, link func(next step) step, children ...*plan) *plan {
 	return &plan{label: label, provides: provides, link: link, children: children}
 }
 
@@ -54,17 +56,17 @@ type demand func(f *frame) int64
 
 func newFixedDemand(count int64) demand { return func(*frame) int64 { return count } }
 
-// planRequest is what a consumer asks of a fromNode.
+// planRequest is what a consumer asks of a FromNode.
 type planRequest struct {
 	// conjuncts must hold for every row. They read only slots of the node and slots that are set before it runs.
-	conjuncts []*expression
+	conjuncts []*tree.Expression
 	// needed holds the slots that the consumer reads, besides those of conjuncts.
-	needed slotSet
+	needed tree.SlotSet
 	// order is preferred, not required. demand applies only if the rows are in that order.
-	order  []sortKey
+	order  []tree.SortKey
 	demand demand
 	// limited is the query whose LIMIT gives demand, or nil.
-	limited *query
+	limited *tree.Query
 }
 
 func (r planRequest) getUnorderedDemand() demand {
@@ -75,71 +77,72 @@ func (r planRequest) getUnorderedDemand() demand {
 }
 
 // planQuery plans q for a consumer that reads needed.
-func (c *compiler) planQuery(q *query, needed slotSet, outerDemand demand) *plan {
-	level := q.level
-	earlyCalls, lateCalls := partitionItems(level.setCalls, func(call *setCall) bool {
-		return getInputs(q.groupKeys...).union(getAssignmentInputs(q.groupValues)).contains(call.result.index)
+func (c *compiler) planQuery(q *tree.Query, needed tree.SlotSet, outerDemand demand) *plan {
+	level := q.Level
+	earlyCalls, lateCalls := collect.Partition(level.SetCalls, func(call *tree.SetCall) bool {
+		return tree.GetInputs(q.GroupKeys...).Union(tree.GetAssignmentInputs(q.GroupValues)).Contains(call.Result.Index)
 	})
-	early := getInputs(slices.Concat(getSortValues(q.order), q.distinctKeys)...).union(getAssignmentInputs(q.sortValues))
-	needed = needed.union(early, getInputs(q.having), getInputs(q.afterHaving...))
-	for _, arguments := range level.derived {
-		needed = needed.union(getInputs(arguments...))
+	early := tree.GetInputs(slices.Concat(tree.GetSortValues(q.Order), q.DistinctKeys)...).Union(tree.GetAssignmentInputs(q.SortValues))
+	needed = needed.Union(early, tree.GetInputs(q.Having), tree.GetInputs(q.AfterHaving...))
+	for _, arguments := range level.Derived {
+		needed = needed.Union(tree.GetInputs(arguments...))
 	}
-	needed = needed.union(getInputs(q.listSkippedValues()...), getInputs(q.listEmptySetValues(lateCalls)...))
+	needed = needed.Union(tree.GetInputs(listSkippedValues(q)...), tree.GetInputs(listEmptySetValues(q, lateCalls)...))
 	// As in PostgreSQL, the calls follow ORDER BY and its DISTINCT ON unless a key needs one of them. Where that has no
 	// visible effect they precede it, so that the sort can be bounded.
-	var postponedCalls []*setCall
-	if (q.isDistinctOn || q.hasSideEffects) && q.hasOrderBy &&
-		!slices.ContainsFunc(lateCalls, func(call *setCall) bool { return early.contains(call.result.index) }) {
+	var postponedCalls []*tree.SetCall
+	if (q.IsDistinctOn || q.HasSideEffects()) && q.HasOrderBy &&
+		!slices.ContainsFunc(lateCalls, func(call *tree.SetCall) bool { return early.Contains(call.Result.Index) }) {
 		lateCalls, postponedCalls = nil, lateCalls
 	}
 	limit := c.newLimiter(q)
-	request := planRequest{needed: needed, order: q.order, demand: limit.getDemand(outerDemand), limited: q}
+	request := planRequest{needed: needed, order: q.Order, demand: limit.getDemand(outerDemand), limited: q}
 	switch {
-	case q.isGrouped || len(level.windows) > 0:
+	case q.IsGrouped || len(level.Windows) > 0:
 		request.order, request.demand = nil, nil
-	case len(q.order) > 0 && (len(q.sortValues) > 0 || len(lateCalls) > 0):
+	case len(q.Order) > 0 && (len(q.SortValues) > 0 || len(lateCalls) > 0):
 		request.order, request.demand = nil, nil
 	}
 
 	var result *plan
 	switch {
-	case q.locks != nil:
+	case q.Locks != nil:
 		return c.planRestart(limit.plan(c.planUnchangedRows(q, request, early)), q)
-	case q.isGrouped:
-		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), splitConjuncts(q.having))
-		result = c.planFilter(result, q.afterHaving)
-	case q.limit != nil && q.distinctKeys == nil && postponedCalls == nil && len(request.order) > 1:
-		result = c.planLeadingRows(q.from, request, limit.getDemand(nil))
+	case q.IsGrouped:
+		result = c.planFilter(c.planGrouping(q, earlyCalls, needed), tree.SplitConjuncts(q.Having))
+		result = c.planFilter(result, q.AfterHaving)
+	case q.Limit != nil && q.DistinctKeys == nil && postponedCalls == nil && len(request.order) > 1:
+		result = c.planLeadingRows(q.From, request, limit.getDemand(nil))
 	default:
-		result = c.planFrom(q.from, request)
+		result = c.planFrom(q.From, request)
 	}
-	isOrdered := len(q.order) == 0 || len(request.order) > 0 && result.isOrdered
-	for _, window := range level.windows {
+	isOrdered := len(q.Order) == 0 || len(request.order) > 0 && result.isOrdered
+	for _, window := range level.Windows {
 		result = c.planWindow(result, window, needed)
 	}
-	result = c.planAssignments(c.planSetCalls(result, lateCalls, q.listEmptySetValues(lateCalls)), q.sortValues)
-	if q.distinctKeys != nil && !q.isDistinctOn {
-		result = c.planDistinct(result, q.distinctKeys)
+	result = c.planAssignments(c.planSetCalls(result, lateCalls, listEmptySetValues(q, lateCalls)), q.SortValues)
+	if q.DistinctKeys != nil && !q.IsDistinctOn {
+		result = c.planDistinct(result, q.DistinctKeys)
 	}
 	if !isOrdered {
 		bound := limit.getDemand(nil)
-		if q.isDistinctOn || q.withTies || postponedCalls != nil {
+		if q.IsDistinctOn || q.WithTies || postponedCalls != nil {
 			bound = nil
 		}
-		result = c.planSort(result, q.order, needed, bound)
+		result = c.planSort(result, q.Order, needed, bound)
 	}
-	if q.isDistinctOn {
-		result = c.planDistinct(result, q.distinctKeys)
+	if q.IsDistinctOn {
+		result = c.planDistinct(result, q.DistinctKeys)
 	}
-	outputs := filterItems(q.listEmptySetValues(postponedCalls), func(e *expression) bool { return slices.Contains(getValues(q.columns), e) })
+	outputs := collect.Filter(listEmptySetValues(q, postponedCalls), func(e *tree.Expression) bool { return slices.Contains(tree.GetValues(q.Columns), e) })
 	return c.planRestart(limit.plan(c.planSetCalls(result, postponedCalls, outputs)), q)
 }
 
 // planRestart discards the results of the correlated WITH queries and cached subqueries of q whenever input starts again.
-func (c *compiler) planRestart(input *plan, q *query) *plan {
-	tables := mapItems(q.ctes, func(cte *commonTable) stateKey[materializedRows] { return cte.key })
-	return planReset(c, planReset(c, input, tables, (*materializedRows).reset), q.level.cachedValues, (*cachedValue).reset)
+func (c *compiler) planRestart(input *plan, q *tree.Query) *plan {
+	tables := collect.Map(q.CorrelatedWith, func(cte *tree.CommonTable) stateKey[materializedRows] { return stateKey[materializedRows](cte.ID) })
+	values := collect.Map(q.Level.CachedValues, func(id int) stateKey[cachedValue] { return stateKey[cachedValue](id) })
+	return planReset(c, planReset(c, input, tables, (*materializedRows).reset), values, (*cachedValue).reset)
 }
 
 // planReset calls reset for the state at each of keys before input starts.
@@ -158,28 +161,27 @@ func planReset[T any](c *compiler, input *plan, keys []stateKey[T], reset func(s
 	})
 }
 
-func (c *compiler) planFilter(input *plan, conjuncts []*expression) *plan {
+func (c *compiler) planFilter(input *plan, conjuncts []*tree.Expression) *plan {
 	if len(conjuncts) == 0 {
 		return input
 	}
 	return input.wrap("Filter", func(next step) step { return c.build(input, newFilter(conjuncts, next)) })
 }
 
-func (c *compiler) planAssignments(input *plan, assignments []assignment) *plan {
+func (c *compiler) planAssignments(input *plan, assignments []tree.Assignment) *plan {
 	if len(assignments) == 0 {
 		return input
 	}
 	result := input.wrap("", func(next step) step { return c.build(input, newAssigner(assignments, next)) })
-	result.provides = input.provides.union(getAssignedSlots(assignments))
+	result.provides = input.provides.Union(tree.GetAssignedSlots(assignments))
 	return result
 }
 
 // newDuplicateFilter returns a step that calls next for the first row with each value of keys.
-func newDuplicateFilter(seen stateKey[keyTable], keys []*expression, next step) step {
-	evaluators := getEvaluators(keys)
+func newDuplicateFilter(seen stateKey[keyTable], keys []*tree.Expression, next step) step {
 	return func(f *frame) error {
 		table := seen.get(f)
-		if _, err := table.evaluateKey(f, evaluators); err != nil {
+		if _, err := table.evaluateKey(f, keys); err != nil {
 			return err
 		}
 		if _, isNew, err := table.add(f); err != nil || !isNew {
@@ -189,7 +191,7 @@ func newDuplicateFilter(seen stateKey[keyTable], keys []*expression, next step) 
 	}
 }
 
-func (c *compiler) planDistinct(input *plan, keys []*expression) *plan {
+func (c *compiler) planDistinct(input *plan, keys []*tree.Expression) *plan {
 	return input.wrap("Unique", func(next step) step {
 		seen := newState[keyTable](c)
 		run := c.build(input, newDuplicateFilter(seen, keys, next))
@@ -203,7 +205,7 @@ func (c *compiler) planDistinct(input *plan, keys []*expression) *plan {
 // limiter runs LIMIT and OFFSET. It is nil if the query has neither.
 type limiter struct {
 	*compiler
-	query *query
+	query *tree.Query
 	key   stateKey[limitState]
 }
 
@@ -214,8 +216,8 @@ type limitState struct {
 	lastKey, key []byte
 }
 
-func (c *compiler) newLimiter(q *query) *limiter {
-	if q.limit == nil && q.offset == nil {
+func (c *compiler) newLimiter(q *tree.Query) *limiter {
+	if q.Limit == nil && q.Offset == nil {
 		return nil
 	}
 	return &limiter{c, q, newState[limitState](c)}
@@ -226,7 +228,7 @@ func (l *limiter) getDemand(outer demand) demand {
 	if l == nil {
 		return outer
 	}
-	if l.query.limit == nil && outer == nil {
+	if l.query.Limit == nil && outer == nil {
 		return nil
 	}
 	key := l.key
@@ -240,11 +242,11 @@ func (l *limiter) getDemand(outer demand) demand {
 	}
 }
 
-func evaluateCount(f *frame, count *expression, absent int64, code sqlerr.Code, clause string) (int64, error) {
+func evaluateCount(f *frame, count *tree.Expression, absent int64, code sqlerr.Code, clause string) (int64, error) {
 	if count == nil {
 		return absent, nil
 	}
-	value, err := count.evaluate(f)
+	value, err := f.evaluate(count)
 	switch {
 	case err != nil || value.IsNull():
 		return absent, err
@@ -255,42 +257,42 @@ func evaluateCount(f *frame, count *expression, absent int64, code sqlerr.Code, 
 }
 
 // listSkippedValues returns the output columns that are also evaluated for the rows that OFFSET skips, as in PostgreSQL.
-func (q *query) listSkippedValues() []*expression {
-	if q.offset == nil {
+func listSkippedValues(q *tree.Query) []*tree.Expression {
+	if q.Offset == nil {
 		return nil
 	}
-	return filterItems(getValues(q.columns), hasSideEffects)
+	return collect.Filter(tree.GetValues(q.Columns), (*tree.Expression).HasSideEffects)
 }
 
 // listEmptySetValues returns the outputs and keys that are evaluated once if calls yield no row. PostgreSQL computes them together
 // with the calls, unless an expression or a sort consumes a result first.
-func (q *query) listEmptySetValues(calls []*setCall) []*expression {
-	outputs, keys := getValues(q.columns), slices.Concat(getSortValues(q.order), q.distinctKeys)
-	values := mapItems(q.sortValues, func(a assignment) *expression { return a.value })
-	results := getInputs(mapItems(calls, func(call *setCall) *expression { return call.result })...)
-	consumesResult := func(e *expression) bool { return e.kind != slotKind && e.inputs.overlaps(results) }
+func listEmptySetValues(q *tree.Query, calls []*tree.SetCall) []*tree.Expression {
+	outputs, keys := tree.GetValues(q.Columns), slices.Concat(tree.GetSortValues(q.Order), q.DistinctKeys)
+	values := collect.Map(q.SortValues, func(a tree.Assignment) *tree.Expression { return a.Value })
+	results := tree.GetInputs(collect.Map(calls, func(call *tree.SetCall) *tree.Expression { return call.Result })...)
+	consumesResult := func(e *tree.Expression) bool { return e.Kind != tree.SlotKind && e.Inputs.Overlaps(results) }
 	if len(calls) == 0 || slices.ContainsFunc(slices.Concat(outputs, keys, values), consumesResult) {
 		return nil
 	}
-	if !getInputs(keys...).overlaps(results) {
+	if !tree.GetInputs(keys...).Overlaps(results) {
 		values = append(values, outputs...)
 	}
-	return filterItems(values, hasSideEffects)
+	return collect.Filter(values, (*tree.Expression).HasSideEffects)
 }
 
 // newDiscardingStep returns a step that evaluates values for their side effects.
-func (c *compiler) newDiscardingStep(values []*expression) step {
-	evaluators, scratch := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))
-	return func(f *frame) error { return f.evaluateAll(evaluators, f.getRange(scratch)) }
+func (c *compiler) newDiscardingStep(values []*tree.Expression) step {
+	scratch := tree.NewSlotRange(c.AllocateSlots(len(values)), len(values))
+	return func(f *frame) error { return f.evaluateAll(values, f.getRange(scratch)) }
 }
 
 func (l *limiter) plan(input *plan) *plan {
 	if l == nil {
 		return input
 	}
-	key, limit, offset, withTies := l.key, l.query.limit, l.query.offset, l.query.withTies
-	tieKeys, isFull := getEvaluators(getSortValues(l.query.order)), newStopSignal()
-	skip := l.newDiscardingStep(l.query.listSkippedValues())
+	key, limit, offset, withTies := l.key, l.query.Limit, l.query.Offset, l.query.WithTies
+	tieKeys, isFull := tree.GetSortValues(l.query.Order), newStopSignal()
+	skip := l.newDiscardingStep(listSkippedValues(l.query))
 	return input.wrap("Limit", func(next step) step {
 		run := l.build(input, func(f *frame) (err error) {
 			state := key.get(f)
@@ -324,7 +326,7 @@ func (l *limiter) plan(input *plan) *plan {
 }
 
 // passTie handles the last row within the limit and the rows after it.
-func (s *limitState) passTie(f *frame, keys []evaluator, isFull error, next step) (err error) {
+func (s *limitState) passTie(f *frame, keys []*tree.Expression, isFull error, next step) (err error) {
 	if s.key, _, err = f.appendKey(s.key[:0], keys); err != nil {
 		return err
 	}

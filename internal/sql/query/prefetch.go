@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv/tuning"
 )
 
@@ -15,7 +16,7 @@ const prefetchedExecutions = 8
 
 // recordPrefetchable records s if it reads one key that the parameters give.
 func (s *tableScan) recordPrefetchable() {
-	if s.path.isSingleKey() && allItems(s.path.prefix, func(element prefixElement) bool { return element.value.isKnownAtStart() }) {
+	if s.path.isSingleKey() && collect.All(s.path.prefix, func(element prefixElement) bool { return element.value.IsKnownAtStart() }) {
 		s.knownKeyScans = append(s.knownKeyScans, s)
 	}
 }

@@ -2,14 +2,13 @@ package query
 
 import (
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -19,22 +18,6 @@ import (
 // runs for another role or after a change of the catalog.
 
 const roleSetting = "role"
-
-// requirePrivilege makes the program fail when it starts, unless access has one of privileges on object. As in
-// PostgreSQL, the statement can still be described, and stored in a view or routine.
-func (c *compiler) requirePrivilege(access *catalog.Access, object catalog.Object, privileges catalog.Privileges) {
-	if access == nil || access.Role.OID == catalog.BootstrapRoleOID {
-		return
-	}
-	if c.denial == nil {
-		c.denial = sqlerr.Convert(access.Check(object, privileges))
-	}
-	for _, id := range append(slices.Clip(access.Dependencies), kv.ObjectID(object.GetHeader().Schema)) {
-		if !slices.Contains(c.dependencies, id) {
-			c.dependencies = append(c.dependencies, id)
-		}
-	}
-}
 
 // resolveAccess returns the access of the current role in version.
 func (r *Runtime) resolveAccess(version *catalog.Catalog) (*catalog.Access, error) {
@@ -98,14 +81,14 @@ func (r *Runtime) declareRoleSetting(version *catalog.Catalog, name string) {
 
 // compileSetRole compiles SET ROLE, the only SET that needs the catalog.
 func compileSetRole(p *Program, statement *ast.VariableSetStmt) {
-	name := must(parser.FormatSetArguments(roleSetting, statement.Args))
+	name := failure.Must(parser.FormatSetArguments(roleSetting, statement.Args))
 	p.command, p.run = "SET", func(f *frame) error { return f.runtime.SetSetting(roleSetting, name, statement.IsLocal) }
 }
 
 // GetAccess implements table.Host.
 func (r *Runtime) GetAccess() *catalog.Access {
 	if names, err := r.getNamespace(); err == nil {
-		return names.access
+		return names.Access
 	}
 	return catalog.NoAccess
 }
@@ -134,12 +117,12 @@ func (r *Runtime) RunAsOwnerWithSystemPath(object catalog.Object, run func() err
 // checkSequence fails if oid is a sequence on which the current role has none of privileges.
 func (r *Runtime) checkSequence(oid types.OID, privileges catalog.Privileges) error {
 	names, err := r.getNamespace()
-	if err != nil || names.access.IsSuperuser() {
+	if err != nil || names.Access.IsSuperuser() {
 		return err
 	}
-	if sequence, ok := names.catalog.GetObject(oid).(*catalog.Sequence); ok {
-		r.txn.UseCatalog(names.access.Dependencies)
-		return names.access.Check(sequence, privileges)
+	if sequence, ok := names.Catalog.GetObject(oid).(*catalog.Sequence); ok {
+		r.txn.UseCatalog(names.Access.Dependencies)
+		return names.Access.Check(sequence, privileges)
 	}
 	return nil
 }

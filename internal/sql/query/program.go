@@ -8,13 +8,17 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -35,7 +39,10 @@ type Program struct {
 	command string
 	run     step
 	// value is set instead of run in an expression.
-	value *expression
+	value *tree.Expression
+	// subqueries and writers are indexed by the numbers of the subqueries and the target tables of the statement.
+	subqueries []subqueryPlan
+	writers    []*table.Writer
 
 	// variants is nil unless the plan depends on statistics. assumptions holds the estimates on which a variant rests.
 	variants    *variantSet
@@ -44,7 +51,7 @@ type Program struct {
 	prefetchCredit atomic.Int32
 	knownKeyScans  []*tableScan
 
-	namespace             *namespace
+	namespace             *bind.Namespace
 	dependencies          []kv.ObjectID
 	heldRowTypes          []kv.ObjectID
 	heldObjects           []kv.ObjectID
@@ -53,7 +60,7 @@ type Program struct {
 	stackBytes            int64
 	writeCommand          string
 	denial                *sqlerr.Error
-	conversions           []literalConversion
+	conversions           []bind.LiteralConversion
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
 	// isPlainDelete is set for a DELETE without another modification or a volatile routine.
@@ -80,32 +87,33 @@ func (p *Program) EstimateSize() int {
 	return size
 }
 
-// compile runs bind, which fills in the program, and completes the result.
-func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
-	p := &Program{namespace: c.namespace}
-	if err := catchFailure(func() {
-		bind(p)
+// compile runs fill, which fills in the program, and completes the result.
+func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
+	p := &Program{namespace: c.Namespace}
+	c.program = p
+	if err := failure.Catch(func() {
+		fill(p)
 		c.runDeferred()
-		for index, parameterType := range c.parameterTypes {
+		for index, parameterType := range c.ParameterTypes {
 			if parameterType == nil {
-				panic(newFailure(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", index+1))
+				panic(failure.New(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", index+1))
 			}
 		}
 	}); err != nil {
 		return nil, err
 	}
-	p.ParameterTypes, p.dependencies, p.writeCommand = c.parameterTypes, c.dependencies, c.writeCommand
-	p.slotCount, p.stateCount, p.nodeCount = c.slotCount, c.stateCount, c.nodeCount
-	p.hasBatch, p.denial, p.heldRowTypes = c.modificationCount > 0, c.denial, c.heldRowTypes
-	p.heldObjects = slices.Concat(c.heldRowTypes, c.heldTables)
-	p.usedRelations, p.assumptions, p.knownKeyScans = c.usedRelations, c.assumptions, c.knownKeyScans
-	p.mayWrite = p.mayWrite || p.hasBatch || c.callsVolatileRoutine
-	p.isPlainDelete = p.command == "DELETE" && c.modificationCount == 1 && !c.callsVolatileRoutine
-	p.isVolatile = p.mayWrite || c.volatileCount > 0
-	if c.callsVolatileRoutine {
-		p.trackedTables = mapItems(slices.Concat(c.upsertTables, c.lockingClauseTables), func(t *catalog.Table) types.OID { return t.OID })
+	p.ParameterTypes, p.dependencies, p.writeCommand = c.ParameterTypes, c.Dependencies, c.WriteCommand
+	p.slotCount, p.stateCount, p.nodeCount = c.SlotCount, c.StateCount, c.NodeCount
+	p.hasBatch, p.denial, p.heldRowTypes = len(c.TargetTables) > 0, c.Denial, c.HeldRowTypes
+	p.heldObjects = slices.Concat(c.HeldRowTypes, c.HeldTables)
+	p.usedRelations, p.assumptions, p.knownKeyScans = c.UsedRelations, c.assumptions, c.knownKeyScans
+	p.mayWrite = p.mayWrite || p.hasBatch || c.CallsVolatileRoutine
+	p.isPlainDelete = p.command == "DELETE" && len(c.TargetTables) == 1 && !c.CallsVolatileRoutine
+	p.isVolatile = p.mayWrite || c.effects.HasVolatilePart()
+	if c.CallsVolatileRoutine {
+		p.trackedTables = collect.Map(slices.Concat(c.UpsertTables, c.LockingClauseTables), func(t *catalog.Table) types.OID { return t.OID })
 	}
-	p.hasSideEffects = p.mayWrite || c.volatileCount > c.randomCount
+	p.hasSideEffects = p.mayWrite || c.effects.DependsOnTiming()
 	p.stackBytes = c.estimateStack()
 	// Some closures refer to the compiler, and must not keep the state of this session alive.
 	*c = compiler{}
@@ -115,34 +123,36 @@ func (c *compiler) compile(bind func(p *Program)) (*Program, error) {
 // compileStatement compiles any statement into p.
 func (c *compiler) compileStatement(p *Program, node *ast.Node) {
 	if !c.compileUtility(p, node) {
-		q := c.newRootScope().bindStatement(node)
+		q := c.BindRoot(node)
 		c.compileQuery(p, q, c.applyRowUsage(p, q))
 	}
 }
 
 // compileQuery makes p send the rows of q to its sink, and returns the plan.
-func (c *compiler) compileQuery(p *Program, q *query, demand demand) *plan {
-	c.resolveColumnTypes(q)
-	p.command = q.command
-	if q.command == "" {
+func (c *compiler) compileQuery(p *Program, q *tree.Query, demand demand) *plan {
+	c.ResolveColumnTypes(q)
+	c.effects = q.Effects
+	c.finishBinding()
+	p.command = q.Command
+	if q.Command == "" {
 		p.command = "SELECT"
 	}
-	if q.command == "" || q.hasReturning {
-		p.Columns = c.getResultFields(q.columns)
+	if q.Command == "" || q.HasReturning {
+		p.Columns = c.GetResultFields(q.Columns)
 	}
-	values := getValues(q.columns)
-	evaluators, output := getEvaluators(values), newSlotRange(c.allocateSlots(len(values)), len(values))
-	isFull, canStop, returnsRows := newStopSignal(), q.command == "", p.Columns != nil
-	root := c.planQuery(q, getInputs(values...), demand)
+	values := tree.GetValues(q.Columns)
+	output := tree.NewSlotRange(c.AllocateSlots(len(values)), len(values))
+	isFull, canStop, returnsRows := newStopSignal(), q.Command == "", p.Columns != nil
+	root := c.planQuery(q, tree.GetInputs(values...), demand)
 	if root.isSingleRow {
 		p.maxRowCount = 1
-	} else if q.limit != nil && q.limit.kind == constantKind && !q.limit.value.IsNull() && !q.withTies {
-		p.maxRowCount = q.limit.value.Int()
+	} else if q.Limit != nil && q.Limit.Kind == tree.ConstantKind && !q.Limit.Value.IsNull() && !q.WithTies {
+		p.maxRowCount = q.Limit.Value.Int()
 	}
 	run := c.build(root, func(f *frame) error {
 		f.rowCount++
 		row := f.getRange(output)
-		if err := f.evaluateAll(evaluators, row); err != nil || f.sink == nil || !returnsRows {
+		if err := f.evaluateAll(values, row); err != nil || f.sink == nil || !returnsRows {
 			return err
 		}
 		hasCapacity, err := f.sink.AddRow(row)
@@ -234,7 +244,7 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *frame {
 	f, _ := p.frames.Get().(*frame)
 	if f == nil {
-		f = &frame{slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
+		f = &frame{program: p, slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
 		if p.hasBatch {
 			f.batch = new(table.Batch)
 		}
@@ -289,10 +299,10 @@ func (p *Program) runFrame(f *frame, sink plpgsql.RowSink) (rowCount int64, err 
 }
 
 // GetType implements plpgsql.Expression and table.Expression.
-func (p *Program) GetType() *types.Type { return p.value.valueType }
+func (p *Program) GetType() *types.Type { return p.value.ValueType }
 
 // GetVolatility implements table.Expression.
-func (p *Program) GetVolatility() builtin.Volatility { return p.value.declaredVolatility }
+func (p *Program) GetVolatility() builtin.Volatility { return p.value.DeclaredVolatility }
 
 // Evaluate implements plpgsql.Expression. host is a *Runtime.
 func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.Value, error) {
@@ -306,7 +316,7 @@ func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, e
 		}
 		enclosing := r.scratch.parameters
 		r.scratch.parameters = parameters
-		value, err := p.value.evaluate(&r.scratch)
+		value, err := r.scratch.evaluate(p.value)
 		r.scratch.parameters = enclosing
 		r.shrinkStack(p.stackBytes)
 		return value, err
@@ -316,7 +326,7 @@ func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, e
 	if err != nil {
 		return types.Null, err
 	}
-	value, err := p.value.evaluate(f)
+	value, err := f.evaluate(p.value)
 	p.finish(f)
 	return value, err
 }

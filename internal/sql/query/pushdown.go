@@ -8,6 +8,7 @@ import (
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -16,7 +17,7 @@ type pushedCondition struct {
 	column   *catalog.Column
 	accepted row.Ordering
 	// value is nil in a test for NULL.
-	value *expression
+	value *tree.Expression
 	// list, unless it is nil, replaces accepted and value. The executor tests its conjunct too.
 	list *membership
 	// If isInKey, column is the key element at index element, and otherwise a field.
@@ -26,28 +27,28 @@ type pushedCondition struct {
 
 func isFieldCondition(condition pushedCondition) bool { return !condition.isInKey }
 
-func (p *accessPath) pushCondition(source *tableSource, conjunct *expression) (condition pushedCondition, isPushed bool) {
-	if found := listRestrictions([]*expression{conjunct}, source.slots); found != nil {
-		condition = pushedCondition{column: source.getColumn(found[0].operand), accepted: row.Ordering(found[0].accepted), value: found[0].value}
-	} else if conjunct.kind == isNullKind {
-		condition = pushedCondition{column: source.getColumn(conjunct.arguments[0]), accepted: row.IsNull}
-	} else if conjunct.kind == isNotNullKind {
-		condition = pushedCondition{column: source.getColumn(conjunct.arguments[0]), accepted: row.Less | row.Equal | row.Greater}
+func (p *accessPath) pushCondition(source *tree.TableSource, conjunct *tree.Expression) (condition pushedCondition, isPushed bool) {
+	if found := tree.ListRestrictions([]*tree.Expression{conjunct}, source.Slots); found != nil {
+		condition = pushedCondition{column: source.GetColumn(found[0].Operand), accepted: row.Ordering(found[0].Accepted), value: found[0].Value}
+	} else if conjunct.Kind == tree.IsNullKind {
+		condition = pushedCondition{column: source.GetColumn(conjunct.Arguments[0]), accepted: row.IsNull}
+	} else if conjunct.Kind == tree.IsNotNullKind {
+		condition = pushedCondition{column: source.GetColumn(conjunct.Arguments[0]), accepted: row.Less | row.Equal | row.Greater}
 	}
 	return p.locateColumn(source, condition)
 }
 
 // locateColumn completes condition for the position of its column in the index of p.
-func (p *accessPath) locateColumn(source *tableSource, condition pushedCondition) (_ pushedCondition, isPushed bool) {
+func (p *accessPath) locateColumn(source *tree.TableSource, condition pushedCondition) (_ pushedCondition, isPushed bool) {
 	if condition.column == nil || table.CanFilter(p.index.Index, condition.column) {
 		return condition, condition.column != nil
 	}
-	condition.element = slices.IndexFunc(p.index.elements, func(element sortKey) bool { return source.getColumn(element.value) == condition.column })
+	condition.element = slices.IndexFunc(p.index.Elements, func(element tree.SortKey) bool { return source.GetColumn(element.Value) == condition.column })
 	if condition.element < 0 {
-		hasSameKind := condition.value == nil || condition.value.valueType.Kind == condition.column.Type.Kind
+		hasSameKind := condition.value == nil || condition.value.ValueType.Kind == condition.column.Type.Kind
 		return condition, hasSameKind && table.CanCompare(p.index.Index, condition.column)
 	}
-	condition.isInKey, condition.isDescending = true, p.index.elements[condition.element].isDescending
+	condition.isInKey, condition.isDescending = true, p.index.Elements[condition.element].IsDescending
 	return condition, true
 }
 
@@ -55,12 +56,12 @@ func (p *accessPath) locateColumn(source *tableSource, condition pushedCondition
 const maxPushedListLength = 64
 
 // pushList returns a condition on a field that conjunct implies, if that is IN or = ANY with a list of constants and parameters.
-func (p *accessPath) pushList(source *tableSource, conjunct *expression) (condition pushedCondition, isPushed bool) {
-	list := conjunct.membership
-	if list == nil || len(list.operands) != 1 || len(list.inputs) > 0 || conjunct.semiJoin != nil || conjunct.isCostly || conjunct.isVolatile() {
+func (p *accessPath) pushList(source *tree.TableSource, conjunct *tree.Expression) (condition pushedCondition, isPushed bool) {
+	list := newMembership(conjunct)
+	if list == nil || len(list.operands) != 1 || len(list.inputs) > 0 || conjunct.GetSemiJoin() != nil || conjunct.IsCostly || conjunct.IsVolatile() {
 		return pushedCondition{}, false
 	}
-	column := source.getColumn(list.operands[0])
+	column := source.GetColumn(list.operands[0])
 	return pushedCondition{column: column, list: list}, column != nil && table.CanCompare(p.index.Index, column)
 }
 
@@ -85,7 +86,7 @@ func (s *scanState) evaluateConditions(f *frame, conditions []pushedCondition) (
 		}
 		value := types.Null
 		if pushed.value != nil {
-			value, err = pushed.value.evaluate(f)
+			value, err = f.evaluate(pushed.value)
 			if err != nil || value.IsNull() {
 				return true, err
 			}
@@ -103,7 +104,7 @@ func (s *scanState) evaluateConditions(f *frame, conditions []pushedCondition) (
 func (s *scanState) addKeyConditions(pushed pushedCondition, value types.Value) {
 	add := func(operand types.Value, accepted builtin.Ordering) {
 		if pushed.isDescending {
-			accepted = commuteOrdering(accepted)
+			accepted = tree.CommuteOrdering(accepted)
 		}
 		start := len(s.operandBuffer)
 		s.operandBuffer = types.AppendKey(s.operandBuffer, operand, pushed.isDescending)
@@ -121,25 +122,25 @@ func (s *scanState) addKeyConditions(pushed pushedCondition, value types.Value) 
 }
 
 // lockOnRead makes s, which reads whole primary keys, take lock on the rows that pass its filter.
-func (s *tableScan) lockOnRead(lock *rowLock) {
-	s.options = lock.getOptions(s.decoder)
+func (s *tableScan) lockOnRead(lock *tree.RowLock) {
+	s.options = getLockOptions(lock, s.decoder)
 	s.lockFilter = s.newLockFilter(lock, s.filter)
 }
 
 // newLockFilter returns those of conjuncts that the owner of a row can evaluate before it grants lock.
-func (c *compiler) newLockFilter(lock *rowLock, conjuncts []*expression) []pushedCondition {
-	if !lock.isExclusive() || lock.wait == kv.Skip {
+func (c *compiler) newLockFilter(lock *tree.RowLock, conjuncts []*tree.Expression) []pushedCondition {
+	if !lock.IsExclusive() || lock.Wait == kv.Skip {
 		return nil
 	}
-	return c.newRowFilter(lock.source, conjuncts)
+	return c.newRowFilter(lock.Source, conjuncts)
 }
 
 // newRowFilter returns those of conjuncts that can be the kv.ReadOptions.Filter of a read by primary key.
-func (c *compiler) newRowFilter(source *tableSource, conjuncts []*expression) (filter []pushedCondition) {
+func (c *compiler) newRowFilter(source *tree.TableSource, conjuncts []*tree.Expression) (filter []pushedCondition) {
 	primary := accessPath{index: c.listIndexes(source)[0]}
 	for _, conjunct := range conjuncts {
 		condition, isPushed := primary.pushCondition(source, conjunct)
-		if isPushed && !condition.isInKey && (condition.value == nil || condition.value.isKnownAtStart()) {
+		if isPushed && !condition.isInKey && (condition.value == nil || condition.value.IsKnownAtStart()) {
 			filter = append(filter, condition)
 		}
 	}

@@ -6,12 +6,14 @@ import (
 	"slices"
 
 	"spate/internal/admission"
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -20,8 +22,8 @@ import (
 type reduction struct {
 	rowCount int
 	// partials holds the aggregates over a column of that table, which the owners compute.
-	partials map[*aggregateCall]partialAggregate
-	slots    slotSet
+	partials map[*tree.AggregateCall]partialAggregate
+	slots    tree.SlotSet
 	// isApplied is set once a scan has been planned that sets slots.
 	isApplied bool
 }
@@ -34,64 +36,65 @@ type partialAggregate struct {
 }
 
 // getRole returns how rows with equal arguments can be combined for a, or false if its result depends on their order.
-func (a *aggregateCall) getRole() (role kv.Role, isCombinable bool) {
-	if len(a.order) > 0 || a.filter.isVolatile() || slices.ContainsFunc(a.arguments, (*expression).isVolatile) {
+func getRole(a *tree.AggregateCall) (role kv.Role, isCombinable bool) {
+	if len(a.Order) > 0 || a.Filter.IsVolatile() || slices.ContainsFunc(a.Arguments, (*tree.Expression).IsVolatile) {
 		return 0, false
 	}
-	switch a.function.Name {
+	switch a.Function.Name {
 	case "count":
 		return kv.Count, true
 	case "sum", "avg":
-		return kv.Sum, a.arguments[0].valueType.IsInteger() || a.arguments[0].valueType.Kind == types.KindNumeric
+		return kv.Sum, a.Arguments[0].ValueType.IsInteger() || a.Arguments[0].ValueType.Kind == types.KindNumeric
 	case "min", "bool_and", "every":
-		return kv.Min, a.arguments[0].valueType.IsFieldOrdered()
+		return kv.Min, a.Arguments[0].ValueType.IsFieldOrdered()
 	case "max", "bool_or":
-		return kv.Max, a.arguments[0].valueType.IsFieldOrdered()
+		return kv.Max, a.Arguments[0].ValueType.IsFieldOrdered()
 	}
 	return 0, false
 }
 
 // planReducedFrom plans an inner join of tables with one of them reduced, or returns nil. needed holds the slots
 // that the consumer reads apart from aggregates.
-func (c *compiler) planReducedFrom(q *query, needed slotSet) (*plan, *reduction) {
-	if !c.isEnabled(tuning.PartialAggregation) || q.from.kind != innerJoin || q.from.isPresenceUsed ||
-		slices.ContainsFunc(q.groupKeys, (*expression).isVolatile) ||
-		slices.ContainsFunc(q.groupValues, func(a assignment) bool { return a.value.isVolatile() }) {
+func (c *compiler) planReducedFrom(q *tree.Query, needed tree.SlotSet) (*plan, *reduction) {
+	if !c.isEnabled(tuning.PartialAggregation) || q.From.Kind != tree.InnerJoin || q.From.IsPresenceUsed ||
+		slices.ContainsFunc(q.GroupKeys, (*tree.Expression).IsVolatile) ||
+		slices.ContainsFunc(q.GroupValues, func(a tree.Assignment) bool { return a.Value.IsVolatile() }) {
 		return nil, nil
 	}
-	items, conditions := q.from.flatten()
-	if len(items) == 0 || slices.ContainsFunc(conditions, (*expression).isVolatile) ||
-		slices.ContainsFunc(items, func(item *fromNode) bool { return item.table == nil }) {
+	items, conditions := q.From.Flatten()
+	if len(items) == 0 || slices.ContainsFunc(conditions, (*tree.Expression).IsVolatile) ||
+		slices.ContainsFunc(items, func(item *tree.FromNode) bool { return item.Table == nil }) {
 		return nil, nil
 	}
-	largest := slices.MaxFunc(items, func(a, b *fromNode) int {
+	largest := slices.MaxFunc(items, func(a, b *tree.FromNode) int {
 		// Without statistics, the table with the longest key is taken for the largest.
 		return cmp.Or(cmp.Compare(c.estimateNode(a, planRequest{}).rowCount, c.estimateNode(b, planRequest{}).rowCount),
-			len(a.table.table.Primary.Keys)-len(b.table.table.Primary.Keys))
+			len(a.Table.Table.Primary.Keys)-len(b.Table.Table.Primary.Keys))
 	})
-	leaf, source := *largest, *largest.table
-	r := &reduction{rowCount: c.allocateSlots(1), partials: map[*aggregateCall]partialAggregate{}}
-	r.slots = slotSet{r.rowCount}
-	for _, aggregate := range q.level.aggregates {
-		role, isCombinable := aggregate.getRole()
+	leaf, source := *largest, *largest.Table
+	r := &reduction{rowCount: c.AllocateSlots(1), partials: map[*tree.AggregateCall]partialAggregate{}}
+	r.slots = tree.SlotSet{r.rowCount}
+	for _, aggregate := range q.Level.Aggregates {
+		role, isCombinable := getRole(aggregate)
 		if !isCombinable {
 			return nil, nil
 		}
 		var column *catalog.Column
-		if len(aggregate.arguments) == 1 {
-			column = source.getColumn(aggregate.arguments[0])
+		if len(aggregate.Arguments) == 1 {
+			column = source.GetColumn(aggregate.Arguments[0])
 		}
-		if column == nil || !table.CanFilter(source.table.Primary, column) {
-			needed = needed.union(aggregate.getInputs())
+		if column == nil || !table.CanFilter(source.Table.Primary, column) {
+			needed = needed.Union(aggregate.GetInputs())
 			continue
 		}
-		first := c.allocateSlots(2)
-		r.partials[aggregate], r.slots = partialAggregate{column, role, first, first + 1}, r.slots.union(slotSet{first, first + 1})
-		needed = needed.union(aggregate.filter.inputs)
+		first := c.AllocateSlots(2)
+		r.partials[aggregate], r.slots = partialAggregate{column, role, first, first + 1}, r.slots.Union(tree.SlotSet{first, first + 1})
+		needed = needed.Union(aggregate.Filter.Inputs)
 	}
-	source.reduction, leaf.table, leaf.provides = r, &source, leaf.provides.union(r.slots)
+	collect.SetEntry(&c.reductions, &source, r)
+	leaf.Table, leaf.Provides = &source, leaf.Provides.Union(r.slots)
 	items[slices.Index(items, largest)] = &leaf
-	result := c.planFrom(newJoin(innerJoin, conditions, items...), planRequest{needed: needed.union(r.slots)})
+	result := c.planFrom(tree.NewJoin(tree.InnerJoin, conditions, items...), planRequest{needed: needed.Union(r.slots)})
 	if !r.isApplied {
 		return nil, nil
 	}
@@ -144,7 +147,7 @@ func (s *tableScan) planReduction(r *reduction) *reducedScan {
 	if reduced.KeyElements, columns, isSupported = s.decoder.GetSources(); !isSupported {
 		return nil
 	}
-	if (reduced.KeyElements|(1<<len(s.path.prefix)-1))+1 == 1<<len(s.path.index.elements) {
+	if (reduced.KeyElements|(1<<len(s.path.prefix)-1))+1 == 1<<len(s.path.index.Elements) {
 		return nil
 	}
 	for _, column := range columns {
@@ -166,7 +169,7 @@ func (s *tableScan) planReduction(r *reduction) *reducedScan {
 		s.options.Columns |= row.GetMask(partial.column.ID)
 	}
 	s.options.HighColumns = nil // That list lacks the aggregated columns, which decodeSingleRow reads from whole rows.
-	reduced.isOptional = allItems(s.source.table.Columns, func(column *catalog.Column) bool {
+	reduced.isOptional = collect.All(s.source.Table.Columns, func(column *catalog.Column) bool {
 		return column.Type.Size > 0 || slices.Contains(columns, column.ID)
 	})
 	r.isApplied = true
@@ -211,7 +214,7 @@ func (s *reducedScan) decodeSingleRow(f *frame, value []byte) (err error) {
 
 // newAdder returns the function that adds a reduced row to the aggregator of runner, after its FILTER.
 func (r *reduction) newAdder(runner aggregateRunner) func(f *frame, aggregator builtin.Aggregator) error {
-	if partial, isPartial := r.partials[runner.aggregateCall]; isPartial {
+	if partial, isPartial := r.partials[runner.AggregateCall]; isPartial {
 		return func(f *frame, aggregator builtin.Aggregator) error {
 			if count := f.slots[partial.count].Int(); count > 0 {
 				return aggregator.(builtin.Combiner).AddPartial(f.runtime, f.slots[partial.value], count)
@@ -219,11 +222,11 @@ func (r *reduction) newAdder(runner aggregateRunner) func(f *frame, aggregator b
 			return nil
 		}
 	}
-	role, _ := runner.getRole()
+	role, _ := getRole(runner.AggregateCall)
 	return func(f *frame, aggregator builtin.Aggregator) (err error) {
-		value, count := trueValue, f.slots[r.rowCount].Int()
-		if len(runner.evaluators) > 0 {
-			if value, err = runner.evaluators[0](f); err != nil || value.IsNull() {
+		value, count := tree.TrueValue, f.slots[r.rowCount].Int()
+		if len(runner.expressions) > 0 {
+			if value, err = f.evaluate(runner.expressions[0]); err != nil || value.IsNull() {
 				return err
 			}
 		}
@@ -250,17 +253,17 @@ type sortThreshold struct {
 }
 
 // pushThreshold returns nil unless the owners can compare key.
-func (s *tableScan) pushThreshold(key sortKey) *sortThreshold {
-	column := s.source.getColumn(key.value)
+func (s *tableScan) pushThreshold(key tree.SortKey) *sortThreshold {
+	column := s.source.GetColumn(key.Value)
 	if column == nil || s.path.isPoint || s.demand != nil || s.options.Mode != kv.Snapshot || !table.CanFilter(s.path.index.Index, column) ||
-		s.classifier != nil || slices.ContainsFunc(s.filter, (*expression).isVolatile) {
+		s.classifier != nil || slices.ContainsFunc(s.filter, (*tree.Expression).IsVolatile) {
 		return nil
 	}
-	s.threshold = &sortThreshold{slot: s.allocateSlots(1), column: column, accepted: row.Less | row.Equal}
-	if key.isDescending {
+	s.threshold = &sortThreshold{slot: s.AllocateSlots(1), column: column, accepted: row.Less | row.Equal}
+	if key.IsDescending {
 		s.threshold.accepted = row.Greater | row.Equal
 	}
-	if key.nullsFirst {
+	if key.NullsFirst {
 		s.threshold.accepted |= row.IsNull
 	}
 	return s.threshold
@@ -278,7 +281,7 @@ func (s *tableScan) scanUnordered(f *frame, state *scanState, next step) error {
 		}
 		if t := s.threshold; t != nil && !f.slots[t.slot].IsNull() {
 			condition := row.Condition{Operand: t.column.Type.EncodeField(t.column.ID, f.slots[t.slot]), Accepted: t.accepted}
-			request.Conditions = append(request.Conditions[:len(filterItems(s.pushed, isFieldCondition))], condition)
+			request.Conditions = append(request.Conditions[:len(collect.Filter(s.pushed, isFieldCondition))], condition)
 		}
 		return admission.Yield(f.runtime.ctx)
 	})

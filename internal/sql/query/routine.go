@@ -7,13 +7,17 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -37,7 +41,7 @@ type routine struct {
 // and search paths.
 type proceduralBody struct {
 	*plpgsql.Routine
-	names        *namespace
+	names        *bind.Namespace
 	dependencies []kv.ObjectID
 }
 
@@ -47,12 +51,21 @@ type routineStatement struct {
 	program *atomic.Pointer[Program]
 }
 
-func (n *namespace) getRoutine(definition *catalog.Function) *routine {
-	existing, found := n.routines.Load(definition.OID)
+// GetRoutine implements bind.Host.
+func (*Runtime) GetRoutine(names *bind.Namespace, definition *catalog.Function, checkedTypes []*types.Type) *builtin.Function {
+	existing, found := names.Routines.Load(definition.OID)
 	if !found {
-		existing, _ = n.routines.LoadOrStore(definition.OID, newRoutine(definition))
+		created, stored := newRoutine(definition), tree.StoredRoutine{OID: definition.OID, HasVolatileAccess: names.Catalog.HasVolatileAccess(definition)}
+		created.function.Definition, created.unchecked.Definition = stored, stored
+		existing, _ = names.Routines.LoadOrStore(definition.OID, created)
 	}
-	return existing.(*routine)
+	t := existing.(*routine)
+	if slices.Equal(checkedTypes, t.function.Arguments) {
+		return t.function
+	}
+	function := t.unchecked
+	addDomainChecks(&function, checkedTypes)
+	return &function
 }
 
 func newRoutine(definition *catalog.Function) *routine {
@@ -60,7 +73,7 @@ func newRoutine(definition *catalog.Function) *routine {
 	created := &routine{definition: definition}
 	created.function = &builtin.Function{
 		Name: fmt.Sprint(definition.Name, " ", definition.OID), Arguments: definition.GetInputTypes(), Result: result, Columns: result.Fields,
-		Strict: definition.Strict, Volatility: definition.Volatility, Definition: created,
+		Strict: definition.Strict, Volatility: definition.Volatility,
 	}
 	if outputs := definition.GetOutputs(); len(outputs) == 1 && result.Fields == nil && outputs[0].Name != "column1" {
 		created.function.Columns = []types.Field{{Name: outputs[0].Name, Type: result}}
@@ -220,9 +233,9 @@ func (t *routine) getStatements(r *Runtime) ([]routineStatement, error) {
 		return nil, err
 	}
 	if len(parsed) == 0 && !t.function.Result.Is(types.Void) {
-		return nil, t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING.")
+		return nil, bind.NewResultError(t.definition, "Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING.")
 	}
-	statements := mapItems(parsed, func(statement parser.Statement) routineStatement {
+	statements := collect.Map(parsed, func(statement parser.Statement) routineStatement {
 		return routineStatement{statement.Node, new(atomic.Pointer[Program])}
 	})
 	t.statements.Store(&statements)
@@ -262,7 +275,7 @@ func (t *routine) getProgram(r *Runtime, statement routineStatement, isResult bo
 	}
 	p, err := r.compileAdaptive(names, func(c *compiler, p *Program) {
 		if body := t.definition.StandardBody; body != nil {
-			c.withStoredNames(body, func() { t.compileStatement(c, p, statement.node, isResult) })
+			c.WithStoredNames(body, func() { t.compileStatement(c, p, statement.node, isResult) })
 		} else {
 			t.compileStatement(c, p, statement.node, isResult)
 		}
@@ -272,90 +285,22 @@ func (t *routine) getProgram(r *Runtime, statement routineStatement, isResult bo
 }
 
 func (t *routine) compileStatement(c *compiler, p *Program, node *ast.Node, isResult bool) {
-	c.variables = (*argumentScope)(t)
+	c.DeclareArguments(t.definition)
 	if !isResult {
 		c.compileNestedStatement(p, node)
 		return
 	}
 	if ddl.IsSchemaStatement(node) {
-		raiseIfError(t.newResultError("Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
+		failure.RaiseIfError(bind.NewResultError(t.definition, "Function's final statement must be SELECT or INSERT/UPDATE/DELETE RETURNING."))
 	}
-	q := c.newRootScope().bindStatement(node)
-	t.coerceResult(c, q)
+	q := c.BindRoot(node)
+	c.CoerceResult(t.definition, q)
 	if t.definition.ReturnsSet {
 		c.compileQuery(p, q, nil)
 	} else {
 		c.compileQuery(p, q, newFixedDemand(1))
 	}
 }
-
-func (t *routine) newResultError(detail string, arguments ...any) error {
-	return sqlerr.New(sqlerr.InvalidFunctionDefinition, "return type mismatch in function declared to return %s",
-		t.function.Result.GetSQLName()).WithDetail(detail, arguments...)
-}
-
-// coerceResult converts the columns of the last statement to one value.
-func (t *routine) coerceResult(c *compiler, q *query) {
-	result, values := t.function.Result, getValues(q.columns)
-	convert := func(value *expression, target *types.Type) *expression {
-		if value.kind == rowKind && target.Fields != nil {
-			if target.Is(types.AnyRecord) && !haveSameFields(c.newRow(nil, mapItems(value.arguments, c.resolveUnknown)).valueType, target) {
-				// PostgreSQL converts the fields only for a named type, and reports this at the call.
-				return newExpression(callKind, "mismatched row", target, func(*frame) (types.Value, error) {
-					return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "function return row and query-specified return row do not match")
-				})
-			}
-			fields := slices.Clone(c.coerceRow(value, target, builtin.Assignment).arguments)
-			for index, field := range target.Fields {
-				fields[index] = c.withNullCheck(fields[index], value.arguments[index], field.Type)
-			}
-			return c.newRow(target, fields)
-		}
-		if !value.isUnknown() && !builtin.CanCast(value.valueType, target, builtin.Assignment) ||
-			value.valueType.Is(target) && target.Fields != nil && !haveSameFields(value.valueType, target) {
-			raiseIfError(t.newResultError("Final statement returns %s instead of %s.", value.valueType.GetSQLName(), target.GetSQLName()))
-		}
-		return c.withNullCheck(c.coerce(value, target, builtin.Assignment), value, target)
-	}
-	isWholeValue := len(values) == 1 && !t.definition.IsProcedure && (result.Kind != types.KindRecord || values[0].valueType.Kind == types.KindRecord)
-	var value *expression
-	switch {
-	case isWholeValue:
-		value = convert(values[0], result)
-	case result.Kind == types.KindRecord && result.Fields == nil:
-		value = c.newRow(types.NewRecordType(getFields(q.columns)), values)
-	case result.Kind != types.KindRecord || len(values) != len(result.Fields):
-		raiseIfError(t.newResultError("Final statement returns %d columns.", len(values)))
-	default:
-		for index, field := range result.Fields {
-			q.columns[index].value = convert(values[index], field.Type)
-		}
-		value = c.newRow(result, getValues(q.columns))
-	}
-	q.columns = []column{{value: value}}
-}
-
-// argumentScope resolves the arguments in the body of a routine in the language SQL.
-type argumentScope routine
-
-func (s *argumentScope) ResolveName(names []string) (_ plpgsql.Parameter, found bool, _ error) {
-	if len(names) == 2 && names[0] == s.definition.Name {
-		names = names[1:]
-	}
-	inputs := filterItems(s.definition.Arguments, (*catalog.Argument).IsInput)
-	index := slices.IndexFunc(inputs, func(argument *catalog.Argument) bool { return len(names) == 1 && argument.Name == names[0] })
-	parameter, found := s.ResolveNumber(index + 1)
-	return parameter, found, nil
-}
-
-func (s *argumentScope) ResolveNumber(number int) (_ plpgsql.Parameter, found bool) {
-	if number < 1 || number > len(s.function.Arguments) {
-		return plpgsql.Parameter{}, false
-	}
-	return plpgsql.Parameter{Index: number - 1, Type: s.function.Arguments[number-1]}, true
-}
-
-func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsql.UseColumn }
 
 // ValidateFunction implements ddl.Host.
 func (r *Runtime) ValidateFunction(definition *catalog.Function) error {

@@ -18,7 +18,7 @@ func (r *Runtime) CheckTableUnused(target *catalog.Table, command string) error 
 		if slices.Contains(p.usedRelations, target.OID) || r.hasOpenCursor(target) {
 			return sqlerr.New(sqlerr.ObjectInUse, `cannot %s "%s" because it is being used by active queries in this session`, command, target.Name)
 		}
-		if p.writeCommand != "" && slices.Contains(listReferenceTables(p.namespace.catalog, p.usedRelations), target.OID) {
+		if p.writeCommand != "" && slices.Contains(listReferenceTables(p.namespace.Catalog, p.usedRelations), target.OID) {
 			return sqlerr.NewUnsupported(`%s "%s" within a statement that can reach the table through a foreign key`, command, target.Name)
 		}
 	}
@@ -47,7 +47,7 @@ func listReferenceTables(version *catalog.Catalog, oids []types.OID) []types.OID
 // checkWithinSchemaChange refuses a program that would interfere with the schema change that has called it.
 func (r *Runtime) checkWithinSchemaChange(p *Program) error {
 	edited := r.schemaChange.EditedTable
-	if edited != nil && p.hasBatch && slices.Contains(listReferenceTables(p.namespace.catalog, p.usedRelations), edited.OID) {
+	if edited != nil && p.hasBatch && slices.Contains(listReferenceTables(p.namespace.Catalog, p.usedRelations), edited.OID) {
 		return sqlerr.NewUnsupported(`a data change that uses table "%s" within a schema change of that table`, edited.Name)
 	}
 	return nil

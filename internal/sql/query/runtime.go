@@ -6,7 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/plpgsql"
@@ -43,7 +45,7 @@ type statementState struct {
 	sequenceUsage table.SequenceUsage
 
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
-	namespace     *namespace
+	namespace     *bind.Namespace
 	catalogSource *kv.Catalog
 	pathState
 	// definer is the owner of the running routine if that is SECURITY DEFINER.
@@ -98,7 +100,7 @@ func (r *Runtime) checkReadOnly(command string) error {
 	return nil
 }
 
-func (r *Runtime) getNamespace() (*namespace, error) {
+func (r *Runtime) getNamespace() (*bind.Namespace, error) {
 	source, err := r.getPlanCatalog()
 	if err != nil {
 		return nil, err
@@ -127,23 +129,23 @@ func (r *Runtime) getNamespace() (*namespace, error) {
 				return nil, sqlerr.New(sqlerr.InvalidSchemaName, `this session has no temporary schema "%s"`, name).WithHint("Run DISCARD ALL.")
 			}
 		}
-		r.namespace, r.catalogSource = getNamespace(version, path, access, r.session.GetAbbreviationConflict()), source
+		r.namespace, r.catalogSource = bind.GetNamespace(version, path, access, r.session.GetAbbreviationConflict()), source
 	}
 	return r.namespace, nil
 }
 
-// compile runs bind with a compiler for names, or for the current namespace if names is nil.
-func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) (_ *Program, err error) {
+// compile runs fill with a compiler for names, or for the current namespace if names is nil.
+func (r *Runtime) compile(names *bind.Namespace, fill func(c *compiler, p *Program)) (_ *Program, err error) {
 	if names == nil {
 		if names, err = r.getNamespace(); err != nil {
 			return nil, err
 		}
 	}
-	p, err := r.compileSpeculatively(names, bind)
+	p, err := r.compileSpeculatively(names, fill)
 	if err != nil {
 		if r.UseWholeCatalog(); sqlerr.GetCode(err) == sqlerr.UndefinedColumn {
 			// ADD COLUMN is additive, so it fails only the completed statements that have used the row type.
-			r.txn.UseCatalog(mapItems(catalog.List[*catalog.Table](names.catalog), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
+			r.txn.UseCatalog(collect.Map(catalog.List[*catalog.Table](names.Catalog), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
 		}
 	}
 	return p, err
@@ -151,14 +153,14 @@ func (r *Runtime) compile(names *namespace, bind func(c *compiler, p *Program)) 
 
 // compileSpeculatively is compile with an error that adds no dependency to the transaction. After an error, the caller must discard it
 // and use another compilation of the same statement with the same catalog, which declares the dependencies of the outcome.
-func (r *Runtime) compileSpeculatively(names *namespace, bind func(c *compiler, p *Program)) (_ *Program, err error) {
+func (r *Runtime) compileSpeculatively(names *bind.Namespace, fill func(c *compiler, p *Program)) (_ *Program, err error) {
 	if names == nil {
 		if names, err = r.getNamespace(); err != nil {
 			return nil, err
 		}
 	}
-	c := &compiler{runtime: r, namespace: names, relationAccess: names.access}
-	return c.compile(func(p *Program) { bind(c, p) })
+	c := &compiler{Binder: bind.NewBinder(r, names), runtime: r}
+	return c.compile(func(p *Program) { fill(c, p) })
 }
 
 // GetContext implements builtin.Session.
@@ -341,11 +343,11 @@ func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID,
 	if err != nil {
 		return 0, err
 	}
-	oid, err := names.getResolver().LookupObjectID(aliasType, name)
+	oid, err := names.GetResolver().LookupObjectID(aliasType, name)
 	if err != nil {
 		r.UseWholeCatalog()
 	}
-	r.txn.UseCatalog(names.listAliasDependencies(aliasType, oid))
+	r.txn.UseCatalog(names.ListAliasDependencies(aliasType, oid))
 	return oid, err
 }
 
@@ -355,8 +357,8 @@ func (r *Runtime) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 	if err != nil {
 		return ""
 	}
-	r.txn.UseCatalog(names.listAliasDependencies(aliasType, oid))
-	return names.getResolver().LookupObjectName(aliasType, oid)
+	r.txn.UseCatalog(names.ListAliasDependencies(aliasType, oid))
+	return names.GetResolver().LookupObjectName(aliasType, oid)
 }
 
 // GetTransaction implements table.Host.
@@ -376,7 +378,7 @@ func (r *Runtime) decodeCatalog(source *kv.Catalog) (*catalog.Catalog, error) {
 // GetSearchPath implements table.Host.
 func (r *Runtime) GetSearchPath() catalog.SearchPath {
 	if names, err := r.getNamespace(); err == nil {
-		return names.path
+		return names.Path
 	}
 	return nil
 }

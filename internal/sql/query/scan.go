@@ -7,12 +7,15 @@ import (
 	"sync/atomic"
 
 	"spate/internal/admission"
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/kv/tuning"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -34,7 +37,7 @@ const (
 // tableScan reads a table along an access path.
 type tableScan struct {
 	*compiler
-	source *tableSource
+	source *tree.TableSource
 	path   *accessPath
 	demand demand
 
@@ -44,7 +47,7 @@ type tableScan struct {
 	fetchDecoder *table.Decoder
 	// pushed holds the residual conjuncts that the owner of the data evaluates, and filter the others.
 	pushed []pushedCondition
-	filter []*expression
+	filter []*tree.Expression
 	// lockFilter holds those of filter that the owner evaluates before it locks a row, and fetchFilter before it returns a fetched one.
 	lockFilter, fetchFilter []pushedCondition
 	tableStatistics         *statistics.Table
@@ -61,7 +64,7 @@ type tableScan struct {
 	outdatedRows stateKey[keyTable]
 
 	// prefixValues holds the values of the path's prefix during a run.
-	prefixValues slotSet
+	prefixValues tree.SlotSet
 	// fetchState holds the conditions of fetchFilter.
 	state, fetchState stateKey[scanState]
 }
@@ -86,25 +89,25 @@ func (s *scanState) reset(*frame) {
 	s.partials, s.operandBuffer = recycleBuffer(s.partials), recycleBuffer(s.operandBuffer)
 }
 
-func (c *compiler) newTableScan(source *tableSource, request planRequest) *tableScan {
+func (c *compiler) newTableScan(source *tree.TableSource, request planRequest) *tableScan {
 	return c.newPathScan(source, c.choosePath(source, request), request)
 }
 
-func (c *compiler) newPathScan(source *tableSource, path *accessPath, request planRequest) *tableScan {
+func (c *compiler) newPathScan(source *tree.TableSource, path *accessPath, request planRequest) *tableScan {
 	if path.list != nil && path.list.prepare != nil {
 		path.list.prepare()
 	}
 	s := &tableScan{
 		compiler: c, source: source, path: path, state: newState[scanState](c), tableStatistics: c.getStatistics(source),
-		prefixValues: newSlotRange(c.allocateSlots(len(path.prefix)), len(path.prefix)),
+		prefixValues: tree.NewSlotRange(c.AllocateSlots(len(path.prefix)), len(path.prefix)),
 	}
 	if path.isOrdered {
 		s.demand = request.demand
 	}
-	if source.isUnlocked {
+	if source.IsUnlocked {
 		s.options.Mode = kv.Unlocked
 	}
-	s.options.Site, s.options.IsForUpdate = c.getReadSite(source, path.index.Index), slices.Contains(c.lockedTables, source.table)
+	s.options.Site, s.options.IsForUpdate = c.getReadSite(source, path.index.Index), slices.Contains(c.LockedTables, source.Table)
 	for _, conjunct := range path.residual {
 		if !c.isEnabled(tuning.OwnerFilters) {
 			s.filter = append(s.filter, conjunct)
@@ -126,36 +129,36 @@ func (c *compiler) newPathScan(source *tableSource, path *accessPath, request pl
 	if path.index.mayHaveStaleEntries {
 		s.filter = slices.Clone(request.conjuncts)
 	}
-	needed := request.needed.union(getInputs(s.filter...))
+	needed := request.needed.Union(tree.GetInputs(s.filter...))
 	if path.mayRepeatRows() {
-		s.classifier, s.outdatedRows = must(table.GetEntryClassifier(c.runtime, c.namespace.catalog, path.index.Index)), newState[keyTable](c)
-		needed = needed.union(mapItems(s.classifier.Positions, func(position int) int { return source.slots[position] }))
+		s.classifier, s.outdatedRows = failure.Must(table.GetEntryClassifier(c.runtime, c.Namespace.Catalog, path.index.Index)), newState[keyTable](c)
+		needed = needed.Union(collect.Map(s.classifier.Positions, func(position int) int { return source.Slots[position] }))
 	}
 	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
-	if !path.covers(source, needed) || source.isUnlocked && !path.index.IsPrimary() {
-		s.fetchDecoder, s.fetchSite = source.newValueDecoder(needed), c.getReadSite(source, source.table.Primary)
+	if !path.covers(source, needed) || source.IsUnlocked && !path.index.IsPrimary() {
+		s.fetchDecoder, s.fetchSite = newValueDecoder(source, needed), c.getReadSite(source, source.Table.Primary)
 		s.fetchFilter, s.fetchState = c.newRowFilter(source, s.filter), newState[scanState](c)
-		needed = source.getKeySlots()
+		needed = source.GetKeySlots()
 	}
-	positions := source.getPositions(needed)
+	positions := source.GetPositions(needed)
 	s.decoder = table.NewDecoder(path.index.Index, positions)
 	s.options.Columns |= s.decoder.GetMask()
 	s.options.HighColumns = s.decoder.GetHighColumns()
-	s.decodesTextKey = slices.ContainsFunc(path.index.elements, func(element sortKey) bool {
-		return element.value.valueType.Kind == types.KindText && element.value.inputs.overlaps(needed)
+	s.decodesTextKey = slices.ContainsFunc(path.index.Elements, func(element tree.SortKey) bool {
+		return element.Value.ValueType.Kind == types.KindText && element.Value.Inputs.Overlaps(needed)
 	})
 	return s
 }
 
 // newValueDecoder returns a decoder of the primary index that needs no key: it omits the columns
 // that only the key holds.
-func (s *tableSource) newValueDecoder(needed slotSet) *table.Decoder {
-	inKey := filterItems(s.getKeySlots(), func(slot int) bool { return s.table.Columns[slot-s.slots[0]].Type.IsKeyDecodable() })
-	return table.NewDecoder(s.table.Primary, s.getPositions(needed.subtract(inKey)))
+func newValueDecoder(s *tree.TableSource, needed tree.SlotSet) *table.Decoder {
+	inKey := collect.Filter(s.GetKeySlots(), func(slot int) bool { return s.Table.Columns[slot-s.Slots[0]].Type.IsKeyDecodable() })
+	return table.NewDecoder(s.Table.Primary, s.GetPositions(needed.Subtract(inKey)))
 }
 
 func (s *tableScan) plan() *plan {
-	s.reduced = s.planReduction(s.source.reduction)
+	s.reduced = s.planReduction(s.reductions[s.source])
 	result := s.describe(func(next step) step {
 		consume := s.newRowConsumer(next)
 		s.recordPrefetchable()
@@ -169,7 +172,7 @@ func (s *tableScan) plan() *plan {
 	})
 	result.isOrdered, result.isSingleRow, result.scan = s.path.isOrdered, s.path.isSingleKey(), s
 	if s.reduced != nil {
-		result.provides = result.provides.union(s.source.reduction.slots)
+		result.provides = result.provides.Union(s.reductions[s.source].slots)
 	}
 	return result
 }
@@ -187,7 +190,7 @@ func (s *tableScan) planCount(slot int) *plan {
 			return next(f)
 		}
 	})
-	result.label, result.provides = "Count by "+result.label, slotSet{slot}
+	result.label, result.provides = "Count by "+result.label, tree.SlotSet{slot}
 	return result
 }
 
@@ -204,7 +207,7 @@ func (s *tableScan) describe(link func(next step) step) *plan {
 	if label != "Seq Scan" {
 		label += " using " + path.index.Name
 	}
-	result := newPlan(label+" on "+s.source.table.Name, s.source.slots, link)
+	result := newPlan(label+" on "+s.source.Table.Name, s.source.Slots, link)
 	result.describe = s.listDetails
 	if path.list != nil && path.list.input != nil {
 		result.children = []*plan{path.list.input}
@@ -218,22 +221,22 @@ func (s *tableScan) listDetails() (details []string) {
 			details = append(details, title+": "+strings.Join(names, ", "))
 		}
 	}
-	getNames := func(slots slotSet) []string {
-		return mapItems(s.source.getPositions(slots), func(position int) string { return s.source.table.Columns[position].Name })
+	getNames := func(slots tree.SlotSet) []string {
+		return collect.Map(s.source.GetPositions(slots), func(position int) string { return s.source.Table.Columns[position].Name })
 	}
-	elements := getSortValues(s.path.index.elements)
-	addDetail("Key Prefix", getNames(getInputs(elements[:len(s.path.prefix)]...)))
+	elements := tree.GetSortValues(s.path.index.Elements)
+	addDetail("Key Prefix", getNames(tree.GetInputs(elements[:len(s.path.prefix)]...)))
 	if s.path.lower != nil || s.path.upper != nil {
-		addDetail("Key Range", getNames(elements[len(s.path.prefix)].inputs))
+		addDetail("Key Range", getNames(elements[len(s.path.prefix)].Inputs))
 	}
-	addDetail("Filter at Owner", mapItems(s.pushed, func(condition pushedCondition) string { return condition.column.Name }))
+	addDetail("Filter at Owner", collect.Map(s.pushed, func(condition pushedCondition) string { return condition.column.Name }))
 	if s.threshold != nil {
 		addDetail("Sort Limit at Owner", []string{s.threshold.column.Name})
 	}
 	if s.reduced != nil {
 		addDetail("Mode", []string{"partial aggregation at owner"})
 	}
-	addDetail("Filter", getNames(getInputs(s.filter...)))
+	addDetail("Filter", getNames(tree.GetInputs(s.filter...)))
 	if s.fetchDecoder != nil {
 		addDetail("Fetch", []string{"primary index"})
 	}
@@ -250,7 +253,7 @@ func (s *tableScan) evaluatePrefix(f *frame) (values []types.Value, isEmpty bool
 	values = f.getRange(s.prefixValues)
 	for index, element := range s.path.prefix {
 		if element.value != nil {
-			if values[index], err = element.value.evaluate(f); err != nil || values[index].IsNull() {
+			if values[index], err = f.evaluate(element.value); err != nil || values[index].IsNull() {
 				return nil, true, err
 			}
 		}
@@ -262,7 +265,7 @@ func (s *tableScan) appendPrefix(buffer []byte, values []types.Value) []byte {
 	start := len(buffer)
 	buffer = table.AppendPrefix(buffer, s.path.index.Index)
 	for index, value := range values {
-		buffer = types.AppendKey(buffer, value, s.path.index.elements[index].isDescending)
+		buffer = types.AppendKey(buffer, value, s.path.index.Elements[index].IsDescending)
 	}
 	keys.SetShard(keys.GetRoute(buffer[start:]))
 	return buffer
@@ -338,7 +341,7 @@ func (s *tableScan) readSingleKey(f *frame, next step) (err error) {
 	if err != nil || value == nil {
 		return err
 	}
-	if err := s.decoder.Decode(s.retainKey(state.prefixBuffer), value, f.getRange(s.source.slots)); err != nil {
+	if err := s.decoder.Decode(s.retainKey(state.prefixBuffer), value, f.getRange(s.source.Slots)); err != nil {
 		return err
 	}
 	return next(f)
@@ -414,7 +417,7 @@ func (f *frame) readBatch(keys [][]byte, options kv.ReadOptions, consume func(in
 
 // emitEntries decodes the entries of state, fetches their rows if necessary and calls next for each.
 func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err error) {
-	values := f.getRange(s.source.slots)
+	values := f.getRange(s.source.Slots)
 	state.fetchKeys, state.fetchBuffer = state.fetchKeys[:0], state.fetchBuffer[:0]
 	for _, entry := range state.entries {
 		if s.reduced != nil {
@@ -426,7 +429,7 @@ func (s *tableScan) emitEntries(f *frame, state *scanState, next step) (err erro
 			return err
 		}
 		if start := len(state.fetchBuffer); s.fetchDecoder != nil {
-			state.fetchBuffer = table.AppendPrimaryKey(state.fetchBuffer, s.source.table, values)
+			state.fetchBuffer = table.AppendPrimaryKey(state.fetchBuffer, s.source.Table, values)
 			state.fetchKeys = append(state.fetchKeys, slices.Clip(state.fetchBuffer[start:]))
 		} else if err := f.emit(next); err != nil {
 			return err
@@ -525,7 +528,7 @@ func (s *tableScan) readPrefixes(f *frame, state *scanState, prefixes [][]byte, 
 func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span keys.Span, err error) {
 	first, last := p.lower, p.upper
 	isBounded := first != nil || last != nil
-	isDescending := isBounded && p.index.elements[len(p.prefix)].isDescending
+	isDescending := isBounded && p.index.Elements[len(p.prefix)].IsDescending
 	if isDescending {
 		first, last = last, first
 	}
@@ -566,7 +569,7 @@ func (p *accessPath) buildSpan(f *frame, state *scanState, prefix []byte) (span 
 // appendBound appends the values of bound up to the first NULL. isEmpty is set if no row can match.
 func appendBound(f *frame, buffer []byte, bound *keyBound, isDescending bool) (_ []byte, isEmpty bool, _ error) {
 	for index, e := range bound.values {
-		value, err := e.evaluate(f)
+		value, err := f.evaluate(e)
 		if err != nil || value.IsNull() {
 			return buffer, err != nil || index == 0, err
 		}

@@ -6,17 +6,19 @@ import (
 	"errors"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
 // planSkippingScan lets the transaction validate the reads of input, which skips the locked rows of q. readsAhead is false if input
 // reads nothing beyond the last row that it returns.
-func (c *compiler) planSkippingScan(q *query, input *plan, readsAhead bool) *plan {
-	isOrdered := q.hasDefiniteOrder()
+func (c *compiler) planSkippingScan(q *tree.Query, input *plan, readsAhead bool) *plan {
+	isOrdered := hasDefiniteOrder(q)
 	var bound orderBound
 	if isOrdered && readsAhead {
 		bound = c.newOrderBound(q)
@@ -39,15 +41,15 @@ func (c *compiler) planSkippingScan(q *query, input *plan, readsAhead bool) *pla
 }
 
 // hasDefiniteOrder is false without ORDER BY, and for ORDER BY random().
-func (q *query) hasDefiniteOrder() bool {
-	if len(q.order) == 0 {
+func hasDefiniteOrder(q *tree.Query) bool {
+	if len(q.Order) == 0 {
 		return false
 	}
-	first := q.order[0].value
-	if index := slices.IndexFunc(q.sortValues, func(a assignment) bool { return first.isEqual(newSlot(a.slot, first.valueType)) }); index >= 0 {
-		first = q.sortValues[index].value
+	first := q.Order[0].Value
+	if index := slices.IndexFunc(q.SortValues, func(a tree.Assignment) bool { return first.IsEqual(tree.NewSlot(a.Slot, first.ValueType)) }); index >= 0 {
+		first = q.SortValues[index].Value
 	}
-	return len(q.order) > 1 || !first.isVolatile() || len(first.inputs) > 0
+	return len(q.Order) > 1 || !first.IsVolatile() || len(first.Inputs) > 0
 }
 
 // orderBound computes the kv.OrderBound of a query's current row. It has the terms of each index in the order of the sort keys.
@@ -58,19 +60,19 @@ type orderTerm struct {
 	index keys.IndexID
 }
 
-func (c *compiler) newOrderBound(q *query) (bound orderBound) {
-	locks := filterItems(q.locks, func(lock *rowLock) bool { return lock.source.isUnlocked })
+func (c *compiler) newOrderBound(q *tree.Query) (bound orderBound) {
+	locks := collect.Filter(q.Locks, func(lock *tree.RowLock) bool { return lock.Source.IsUnlocked })
 	if len(locks) != 1 {
 		return nil
 	}
-	source := locks[0].source
+	source := locks[0].Source
 	for _, index := range c.listIndexes(source) {
 		var terms []orderTerm
-		for position, key := range q.order {
+		for position, key := range q.Order {
 			term, isPushed := newOrderTerm(source, index, key)
 			if !isPushed {
 				break
-			} else if position == len(q.order)-1 {
+			} else if position == len(q.Order)-1 {
 				term.accepted |= row.Equal
 			}
 			terms = append(terms, orderTerm{term, index.ID})
@@ -81,19 +83,19 @@ func (c *compiler) newOrderBound(q *query) (bound orderBound) {
 }
 
 // newOrderTerm returns the condition that accepts the entries of index that follow the value of key.
-func newOrderTerm(source *tableSource, index *boundIndex, key sortKey) (term pushedCondition, isPushed bool) {
+func newOrderTerm(source *tree.TableSource, index *boundIndex, key tree.SortKey) (term pushedCondition, isPushed bool) {
 	path := accessPath{index: index}
-	term, isPushed = path.locateColumn(source, pushedCondition{column: source.getColumn(key.value), value: key.value, accepted: row.Greater})
-	if !isPushed || key.value.valueType.Kind != term.column.Type.Kind {
+	term, isPushed = path.locateColumn(source, pushedCondition{column: source.GetColumn(key.Value), value: key.Value, accepted: row.Greater})
+	if !isPushed || key.Value.ValueType.Kind != term.column.Type.Kind {
 		return term, false
 	}
-	if key.isDescending != term.isDescending {
+	if key.IsDescending != term.isDescending {
 		term.accepted = row.Less
 	}
-	if !key.nullsFirst {
+	if !key.NullsFirst {
 		term.accepted |= row.IsNull
 	}
-	return term, !term.isInKey || term.column.NotNull || key.nullsFirst == key.isDescending // a key has NULL as the greatest value
+	return term, !term.isInKey || term.column.NotNull || key.NullsFirst == key.IsDescending // a key has NULL as the greatest value
 }
 
 // newRecorder returns a step that bounds the running skipping scan at each row.
@@ -114,7 +116,7 @@ func (b orderBound) newRecorder(next step) step {
 func appendOrderTerms(bound kv.OrderBound, f *frame, terms []orderTerm) kv.OrderBound {
 	for _, term := range terms {
 		encoded := kv.OrderTerm{Index: term.index}
-		switch value, err := term.value.evaluate(f); {
+		switch value, err := f.evaluate(term.value); {
 		case err != nil || value.IsNull() && !term.isInKey:
 			return bound
 		case term.isInKey:

@@ -4,57 +4,21 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/sqlc-dev/oliphant/ast"
-
 	"spate/internal/kv/tuning"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
-// sortKey is one item of ORDER BY.
-type sortKey struct {
-	value                    *expression
-	isDescending, nullsFirst bool
-}
-
-func (k sortKey) isEqual(other sortKey) bool {
-	return k.isDescending == other.isDescending && k.nullsFirst == other.nullsFirst && k.value.isEqual(other.value)
-}
-
-func bindSortKeys(nodes []*ast.Node, bind func(node *ast.Node) *expression) (keys []sortKey) {
-	for _, node := range nodes {
-		syntax := node.GetSortBy()
-		key := sortKey{value: bind(syntax.Node), isDescending: syntax.SortbyDir == ast.SortByDir_SORTBY_DESC}
-		if syntax.SortbyDir == ast.SortByDir_SORTBY_USING {
-			operator := getLastName(syntax.UseOp)
-			if key.isDescending = operator == ">"; !key.isDescending && operator != "<" {
-				panic(newUnsupported("ORDER BY USING %s", operator))
-			}
-		}
-		key.nullsFirst = syntax.SortbyNulls == ast.SortByNulls_SORTBY_NULLS_FIRST ||
-			key.isDescending && syntax.SortbyNulls != ast.SortByNulls_SORTBY_NULLS_LAST
-		keys = append(keys, key)
-	}
-	return keys
-}
-
-func (s *scope) bindSortExpressions(nodes []*ast.Node) []sortKey {
-	return bindSortKeys(nodes, func(node *ast.Node) *expression { return s.requireOrdered(s.bind(node), "ordering") })
-}
-
-func getSortValues(keys []sortKey) []*expression {
-	return mapItems(keys, func(key sortKey) *expression { return key.value })
-}
-
 // compareKeys orders two rows that start with the values of keys.
-func compareKeys(keys []sortKey, left, right []types.Value) int {
+func compareKeys(keys []tree.SortKey, left, right []types.Value) int {
 	for index, key := range keys {
 		result := types.Compare(left[index], right[index])
 		if result == 0 {
 			continue
 		}
-		isReversed := key.isDescending
+		isReversed := key.IsDescending
 		if left[index].IsNull() || right[index].IsNull() {
-			isReversed = key.nullsFirst
+			isReversed = key.NullsFirst
 		}
 		if isReversed {
 			return -result
@@ -76,7 +40,7 @@ func (b *sortBuffer) reset(f *frame) {
 }
 
 // sort orders the rows, stably, by the values of keys, which start at index offset of each row.
-func (b *sortBuffer) sort(f *frame, keys []sortKey, offset int) (err error) {
+func (b *sortBuffer) sort(f *frame, keys []tree.SortKey, offset int) (err error) {
 	b.order = b.order[:0]
 	for index := range b.rowCount {
 		b.order = append(b.order, index)
@@ -116,17 +80,17 @@ func (b *sortBuffer) keepFirst(f *frame, count int) error {
 const minPrunedRows = 1024
 
 // planSort sorts input. If bound is not nil, the consumer reads at most that many rows.
-func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound demand) *plan {
-	saved, evaluators := input.provides.intersect(needed), getEvaluators(getSortValues(keys))
+func (c *compiler) planSort(input *plan, keys []tree.SortKey, needed tree.SlotSet, bound demand) *plan {
+	saved, expressions := input.provides.Intersect(needed), tree.GetSortValues(keys)
 	var threshold *sortThreshold
-	if bound != nil && input.scan != nil && len(keys) > 0 && !slices.ContainsFunc(getSortValues(keys), (*expression).isVolatile) {
+	if bound != nil && input.scan != nil && len(keys) > 0 && !slices.ContainsFunc(tree.GetSortValues(keys), (*tree.Expression).IsVolatile) {
 		threshold = input.scan.pushThreshold(keys[0])
 	}
 	result := newPlan("Sort", input.provides, func(next step) step {
 		key := newState[sortBuffer](c)
 		run := c.build(input, func(f *frame) error {
 			buffer := key.get(f)
-			if err := buffer.addSlots(f, saved, evaluators...); err != nil || bound == nil {
+			if err := buffer.addSlots(f, saved, expressions...); err != nil || bound == nil {
 				return err
 			}
 			if count := bound(f); int64(buffer.rowCount-f.getThreshold(tuning.PrunedRows, minPrunedRows))/2 >= count {
@@ -166,20 +130,20 @@ func (c *compiler) planSort(input *plan, keys []sortKey, needed slotSet, bound d
 
 // planLeadingRows is planFrom for a consumer that sorts if necessary, and then reads bound rows. If an index gives only the first
 // keys of the order, the result ends with the last row that ties with row number bound in those.
-func (c *compiler) planLeadingRows(from *fromNode, request planRequest, bound demand) *plan {
+func (c *compiler) planLeadingRows(from *tree.FromNode, request planRequest, bound demand) *plan {
 	whole := c.planFrom(from, request)
-	if whole.isOrdered || !from.hasOnlyTables() { // Planning nested queries twice would take exponential time.
+	if whole.isOrdered || !from.HasOnlyTables() { // Planning nested queries twice would take exponential time.
 		return whole
 	}
-	_, conditions := from.flatten()
-	restrictions := listRestrictions(conditions, from.provides)
-	first := slices.IndexFunc(request.order, func(key sortKey) bool { return findEquality(restrictions, key.value) == nil })
+	_, conditions := from.Flatten()
+	restrictions := tree.ListRestrictions(conditions, from.Provides)
+	first := slices.IndexFunc(request.order, func(key tree.SortKey) bool { return findEquality(restrictions, key.Value) == nil })
 	request.order = request.order[:first+1]
 	input := c.planFrom(from, request)
 	if !input.isOrdered {
 		return whole
 	}
-	tieKeys, isFull := getEvaluators(getSortValues(request.order)), newStopSignal()
+	tieKeys, isFull := tree.GetSortValues(request.order), newStopSignal()
 	return newPlan("Limit with Ties", input.provides, func(next step) step {
 		key := newState[limitState](c)
 		run := c.build(input, func(f *frame) error {

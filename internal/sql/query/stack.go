@@ -36,5 +36,5 @@ func (r *Runtime) shrinkStack(byteCount int64) { r.stackBytes -= byteCount }
 // estimateStack returns the argument of growStack for the compiled program. No single program needs statement memory.
 func (c *compiler) estimateStack() int64 {
 	const slotBytes = 32
-	return int64(min(entryBytes+levelBytes*(c.maxDepth+c.operatorCount)+slotBytes*c.slotCount, uncountedStackBytes))
+	return int64(min(entryBytes+levelBytes*(c.MaxDepth+c.operatorCount)+slotBytes*c.SlotCount, uncountedStackBytes))
 }

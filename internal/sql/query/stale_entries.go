@@ -29,7 +29,7 @@ func (s *tableScan) resetOutdatedRows(run step) step {
 
 // acceptEntry reports whether the scan returns the fetched row, which has primaryKey, for its entry at key.
 func (s *tableScan) acceptEntry(f *frame, key, primaryKey []byte) (bool, error) {
-	status, err := s.classifier.ClassifyEntry(f.runtime, key, f.getRange(s.source.slots), f.before)
+	status, err := s.classifier.ClassifyEntry(f.runtime, key, f.getRange(s.source.Slots), f.before)
 	if err != nil || status != table.OutdatedEntry {
 		return status == table.CurrentEntry, err
 	}

@@ -1,16 +1,19 @@
 package query
 
 import (
+	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
 // A trigger function is compiled for each trigger, as a routine whose arguments are the special variables.
 
-// newTriggerRoutine returns definition for rows of rowType. Privileges were checked when the trigger was created.
+// newTriggerRoutine returns definition for rows of RowType. Privileges were checked when the trigger was created.
 func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routine {
 	definition.Result.Type, definition.Grants, definition.Arguments = rowType, nil, nil
 	for _, variable := range []types.Field{
@@ -26,10 +29,10 @@ func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routin
 	return created
 }
 
-func (n *namespace) getTrigger(owner *catalog.Table, trigger *catalog.RowTrigger) *routine {
-	existing, found := n.routines.Load(trigger)
+func getTrigger(n *bind.Namespace, owner *catalog.Table, trigger *catalog.RowTrigger) *routine {
+	existing, found := n.Routines.Load(trigger)
 	if !found {
-		existing, _ = n.routines.LoadOrStore(trigger, newTriggerRoutine(*n.catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType))
+		existing, _ = n.Routines.LoadOrStore(trigger, newTriggerRoutine(*n.Catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType))
 	}
 	return existing.(*routine)
 }
@@ -37,12 +40,12 @@ func (n *namespace) getTrigger(owner *catalog.Table, trigger *catalog.RowTrigger
 type triggerConditionKey types.OID
 
 // getTriggerNamespace returns the current namespace, in which the table of call must be unchanged.
-func (r *Runtime) getTriggerNamespace(call table.TriggerCall) (*namespace, error) {
+func (r *Runtime) getTriggerNamespace(call table.TriggerCall) (*bind.Namespace, error) {
 	names, err := r.getNamespace()
 	if err != nil {
 		return nil, err
 	}
-	if current := names.catalog.GetTable(call.Table.OID); current == nil || current.Revision != call.Table.Revision {
+	if current := names.Catalog.GetTable(call.Table.OID); current == nil || current.Revision != call.Table.Revision {
 		return nil, sqlerr.New(sqlerr.ObjectInUse, `table "%s" was altered while its triggers were running`, call.Table.Name)
 	}
 	return names, nil
@@ -62,7 +65,7 @@ func (r *Runtime) EvaluateTriggerCondition(call table.TriggerCall) (bool, error)
 	if err != nil {
 		return false, err
 	}
-	version := names.catalog
+	version := names.Catalog
 	condition, err := catalog.Memoize(version, triggerConditionKey(call.Trigger.OID), func() (table.Expression, error) {
 		return r.compileDefinition(version, call.Trigger.GetCondition(call.Table))
 	})
@@ -82,11 +85,11 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 	trigger, owner := call.Trigger, call.Table
 	arguments := types.Null
 	if len(trigger.Arguments) > 0 {
-		arguments = types.NewVector(mapItems(trigger.Arguments, types.NewText))
+		arguments = types.NewVector(collect.Map(trigger.Arguments, types.NewText))
 	}
-	return names.getTrigger(owner, trigger).call(r, []types.Value{
+	return getTrigger(names, owner, trigger).call(r, []types.Value{
 		call.New, call.Old, types.NewText(call.Event.ListNames()[0]), types.NewText(trigger.Name), types.NewText(trigger.GetTiming()), types.NewText("ROW"),
-		types.NewInt(int64(owner.OID)), types.NewText(owner.Name), types.NewText(owner.Name), types.NewText(names.catalog.GetSchemaName(owner.Schema)),
+		types.NewInt(int64(owner.OID)), types.NewText(owner.Name), types.NewText(owner.Name), types.NewText(names.Catalog.GetSchemaName(owner.Schema)),
 		types.NewInt(int64(len(trigger.Arguments))), arguments,
 	})
 }
@@ -99,21 +102,21 @@ func (r *Runtime) StartNestedStatement() (_ kv.Savepoint, end func()) {
 }
 
 // newRowChange returns a function that describes the change of the current row.
-func (m *modification) newRowChange(event catalog.TriggerEvents, after *tableSource) func(f *frame) table.RowChange {
+func (m *modificationPlanner) newRowChange(event catalog.TriggerEvents, after *tree.TableSource) func(f *frame) table.RowChange {
 	return func(f *frame) table.RowChange {
-		change := table.RowChange{Writer: m.writer, Event: event, Assigned: m.assigned}
+		change := table.RowChange{Writer: m.writer, Event: event, Assigned: m.Assigned}
 		if event != catalog.OnInsert {
-			change.Old = f.getRange(m.before.slots)
+			change.Old = f.getRange(m.Before.Slots)
 		}
 		if event != catalog.OnDelete {
-			change.New = f.getRange(after.slots)
+			change.New = f.getRange(after.Slots)
 		}
 		return change
 	}
 }
 
 // withBeforeTriggers returns a step that runs the triggers on the row in after, and then next unless they suppress the change.
-func (m *modification) withBeforeTriggers(event catalog.TriggerEvents, after *tableSource, next step) step {
+func (m *modificationPlanner) withBeforeTriggers(event catalog.TriggerEvents, after *tree.TableSource, next step) step {
 	if !m.writer.HasTriggers() {
 		return next
 	}
@@ -127,11 +130,11 @@ func (m *modification) withBeforeTriggers(event catalog.TriggerEvents, after *ta
 }
 
 // withAfterTriggers returns next, preceded by queueing the triggers of the change that has just been made.
-func (m *modification) withAfterTriggers(event catalog.TriggerEvents, next step) step {
+func (m *modificationPlanner) withAfterTriggers(event catalog.TriggerEvents, next step) step {
 	if !m.writer.HasTriggers() {
 		return next
 	}
-	getChange := m.newRowChange(event, m.after)
+	getChange := m.newRowChange(event, m.After)
 	return func(f *frame) error {
 		if err := f.batch.QueueAfterTriggers(getChange(f)); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
 )
 
 // A locking query keeps no requested lock on the rows that it rejects (I16). Validation protects them instead.
@@ -12,7 +13,7 @@ import (
 var errRowAccepted = errors.New("the row satisfies the filter")
 
 // newUnlockingFilter is newFilter for a row of source that was locked before the first test of conjuncts.
-func newUnlockingFilter(source *tableSource, conjuncts []*expression, next step) step {
+func newUnlockingFilter(source *tree.TableSource, conjuncts []*tree.Expression, next step) step {
 	testRow := newFilter(conjuncts, func(*frame) error { return errRowAccepted })
 	return func(f *frame) error {
 		if err := testRow(f); errors.Is(err, errRowAccepted) {
@@ -20,7 +21,7 @@ func newUnlockingFilter(source *tableSource, conjuncts []*expression, next step)
 		} else if err != nil {
 			return err
 		}
-		return f.runtime.txn.Unlock(f.runtime.ctx, [][]byte{table.AppendPrimaryKey(nil, source.table, f.getRange(source.slots))})
+		return f.runtime.txn.Unlock(f.runtime.ctx, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.getRange(source.Slots))})
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
-	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -41,7 +42,8 @@ func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
 
 func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 	if !ddl.IsReadOnly(node) {
-		c.recordWrite("a schema change")
+		c.RecordWrite("a schema change")
+		c.effects = tree.WriteEffects
 	}
 	p.IsStandalone = ddl.IsStandalone(node)
 	p.run = func(f *frame) (err error) {
@@ -119,23 +121,9 @@ func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken [
 }
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
-	privilege := catalog.Select
-	if statement.IsFrom {
-		privilege, p.mayWrite = catalog.Insert, true
-		c.recordWrite("COPY FROM")
-	}
-	if statement.Relation != nil {
-		relation := c.resolveRelation(statement.Relation)
-		c.requirePrivilege(c.relationAccess, relation, privilege)
-		if target, isTable := relation.(*catalog.Table); isTable && statement.IsFrom {
-			c.holdTriggerRowType(target)
-			c.holdTablesOfLoad(target)
-		} else if isTable && len(statement.Attlist) == 0 {
-			c.holdRowType(target.RowType)
-		}
-	}
-	p.IsTableExport = parser.IsTableExport(statement)
-	p.command, p.Copy = "COPY", new(must(sqlcopy.Describe(c.runtime, statement)))
+	c.BindCopy(statement)
+	p.mayWrite, p.IsTableExport = statement.IsFrom, parser.IsTableExport(statement)
+	p.command, p.Copy = "COPY", new(failure.Must(sqlcopy.Describe(c.runtime, statement)))
 	p.run = func(f *frame) (err error) {
 		f.rowCount, err = sqlcopy.Execute(f.runtime, statement, f.runtime.request.CopyInput, f.runtime.request.CopyOutput)
 		return err
@@ -149,7 +137,7 @@ func compileDo(p *Program, statement *ast.DoStmt) {
 		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
 			definition.Body = text
 		} else if text != "plpgsql" {
-			panic(newUnsupported(`DO in language "%s"`, text))
+			panic(failure.NewUnsupported(`DO in language "%s"`, text))
 		}
 	}
 	p.command = "DO"
@@ -163,19 +151,11 @@ func compileDo(p *Program, statement *ast.DoStmt) {
 }
 
 func (c *compiler) compileCall(p *Program, syntax *ast.FuncCall) {
-	checkPlainCall(syntax, getLastName(syntax.Funcname))
-	// JDBC declares each output of a procedure as a parameter of type void.
-	for index, declared := range c.parameterTypes {
-		if c.infersParameters && declared != nil && declared.Is(types.Void) {
-			c.parameterTypes[index] = nil
-		}
-	}
-	s := c.newRootScope().inClause("CALL arguments", 0)
-	s.isStored = true
-	result := c.newFunctionCall(s.resolveCall(syntax, true))
-	p.command, p.Columns = "CALL", result.valueType.Fields
+	result := c.BindProcedureCall(syntax)
+	c.effects = result.Effects
+	p.command, p.Columns = "CALL", result.ValueType.Fields
 	p.run = func(f *frame) error {
-		value, err := result.evaluate(f)
+		value, err := f.evaluate(result)
 		if err != nil || p.Columns == nil || f.sink == nil {
 			return err
 		}

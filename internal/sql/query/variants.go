@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/statistics"
 	"spate/internal/sql/types"
@@ -37,7 +39,7 @@ type assumption struct {
 }
 
 type variantSet struct {
-	bind     func(c *compiler, p *Program)
+	fill     func(c *compiler, p *Program)
 	tables   []*statistics.Table
 	programs atomic.Pointer[[]*Program]
 
@@ -47,19 +49,19 @@ type variantSet struct {
 	compiledAt time.Time
 }
 
-// compileAdaptive is compile for a program that may get variants. bind may run again, in any session.
-func (r *Runtime) compileAdaptive(names *namespace, bind func(c *compiler, p *Program)) (*Program, error) {
-	return r.compile(names, enableVariants(bind))
+// compileAdaptive is compile for a program that may get variants. fill may run again, in any session.
+func (r *Runtime) compileAdaptive(names *bind.Namespace, fill func(c *compiler, p *Program)) (*Program, error) {
+	return r.compile(names, enableVariants(fill))
 }
 
-// enableVariants returns bind for a program that may get variants.
-func enableVariants(bind func(c *compiler, p *Program)) func(c *compiler, p *Program) {
+// enableVariants returns fill for a program that may get variants.
+func enableVariants(fill func(c *compiler, p *Program)) func(c *compiler, p *Program) {
 	return func(c *compiler, p *Program) {
-		c.ctx = c.runtime.getCompilationContext()
-		bind(c, p)
+		c.Context = c.runtime.getCompilationContext()
+		fill(c, p)
 		c.runDeferred()
 		if len(c.estimatedTables) > 0 && c.isEnabled(tuning.PlanVariants) {
-			p.variants = &variantSet{bind: bind, tables: c.estimatedTables, readSites: maps.Clone(c.readSites)}
+			p.variants = &variantSet{fill: fill, tables: c.estimatedTables, readSites: maps.Clone(c.readSites)}
 			p.variants.programs.Store(new([]*Program))
 		}
 	}
@@ -95,7 +97,7 @@ func (f *frame) canRestartWithStatistics() bool {
 }
 
 func (v *variantSet) hasStatistics() bool {
-	return allItems(v.tables, func(source *statistics.Table) bool { return source.PeekHistograms() != nil })
+	return collect.All(v.tables, func(source *statistics.Table) bool { return source.PeekHistograms() != nil })
 }
 
 // findClosestVariant returns p if it has no variant.
@@ -132,9 +134,9 @@ func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
 		return closest
 	}
 	variant, err := r.compileSpeculatively(p.namespace, func(c *compiler, variant *Program) {
-		c.planningFrame, c.readSites = &frame{runtime: r, parameters: parameters}, v.readSites
-		c.ctx = r.getCompilationContext()
-		v.bind(c, variant)
+		c.planningFrame, c.readSites = &frame{runtime: r, program: variant, parameters: parameters}, v.readSites
+		c.Context = r.getCompilationContext()
+		v.fill(c, variant)
 	})
 	if err != nil && r.ctx.Err() != nil {
 		return p
@@ -153,24 +155,24 @@ func (c *compiler) assume(key string, estimate func(f *frame) float64) float64 {
 	if f == nil {
 		return estimate(nil)
 	}
-	c.addWork(len(c.assumptions))
+	c.AddWork(len(c.assumptions))
 	if index := slices.IndexFunc(c.assumptions, func(a assumption) bool { return a.key == key }); index >= 0 {
 		return c.assumptions[index].rowCount
 	}
-	f.slots = append(f.slots, make([]types.Value, c.slotCount-len(f.slots))...)
-	f.states = append(f.states, make([]any, c.stateCount-len(f.states))...)
+	f.slots = append(f.slots, make([]types.Value, c.SlotCount-len(f.slots))...)
+	f.states = append(f.states, make([]any, c.StateCount-len(f.states))...)
 	rowCount := estimate(f)
 	c.assumptions = append(c.assumptions, assumption{key, estimate, rowCount})
 	return rowCount
 }
 
 // compileWithVariables is compileAdaptive for SQL in a routine. variables is valid only during the call.
-func (r *Runtime) compileWithVariables(variables plpgsql.Scope, bind func(c *compiler, p *Program)) (*Program, error) {
+func (r *Runtime) compileWithVariables(variables plpgsql.Scope, fill func(c *compiler, p *Program)) (*Program, error) {
 	recorded := &recordedScope{source: variables, policy: variables.GetConflictPolicy(), results: map[string]resolvedVariable{}}
 	defer func() { recorded.source = nil }()
 	return r.compileAdaptive(nil, func(c *compiler, p *Program) {
-		c.variables = recorded
-		bind(c, p)
+		c.Variables = recorded
+		fill(c, p)
 	})
 }
 

@@ -11,13 +11,14 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/kvtest"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 )
 
 func runStatement(ctx context.Context, e *Engine, text string) error {
-	txn, session := must(e.db.Begin(ctx, kv.Options{})), &Session{UserOID: catalog.BootstrapRoleOID}
+	txn, session := failure.Must(e.db.Begin(ctx, kv.Options{})), &Session{UserOID: catalog.BootstrapRoleOID}
 	defer txn.Rollback()
-	_, _, err := e.Execute(ctx, txn, session, must(e.Compile(ctx, txn, session, must(parser.ParseOne(text)), text, nil)), Request{})
+	_, _, err := e.Execute(ctx, txn, session, failure.Must(e.Compile(ctx, txn, session, failure.Must(parser.ParseOne(text)), text, nil)), Request{})
 	return err
 }
 
@@ -32,8 +33,8 @@ func TestLargeComputationsWaitForWorkingMemory(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			e, longText := NewEngine(kvtest.New(), 4<<20, nil), strings.Repeat("1, ", 100_000)
-			releaseCapacity := must(e.ReserveCompilationMemory(t.Context(), longText))
-			defer must(e.ReserveCompilationMemory(t.Context(), longText))() // the one overdraft
+			releaseCapacity := failure.Must(e.ReserveCompilationMemory(t.Context(), longText))
+			defer failure.Must(e.ReserveCompilationMemory(t.Context(), longText))() // the one overdraft
 			results := make(chan error, 1)
 			go func() { results <- runStatement(t.Context(), e, text) }()
 			synctest.Wait()

@@ -1,0 +1,123 @@
+package bind
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/failure"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/tree"
+	"spate/internal/sql/types"
+)
+
+// windowFunctions holds the overloads of the functions that exist only with OVER.
+var windowFunctions = map[string][]*builtin.Function{
+	"row_number":   {newSignature(types.Int8)},
+	"rank":         {newSignature(types.Int8)},
+	"dense_rank":   {newSignature(types.Int8)},
+	"percent_rank": {newSignature(types.Float8)},
+	"cume_dist":    {newSignature(types.Float8)},
+	"ntile":        {newSignature(types.Int4, types.Int4)},
+	"lag":          shiftOverloads,
+	"lead":         shiftOverloads,
+	"first_value":  {newSignature(types.AnyElement, types.AnyElement)},
+	"last_value":   {newSignature(types.AnyElement, types.AnyElement)},
+	"nth_value":    {newSignature(types.AnyElement, types.AnyElement, types.Int4)},
+}
+
+var shiftOverloads = []*builtin.Function{
+	newSignature(types.AnyCompatible, types.AnyCompatible),
+	newSignature(types.AnyCompatible, types.AnyCompatible, types.Int4),
+	newSignature(types.AnyCompatible, types.AnyCompatible, types.Int4, types.AnyCompatible),
+}
+
+func newSignature(result *types.Type, arguments ...*types.Type) *builtin.Function {
+	return &builtin.Function{Arguments: arguments, Result: result}
+}
+
+func (s *scope) bindWindowCall(syntax *ast.FuncCall, name string) *tree.Expression {
+	switch {
+	case s.features&allowsWindows == 0 && s.clause == "aggregate function calls":
+		panic(failure.New(sqlerr.GroupingError, "aggregate function calls cannot contain window function calls"))
+	case s.features&allowsWindows == 0:
+		panic(failure.New(sqlerr.WindowingError, "window functions are not allowed in %s", s.clause))
+	case syntax.AggDistinct || len(syntax.AggOrder) > 0:
+		panic(failure.NewUnsupported("DISTINCT or ORDER BY in the arguments of a window function"))
+	}
+	inner := s.inClause("window function calls", allowsAggregates)
+	added := &tree.Window{Name: name, Filter: tree.TrueConstant}
+	if overloads := windowFunctions[name]; overloads != nil {
+		arguments, names := inner.bindArguments(syntax)
+		if syntax.AggFilter != nil || hasNamedArguments(names) {
+			panic(failure.NewUnsupported("FILTER or named notation for window function %s", name))
+		}
+		added.Call = s.newResolvedCall(failure.Must(builtin.ResolveFunction(name, tree.GetTypes(arguments), overloads...)), arguments)
+	} else {
+		if added.Call = inner.resolveCall(syntax, false); added.Function.NewAggregator == nil {
+			panic(failure.New(sqlerr.WrongObjectType, "OVER specified, but %s is not a window function nor an aggregate function", name))
+		}
+		added.Filter = inner.bindAggregateFilter(syntax, added.Call)
+	}
+	inner.bindWindowDefinition(added, syntax.Over)
+	for _, earlier := range s.level.Windows {
+		if earlier.Name == name && earlier.Options == added.Options && earlier.PartitionCount == added.PartitionCount &&
+			slices.EqualFunc(earlier.Keys, added.Keys, tree.SortKey.IsEqual) && slices.EqualFunc(earlier.Offsets[:], added.Offsets[:], (*tree.Expression).IsEqual) &&
+			slices.EqualFunc(earlier.ListExpressions(), added.ListExpressions(), (*tree.Expression).IsEqualArgument) &&
+			!slices.ContainsFunc(added.Arguments, (*tree.Expression).IsVolatile) {
+			return earlier.Result
+		}
+	}
+	added.Result = s.addDerivedSlot(added.Function.Result, added.ListExpressions())
+	s.level.Windows = append(s.level.Windows, added)
+	return added.Result
+}
+
+// resolveWindowName returns the named window among candidates with what it inherits from earlier ones.
+func resolveWindowName(name string, candidates []*ast.WindowDef) *ast.WindowDef {
+	index := slices.IndexFunc(candidates, func(candidate *ast.WindowDef) bool { return candidate.Name == name })
+	if index < 0 {
+		panic(failure.New(sqlerr.UndefinedObject, `window "%s" does not exist`, name))
+	}
+	return inheritWindow(candidates[index], candidates[:index])
+}
+
+func inheritWindow(syntax *ast.WindowDef, candidates []*ast.WindowDef) *ast.WindowDef {
+	if syntax.Refname == "" {
+		return syntax
+	}
+	base := resolveWindowName(syntax.Refname, candidates)
+	if len(syntax.PartitionClause) > 0 || len(syntax.OrderClause) > 0 && len(base.OrderClause) > 0 || base.FrameOptions&tree.FrameIsExplicit != 0 {
+		panic(failure.New(sqlerr.WindowingError, `cannot override a clause of window "%s", or copy its frame clause`, syntax.Refname))
+	}
+	return &ast.WindowDef{
+		PartitionClause: base.PartitionClause, OrderClause: slices.Concat(base.OrderClause, syntax.OrderClause),
+		FrameOptions: syntax.FrameOptions, StartOffset: syntax.StartOffset, EndOffset: syntax.EndOffset,
+	}
+}
+
+func (s *scope) bindWindowDefinition(w *tree.Window, syntax *ast.WindowDef) {
+	if syntax.Name != "" {
+		syntax = resolveWindowName(syntax.Name, s.level.namedWindows)
+	} else {
+		syntax = inheritWindow(syntax, s.level.namedWindows)
+	}
+	w.Options, w.PartitionCount = syntax.FrameOptions, len(syntax.PartitionClause)
+	if w.Options&(tree.FrameGroups|tree.FrameHasExclusions) != 0 || w.Options&tree.FrameRows == 0 && (syntax.StartOffset != nil || syntax.EndOffset != nil) {
+		panic(failure.NewUnsupported("a window frame with GROUPS, EXCLUDE or a RANGE offset"))
+	}
+	for _, node := range syntax.PartitionClause {
+		w.Keys = append(w.Keys, tree.SortKey{Value: s.requireOrdered(s.bind(node), "equality")})
+	}
+	w.Keys = append(w.Keys, s.bindSortExpressions(syntax.OrderClause)...)
+	for index, node := range []*ast.Node{syntax.StartOffset, syntax.EndOffset} {
+		w.Offsets[index] = tree.NewConstant(types.NewInt(0), types.Int8)
+		if node != nil {
+			w.Offsets[index] = s.coerceArgument(s.inClause("window ROWS", 0).bind(node), types.Int8, "ROWS")
+		}
+		if inputs := w.Offsets[index].Inputs; len(inputs) > 0 && inputs[len(inputs)-1] >= s.level.firstSlot {
+			panic(failure.New(sqlerr.InvalidColumnReference, "argument of ROWS must not contain variables"))
+		}
+	}
+}

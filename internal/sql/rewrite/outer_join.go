@@ -1,0 +1,83 @@
+package rewrite
+
+import (
+	"slices"
+
+	"spate/internal/base/collect"
+	"spate/internal/sql/tree"
+)
+
+// reduceOuterJoins turns each outer join in from whose rows of NULLs a condition above it rejects into an inner join, or a full
+// join into a left join. It leaves a FROM clause with side effects alone, where the kind of a join decides the number of calls.
+func reduceOuterJoins(from *tree.FromNode) {
+	isOuter := func(node *tree.FromNode) bool { return node.Kind == tree.LeftJoin || node.Kind == tree.FullJoin }
+	if from.ContainsNode(isOuter) && !from.ContainsSideEffects() {
+		reduceJoin(from, nil)
+	}
+}
+
+// reduceJoin takes the slots that must not be NULL in a row of node.
+func reduceJoin(node *tree.FromNode, required tree.SlotSet) {
+	isRequired := func(side int) bool { return required.Overlaps(node.Children[side].Provides) }
+	// In an inner join, a volatile condition would run for each row of the enclosing joins too.
+	if !slices.ContainsFunc(node.Conditions, (*tree.Expression).IsVolatile) {
+		if node.Kind == tree.FullJoin && (isRequired(0) || isRequired(1)) {
+			if node.Kind = tree.LeftJoin; !isRequired(0) {
+				slices.Reverse(node.Children)
+			}
+		}
+		if node.Kind == tree.LeftJoin && isRequired(1) {
+			node.Kind = tree.InnerJoin
+		}
+	}
+	own := tree.SlotSet(nil).Union(collect.Map(node.Conditions, getRequiredSlots)...)
+	for side, child := range node.Children {
+		if node.Kind == tree.InnerJoin || node.Kind == tree.LeftJoin && side == 1 {
+			reduceJoin(child, required.Union(own))
+		} else {
+			reduceJoin(child, required)
+		}
+	}
+}
+
+// getRequiredSlots returns slots of which none is NULL if condition is true.
+func getRequiredSlots(condition *tree.Expression) tree.SlotSet {
+	switch {
+	case condition.Kind == tree.AndKind:
+		return tree.SlotSet(nil).Union(collect.Map(condition.Arguments, getRequiredSlots)...)
+	case condition.Kind == tree.OrKind:
+		common := condition.Inputs
+		for _, arm := range condition.Arguments {
+			common = common.Intersect(getRequiredSlots(arm))
+		}
+		return common
+	case condition.Kind == tree.IsNotNullKind || condition.IsMembership():
+		return getStrictSlots(condition.Arguments[0])
+	}
+	return getStrictSlots(condition)
+}
+
+// getStrictSlots returns slots of which each makes e NULL if it is NULL.
+func getStrictSlots(e *tree.Expression) tree.SlotSet {
+	switch {
+	case e.Kind == tree.SlotKind:
+		return e.Inputs
+	case e.Kind == tree.ComparisonKind || e.Kind == tree.NotKind || e.Kind == tree.CastKind || e.Kind == tree.CallKind && e.Function.Strict:
+		return tree.SlotSet(nil).Union(collect.Map(e.Arguments, getStrictSlots)...)
+	}
+	return nil
+}
+
+// AddStrictConditions returns on, the ON clause of a left join with right. If right has side effects, the result also has those
+// conditions of where that read only right and reject its row of NULLs, so that they can precede those effects.
+func AddStrictConditions(on, where []*tree.Expression, right *tree.FromNode) []*tree.Expression {
+	isColumn := func(e *tree.Expression) bool { return e.Kind == tree.SlotKind && right.Provides.Contains(e.Index) }
+	strict := collect.Filter(where, func(e *tree.Expression) bool {
+		isStrict := e.Kind == tree.ComparisonKind || e.Kind == tree.IsNotNullKind || e.Kind == tree.NotKind || e.IsMembership()
+		return (isColumn(e) || isStrict && slices.ContainsFunc(e.Arguments, isColumn)) && !e.IsVolatile() && len(e.Inputs.Subtract(right.Provides)) == 0
+	})
+	if len(strict) == 0 || !right.ContainsSideEffects() {
+		return on
+	}
+	return slices.Concat(on, strict)
+}
