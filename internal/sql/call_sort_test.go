@@ -25,9 +25,32 @@ func TestSortBeforeCallUsesIndexOnLeadingKey(t *testing.T) {
 	assert.Equal(t, []string{"4"}, c.mustRun(t, "SELECT currval('calls')"))
 }
 
+func TestSortBeforeCallStaysWithinMemory(t *testing.T) {
+	c := newJobQueue(t)
+	for _, test := range []struct {
+		text, callCount string
+		expected        []string
+	}{
+		{claimJobs, "4", []string{"2", "1", "5", "4"}},
+		{"SELECT id FROM jobs WHERE nextval('calls') + 0 * id > 15000 ORDER BY due LIMIT 2", "15002", []string{"5000", "4999"}},
+		{"SELECT id FROM jobs WHERE nextval('calls') + id < 0 ORDER BY due / 100000 LIMIT 1", "20000", nil},
+		{"SELECT g FROM generate_series(1, 20000) g, LATERAL (SELECT nextval('calls') + 0 * g) s (n) WHERE n > 9000 ORDER BY -g LIMIT 1", "9001", []string{"11000"}},
+	} {
+		c.mustRun(t, "SELECT setval('calls', 1, false)")
+		assert.Equal(t, test.expected, c.mustRun(t, test.text), test.text)
+		assert.Equal(t, []string{test.callCount}, c.mustRun(t, "SELECT currval('calls')"), test.text)
+	}
+}
+
+func TestLaterSortPassesIgnoreTheWritesOfCalls(t *testing.T) {
+	c := newJobQueue(t)
+	c.mustRun(t, "CREATE FUNCTION postpone(int) RETURNS bigint LANGUAGE sql AS $$ UPDATE jobs SET due = due + 3000 WHERE id = $1 RETURNING nextval('calls') $$")
+	assert.Equal(t, []string{"15000"}, c.mustRun(t, "SELECT id FROM jobs WHERE postpone(id) > 5000 ORDER BY due LIMIT 1"))
+}
+
 // See journal/conservative-plan.md. This test passes while its bug shows.
-func TestKnownBugSortBeforeCallExceedsMemory(t *testing.T) {
-	result := newJobQueue(t).run(claimJobs)
+func TestKnownBugSortOfUnrepeatableRowsExceedsMemory(t *testing.T) {
+	result := newJobQueue(t).run(claimJobs + " FOR UPDATE SKIP LOCKED")
 	require.NotNil(t, result.err)
 	assert.Equal(t, sqlerr.ProgramLimitExceeded, result.err.Code)
 }

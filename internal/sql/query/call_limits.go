@@ -1,11 +1,6 @@
 package query
 
-import (
-	"slices"
-
-	"spate/internal/sql/tree"
-	"spate/internal/sql/types"
-)
+import "spate/internal/sql/types"
 
 const (
 	// minCountedSize is the size from which the result of a call can take much time or, with those of other calls, much memory.
@@ -18,11 +13,6 @@ const (
 // checks only what can be many times larger or slower than its arguments.
 type callLimits struct {
 	parsesDocuments bool
-}
-
-func newCallLimits(result *types.Type, arguments ...*tree.Expression) callLimits {
-	isDocument := func(t *types.Type) bool { return t.Is(types.JSON) || t.Is(types.JSONB) }
-	return callLimits{isDocument(result) || slices.ContainsFunc(arguments, func(e *tree.Expression) bool { return isDocument(e.ValueType) })}
 }
 
 // runCall returns the result of call, whose arguments have argumentBytes.

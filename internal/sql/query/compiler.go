@@ -33,7 +33,9 @@ type compiler struct {
 	finalizers []step
 	subplans   []*plan
 	// changedRows holds the keys of the rows that the statement has changed, if it must not change one twice.
-	changedRows      *stateKey[keyTable]
+	changedRows *stateKey[keyTable]
+	// currentSide may be nil.
+	currentSide      *repeatedSide
 	materializations map[*tree.CommonTable]*materialization
 	// indexes holds the results of listIndexes, by the first slot of the table.
 	indexes map[int][]*boundIndex

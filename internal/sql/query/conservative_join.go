@@ -16,6 +16,8 @@ type conservativeJoin struct {
 	*compiler
 	node    *tree.FromNode
 	request planRequest
+	// side is set if the join is part of one.
+	side *repeatedSide
 	// result joins the operands so far. It is nil before the first. pending holds the slots of the other operands.
 	result  *plan
 	pending tree.SlotSet
@@ -35,6 +37,10 @@ type joinOperand struct {
 	conditions []*tree.Expression
 	// isCall is set if the operand has side effects for each row to which it is joined.
 	isCall bool
+	// isLateral is set if the right side of a left join runs again for each of those rows.
+	isLateral bool
+	// hasNestedCall is the result of filtersNestedCall for such a side, unless that reads the other side itself.
+	hasNestedCall bool
 	// position counts the operands in written order.
 	position int
 }
@@ -57,9 +63,12 @@ func (j *conservativeJoin) listOperands(node *tree.FromNode) (operands []joinOpe
 	for _, item := range items {
 		if item.Kind == tree.LeftJoin {
 			parts, leftConditions := j.listOperands(&tree.FromNode{Kind: tree.InnerJoin, Children: item.Children[:1]})
+			isLateral := isLateralCall(item.Children[1])
+			hasNestedCall := !isLateral && filtersNestedCall(item)
+			isLateral = isLateral || hasNestedCall
 			parts = append(parts, joinOperand{
-				node: item.Children[1], isOuter: true, conditions: item.Conditions,
-				isCall: isLateralCall(item.Children[1]) || slices.ContainsFunc(item.Conditions, tree.RepeatsSideEffects),
+				node: item.Children[1], isOuter: true, conditions: item.Conditions, isLateral: isLateral, hasNestedCall: hasNestedCall,
+				isCall: isLateral || slices.ContainsFunc(item.Conditions, tree.RepeatsSideEffects),
 			})
 			if slices.ContainsFunc(parts, isCallOperand) || slices.ContainsFunc(leftConditions, tree.RepeatsSideEffects) {
 				operands, conditions = append(operands, parts...), append(conditions, leftConditions...)
@@ -75,14 +84,16 @@ func isCallOperand(o joinOperand) bool { return o.isCall }
 
 // planConservativeJoin is planInnerJoin for a node that ContainsSideEffects.
 func (c *compiler) planConservativeJoin(node *tree.FromNode, request planRequest) *plan {
-	j := &conservativeJoin{compiler: c, node: node, request: request}
+	j := &conservativeJoin{compiler: c, node: node, request: request, side: c.findRepeatedSide(node)}
 	operands, conditions := j.listOperands(node)
 	guards, conditions := splitGuards(node, conditions)
 	j.pending = getProvidedSlots(operands)
 	j.volatile, j.conjuncts = collect.Partition(conditions, (*tree.Expression).IsVolatile)
 	outerVolatile, outerConjuncts := collect.Partition(request.conjuncts, (*tree.Expression).IsVolatile)
 	j.conjuncts = append(j.conjuncts, outerConjuncts...)
-	j.moveConditionsToLeaves(operands)
+	if j.side == nil {
+		j.moveConditionsToLeaves(operands)
+	}
 	stages := j.listStages(operands)
 	if len(operands) > 1 {
 		j.conjuncts = c.addImpliedEqualities(j.conjuncts, j.pending)
@@ -160,22 +171,22 @@ func (j *conservativeJoin) listStages(operands []joinOperand) (stages []joinStag
 			return stage.call == nil || e.Inputs.Overlaps(j.node.Provides) && !e.Inputs.Overlaps(pending)
 		})
 		stage.conditions = collect.Map(stage.conditions, func(e *tree.Expression) *tree.Expression {
-			return j.memoizeCondition(e, getMemoKey(j.node.GetPrefixIdentity(e.Inputs), joinedIdentity))
+			return j.memoizeCondition(e, j.getMemoKey(j.node.GetPrefixIdentity(e.Inputs), joinedIdentity))
 		})
 		j.requireSlots(tree.GetInputs(stage.conditions...))
 		if stage.call == nil {
 			return append(stages, stage)
 		}
 		earlier := collect.Filter(operands, func(o joinOperand) bool { return o.position < stage.call.position })
-		stage.identity = getMemoKey(getProvidedSlots(earlier), joinedIdentity)
+		stage.identity = j.getMemoKey(getProvidedSlots(earlier), joinedIdentity)
 		j.requireSlots(stage.identity)
 		stages, remaining = append(stages, stage), collect.Filter(later, func(o joinOperand) bool { return o.node != stage.call.node })
 	}
 }
 
-// getMemoKey returns the part of joinedIdentity that is in prefix, or nil if that is all of it.
-func getMemoKey(prefix, joinedIdentity tree.SlotSet) tree.SlotSet {
-	if key := joinedIdentity.Intersect(prefix); len(key) < len(joinedIdentity) {
+// getMemoKey returns the part of joinedIdentity that is in prefix, or nil if that is all of it and the join runs only once.
+func (j *conservativeJoin) getMemoKey(prefix, joinedIdentity tree.SlotSet) tree.SlotSet {
+	if key := joinedIdentity.Intersect(prefix); len(key) < len(joinedIdentity) || j.side != nil {
 		return append(tree.SlotSet{}, key...)
 	}
 	return nil
@@ -262,7 +273,7 @@ func (j *conservativeJoin) takeConjuncts(node *tree.FromNode) (ready []*tree.Exp
 func (j *conservativeJoin) addOuterJoin(operand joinOperand) {
 	ready := j.takeConjuncts(operand.node)
 	on := j.addOuterEqualities(operand.conditions, j.required, operand.node, j.node.Provides)
-	request, canOrder := j.request.forOperand(rewrite.AddStrictConditions(on, ready, operand.node), j.request.needed, j.pending)
+	request, canOrder := j.request.forOperand(rewrite.AddStrictConditions(on, ready, operand.node, nil), j.request.needed, j.pending)
 	j.result = j.planFilter(j.planJoin(j.result, operand.node, request, canOrder, true), ready)
 }
 
@@ -273,6 +284,8 @@ func (j *conservativeJoin) needsEarlySort() bool {
 // addSortedOperands is addOperands that establishes the order of a consumer that may stop early, so that no call is made for the
 // rows that it omits.
 func (j *conservativeJoin) addSortedOperands(operands []joinOperand) {
+	tieBreakers, canRescan := j.getTieBreakers(operands)
+	j.requireSlots(tieBreakers)
 	leading, order := *j, j.request.order
 	j.addOperands(operands)
 	if !j.needsEarlySort() || j.result.isOrdered || tree.GetInputs(tree.GetSortValues(order)...).Overlaps(j.pending) {
@@ -288,7 +301,28 @@ func (j *conservativeJoin) addSortedOperands(operands []joinOperand) {
 			return
 		}
 	}
-	j.result = j.planSort(j.result, order, needed, nil)
+	if canRescan {
+		j.result = j.planMultiPassSort(j.result, order, tieBreakers, needed)
+	} else {
+		j.result = j.planSort(j.result, order, needed, nil)
+	}
+}
+
+// getTieBreakers returns the primary keys of the tables in operands, if those precede an early sort and yield the same rows in each scan.
+func (j *conservativeJoin) getTieBreakers(operands []joinOperand) (keys tree.SlotSet, canRescan bool) {
+	canRescan = j.needsEarlySort() && j.result == nil && !slices.ContainsFunc(j.conjuncts, (*tree.Expression).IsVolatile)
+	for _, operand := range operands {
+		canRescan = canRescan && operand.node.GetEffects()|tree.GetEffects(operand.conditions...) == 0
+		operand.node.VisitLeaves(func(leaf *tree.FromNode) {
+			if leaf.Table != nil {
+				keys, canRescan = keys.Union(leaf.Table.GetKeySlots()), canRescan && !leaf.Table.IsUnlocked
+			}
+		})
+	}
+	if !canRescan {
+		return nil, false
+	}
+	return keys, true
 }
 
 // addCall joins call, once for each value of identity unless that is nil.
@@ -299,7 +333,7 @@ func (j *conservativeJoin) addCall(call joinOperand, identity tree.SlotSet) {
 			j.request.demand = newFixedDemand(1)
 		}
 	}()
-	if !call.node.GetRequires().Overlaps(j.node.Provides) {
+	if call.isOuter && !call.isLateral {
 		if identity != nil {
 			identity = identity.Union(call.node.GetRowIdentity())
 		}
@@ -308,21 +342,22 @@ func (j *conservativeJoin) addCall(call joinOperand, identity tree.SlotSet) {
 		return
 	}
 	after, left := j.takeConjuncts(call.node), j.result
-	request := planRequest{conjuncts: rewrite.AddStrictConditions(call.conditions, after, call.node), needed: j.request.needed}
+	request := planRequest{conjuncts: rewrite.AddStrictConditions(call.conditions, after, call.node, call.getSlots()), needed: j.request.needed}
 	if !call.isOuter {
-		after, request.conjuncts = tree.SplitByInputs(after, j.node.Provides.Subtract(call.getSlots()))
+		enclosing := j
+		if j.side != nil {
+			enclosing = j.side.owner
+		}
+		after, request.conjuncts = tree.SplitByInputs(after, enclosing.node.Provides.Subtract(call.getSlots()))
 	}
 	if left.isOrdered {
 		if request.demand = j.request.demand; request.demand != nil && len(j.pending) > 0 {
 			request.demand = newFixedDemand(1)
 		}
 	}
-	right := j.planFrom(call.node, request)
-	if input := right; identity != nil {
-		c, key, saved := j.compiler, j.addMemoTable(), input.provides.Intersect(request.needed)
-		right = input.wrap("Memoize", func(next step) step {
-			return newMemoizedStep(key, identity, saved, func(next step) step { return c.build(input, next) }, next)
-		})
+	right := j.planCall(call, request)
+	if identity != nil {
+		right = j.planMemoized(right, identity, request.needed)
 	}
 	joined := j.planNestedLoop(left, right, call.node.Provides, call.isOuter)
 	joined.isOrdered = left.isOrdered
@@ -330,6 +365,9 @@ func (j *conservativeJoin) addCall(call joinOperand, identity tree.SlotSet) {
 }
 
 func (j *conservativeJoin) addMemoTable() stateKey[memoTable] {
+	if j.side != nil {
+		return j.side.owner.addMemoTable()
+	}
 	j.memoTables = append(j.memoTables, newState[memoTable](j.compiler))
 	return j.memoTables[len(j.memoTables)-1]
 }
@@ -346,4 +384,12 @@ func (j *conservativeJoin) memoizeCondition(condition *tree.Expression, identity
 // planMemoReset empties the memo tables whenever input starts again.
 func (j *conservativeJoin) planMemoReset(input *plan) *plan {
 	return planReset(j.compiler, input, j.memoTables, (*memoTable).reset)
+}
+
+// planMemoized runs input once for each value of identity.
+func (j *conservativeJoin) planMemoized(input *plan, identity, needed tree.SlotSet) *plan {
+	c, key, saved := j.compiler, j.addMemoTable(), input.provides.Intersect(needed)
+	return input.wrap("Memoize", func(next step) step {
+		return newMemoizedStep(key, identity, saved, func(next step) step { return c.build(input, next) }, next)
+	})
 }

@@ -354,9 +354,9 @@ func newFilter(conjuncts []*tree.Expression, next step) step {
 	}
 	costly, cheap := collect.Partition(conjuncts, func(e *tree.Expression) bool { return e.IsCostly })
 	last, first := collect.Partition(append(cheap, costly...), (*tree.Expression).HasSideEffects)
-	evaluators := append(first, last...)
+	ordered := slices.Concat(first, last)
 	return func(f *frame) error {
-		for _, e := range evaluators {
+		for _, e := range ordered {
 			if value, err := f.evaluate(e); err != nil || !value.Bool() {
 				return err
 			}

@@ -27,11 +27,7 @@ func (c *compiler) planIncrementalSort(input *plan, keys []tree.SortKey, leading
 		key := newState[incrementalSortState](c)
 		emitGroup := func(f *frame) error {
 			group := &key.get(f).group
-			err := group.sort(f, keys, len(saved))
-			for index := 0; err == nil && index < group.rowCount; index++ {
-				f.restoreSlots(saved, group.getSorted(index))
-				err = f.emit(next)
-			}
+			err := group.emitSorted(f, keys, saved, next)
 			group.reset(f)
 			return err
 		}

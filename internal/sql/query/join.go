@@ -16,7 +16,7 @@ func (c *compiler) planFrom(node *tree.FromNode, request planRequest) (result *p
 	case node.Table != nil:
 		result = c.planTable(node.Table, request)
 	case node.Kind == tree.NoJoin:
-		result = c.planRemainingFilter(c.planNumberedLeaf(node, request), request.conjuncts)
+		result = c.planRemainingFilter(c.planRepeatableLeaf(node, request), request.conjuncts)
 	case node.IsPresenceUsed && node.Presence != nil:
 		late, early := tree.SplitByInputs(request.conjuncts, node.Presence)
 		result = c.planInnerJoin(node, planRequest{conjuncts: early, needed: request.needed.Union(tree.GetInputs(late...)), demand: request.getUnorderedDemand()})
@@ -24,6 +24,8 @@ func (c *compiler) planFrom(node *tree.FromNode, request planRequest) (result *p
 		result.isOrdered = false
 	case node.Kind == tree.InnerJoin:
 		result = c.planInnerJoin(node, request)
+	case node.Kind == tree.LeftJoin && (filtersNestedCall(node) || c.findRepeatedSide(node) != nil && joinsCall(node)):
+		result = c.planConservativeJoin(tree.NewJoin(tree.InnerJoin, nil, node), request)
 	case node.Kind == tree.LeftJoin:
 		result = c.planLeftJoin(node, request)
 	default:
@@ -127,7 +129,7 @@ func (c *compiler) planLeftJoin(node *tree.FromNode, request planRequest) *plan 
 	leftPlan.isOrdered = leftPlan.isOrdered && canOrder
 	required, _ := listRequiredConditions(left)
 	on := c.addOuterEqualities(node.Conditions, slices.Concat(before, required), right, node.Provides)
-	request.conjuncts, request.needed = rewrite.AddStrictConditions(on, after, right), needed
+	request.conjuncts, request.needed = rewrite.AddStrictConditions(on, after, right, nil), needed
 	return c.planFilter(c.planJoin(leftPlan, right, request, true, true), after)
 }
 

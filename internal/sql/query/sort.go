@@ -63,6 +63,16 @@ func (b *sortBuffer) sort(f *frame, keys []tree.SortKey, offset int) (err error)
 // getSorted returns the row at index in sorted order.
 func (b *sortBuffer) getSorted(index int) []types.Value { return b.getRow(b.order[index]) }
 
+// emitSorted sorts rows that hold the values of saved and then of keys. It restores each to saved and calls next.
+func (b *sortBuffer) emitSorted(f *frame, keys []tree.SortKey, saved tree.SlotSet, next step) error {
+	err := b.sort(f, keys, len(saved))
+	for index := 0; err == nil && index < b.rowCount; index++ {
+		f.restoreSlots(saved, b.getSorted(index))
+		err = f.emit(next)
+	}
+	return err
+}
+
 // keepFirst discards all but the first count rows in sorted order.
 func (b *sortBuffer) keepFirst(f *frame, count int) error {
 	var kept rowBuffer
@@ -112,16 +122,7 @@ func (c *compiler) planSort(input *plan, keys []tree.SortKey, needed tree.SlotSe
 			if err := run(f); err != nil {
 				return err
 			}
-			if err := buffer.sort(f, keys, len(saved)); err != nil {
-				return err
-			}
-			for index := range buffer.rowCount {
-				f.restoreSlots(saved, buffer.getSorted(index))
-				if err := f.emit(next); err != nil {
-					return err
-				}
-			}
-			return nil
+			return buffer.emitSorted(f, keys, saved, next)
 		}
 	}, input)
 	result.isOrdered = true

@@ -69,15 +69,12 @@ func getStrictSlots(e *tree.Expression) tree.SlotSet {
 }
 
 // AddStrictConditions returns on, the ON clause of a left join with right. If right has side effects, the result also has those
-// conditions of where that read only right and reject its row of NULLs, so that they can precede those effects.
-func AddStrictConditions(on, where []*tree.Expression, right *tree.FromNode) []*tree.Expression {
-	isColumn := func(e *tree.Expression) bool { return e.Kind == tree.SlotKind && right.Provides.Contains(e.Index) }
-	strict := collect.Filter(where, func(e *tree.Expression) bool {
-		isStrict := e.Kind == tree.ComparisonKind || e.Kind == tree.IsNotNullKind || e.Kind == tree.NotKind || e.IsMembership()
-		return (isColumn(e) || isStrict && slices.ContainsFunc(e.Arguments, isColumn)) && !e.IsVolatile() && len(e.Inputs.Subtract(right.Provides)) == 0
-	})
-	if len(strict) == 0 || !right.ContainsSideEffects() {
+// conditions of where that read only right and readable, and reject its row of NULLs, so that they can precede those effects.
+func AddStrictConditions(on, where []*tree.Expression, right *tree.FromNode, readable tree.SlotSet) []*tree.Expression {
+	if !right.ContainsSideEffects() {
 		return on
 	}
-	return slices.Concat(on, strict)
+	return slices.Concat(on, collect.Filter(where, func(e *tree.Expression) bool {
+		return !e.IsVolatile() && getRequiredSlots(e).Overlaps(right.Provides) && len(e.Inputs.Subtract(right.Provides).Subtract(readable)) == 0
+	}))
 }

@@ -139,14 +139,14 @@ func (c Call) getEffects() Effects {
 	return getFunctionEffects(c.Function) | GetEffects(c.Arguments...)
 }
 
-// getEffects returns the effects of the leaves and the conditions of n.
-func (n *FromNode) getEffects() Effects {
+// GetEffects returns the effects of the leaves and the conditions of n.
+func (n *FromNode) GetEffects() Effects {
 	result := GetEffects(n.Conditions...)
 	if n.Source != nil {
 		result |= n.Source.getEffects()
 	}
 	for _, child := range n.Children {
-		result |= child.getEffects()
+		result |= child.GetEffects()
 	}
 	return result
 }
@@ -196,7 +196,7 @@ func (*Modification) getEffects() Effects { return WriteEffects }
 
 // DeriveEffects sets the effects of q, whose clauses are complete.
 func (q *Query) DeriveEffects() {
-	q.Effects = q.From.getEffects() | GetEffects(q.Having, q.Limit, q.Offset) | GetEffects(slices.Concat(
+	q.Effects = q.From.GetEffects() | GetEffects(q.Having, q.Limit, q.Offset) | GetEffects(slices.Concat(
 		GetValues(q.Columns), q.GroupKeys, q.DistinctKeys, GetSortValues(q.Order), GetAssignedValues(slices.Concat(q.GroupValues, q.SortValues, q.LockedValues)),
 	)...)
 	for _, table := range q.With {
