@@ -293,7 +293,7 @@ func (t *transaction) ScanParallel(ctx context.Context, request *kv.ScanRequest,
 }
 
 // ScanSequentially implements kv.Txn.ScanParallel with t.Scan.
-func ScanSequentially(ctx context.Context, t kv.Txn, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
+func ScanSequentially(ctx context.Context, t kv.Reader, request *kv.ScanRequest, reduction *kv.Reduction, visit func([]kv.Entry) error) error {
 	for !request.Span.IsEmpty() {
 		entries, err := t.Scan(ctx, request, nil)
 		if err != nil {

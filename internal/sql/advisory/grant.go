@@ -83,7 +83,7 @@ func findGrant(grants []grant, token uint64) int {
 	return slices.IndexFunc(grants, func(g grant) bool { return g.Token == token })
 }
 
-func (t Target) readGrants(ctx context.Context, txn kv.Txn, mode kv.ReadMode) ([]grant, error) {
+func (t Target) readGrants(ctx context.Context, txn kv.Reader, mode kv.ReadMode) ([]grant, error) {
 	stored, err := txn.Get(ctx, t.getKey(grantIndex), kv.ReadOptions{Mode: mode})
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (t Target) updateGrants(ctx context.Context, txn kv.Txn, modify func(grants
 	return nil
 }
 
-func (t Target) writeGrants(ctx context.Context, txn kv.Txn, grants []grant) error {
+func (t Target) writeGrants(ctx context.Context, txn kv.Writer, grants []grant) error {
 	mutation := kv.Mutation{Key: t.getKey(grantIndex)}
 	if len(grants) > 0 {
 		encoded, _ := binary.Append(nil, binary.BigEndian, grants) // grant has a fixed size

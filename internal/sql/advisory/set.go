@@ -123,7 +123,7 @@ func NewMixedUseError() error {
 }
 
 // DeclareWaiters tells deadlock detection that the session's holders wait for txn, until EndDeclaration.
-func (s *Set) DeclareWaiters(db kv.DB, txn kv.Txn) {
+func (s *Set) DeclareWaiters(db kv.DB, txn kv.Reporter) {
 	lockCount := len(s.committed) + len(s.acquired)
 	if lockCount == 0 {
 		return

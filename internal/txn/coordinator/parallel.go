@@ -41,6 +41,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 			continue
 		}
 		t.fillHeader(&call.op)
+		call.op.IsParallel = len(calls) > 1
 		t.recordReadNode(call.node, &call.op)
 		call.op.ObservedTimestamp = t.round.GetObservedTimestamp(call.node)
 		call.op.Encode()

@@ -203,7 +203,7 @@ func (r *indexRanges) findOlderWaiter(owner *Owner, request *Range) (youngest *O
 		}
 	}
 	r.queueBySpan.visitOverlaps(request.Span, func(waiter *queuedRange) bool {
-		if priority := waiter.owner.Priority; priority < owner.Priority && (youngest == nil || priority > youngest.Priority) && isBlocking(waiter) {
+		if waiter.owner.IsOlderThan(owner) && (youngest == nil || youngest.IsOlderThan(waiter.owner)) && isBlocking(waiter) {
 			youngest = waiter.owner
 		}
 		return true
@@ -213,7 +213,7 @@ func (r *indexRanges) findOlderWaiter(owner *Owner, request *Range) (youngest *O
 
 // searchQueue returns the number of waiters that are older than owner.
 func (r *indexRanges) searchQueue(owner *Owner) int {
-	return sort.Search(len(r.queue), func(index int) bool { return r.queue[index].owner.Priority >= owner.Priority })
+	return sort.Search(len(r.queue), func(index int) bool { return !r.queue[index].owner.IsOlderThan(owner) })
 }
 
 // EnqueueRange keeps younger owners from taking range locks that conflict with request, until DequeueRange. It replaces

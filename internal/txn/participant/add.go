@@ -1,20 +1,13 @@
 package participant
 
 import (
-	"slices"
-	"time"
-
 	"spate/internal/engine/lsm"
-	"spate/internal/engine/vote"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/txn/escrow"
 	"spate/internal/txn/locktable"
 	"spate/internal/txn/wire"
 )
-
-// maxOvertakingDuration is how long other deltas may overtake one that cannot be decided.
-const maxOvertakingDuration = 100 * time.Millisecond
 
 // addDelta decides a conditional change by escrow, or waits until a pending transaction has ended.
 func (p *participant) addDelta(op *request, result *wire.Result) blocker {
@@ -72,46 +65,6 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 	write.Value = p.encodeDeltas(op.ColumnDeltas, lock.GetWrite())
 	p.pushWrite(lock, write)
 	return finishAdd(result, kv.Applied)
-}
-
-// overtakingState belongs to the wait of one undecided delta.
-type overtakingState struct {
-	// idleHolder is the transaction until whose end other deltas may overtake, or zero.
-	idleHolder vote.TransactionID
-	// Until refusedUntil they queue even behind an idle holder. refusalDuration is the length of that period.
-	refusedUntil    time.Time
-	refusalDuration time.Duration
-}
-
-// limitOvertaking makes later deltas queue behind that of p once it has been undecided for maxOvertakingDuration, because each adds a
-// reservation that can keep it undecided. Once a holder is idle, they continue until it ends, or it would block them all.
-// They then queue for a period that doubles each time, so p outlasts a series of holders that pause.
-func (p *participant) limitOvertaking(wait *waitState) {
-	state, now := &wait.overtaking, time.Now()
-	if now.Sub(wait.startedAt) < maxOvertakingDuration || p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
-		return
-	}
-	holders, noHolder := p.listBlockers(), vote.TransactionID{}
-	if state.idleHolder != noHolder && !slices.ContainsFunc(holders, func(other *participant) bool { return other.id == state.idleHolder }) {
-		duration := max(2*state.refusalDuration, idleTimeout)
-		*state = overtakingState{refusedUntil: now.Add(duration), refusalDuration: duration}
-	}
-	if state.idleHolder == noHolder && now.After(state.refusedUntil) {
-		state.idleHolder = findLongestIdle(holders)
-	}
-	p.engine.locks.SetOvertakingRefused(&p.owner, state.idleHolder == noHolder)
-}
-
-// findLongestIdle returns zero if none of candidates is idle.
-func findLongestIdle(candidates []*participant) (id vote.TransactionID) {
-	var idleSince time.Time
-	for _, candidate := range candidates {
-		candidate.excludeLatchOnlySteps()
-		if candidate.isIdle() && (idleSince.IsZero() || candidate.idleSince.Before(idleSince)) {
-			id, idleSince = candidate.id, candidate.idleSince
-		}
-	}
-	return id
 }
 
 // encodeDeltas returns the sum of deltas and previous, which may be nil.

@@ -16,6 +16,7 @@ import (
 	"spate/internal/txn/catalog"
 	"spate/internal/txn/host"
 	"spate/internal/txn/locktable"
+	"spate/internal/txn/waitgraph"
 )
 
 // Engine holds the partitions of a node, and the participants that use them.
@@ -62,7 +63,7 @@ type Engine struct {
 
 	priorityWrites []priorityWrite
 	retention      retentionState
-	probes         probeHistory
+	deadlocks      waitgraph.Detector
 
 	centralActive activeList
 	// distributed holds the participants that other nodes know.
@@ -109,6 +110,7 @@ func NewEngine(h *host.Host) *Engine {
 		children: map[uint64][]*participant{},
 	}
 	e.mu.engine = e
+	e.deadlocks = waitgraph.Detector{Node: h.Node, SendProbe: e.sendProbe}
 	e.locks = locktable.New(e.mu.latchShards)
 	e.directory.Store(e.state.Clone())
 	for index := range e.shards {

@@ -117,35 +117,3 @@ func (p *participant) hasImplicitLocks() bool {
 	p.excludeLatchOnlySteps()
 	return p.owner.HasImplicitLocks()
 }
-
-// canOvertake reports whether p, whose abort its client would see, can ignore the locks of reader, because validation covers them all.
-func (p *participant) canOvertake(reader *participant) bool {
-	reader.excludeLatchOnlySteps()
-	return !p.isRerunnable && reader.isOpen() && reader.yieldsLocks && reader.spill == nil && !reader.owner.HasExplicitLocks()
-}
-
-// mayOvertake reports whether the writes of p ignore the locks of reader, which waits for p. That is the order of a queue's workers:
-// one has locked the first row, and a retry of another has then locked the range.
-func (p *participant) mayOvertake(reader *participant) bool {
-	entry := reader.blocker.entry
-	p.engine.mu.latchShards(entry.GetShardSet())
-	return (entry.GetExclusiveOwner() == &p.owner || slices.Contains(p.overtakenReaders, reader.id)) && p.canOvertake(reader)
-}
-
-// overtakeReaders tries to end a deadlock of p without an abort, for a reader that waits on another node. It reports whether it has.
-func (p *participant) overtakeReaders() (hasOvertaken bool) {
-	if !p.isBlockedByReaders() {
-		return false
-	}
-	for _, reader := range p.listBlockingReaders() {
-		if p.canOvertake(reader) {
-			p.overtakenReaders = append(p.overtakenReaders, reader.id)
-			hasOvertaken = true
-		}
-	}
-	if hasOvertaken {
-		p.waitNumber++ // earlier probes may still arrive
-		p.Wake()
-	}
-	return hasOvertaken
-}

@@ -13,24 +13,9 @@ import (
 	"spate/internal/txn/wire"
 )
 
-const (
-	// writerPriorityDuration covers the time from a write to the arrival of its prepare. It is short, so that an open
-	// transaction cannot keep readers from committing.
-	writerPriorityDuration = 100 * time.Millisecond
-	maxPriorityWrites      = 64
-)
-
 type keyWrite struct {
 	key   []byte
 	write locktable.Write
-}
-
-// priorityWrite keeps younger readers of a key from preparing. An unbroken series of them would outrank every prepare of writer.
-type priorityWrite struct {
-	writer    *participant
-	key       []byte
-	write     locktable.Write
-	expiresAt time.Time
 }
 
 func getParticipant(owner *locktable.Owner) *participant { return owner.Transaction.(*participant) }
@@ -137,62 +122,6 @@ func (p *participant) listBlockingReaders() (readers []*participant) {
 func (p *participant) isBlockedByReaders() bool {
 	isQueuedDelta := p.blocker.entry != nil && p.blocker.request.Mode == locktable.Escrow
 	return p.blocker.awaitsReaders || isQueuedDelta && p.blockedWrite != nil && bytes.Equal(p.blockedWrite.key, p.blocker.entry.GetKey())
-}
-
-// findDelayedOlderWaiter returns an older transaction whose wait lockRequest would prolong, if op belongs to a retry that locks its reads.
-// Locks for existence ignore waiters, so deadlock victims that took theirs again could starve the transaction that they aborted for.
-// The results of kv.NoWait and kv.Skip depend only on the locks that are held.
-func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry, lockRequest locktable.Request) blocker {
-	if !op.LocksReads || lockRequest.Preempts || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
-		return blocker{}
-	}
-	var excluder *locktable.Owner
-	if lockRequest.GuardsKeys {
-		excluder = entry.FindOlderKeyExcluder(&p.owner)
-	}
-	holder := entry.GetExclusiveOwner()
-	hasOlderHolder := holder != nil && holder.GetState() == locktable.Open && holder.Priority < p.owner.Priority
-	switch {
-	case excluder == nil && !hasOlderHolder:
-		return blocker{}
-	case p.isLatchOnly:
-		return blocker{needsCentral: true}
-	case excluder != nil:
-		return blocker{other: getParticipant(excluder), isUnrequested: true}
-	}
-	writer := getParticipant(holder)
-	isDelayed := writer.blocker.awaitsReaders && bytes.Equal(writer.blockedWrite.key, entry.GetKey()) &&
-		writer.blockedWrite.write.Columns&lockRequest.Columns != 0
-	if !isDelayed || slices.Contains(writer.listBlockingReaders(), p) { // p can have a range lock around the key
-		return blocker{}
-	}
-	return blocker{other: writer, isUnrequested: true}
-}
-
-// enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
-func (p *participant) enqueueWrite(key []byte, write *locktable.Write) {
-	p.assertCentral()
-	p.blockedWrite = &keyWrite{key, *write}
-	written := locktable.Read{Span: keys.Span{Start: key}, Columns: write.Columns}
-	p.engine.locks.EnqueueRange(&p.owner, locktable.Range{Read: written, Mode: locktable.WriteRequest})
-}
-
-// findPriorityWrite returns a write of an older transaction against which a prepare of p would lock a read, or nil.
-func (p *participant) findPriorityWrite() *priorityWrite {
-	e := p.engine
-	if len(e.priorityWrites) == 0 {
-		return nil
-	}
-	now := time.Now()
-	e.priorityWrites = slices.DeleteFunc(e.priorityWrites, func(w priorityWrite) bool { return !w.writer.isOpen() || now.After(w.expiresAt) })
-	for index := range e.priorityWrites {
-		w := &e.priorityWrites[index]
-		isChanged := func(tracked trackedRead) bool { return tracked.Contains(w.key) && tracked.IsChangedBy(w.key, &w.write) }
-		if w.writer.owner.Priority < p.owner.Priority && slices.ContainsFunc(p.reads, isChanged) {
-			return w
-		}
-	}
-	return nil
 }
 
 // rollBackLocks follows rollBackTo. In system indexes it undoes only pinned locks and those of sequences, so the catalog stays locked.

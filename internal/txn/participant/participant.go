@@ -115,7 +115,7 @@ type participant struct {
 	// readLease is set if the participant stands for a read copy on another node.
 	readLease *readLease
 
-	isRunning, isRerunnable, hasFixedSnapshot bool
+	isRunning, isParallel, isRerunnable, hasFixedSnapshot bool
 	// Only the participant's own operations change mayRunLatchOnly, under the central mutex.
 	mayRunLatchOnly bool
 	// The coordinator uses these two without a lock. They describe the end of its latest operation.
@@ -284,6 +284,7 @@ func (p *participant) beginOperation(op *request) {
 	p.observedStamp = max(p.observedStamp, op.ObservedStamp)
 	p.isRunning = true
 	p.isCancelled = false
+	p.isParallel = op.IsParallel
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
 	p.yieldsLocks = op.YieldsLocks

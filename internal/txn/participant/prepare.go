@@ -140,7 +140,7 @@ func (p *participant) findReaders() (preparedReaders []*participant, next blocke
 		case owner.CanPrecede(rankLimit):
 			preparedReaders = append(preparedReaders, reader)
 		case p.mayOvertake(reader):
-		case p.local == nil && reader.isOpen() && owner.Priority > p.owner.Priority && reader.hasImplicitLocks():
+		case p.local == nil && reader.isOpen() && p.owner.IsOlderThan(owner) && reader.hasImplicitLocks():
 			youngerReaders = append(youngerReaders, reader)
 		default:
 			blockingReader = reader

@@ -151,15 +151,6 @@ func (p *participant) visitSpillReaders(visit func(*locktable.Owner) bool) {
 	}
 }
 
-// mustYieldToSpill reports whether a prepare of p would lock a read against an older transaction whose prepare is writing its
-// last files. That one cannot follow a reader of higher rank, so a series of them would fail it every time (I14).
-func (p *participant) mustYieldToSpill() bool {
-	return slices.ContainsFunc(p.engine.spilling, func(other *participant) bool {
-		return other.isOpen() && other.rank != 0 && other.owner.Priority < p.owner.Priority &&
-			slices.ContainsFunc(p.reads, func(tracked trackedRead) bool { return other.spill.mayChange(&tracked.Read) })
-	})
-}
-
 // listPinnedSpans returns what a move must not take from a participant with a spill, apart from its locks.
 func (p *participant) listPinnedSpans() []keys.Span {
 	spans := make([]keys.Span, 0, len(p.spill.bounds)+len(p.reads))

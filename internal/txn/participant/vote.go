@@ -133,7 +133,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 			p.countLockedTime()
 		}
 		e.markInDoubt()
-		e.probes.dropExpiredEdges()
+		e.deadlocks.DropExpiredHistory()
 		maps.DeleteFunc(e.aborted, func(_ vote.TransactionID, p abortedParticipant) bool { return p.conn.Context().Err() != nil })
 		e.retainFixedSnapshots(view)
 		e.state.PruneReleases(view)

@@ -351,6 +351,8 @@ type Operation struct {
 	ConfirmsResult bool `protobuf:"varint,80,opt,name=confirms_result,json=confirmsResult,proto3" json:"confirms_result,omitempty"`
 	// kv.Options.IsRerunnable
 	IsRerunnable bool `protobuf:"varint,81,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
+	// The transaction runs operations on other nodes at the same time, and may wait there too.
+	IsParallel bool `protobuf:"varint,82,opt,name=is_parallel,json=isParallel,proto3" json:"is_parallel,omitempty"`
 	// In preceding: if not empty, the operation fails unless its result has this encoding.
 	ExpectedResult []byte `protobuf:"bytes,90,opt,name=expected_result,json=expectedResult,proto3" json:"expected_result,omitempty"`
 	// Runs after the last PREPARE with this flag that the coordinator has sent.
@@ -823,6 +825,13 @@ func (x *Operation) GetConfirmsResult() bool {
 func (x *Operation) GetIsRerunnable() bool {
 	if x != nil {
 		return x.IsRerunnable
+	}
+	return false
+}
+
+func (x *Operation) GetIsParallel() bool {
+	if x != nil {
+		return x.IsParallel
 	}
 	return false
 }
@@ -2185,7 +2194,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xba\x15\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xdb\x15\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2258,7 +2267,9 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\x0eis_provisional\x18, \x01(\bR\risProvisional\x12%\n" +
 	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12'\n" +
 	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12#\n" +
-	"\ris_rerunnable\x18Q \x01(\bR\fisRerunnable\x12'\n" +
+	"\ris_rerunnable\x18Q \x01(\bR\fisRerunnable\x12\x1f\n" +
+	"\vis_parallel\x18R \x01(\bR\n" +
+	"isParallel\x12'\n" +
 	"\x0fexpected_result\x18Z \x01(\fR\x0eexpectedResult\x12\x1d\n" +
 	"\n" +
 	"is_ordered\x18[ \x01(\bR\tisOrdered\x12%\n" +

@@ -72,6 +72,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsInteractive = m.IsInteractive
 	r.ConfirmsResult = m.ConfirmsResult
 	r.IsRerunnable = m.IsRerunnable
+	r.IsParallel = m.IsParallel
 	r.IsOrdered = m.IsOrdered
 	r.BufferedSince = m.BufferedSince
 	r.HasCredit = m.HasCredit
@@ -720,6 +721,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.IsParallel {
+		i--
+		if m.IsParallel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IsRerunnable {
 		i--
@@ -2684,6 +2697,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.IsRerunnable {
 		n += 3
 	}
+	if m.IsParallel {
+		n += 3
+	}
 	l = len(m.ExpectedResult)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4629,6 +4645,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRerunnable = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsParallel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsParallel = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedResult", wireType)
@@ -9174,6 +9210,26 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRerunnable = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsParallel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsParallel = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedResult", wireType)

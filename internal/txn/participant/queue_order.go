@@ -1,0 +1,170 @@
+package participant
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"spate/internal/engine/vote"
+	"spate/internal/kv/keys"
+	"spate/internal/txn/locktable"
+)
+
+// This file applies the queue rule (locktable/queue.go) where the lock table sees no conflict: to a prepare that would lock its
+// reads against an older writer, and to a retry's lock on a row's existence. It also holds the two exceptions: deltas bypass an
+// undecided one for a limited time, and a writer bypasses the implicit locks of a reader that waits for it.
+
+const (
+	// writerPriorityDuration covers the time from a write to the arrival of its prepare. It is short, so that an open
+	// transaction cannot keep readers from committing.
+	writerPriorityDuration = 100 * time.Millisecond
+	maxPriorityWrites      = 64
+)
+
+// priorityWrite keeps younger readers of a key from preparing. An unbroken series of them would outrank every prepare of writer.
+type priorityWrite struct {
+	writer    *participant
+	key       []byte
+	write     locktable.Write
+	expiresAt time.Time
+}
+
+// findPriorityWrite returns a write of an older transaction against which a prepare of p would lock a read, or nil.
+func (p *participant) findPriorityWrite() *priorityWrite {
+	e := p.engine
+	if len(e.priorityWrites) == 0 {
+		return nil
+	}
+	now := time.Now()
+	e.priorityWrites = slices.DeleteFunc(e.priorityWrites, func(w priorityWrite) bool { return !w.writer.isOpen() || now.After(w.expiresAt) })
+	for index := range e.priorityWrites {
+		w := &e.priorityWrites[index]
+		isChanged := func(tracked trackedRead) bool { return tracked.Contains(w.key) && tracked.IsChangedBy(w.key, &w.write) }
+		if w.writer.owner.IsOlderThan(&p.owner) && slices.ContainsFunc(p.reads, isChanged) {
+			return w
+		}
+	}
+	return nil
+}
+
+// findDelayedOlderWaiter returns an older transaction whose wait lockRequest would prolong, if op belongs to a retry that locks its reads.
+// Locks for existence ignore waiters, so deadlock victims that took theirs again could starve the transaction that they aborted for.
+// The results of kv.NoWait and kv.Skip depend only on the locks that are held.
+func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry, lockRequest locktable.Request) blocker {
+	if !op.LocksReads || lockRequest.Preempts || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
+		return blocker{}
+	}
+	var excluder *locktable.Owner
+	if lockRequest.GuardsKeys {
+		excluder = entry.FindOlderKeyExcluder(&p.owner)
+	}
+	holder := entry.GetExclusiveOwner()
+	hasOlderHolder := holder != nil && holder.GetState() == locktable.Open && holder.IsOlderThan(&p.owner)
+	switch {
+	case excluder == nil && !hasOlderHolder:
+		return blocker{}
+	case p.isLatchOnly:
+		return blocker{needsCentral: true}
+	case excluder != nil:
+		return blocker{other: getParticipant(excluder), isUnrequested: true}
+	}
+	writer := getParticipant(holder)
+	isDelayed := writer.blocker.awaitsReaders && bytes.Equal(writer.blockedWrite.key, entry.GetKey()) &&
+		writer.blockedWrite.write.Columns&lockRequest.Columns != 0
+	if !isDelayed || slices.Contains(writer.listBlockingReaders(), p) { // p can have a range lock around the key
+		return blocker{}
+	}
+	return blocker{other: writer, isUnrequested: true}
+}
+
+// enqueueWrite keeps younger transactions from locking a range around key until the current operation ends.
+func (p *participant) enqueueWrite(key []byte, write *locktable.Write) {
+	p.assertCentral()
+	p.blockedWrite = &keyWrite{key, *write}
+	written := locktable.Read{Span: keys.Span{Start: key}, Columns: write.Columns}
+	p.engine.locks.EnqueueRange(&p.owner, locktable.Range{Read: written, Mode: locktable.WriteRequest})
+}
+
+// mustYieldToSpill reports whether a prepare of p would lock a read against an older transaction whose prepare is writing its
+// last files. That one cannot follow a reader of higher rank, so a series of them would fail it every time (I14).
+func (p *participant) mustYieldToSpill() bool {
+	return slices.ContainsFunc(p.engine.spilling, func(other *participant) bool {
+		return other.isOpen() && other.rank != 0 && other.owner.IsOlderThan(&p.owner) &&
+			slices.ContainsFunc(p.reads, func(tracked trackedRead) bool { return other.spill.mayChange(&tracked.Read) })
+	})
+}
+
+// maxOvertakingDuration is how long other deltas may overtake one that cannot be decided.
+const maxOvertakingDuration = 100 * time.Millisecond
+
+// overtakingState belongs to the wait of one undecided delta.
+type overtakingState struct {
+	// idleHolder is the transaction until whose end other deltas may overtake, or zero.
+	idleHolder vote.TransactionID
+	// Until refusedUntil they queue even behind an idle holder. refusalDuration is the length of that period.
+	refusedUntil    time.Time
+	refusalDuration time.Duration
+}
+
+// limitOvertaking makes later deltas queue behind that of p once it has been undecided for maxOvertakingDuration, because each adds a
+// reservation that can keep it undecided. Once a holder is idle, they continue until it ends, or it would block them all.
+// They then queue for a period that doubles each time, so p outlasts a series of holders that pause.
+func (p *participant) limitOvertaking(wait *waitState) {
+	state, now := &wait.overtaking, time.Now()
+	if now.Sub(wait.startedAt) < maxOvertakingDuration || p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
+		return
+	}
+	holders, noHolder := p.listBlockers(), vote.TransactionID{}
+	if state.idleHolder != noHolder && !slices.ContainsFunc(holders, func(other *participant) bool { return other.id == state.idleHolder }) {
+		duration := max(2*state.refusalDuration, idleTimeout)
+		*state = overtakingState{refusedUntil: now.Add(duration), refusalDuration: duration}
+	}
+	if state.idleHolder == noHolder && now.After(state.refusedUntil) {
+		state.idleHolder = findLongestIdle(holders)
+	}
+	p.engine.locks.SetOvertakingRefused(&p.owner, state.idleHolder == noHolder)
+}
+
+// findLongestIdle returns zero if none of candidates is idle.
+func findLongestIdle(candidates []*participant) (id vote.TransactionID) {
+	var idleSince time.Time
+	for _, candidate := range candidates {
+		candidate.excludeLatchOnlySteps()
+		if candidate.isIdle() && (idleSince.IsZero() || candidate.idleSince.Before(idleSince)) {
+			id, idleSince = candidate.id, candidate.idleSince
+		}
+	}
+	return id
+}
+
+// canOvertake reports whether p, whose abort its client would see, can ignore the locks of reader, because validation covers them all.
+func (p *participant) canOvertake(reader *participant) bool {
+	reader.excludeLatchOnlySteps()
+	return !p.isRerunnable && reader.isOpen() && reader.yieldsLocks && reader.spill == nil && !reader.owner.HasExplicitLocks()
+}
+
+// mayOvertake reports whether the writes of p ignore the locks of reader, which waits for p. That is the order of a queue's workers:
+// one has locked the first row, and a retry of another has then locked the range.
+func (p *participant) mayOvertake(reader *participant) bool {
+	entry := reader.blocker.entry
+	p.engine.mu.latchShards(entry.GetShardSet())
+	return (entry.GetExclusiveOwner() == &p.owner || slices.Contains(p.overtakenReaders, reader.id)) && p.canOvertake(reader)
+}
+
+// overtakeReaders tries to end a deadlock of p without an abort, for a reader that waits on another node. It reports whether it has.
+func (p *participant) overtakeReaders() (hasOvertaken bool) {
+	if !p.isBlockedByReaders() {
+		return false
+	}
+	for _, reader := range p.listBlockingReaders() {
+		if p.canOvertake(reader) {
+			p.overtakenReaders = append(p.overtakenReaders, reader.id)
+			hasOvertaken = true
+		}
+	}
+	if hasOvertaken {
+		p.waitNumber++ // earlier probes may still arrive
+		p.Wake()
+	}
+	return hasOvertaken
+}
