@@ -2,12 +2,12 @@ package participant
 
 // GetContentionHorizon is the timestamp of kv.TenureUser.GetContentionHorizon.
 func (l *Local) GetContentionHorizon() (horizon uint64) {
-	l.engine.runLocked(func() {
-		horizon = l.id.Start
-		for locked := range l.engine.listShards(l.owner.ListShards()) {
-			horizon = max(horizon, locked.lastForeignHolder.Load())
-		}
-	})
+	l.engine.mu.LockCentral()
+	defer l.engine.mu.Unlock()
+	horizon = l.id.Start
+	for locked := range l.engine.listShards(l.owner.ListShards()) {
+		horizon = max(horizon, locked.lastForeignHolder.Load())
+	}
 	return horizon
 }
 
