@@ -4,7 +4,7 @@
 //   - coordinator routes the operations of a transaction and commits it.
 //   - interceptor holds the optimizations that save calls to other nodes.
 //   - participant runs operations on the partitions that a node owns.
-//   - procedure, clockround, catalog, locktable and escrow are components of those.
+//   - procedure, clockround, catalog, waitgraph, locktable and escrow are components of those.
 //   - host holds what they share on one node, and wire their messages.
 package txn
 
