@@ -60,7 +60,8 @@ func GetInitiator(probe *wire.Probe) Transaction {
 	return Transaction{vote.TransactionID{Coordinator: probe.InitiatorCoordinator, Start: probe.InitiatorStart}, probe.InitiatorPriority}
 }
 
-// StartProbe reports whether waiter is the youngest of a cycle on this node. HandleProbe reports a cycle through other nodes.
+// StartProbe follows the local edges of waiter, and reports whether it is the youngest of a cycle on this node. HandleProbe reports
+// a cycle through other nodes.
 func (d *Detector) StartProbe(waiter Vertex, waitNumber uint64) (isDeadlock bool) {
 	d.startedCount++
 	initiator := waiter.GetTransaction()

@@ -22,11 +22,18 @@ func (v *testVertex) ListEdges() (local []Vertex, remote []RemoteVertex) {
 		if next.Node == v.Node {
 			local = append(local, next)
 		} else {
-			remote = append(remote, next.RemoteVertex)
+			local = append(local, idleVertex{next.RemoteVertex})
 		}
 	}
-	return local, remote
+	return local, nil
 }
+
+// idleVertex holds a lock for a transaction that waits on another node.
+type idleVertex struct{ waiter RemoteVertex }
+
+func (v idleVertex) GetTransaction() Transaction { return v.waiter.Transaction }
+
+func (v idleVertex) ListEdges() ([]Vertex, []RemoteVertex) { return nil, []RemoteVertex{v.waiter} }
 
 func (v *testVertex) reachesThroughOlder(initiator *testVertex, isVisited map[*testVertex]bool) bool {
 	isVisited[v] = true
