@@ -92,6 +92,8 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 		next := &hedgedAttempt[T]{store: r, kind: kind, endpointOffset: endpointOffset, hedgeDelay: time.Duration(window.hedgeDelay.Load()), send: attempt}
 		if timeout > 2*firstTimeout {
 			next.send = func(ctx context.Context) (T, error) { return runWithShortAttempts(ctx, state, firstTimeout, attempt) }
+			next.hedgeDelay = 0 // The short attempts replace hedges and failovers, which would multiply them.
+			next.failoverCount.Store(maxFailoversPerAttempt)
 		}
 		result, err = next.run(ctx, timeout)
 		elapsed := time.Since(granted.start)
