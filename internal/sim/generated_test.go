@@ -23,14 +23,14 @@ var (
 // TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.
 func TestGeneratedSQL(t *testing.T) { runGeneratedSQL(t, nil) }
 
-// These tests use one feature and no fault, so that scripts/check-mutations needs few seeds.
+// These tests use few features and no fault, so that scripts/check-mutations needs few seeds.
 func TestGeneratedClaims(t *testing.T)    { runFeature(t, "claims", 24) }
 func TestGeneratedLocks(t *testing.T)     { runFeature(t, "locks", 6) }
-func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences", 6) }
+func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences,counters", 12) }
 
-func runFeature(t *testing.T, featureName string, seedCount uint64) {
+func runFeature(t *testing.T, featureList string, seedCount uint64) {
 	for seed := range seedCount {
-		script := sqlgen.GenerateScript(*sim.FirstSeed+seed, featureName)
+		script := sqlgen.GenerateScript(*sim.FirstSeed+seed, splitList(featureList)...)
 		script.Faults = sqlgen.NoFaults
 		if failure := new(sqlgen.Runner).RunScript(t, script); failure != nil {
 			t.Fatalf("seed %d: %s", *sim.FirstSeed+seed, failure.FormatReport())

@@ -131,18 +131,24 @@ func (c seatClaim) replay(r *replayer, e *execution, observed *Result) (Result, 
 
 // checkSkippedSeats receives the seats that are free at the claim's position in the serial order, and that it has passed.
 func (c seatClaim) checkSkippedSeats(h *history, e *execution, observed *Result, skipped []int) *Failure {
-	// A scan that skips a row is not validated, so it also misses the seats that are released until its transaction ends.
-	lockedIDs, unknownCount := c.listRequestedLocks(h, e, e.startedAt, e.end.ReceivedAt)
-	unexplained := slices.DeleteFunc(slices.Clone(skipped), func(id int) bool { return slices.Contains(lockedIDs, id) })
-	if len(unexplained) > unknownCount {
-		return newFailure(CheckSkippedRows, e, "a claim skipped the free seats %v of section %d, of which clients can have asked to lock at most %d",
-			unexplained, c.section, unknownCount)
+	checkPeriod := func(check Check, start, end time.Duration) *Failure {
+		lockedIDs, unknownCount := c.listRequestedLocks(h, e, start, end)
+		unexplained := slices.DeleteFunc(slices.Clone(skipped), func(id int) bool { return slices.Contains(lockedIDs, id) })
+		if len(unexplained) <= unknownCount {
+			return nil
+		}
+		return newFailure(check, e, "a claim missed the free seats %v of section %d, of which clients asked to lock at most %d from %.4f to %.4f",
+			unexplained, c.section, unknownCount, start.Seconds(), end.Seconds())
 	}
-	lockedIDs, unknownCount = c.listRequestedLocks(h, e, observed.SentAt, observed.ReceivedAt)
-	if len(lockedIDs)+unknownCount == 0 {
-		return newFailure(CheckClaimScans, e, "a claim that met no lock missed the seats %v of section %d", skipped, c.section)
+	if failure := checkPeriod(CheckSkippedRows, e.startedAt, e.end.ReceivedAt); failure != nil {
+		return failure
 	}
-	return nil
+	// A scan that skips a row and reaches its limit is not validated, so it may also miss the seats that are released later.
+	lockedIDs, unknownCount := c.listRequestedLocks(h, e, observed.SentAt, observed.ReceivedAt)
+	if len(observed.Rows) == c.limit && len(lockedIDs)+unknownCount > 0 {
+		return nil
+	}
+	return checkPeriod(CheckClaimScans, observed.SentAt, observed.ReceivedAt)
 }
 
 // listRequestedLocks returns the seats that transactions other than e can have locked on request between start and end. unknownCount
