@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sim"
 	"spate/internal/sim/sqlgen"
 	"spate/internal/sql/pgtest"
@@ -23,7 +24,7 @@ var (
 // TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.
 func TestGeneratedSQL(t *testing.T) { runGeneratedSQL(t, nil) }
 
-// These tests use few features and no fault, so that scripts/check-mutations needs few seeds.
+// These tests use few features, no fault and no switch, so that scripts/check-mutations needs few seeds.
 func TestGeneratedClaims(t *testing.T)    { runFeature(t, "claims", 24) }
 func TestGeneratedLocks(t *testing.T)     { runFeature(t, "locks", 6) }
 func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences,counters", 12) }
@@ -31,7 +32,7 @@ func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences,counters", 
 func runFeature(t *testing.T, featureList string, seedCount uint64) {
 	for seed := range seedCount {
 		script := sqlgen.GenerateScript(*sim.FirstSeed+seed, splitList(featureList)...)
-		script.Faults = sqlgen.NoFaults
+		script.Faults, script.Cluster.Switches = sqlgen.NoFaults, tuning.Switches{}
 		if failure := new(sqlgen.Runner).RunScript(t, script); failure != nil {
 			t.Fatalf("seed %d: %s", *sim.FirstSeed+seed, failure.FormatReport())
 		}
