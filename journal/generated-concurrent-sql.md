@@ -37,9 +37,16 @@ The first failing seed, with each fix reverted alone and only the feature concer
 Before all those fixes, 26 of the first 100 unrestricted seeds failed: `read-after-lock` from seed 2, `skipped-rows` from 9, `sequence-order` from 18, and `claim-scans` at 52.
 The replay shares the planner, so it cannot find a bug that remains without optimizations.
 
+Statement coverage of 100 seeds. An independent tester (a model) measured the first row, before `txn` and `sql/query` were split.
+
+| Workload | `txn` | `proxy` | `sql/query` | `sql/table` | `sql/ddl` | Advisory locks | Spill files | `sql/copy` |
+|---|---|---|---|---|---|---|---|---|
+| Fixed | 76% | 60% | 40% | 27% | 19% | 0 to 6% | 0 to 6% | 0 to 6% |
+| Generated | 91% | 72% | 69% | 59% | 33% | 84% | 86% | 44% |
+
 ## Finds
 
-In about 8,000 seeds: [two undetected deadlocks](bug-child-hides-deadlock.md); a panic in `FOR KEY SHARE` of an absent row, 15 minutes after it was
+In about 7,000 seeds: [two undetected deadlocks](bug-child-hides-deadlock.md); a panic in `FOR KEY SHARE` of an absent row, 15 minutes after it was
 committed; and [livelocks in the queue of a row](bug-overtaken-oldest-waiter.md). None lost data or gave a wrong result.
 
 ## Wrong guesses

@@ -30,6 +30,7 @@ func TestGeneratedLocks(t *testing.T)     { runFeature(t, "locks", 6) }
 func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences,counters", 12) }
 
 func runFeature(t *testing.T, featureList string, seedCount uint64) {
+	skipUnlessSelected(t)
 	for seed := range seedCount {
 		script := sqlgen.GenerateScript(*sim.FirstSeed+seed, splitList(featureList)...)
 		script.Faults, script.Cluster.Switches = sqlgen.NoFaults, tuning.Switches{}
@@ -39,10 +40,17 @@ func runFeature(t *testing.T, featureList string, seedCount uint64) {
 	}
 }
 
+func skipUnlessSelected(t *testing.T) {
+	if flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("needs -run; TestGeneratedSQL runs the default seeds")
+	}
+}
+
 func splitList(list string) []string { return strings.Fields(strings.ReplaceAll(list, ",", " ")) }
 
 // A replay on PostgreSQL also finds the bugs that do not depend on concurrency or on an optimization.
 func TestGeneratedSQLMatchesPostgres(t *testing.T) {
+	skipUnlessSelected(t)
 	pgtest.Connect(t, nil) // skips the test without a server
 	runGeneratedSQL(t, func(t *testing.T) *pgconn.PgConn {
 		conn := pgtest.Connect(t, nil)
