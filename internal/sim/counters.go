@@ -35,6 +35,7 @@ func (c *Cluster) AddCounters(counters Counters) {
 	view := c.State.GetView()
 	counters.addFields("store", new(c.Store.GetStats()))
 	counters.addFields("cluster", view.Counters)
+	counters.addFields("log", &c.logFaults)
 	counters["cluster.Takeovers"] += view.Term - 1
 	for _, node := range c.ListAllNodes() {
 		counters.addFields("txn", &node.Engine.Statistics)

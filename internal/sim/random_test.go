@@ -36,7 +36,7 @@ var requiredCounters = []string{
 	"txn.LockTakeovers", "txn.CascadingAborts", "txn.CopyReads", "txn.CopyRevocations",
 	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
 	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
-	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits",
+	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits", "log.LostEntries", "log.InterruptedSealers",
 	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.Claims", "sql.Numbers", "sql.LostClaims", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
 }
 
