@@ -31,6 +31,9 @@ In the run above, with two seeds, 66 and 59 of about 5,040 interactive holds are
 The wrong guess was that the savings would lower that count: the on-sale's scans already stop at their last seat, so only the second applies to them.
 The validation needs no central mutex if the transaction has one node.
 
+The generator's `claim-scans` check now covers such scans. By itself it found nothing in 150 seeds without the fix, because a release must start and commit between a claim and its commit.
+With occupied low seats and a pause after the claim, it fails 1 of 100 seeds of the feature `claims` without the fix, and none of 300 with it.
+
 A second tester found that `FOR KEY SHARE SKIP LOCKED` skipped a row whose insert was still prepared, after it had read the committed index entry on another node.
 A read that does not wait for locks now waits for a prepared insert. `FOR UPDATE` skips in its unlocked fetch instead, and still duplicated 21 to 29 of 80 rows;
 its validation now counts such an insert as missed (`sim.TestUnlockedFetchOfCommittingInsertConflicts`).

@@ -29,7 +29,8 @@ func addClaims(g *grammar) {
 	seatsPerSection, sectionCount := pickRandom(g.shape, 8, maxSeatsPerSection, maxSeatsPerSection), min(g.keyCount, 4)
 	drawSection := func() int { return g.drawKey() % sectionCount }
 	g.addSetup("CREATE TABLE seats (section int, id int, holder int, PRIMARY KEY (section, id))")
-	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d FROM generate_series(0, %d) n", seatsPerSection, sectionCount*seatsPerSection-1)
+	// The lower half starts occupied, so that a release often frees a seat before those of an open claim.
+	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d, CASE WHEN n %% %[1]d < %[1]d / 2 THEN 1 END FROM generate_series(0, %d) n", seatsPerSection, sectionCount*seatsPerSection-1)
 	if !g.isChosen(3) {
 		g.addSetup("CREATE INDEX ON seats %s", g.pickText("(section, id) WHERE holder IS NULL", "(section, holder, id)", "(holder, section, id)"))
 	}
@@ -77,7 +78,11 @@ func addClaims(g *grammar) {
 		if g.isChosen(2) {
 			statements = append(statements, pickRandom(g.shape, queries...)(section))
 		}
-		return g.newTransaction(slices.Concat(statements, []Statement{g.drawClaim(section)}, g.drawFragments(g.shape.IntN(2)))...)
+		statements = append(statements, g.drawClaim(section))
+		if g.isChosen(2) { // A release can start and commit meanwhile.
+			statements = append(statements, newStatement("SELECT pg_sleep(0.2)"))
+		}
+		return g.newTransaction(slices.Concat(statements, g.drawFragments(g.shape.IntN(2)))...)
 	})
 }
 
