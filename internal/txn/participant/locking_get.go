@@ -161,8 +161,9 @@ func (p *participant) readPartlyLocked(op *request, target *keyRead, lockRequest
 func (p *participant) lockIfAbsent(op *request, target *keyRead, lockRequest locktable.Request, result *wire.Result) ([]byte, blocker) {
 	key, entry, existence := target.Span.Start, target.entry, existenceRequest
 	existence.RankLimit = lockRequest.RankLimit
+	spilled := p.findSpilledConflict(key, existence) // it resets p.read, so it must precede the read of the row
 	stored, ok := p.readRow(target.owned, p.startRead(row.AllColumns), key)
-	if !ok {
+	if !ok || spilled.isMiss {
 		return nil, blocker{isMiss: true}
 	} else if entry.ApplyBase(stored) == nil {
 		lockRequest.Origin = locktable.AbsentKey // a conflict in another index can prevent the insert
@@ -172,11 +173,9 @@ func (p *participant) lockIfAbsent(op *request, target *keyRead, lockRequest loc
 		return p.readLocked(op, target, lockRequest, result)
 	}
 	delayed := p.findDelayedOlderWaiter(op, entry, existence)
-	switch next := p.findSpilledConflict(key, existence); {
-	case next.isMiss:
-		return nil, next
-	case next.other != nil:
-		return nil, applyWaitPolicy(op, next, result)
+	switch {
+	case spilled.other != nil:
+		return nil, applyWaitPolicy(op, spilled, result)
 	case op.LocksReads && p.mustYieldToRelease(key):
 		return nil, blocker{isStall: true}
 	case entry.IsBlocked(&p.owner, existence):
