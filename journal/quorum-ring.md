@@ -33,6 +33,7 @@ Slots become durable in order, so it is enough to seal the position of the first
 | Entry | `xx/ring/NODE/POSITION`, also under `_spare/` and `_spare2/` | Replaced with `If-Match`; never deleted |
 | Segment | `xx/log/NODE/K`, or its spare name | Once, with slots 16K to 16K+15 |
 | Body of a large slot | `xx/body/NODE/INDEX`, or its spare name | Once, before its entries |
+| Head | `xx/head/NODE/0` | In the background, with the count of stored slots, until that reaches 48 |
 
 An entry is a state (open, sealed or retired) and a slot. A slot's header has its index, the counts of stored and of archived slots, and 64-bit checksums of its predecessor,
 of the last archived slot and of its body.
@@ -68,17 +69,43 @@ that was paused before its first slot has none (`FORMAT_FROM_OBJECTS` in `spec/l
 | Faults | With the head | With the ring |
 |---|---|---|
 | A reverted or cloned machine | Exits | Exits; its clone may exit too |
-| One object of the last slots is lost | Detected | Repaired |
+| One object of the last slots is lost or corrupt | Detected | Repaired. Detected if it is the only copy of an unacknowledged slot that a seal has included. |
 | An older slot, or the body of a large one, is lost | Detected | Detected |
 | One object loses its last update, or a seal | Repaired | Repaired |
 | One server or prefix is slow | Stalls the logs whose head it holds | Bypassed; a seal waits for it, as before |
 | A lost object and an unreachable server | Detected | Repaired once the server answers |
 | Both objects of the last slot return to their previous contents | Silent (slot and head) | Silent (`TWO_LOSSES`) |
-| Both are deleted | Silent | Silent in a log's first 48 slots, or if the third entry holds the previous lap; otherwise detected |
+| Both are deleted | Silent | Silent if the third entry holds the previous lap, or in the first lap before the head has counted the slot; otherwise detected |
 | Two objects of the last slots are lost, the head not among them | Detected | As the two rows above if they are copies of one slot, unless a later header counts that slot. Otherwise repaired. |
 | A lost object and a clone | Detected, unless the head is the lost object | Silent if the clone has put another version of an acknowledged slot into its third entry, and no later header counts that slot (`LOSS_WITH_COPY`) |
 
+An independent tester (a model) found that the first version lacked two of these rules: one corrupt entry failed every scan, and deleted entries of the first lap looked unused. The head covers that lap.
+Creating all entries in advance would too, for 96 PUTs before a node's first commit.
+
 A sealer could proceed with two entries after a timeout. That was rejected, because a lost entry beside an unreachable one would lose a commit silently (`NO_THIRD_ENTRY`).
+
+## Results
+
+`TestMeasureLatencyAndPuts` on four one-core nodes at 30,000 requests/s, on a 32-core machine that ran nothing else; three runs in turn, in ms.
+
+| | Head | Ring | Ring, 1% slow requests | Ring, 3,000 requests/s |
+|---|---|---|---|---|
+| Commit on one node, p50 | 72, 69, 68 | 36, 35, 34 | 37, 36, 35 | 36, 36, 36 |
+| Its p99 | 168, 95, 97 | 60, 49, 45 | 75, 70, 70 | 50, 50, 50 |
+| Commit on three nodes, p99 | 167, 109, 105 | 76, 67, 60 | 106, 83, 102 | 52, 52, 52 |
+| Point read, p50 | 41, 38, 39 | 36, 35, 34 | 38, 36, 35 | 32, 32, 32 |
+| PUT/s | 946 | 1,600 | 1,590 | 487 |
+
+A busy log's reads wait for its next slot, and so for the slower of two PUTs. Three PUTs at once would save about 4 ms and most of the slow tail, for a fourth copy of each byte; that was not tried.
+
+| What the tests corrected | Before | After |
+|---|---|---|
+| A bypassed PUT runs on, so that its ETag becomes known. Its latency then postponed all hedges, until such samples were capped. p99 with 8 of 64 slow prefixes: | 117 ms | 57 ms |
+| Under a rate limit, the slots behind a refused one competed with its retries. They now wait. p99 at 60 requests/s: | 105 ms | 67 ms |
+
+The seal of a busy, live writer takes 180 to 260 ms in virtual time, against about 110 ms with the head, because it must read before it can win a race.
+
+S2 leaves 45% of the on-sale's slots. Zstandard would leave 36% for five times the CPU time, and 29% of a whole segment. Neither is used.
 
 ## Model
 

@@ -22,6 +22,11 @@ The 78 s were an overload that sustained itself. The 192 PUTs of the atomicity c
 that were both retried, and those took 80% of the limit. A probe now overwrites one name, and a refusal is its result. A retried racer was useless anyway, since it is no longer concurrent.
 The check therefore detects less under a limit, as it did before.
 
+With [the quorum ring](quorum-ring.md), 12 runs gave 0.10 to 0.14 s and a failover of 0.4 to 0.5 s at 58 writes/s, and 0.43 to 0.58 s and 0.7 to 1.6 s at 12. Its steps are a sixth of the interval, up to three per slot.
+Six real nodes at 1,000 requests/s for 3 minutes had a worst window of 144 ms at 58 writes/s, and of 961 ms at 12, where most seconds had a p99 of 0.2 to 0.4 s. Two killed nodes were recovered in 0.6 and 1.4 s. Each is one run on a busy machine.
+
+A fixed share was a wrong guess. An independent tester (a model) refused one request in 1,000 without any limit, and garbage grew without bound. The share now doubles with each 20 s of backlog.
+
 ## Not kept
 
 | Option | Why |

@@ -125,7 +125,7 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 			backoff = min(backoff, maxThrottledBackoffs[kind.class])
 		}
 		round := getQuorumRound(ctx)
-		if !isThrottled(err) || backoff > initialBackoff { // Under a rate limit, a third replica that is not needed costs another request its turn.
+		if !isThrottled(err) || backoff > initialBackoff*throttledBackoffFactor { // Under a rate limit, a third replica that is not needed costs another request its turn.
 			round.useReserve()
 		}
 		if ctx.Err() != nil || !r.waitForRetry(ctx, kind.class, backoff) || round.isFinished() {

@@ -214,7 +214,9 @@ func TestPrepareThatFollowsItsRefusalIsRefused(t *testing.T) {
 		s.waitForState(coordinator, cluster.NodeState_RECOVERED)
 		coordinator.Process.SetCut(participant.Process, false)
 		time.Sleep(convergenceDelay)
-		require.Len(t, prepares.listHits(), 1, "the participant prepared a transaction that it had refused")
+		for _, hit := range prepares.listHits() {
+			require.Same(t, coordinator.Process, hit.process, "the participant prepared a transaction that it had refused")
+		}
 		coordinator.Process.Resume()
 		require.Error(t, commit.wait(t))
 		s.requireDurableAmounts(0, 0)

@@ -80,7 +80,7 @@ func TestEndedLogLeavesOnlySealsThatStillFenceItsWriter(t *testing.T) {
 	require.NoError(t, newCollector(store, &cluster.State{Version: 2, NextNodeId: 3}).Collect(ctx, true))
 	objects, err := store.List(ctx, "")
 	require.NoError(t, err)
-	require.Len(t, slices.DeleteFunc(objects, wal.IsSeal), 1, "the head of the legacy log")
+	require.Len(t, slices.DeleteFunc(objects, wal.IsSeal), 2, "the heads")
 	require.True(t, exists(t, store, layout.Segment.Name(2, 0)))
 	require.ErrorIs(t, log.Wait(ctx, wal.Barrier{Stamp: clock.Now()}), wal.ErrFenced)
 }

@@ -73,6 +73,8 @@ type Log struct {
 	clock *hlc.Clock
 	wake  chan struct{}
 	ring  [RingSize]*objstore.QuorumObject
+	// slotStored wakes runHeadUpdates.
+	slotStored chan struct{}
 	// fail ends Run.
 	fail func(error)
 
@@ -101,7 +103,7 @@ func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval ti
 	for index := range log.ring {
 		log.ring[index] = log.store.NewQuorumObject(ListEntryNames(node, uint64(index)))
 	}
-	log.checkNeeded = make(chan struct{}, 1)
+	log.checkNeeded, log.slotStored = make(chan struct{}, 1), make(chan struct{}, 1)
 	log.SetPace(Pace{slotInterval, slotInterval})
 	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
@@ -300,6 +302,7 @@ func (l *Log) Run(ctx context.Context) error {
 	defer fail(nil)
 	l.fail = fail
 	go l.runChecks(ctx)
+	go l.runHeadUpdates(ctx)
 	next := newOpenSlot(nil)
 	encoder := slotEncoder{node: l.node}
 	for ctx.Err() == nil {
@@ -413,6 +416,7 @@ func (l *Log) advanceStoredSlots(ctx context.Context) {
 			break
 		}
 		l.durableSlot.Store(slot.index + 1)
+		wakeup.Send(l.slotStored)
 		l.provenClock.Store(max(slot.provenClock, l.provenClock.Load()))
 		l.archiveSlot(ctx, slot.data[1:len(slot.data)-layout.TrailerLength])
 		isProven = slot.clock <= l.provenClock.Load()

@@ -154,15 +154,13 @@ func TestReadRejectsMissingAndCorruptSlots(t *testing.T) {
 		for range 3 {
 			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("record"))}))
 		}
-		name := layout.Slot.Name(testNode, 1)
-		deleteEntries(t, store, 1)
+		names := deleteEntries(t, store, 1)
 		_, err := readPayloads(t, store, 3)
 		require.ErrorIs(t, err, ErrMissingSlot)
 
 		misplaced, _, err := store.Get(t.Context(), layout.Slot.Name(testNode, 0))
 		require.NoError(t, err)
-		_, err = store.Put(t.Context(), name, misplaced, objstore.Condition{})
-		require.NoError(t, err)
+		restoreObjects(t, store, map[string][]byte{names[0]: misplaced, names[1]: misplaced}, names...)
 		_, err = readPayloads(t, store, 3)
 		require.ErrorIs(t, err, layout.ErrCorrupt)
 	})

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -53,7 +54,7 @@ func TestLossOfAnyOneObjectOrUpdateIsRepairedOrReported(t *testing.T) {
 			f.commitRecords(slotCount - len(f.acknowledged))
 			objects := readObjects(t, f.store)
 			for name := range objects {
-				for _, remaining := range []map[string][]byte{nil, earlier} {
+				for _, remaining := range []map[string][]byte{nil, earlier, {name: objects[name][1:]}} {
 					store := memstore.New(memstore.Options{})
 					restoreObjects(t, store, objects, slices.Collect(maps.Keys(objects))...)
 					restoreObjects(t, store, remaining, name)
@@ -61,7 +62,8 @@ func TestLossOfAnyOneObjectOrUpdateIsRepairedOrReported(t *testing.T) {
 					require.NoError(t, err, name)
 					payloads, err := readPayloads(t, store, end)
 					if _, _, isSegment := layout.Segment.ParseName(name); isSegment && err != nil {
-						require.ErrorContains(t, err, ErrLostSlot.Error()+": "+name+" is gone")
+						require.True(t, errors.Is(err, ErrLostSlot) || errors.Is(err, layout.ErrCorrupt), err)
+						require.ErrorContains(t, err, name)
 					} else {
 						require.NoError(t, err, name)
 						require.Equal(t, f.acknowledged, payloads, name)
@@ -154,6 +156,35 @@ func TestSlotsWithoutAnyCopyAreReportedUntilTheyAreRestored(t *testing.T) {
 	}
 }
 
+func TestLostLastSlotsAreReported(t *testing.T) {
+	for _, slotCount := range []int{1, 14, RingSize - 1, RingSize + 1, 3*RingSize + 12} {
+		for _, lostCount := range []int{1, 10, slotCount} {
+			runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+				f.commitRecords(slotCount)
+				time.Sleep(2 * headUpdatePause)
+				for index := max(slotCount-lostCount, 0); index < slotCount; index++ {
+					deleteEntries(t, f.store, uint64(index))
+				}
+				for range 2 {
+					_, err := Seal(t.Context(), f.store, testNode, 0)
+					require.ErrorIs(t, err, ErrLostSlot, "%d of %d slots", lostCount, slotCount)
+				}
+			})
+		}
+	}
+}
+
+func TestTwoCorruptCopiesOfLastSlotAreReported(t *testing.T) {
+	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+		names := ListEntryNames(testNode, 1)
+		restoreObjects(t, f.store, map[string][]byte{names[0]: {0}, names[1]: {0}}, names[0], names[1], getHeadName(testNode))
+		for range 2 {
+			_, err := Seal(t.Context(), f.store, testNode, 0)
+			require.ErrorIs(t, err, layout.ErrCorrupt)
+		}
+	})
+}
+
 func TestLargeSlotIsUploadedOnceAndItsLossIsReported(t *testing.T) {
 	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 		payload := make([]byte, 2*maxInlineBodyBytes)
@@ -185,11 +216,12 @@ func TestReadOfRetiredRingFails(t *testing.T) {
 
 // This test is expected to fail: it passes while its bug shows. See journal/bug-store-faults-that-no-client-sees.md.
 func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent(t *testing.T) {
-	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+	runForkTest(t, RingSize+2, func(t *testing.T, f *forkedLog) {
+		earlier, names := readObjects(t, f.store), ListEntryNames(testNode, RingSize+2)
 		f.commitRecords(1)
-		deleteEntries(t, f.store, 2)
+		restoreObjects(t, f.store, earlier, names[:]...)
 		end, err := Seal(t.Context(), f.store, testNode, 0)
 		require.NoError(t, err)
-		require.EqualValues(t, 2, end, "3 slots were acknowledged")
+		require.EqualValues(t, len(f.acknowledged)-1, end)
 	})
 }

@@ -16,10 +16,12 @@ func TestPutRateOfLargeClustersIsBounded(t *testing.T) {
 	for nodeCount, maxPutRate := range map[int]float64{60: 6500, 100: 6500, 140: 6500, 300: 13_300} {
 		runLogTest(t, memstore.Options{Seed: 1}, func(t *testing.T, log *Log, _ *memstore.Store, _ <-chan error) {
 			log.SetPace(ChoosePace(nodeCount))
+			measureRecordLatencies(log, 2*RingSize, maxSlotInterval) // The first lap also writes the head.
+			before := log.store.GetCounters()[objstore.OpPut]
 			recordInterval := time.Duration(nodeCount) * time.Second / recordRate
 			latencies := measureRecordLatencies(log, int(duration/recordInterval), recordInterval)
 			puts := log.store.GetCounters()[objstore.OpPut]
-			putRate := float64(puts.Requests+puts.Hedges) * float64(nodeCount) / duration.Seconds()
+			putRate := float64(puts.Requests+puts.Hedges-before.Requests-before.Hedges) * float64(nodeCount) / duration.Seconds()
 			t.Logf("%d nodes: %.0f PUT/s, p50 %v, p99 %v", nodeCount, putRate, latencies[len(latencies)/2], latencies[len(latencies)*99/100])
 			require.Less(t, putRate, maxPutRate)
 		})

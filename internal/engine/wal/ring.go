@@ -30,6 +30,8 @@ type entry struct {
 	state entryState
 	slot  encodedSlot
 	etag  string
+	// isCorrupt is set for an entry that counts as lost, because its checksum does not match.
+	isCorrupt bool
 }
 
 // getEntryName returns the first of ListEntryNames, which the checksum of all three objects covers.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 )
 
 // archiveLag is about the number of slots that start before the segment of their predecessors is stored.
@@ -33,6 +34,10 @@ func (p *position) findSuccessor(previous logPrefix) (slot encodedSlot, hasQuoru
 		}
 	}
 	return slot, false
+}
+
+func (p *position) hasCorruptQuorum() bool {
+	return len(slices.DeleteFunc(slices.Clone(p[:]), func(e entry) bool { return !e.isCorrupt })) >= objstore.QuorumSize
 }
 
 func (p *position) isSealed() bool {
@@ -88,6 +93,9 @@ func (s *ringScan) readEntry(ctx context.Context, index uint64, name string) (en
 	if err == nil {
 		result, err = decodeEntry(s.node, index, object)
 	}
+	if errors.Is(err, layout.ErrCorrupt) {
+		return entry{etag: etag, isCorrupt: true}, nil
+	}
 	if result.etag = etag; result.state == tombstone {
 		err = fmt.Errorf("%w: the log has been collected", ErrMissingSlot)
 	}
@@ -127,6 +135,14 @@ func (s *ringScan) followChain() (tail ringTail) {
 // readTail returns a tail that reaches maxEnd, or has every slot that was stored before the scan began. The log probably
 // ends soon after expectedEnd.
 func (s *ringScan) readTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {
+	tail, err := s.extendTail(ctx, expectedEnd, maxEnd)
+	if end := tail.getEnd(); err == nil && end < maxEnd && s.positions[end%RingSize].hasCorruptQuorum() {
+		err = fmt.Errorf("%w: several copies of log slot %d in %s", layout.ErrCorrupt, end, getEntryName(s.node, end))
+	}
+	return tail, err
+}
+
+func (s *ringScan) extendTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {
 	first := (max(expectedEnd, archiveLag) - archiveLag) / SlotsPerSegment * SlotsPerSegment
 	for end := expectedEnd + SlotsPerSegment/2; ; end = first + window {
 		if err := s.readPositions(ctx, first, min(end, maxEnd)); err != nil {

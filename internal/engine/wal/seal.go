@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 )
 
 // Seal fences the log of node and returns its end (I2). The node must be marked as sealing first, and every slot below
@@ -26,10 +27,17 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 			tail, err = scan.readTail(ctx, first, UnknownEnd)
 		}
 	}
+	var firstLap storedHead
+	if err == nil && tail.getEnd() < RingSize {
+		firstLap, err = readHead(ctx, store, node)
+		if errors.Is(err, layout.ErrCorrupt) {
+			err = nil // The head holds no record.
+		}
+	}
 	if err != nil {
 		return 0, err
 	}
-	return tail.getEnd(), scan.checkEnd(tail.getEnd(), max(first, tail.storedCount))
+	return tail.getEnd(), scan.checkEnd(tail.getEnd(), max(first, tail.storedCount, firstLap.SlotCount))
 }
 
 // writeSeals tries to seal the undecided positions of tail.

@@ -5,13 +5,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 )
 
-// head is the contents of the one object that records how far a legacy log has advanced. It is replaced only conditionally and
-// never deleted. The fields are stored in this order. See journal/bug-log-has-no-head-object.md.
+// headUpdatePause separates the updates of runHeadUpdates.
+const headUpdatePause = 50 * time.Millisecond
+
+// head records how far a log has advanced, and is never deleted. The fields are stored in this order. A legacy log updated it
+// before each acknowledgement; see journal/bug-log-has-no-head-object.md.
 type head struct {
 	// SlotCount slots were stored before this head. It never falls, so no ETag repeats.
 	SlotCount uint64
@@ -53,11 +58,29 @@ func readHead(ctx context.Context, store objstore.Store, node uint64) (storedHea
 	return stored, nil
 }
 
+func (h head) encode(node uint64) []byte {
+	payload, _ := binary.Append(nil, binary.LittleEndian, h) // Every field has a fixed size.
+	return layout.Wrap(getHeadName(node), payload)
+}
+
+// runHeadUpdates counts the stored slots of the first lap, in which lost entries look like unused ones. No commit waits for it.
+func (l *Log) runHeadUpdates(ctx context.Context) {
+	for count := uint64(0); count < RingSize && ctx.Err() == nil; ctxtime.Sleep(ctx, headUpdatePause) {
+		select {
+		case <-l.slotStored:
+			if l.store.WasThrottledSince(objstore.OpPut, time.Now().Add(-throttleHorizon)) {
+				ctxtime.Sleep(ctx, maxThrottledInterval)
+			}
+			count = l.GetDurableSlot()
+			_, _ = l.store.Put(ctx, getHeadName(l.node), head{SlotCount: count}.encode(l.node), objstore.Condition{}) // Any earlier count is true too.
+		case <-ctx.Done():
+		}
+	}
+}
+
 // replaceHead writes next if storage still holds previous. It returns what storage holds afterwards.
 func replaceHead(ctx context.Context, store objstore.Store, node uint64, previous storedHead, next head) (storedHead, error) {
-	name := getHeadName(node)
-	payload, _ := binary.Append(nil, binary.LittleEndian, next) // Every field has a fixed size.
-	object := layout.Wrap(name, payload)
+	name, object := getHeadName(node), next.encode(node)
 	for {
 		etag, err := store.Put(ctx, name, object, objstore.NewMatchCondition(previous.etag))
 		if err == nil {
