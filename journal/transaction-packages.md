@@ -43,4 +43,13 @@ differed by up to 15%, when the host was busy. "With" is the quiet one, except f
 | `FixedSnapshots` | `read-only-aborts/overview` | 11, none fails | 1; 21 fail |
 | `RetryLocks` | None | | It prevents starvation (I14), which these scripts do not provoke |
 
+`ReadCopies`, `SharedReads`, `LockedRowCache`, `LatchOnlySteps`, `UnlatchedReads` and `DeferredCommit` changed nothing beyond the noise there, except one run of `one_column` without the last (450).
+No node was saturated, so that says little about those that save CPU time; see [read-copies](read-copies.md), [orm-scaling](orm-scaling.md) and [engine-latches](engine-latches.md).
+`remote-reads` aims at the two caches (one run of 5 s, on a busy machine): 864/s with read copies and 794 without; 855/s with the locked-row cache and 845 without.
+
+Nothing was deleted. The locked-row cache is the candidate: it saves at most one call per index, and under contention a prediction saves the same call. TPC-C on a real network should decide.
+
+**Cost of the split.** The on-sale on one node of one core, three runs of 8 s with all builds side by side, on a machine at five times its load limit. Server CPU per request: 109, 126 and 136 µs before
+the validation of ordered claims, 113, 125 and 146 with it, and 115, 126 and 151 after the split. That noise would hide a change of 10%. The compiler's escape analysis moves no further variable to the heap.
+
 **Wrong guess.** Escrow gains nothing for one-request transactions at these rates, because commit dependencies pass the lock as fast. It matters for interactive ones.
