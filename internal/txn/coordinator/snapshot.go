@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
 	"spate/internal/txn/clockround"
@@ -112,6 +113,9 @@ func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
 	return t.joinNodes(ctx, t.round.AnsweredNodes) // the snapshot has advanced, and no node may commit below it from now on
 }
 
+// verificationRetryDelay prevents a busy loop while verifications fail at once.
+const verificationRetryDelay = 5 * time.Millisecond
+
 // fixVerifiedSnapshot repeats FixSnapshot until the round is verified. Each node then keeps the snapshot's versions for a
 // participant, so also if its clock jumps before the first Retention.
 func (t *Txn) fixVerifiedSnapshot(ctx context.Context) error {
@@ -125,6 +129,8 @@ func (t *Txn) fixVerifiedSnapshot(ctx context.Context) error {
 		}
 		if err := t.waitForVerification(ctx, min(2*clockround.Timeout, time.Until(deadline))); err != nil {
 			return err
+		} else if !t.isSnapshotGlobal && !ctxtime.Sleep(ctx, verificationRetryDelay) {
+			return context.Cause(ctx)
 		}
 	}
 	return t.joinNodes(ctx, t.round.AnsweredNodes)
