@@ -49,8 +49,12 @@ Statement coverage of 100 seeds. An independent tester (a model) measured the fi
 In about 7,000 seeds: [two undetected deadlocks](bug-child-hides-deadlock.md); a panic in `FOR KEY SHARE` of an absent row, 15 minutes after it was
 committed; and [livelocks in the queue of a row](bug-overtaken-oldest-waiter.md). None lost data or gave a wrong result.
 
+Another seed allocated 118 GB. `READ ONLY DEFERRABLE` repeated a clock round without a pause while its verification failed at once. A real node leaves that loop after 1.5 s,
+but virtual time stood still, and the deterministic build neither collects nor preempts. The loop now pauses for 5 ms, and `scripts/simulate` limits each process to 8 GB.
+
 ## Wrong guesses
 
+- Without retry locks or fixed snapshots a request can starve within the server too. If others keep committing, such a script now runs again with both, and must then make progress.
 - An update that changes no value logs nothing. The replay committed such a transaction too early, in 4% of seeds. It now requires that it changes nothing.
 - The deterministic runtime drew equal random values at one instant, so two proxies had the same session PIDs. It now draws a sequence.
 - Aborted transactions seemed too weak to check, because a counter update does not read the snapshot. All had the results of a serial order, so they are checked.

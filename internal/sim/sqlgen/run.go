@@ -55,6 +55,9 @@ func (r *Runner) RunScript(t *testing.T, script *Script) (failure *Failure) {
 			c.AddCounters(r.Counters)
 		}
 	})
+	if failure != nil && h.isStarvationAllowed(failure) {
+		return r.RunScript(t, script.withoutStarvation())
+	}
 	for _, e := range h.executions {
 		r.incrementCounter("Outcome" + cmp.Or(e.end.Code, e.end.Tag, "COMMIT"))
 	}
@@ -70,6 +73,25 @@ func (r *Runner) RunScript(t *testing.T, script *Script) (failure *Failure) {
 		failure.history = h
 	}
 	return failure
+}
+
+// withoutStarvation returns s without the switches under which a transaction can starve.
+func (s Script) withoutStarvation() *Script {
+	s.Cluster.Switches = tuning.NewSwitches(slices.DeleteFunc(s.Cluster.Switches.ListMembers(), func(member tuning.Switch) bool {
+		return member == tuning.Disable(tuning.RetryLocks) || member == tuning.Disable(tuning.FixedSnapshots)
+	})...)
+	return &s
+}
+
+// isStarvationAllowed reports whether the switches explain failure. They do not if all writers have stopped committing.
+func (h *history) isStarvationAllowed(failure *Failure) bool {
+	if failure.Check != CheckProgress || h.script.Cluster.Switches == h.script.withoutStarvation().Cluster.Switches {
+		return false
+	}
+	failedAt := failure.execution.end.ReceivedAt
+	return slices.ContainsFunc(h.executions, func(e *execution) bool {
+		return e.commit != nil && e.end.ReceivedAt < failedAt && e.end.ReceivedAt > failedAt-requestTimeout/2
+	})
 }
 
 // concurrentRun runs the clients of a script on a cluster.
@@ -191,8 +213,6 @@ func (r *concurrentRun) drawRoute(random *rand.Rand) []byte {
 
 func (r *concurrentRun) runClient(client int) {
 	process, random := r.cluster.NewProcess("client"), rand.New(rand.NewPCG(r.script.Cluster.Seed, uint64(16+client)))
-	switches := r.script.Cluster.Switches
-	mayStarve := !switches.IsEnabled(tuning.RetryLocks) || !switches.IsEnabled(tuning.FixedSnapshots)
 	c := r.openConnection(process, random)
 	defer func() { c.close() }()
 	for index := range r.script.Clients[client] {
@@ -214,9 +234,7 @@ func (r *concurrentRun) runClient(client int) {
 				attemptCount++
 			}
 			if attemptCount == maxAttempts {
-				if !mayStarve {
-					r.failure.CompareAndSwap(nil, newFailure(CheckProgress, e, "%d attempts without a fault got 40001", maxAttempts))
-				}
+				r.failure.CompareAndSwap(nil, newFailure(CheckProgress, e, "%d attempts without a fault got 40001", maxAttempts))
 				break
 			}
 		}
