@@ -64,17 +64,17 @@ func newAdvisoryFunctions(name string, wait kv.WaitPolicy, operation func(*Runti
 
 func (r *Runtime) newLockRequest(target advisory.Target, wait kv.WaitPolicy) advisory.Request {
 	return advisory.Request{
-		Target: target, Owner: r.session.Locks.GetOwner(), DB: r.engine.db, Txn: r.txn, Position: r.getLockPosition(), Wait: wait, Timeout: r.session.Locks.Timeout,
+		Target: target, Owner: r.session.Locks.GetOwner(), DB: r.engine.db, Txn: r.Txn, Position: r.getLockPosition(), Wait: wait, Timeout: r.session.Locks.Timeout,
 	}
 }
 
 // getLockPosition returns the savepoint of a new advisory lock. As in PostgreSQL, that of a cursor's query lasts as long as
 // the cursor's subtransaction. An exception block must release it earlier.
 func (r *Runtime) getLockPosition() kv.Savepoint {
-	if r.cursorPosition != 0 && r.exceptionDepth == 0 {
-		return r.cursorPosition
+	if r.CursorPosition != 0 && r.exceptionDepth == 0 {
+		return r.CursorPosition
 	}
-	return r.txn.GetSavepoint()
+	return r.Txn.GetSavepoint()
 }
 
 type blockLock struct {
@@ -102,7 +102,7 @@ func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy)
 	if r.session.Locks.IsGranted(target.Tuple) {
 		return false, advisory.NewMixedUseError()
 	}
-	isGranted, err := r.newLockRequest(target, wait).LockForTransaction(r.ctx)
+	isGranted, err := r.newLockRequest(target, wait).LockForTransaction(r.Context)
 	if state := r.getTransactionState(); isGranted {
 		if state.advisoryTuples == nil {
 			state.advisoryTuples = map[string]kv.Savepoint{}
@@ -110,7 +110,7 @@ func (r *Runtime) lockForTransaction(target advisory.Target, wait kv.WaitPolicy)
 		if position, isHeld := state.advisoryTuples[target.Tuple]; !isHeld || r.getLockPosition() < position {
 			state.advisoryTuples[target.Tuple] = r.getLockPosition()
 		}
-		if r.cursorPosition != 0 && r.exceptionDepth > 0 {
+		if r.CursorPosition != 0 && r.exceptionDepth > 0 {
 			r.blockLocks = append(r.blockLocks, blockLock{target, r.getLockPosition()})
 		}
 	}
@@ -121,9 +121,9 @@ func (r *Runtime) lockForSession(target advisory.Target, wait kv.WaitPolicy) (bo
 	if _, isHeld := r.getTransactionState().advisoryTuples[target.Tuple]; isHeld {
 		return false, advisory.NewMixedUseError()
 	}
-	isGranted, err := r.session.Locks.Acquire(r.ctx, r.newLockRequest(target, wait))
+	isGranted, err := r.session.Locks.Acquire(r.Context, r.newLockRequest(target, wait))
 	if isGranted {
-		r.txn.RecordSessionLock()
+		r.Txn.RecordSessionLock()
 	}
 	return isGranted, err
 }

@@ -36,5 +36,5 @@ func (r *Runtime) analyzeTables(statement *ast.VacuumStmt) error {
 	analyzed := collect.Filter(catalog.List[*catalog.Table](names.Catalog), func(definition *catalog.Table) bool {
 		return (len(named) == 0 || slices.Contains(named, catalog.Object(definition))) && names.Access.CheckOwner(definition) == nil
 	})
-	return r.engine.Statistics.Analyze(r.ctx, r.txn, collect.Map(analyzed, r.engine.getStatistics))
+	return r.engine.Statistics.Analyze(r.Context, r.Txn, collect.Map(analyzed, r.engine.getStatistics))
 }

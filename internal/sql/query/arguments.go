@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"spate/internal/kv"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -23,7 +24,7 @@ func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Ses
 	if len(arguments) != len(parameterTypes) {
 		return nil, sqlerr.New(sqlerr.SyntaxError, "wrong number of parameters for prepared statement")
 	}
-	r := e.acquireRuntime(foldingContext, txn, session)
+	r := e.acquireRuntime(exec.FoldingContext, txn, session)
 	values = make([]types.Value, len(arguments))
 	p, err := r.compile(nil, func(c *compiler, p *Program) {
 		expressions := make([]*tree.Expression, len(arguments))
@@ -35,7 +36,7 @@ func (e *Engine) EvaluateArguments(ctx context.Context, txn kv.Txn, session *Ses
 			expressions[index] = c.BindExecuteArgument(failure.Must(parser.ParseExpression(source.Expression)), index, target, parameterTypes[index])
 		}
 		c.effects = tree.GetEffects(expressions...)
-		p.run = func(f *frame) error { return f.evaluateAll(expressions, values) }
+		p.run = func(f *exec.Frame) error { return f.EvaluateAll(expressions, values) }
 	})
 	e.releaseRuntime(r)
 	if err == nil {

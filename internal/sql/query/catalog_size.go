@@ -11,9 +11,9 @@ import (
 // executeSchemaChange is ddl.Execute with a limit on the catalog, of which every node holds several copies. A catalog that
 // already exceeds the limit still loads, and can shrink.
 func (r *Runtime) executeSchemaChange(node *ast.Node) (ddl.Result, error) {
-	previous := r.txn.GetCatalog()
+	previous := r.Txn.GetCatalog()
 	result, err := ddl.Execute(r, node)
-	current := r.txn.GetCatalog()
+	current := r.Txn.GetCatalog()
 	if err != nil || !current.Uncommitted {
 		return result, err
 	}

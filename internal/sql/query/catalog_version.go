@@ -9,7 +9,7 @@ import (
 )
 
 // UseWholeCatalog implements pgcatalog.Host.
-func (r *Runtime) UseWholeCatalog() { r.txn.UseCatalog(r.listWholeCatalog()) }
+func (r *Runtime) UseWholeCatalog() { r.Txn.UseCatalog(r.listWholeCatalog()) }
 
 func (r *Runtime) listWholeCatalog() []kv.ObjectID {
 	return []kv.ObjectID{kv.WholeCatalog, kv.GetDatabaseCatalog(kv.ObjectID(cmp.Or(r.session.DatabaseOID, catalog.DatabaseOID)))}
@@ -32,12 +32,12 @@ type pinnedCatalog struct {
 // getPlanCatalog returns the catalog for the next nested statement. A pinned one does not see the entries of an index that
 // the transaction has built since its savepoint, so it then gets the catalog of that savepoint.
 func (r *Runtime) getPlanCatalog() (*kv.Catalog, error) {
-	latest := r.txn.GetCatalog()
+	latest := r.Txn.GetCatalog()
 	if !r.isPinned || r.before == 0 || !latest.Uncommitted {
 		return latest, nil
 	}
 	if r.pinnedCatalog.latest != latest || r.pinnedCatalog.before != r.before {
-		result := r.txn.GetCatalogBefore(r.before)
+		result := r.Txn.GetCatalogBefore(r.before)
 		earlier, err := r.decodeCatalog(result)
 		if err != nil {
 			return nil, err

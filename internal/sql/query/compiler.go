@@ -1,84 +1,46 @@
 package query
 
 import (
-	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/sql/bind"
-	"spate/internal/sql/catalog"
-	"spate/internal/sql/failure"
+	"spate/internal/sql/exec"
+	"spate/internal/sql/plan"
 	"spate/internal/sql/plpgsql"
-	"spate/internal/sql/statistics"
-	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
 )
 
-// compiler holds the state of the compilation of one statement. It binds, rewrites, and then chooses the operators and links them
-// into closures. Each phase reports an error through package failure.
+// compiler runs the phases of the compilation of one statement. Each reports an error through package failure.
 type compiler struct {
 	bind.Binder
 	runtime *Runtime
 	program *Program
-	// effects are those of the whole statement. They are complete once isBound is set.
+	// effects are those of the whole statement.
 	effects  tree.Effects
-	isBound  bool
 	rowUsage plpgsql.RowUsage
-	// fetchedQuery has its demand from rowUsage. As in PostgreSQL, its plan is still the cheapest for all rows.
-	fetchedQuery *tree.Query
-	// operatorCount is the number of operators built.
-	operatorCount int
-	readSites     map[readSiteKey]kv.ReadSite
-	// deferred holds the planning of subqueries, which waits until the whole statement is bound.
-	deferred []func()
-	// finalizers run the data-modifying WITH queries that the statement has not read.
-	finalizers []step
-	subplans   []*plan
-	// changedRows holds the keys of the rows that the statement has changed, if it must not change one twice.
-	changedRows *stateKey[keyTable]
-	// currentSide may be nil.
-	currentSide      *repeatedSide
-	materializations map[*tree.CommonTable]*materialization
-	// indexes holds the results of listIndexes, by the first slot of the table.
-	indexes map[int][]*boundIndex
-	// reductions holds the tables whose scans are asked to combine rows.
-	reductions map[*tree.TableSource]*reduction
-
-	statistics     map[*catalog.Table]*statistics.Table
-	queryEstimates map[*tree.Query]*estimate
-	joinEstimates  map[joinEstimateKey]estimate
-	// planningFrame holds the parameters for which a variant is planned. Without it, estimates use no statistics.
-	planningFrame *frame
-	assumptions   []assumption
-	// estimatedTables holds the statistics that the estimates need.
-	estimatedTables []*statistics.Table
-	// knownKeyScans holds the scans of one key that is known before the statement runs.
-	knownKeyScans []*tableScan
+	// optimizesAllRows is set if the demand comes from rowUsage. As in PostgreSQL, the plan is then still the cheapest for all rows.
+	optimizesAllRows bool
 	// countsRows is set by EXPLAIN ANALYZE.
 	countsRows bool
+	// planningParameters and ReadSites are set for a variant.
+	planningParameters plan.ValueSource
+	readSites          map[plan.ReadSiteKey]kv.ReadSite
+	// planned and builder are set by planStatement.
+	planned *plan.Statement
+	builder *exec.Builder
 }
 
-// finishBinding rewrites the statement, and schedules the planning of its subqueries and WITH queries. A second call does nothing.
-func (c *compiler) finishBinding() {
-	if c.isBound {
+// planStatement rewrites and plans the bound statement, and links its subplans. q is nil if the statement only evaluates
+// expressions. A second call does nothing.
+func (c *compiler) planStatement(q *tree.Query, demand *plan.Demand) {
+	if c.planned != nil {
 		return
 	}
-	p := c.program
-	c.isBound, c.effects = true, c.effects|tree.GetEffects(p.value)
+	c.effects |= tree.GetEffects(c.program.value)
 	c.Rewriter.RewriteStatement(&c.Statement)
-	for _, target := range c.TargetTables {
-		p.writers = append(p.writers, failure.Must(table.GetWriter(c.runtime, c.Namespace.Catalog, target)))
-	}
-	for _, cte := range c.ModifyingWith {
-		c.finalizers = append(c.finalizers, c.planMaterialization(cte, false).fill)
-	}
-	p.subqueries = collect.Map(c.Subqueries, c.planSubquery)
-}
-
-func (c *compiler) runDeferred() {
-	c.finishBinding()
-	for len(c.deferred) > 0 {
-		last := len(c.deferred) - 1
-		run := c.deferred[last]
-		c.deferred = c.deferred[:last]
-		run()
-	}
+	c.planned = plan.ChooseOperators(plan.Input{
+		Statement: &c.Statement, Budget: &c.Budget, Query: q, RootDemand: demand, OptimizesAllRows: c.optimizesAllRows, Effects: c.effects,
+		Host: c.runtime, Definitions: &c.Binder, Rewriter: &c.Rewriter, Catalog: c.Namespace.Catalog,
+		AbbreviationConflict: c.runtime.session.GetAbbreviationConflict(), Parameters: c.planningParameters,
+	}, c.readSites)
+	c.builder = exec.NewBuilder(&c.Statement, c.planned, &c.program.linked, c.countsRows)
 }

@@ -39,14 +39,14 @@ func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {
 	if r.engine.Activity == nil {
 		return nil, false
 	}
-	sessions, silentCount := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{MustBeComplete: true})
+	sessions, silentCount := r.engine.Activity.QueryProxies(r.Context, &activity.SessionCommand{MustBeComplete: true})
 	return collect.Map(sessions, (*activity.Session).GetProcessId), silentCount == 0
 }
 
 // VacateDatabase implements ddl.Host.
 func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) error {
 	for deadline := time.Now().Add(vacateTimeout); r.engine.Activity != nil; {
-		sessions, silentCount := r.engine.Activity.QueryProxies(r.ctx, &activity.SessionCommand{MustBeComplete: !isForced})
+		sessions, silentCount := r.engine.Activity.QueryProxies(r.Context, &activity.SessionCommand{MustBeComplete: !isForced})
 		sessions = collect.Filter(sessions, func(session *activity.Session) bool { return session.DatabaseId == database.OID })
 		if len(sessions) == 0 && (silentCount == 0 || isForced) {
 			break
@@ -59,8 +59,8 @@ func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) erro
 				return err
 			}
 		}
-		if !ctxtime.Sleep(r.ctx, vacatePollInterval) {
-			return r.ctx.Err()
+		if !ctxtime.Sleep(r.Context, vacatePollInterval) {
+			return r.Context.Err()
 		}
 	}
 	return nil

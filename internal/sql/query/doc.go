@@ -1,12 +1,10 @@
-// Package query compiles and runs SELECT, INSERT, UPDATE, DELETE and calls of stored routines, and
-// dispatches the other statements to packages ddl and copy.
+// Package query compiles and runs statements and stored routines in a session. It dispatches schema changes and COPY to packages
+// ddl and copy. Any other statement passes through these packages:
 //
-// A statement passes through three stages:
+//   - bind resolves its names and types, and builds the nodes of package tree.
+//   - rewrite applies named rules to them.
+//   - plan chooses operators by cost.
+//   - exec links the operators into closures, and runs those over a pooled frame.
 //
-//   - Binding (scope.go, bind.go, select.go, from.go and others) resolves names and types. It turns each
-//     scalar expression into a closure, and each query into a tree of joins with conditions.
-//   - Planning (plan.go, join.go, access.go, lock.go, escrow.go) chooses operators by cost (estimate.go,
-//     variants.go), and links them into closures in which each operator calls its consumer once per row.
-//   - Execution (program.go, frame.go, runtime.go) runs the closures over a pooled frame, which holds
-//     all mutable state. A Program is therefore shared by any number of goroutines.
+// The frame holds all mutable state, so any number of goroutines share a Program.
 package query

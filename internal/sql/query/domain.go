@@ -7,6 +7,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -14,14 +15,14 @@ import (
 
 // withParameterChecks returns run, preceded by the domain constraints of the parameter types that the client has declared.
 // declared holds nil for a type that is inferred.
-func withParameterChecks(declared []*types.Type, run step) step {
+func withParameterChecks(declared []*types.Type, run exec.Step) exec.Step {
 	for index, parameterType := range slices.Backward(declared) {
 		if next := run; parameterType != nil && (parameterType.HasDomain() || parameterType.HasDomainField()) {
-			run = func(f *frame) error {
-				if err := builtin.CheckDomain(f.runtime, parameterType, f.parameters[index]); err != nil {
+			run = func(f *exec.Frame) error {
+				if err := builtin.CheckDomain(getRuntime(f), parameterType, f.Parameters[index]); err != nil {
 					return err
 				}
-				if err := builtin.CheckDomainFields(f.runtime, parameterType, f.parameters[index]); err != nil {
+				if err := builtin.CheckDomainFields(getRuntime(f), parameterType, f.Parameters[index]); err != nil {
 					return err
 				}
 				return next(f)
@@ -35,24 +36,6 @@ type (
 	domainCheckKey   types.OID
 	domainObjectsKey types.OID
 )
-
-type domainHandlerKey struct{ *catalog.Function }
-
-// mayCatchDomainViolation reports whether index can call a routine that catches the violation of a domain. ALTER DOMAIN changes the
-// results of such a routine, so a later write computes another key for the old row, and leaves its entry.
-func mayCatchDomainViolation(version *catalog.Catalog, index *catalog.Index) bool {
-	mayCheckDomain := func(source any) bool {
-		_, isDomain := source.(*catalog.Domain)
-		text, isText := source.(string)
-		return isDomain || isText && version.MayRunDynamicSQL(text) && len(catalog.List[*catalog.Domain](version)) > 0
-	}
-	return slices.ContainsFunc(listCatchingRoutines(version, index), func(function *catalog.Function) bool {
-		isFound, _ := catalog.Memoize(version, domainHandlerKey{function}, func() (bool, error) {
-			return slices.ContainsFunc(version.ListReachable(types.QuoteIdentifier(function.Name)+"()"), mayCheckDomain), nil
-		})
-		return isFound
-	})
-}
 
 // RunWithoutDomainChecks implements table.Host.
 func (r *Runtime) RunWithoutDomainChecks(run func() error) error {
@@ -80,7 +63,7 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 	domains := version.ListDomains(t)
 	for _, domain := range slices.Backward(domains) {
 		objects, _ := catalog.Memoize(version, domainObjectsKey(domain.OID), func() ([]kv.ObjectID, error) { return []kv.ObjectID{domain.GetObjectID()}, nil })
-		r.txn.UseCatalog(objects)
+		r.Txn.UseCatalog(objects)
 		if domain.NotNullName != "" && value.IsNull() {
 			return sqlerr.New(sqlerr.NotNullViolation, "domain %s does not allow null values", version.FormatName(r.GetSearchPath(), domains[0]))
 		}

@@ -16,6 +16,7 @@ import (
 	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
@@ -47,7 +48,7 @@ type Engine struct {
 	storedParses chan struct{}
 }
 
-// NewEngine returns an engine whose statements each use at most memoryLimit bytes for buffered rows, and
+// NewEngine returns an engine whose statements each use at most MemoryLimit bytes for buffered rows, and
 // together twice as much.
 func NewEngine(db kv.DB, memoryLimit int64, split table.Splitter) *Engine {
 	newPool := func() *quota.Pool { return quota.NewPool(memoryLimit, types.HasFreeMemory) }
@@ -102,9 +103,10 @@ func (e *Engine) acquireRuntime(ctx context.Context, txn kv.Txn, session *Sessio
 	r, _ := e.runtimes.Get().(*Runtime)
 	if r == nil {
 		r = &Runtime{engine: e}
-		r.scratch.runtime = r
+		r.scratch.Execution = &r.Execution
 	}
-	r.statementState = statementState{ctx: ctx, txn: txn, session: session}
+	r.statementState = statementState{session: session}
+	r.Host, r.CallSession, r.Context, r.Txn, r.Switches, r.MemoryLimit = r, r, ctx, txn, e.Switches, e.memoryLimit
 	return r
 }
 
@@ -116,14 +118,6 @@ func (e *Engine) releaseRuntime(r *Runtime) {
 
 // GetActivity implements pgcatalog.Host.
 func (r *Runtime) GetActivity() pgcatalog.Activity { return r.engine.Activity }
-
-// foldingContext is already canceled. A constant expression that runs long enough to check it is therefore
-// not folded, but left for the execution, which the client can cancel.
-var foldingContext = func() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return ctx
-}()
 
 // Compile compiles a client's statement, whose text is given for error positions. parameterOIDs declares
 // the types of the first parameters; 0 leaves a type to be inferred.
@@ -174,7 +168,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	if err == nil {
 		err = r.splitRoutes.Flush(ctx, txn, e.split)
 	}
-	e.sequences.ReleaseSurplus(ctx, &r.sequenceUsage)
+	e.sequences.ReleaseSurplus(ctx, &r.SequenceUsage)
 	if command = p.command; command == "" {
 		command = r.command
 	}
@@ -226,7 +220,7 @@ func (s *clientSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 
 // DescribeConflict calls table.DescribeConflict for the current role of session.
 func (e *Engine) DescribeConflict(txn kv.Txn, session *Session, conflict *kv.RetryError, report *sqlerr.Error) {
-	r := e.acquireRuntime(foldingContext, txn, session)
+	r := e.acquireRuntime(exec.FoldingContext, txn, session)
 	defer e.releaseRuntime(r)
 	table.DescribeConflict(r, conflict, report)
 }

@@ -8,28 +8,11 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
-
-type planCounters struct{ rowCount, loopCount int64 }
-
-func (c *planCounters) reset(*frame) { *c = planCounters{} }
-
-// buildCounted is build for EXPLAIN ANALYZE.
-func (c *compiler) buildCounted(p *plan, next step) step {
-	key := newState[planCounters](c)
-	p.counters = key
-	run := p.link(func(f *frame) error {
-		key.get(f).rowCount++
-		return next(f)
-	})
-	return func(f *frame) error {
-		key.get(f).loopCount++
-		return run(f)
-	}
-}
 
 // parseExplainOptions reports whether the options include ANALYZE.
 func parseExplainOptions(nodes []*ast.Node) (isAnalyzed bool) {
@@ -54,37 +37,31 @@ func parseExplainOptions(nodes []*ast.Node) (isAnalyzed bool) {
 func (c *compiler) compileExplain(p *Program, statement *ast.ExplainStmt) {
 	isAnalyzed := parseExplainOptions(statement.Options)
 	c.countsRows = isAnalyzed
-	root := c.compileQuery(p, c.BindRoot(statement.Query), nil)
-	c.runDeferred()
+	c.compileQuery(p, c.BindRoot(statement.Query), nil)
 	if !isAnalyzed {
 		c.WriteCommand = ""
 	}
-	run, subplans := p.run, c.subplans
+	run, planned, linker := p.run, c.planned, c.builder
 	p.command, p.Columns = "EXPLAIN", []types.Field{{Name: "QUERY PLAN", Type: types.Text}}
-	p.run = func(f *frame) error {
-		sink, printer := f.sink, planPrinter{}
+	p.run = func(f *exec.Frame) error {
+		sink := f.Sink
 		var summary []string
 		if isAnalyzed {
-			f.sink, printer.frame = nil, f
-			readsBefore, start := f.runtime.txn.GetStatistics().StorageReads, time.Now()
+			f.Sink = nil
+			readsBefore, start := getRuntime(f).Txn.GetStatistics().StorageReads, time.Now()
 			if err := run(f); err != nil {
 				return err
 			}
-			statistics := f.runtime.txn.GetStatistics()
+			statistics := getRuntime(f).Txn.GetStatistics()
 			summary = []string{
 				fmt.Sprintf("Transaction: nodes=%d partitions=%d", statistics.NodeCount, statistics.PartitionCount),
 				fmt.Sprintf("Storage Reads: %d", statistics.StorageReads-readsBefore),
 				fmt.Sprintf("Execution Time: %.3f ms", float64(time.Since(start))/float64(time.Millisecond)),
 			}
 		}
-		printer.print(root, 0)
-		for index, subplan := range subplans {
-			printer.lines = append(printer.lines, fmt.Sprintf("  SubPlan %d", index+1))
-			printer.print(subplan, 4)
-		}
-		f.rowCount = 0
-		for _, line := range append(printer.lines, summary...) {
-			if f.rowCount++; sink == nil {
+		f.RowCount = 0
+		for _, line := range append(linker.FormatPlan(f, planned), summary...) {
+			if f.RowCount++; sink == nil {
 				continue
 			}
 			if hasCapacity, err := sink.AddRow([]types.Value{types.NewText(line)}); err != nil || !hasCapacity {
@@ -92,36 +69,5 @@ func (c *compiler) compileExplain(p *Program, statement *ast.ExplainStmt) {
 			}
 		}
 		return nil
-	}
-}
-
-type planPrinter struct {
-	// frame holds the counters of EXPLAIN ANALYZE. It is nil without them.
-	frame *frame
-	lines []string
-}
-
-func (w *planPrinter) print(p *plan, indentation int) {
-	if p.label != "" {
-		line := p.label
-		if indentation > 0 {
-			line, indentation = strings.Repeat(" ", indentation)+"->  "+line, indentation+4
-		}
-		if w.frame != nil {
-			if counters := p.counters.get(w.frame); counters.loopCount == 0 {
-				line += " (never executed)"
-			} else {
-				line += fmt.Sprintf(" (actual rows=%d loops=%d)", counters.rowCount, counters.loopCount)
-			}
-		}
-		w.lines, indentation = append(w.lines, line), indentation+2
-		if p.describe != nil {
-			for _, detail := range p.describe() {
-				w.lines = append(w.lines, strings.Repeat(" ", indentation)+detail)
-			}
-		}
-	}
-	for _, child := range p.children {
-		w.print(child, indentation)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
@@ -53,7 +54,7 @@ func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
 	if owner := names.Catalog.GetTypeOwner(resolved); owner != nil {
 		schema, _ := catalog.SplitName(parser.GetNames(syntax.Names))
 		objects := append(names.ListNamesOf(schema, owner), owner.GetHeader().GetObjectID())
-		r.txn.UseCatalog(objects)
+		r.Txn.UseCatalog(objects)
 		r.dependencies = collect.AppendMissing(r.dependencies, objects...)
 	}
 	return resolved, nil
@@ -99,7 +100,7 @@ func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgs
 
 // CompileStatement implements plpgsql.Host.
 func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope, usage plpgsql.RowUsage) (plpgsql.Statement, error) {
-	release, err := r.reserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
+	release, err := r.ReserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +118,7 @@ func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope, usage p
 // compileNestedStatement compiles a statement of a routine. node is nil for an empty one.
 func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
 	if node == nil {
-		p.run = func(*frame) error { return nil }
+		p.run = func(*exec.Frame) error { return nil }
 		return
 	}
 	c.compileStatement(p, node)
@@ -172,7 +173,7 @@ func (r *Runtime) EvaluateConstant(e *tree.Expression) (_ types.Value, isValid b
 	r.usesZoneAbbreviations = false // AT TIME ZONE is immutable, but sessions share the plan.
 	wereUnchecked := r.areBodiesUnchecked
 	r.areBodiesUnchecked = false // The plan also serves later statements.
-	value, err := (&frame{runtime: r, isFolding: true}).evaluate(e)
+	value, err := (&exec.Frame{Execution: &r.Execution, IsFolding: true}).Evaluate(e)
 	r.areBodiesUnchecked = wereUnchecked
 	return value, err == nil && !r.usesZoneAbbreviations
 }

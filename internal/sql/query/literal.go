@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/bind"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/types"
 )
 
@@ -21,7 +22,7 @@ func (e *Engine) CompileTemplate(ctx context.Context, txn kv.Txn, session *Sessi
 		t.IsVariable, t.Conversions = make([]bool, len(literals)), nil
 		if p, err = r.compileSpeculatively(nil, enableVariants(func(c *compiler, p *Program) {
 			c.Text, c.Template = text, t
-			if c.planningFrame != nil { // Other sessions read t by now.
+			if c.planningParameters != nil { // Other sessions read t by now.
 				c.Template = &bind.Template{Literals: literals, IsVariable: make([]bool, len(literals)), IsFixed: slices.Clone(t.IsFixed), Conversions: slices.Clone(t.Conversions)}
 			}
 			c.compileStatement(p, statement)
@@ -43,7 +44,7 @@ func (p *Program) BindLiterals(session *Session, literals []bind.Literal) ([]typ
 	for index, literal := range literals {
 		values[index] = literal.Value
 	}
-	r := &Runtime{statementState: statementState{ctx: foldingContext, session: session}}
+	r := &Runtime{statementState: statementState{Execution: exec.Execution{Context: exec.FoldingContext}, session: session}}
 	for _, conversion := range p.conversions {
 		value, err := conversion.Convert(&environmentProbe{Runtime: r, namespace: p.namespace}, values[conversion.LiteralIndex])
 		if err != nil {

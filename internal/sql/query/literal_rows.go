@@ -8,7 +8,6 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/bind"
 	"spate/internal/sql/parser"
-	"spate/internal/sql/tree"
 )
 
 // CompileLiteralRows is Compile for the INSERT that rows stands for, whose items it converts in place. It returns nil if
@@ -32,25 +31,4 @@ func (e *Engine) CompileLiteralRows(ctx context.Context, txn kv.Txn, session *Se
 func getFirstLocation(row *ast.Node) int {
 	first := row.GetList().GetItems()[0]
 	return int(max(first.GetAConst().GetLocation(), first.GetSetToDefault().GetLocation()))
-}
-
-func planLiteralRows(source *tree.LiteralRowsSource) *plan {
-	items, conversions, slots, width := source.Items, source.Conversions, source.Slots, len(source.Slots)
-	return newPlan("Values Scan", slots, func(next step) step {
-		return func(f *frame) (err error) {
-			row, environment := f.getRange(slots), &environmentProbe{Runtime: f.runtime, namespace: f.program.namespace}
-			for start := 0; err == nil && start < len(items); start += width {
-				for position := 0; err == nil && position < width; position++ {
-					row[position] = items[start+position].Value
-					if convert := conversions[start+position]; convert != nil {
-						row[position], err = convert.Call1(environment, row[position])
-					}
-				}
-				if err == nil {
-					err = f.emit(next)
-				}
-			}
-			return err
-		}
-	})
 }

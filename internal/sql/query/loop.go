@@ -3,21 +3,23 @@ package query
 import (
 	"slices"
 
+	"spate/internal/sql/exec"
+	"spate/internal/sql/plan"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/tree"
 )
 
 // applyRowUsage prepares p, whose query is q, for c.rowUsage, and returns the demand of that consumer.
-func (c *compiler) applyRowUsage(p *Program, q *tree.Query) demand {
+func (c *compiler) applyRowUsage(p *Program, q *tree.Query) *plan.Demand {
 	switch {
 	case !q.HasSideEffects():
 	case c.rowUsage.Limit > 0:
-		c.fetchedQuery = q
-		return newFixedDemand(c.rowUsage.Limit)
+		c.optimizesAllRows = true
+		return plan.NewFixedDemand(c.rowUsage.Limit)
 	case c.rowUsage.IsLoop && len(c.TargetTables) == 0:
-		c.fetchedQuery = q
+		c.optimizesAllRows = true
 		p.isLoop, p.mayWrite = true, true // The query must not see the writes of the body.
-		return func(f *frame) int64 { return f.sink.(plpgsql.LoopSink).GetCapacity() }
+		return &plan.Demand{IsLoop: true}
 	}
 	return nil
 }
@@ -26,12 +28,12 @@ func (c *compiler) applyRowUsage(p *Program, q *tree.Query) demand {
 func (p *Program) IsIncremental() bool { return p.isLoop }
 
 // runLoopBody lets the sink of f process its rows while p is an open cursor, and reports whether the loop continues.
-func (p *Program) runLoopBody(f *frame) bool {
-	r := f.runtime
+func (p *Program) runLoopBody(f *exec.Frame) bool {
+	r := getRuntime(f)
 	defer r.getTransactionState().cursors.addProgram(p)()
-	f.isCursor, r.before = true, f.callerBefore
-	continues := f.sink.(plpgsql.LoopSink).ProcessRows()
-	r.before = f.before
+	f.IsCursor, r.before = true, f.CallerBefore
+	continues := f.Sink.(plpgsql.LoopSink).ProcessRows()
+	r.before = f.Before
 	return continues
 }
 

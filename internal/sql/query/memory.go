@@ -17,15 +17,8 @@ const queueMemoryFactor = 6
 
 // resourceUsage is what one client statement, with its routines, has used.
 type resourceUsage struct {
-	// memoryBytes is the sum of the memoryAccounts, which account covers.
-	memoryBytes int64
-	account     quota.Account
 	// documentAccount belongs to Engine.documentMemory.
 	documentAccount quota.Account
-	// stepCount counts the steps since the statement last yielded.
-	stepCount int
-	// builtBytes is the size of the results of calls since the last check of the heap.
-	builtBytes int
 	// stackBytes estimates the stack and the slots of the programs that are running.
 	stackBytes int64
 	// hasWorkingMemory is set during a computation for which the statement has reserved working memory.
@@ -34,29 +27,8 @@ type resourceUsage struct {
 }
 
 func (r *Runtime) releaseAccounts() {
-	r.engine.memory.Release(&r.account)
+	r.engine.memory.Release(&r.Account)
 	r.engine.documentMemory.Release(&r.documentAccount)
-}
-
-// memoryAccount is the share of one buffer in the statement's memory.
-type memoryAccount struct{ bytes int64 }
-
-func (a *memoryAccount) reserve(f *frame, bytes int) error {
-	r := f.runtime
-	a.bytes += int64(bytes)
-	r.memoryBytes += int64(bytes)
-	if limit := r.engine.memoryLimit; r.memoryBytes > limit {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement memory exceeds the limit of %d bytes", limit).
-			WithHint("Sorts, hash tables and materialized rows are held in memory. Add an index or select fewer rows.")
-	} else if r.account.Covers(r.memoryBytes) {
-		return nil
-	}
-	return r.reserveFromPool(r.memoryBytes)
-}
-
-func (a *memoryAccount) release(f *frame) {
-	f.runtime.memoryBytes -= a.bytes
-	a.bytes = 0
 }
 
 // GetSpillOptions implements table.Host. A statement holds up to two segments, and its transaction one of deferred checks.
@@ -75,14 +47,14 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 	} else if err := types.CheckHeap(max(types.LargeValueSize, queuedBytes/4)); err != nil { // Growth copies the queue.
 		return err
 	}
-	return r.reserveFromPool(r.memoryBytes + largeWriteBytes + queuedBytes)
+	return r.ReserveFromPool(r.MemoryBytes + largeWriteBytes + queuedBytes)
 }
 
-// reserveFromPool waits while other statements of the node hold the memory that they share.
-func (r *Runtime) reserveFromPool(byteCount int64) error {
+// ReserveFromPool waits while other statements of the node hold the memory that they share.
+func (r *Runtime) ReserveFromPool(byteCount int64) error {
 	// The statement's own writes do not count, or every large writer that waits for a lock would be taken for its holder.
-	if r.account.TransactionTime.IsZero() {
-		r.account.TransactionTime, r.account.HoldsLocks = r.session.TransactionTime, r.txn.GetStatistics().HoldsLocks()
+	if r.Account.TransactionTime.IsZero() {
+		r.Account.TransactionTime, r.Account.HoldsLocks = r.session.TransactionTime, r.Txn.GetStatistics().HoldsLocks()
 	}
-	return r.engine.memory.Reserve(r.ctx, &r.account, byteCount)
+	return r.engine.memory.Reserve(r.Context, &r.Account, byteCount)
 }

@@ -5,8 +5,8 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/table"
-	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -61,8 +61,7 @@ func (r *Runtime) TrackRoutineChanges(targets ...*catalog.Table) (stop func()) {
 
 // IsChangedByRoutine implements table.Host. The statement's own changes have the savepoint r.before.
 func (r *Runtime) IsChangedByRoutine(target *catalog.Table, values []types.Value) bool {
-	cursors := &r.getTransactionState().cursors
-	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, target, values), r.before+1)
+	return r.IsRowChangedSince(target, values, r.before+1)
 }
 
 // ForgetRoutineChanges implements table.Host.
@@ -74,19 +73,6 @@ func (r *Runtime) ForgetRoutineChanges(target *catalog.Table, values []types.Val
 	}
 }
 
-// withChangeForgetting returns change, followed by ForgetRoutineChanges for the row in m.before if the statement cannot reach it again.
-func (m *modificationPlanner) withChangeForgetting(change step) step {
-	if !m.CallsVolatileRoutine || m.mayRepeatRows {
-		return change
-	}
-	target, before := m.writer.Table, m.Before.Slots
-	return func(f *frame) error {
-		err := change(f)
-		f.runtime.ForgetRoutineChanges(target, f.getRange(before))
-		return err
-	}
-}
-
 // hasChangingCaller reports whether a statement that encloses the running one is updating or deleting rows of target.
 func (r *Runtime) hasChangingCaller(target *catalog.Table) bool {
 	return slices.ContainsFunc(r.trackedTargets, func(tracked trackedTargets) bool {
@@ -95,13 +81,13 @@ func (r *Runtime) hasChangingCaller(target *catalog.Table) bool {
 }
 
 // withChangeTracking returns run, during which the changes that routines make to existing rows of its targets are recorded.
-func (c *compiler) withChangeTracking(run step) step {
+func (c *compiler) withChangeTracking(run exec.Step) exec.Step {
 	targets := c.ChangedTables
 	if !c.CallsVolatileRoutine || targets == nil {
 		return run
 	}
-	return func(f *frame) error {
-		defer f.runtime.TrackRoutineChanges(targets...)()
+	return func(f *exec.Frame) error {
+		defer getRuntime(f).TrackRoutineChanges(targets...)()
 		return run(f)
 	}
 }
@@ -132,10 +118,22 @@ func (r *Runtime) hasLockingCaller(target *catalog.Table) bool {
 	return len(r.running) > 1 && slices.ContainsFunc(r.running[:len(r.running)-1], func(p *Program) bool { return slices.Contains(p.trackedTables, target.OID) })
 }
 
-// isChangedByRoutine reports whether a routine of the statement has written the row in source, whose table is in Program.trackedTables.
-func (f *frame) isChangedByRoutine(source *tree.TableSource) bool {
-	cursors := &f.runtime.getTransactionState().cursors
-	return len(cursors.updates) > 0 && cursors.isUpdatedSince(table.AppendPrimaryKey(nil, source.Table, f.getRange(source.Slots)), f.before)
+// IsRowChangedSince implements exec.Host.
+func (r *Runtime) IsRowChangedSince(target *catalog.Table, values []types.Value, savepoint kv.Savepoint) bool {
+	return len(r.getTransactionState().cursors.updates) > 0 && r.IsKeyChangedSince(table.AppendPrimaryKey(nil, target, values), savepoint)
+}
+
+// IsKeyChangedSince implements exec.Host.
+func (r *Runtime) IsKeyChangedSince(key []byte, savepoint kv.Savepoint) bool {
+	return r.getTransactionState().cursors.isUpdatedSince(key, savepoint)
+}
+
+// RecordKeyChange implements exec.Host.
+func (r *Runtime) RecordKeyChange(target *catalog.Table, key []byte, savepoint kv.Savepoint) error {
+	if !r.tracksChanges(target) {
+		return nil
+	}
+	return r.getTransactionState().cursors.addUpdate(key, savepoint)
 }
 
 // discardTrackedChanges frees the recorded changes unless an unfinished statement can need them.

@@ -1,11 +1,8 @@
 package query
 
 import (
-	"bytes"
-	"slices"
-
-	"spate/internal/base/collect"
 	"spate/internal/kv/tuning"
+	"spate/internal/sql/exec"
 )
 
 // A statement reads its tables one after another, so each cold row costs a storage round of its own. After an execution that has
@@ -14,22 +11,15 @@ import (
 // prefetchedExecutions is the number of executions that prefetch before one tests whether the rows are still cold.
 const prefetchedExecutions = 8
 
-// recordPrefetchable records s if it reads one key that the parameters give.
-func (s *tableScan) recordPrefetchable() {
-	if s.path.isSingleKey() && collect.All(s.path.prefix, func(element prefixElement) bool { return element.value.IsKnownAtStart() }) {
-		s.knownKeyScans = append(s.knownKeyScans, s)
-	}
-}
-
 // runWithPrefetch runs p on f.
-func (p *Program) runWithPrefetch(f *frame) error {
-	if len(p.knownKeyScans) < 2 && !p.hasBatch || !f.runtime.GetSwitches().IsEnabled(tuning.Prefetch) {
+func (p *Program) runWithPrefetch(f *exec.Frame) error {
+	if !f.CanPrefetch() || !getRuntime(f).GetSwitches().IsEnabled(tuning.Prefetch) {
 		return p.run(f)
 	}
-	txn := f.runtime.txn
+	txn := getRuntime(f).Txn
 	if p.prefetchCredit.Load() > 0 {
 		p.prefetchCredit.Add(-1)
-		p.prefetchKeys(f)
+		f.PrefetchKeys()
 	}
 	earlierReadCount := txn.GetStatistics().StorageReads
 	err := p.run(f)
@@ -37,20 +27,4 @@ func (p *Program) runWithPrefetch(f *frame) error {
 		p.prefetchCredit.Store(prefetchedExecutions)
 	}
 	return err
-}
-
-func (p *Program) prefetchKeys(f *frame) {
-	if p.hasBatch {
-		f.batch.EnableParentPrefetch()
-	}
-	var batch [][]byte
-	for _, scan := range p.knownKeyScans {
-		key, err := scan.appendSingleKey(f, nil)
-		if err == nil && key != nil && !slices.ContainsFunc(batch, func(other []byte) bool { return bytes.Equal(key, other) }) {
-			batch = append(batch, key)
-		}
-	}
-	if len(batch) > 1 {
-		f.runtime.txn.Prefetch(batch)
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -75,14 +76,14 @@ func (r *Runtime) checkRoleSetting(value string) (string, error) {
 // declareRoleSetting makes the transaction depend on the memberships that permit SET ROLE to name.
 func (r *Runtime) declareRoleSetting(version *catalog.Catalog, name string) {
 	if name != "" && name != "none" {
-		r.txn.UseCatalog(version.GetAccess(r.GetSessionRole()).SetRoleDependencies)
+		r.Txn.UseCatalog(version.GetAccess(r.GetSessionRole()).SetRoleDependencies)
 	}
 }
 
 // compileSetRole compiles SET ROLE, the only SET that needs the catalog.
 func compileSetRole(p *Program, statement *ast.VariableSetStmt) {
 	name := failure.Must(parser.FormatSetArguments(roleSetting, statement.Args))
-	p.command, p.run = "SET", func(f *frame) error { return f.runtime.SetSetting(roleSetting, name, statement.IsLocal) }
+	p.command, p.run = "SET", func(f *exec.Frame) error { return getRuntime(f).SetSetting(roleSetting, name, statement.IsLocal) }
 }
 
 // GetAccess implements table.Host.
@@ -121,7 +122,7 @@ func (r *Runtime) checkSequence(oid types.OID, privileges catalog.Privileges) er
 		return err
 	}
 	if sequence, ok := names.Catalog.GetObject(oid).(*catalog.Sequence); ok {
-		r.txn.UseCatalog(names.Access.Dependencies)
+		r.Txn.UseCatalog(names.Access.Dependencies)
 		return names.Access.Check(sequence, privileges)
 	}
 	return nil

@@ -14,7 +14,9 @@ import (
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	sqlcopy "spate/internal/sql/copy"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
+	"spate/internal/sql/plan"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -37,19 +39,16 @@ type Program struct {
 
 	// command is the command tag, or empty if run sets Runtime.command.
 	command string
-	run     step
+	run     exec.Step
 	// value is set instead of run in an expression.
-	value *tree.Expression
-	// subqueries and writers are indexed by the numbers of the subqueries and the target tables of the statement.
-	subqueries []subqueryPlan
-	writers    []*table.Writer
+	value  *tree.Expression
+	linked exec.Program
 
 	// variants is nil unless the plan depends on statistics. assumptions holds the estimates on which a variant rests.
 	variants    *variantSet
-	assumptions []assumption
-	// prefetchCredit is the number of further executions that prefetch the keys of knownKeyScans and of foreign keys.
+	assumptions []plan.Assumption
+	// prefetchCredit is the number of further executions that prefetch known keys and those of foreign keys.
 	prefetchCredit atomic.Int32
-	knownKeyScans  []*tableScan
 
 	namespace             *bind.Namespace
 	dependencies          []kv.ObjectID
@@ -91,9 +90,12 @@ func (p *Program) EstimateSize() int {
 func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
 	p := &Program{namespace: c.Namespace}
 	c.program = p
+	p.linked.NewLiteralEnvironment = func(host exec.Host) builtin.Session {
+		return &environmentProbe{Runtime: host.(*Runtime), namespace: p.namespace}
+	}
 	if err := failure.Catch(func() {
 		fill(p)
-		c.runDeferred()
+		c.planStatement(nil, nil)
 		for index, parameterType := range c.ParameterTypes {
 			if parameterType == nil {
 				panic(failure.New(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", index+1))
@@ -106,7 +108,7 @@ func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
 	p.slotCount, p.stateCount, p.nodeCount = c.SlotCount, c.StateCount, c.NodeCount
 	p.hasBatch, p.denial, p.heldRowTypes = len(c.TargetTables) > 0, c.Denial, c.HeldRowTypes
 	p.heldObjects = slices.Concat(c.HeldRowTypes, c.HeldTables)
-	p.usedRelations, p.assumptions, p.knownKeyScans = c.UsedRelations, c.assumptions, c.knownKeyScans
+	p.usedRelations, p.assumptions = c.UsedRelations, c.planned.Assumptions
 	p.mayWrite = p.mayWrite || p.hasBatch || c.CallsVolatileRoutine
 	p.isPlainDelete = p.command == "DELETE" && len(c.TargetTables) == 1 && !c.CallsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.effects.HasVolatilePart()
@@ -128,11 +130,11 @@ func (c *compiler) compileStatement(p *Program, node *ast.Node) {
 	}
 }
 
-// compileQuery makes p send the rows of q to its sink, and returns the plan.
-func (c *compiler) compileQuery(p *Program, q *tree.Query, demand demand) *plan {
+// compileQuery makes p send the rows of q to its sink.
+func (c *compiler) compileQuery(p *Program, q *tree.Query, demand *plan.Demand) {
 	c.ResolveColumnTypes(q)
 	c.effects = q.Effects
-	c.finishBinding()
+	c.planStatement(q, demand)
 	p.command = q.Command
 	if q.Command == "" {
 		p.command = "SELECT"
@@ -142,83 +144,76 @@ func (c *compiler) compileQuery(p *Program, q *tree.Query, demand demand) *plan 
 	}
 	values := tree.GetValues(q.Columns)
 	output := tree.NewSlotRange(c.AllocateSlots(len(values)), len(values))
-	isFull, canStop, returnsRows := newStopSignal(), q.Command == "", p.Columns != nil
-	root := c.planQuery(q, tree.GetInputs(values...), demand)
-	if root.isSingleRow {
+	isFull, canStop, returnsRows := exec.NewStopSignal(), q.Command == "", p.Columns != nil
+	root := c.planned.Root
+	if root.IsSingleRow {
 		p.maxRowCount = 1
 	} else if q.Limit != nil && q.Limit.Kind == tree.ConstantKind && !q.Limit.Value.IsNull() && !q.WithTies {
 		p.maxRowCount = q.Limit.Value.Int()
 	}
-	run := c.build(root, func(f *frame) error {
-		f.rowCount++
-		row := f.getRange(output)
-		if err := f.evaluateAll(values, row); err != nil || f.sink == nil || !returnsRows {
+	run := c.builder.Build(root, func(f *exec.Frame) error {
+		f.RowCount++
+		row := f.GetRange(output)
+		if err := f.EvaluateAll(values, row); err != nil || f.Sink == nil || !returnsRows {
 			return err
 		}
-		hasCapacity, err := f.sink.AddRow(row)
+		hasCapacity, err := f.Sink.AddRow(row)
 		if err != nil || hasCapacity || p.isLoop && p.runLoopBody(f) {
 			return err
 		}
-		if f.sink = nil; canStop {
+		if f.Sink = nil; canStop {
 			return isFull
 		}
 		return nil
 	})
 	run = c.withConstantCheck(q, run)
-	finalizers := c.finalizers
-	runAll := c.withChangeTracking(func(f *frame) error {
-		err := ignoreSignal(run(f), isFull)
+	finalizers := p.linked.Finalizers
+	runAll := c.withChangeTracking(func(f *exec.Frame) error {
+		err := exec.IgnoreSignal(run(f), isFull)
 		for index := 0; err == nil && index < len(finalizers); index++ {
 			err = finalizers[index](f)
 		}
 		return err
 	})
-	p.run = func(f *frame) error {
+	p.run = func(f *exec.Frame) error {
 		err := runAll(f)
-		if f.batch == nil {
+		if f.Batch == nil {
 			return err
 		}
 		if err == nil {
-			return f.batch.Finish()
+			return f.Batch.Finish()
 		}
-		return f.preferEarlierError(err)
+		return preferEarlierError(f, err)
 	}
-	return root
 }
 
 // preferEarlierError returns the unique violation of a buffered row if err is an error in a later row.
-func (f *frame) preferEarlierError(err error) error {
-	if isDataError(err) {
-		if earlier := f.batch.Flush(); earlier != nil {
+func preferEarlierError(f *exec.Frame, err error) error {
+	if exec.IsDataError(err) {
+		if earlier := f.Batch.Flush(); earlier != nil {
 			return earlier
 		}
 	}
 	return err
 }
 
-// isDataError reports whether err is a cardinality violation or a data exception.
-func isDataError(err error) bool {
-	class := sqlerr.GetCode(err)[:2]
-	return class == "21" || class == "22"
-}
-
 // start returns a frame for one execution, which finish ends.
-func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
+func (p *Program) start(r *Runtime, parameters []types.Value) (*exec.Frame, error) {
 	if p.writeCommand != "" {
 		if err := cmp.Or(r.checkWritable(p.writeCommand), r.checkWithinSchemaChange(p)); err != nil {
 			return nil, err
 		}
 	}
 	if len(p.heldRowTypes) > 0 && p.denial == nil {
-		if err := r.txn.HoldCatalog(r.ctx, p.heldObjects); err != nil {
+		if err := r.Txn.HoldCatalog(r.Context, p.heldObjects); err != nil {
 			return nil, err
 		}
-		r.txn.UseCatalog(p.heldRowTypes)
+		r.Txn.UseCatalog(p.heldRowTypes)
 	}
-	if err := r.txn.SyncWithLockHolders(r.ctx); err != nil {
+	if err := r.Txn.SyncWithLockHolders(r.Context); err != nil {
 		return nil, err
 	}
-	r.txn.UseCatalog(p.dependencies)
+	r.Txn.UseCatalog(p.dependencies)
 	if p.denial != nil {
 		return nil, new(*p.denial) // callers add context
 	}
@@ -229,49 +224,48 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*frame, error) {
 	r.running = append(r.running, p)
 	if !r.isPinned {
 		if r.before = 0; p.mayWrite {
-			r.before = r.txn.CreateSavepoint()
+			r.before = r.Txn.CreateSavepoint()
 		}
 	}
-	if f.before = r.before; p.hasBatch {
-		f.batch.Start(r)
+	if f.Before = r.before; p.hasBatch {
+		f.Batch.Start(r)
 	}
 	if p.isPlainDelete {
-		f.batch.EnableReferenceRounds(r.engine.memoryLimit, &r.before)
+		f.Batch.EnableReferenceRounds(r.engine.memoryLimit, &r.before)
 	}
 	return f, nil
 }
 
-func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *frame {
-	f, _ := p.frames.Get().(*frame)
+func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *exec.Frame {
+	f, _ := p.frames.Get().(*exec.Frame)
 	if f == nil {
-		f = &frame{program: p, slots: make([]types.Value, p.slotCount), states: make([]any, p.stateCount)}
+		f = &exec.Frame{Program: &p.linked}
+		f.GrowTo(p.slotCount, p.stateCount)
 		if p.hasBatch {
-			f.batch = new(table.Batch)
+			f.Batch = new(table.Batch)
 		}
 	}
-	f.runtime, f.parameters, f.rowCount, f.callerBefore = r, parameters, 0, r.before
+	f.Execution, f.Parameters, f.RowCount, f.CallerBefore = &r.Execution, parameters, 0, r.before
 	return f
 }
 
-func (p *Program) finish(f *frame) {
-	f.runtime.shrinkStack(p.stackBytes)
-	f.runtime.running = f.runtime.running[:len(f.runtime.running)-1]
-	if len(p.trackedTables) > 0 || f.isCursor {
-		f.runtime.discardTrackedChanges()
+func (p *Program) finish(f *exec.Frame) {
+	r := getRuntime(f)
+	r.shrinkStack(p.stackBytes)
+	r.running = r.running[:len(r.running)-1]
+	if len(p.trackedTables) > 0 || f.IsCursor {
+		r.discardTrackedChanges()
 	}
 	p.releaseFrame(f)
 }
 
-func (p *Program) releaseFrame(f *frame) {
-	for _, state := range f.resettables {
-		state.reset(f)
+func (p *Program) releaseFrame(f *exec.Frame) {
+	f.ResetStates()
+	if f.Batch != nil {
+		f.Batch.Close()
 	}
-	if f.batch != nil {
-		f.batch.Close()
-	}
-	clear(f.slots)
-	f.runtime.before = f.callerBefore
-	f.runtime, f.parameters, f.sink, f.awaitedVariants, f.isCursor = nil, nil, nil, nil, false
+	getRuntime(f).before = f.CallerBefore
+	f.Execution, f.Parameters, f.Sink, f.AwaitedStatistics, f.IsCursor = nil, nil, nil, nil, false
 	p.frames.Put(f)
 }
 
@@ -288,12 +282,12 @@ func (p *Program) Run(host plpgsql.Host, parameters []types.Value, sink plpgsql.
 	return p.runFrame(f, sink)
 }
 
-func (p *Program) runFrame(f *frame, sink plpgsql.RowSink) (rowCount int64, err error) {
-	f.sink = sink
+func (p *Program) runFrame(f *exec.Frame, sink plpgsql.RowSink) (rowCount int64, err error) {
+	f.Sink = sink
 	if err = p.runWithPrefetch(f); err != nil {
-		err = f.runtime.hideRowValues(err)
+		err = getRuntime(f).hideRowValues(err)
 	}
-	rowCount = f.rowCount
+	rowCount = f.RowCount
 	p.finish(f)
 	return rowCount, err
 }
@@ -314,10 +308,10 @@ func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, e
 		if err := r.growStack(p.stackBytes); err != nil {
 			return types.Null, err
 		}
-		enclosing := r.scratch.parameters
-		r.scratch.parameters = parameters
-		value, err := r.scratch.evaluate(p.value)
-		r.scratch.parameters = enclosing
+		enclosing := r.scratch.Parameters
+		r.scratch.Parameters = parameters
+		value, err := r.scratch.Evaluate(p.value)
+		r.scratch.Parameters = enclosing
 		r.shrinkStack(p.stackBytes)
 		return value, err
 	}
@@ -326,7 +320,7 @@ func (p *Program) evaluate(r *Runtime, parameters []types.Value) (types.Value, e
 	if err != nil {
 		return types.Null, err
 	}
-	value, err := f.evaluate(p.value)
+	value, err := f.Evaluate(p.value)
 	p.finish(f)
 	return value, err
 }

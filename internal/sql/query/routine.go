@@ -13,8 +13,10 @@ import (
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/plan"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/tree"
@@ -99,7 +101,7 @@ type callerState struct {
 }
 
 func (t *routine) enter(r *Runtime) (callerState, error) {
-	caller := callerState{r.pathState, r.definer, r.before, r.isPinned, r.txn.GetSavepoint()}
+	caller := callerState{r.pathState, r.definer, r.before, r.isPinned, r.Txn.GetSavepoint()}
 	if r.callDepth++; r.callDepth > maxCallDepth {
 		return caller, sqlerr.New(sqlerr.StatementTooComplex, "function calls exceed the nesting limit of %d levels", maxCallDepth)
 	}
@@ -118,12 +120,12 @@ func (t *routine) enter(r *Runtime) (callerState, error) {
 	if t.definition.SearchPath != nil {
 		r.routinePath, r.namespace = t.definition.SearchPath, nil
 	}
-	return caller, r.checkCancellation()
+	return caller, r.CheckCancellation()
 }
 
 func (t *routine) leave(r *Runtime, caller callerState) {
 	r.callDepth--
-	r.txn.ReleaseSavepoints(caller.savepoint)
+	r.Txn.ReleaseSavepoints(caller.savepoint)
 	r.before, r.isPinned = caller.before, caller.isPinned
 	if t.definition.IsSecurityDefiner {
 		r.definer, r.namespace = caller.definer, nil
@@ -166,11 +168,11 @@ func (s *firstRowSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 // callSet emits the rows after the routine has ended, because emit continues the calling statement.
 func (t *routine) callSet(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {
 	r := session.(*Runtime)
-	var rows rowBuffer
-	defer rows.release(&r.scratch)
-	err := t.collectRows(r, arguments, func(row []types.Value) error { return rows.addRow(&r.scratch, row) })
-	for index := 0; err == nil && index < rows.rowCount; index++ {
-		row := rows.getRow(index)
+	var rows exec.RowBuffer
+	defer rows.Release(&r.scratch)
+	err := t.collectRows(r, arguments, func(row []types.Value) error { return rows.AddRow(&r.scratch, row) })
+	for index := 0; err == nil && index < rows.RowCount; index++ {
+		row := rows.GetRow(index)
 		if t.definition.Language != "plpgsql" && t.function.Result.Fields != nil {
 			row = row[0].Elements()
 		}
@@ -201,7 +203,7 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 		return nil, err
 	}
 	if body := t.procedural.Load(); body != nil && body.names == names {
-		r.txn.UseCatalog(body.dependencies)
+		r.Txn.UseCatalog(body.dependencies)
 		return body.Routine, nil
 	}
 	definition := plpgsql.Definition{
@@ -298,7 +300,7 @@ func (t *routine) compileStatement(c *compiler, p *Program, node *ast.Node, isRe
 	if t.definition.ReturnsSet {
 		c.compileQuery(p, q, nil)
 	} else {
-		c.compileQuery(p, q, newFixedDemand(1))
+		c.compileQuery(p, q, plan.NewFixedDemand(1))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/types"
 )
 
@@ -46,7 +47,7 @@ func (e *Engine) CompileRoutine(ctx context.Context, txn kv.Txn, session *Sessio
 
 // ParseRoutine returns the syntax of the statements and expressions in the body of the routine with oid.
 func (e *Engine) ParseRoutine(txn kv.Txn, session *Session, oid types.OID) (nodes []*ast.Node, err error) {
-	r := e.acquireRuntime(foldingContext, txn, session)
+	r := e.acquireRuntime(exec.FoldingContext, txn, session)
 	defer e.releaseRuntime(r)
 	version, err := r.LoadCatalog()
 	if err != nil {

@@ -8,11 +8,15 @@ import (
 
 	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/exec"
+	"spate/internal/sql/plan"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -24,25 +28,22 @@ type Runtime struct {
 	engine    *Engine
 	callStack plpgsql.CallStack
 	// scratch evaluates the expressions that need no slot.
-	scratch frame
-	// estimateState holds the key buffers of estimates.
-	estimateState scanState
+	scratch    exec.Frame
+	keyBuffers plan.KeyBuffers
 	// running holds the programs that have started and not finished, outermost first.
 	running []*Program
 }
 
 type statementState struct {
-	ctx     context.Context
-	txn     kv.Txn
+	exec.Execution
 	session *Session
 	request Request
-	// compilationContext may be set if ctx is foldingContext.
+	// compilationContext may be set if ctx is FoldingContext.
 	compilationContext context.Context
 	// command is the tag of the last schema change.
-	command       string
-	splitRoutes   table.SplitRoutes
-	schemaChange  ddl.Progress
-	sequenceUsage table.SequenceUsage
+	command      string
+	splitRoutes  table.SplitRoutes
+	schemaChange ddl.Progress
 
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
 	namespace     *bind.Namespace
@@ -67,8 +68,6 @@ type statementState struct {
 	childCaches           table.ChildCaches
 	// trackedTargets holds the running calls of TrackRoutineChanges, outermost first.
 	trackedTargets []trackedTargets
-	// cursorPosition is the result of Request.WaitForFetch, or 0.
-	cursorPosition kv.Savepoint
 	// exceptionDepth counts the open exception blocks, and blockLocks holds the advisory locks that a cursor's query has taken in them.
 	exceptionDepth int
 	blockLocks     []blockLock
@@ -145,7 +144,7 @@ func (r *Runtime) compile(names *bind.Namespace, fill func(c *compiler, p *Progr
 	if err != nil {
 		if r.UseWholeCatalog(); sqlerr.GetCode(err) == sqlerr.UndefinedColumn {
 			// ADD COLUMN is additive, so it fails only the completed statements that have used the row type.
-			r.txn.UseCatalog(collect.Map(catalog.List[*catalog.Table](names.Catalog), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
+			r.Txn.UseCatalog(collect.Map(catalog.List[*catalog.Table](names.Catalog), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
 		}
 	}
 	return p, err
@@ -164,7 +163,7 @@ func (r *Runtime) compileSpeculatively(names *bind.Namespace, fill func(c *compi
 }
 
 // GetContext implements builtin.Session.
-func (r *Runtime) GetContext() context.Context { return r.ctx }
+func (r *Runtime) GetContext() context.Context { return r.Context }
 
 // GetTimeZone implements types.Environment.
 func (r *Runtime) GetTimeZone() *time.Location { return r.session.GetTimeZone() }
@@ -266,7 +265,7 @@ func (r *Runtime) AdvanceIdentity(sequence types.OID) (int64, error) {
 		Previous:      catalog.SequenceState{Value: previous.Value, IsCalled: isCalled},
 		RequestNumber: r.session.Sequences.RequestNumber, HasSessionLocks: len(r.session.Locks.Held) > 0,
 	}
-	value, err := r.engine.sequences.Advance(r, sequence, caller, &r.sequenceUsage)
+	value, err := r.engine.sequences.Advance(r, sequence, caller, &r.SequenceUsage)
 	if err == nil {
 		r.session.Sequences.setValue(sequence, SequenceValue{value, previous.CreationID})
 		r.session.Sequences.Last = sequence
@@ -347,7 +346,7 @@ func (r *Runtime) LookupObjectID(aliasType *types.Type, name string) (types.OID,
 	if err != nil {
 		r.UseWholeCatalog()
 	}
-	r.txn.UseCatalog(names.ListAliasDependencies(aliasType, oid))
+	r.Txn.UseCatalog(names.ListAliasDependencies(aliasType, oid))
 	return oid, err
 }
 
@@ -357,15 +356,15 @@ func (r *Runtime) LookupObjectName(aliasType *types.Type, oid types.OID) string 
 	if err != nil {
 		return ""
 	}
-	r.txn.UseCatalog(names.ListAliasDependencies(aliasType, oid))
+	r.Txn.UseCatalog(names.ListAliasDependencies(aliasType, oid))
 	return names.GetResolver().LookupObjectName(aliasType, oid)
 }
 
 // GetTransaction implements table.Host.
-func (r *Runtime) GetTransaction() kv.Txn { return r.txn }
+func (r *Runtime) GetTransaction() kv.Txn { return r.Txn }
 
 // LoadCatalog implements table.Host.
-func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) { return r.decodeCatalog(r.txn.GetCatalog()) }
+func (r *Runtime) LoadCatalog() (*catalog.Catalog, error) { return r.decodeCatalog(r.Txn.GetCatalog()) }
 
 func (r *Runtime) decodeCatalog(source *kv.Catalog) (*catalog.Catalog, error) {
 	version, err := r.engine.catalogs.Load(source)
@@ -391,8 +390,8 @@ func (r *Runtime) GetChildCaches() *table.ChildCaches { return &r.childCaches }
 
 func (r *Runtime) getTransactionState() *transactionState {
 	session := r.session
-	if state := session.transaction; state == nil || state.txn != r.txn || !state.startTime.Equal(session.TransactionTime) {
-		session.transaction = &transactionState{txn: r.txn, startTime: session.TransactionTime}
+	if state := session.transaction; state == nil || state.txn != r.Txn || !state.startTime.Equal(session.TransactionTime) {
+		session.transaction = &transactionState{txn: r.Txn, startTime: session.TransactionTime}
 	}
 	return session.transaction
 }
@@ -408,7 +407,7 @@ func (r *Runtime) GetCatalogVersion() any {
 func (r *Runtime) CreateSavepoint() kv.Savepoint {
 	r.areBodiesUnchecked = false // The result of the block can depend on a violation.
 	r.exceptionDepth++
-	return r.txn.CreateSavepoint()
+	return r.Txn.CreateSavepoint()
 }
 
 // RollbackTo implements plpgsql.Host.
@@ -416,7 +415,7 @@ func (r *Runtime) RollbackTo(ctx context.Context, savepoint kv.Savepoint) error 
 	r.namespace = nil // The handler has restored search_path and role.
 	r.session.RollBackTo(savepoint)
 	r.dropBlockLocks(savepoint)
-	return r.txn.RollbackTo(ctx, savepoint)
+	return r.Txn.RollbackTo(ctx, savepoint)
 }
 
 // GetCallStack implements plpgsql.Host.
@@ -424,3 +423,20 @@ func (r *Runtime) GetCallStack() *plpgsql.CallStack { return &r.callStack }
 
 // GetSplitRoutes implements table.SplitHost.
 func (r *Runtime) GetSplitRoutes() *table.SplitRoutes { return &r.splitRoutes }
+
+// getRuntime returns the runtime of which f is a frame.
+func getRuntime(f *exec.Frame) *Runtime { return f.Execution.Host.(*Runtime) }
+
+// GetExecution implements exec.Host.
+func (r *Runtime) GetExecution() *exec.Execution { return &r.Execution }
+
+// GetKeyBuffers implements exec.Host.
+func (r *Runtime) GetKeyBuffers() *plan.KeyBuffers { return &r.keyBuffers }
+
+// GetTableStatistics implements plan.Host.
+func (r *Runtime) GetTableStatistics(definition *catalog.Table) *statistics.Table {
+	return r.engine.getStatistics(definition)
+}
+
+// GetSwitches implements table.Host.
+func (r *Runtime) GetSwitches() tuning.Switches { return r.engine.Switches }

@@ -12,8 +12,8 @@ func (r *Runtime) EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (
 	if source == nil {
 		return types.Null, nil
 	}
-	if source.WaitForHistograms(r.ctx) == nil {
-		if err := r.engine.Statistics.Analyze(r.ctx, r.txn, []*statistics.Table{source}); err != nil {
+	if source.WaitForHistograms(r.Context) == nil {
+		if err := r.engine.Statistics.Analyze(r.Context, r.Txn, []*statistics.Table{source}); err != nil {
 			return types.Null, err
 		}
 	}

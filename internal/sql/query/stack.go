@@ -21,8 +21,8 @@ func (r *Runtime) growStack(byteCount int64) error {
 		if limit := min(r.engine.memoryLimit, maxStackBytes); r.stackBytes > limit {
 			return sqlerr.New(sqlerr.StatementTooComplex, "stack depth exceeds the limit of %d bytes", limit)
 		}
-		if total := r.memoryBytes + r.stackBytes; !r.account.Covers(total) {
-			if err := r.reserveFromPool(total); err != nil {
+		if total := r.MemoryBytes + r.stackBytes; !r.Account.Covers(total) {
+			if err := r.ReserveFromPool(total); err != nil {
 				return err
 			}
 		}
@@ -36,5 +36,5 @@ func (r *Runtime) shrinkStack(byteCount int64) { r.stackBytes -= byteCount }
 // estimateStack returns the argument of growStack for the compiled program. No single program needs statement memory.
 func (c *compiler) estimateStack() int64 {
 	const slotBytes = 32
-	return int64(min(entryBytes+levelBytes*(c.MaxDepth+c.operatorCount)+slotBytes*c.SlotCount, uncountedStackBytes))
+	return int64(min(entryBytes+levelBytes*(c.MaxDepth+c.builder.OperatorCount)+slotBytes*c.SlotCount, uncountedStackBytes))
 }

@@ -7,7 +7,6 @@ import (
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
-	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -54,10 +53,10 @@ func (r *Runtime) getTriggerNamespace(call table.TriggerCall) (*bind.Namespace, 
 // EvaluateTriggerCondition implements table.Host.
 func (r *Runtime) EvaluateTriggerCondition(call table.TriggerCall) (bool, error) {
 	rowTypes := []kv.ObjectID{catalog.GetRowTypeObjectID(call.Table.OID)}
-	if err := r.txn.HoldCatalog(r.ctx, rowTypes); err != nil {
+	if err := r.Txn.HoldCatalog(r.Context, rowTypes); err != nil {
 		return false, err
 	}
-	r.txn.UseCatalog(rowTypes)
+	r.Txn.UseCatalog(rowTypes)
 	if call.Trigger.Condition == nil {
 		return true, nil
 	}
@@ -97,48 +96,6 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 // StartNestedStatement implements table.Host.
 func (r *Runtime) StartNestedStatement() (_ kv.Savepoint, end func()) {
 	enclosing := r.before
-	r.before = r.txn.CreateSavepoint()
+	r.before = r.Txn.CreateSavepoint()
 	return r.before, func() { r.before = enclosing }
-}
-
-// newRowChange returns a function that describes the change of the current row.
-func (m *modificationPlanner) newRowChange(event catalog.TriggerEvents, after *tree.TableSource) func(f *frame) table.RowChange {
-	return func(f *frame) table.RowChange {
-		change := table.RowChange{Writer: m.writer, Event: event, Assigned: m.Assigned}
-		if event != catalog.OnInsert {
-			change.Old = f.getRange(m.Before.Slots)
-		}
-		if event != catalog.OnDelete {
-			change.New = f.getRange(after.Slots)
-		}
-		return change
-	}
-}
-
-// withBeforeTriggers returns a step that runs the triggers on the row in after, and then next unless they suppress the change.
-func (m *modificationPlanner) withBeforeTriggers(event catalog.TriggerEvents, after *tree.TableSource, next step) step {
-	if !m.writer.HasTriggers() {
-		return next
-	}
-	getChange := m.newRowChange(event, after)
-	return func(f *frame) error {
-		if isKept, err := f.batch.RunBeforeTriggers(getChange(f)); !isKept {
-			return err
-		}
-		return next(f)
-	}
-}
-
-// withAfterTriggers returns next, preceded by queueing the triggers of the change that has just been made.
-func (m *modificationPlanner) withAfterTriggers(event catalog.TriggerEvents, next step) step {
-	if !m.writer.HasTriggers() {
-		return next
-	}
-	getChange := m.newRowChange(event, m.After)
-	return func(f *frame) error {
-		if err := f.batch.QueueAfterTriggers(getChange(f)); err != nil {
-			return err
-		}
-		return next(f)
-	}
 }

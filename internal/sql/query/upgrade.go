@@ -65,7 +65,7 @@ func (e *Engine) upgradeDatabase(oid types.OID) error {
 	r := e.acquireRuntime(context.Background(), nil, &Session{DatabaseOID: oid})
 	defer e.releaseRuntime(r)
 	return e.upgrade.upgrader.Run(func(step func(ddl.UpgradeHost) error) error {
-		stepTxn, err := e.db.Begin(r.ctx, kv.Options{})
+		stepTxn, err := e.db.Begin(r.Context, kv.Options{})
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"spate/internal/kv"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/plpgsql"
@@ -46,23 +47,24 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		c.effects = tree.WriteEffects
 	}
 	p.IsStandalone = ddl.IsStandalone(node)
-	p.run = func(f *frame) (err error) {
-		if err := f.runtime.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
+	p.run = func(f *exec.Frame) (err error) {
+		r := getRuntime(f)
+		if err := r.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
 			return err
 		}
-		f.runtime.declareRunningWriters()
+		r.declareRunningWriters()
 		var result ddl.Result
-		if r := f.runtime; node.GetIndexStmt().GetConcurrent() {
+		if node.GetIndexStmt().GetConcurrent() {
 			result.Command = "CREATE INDEX"
 			err = ddl.CreateIndexConcurrently(r.runTransaction, node.GetIndexStmt(), r.request.ResumeToken)
 		} else {
 			result, err = r.executeSchemaChange(node)
 		}
-		f.runtime.command, f.rowCount = result.Command, result.RowCount
+		r.command, f.RowCount = result.Command, result.RowCount
 		if err != nil {
 			return err
 		}
-		return f.runtime.analyzeTables(node.GetVacuumStmt())
+		return r.analyzeTables(node.GetVacuumStmt())
 	}
 }
 
@@ -72,11 +74,11 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, e
 	const maxRetryDelay = 64 * time.Millisecond
 	// A deadlock through a session-level lock recurs in every attempt.
 	const maxDeadlockCount = 8
-	options, deadlockCount := kv.Options{Priority: r.txn.GetPriority(), HolderAttempt: 1, IsInternal: true}, 0
+	options, deadlockCount := kv.Options{Priority: r.Txn.GetPriority(), HolderAttempt: 1, IsInternal: true}, 0
 	lockTimeout := r.session.Locks.Timeout
 	var firstDeadlockAt time.Time
 	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
-		txn, err := r.engine.db.Begin(r.ctx, options)
+		txn, err := r.engine.db.Begin(r.Context, options)
 		if err != nil {
 			return err
 		}
@@ -100,15 +102,15 @@ func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, e
 		case lockTimeout > 0 && time.Since(firstDeadlockAt) >= lockTimeout: // A backfill waits for a unique key through retries.
 			return kv.ErrLockUnavailable
 		}
-		if !ctxtime.Sleep(r.ctx, delay+rand.N(delay)) {
-			return r.ctx.Err()
+		if !ctxtime.Sleep(r.Context, delay+rand.N(delay)) {
+			return r.Context.Err()
 		}
 	}
 }
 
 func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken []byte, err error)) error {
 	defer txn.Rollback()
-	inner := r.engine.acquireRuntime(r.ctx, txn, r.session)
+	inner := r.engine.acquireRuntime(r.Context, txn, r.session)
 	defer r.engine.releaseRuntime(inner)
 	resumeToken, err := step(inner)
 	if err != nil {
@@ -117,15 +119,16 @@ func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken [
 	if r.request.CommitProgress != nil {
 		return r.request.CommitProgress(txn, resumeToken)
 	}
-	return txn.Commit(r.ctx, kv.RequestRecord{})
+	return txn.Commit(r.Context, kv.RequestRecord{})
 }
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 	c.BindCopy(statement)
 	p.mayWrite, p.IsTableExport = statement.IsFrom, parser.IsTableExport(statement)
 	p.command, p.Copy = "COPY", new(failure.Must(sqlcopy.Describe(c.runtime, statement)))
-	p.run = func(f *frame) (err error) {
-		f.rowCount, err = sqlcopy.Execute(f.runtime, statement, f.runtime.request.CopyInput, f.runtime.request.CopyOutput)
+	p.run = func(f *exec.Frame) (err error) {
+		r := getRuntime(f)
+		f.RowCount, err = sqlcopy.Execute(r, statement, r.request.CopyInput, r.request.CopyOutput)
 		return err
 	}
 }
@@ -141,10 +144,10 @@ func compileDo(p *Program, statement *ast.DoStmt) {
 		}
 	}
 	p.command = "DO"
-	p.run = func(f *frame) error {
-		body, _, err := f.runtime.compileProcedural(definition)
+	p.run = func(f *exec.Frame) error {
+		body, _, err := getRuntime(f).compileProcedural(definition)
 		if err == nil {
-			_, err = body.Call(f.runtime, nil)
+			_, err = body.Call(getRuntime(f), nil)
 		}
 		return err
 	}
@@ -154,15 +157,15 @@ func (c *compiler) compileCall(p *Program, syntax *ast.FuncCall) {
 	result := c.BindProcedureCall(syntax)
 	c.effects = result.Effects
 	p.command, p.Columns = "CALL", result.ValueType.Fields
-	p.run = func(f *frame) error {
-		value, err := f.evaluate(result)
-		if err != nil || p.Columns == nil || f.sink == nil {
+	p.run = func(f *exec.Frame) error {
+		value, err := f.Evaluate(result)
+		if err != nil || p.Columns == nil || f.Sink == nil {
 			return err
 		}
 		if value.IsNull() {
 			return sqlerr.New(sqlerr.InternalError, "procedure returned null record")
 		}
-		_, err = f.sink.AddRow(value.Elements())
+		_, err = f.Sink.AddRow(value.Elements())
 		return err
 	}
 }

@@ -13,8 +13,11 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/bind"
+	"spate/internal/sql/exec"
+	"spate/internal/sql/plan"
 	"spate/internal/sql/plpgsql"
 	"spate/internal/sql/statistics"
+	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
@@ -26,17 +29,7 @@ const (
 	maxVariants = 8
 	// replacementInterval limits the compilations of a statement that has maxVariants.
 	replacementInterval = time.Second
-	// An estimate is near another if they differ by at most toleranceFactor after adding toleranceRows to both.
-	toleranceFactor = 4
-	toleranceRows   = 8
 )
-
-// assumption is an estimate of a number of rows, with its value during planning.
-type assumption struct {
-	key      string
-	estimate func(f *frame) float64
-	rowCount float64
-}
 
 type variantSet struct {
 	fill     func(c *compiler, p *Program)
@@ -45,7 +38,7 @@ type variantSet struct {
 
 	// mutex is held while a variant is compiled, and guards the remaining fields.
 	mutex      sync.Mutex
-	readSites  map[readSiteKey]kv.ReadSite
+	readSites  map[plan.ReadSiteKey]kv.ReadSite
 	compiledAt time.Time
 }
 
@@ -59,9 +52,9 @@ func enableVariants(fill func(c *compiler, p *Program)) func(c *compiler, p *Pro
 	return func(c *compiler, p *Program) {
 		c.Context = c.runtime.getCompilationContext()
 		fill(c, p)
-		c.runDeferred()
-		if len(c.estimatedTables) > 0 && c.isEnabled(tuning.PlanVariants) {
-			p.variants = &variantSet{fill: fill, tables: c.estimatedTables, readSites: maps.Clone(c.readSites)}
+		c.planStatement(nil, nil)
+		if len(c.planned.EstimatedTables) > 0 && c.runtime.GetSwitches().IsEnabled(tuning.PlanVariants) {
+			p.variants = &variantSet{fill: fill, tables: c.planned.EstimatedTables, readSites: maps.Clone(c.planned.ReadSites)}
 			p.variants.programs.Store(new([]*Program))
 		}
 	}
@@ -80,7 +73,7 @@ func (p *Program) selectVariant(r *Runtime, parameters []types.Value) *Program {
 		source.GetHistograms() // starts the loads in parallel
 	}
 	for _, source := range v.tables {
-		histograms := source.WaitForHistograms(r.ctx)
+		histograms := source.WaitForHistograms(r.Context)
 		if histograms == nil {
 			return p
 		}
@@ -88,15 +81,7 @@ func (p *Program) selectVariant(r *Runtime, parameters []types.Value) *Program {
 	return p.addVariant(r, parameters)
 }
 
-// errStatisticsLoaded stops a query that has not waited for the first statistics of its tables. Its plan may take
-// quadratic time, whereas a restart loses only the time that the sampling took.
-var errStatisticsLoaded = newStopSignal()
-
-func (f *frame) canRestartWithStatistics() bool {
-	return f.awaitedVariants != nil && f.rowCount == 0 && f.awaitedVariants.hasStatistics()
-}
-
-func (v *variantSet) hasStatistics() bool {
+func (v *variantSet) HasStatistics() bool {
 	return collect.All(v.tables, func(source *statistics.Table) bool { return source.PeekHistograms() != nil })
 }
 
@@ -106,11 +91,10 @@ func (p *Program) findClosestVariant(r *Runtime, parameters []types.Value) (clos
 	for _, variant := range *p.variants.programs.Load() {
 		f, deviation := variant.acquireFrame(r, parameters), 1.0
 		for _, assumed := range variant.assumptions {
-			ratio := (assumed.estimate(f) + toleranceRows) / (assumed.rowCount + toleranceRows)
-			deviation = max(deviation, ratio, 1/ratio)
+			deviation = max(deviation, assumed.GetDeviation(f))
 		}
 		variant.releaseFrame(f)
-		if deviation <= toleranceFactor {
+		if deviation <= plan.ToleranceFactor {
 			return variant, true
 		} else if closest == p || deviation < lowest {
 			closest, lowest = variant, deviation
@@ -120,7 +104,7 @@ func (p *Program) findClosestVariant(r *Runtime, parameters []types.Value) (clos
 }
 
 func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
-	release, err := r.reserveWorkingMemory(p.EstimateSize())
+	release, err := r.ReserveWorkingMemory(p.EstimateSize())
 	if err != nil {
 		return p
 	}
@@ -134,11 +118,11 @@ func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
 		return closest
 	}
 	variant, err := r.compileSpeculatively(p.namespace, func(c *compiler, variant *Program) {
-		c.planningFrame, c.readSites = &frame{runtime: r, program: variant, parameters: parameters}, v.readSites
+		c.planningParameters, c.readSites = &planningFrame{exec.Frame{Execution: &r.Execution, Program: &variant.linked, Parameters: parameters}, &c.Statement}, v.readSites
 		c.Context = r.getCompilationContext()
 		v.fill(c, variant)
 	})
-	if err != nil && r.ctx.Err() != nil {
+	if err != nil && r.Context.Err() != nil {
 		return p
 	} else if err != nil { // Other choices can exceed a limit of the planner. p has no assumptions, so it serves from now on.
 		variant = p
@@ -146,24 +130,6 @@ func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
 	v.compiledAt = time.Now()
 	v.programs.Store(new(slices.Concat([]*Program{variant}, existing[:min(len(existing), maxVariants-1)])))
 	return variant
-}
-
-// assume returns the value of estimate, which key identifies, and makes the variant depend on it. Outside a variant,
-// estimate gets a nil frame.
-func (c *compiler) assume(key string, estimate func(f *frame) float64) float64 {
-	f := c.planningFrame
-	if f == nil {
-		return estimate(nil)
-	}
-	c.AddWork(len(c.assumptions))
-	if index := slices.IndexFunc(c.assumptions, func(a assumption) bool { return a.key == key }); index >= 0 {
-		return c.assumptions[index].rowCount
-	}
-	f.slots = append(f.slots, make([]types.Value, c.SlotCount-len(f.slots))...)
-	f.states = append(f.states, make([]any, c.StateCount-len(f.states))...)
-	rowCount := estimate(f)
-	c.assumptions = append(c.assumptions, assumption{key, estimate, rowCount})
-	return rowCount
 }
 
 // compileWithVariables is compileAdaptive for SQL in a routine. variables is valid only during the call.
@@ -210,3 +176,14 @@ func (s *recordedScope) ResolveNumber(number int) (plpgsql.Parameter, bool) {
 }
 
 func (s *recordedScope) GetConflictPolicy() plpgsql.ConflictPolicy { return s.policy }
+
+// planningFrame evaluates the expressions of a statement whose slots and states still grow.
+type planningFrame struct {
+	exec.Frame
+	statement *tree.Statement
+}
+
+func (f *planningFrame) Evaluate(e *tree.Expression) (types.Value, error) {
+	f.GrowTo(f.statement.SlotCount, f.statement.StateCount)
+	return f.Frame.Evaluate(e)
+}

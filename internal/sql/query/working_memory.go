@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/base/quota"
 	"spate/internal/kv"
+	"spate/internal/sql/exec"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
 )
@@ -15,9 +16,6 @@ import (
 // pool of its own, so that these short computations do not wait for a long sort.
 
 const (
-	// minWorkingBytes is the least working memory that is reserved. A computation that needs less usually finishes within
-	// its time slice, so only about one per core is in progress.
-	minWorkingBytes = 1 << 20
 	// syntaxExpansion is the ratio of the memory of tokens, syntax tree and plan to a text of tokens of tokenBytes.
 	syntaxExpansion = 100
 	tokenBytes      = 3
@@ -28,14 +26,14 @@ const (
 // estimateStatementMemory returns expansion times the size of text. A long text counts by its tokens, whatever their length.
 func estimateStatementMemory(text string, expansion int) int {
 	byteCount := len(text) * expansion
-	if byteCount < minWorkingBytes {
+	if byteCount < exec.MinWorkingBytes {
 		return byteCount
 	}
 	return len(text) + min(parser.CountTokens(text), parser.MaxTokens)*tokenBytes*expansion
 }
 
 func reserveIfLarge(ctx context.Context, pool *quota.Pool, byteCount int) (release func(), err error) {
-	if byteCount < minWorkingBytes {
+	if byteCount < exec.MinWorkingBytes {
 		return func() {}, nil
 	}
 	return pool.ReserveTemporarily(ctx, int64(byteCount), false)
@@ -44,7 +42,7 @@ func reserveIfLarge(ctx context.Context, pool *quota.Pool, byteCount int) (relea
 // ParseParameter is Type.ParseWire within the working memory.
 func (e *Engine) ParseParameter(ctx context.Context, t *types.Type, data []byte, isBinary bool, environment types.Environment) (types.Value, error) {
 	if t.Kind >= types.KindJSONB {
-		release, err := reserveIfLarge(ctx, e.workingMemory, len(data)*documentExpansion)
+		release, err := reserveIfLarge(ctx, e.workingMemory, len(data)*exec.DocumentExpansion)
 		if err != nil {
 			return types.Null, err
 		}
@@ -62,28 +60,28 @@ func (e *Engine) ReserveCompilationMemory(ctx context.Context, text string) (rel
 // statement needs the other two meanwhile.
 func (e *Engine) ReservePlanMemory(ctx context.Context, txn kv.Txn, text string) (release func(), err error) {
 	byteCount := estimateStatementMemory(text, planExpansion)
-	if byteCount < minWorkingBytes {
+	if byteCount < exec.MinWorkingBytes {
 		return func() {}, nil
 	}
 	return e.planMemory.ReserveTemporarily(ctx, int64(byteCount), txn.GetStatistics().HoldsLocks())
 }
 
-// reserveDocumentMemory covers, until the statement ends, a parsed document whose parts later operators consume.
-func (r *Runtime) reserveDocumentMemory(textBytes int) error {
-	byteCount := min(int64(textBytes)*documentExpansion, r.engine.memoryLimit)
-	if byteCount < minWorkingBytes || r.documentAccount.Covers(byteCount) {
+// ReserveDocumentMemory covers, until the statement ends, a parsed document whose parts later operators consume.
+func (r *Runtime) ReserveDocumentMemory(textBytes int) error {
+	byteCount := min(int64(textBytes)*exec.DocumentExpansion, r.engine.memoryLimit)
+	if byteCount < exec.MinWorkingBytes || r.documentAccount.Covers(byteCount) {
 		return nil
 	}
-	r.documentAccount.HoldsLocks = r.txn.GetStatistics().HoldsLocks()
-	return r.engine.documentMemory.Reserve(r.ctx, &r.documentAccount, byteCount)
+	r.documentAccount.HoldsLocks = r.Txn.GetStatistics().HoldsLocks()
+	return r.engine.documentMemory.Reserve(r.Context, &r.documentAccount, byteCount)
 }
 
-// reserveWorkingMemory reserves nothing within another reservation, for which it could wait.
-func (r *Runtime) reserveWorkingMemory(byteCount int) (release func(), err error) {
+// ReserveWorkingMemory reserves nothing within another reservation, for which it could wait.
+func (r *Runtime) ReserveWorkingMemory(byteCount int) (release func(), err error) {
 	if r.hasWorkingMemory {
 		return func() {}, nil
 	}
-	releaseAccount, err := reserveIfLarge(r.ctx, r.engine.workingMemory, byteCount)
+	releaseAccount, err := reserveIfLarge(r.Context, r.engine.workingMemory, byteCount)
 	if err != nil {
 		return nil, err
 	}
@@ -96,17 +94,17 @@ func (r *Runtime) reserveWorkingMemory(byteCount int) (release func(), err error
 
 // ParseStatements implements plpgsql.Host.
 func (r *Runtime) ParseStatements(text string) ([]parser.Statement, error) {
-	release, err := r.reserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
+	release, err := r.ReserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	return r.parsing.Parse(r.ctx, text)
+	return r.parsing.Parse(r.Context, text)
 }
 
 // parseOne is parser.ParseOne, until the statement is canceled.
 func (r *Runtime) parseOne(text string) (*ast.Node, error) {
-	if r.ctx == foldingContext {
+	if r.Context == exec.FoldingContext {
 		return parser.ParseOne(text)
 	}
 	return parser.GetOnlyStatement(r.ParseStatements(text))

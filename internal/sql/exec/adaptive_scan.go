@@ -1,0 +1,93 @@
+package exec
+
+import (
+	"spate/internal/kv/tuning"
+	"spate/internal/sql/plan"
+	"spate/internal/sql/types"
+)
+
+type adaptiveScanState struct {
+	// hashState.isBuilt is set if it holds all rows, and isPreloaded if it holds those for the current batch.
+	hashState
+	isPreloaded bool
+	// isTooLarge is set once the rows have not fitted in memory.
+	isTooLarge bool
+	probeCount int64
+	// tuples holds the outer keys of the current batch.
+	tuples RowBuffer
+}
+
+func (s *adaptiveScanState) reset(f *Frame) {
+	s.hashState.reset(f)
+	s.tuples.reset(f)
+	s.probeCount, s.isTooLarge, s.isPreloaded = 0, false, false
+}
+
+// newFiller returns a step that replaces the hash table with the rows of the result of link, or sets isTooLarge.
+func newFiller(a *plan.AdaptiveScan, link func(next Step) Step) Step {
+	isTooLarge, key := NewStopSignal(), stateKey[adaptiveScanState](a.StateID)
+	run := link(func(f *Frame) error {
+		if f.Execution.MemoryBytes > f.Execution.MemoryLimit/plan.HashMemoryDivisor {
+			return isTooLarge
+		}
+		return key.get(f).addRow(f, a.OwnKeys, a.Saved)
+	})
+	return func(f *Frame) error {
+		state := key.get(f)
+		state.hashState.reset(f)
+		err := run(f)
+		state.isTooLarge, state.isPreloaded = err != nil, false
+		if state.isTooLarge {
+			state.hashState.reset(f)
+		}
+		return IgnoreSignal(err, isTooLarge)
+	}
+}
+
+func (b *Builder) linkAdaptiveScan(o *plan.AdaptiveScanOperator, next Step) Step {
+	a, key := o.Scan, stateKey[adaptiveScanState](o.Scan.StateID)
+	runProbe, consume := b.Build(o.Probe, next), newFilter(a.Others, next)
+	fill := newFiller(a, func(next Step) Step { return b.Build(o.Whole, next) })
+	return func(f *Frame) error {
+		state := key.get(f)
+		if !state.isBuilt && !state.isTooLarge && f.hasBrokenEven(o.BreakEven, state.probeCount, f.getThreshold(tuning.ProbeCount, plan.MinProbeCount)) {
+			if err := fill(f); err != nil {
+				return err
+			}
+			state.isBuilt = !state.isTooLarge
+		}
+		state.probeCount++
+		if state.isBuilt || state.isPreloaded {
+			return state.emitMatches(f, a.OuterKeys, a.Saved, consume)
+		}
+		return runProbe(f)
+	}
+}
+
+func (b *Builder) linkPreload(o *plan.PreloadOperator, next Step) Step {
+	a, key, matches := o.Scan, stateKey[adaptiveScanState](o.Scan.StateID), b.newScanner(o.Matches)
+	matches.listTuples = func(f *Frame) ([]types.Value, error) { return key.get(f).tuples.values, nil }
+	fill := newFiller(a, matches.link)
+	addTuple := func(f *Frame) error { return key.get(f).tuples.addSlots(f, nil, a.OuterKeys...) }
+	batch := &batchLookup{saved: o.Saved, state: newState[lookupState](b)}
+	batch.appendKey = func(_ *Frame, buffer []byte) ([]byte, error) { return buffer, nil }
+	batch.preload = func(f *Frame, rows *RowBuffer) error {
+		state := key.get(f)
+		state.isPreloaded = false
+		if state.isBuilt || state.isTooLarge || rows.RowCount <= 1 {
+			return nil
+		}
+		state.tuples.reset(f)
+		err := rows.emitRows(f, batch.saved, addTuple)
+		if err == nil {
+			err = fill(f)
+		}
+		state.isPreloaded = !state.isTooLarge
+		return err
+	}
+	return batch.link(b, o.Outer, next)
+}
+
+func (f *Frame) hasBrokenEven(test *plan.BreakEvenTest, probeCount int64, freeCount int) bool {
+	return test.IsReached(f.Execution.Context, f, probeCount, freeCount, f.Execution.MemoryLimit)
+}

@@ -1,0 +1,53 @@
+package exec
+
+import (
+	"bytes"
+
+	"spate/internal/kv"
+	"spate/internal/kv/row"
+)
+
+// isCursorLock reports whether options are those of a locking read of a cursor.
+func (f *Frame) isCursorLock(options kv.ReadOptions) bool {
+	return options.Before != 0 && (f.IsCursor || options.Before == f.Execution.CursorPosition) && (options.Mode == kv.Shared || options.Mode == kv.Exclusive)
+}
+
+// lockCursorRows is readBatch that locks each row only when it is fetched. As in PostgreSQL, it omits a row that the
+// transaction has changed since the cursor was opened.
+func (f *Frame) lockCursorRows(keys [][]byte, options kv.ReadOptions, consume func(index int, value []byte) error) error {
+	r, currentOptions := f.Execution, options
+	currentOptions.Before = 0
+	for index, key := range keys {
+		value, err := r.Txn.Get(r.Context, key, options)
+		if err != nil {
+			return err
+		}
+		if value != nil {
+			current, err := r.Txn.Get(r.Context, key, currentOptions)
+			if err != nil {
+				return err
+			} else if current == nil || !haveEqualFields(current, value, options.Columns) || r.Host.IsKeyChangedSince(key, options.Before) {
+				value = nil
+			}
+		}
+		if err := consume(index, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// haveEqualFields compares two results of a read with kv.ReadOptions.Columns, which leaves the other fields unspecified.
+func haveEqualFields(left, right []byte, columns row.Mask) bool {
+	selectFields := func(encoded []byte) (selected []byte) {
+		for len(encoded) > 0 {
+			field, rest := row.DecodeField(encoded)
+			if row.GetMask(field.Column)&columns != 0 {
+				selected = append(selected, encoded[:len(encoded)-len(rest)]...)
+			}
+			encoded = rest
+		}
+		return selected
+	}
+	return bytes.Equal(left, right) || columns != 0 && bytes.Equal(selectFields(left), selectFields(right))
+}

@@ -1,0 +1,64 @@
+package exec
+
+import (
+	"slices"
+
+	"spate/internal/sql/plan"
+	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
+	"spate/internal/sql/types"
+)
+
+func (b *Builder) linkRoutineChangeFilter(o *plan.RoutineChangeFilterOperator, next Step) Step {
+	return b.Build(o.Input, newRoutineChangeFilter(o.Locks, b.newDiscardingStep(o.Outputs), next))
+}
+
+func (b *Builder) linkUnchangedFilter(o *plan.UnchangedFilterOperator, next Step) Step {
+	locked := &changeBuilder{Builder: b, Modification: &tree.Modification{Before: o.Source}, mayRepeatRows: true}
+	return b.Build(o.Input, locked.newUnchangedFilter(next))
+}
+
+func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step) Step {
+	return b.Build(o.Input, newUnlockingFilter(o.Source, o.Conjuncts, next))
+}
+
+func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
+	lookup := &batchLookup{
+		saved: o.Saved, options: o.Options,
+		demand: o.BatchSize, state: newState[lookupState](b), lockFilter: o.Filter,
+		appendKey: func(f *Frame, buffer []byte) ([]byte, error) {
+			return table.AppendPrimaryKey(buffer, o.Source.Table, f.GetRange(o.Source.Slots)), nil
+		},
+	}
+	if len(o.Compared) == 0 {
+		return lookup.link(b, o.Input, lookup.newDecoder(o.Source, o.Decoder, false, next))
+	}
+	earlier := b.AllocateSlots(len(o.Compared))
+	decode := lookup.newDecoder(o.Source, o.Decoder, false, func(f *Frame) error {
+		for index, slot := range o.Compared {
+			if types.Compare(f.slots[earlier+index], f.slots[slot]) != 0 {
+				return nil
+			}
+		}
+		return next(f)
+	})
+	return lookup.link(b, o.Input, func(f *Frame) error {
+		for index, slot := range o.Compared {
+			f.slots[earlier+index] = f.slots[slot]
+		}
+		return decode(f)
+	})
+}
+
+// newRoutineChangeFilter returns a step that calls omit if a routine of the statement has changed one of the rows of locks, and
+// otherwise next.
+func newRoutineChangeFilter(locks []*tree.RowLock, omit, next Step) Step {
+	return func(f *Frame) error {
+		if slices.ContainsFunc(locks, func(lock *tree.RowLock) bool {
+			return f.Execution.Host.IsRowChangedSince(lock.Source.Table, f.GetRange(lock.Source.Slots), f.Before)
+		}) {
+			return omit(f)
+		}
+		return next(f)
+	}
+}

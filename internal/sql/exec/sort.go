@@ -1,0 +1,122 @@
+package exec
+
+import (
+	"cmp"
+	"slices"
+
+	"spate/internal/kv/tuning"
+	"spate/internal/sql/plan"
+	"spate/internal/sql/tree"
+	"spate/internal/sql/types"
+)
+
+// compareKeys orders two rows that start with the values of keys.
+func compareKeys(keys []tree.SortKey, left, right []types.Value) int {
+	for index, key := range keys {
+		result := types.Compare(left[index], right[index])
+		if result == 0 {
+			continue
+		}
+		isReversed := key.IsDescending
+		if left[index].IsNull() || right[index].IsNull() {
+			isReversed = key.NullsFirst
+		}
+		if isReversed {
+			return -result
+		}
+		return result
+	}
+	return 0
+}
+
+// sortBuffer is a RowBuffer whose rows can be sorted.
+type sortBuffer struct {
+	RowBuffer
+	order []int
+}
+
+func (b *sortBuffer) reset(f *Frame) {
+	b.RowBuffer.reset(f)
+	b.order = recycleBuffer(b.order)
+}
+
+// sort orders the rows, stably, by the values of keys, which start at index offset of each row.
+func (b *sortBuffer) sort(f *Frame, keys []tree.SortKey, offset int) (err error) {
+	b.order = b.order[:0]
+	for index := range b.RowCount {
+		b.order = append(b.order, index)
+	}
+	slices.SortFunc(b.order, func(left, right int) (order int) {
+		if err = cmp.Or(err, f.Execution.CheckCancellation()); err != nil {
+			return 0 // Sorting equal rows takes linear time.
+		}
+		leftKeys, rightKeys := b.values[left*b.width+offset:][:len(keys)], b.values[right*b.width+offset:][:len(keys)]
+		kind, size := types.KindNull, 0
+		for index := range keys {
+			kind, size = max(kind, leftKeys[index].Kind()), size+leftKeys[index].GetSize()+rightKeys[index].GetSize()
+		}
+		err = f.runComparison(kind, size, func() { order = compareKeys(keys, leftKeys, rightKeys) })
+		return cmp.Or(order, left-right)
+	})
+	return err
+}
+
+// getSorted returns the row at index in sorted order.
+func (b *sortBuffer) getSorted(index int) []types.Value { return b.GetRow(b.order[index]) }
+
+// emitSorted sorts rows that hold the values of saved and then of keys. It restores each to saved and calls next.
+func (b *sortBuffer) emitSorted(f *Frame, keys []tree.SortKey, saved tree.SlotSet, next Step) error {
+	err := b.sort(f, keys, len(saved))
+	for index := 0; err == nil && index < b.RowCount; index++ {
+		f.restoreSlots(saved, b.getSorted(index))
+		err = f.emit(next)
+	}
+	return err
+}
+
+// keepFirst discards all but the first count rows in sorted order.
+func (b *sortBuffer) keepFirst(f *Frame, count int) error {
+	var kept RowBuffer
+	b.Release(f)
+	for index := range count {
+		if err := kept.AddRow(f, b.getSorted(index)); err != nil {
+			return err
+		}
+	}
+	b.RowBuffer = kept
+	return nil
+}
+
+// minPrunedRows is the least number of rows that a bounded sort discards at once.
+const minPrunedRows = 1024
+
+func (b *Builder) linkSort(o *plan.SortOperator, next Step) Step {
+	expressions := tree.GetSortValues(o.Keys)
+	key := newState[sortBuffer](b)
+	run := b.Build(o.Input, func(f *Frame) error {
+		buffer := key.get(f)
+		if err := buffer.addSlots(f, o.Saved, expressions...); err != nil || o.Bound == nil {
+			return err
+		}
+		if count := f.getDemand(o.Bound); int64(buffer.RowCount-f.getThreshold(tuning.PrunedRows, minPrunedRows))/2 >= count {
+			if err := buffer.sort(f, o.Keys, len(o.Saved)); err != nil {
+				return err
+			}
+			if o.Threshold != nil {
+				f.slots[o.Threshold.Slot] = buffer.getSorted(int(count) - 1)[len(o.Saved)]
+			}
+			return buffer.keepFirst(f, int(count))
+		}
+		return nil
+	})
+	return func(f *Frame) error {
+		buffer := key.get(f)
+		if buffer.reset(f); o.Threshold != nil {
+			f.slots[o.Threshold.Slot] = types.Null
+		}
+		if err := run(f); err != nil {
+			return err
+		}
+		return buffer.emitSorted(f, o.Keys, o.Saved, next)
+	}
+}

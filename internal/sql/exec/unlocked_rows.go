@@ -1,0 +1,34 @@
+package exec
+
+import (
+	"errors"
+
+	"spate/internal/kv"
+	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
+)
+
+// A locking query keeps no requested lock on the rows that it rejects (I16). Validation protects them instead.
+
+var errRowAccepted = errors.New("the row satisfies the filter")
+
+// newUnlockingFilter is newFilter for a row of source that was locked before the first test of conjuncts.
+func newUnlockingFilter(source *tree.TableSource, conjuncts []*tree.Expression, next Step) Step {
+	testRow := newFilter(conjuncts, func(*Frame) error { return errRowAccepted })
+	return func(f *Frame) error {
+		if err := testRow(f); errors.Is(err, errRowAccepted) {
+			return next(f)
+		} else if err != nil {
+			return err
+		}
+		return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))})
+	}
+}
+
+// newRowConsumer returns the step that applies the filter of s.
+func (s *scanner) newRowConsumer(next Step) Step {
+	if s.Options.Scope == kv.ExistingRow && len(s.Filter) > 0 {
+		return newUnlockingFilter(s.Source, s.Filter, next)
+	}
+	return newFilter(s.Filter, next)
+}

@@ -1,0 +1,221 @@
+package plan
+
+import (
+	"slices"
+
+	"spate/internal/base/collect"
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
+)
+
+// ReadSiteKey identifies the reads of one index for the relation whose columns start at firstSlot.
+type ReadSiteKey struct {
+	firstSlot int
+	index     keys.IndexID
+}
+
+func (p *planner) getReadSite(source *tree.TableSource, index *catalog.Index) kv.ReadSite {
+	key := ReadSiteKey{source.Slots[0], index.ID}
+	if p.result.ReadSites == nil {
+		p.result.ReadSites = map[ReadSiteKey]kv.ReadSite{}
+	}
+	if p.result.ReadSites[key] == 0 {
+		p.result.ReadSites[key] = kv.NewReadSite()
+	}
+	return p.result.ReadSites[key]
+}
+
+func getLockOptions(l *tree.RowLock, decoder *table.Decoder) kv.ReadOptions {
+	switch l.Strength {
+	case tree.KeyShareLock:
+		keyMask := table.GetUniqueKeyMask(l.Source.Table)
+		return kv.ReadOptions{
+			Mode: kv.Shared, Wait: l.Wait, Scope: kv.ExistingRow,
+			Columns: keyMask | decoder.GetMask(), GuardsKeys: true, UnlockedColumns: decoder.GetMask() &^ keyMask,
+		}
+	case tree.ShareLock:
+		return kv.ReadOptions{Mode: kv.Shared, Wait: l.Wait, Scope: kv.ExistingRow}
+	}
+	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.Wait, Scope: kv.ExistingRow, GuardsKeys: l.Strength == tree.UpdateLock && !l.IsForWrite}
+}
+
+// listRechecks returns the conditions of node that a locked row must still satisfy.
+func listRechecks(n *tree.FromNode) (conditions []*tree.Expression) {
+	switch n.Kind {
+	case tree.InnerJoin:
+		for _, child := range n.Children {
+			conditions = append(conditions, listRechecks(child)...)
+		}
+		return append(conditions, collect.Filter(n.Conditions, func(e *tree.Expression) bool { return !e.IsVolatile() })...)
+	case tree.LeftJoin:
+		return listRechecks(n.Children[0])
+	}
+	return nil
+}
+
+// getJoinInputs returns the slots that n reads, other than in those of rechecks that read no relation of n but source.
+func getJoinInputs(n *tree.FromNode, source *tree.TableSource, rechecks []*tree.Expression) tree.SlotSet {
+	others := n.Provides.Subtract(source.Slots)
+	conditions := collect.Filter(n.Conditions, func(e *tree.Expression) bool { return e.Inputs.Overlaps(others) || !slices.Contains(rechecks, e) })
+	return n.Requires.Union(tree.GetInputs(conditions...)).Union(collect.Map(n.Children, func(child *tree.FromNode) tree.SlotSet {
+		return getJoinInputs(child, source, rechecks).Union(child.GetRequires())
+	})...)
+}
+
+// planUnchangedRows is planLockedRows for a SELECT. As in PostgreSQL, it omits the rows that a WITH query or a routine has changed.
+func (p *planner) planUnchangedRows(q *tree.Query, request planRequest, sortInputs tree.SlotSet) *Node {
+	locks := collect.Filter(q.Locks, func(lock *tree.RowLock) bool { return lock.FollowsChange || p.CallsVolatileRoutine })
+	for _, lock := range locks {
+		request.needed = request.needed.Union(lock.Source.GetKeySlots())
+	}
+	lockedValues := collect.Filter(q.LockedValues, func(a tree.Assignment) bool { return request.needed.Contains(a.Slot) || a.Value.HasSideEffects() })
+	var outputs []*tree.Expression
+	if p.CallsVolatileRoutine {
+		outputs = collect.Filter(tree.GetValues(q.Columns), (*tree.Expression).HasSideEffects)
+		request.needed = request.needed.Union(tree.GetInputs(outputs...), tree.GetAssignmentInputs(lockedValues))
+	}
+	result := p.planAssignments(p.planLockedRows(q, request, sortInputs), lockedValues)
+	if input := result; p.CallsVolatileRoutine {
+		result = input.wrap("", &RoutineChangeFilterOperator{Input: input, Locks: locks, Outputs: outputs})
+	}
+	for _, lock := range collect.Filter(locks, func(lock *tree.RowLock) bool { return lock.FollowsChange }) {
+		result = result.wrap("", &UnchangedFilterOperator{Input: result, Source: lock.Source})
+	}
+	return result
+}
+
+// planLockedRows plans the FROM clause, the order and the locks of q. sortInputs holds the slots that
+// the order reads.
+//
+// Rows given by their whole primary key are locked by their first read, as are those that SKIP LOCKED claims. Any
+// others are found first, with as few columns as possible, and then locked in batches, read whole and tested again.
+func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs tree.SlotSet) *Node {
+	sort := func(input *Node, needed tree.SlotSet) *Node {
+		if len(q.Order) == 0 || len(request.order) > 0 && input.isOrdered {
+			return input
+		}
+		return p.planSort(p.planAssignments(input, q.SortValues), q.Order, needed, nil)
+	}
+	rechecks := listRechecks(q.From)
+	needed := request.needed.Union(tree.GetInputs(rechecks...))
+	guards, _ := splitGuards(q.From, rechecks)
+	if guards == nil && !q.Locks[0].IsForWrite { // The lock is the side effect.
+		guards = collect.Filter(rechecks, q.From.IsGuard)
+	}
+	if scan := p.newClaimingScan(q, request, needed.Union(sortInputs.Intersect(q.From.Provides))); scan != nil {
+		index := scan.Path.Index
+		readsAhead := index.Group.IsSharded() || index.RowGroup != 0 || scan.Path.List != nil
+		return p.planGuards(p.planSkippingScan(q, p.planFilter(p.planScan(scan), rechecks), readsAhead), guards)
+	}
+	locking := p.newLockingScan(q, request)
+	if locking != nil && (!p.CallsVolatileRoutine || locking.Path.IsSingleKey()) {
+		return p.planGuards(sort(p.planScan(locking), request.needed), guards)
+	}
+	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
+	var compared tree.SlotSet
+	for _, lock := range q.Locks {
+		if lock.Source.IsUnlocked {
+			compared = compared.Union(getJoinInputs(q.From, lock.Source, rechecks).Union(sortInputs).Intersect(lock.Source.Slots))
+		}
+	}
+	needed = needed.Union(compared)
+	scanRequest := request
+	scanRequest.needed = needed
+	for _, lock := range q.Locks {
+		scanRequest.needed = scanRequest.needed.Subtract(lock.Source.Slots).Union(lock.Source.GetKeySlots())
+	}
+	scanRequest.needed = scanRequest.needed.Union(sortInputs, compared)
+	from := p.omitConditionsOfUniqueRow(q)
+	result := sort(p.planFrom(from, scanRequest), scanRequest.needed)
+	batchSize := request.demand
+	if p.CallsVolatileRoutine || request.demand == nil && q.Limit != nil {
+		batchSize = NewFixedDemand(1)
+	}
+	saved := scanRequest.needed
+	for _, lock := range q.Locks {
+		result = p.planLock(result, lock, rechecks, saved, needed, compared.Intersect(lock.Source.Slots), batchSize)
+		saved = saved.Union(needed.Intersect(lock.Source.Slots))
+	}
+	if from != q.From {
+		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: q.Locks[0].Source, Conjuncts: rechecks})
+	} else {
+		result = p.planFilter(result, rechecks)
+	}
+	if slices.ContainsFunc(q.Locks, func(lock *tree.RowLock) bool { return lock.Source.IsUnlocked }) {
+		result = p.planSkippingScan(q, result, true)
+	}
+	return p.planGuards(result, guards)
+}
+
+// newLockingScan returns a scan by primary key that takes the locks of q itself, or nil if that would
+// lock rows that another transaction may expect to be free, as it does while a volatile condition waits.
+func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan {
+	source, conjuncts := q.From.GetOnlyTable()
+	if source == nil {
+		return nil
+	}
+	lock := q.Locks[0]
+	request.conjuncts = conjuncts
+	request.needed = request.needed.Union(source.GetKeySlots()) // for newUnlockingFilter
+	scan := p.newTableScan(source, request)
+	path := scan.Path
+	if !path.IsPoint || !path.Index.IsPrimary() || path.List != nil && (q.Limit != nil || request.demand != nil) ||
+		lock.Wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
+		return nil
+	}
+	p.lockOnRead(scan, lock)
+	return scan
+}
+
+// mayChangeEarlier reports whether another part of the statement can change a row before lock is taken on it.
+func (p *planner) mayChangeEarlier(lock *tree.RowLock) bool {
+	count := len(collect.Filter(p.TargetTables, func(target *catalog.Table) bool { return target == lock.Source.Table }))
+	return p.CallsVolatileRoutine || count > 1
+}
+
+// omitConditionsOfUniqueRow returns the FROM clause of q. If a unique secondary key gives its one row, the result lacks
+// the other conditions, which would read that row before it is locked.
+func (p *planner) omitConditionsOfUniqueRow(q *tree.Query) *tree.FromNode {
+	source, conjuncts := q.From.GetOnlyTable()
+	if source == nil || q.Locks[0].Wait != kv.Block || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
+		return q.From
+	}
+	path := p.choosePath(source, planRequest{conjuncts: conjuncts})
+	if !path.IsSingleKey() {
+		return q.From
+	}
+	enforced := collect.Filter(conjuncts, func(e *tree.Expression) bool { return !slices.Contains(path.residual, e) })
+	return tree.NewJoin(tree.InnerJoin, slices.Concat(enforced, path.Index.Predicate), &tree.FromNode{Table: source, Provides: source.Slots})
+}
+
+// newClaimingScan returns the scan for LIMIT ... FOR UPDATE SKIP LOCKED through a secondary index, or nil. It locks the
+// entries that it returns, so that the next claimer skips them at the index's owner, and then their rows.
+func (p *planner) newClaimingScan(q *tree.Query, request planRequest, needed tree.SlotSet) *TableScan {
+	source, conjuncts := q.From.GetOnlyTable()
+	lock := q.Locks[0]
+	if source == nil || lock.Wait != kv.Skip || !lock.IsExclusive() || len(request.order) < len(q.Order) || p.CallsVolatileRoutine {
+		return nil
+	}
+	request.conjuncts, request.needed = conjuncts, needed
+	scan := p.newTableScan(source, request)
+	if scan.Demand == nil || scan.Path.IsPoint || scan.Path.Index.IsPrimary() || len(scan.Filter) > 0 {
+		return nil
+	}
+	scan.Options = getLockOptions(lock, scan.Decoder)
+	return scan
+}
+
+func (s *TableScan) IsClaiming() bool { return s.Options.Mode == kv.Exclusive && !s.Path.IsPoint }
+
+// planLock locks and reads the rows of input. It omits those in which a column among compared has changed.
+func (p *planner) planLock(input *Node, lock *tree.RowLock, rechecks []*tree.Expression, saved, needed, compared tree.SlotSet, batchSize *Demand) *Node {
+	source := lock.Source
+	decoder := newValueDecoder(source, needed)
+	return input.wrap("LockRows on "+source.Table.Name, &LockOperator{
+		Input: input, Source: source, Decoder: decoder, Options: getLockOptions(lock, decoder), Filter: p.newLockFilter(lock, rechecks),
+		Saved: input.Provides.Intersect(saved), Compared: compared, BatchSize: batchSize,
+	})
+}

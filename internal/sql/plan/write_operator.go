@@ -1,0 +1,93 @@
+package plan
+
+import (
+	"spate/internal/kv"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/tree"
+)
+
+// SkippingScanOperator lets the transaction validate the reads of its input, which skips locked rows.
+type SkippingScanOperator struct {
+	Input     *Node
+	IsOrdered bool
+	Bound     OrderBound
+}
+
+// RoutineChangeFilterOperator omits the locked rows that a routine has changed, after evaluating outputs for them.
+type RoutineChangeFilterOperator struct {
+	Input   *Node
+	Locks   []*tree.RowLock
+	Outputs []*tree.Expression
+}
+
+// UnchangedFilterOperator omits the rows of source that the statement has changed.
+type UnchangedFilterOperator struct {
+	Input  *Node
+	Source *tree.TableSource
+}
+
+// UnlockingFilterOperator is a filter that unlocks the rows of source that it rejects.
+type UnlockingFilterOperator struct {
+	Input     *Node
+	Source    *tree.TableSource
+	Conjuncts []*tree.Expression
+}
+
+// LockOperator locks and reads the rows of source. It omits those in which a compared slot has changed.
+type LockOperator struct {
+	Input     *Node
+	Source    *tree.TableSource
+	Decoder   *table.Decoder
+	Options   kv.ReadOptions
+	Filter    []PushedCondition
+	Saved     tree.SlotSet
+	Compared  tree.SlotSet
+	BatchSize *Demand
+}
+
+// ChangeTarget is a modification with the writer of its table.
+type ChangeTarget struct {
+	Change *tree.Modification
+	Writer *table.Writer
+}
+
+// ChangeOperator updates or deletes the locked rows of its input.
+type ChangeOperator struct {
+	Input  *Node
+	Target ChangeTarget
+}
+
+// InsertOperator inserts the candidate row for each row of its input, and resolves conflicts.
+type InsertOperator struct {
+	Input  *Node
+	Target ChangeTarget
+}
+
+// SequenceDemandOperator announces that its input takes counts times RepeatCount values of the sequences of columns.
+type SequenceDemandOperator struct {
+	Input       *Node
+	Columns     []*catalog.Column
+	Counts      []int64
+	RepeatCount int64
+}
+
+// MergeOperator runs the first matching action for each row. It has one target for each action.
+type MergeOperator struct {
+	Input   *Node
+	Merge   *tree.Merge
+	Targets []ChangeTarget
+}
+
+// EscrowOperator adds to one row. If kv.Txn.Add cannot decide, it runs the locked update.
+type EscrowOperator struct {
+	Update *Escrow
+	Locked *Node
+}
+
+// JoinedEscrowOperator adds to the row that each row of outer identifies. The locked update takes over if there are many, or Add cannot decide.
+type JoinedEscrowOperator struct {
+	Update *Escrow
+	Outer  *Node
+	Locked *Node
+}
