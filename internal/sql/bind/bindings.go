@@ -14,7 +14,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// The methods of this file add to compiler.bindings, and do nothing if that is nil.
+// The methods of this file add to Binder.Bindings, and do nothing if that is nil.
 
 // declareColumns tells recordColumnUses that slots hold the fields of RowType, which may be nil.
 func (b *Binder) declareColumns(rowType *types.Type, slots tree.SlotSet) {

@@ -17,7 +17,7 @@ type escrowAdder struct {
 	*plan.Escrow
 	keyScanner *scanner
 	state      stateKey[escrowState]
-	// addedRows is builder.changedRows if a join can yield a row twice, and otherwise nil.
+	// addedRows is Builder.changedRows if a join can yield a row twice, and otherwise nil.
 	addedRows *stateKey[keyTable]
 }
 

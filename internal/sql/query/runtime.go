@@ -52,7 +52,7 @@ type statementState struct {
 	// definer is the owner of the running routine if that is SECURITY DEFINER.
 	definer types.OID
 
-	// before is frame.before of the running statement. isPinned makes nested statements share it, as
+	// before is Frame.Before of the running statement. isPinned makes nested statements share it, as
 	// those of a STABLE or IMMUTABLE routine do.
 	before        kv.Savepoint
 	isPinned      bool

@@ -35,7 +35,7 @@ type FromNode struct {
 	// IsTarget is set for the table that UPDATE or DELETE changes, which does not count as written before the other relations.
 	IsTarget bool
 
-	// Presence is the slot of relation.presence, if the node has one.
+	// Presence is a slot that is NULL if an outer join has replaced the row, or nil.
 	Presence       SlotSet
 	IsPresenceUsed bool
 	// IsUnlockable is set if a locking clause skips the node.

@@ -40,7 +40,7 @@ type Query struct {
 	// Command is INSERT, UPDATE or DELETE, or empty for SELECT.
 	Command      string
 	HasReturning bool
-	// Identity is the expression.index of a subquery, which equal subqueries share, or 0.
+	// Identity is the Expression.Index of a subquery, which equal subqueries share, or 0.
 	Identity int
 }
 

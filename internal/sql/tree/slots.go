@@ -6,7 +6,7 @@ import (
 	"spate/internal/base/collect"
 )
 
-// SlotSet is an immutable ascending list of indexes into frame.slots.
+// SlotSet is an immutable ascending list of slots.
 type SlotSet []int
 
 func NewSlotRange(first, count int) SlotSet {
