@@ -18,7 +18,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [engine-mutex](engine-mutex.md), [engine-latches](engine-latches.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md), [huge-pages](huge-pages.md), [node-cores](node-cores.md) |
 | Object storage | [unsafe-stores](unsafe-stores.md), [s3-behaviour](s3-behaviour.md), [endpoint-cascade](endpoint-cascade.md), [storage-layout](storage-layout.md), [storage-recovery](storage-recovery.md), [storage-cpu](storage-cpu.md), [storage-wakeups](storage-wakeups.md), [storage-space](storage-space.md), [storage-throttle](storage-throttle.md), [storage-overload](storage-overload.md), [storage-zones](storage-zones.md) |
 | Proxy | [proxy-requests](proxy-requests.md), [learned-routing](learned-routing.md), [proxy-cpu](proxy-cpu.md), [login-storms](login-storms.md), [cursors-and-resumption](cursors-and-resumption.md) |
-| Planning and execution | [query-executor](query-executor.md), [access-paths](access-paths.md), [conservative-plan](conservative-plan.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md), [numeric-counters](numeric-counters.md), [long-inserts](long-inserts.md), [row-decoding](row-decoding.md), [tpcc-and-sysbench](tpcc-and-sysbench.md) |
+| Planning and execution | [bound-tree](bound-tree.md), [query-executor](query-executor.md), [access-paths](access-paths.md), [conservative-plan](conservative-plan.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md), [numeric-counters](numeric-counters.md), [long-inserts](long-inserts.md), [row-decoding](row-decoding.md), [tpcc-and-sysbench](tpcc-and-sysbench.md) |
 | SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md) |
 | Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [stored-definitions](stored-definitions.md), [old-definitions](old-definitions.md), [ordered-sequences](ordered-sequences.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
 | Operations | [monitoring](monitoring.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
