@@ -49,7 +49,7 @@ No node was saturated, so that says little about those that save CPU time; see [
 
 Nothing was deleted. The locked-row cache is the candidate: it saves at most one call per index, and under contention a prediction saves the same call. TPC-C on a real network should decide.
 
-**Cost of the split.** The on-sale on one node of one core, three runs of 8 s with all builds side by side, on a machine at five times its load limit. Server CPU per request: 109, 126 and 136 µs before
-the validation of ordered claims, 113, 125 and 146 with it, and 115, 126 and 151 after the split. That noise would hide a change of 10%. The compiler's escape analysis moves no further variable to the heap.
+**Cost of the split.** The on-sale on one node of one core, six runs of 8 s with all builds side by side, on a busy machine. Server CPU per request, median and range: 86.9 µs (85.5 to 106.3) before
+the validation of ordered claims, 89.7 (82.2 to 108.7) with it, and 89.1 (84.1 to 110.8) after the split. Three earlier runs at thrice the load gave medians of 126, 125 and 126. The compiler's escape analysis moves no further variable to the heap.
 
 **Wrong guess.** Escrow gains nothing for one-request transactions at these rates, because commit dependencies pass the lock as fast. It matters for interactive ones.
