@@ -48,7 +48,7 @@ a proof: two entries of position n were unused, and all slots below n are stored
 **Scan.** A scan starts after the last archived slot that any header names. At each position it reads all three entries, and takes the slot that continues the chain: one with two copies, or else the first with one.
 A slot that has replaced another names that one as archived, so the reads need no order and no snapshot. Readers take archived slots from segments, and scan for the rest.
 
-**Seal.** The sealer scans, and seals the three entries of each position that has no majority, with their contents. The first sealed position without a successor is the end.
+**Seal.** The sealer scans, and seals the three entries of each position that has no majority, with their contents or a further copy of its slot. The first sealed position without a successor is the end.
 Every later scan gives the same result, so sealers agree and the cluster state needs no checksum. After a lost race the sealer also seals positions ahead of the writer. A sealer whose GET and PUT
 outlast a lap would never win, so it then creates seals under the names of a future segment, at a distance that grows until it overtakes the writer.
 
@@ -69,14 +69,15 @@ that was paused before its first slot has none (`FORMAT_FROM_OBJECTS` in `spec/l
 | Faults | With the head | With the ring |
 |---|---|---|
 | A reverted or cloned machine | Exits | Exits; its clone may exit too |
-| One object of the last slots is lost or corrupt | Detected | Repaired. Detected if it is the only copy of an unacknowledged slot that a seal has included. |
+| One object of the last slots is lost or corrupt | Detected | Repaired. Only detected for an unacknowledged slot that reached one entry after the other two were sealed. |
 | An older slot, or the body of a large one, is lost | Detected | Detected |
 | One object loses its last update, or a seal | Repaired | Repaired |
 | One server or prefix is slow | Stalls the logs whose head it holds | Bypassed; a seal waits for it, as before |
 | A lost object and an unreachable server | Detected | Repaired once the server answers |
 | Both objects of the last slot return to their previous contents | Silent (slot and head) | Silent (`TWO_LOSSES`) |
-| Both are deleted | Silent | Silent if the third entry holds the previous lap, or in the first lap before the head has counted the slot; otherwise detected |
+| Both are deleted | Silent | Silent if the third entry holds the previous lap, or in the first lap before the head has counted the slot, about 0.1 s after its acknowledgement (0.5 s under a rate limit); otherwise detected |
 | Two objects of the last slots are lost, the head not among them | Detected | As the two rows above if they are copies of one slot, unless a later header counts that slot. Otherwise repaired. |
+| The store skips the conditions of two entries of a slot during its seal | Detected or rejected, unless it skips the head's too | Silent. With one entry it is repaired or rejected. |
 | A lost object and a clone | Detected, unless the head is the lost object | Silent if the clone has put another version of an acknowledged slot into its third entry, and no later header counts that slot (`LOSS_WITH_COPY`) |
 
 An independent tester (a model) found that the first version lacked two of these rules: one corrupt entry failed every scan, and deleted entries of the first lap looked unused. The head covers that lap.

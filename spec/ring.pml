@@ -5,6 +5,8 @@
 // The writer's memory may be copied once, and both copies run on, which includes a revert to a snapshot. The copies may write
 // identical slots. In a run without a copy, storage may lose one segment, or one entry or its last update. No actor has a clock.
 //
+// A sealer that copies a slot into another entry equals a late PUT of that slot, followed by a seal.
+//
 // The writers are over-approximated. A PUT may take effect at any time once its position is free, or never, and succeeds on every
 // ETag that its writer could know. A slot is acknowledged as soon as its writer could know that it is stored.
 //

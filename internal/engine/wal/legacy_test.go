@@ -1,10 +1,13 @@
 package wal
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,6 +132,48 @@ func TestLegacyGapOfAnyLengthAndPositionIsReported(t *testing.T) {
 				require.EqualValues(t, last+1, end)
 			} else {
 				require.ErrorIs(t, err, ErrLostSlot)
+			}
+		}
+	}
+}
+
+// runBusyLegacyWriter starts a slot every 5 ms, with up to legacyWindow in flight, and returns how many were stored before a seal.
+func runBusyLegacyWriter(ctx context.Context, store objstore.Store) (storedCount uint64) {
+	var results []chan bool
+	for index := uint64(0); ; index++ {
+		for ; len(results) == legacyWindow || len(results) > 0 && len(results[0]) > 0; results = results[1:] {
+			if !<-results[0] {
+				return storedCount
+			}
+			storedCount++
+		}
+		body, _ := binary.Append([]byte{countedBody}, binary.LittleEndian, []uint64{0, 0, storedCount})
+		name, isStored := layout.Segment.Name(testNode, index), make(chan bool, 1)
+		results = append(results, isStored)
+		go func() {
+			existing, err := objstore.Create(ctx, store, name, layout.Wrap(name, body))
+			isStored <- existing == nil && err == nil
+		}()
+		time.Sleep(DefaultSlotInterval)
+	}
+}
+
+func TestLegacySealOvertakesBusyWriterInFewRounds(t *testing.T) {
+	for _, latency := range [][2]time.Duration{{10, 30}, {50, 150}, {100, 200}} {
+		for lag, maxRoundCount := range map[time.Duration]time.Duration{100 * time.Millisecond: 3, 4 * time.Second: 3, 20 * time.Second: 5} {
+			for seed := range uint64(3) {
+				synctest.Test(t, func(t *testing.T) {
+					defer time.Sleep(time.Minute)
+					options := memstore.Options{Seed: seed, MinLatency: latency[0] * time.Millisecond, MaxLatency: latency[1] * time.Millisecond}
+					store, storedCount := memstore.New(options), make(chan uint64, 1)
+					go func() { storedCount <- runBusyLegacyWriter(t.Context(), store) }()
+					time.Sleep(lag)
+					start := time.Now()
+					end, err := SealLegacy(t.Context(), store, testNode, 0)
+					require.NoError(t, err)
+					require.LessOrEqual(t, time.Since(start), (maxRoundCount+2)*2*options.MaxLatency, "a round is a PUT and a GET")
+					require.Equal(t, <-storedCount, end)
+				})
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,14 +85,14 @@ func TestWriterStaysFencedWithoutAnyOneSeal(t *testing.T) {
 	}
 }
 
-// unconditionalStore skips the conditions of the PUTs to name.
+// unconditionalStore skips the conditions of the PUTs to every name that ends with name.
 type unconditionalStore struct {
 	objstore.Store
 	name string
 }
 
 func (s unconditionalStore) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
-	if name == s.name {
+	if strings.HasSuffix(name, s.name) {
 		condition = objstore.Condition{}
 	}
 	return s.Store.Put(ctx, name, data, condition)
@@ -106,7 +107,7 @@ func TestSealThatReplacesOneCopyLosesNoSlot(t *testing.T) {
 			return nil
 		})
 		time.AfterFunc(time.Second/2, func() { f.original.Append(text("record 2")) })
-		end, err := Seal(t.Context(), unconditionalStore{sealer, getEntryName(testNode, 2)}, testNode, 0)
+		end, err := Seal(t.Context(), unconditionalStore{sealer, ListEntryNames(testNode, 2)[1]}, testNode, 0)
 		require.NoError(t, err)
 		require.EqualValues(t, 3, f.original.GetDurableSlot())
 		require.EqualValues(t, 3, end)
@@ -117,7 +118,7 @@ func TestSlotThatReplacesOneSealIsNotAcknowledged(t *testing.T) {
 	store := memstore.New(memstore.Options{})
 	_, err := Seal(t.Context(), store, testNode, 0)
 	require.NoError(t, err)
-	log := NewLog(unconditionalStore{store, getEntryName(testNode, 0)}, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+	log := NewLog(unconditionalStore{store, ListEntryNames(testNode, 0)[1]}, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
 	go func() { _ = log.Run(t.Context()) }()
 	require.ErrorIs(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("late"))}), ErrFenced)
 }
@@ -224,4 +225,26 @@ func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, len(f.acknowledged)-1, end)
 	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/quorum-ring.md.
+func TestKnownBugStoreThatSkipsTheConditionsOfAllEntriesDoesNotFence(t *testing.T) {
+	store := memstore.New(memstore.Options{})
+	_, err := Seal(t.Context(), store, testNode, 0)
+	require.NoError(t, err)
+	log := NewLog(unconditionalStore{store, getEntryName(testNode, 0)}, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
+	go func() { _ = log.Run(t.Context()) }()
+	require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("late"))}))
+}
+
+func TestSealCopiesASlotThatOnlyOneEntryHolds(t *testing.T) {
+	names := ListEntryNames(testNode, 1)
+	for _, lostName := range names {
+		runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
+			restoreObjects(t, f.store, nil, names[1])
+			f.requireAcknowledgedLog(0)
+			restoreObjects(t, f.store, nil, lostName)
+			f.requireAcknowledgedLog(0)
+		})
+	}
 }

@@ -47,8 +47,12 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 func (s *ringScan) writeSeals(ctx context.Context, tail ringTail, lostRaceCount int) (bool, error) {
 	const maxDistanceExponent = 16
 	var isSelected [RingSize]bool
+	var singleCopies [RingSize]encodedSlot
 	for _, index := range tail.undecided {
 		isSelected[index%RingSize] = true
+		if index < tail.getEnd() {
+			singleCopies[index%RingSize] = tail.slots[index-tail.first]
+		}
 	}
 	for distance := uint64(window / 2); lostRaceCount > 0 && distance < RingSize; distance += window / 2 {
 		isSelected[(tail.getEnd()+distance)%RingSize] = true
@@ -58,7 +62,7 @@ func (s *ringScan) writeSeals(ctx context.Context, tail ringTail, lostRaceCount 
 	for index := range uint64(RingSize) {
 		for replica := 0; isSelected[index] && replica < objstore.ReplicaCount; replica++ {
 			group.Go(func() error {
-				err := s.sealEntry(ctx, index, replica)
+				err := s.sealEntry(ctx, index, replica, singleCopies[index])
 				if errors.Is(err, objstore.ErrPreconditionFailed) {
 					hasLostRace.Store(true)
 					return nil
@@ -80,14 +84,17 @@ func (s *ringScan) writeSeals(ctx context.Context, tail ringTail, lostRaceCount 
 	return hasLostRace.Load(), err
 }
 
-// sealEntry keeps the entry's slot, which may not be archived.
-func (s *ringScan) sealEntry(ctx context.Context, index uint64, replica int) error {
+// sealEntry keeps the entry's slot, which may not be archived. singleCopy, unless it is nil, replaces an earlier slot as its
+// writer would have, so that the sealed log survives the loss of one entry.
+func (s *ringScan) sealEntry(ctx context.Context, index uint64, replica int, singleCopy encodedSlot) error {
 	current := &s.positions[index][replica]
 	if current.state != openEntry {
 		return nil
 	}
 	sealed := entry{state: sealedEntry, slot: current.slot}
-	if current.slot == nil {
+	if singleCopy != nil && (current.slot == nil || current.slot.getIndex() < singleCopy.getIndex()) {
+		sealed.slot = singleCopy
+	} else if current.slot == nil {
 		sealed.state = emptySeal
 	}
 	_, err := s.store.Put(ctx, ListEntryNames(s.node, index)[replica], sealed.encode(s.node, index), objstore.NewMatchCondition(current.etag))
