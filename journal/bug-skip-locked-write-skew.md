@@ -46,4 +46,8 @@ its validation now counts such an insert as missed (`sim.TestUnlockedFetchOfComm
 | Locks its range at once | 149 | 149, 13 `40001` | 213 |
 | **Waits, and locks from the third conflict** | 200 | 171, 76 `40001` | 233 |
 
+A third found that a read by key skipped a locked row whose committed version did not match, so the holder's update was no conflict. The owner now tests the conditions first.
+
+**Open.** It cannot test an `OR`, an expression or a join condition, so with those it still skips such a row. The read would have to return locked rows, and leave the skip to the lock after the filter.
+
 **Tests.** `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.

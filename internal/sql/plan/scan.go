@@ -79,6 +79,9 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 	if path.Index.mayHaveStaleEntries {
 		s.Filter = slices.Clone(request.conjuncts)
 	}
+	if source.IsUnlocked && path.IsPoint && path.Index.IsPrimary() { // so that the owner skips only a row that matches
+		s.LockFilter = p.newRowFilter(source, s.Filter)
+	}
 	needed := request.needed.Union(tree.GetInputs(s.Filter...))
 	if path.mayRepeatRows() {
 		s.Classifier = failure.Must(table.GetEntryClassifier(p.Host, p.Catalog, path.Index.Index))

@@ -75,18 +75,18 @@ func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, isClaim 
 }
 
 func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Result) ([]byte, blocker) {
-	key, read := target.Span.Start, p.startRead(target.Columns)
+	key := target.Span.Start
+	spilled := p.findSpilledLock(key)
+	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), key)
+	isLocked := spilled.other != nil || target.entry.FindRequestedHolder(&p.owner) != nil
 	var value []byte
-	switch next := p.findSpilledLock(key); {
-	case next.other != nil:
-		p.ensureSkippingScan(op).recordSkippedRow(key, next.other, true) // a spilled write can be an insert
-	case !next.isZero():
-		return nil, next
+	switch {
+	case !ok || spilled.isMiss:
+		return nil, blocker{isMiss: true}
+	case isLocked && stored != nil && !op.MatchesRow(key, stored): // it is rejected, not skipped, so it stays validated
+	case spilled.other != nil:
+		p.ensureSkippingScan(op).recordSkippedRow(key, spilled.other, true) // a spilled write can be an insert
 	case !p.skipIfLocked(op, target.entry, op.Kind == wire.Operation_CLAIM):
-		stored, ok := p.readRow(target.owned, read, key)
-		if !ok {
-			return nil, blocker{isMiss: true}
-		}
 		value = target.entry.ApplyBase(stored)
 	}
 	return value, p.acceptSkippingRead(op, target.owned, target.Read, result)
