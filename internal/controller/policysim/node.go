@@ -33,6 +33,8 @@ const (
 	compactionInterval = 10 * time.Second
 	compactionTime     = 400 * time.Millisecond
 	compactionLoad     = 0.25
+	// Above busyUtilization, a real node needs hundreds of milliseconds to work off the queue of a flush.
+	busyUtilization = 0.75
 	// See trace.stolenShare.
 	stealInterval = 20 * time.Second
 	stealTime     = 8 * time.Second
@@ -48,6 +50,7 @@ type node struct {
 	hasShare bool
 	// The remaining fields describe the current tick.
 	arrivalCount, remoteCount float64
+	isBusy                    bool
 	heartbeat                 *cluster.Heartbeat
 }
 
@@ -77,6 +80,7 @@ func (n *node) serveArrivals(now time.Time, cost, coreShare float64) (delayedCou
 		partition.OperationCount = uint64(math.Ceil(float64(partition.OperationCount) * servedRatio))
 	}
 	utilization := getUtilization(served/tick.Seconds(), cost)
+	n.isBusy = utilization > busyUtilization
 	if now.Before(n.compactingUntil) {
 		utilization = min(1, utilization+compactionLoad)
 	}

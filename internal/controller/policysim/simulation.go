@@ -41,6 +41,8 @@ type result struct {
 	// Shares of the requests that were delayed by a queue, a handoff or a lock: overall, and in the worst 5 s.
 	delayedShare, worstDelayedShare               float64
 	maxNodeCount, finalNodeCount, finalRangeCount int
+	// busyShare is the share of the requests that arrived at a node above busyUtilization.
+	busyShare float64
 	// nodeTimeRatio compares the node-seconds, starting nodes included, with those that the load needs.
 	nodeTimeRatio float64
 	counters      *cluster.Counters
@@ -76,6 +78,7 @@ type simulation struct {
 	isPaused map[uint64]bool
 	// rateGrowth is the rate of this tick relative to the usual one, or 1.
 	rateGrowth, meanRate float64
+	busyCount            float64
 	departures           map[departure]time.Time
 	planTimes            []time.Duration
 }
@@ -134,7 +137,7 @@ func simulate(base setup, source trace) (result, error) {
 	for index := range int(cmp.Or(base.duration, source.duration) / tick) {
 		elapsed := time.Duration(index) * tick
 		if source.startsAtPeak && elapsed == warmUp {
-			offered, delayed = nil, nil
+			offered, delayed, s.busyCount = nil, nil, 0
 			s.returnCount, s.burstPlanCount, s.state.Counters = 0, 0, &cluster.Counters{}
 		}
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
@@ -153,6 +156,7 @@ func simulate(base setup, source trace) (result, error) {
 	slices.Sort(s.planTimes)
 	s.delayedShare, s.nodeTimeRatio = sum(delayed)/sum(offered), nodeTicks/idealNodeTicks
 	s.finalNodeCount, s.finalRangeCount = len(s.state.Nodes), len(s.state.Ranges)
+	s.busyShare = s.busyCount / sum(offered)
 	s.counters = s.state.Counters
 	for _, owner := range s.takeSnapshot().Nodes {
 		s.maxOwnedCount = max(s.maxOwnedCount, owner.RangeCount)

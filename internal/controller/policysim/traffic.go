@@ -70,6 +70,9 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 			coreShare -= s.workload.stolenShare
 		}
 		delayedCount += n.serveArrivals(s.now, cost/coreShare, coreShare)
+		if n.isBusy {
+			s.busyCount += n.arrivalCount
+		}
 		s.tracker.Observe(s.now, live, n.heartbeat)
 		heartbeatBytes += n.heartbeat.SizeVT()
 	}
