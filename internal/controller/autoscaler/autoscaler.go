@@ -55,10 +55,17 @@ type Autoscaler struct {
 	// last at which no node could be removed. The start of the history counts as each.
 	scaledOutAt, risingAt, neededAt time.Time
 	// beforeScaleOut is the demand before the last scale-out, until that has been enough.
-	beforeScaleOut       *observation
+	beforeScaleOut       *scaleOutBaseline
 	previousCount, floor int
 	// servedCount is the part of floor that has served. Starts up to it replace failed nodes, and are never cancelled.
 	servedCount int
+}
+
+// scaleOutBaseline is the demand before a scale-out.
+type scaleOutBaseline struct {
+	observation
+	// effectiveCount is the number of serving nodes at which completions must have risen.
+	effectiveCount int
 }
 
 // New returns an autoscaler that removes no node until it has seen a whole scale-in delay. inherited is the history of
@@ -148,11 +155,12 @@ func (d *decision) scaleOut() {
 		if d.present.at.Sub(d.scaledOutAt) > d.horizon+trendWindow && hysteresisRatio*d.present.completionRate >= d.present.requestRate-1 {
 			d.beforeScaleOut = nil
 		}
-	case d.canRaiseGoodput(d.present, d.StartTime):
+	case d.canRaiseGoodput():
 		d.floor = d.getNodeCount(d.forecast)
 		d.scaledOutAt = d.present.at
-		if d.beforeScaleOut == nil || d.present.at.Sub(d.beforeScaleOut.at) >= d.StartTime {
-			d.beforeScaleOut = new(d.present)
+		if d.beforeScaleOut == nil || d.hasScaleOutArrived() {
+			servingCount := d.NodeCount - d.StartingCount
+			d.beforeScaleOut = &scaleOutBaseline{d.present, min(d.floor, servingCount+servingCount/4+1)}
 		}
 		d.FloorReason = fmt.Sprintf("offered load is %.1f cores at %.0f requests/s, and expected to be %.1f at %.0f in %s",
 			d.present.load, d.present.requestRate, d.forecast, d.ExpectedGrowth*d.present.requestRate, d.horizon.Round(time.Second))
@@ -170,7 +178,7 @@ func (d *decision) trackServedCount() {
 func (d *decision) cancelStarts() {
 	// During an outage, clients wait for their replies and send less.
 	hasOutage := d.HasOutage || d.NodeCount-d.StartingCount < d.servedCount
-	if d.ExpectedGrowth > hysteresisRatio || d.IsSaturated || hasOutage || !d.recent.hasBaseline() {
+	if d.ExpectedGrowth > hysteresisRatio && !d.recent.isLevel() || d.IsSaturated || hasOutage || !d.recent.hasBaseline() {
 		d.risingAt = d.present.at
 	}
 	keptCount := max(d.getNodeCount(d.forecast), d.NodeCount-d.StartingCount)
@@ -220,11 +228,15 @@ func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observa
 
 // canRaiseGoodput is false for one scale-in delay if the nodes of the last scale-out have started, and
 // completions have not risen. Then the limit is elsewhere, for example in a machine that the nodes share.
-func (a *Autoscaler) canRaiseGoodput(present observation, startTime time.Duration) bool {
-	before := a.beforeScaleOut
+func (d *decision) canRaiseGoodput() bool {
+	before := d.beforeScaleOut
 	if before == nil {
 		return true
 	}
-	age := present.at.Sub(before.at)
-	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= hysteresisRatio*before.completionRate
+	return !d.hasScaleOutArrived() || d.present.at.Sub(before.at) > d.config.ScaleInDelay ||
+		d.present.completionRate >= hysteresisRatio*before.completionRate
+}
+
+func (d *decision) hasScaleOutArrived() bool {
+	return d.present.at.Sub(d.beforeScaleOut.at) >= d.StartTime && d.NodeCount-d.StartingCount >= d.beforeScaleOut.effectiveCount
 }
