@@ -255,7 +255,8 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 			described.IsBusy = false
 			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated
 			described.hasBurst = hasBurst && age >= history.splitBackoff
-			described.isNewlyHot = described.hasBurst && isNewHotRange(history.wasSplitByLoad, len(history.samples))
+			// Without earlier reports, a range is not known to have been cold.
+			described.isNewlyHot = described.hasBurst && now.Sub(t.firstReportAt) > cooldown && isNewHotRange(history.wasSplitByLoad, len(history.samples))
 			node.ranges = append(node.ranges, described)
 		}
 	}
