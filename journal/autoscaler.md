@@ -92,3 +92,15 @@ requested nodes at 0.4 s, and had one false start before that: two nodes for 3 s
 
 With the controller killed 7 s into a ramp, its successor had no trend for 3.2 s. Its averages of ranges started at 0, and it took the four nodes for new ones. A standby now gets the demand history in each reply to
 its heartbeat, averages are divided by their coverage, and a node that reports load is not new. These have unit tests; the run was not repeated.
+
+## Stalls, short ramps and missing nodes
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| After a step, the baseline is still low, so the end of a stall looked like a ramp: 146,000/s forecast at 6,000/s | In a window that contains a backlog, the slope must explain all arrivals since the stall began | Starts in 36 of 40 random stalls | 0 |
+| A rise to 30,000/s in 5 s kept its starts, because the longest window still showed it | A rate that is level for 1.6 s begins the wait for cancellation | 36 nodes | 9, as needed |
+| Completions had to rise after a scale-out whose nodes had not arrived | They are compared only after those nodes serve | With starts of 60 s, the target stayed at 26 | It follows the load |
+
+Of 600 ramps, 598 request nodes within 0.5 s. A ramp soon after a stall was first up to 1.5 s late, until the limit ended with the backlog's peak; it now takes at most 0.35 s.
+
+Unchanged: with starts of 60 s the overload lasts 63 s. A rise of 8 s keeps 20 nodes for 9. When new nodes release full client pools, the rise is still extrapolated: 197 nodes for 112.

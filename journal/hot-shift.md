@@ -139,3 +139,25 @@ for 120,000 requests/s, a scan of one show visits all of them, and primary keys 
 In the third of three ramps on one load, neither hot shift led to a burst plan, and recovery took 2.6 and 3.4 s. We infer that the earlier runs had split those shows. A node reported only the range that
 first reached 48 requests, and reset the counts of the others, so the controller saw a fraction of the burst. It now reports every range with a measurable burst once they have 48 requests together
 (`TestBurstOverManyRangesIsReportedWhole`).
+
+## One split for an early report
+
+At 400,000/s a shift took up to 14 plans, and its first split had ten pieces. The simulator's `early-bursts` trace reports each burst as 48 requests in 8 ms. It showed
+that children stayed on the source, because their moves gained nothing at the reported rate. Ten shifts, 112 nodes, 1,024 partitions, seeds 11 to 13:
+
+| Change, alone | Delayed | Burst plans |
+|---|---|---|
+| None | 1.70% | 26 |
+| All children of a newly hot range move | 1.46% | 22 |
+| One child per sample, sized for 16 times the rate | 1.63% | 28 |
+| Both | 0.88% | 16 |
+| A child may be split after 0.5 s, not 1 s | 1.23% | 26 |
+| All, with [ramp-moves](ramp-moves.md) and [slow-node](slow-node.md) | 0.72% | 19 |
+
+On 50 nodes and seeds 21 to 25, 17 plans became 10, one per shift. On 112 nodes, 48 samples are too few, and the node would have to collect more. With five hot shows the wider
+splits make 1,145 moves against 876, for the same delay.
+
+Three further changes have unit tests. Children avoid nodes with a backlog, which made no difference on that trace. A burst just after a move was discarded as a backlog, and
+spreading it took 3 s; its second report now counts. A cluster of 120 nodes at 1,000 requests/s is no longer idle, which shortened its step from 0.4 to 0.2 s.
+
+The first version also split widely on a cluster's first reports. The `steady` trace then made about 100 moves, minutes later.
