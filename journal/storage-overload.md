@@ -47,6 +47,20 @@ On an idle machine of 32 cores. The later build also has the controller's faster
 Each figure is one run. The client's and the store's changes were not measured apart in the model. Their tests isolate them: in virtual time, 2,000 readers on a link of 10 MB/s
 delay a log write by under 400 ms, where their bytes take 2 s. `TestZoneIsLostAndReturnsWhileReadsSaturateTheLinks` writes 25 slots in 3 to 5 s; the earlier code did not within 20 s.
 
+The same machine, after [the quorum ring](quorum-ring.md) had replaced the log's head:
+
+| Measurement | Before all changes | Now |
+|---|---|---|
+| The model: longest outage, s; false suspicions | 4.7; 95 | 1.7, 1.8, 1.6; 0 |
+| The zone returns after 9 s: worst second's p99, ms | 1,260 | 261, with 2 false suspicions |
+| 4 to 300 nodes and back: failed requests; longest outage, s | | 0; 1.6, at the start of the scale-in. On a host that stole 126 s of CPU time: 0; 3.7 |
+| `TestReplicaLossStall`, SIGSTOP, ms | | 149 to 215 |
+| PUT at 800/s, server µs, three runs | 441 to 456 | 459 to 519 |
+| **All storage nodes paused for 170 of every 200 ms, for 9 s**: requests completed; longest outage, s | 97.7%; 5.5 | **87.7%; 9.6** |
+
+In the last row both builds have no goodput during the fault, and regain it 3 to 4 s afterwards. Why the new one completes fewer requests is unknown. It logged 73 suspicions
+against 29, and 431 endpoints marked as down, so the hedges at other replicas may add load to a store that is slow everywhere. The ring also writes more objects.
+
 ## Wrong guesses
 
 - **The links.** We designed the send window for them before we had clean samples. It is kept, because two storage machines did saturate theirs in [an earlier run](endpoint-cascade.md).
@@ -56,6 +70,7 @@ delay a log write by under 400 ms, where their bytes take 2 s. `TestZoneIsLostAn
 - **That the stream speaks for the other connections.** An independent tester (a model) dropped only the idle HTTP/2 connections, as a firewall does, and uploads never worked again. Cancelling had replaced them before.
   One is now closed if it is silent during a second of its peer's pings.
 - **Forgetting a window after 3 s without a decrease.** A long queue drains for longer than that, so the window reopened at its end and log writes took 2.9 s. Waiters now keep it.
+- **That a stalled dial costs nothing.** A node that had been cut off for 9 s returned with 100 waiting requests per endpoint and, by computation, up to 40 dials. Both are now bounded; their gain was not measured alone.
 - **Twice the longest recent silence as the limit.** On a busy machine a paused replica then stalled writes for 330 ms. It is 1.5 times.
 
 ## Not built
