@@ -28,7 +28,15 @@ The model refuted the first two versions within a minute each:
 2. C had been replaced, and regained its address. A's real successor had recovered without it, so C gave the stale handover to a later run. Nothing in memory
    shows that, so the disk must also name the run that left.
 
-What remains needs two faults at once: that replaced C answers at its address, and A's disk is a copy from exactly that stop. Two replicas then lack synced data, which the store never tolerated.
+We then believed that only a double fault remained. **That was wrong, and the handover is removed**; `11c9bed9` has the code and `251f9605` the model.
+An independent tester (a model) lost 11 of 12 acknowledged writes with one old disk, in 3 of 3 runs:
+
+1. A stops while B and C are up, so both get its handover. Its disk is copied.
+2. B is paused. A starts from C's handover, and commits with C.
+3. A returns with the copy, C dies and B resumes. B has seen no successor, so it offers its handover too, and A and B elect a leader without those commits.
+
+Each holder enforced "one successor" alone. The model passed, so it did not reach this sequence; its bounds were not examined. One holder per shard, such as a handover only while the third replica is down,
+looks sufficient. It needs a model that first finds this counterexample. Until then, a restart during a zone outage waits for that zone or its replacement.
 
 ## Adding and removing nodes: not built
 

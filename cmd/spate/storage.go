@@ -45,13 +45,7 @@ func newStorageCommand() *cobra.Command {
 				}
 				server := s3server.NewServer(config)
 				node.monitor.WatchStorage(server)
-				serverCtx, stop := context.WithCancel(context.WithoutCancel(ctx))
-				defer stop()
-				context.AfterFunc(ctx, func() {
-					server.Leave()
-					stop()
-				})
-				return server.Run(serverCtx)
+				return server.Run(ctx)
 			})
 		},
 	}

@@ -30,8 +30,7 @@ const (
 	defaultSegmentBytes = 32 << 20
 	maxSegmentBytes     = 1 << 30
 	// reopenDelay separates attempts to recover from a disk error.
-	reopenDelay  = time.Second
-	leaveTimeout = 2 * time.Second
+	reopenDelay = time.Second
 )
 
 // Status describes a node. A signed GET of /?status returns it as JSON.
@@ -74,15 +73,6 @@ func (s *Server) GetStatus() Status {
 		return node.GetStatus()
 	}
 	return Status{NodeIndex: s.config.NodeIndex}
-}
-
-// Leave ends the node's service, and lets its next start succeed while another replica is down. Call it just before ending Run.
-func (s *Server) Leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
-	defer cancel()
-	if node := s.node.Load(); node != nil {
-		node.Leave(ctx)
-	}
 }
 
 // Run serves until ctx ends, and then returns nil. It closes the listeners.

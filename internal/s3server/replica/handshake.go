@@ -178,13 +178,12 @@ type hello struct {
 	// acceptedRunID is the run with which the sender last had a stream to the recipient's index, or 0.
 	acceptedRunID uint64
 	// isVoter is true if the sender has had such a stream and takes part in a shard that both replicate.
-	isVoter    bool
-	aliasRunID uint64
+	isVoter bool
 }
 
 // supersedes reports whether the sender of h has accepted another process in place of runID, which sent other.
 func (h hello) supersedes(runID uint64, other hello) bool {
-	return other.isVoter && h.acceptedRunID != 0 && h.acceptedRunID != runID && h.acceptedRunID != other.aliasRunID
+	return other.isVoter && h.acceptedRunID != 0 && h.acceptedRunID != runID
 }
 
 // exchangeHellos ends the peer's current stream, and returns nil if a new one to runID may begin. handshakeNumber
@@ -195,12 +194,12 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 	var local hello
 	isLatest := false
 	n.update(func() {
-		if isLatest = handshakeNumber > p.latestHandshake && !n.hasLeft; !isLatest {
+		if isLatest = handshakeNumber > p.latestHandshake; !isLatest {
 			return
 		}
 		p.latestHandshake = handshakeNumber
 		p.dropStream() // Without a stream no shared shard can finish recovery, so local stays true.
-		local.acceptedRunID, local.aliasRunID = p.acceptedRunID, p.aliasRunID
+		local.acceptedRunID = p.acceptedRunID
 		for _, s := range p.sharedShards {
 			local.isVoter = local.isVoter || s.raft != nil && p.acceptedRunID != 0
 		}
@@ -209,7 +208,7 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 		return errors.New("a later handshake has begun")
 	}
 	if _, err := connection.Write(disk.AppendRecord(nil, 0, func(buffer []byte) []byte {
-		return appendBool(appendUvarints(buffer, local.acceptedRunID, local.aliasRunID), local.isVoter)
+		return appendBool(appendUvarints(buffer, local.acceptedRunID), local.isVoter)
 	})); err != nil {
 		return err
 	}
@@ -218,7 +217,7 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 		return err
 	}
 	d := decoder{rest: payload}
-	switch remote := (hello{acceptedRunID: d.readUvarint(), aliasRunID: d.readUvarint(), isVoter: d.readBool()}); {
+	switch remote := (hello{acceptedRunID: d.readUvarint(), isVoter: d.readBool()}); {
 	case d.err != nil:
 		return d.err
 	case remote.supersedes(n.runID, local):

@@ -56,8 +56,6 @@ type Node struct {
 	handshakeTransport *http.Transport
 
 	runID, directoryID uint64
-	// predecessorRun is the formatted ID of the last run on this disk, if that has left a handover.
-	predecessorRun string
 	// cachedHistory is the result of getHistory at historyReadAt.
 	cachedHistory history
 	historyReadAt time.Time
@@ -99,7 +97,6 @@ type Node struct {
 	stalledTicks   int  // Ticks since the journal last made progress on a waiting write.
 	isFull         bool
 	slowdown       slowdown
-	hasLeft        bool
 	markerPeer     *peer
 	suspicionCount int64
 
@@ -136,9 +133,6 @@ func Open(options Options) (*Node, error) {
 
 func (n *Node) start() error {
 	if err := n.loadFromDisk(); err != nil {
-		return err
-	}
-	if err := n.takeHandoverMark(); err != nil {
 		return err
 	}
 	n.spawn(func() { n.stopOnError(n.journal.Run(n.ctx, n.finishSync)) })

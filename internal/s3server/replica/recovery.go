@@ -86,7 +86,7 @@ func (s *shard) checkReportersAgree() bool {
 }
 
 func (s *shard) receiveReport(nodeIndex int, report replicaReport) {
-	if s.reports == nil || s.node.hasLeft || s.raft == nil && report.recipientRound != s.reportRound {
+	if s.reports == nil || s.raft == nil && report.recipientRound != s.reportRound {
 		return
 	}
 	s.reports[nodeIndex] = report
@@ -95,37 +95,27 @@ func (s *shard) receiveReport(nodeIndex int, report replicaReport) {
 	}
 	var highest replicaReport
 	for _, report := range s.reports {
-		highest.merge(report)
+		highest.term = max(highest.term, report.term)
+		if highest.last.isBefore(report.last) {
+			highest.last = report.last
+		}
 	}
 	// Any pair of reports gives a valid floor. Keep the lowest, since an earlier report may name an
 	// entry that its sender lost in a crash before it was durable.
-	if s.raft == nil {
-		s.startVoting(highest)
-	} else if highest.last.isBefore(s.floor) {
+	if s.raft == nil || highest.last.isBefore(s.floor) {
 		s.floor = highest.last
+	}
+	if s.raft == nil {
+		if highest.term > s.hardState.term || s.hardState.vote == 0 {
+			s.hardState.term = max(s.hardState.term, highest.term)
+			s.hardState.vote = getRaftID(s.node.options.NodeIndex)
+			s.journalHardState(false)
+		}
+		s.startRaft()
 	}
 	if !s.applied.isBefore(s.floor) {
 		s.recovery = recovery{}
 	}
-}
-
-// merge raises the term and the last entry to those of other.
-func (r *replicaReport) merge(other replicaReport) {
-	r.term = max(r.term, other.term)
-	if r.last.isBefore(other.last) {
-		r.last = other.last
-	}
-}
-
-// startVoting takes the highest term and entry that this replica may have forgotten.
-func (s *shard) startVoting(highest replicaReport) {
-	s.floor = highest.last
-	if highest.term > s.hardState.term || s.hardState.vote == 0 {
-		s.hardState.term = max(s.hardState.term, highest.term)
-		s.hardState.vote = getRaftID(s.node.options.NodeIndex)
-		s.journalHardState(false)
-	}
-	s.startRaft()
 }
 
 func (s *shard) isBehindFloor() bool { return s.log.getLast().isBefore(s.floor) }

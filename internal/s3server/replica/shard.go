@@ -223,9 +223,6 @@ func (s *shard) persist(message *raftpb.Message) {
 }
 
 func (s *shard) deliver(messages []*raftpb.Message) {
-	if s.node.hasLeft {
-		return
-	}
 	for _, message := range messages {
 		if getNodeIndex(message.GetTo()) == s.node.options.NodeIndex {
 			_ = s.raft.Step(message)
