@@ -90,7 +90,7 @@ func (r *Runtime) GetMissingValue(field types.Field) (types.Value, error) {
 // CompileExpression implements plpgsql.Host.
 func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
-		p.value = c.BindRoutineExpression(failure.Must(r.parseOne("SELECT " + text)).GetSelectStmt())
+		p.value = c.BindRoutineExpression(failure.Must(c.runtime.parseOne("SELECT " + text)).GetSelectStmt())
 	})
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope, usage p
 	defer release()
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
 		c.rowUsage = usage
-		c.compileNestedStatement(p, failure.Must(r.parseOne(text)))
+		c.compileNestedStatement(p, failure.Must(c.runtime.parseOne(text)))
 	})
 	if err != nil {
 		return nil, err
