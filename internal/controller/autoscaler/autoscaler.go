@@ -178,7 +178,7 @@ func (d *decision) trackServedCount() {
 func (d *decision) cancelStarts() {
 	// During an outage, clients wait for their replies and send less.
 	hasOutage := d.HasOutage || d.NodeCount-d.StartingCount < d.servedCount
-	if d.ExpectedGrowth > hysteresisRatio && !d.recent.isLevel() || d.IsSaturated || hasOutage || !d.recent.hasBaseline() {
+	if d.ExpectedGrowth > hysteresisRatio || d.IsSaturated || hasOutage || !d.recent.hasBaseline() {
 		d.risingAt = d.present.at
 	}
 	keptCount := max(d.getNodeCount(d.forecast), d.NodeCount-d.StartingCount)

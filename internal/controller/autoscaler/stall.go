@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// levelWindow is the time over which a rate counts as a level: before a stall, or after a rise.
+// levelWindow is the time over which a rate counts as the level before a stall.
 const levelWindow = trendWindow / trendBucketCount
 
 // stall is a time in which arrivals were below two thirds of their earlier level. Clients with full connection pools cause one

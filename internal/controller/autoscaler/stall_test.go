@@ -83,14 +83,19 @@ func TestNodesThatNeverArriveDoNotBlockScaleOut(t *testing.T) {
 	}
 }
 
-// Until it ends, the rise is the same as the start of the on-sale's ramp.
-func TestStartsForRiseOfFiveSecondsAreCancelledBeforeTheyArrive(t *testing.T) {
-	start, count := time.Unix(0, 0), 4
-	autoscaler := New(start, defaultConfig, nil)
-	for elapsed := time.Duration(0); elapsed < 29*time.Second; elapsed += DecisionInterval {
-		demand := newDemand(3000+5400*min(max(elapsed.Seconds()-20, 0), 5), 230*time.Microsecond)
-		demand.NodeCount, demand.StartingCount = count, count-4
-		count = autoscaler.Decide(start.Add(elapsed), demand).Floor
+func TestRampCancelsNoStart(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		start, count := time.Unix(0, 0), 4
+		autoscaler := New(start, defaultConfig, nil)
+		for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += DecisionInterval {
+			rate := 3000 + 4400*max(elapsed.Seconds()-15, 0)
+			demand := newDemand(rate+math.Sqrt(20*rate)*random.NormFloat64(), 120*time.Microsecond)
+			demand.NodeCount, demand.StartingCount = count, count-4
+			bounds := autoscaler.Decide(start.Add(elapsed), demand)
+			require.Zero(t, bounds.CancelCount, "seed %d after %v", seed, elapsed)
+			count = bounds.Floor
+		}
+		require.Greater(t, count, 4)
 	}
-	require.Equal(t, 9, count)
 }

@@ -115,13 +115,6 @@ func (h History) estimateSlope(bucket time.Duration, baselineRate float64) float
 	return 0
 }
 
-// isLevel reports whether the two halves of levelWindow have the same arrival rate, apart from noise.
-func (h History) isLevel() bool {
-	const bucket = levelWindow / 2
-	newer, older := h.getMedian(0, bucket, observation.getRequestRate), h.getMedian(bucket, 2*bucket, observation.getRequestRate)
-	return math.Abs(newer-older) < minTrendDeviations*math.Sqrt((newer+older)/bucket.Seconds())
-}
-
 // getMaxSlope bounds the slope of a ramp that has lasted for two trend windows by its mean over each. The backlog after
 // a saturation would otherwise look like a much steeper ramp.
 func (h History) getMaxSlope() float64 {
