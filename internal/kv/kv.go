@@ -134,7 +134,7 @@ const (
 	Skip
 )
 
-// LockScope says which keys a Shared or Exclusive Get asks to lock.
+// LockScope says which keys a Shared or Exclusive Get asks to lock, or which locked keys an Unlocked read returns.
 type LockScope uint8
 
 // Lock scopes.
@@ -144,6 +144,10 @@ const (
 	ExistingRow
 	// AbsentKey neither locks an existing row nor waits for its updates. Only its existence is validated.
 	AbsentKey
+	// LockedEntries makes an Unlocked read of a secondary index return locked entries too. They still count as skipped.
+	LockedEntries
+	// LockedRows makes an Unlocked read return the committed version of a locked row. It counts as skipped only after a Get with wait policy Skip.
+	LockedRows
 )
 
 // ReadOptions configures a read. The zero value is a snapshot read of all columns.

@@ -290,6 +290,9 @@ func (s *scanner) emitEntries(f *Frame, state *scanState, next Step) (err error)
 	}
 	options := s.getOptions(f)
 	options.Columns, options.HighColumns, options.Site = s.FetchDecoder.GetMask(), s.FetchDecoder.GetHighColumns(), s.FetchSite
+	if options.Scope == kv.LockedEntries {
+		options.Scope = kv.LockedRows
+	}
 	if s.FetchFilter != nil {
 		options.Filter = s.fetchState.get(f).evaluateRowFilter(f, s.FetchFilter)
 	}

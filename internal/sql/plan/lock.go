@@ -129,7 +129,7 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	}
 	scanRequest.needed = scanRequest.needed.Union(sortInputs, compared)
 	from := p.omitConditionsOfUniqueRow(q)
-	result := sort(p.planFrom(from, scanRequest), scanRequest.needed)
+	result := sort(p.planCandidates(q, from, scanRequest), scanRequest.needed)
 	batchSize := request.demand
 	if p.CallsVolatileRoutine || request.demand == nil && q.Limit != nil {
 		batchSize = NewFixedDemand(1)

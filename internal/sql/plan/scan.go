@@ -93,6 +93,11 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 		s.FetchFilter = p.newRowFilter(source, s.Filter)
 		needed = source.GetKeySlots()
 	}
+	if p.returnsLockedRows(s) {
+		if s.Options.Scope = kv.LockedRows; s.FetchDecoder != nil {
+			s.Options.Scope = kv.LockedEntries
+		}
+	}
 	positions := source.GetPositions(needed)
 	s.Decoder = table.NewDecoder(path.Index.Index, positions)
 	s.Options.Columns |= s.Decoder.GetMask()

@@ -82,7 +82,7 @@ func (p *participant) latchWholeTransaction(op *request) bool {
 	e := p.engine
 	shards := p.anchorShard.locks.GetShardSet() | p.owner.ListShards()
 	if op.Kind == wire.Operation_TRACK_SKIPPING_SCAN {
-		shards |= p.listReadShards(p.ensureSkippingScan(op).reads)
+		shards |= p.listReadShards(p.ensureSkippingScan(op).listReads())
 	} else if op.Kind != wire.Operation_CONFIRM {
 		shards |= p.listReadShards(p.reads)
 	}

@@ -53,7 +53,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		return nil, blocker{}
 	}
 	if kv.WaitPolicy(op.Wait) == kv.Skip {
-		p.ensureSkippingScan(op).excludeKey(key)
+		p.ensureSkippingScan(op).recordLockAttempt(key)
 	}
 	if isBlocked {
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
@@ -102,6 +102,9 @@ func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRe
 			p.acceptRejectedRow(op, target, result)
 			return blocker{}
 		}
+	}
+	if kv.WaitPolicy(op.Wait) == kv.Skip {
+		p.ensureSkippingScan(op).recordLockAttempt(target.Span.Start)
 	}
 	return p.applyReadWaitPolicy(op, next, result)
 }

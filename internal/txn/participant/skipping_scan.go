@@ -1,11 +1,13 @@
 package participant
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/nodestate"
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
 	"spate/internal/txn/wire"
@@ -32,6 +34,10 @@ type skippingScan struct {
 	missedWriter *participant
 	// hasUntrackedMiss is set unless the validation of reads would meet the rows of every missed writer.
 	hasUntrackedMiss bool
+	// lockedRows, which may be nil, has a read for each locked row that scope kv.LockedRows has returned. It excludes only the keys that
+	// the query has then tried to lock. lockedKeys holds those rows of the running read.
+	lockedRows *skippingScan
+	lockedKeys [][]byte
 
 	readBuffer [1]trackedRead
 	hashBuffer [8]uint64
@@ -55,6 +61,31 @@ func (s *skippingScan) excludeKey(key []byte) {
 	}
 }
 
+// recordLockAttempt follows a Get with wait policy kv.Skip, so the row of key has passed the conditions of the query.
+func (s *skippingScan) recordLockAttempt(key []byte) {
+	if s != nil {
+		s.excludeKey(key)
+		s.lockedRows.excludeKey(key)
+	}
+}
+
+// includeLockedKey reports whether op returns key although it is locked.
+func (s *skippingScan) includeLockedKey(op *request, key []byte) bool {
+	scope := kv.LockScope(op.Scope)
+	if s != nil && scope == kv.LockedRows {
+		s.lockedKeys = append(s.lockedKeys, slices.Clone(key))
+	}
+	return scope == kv.LockedRows || scope == kv.LockedEntries
+}
+
+// listReads returns the reads of s and of s.lockedRows.
+func (s *skippingScan) listReads() []trackedRead {
+	if s.lockedRows == nil {
+		return s.reads
+	}
+	return slices.Concat(s.reads, s.lockedRows.reads)
+}
+
 func (s *skippingScan) recordSkippedRow(key []byte, holder *participant, isInserted bool) {
 	s.excludeKey(key)
 	if s != nil && (holder.mayBeAcknowledged() || isInserted && holder.isPrepared()) {
@@ -66,7 +97,7 @@ func (s *skippingScan) recordSkippedRow(key []byte, holder *participant, isInser
 func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, isClaim bool) bool {
 	if holder := entry.FindRequestedHolder(&p.owner); holder != nil {
 		p.ensureSkippingScan(op).recordSkippedRow(entry.GetKey(), getParticipant(holder), hasPreparedInsert(entry))
-		return true
+		return !p.ensureSkippingScan(op).includeLockedKey(op, entry.GetKey())
 	} else if isClaim && entry.IsBlocked(&p.owner, claimRequest) {
 		p.ensureSkippingScan(op).excludeKey(entry.GetKey())
 		return true
@@ -86,7 +117,13 @@ func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Re
 	case isLocked && stored != nil && !op.MatchesRow(key, stored): // it is rejected, not skipped, so it stays validated
 	case spilled.other != nil:
 		p.ensureSkippingScan(op).recordSkippedRow(key, spilled.other, true) // a spilled write can be an insert
-	case !p.skipIfLocked(op, target.entry, op.Kind == wire.Operation_CLAIM):
+		if p.ensureSkippingScan(op).includeLockedKey(op, key) {
+			value = stored
+		}
+	case p.skipIfLocked(op, target.entry, op.Kind == wire.Operation_CLAIM):
+	case isLocked:
+		value = stored
+	default:
 		value = target.entry.ApplyBase(stored)
 	}
 	return value, p.acceptSkippingRead(op, target.owned, target.Read, result)
@@ -109,9 +146,7 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 	read.Predicate.ExcludeKeys(skipped)
 	tracked := p.newTrackedRead(op, read, true)
 	hasUntrackedMiss := undecided != nil || p.engine.findPreparedSpill(&read, hlc.Max) != nil
-	for writer := p.findPreparedWriter(&read, hlc.Max); writer != nil; writer = p.findPreparedWriter(&read, tracked.lastRecord) {
-		undecided, tracked.lastRecord = cmp.Or(undecided, writer), writer.proposal-1
-	}
+	undecided = cmp.Or(undecided, p.rewindBeforePreparedWriters(&read, &tracked))
 	if op.LocksSkippingScan {
 		p.tryLockRead(read) // the lock comes first, so that no further writer can prepare while p waits
 		if undecided != nil && undecided.isPrepared() {
@@ -122,7 +157,33 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 	scan.hasUntrackedMiss = scan.hasUntrackedMiss || hasUntrackedMiss
 	scan.newestCommit = max(scan.newestCommit, p.read.NewestCommit, owned.OldestSnapshot())
 	scan.addRead(owned, tracked, p.engine.getExactReadBytes())
+	for _, key := range scan.lockedKeys {
+		if bytes.Equal(key, read.Span.Start) || read.Span.End != nil && read.Span.Contains(key) { // an abandoned batch can leave others
+			p.addLockedRowRead(op, owned, read, key)
+		}
+	}
+	scan.lockedKeys = nil
 	return blocker{}
+}
+
+// addLockedRowRead adds the part of read that covers key to skippingScan.lockedRows.
+func (p *participant) addLockedRowRead(op *request, owned *nodestate.Owned, read locktable.Read, key []byte) {
+	scan := p.skippingScan
+	if scan.lockedRows == nil {
+		scan.lockedRows = &skippingScan{}
+	}
+	read.Span, read.Predicate = keys.Span{Start: key}, locktable.NewPhantomPredicate(op.RowConditions, op.ElementConditions)
+	tracked := p.newTrackedRead(op, read, true)
+	scan.lockedRows.missedWriter = cmp.Or(p.rewindBeforePreparedWriters(&read, &tracked), scan.lockedRows.missedWriter)
+	scan.lockedRows.addRead(owned, tracked, p.engine.getExactReadBytes())
+}
+
+// rewindBeforePreparedWriters makes the validation of tracked cover the prepared writers of read. It returns one of them, or nil.
+func (p *participant) rewindBeforePreparedWriters(read *locktable.Read, tracked *trackedRead) (first *participant) {
+	for writer := p.findPreparedWriter(read, hlc.Max); writer != nil; writer = p.findPreparedWriter(read, tracked.lastRecord) {
+		first, tracked.lastRecord = cmp.Or(first, writer), writer.proposal-1
+	}
+	return first
 }
 
 // addRead copies the span of added, or beyond maxExactBytes summarizes it.
@@ -166,12 +227,28 @@ func (p *participant) trackSkippingScan(op *request, result *wire.Result) blocke
 		p.engine.Statistics.Conflicts.Add(1)
 		return failOperation(result, wire.ErrPrepareConflict)
 	}
+	needed, next := p.validateSkippingReads(op, scan, make([]trackedRead, 0, 1), result)
+	if scan.lockedRows != nil && next.isZero() && result.Status == wire.Result_OK {
+		needed, next = p.validateSkippingReads(op, scan.lockedRows, needed, result)
+	}
+	if !next.isZero() || result.Status != wire.Result_OK {
+		return next
+	}
+	for _, tracked := range needed {
+		p.trackRead(p.findPartition(keys.GetRoute(tracked.Span.Start)), tracked)
+	}
+	result.AdvanceTo = scan.newestCommit
+	scan.reads, scan.summaries, scan.sizeBytes, scan.lockedRows = nil, nil, 0, nil
+	return blocker{}
+}
+
+// validateSkippingReads appends to needed the reads of scan that the transaction must track.
+func (p *participant) validateSkippingReads(op *request, scan *skippingScan, needed []trackedRead, result *wire.Result) ([]trackedRead, blocker) {
 	excluded := slices.Clone(scan.excludedHashes)
 	slices.Sort(excluded)
 	for _, index := range scan.summaries {
 		scan.reads[index].Predicate = locktable.NewPhantomPredicate(nil, nil)
 	}
-	needed := make([]trackedRead, 0, 1)
 	for _, tracked := range scan.reads {
 		tracked.Predicate.ExcludeKeys(excluded)
 		tracked.Predicate.SetBound(op.OrderBound)
@@ -180,19 +257,14 @@ func (p *participant) trackSkippingScan(op *request, result *wire.Result) blocke
 		}
 		p.latchShards(p.findShards(tracked.Span))
 		if ok := p.validateRead(&tracked, tracked.lastRecord, hlc.Max, result); !ok || result.Status != wire.Result_OK {
-			return blocker{isMiss: result.Status == wire.Result_OK}
+			return nil, blocker{isMiss: result.Status == wire.Result_OK}
 		} else if writer, lock := p.findPreparedChange(&tracked, hlc.Max); writer != nil && scan.missedWriter != nil {
-			return waitForEnd(getParticipant(writer), result)
+			return nil, waitForEnd(getParticipant(writer), result)
 		} else if writer != nil {
 			p.failRead(&tracked, wire.ErrPrepareConflict, slices.Clone(lock.GetKey()), lock.GetWrittenColumns(), result)
-			return blocker{}
+			return nil, blocker{}
 		}
 		needed = append(needed, tracked)
 	}
-	for _, tracked := range needed {
-		p.trackRead(p.findPartition(keys.GetRoute(tracked.Span.Start)), tracked)
-	}
-	result.AdvanceTo = scan.newestCommit
-	scan.reads, scan.summaries, scan.sizeBytes = nil, nil, 0
-	return blocker{}
+	return needed, blocker{}
 }
