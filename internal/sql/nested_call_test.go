@@ -11,6 +11,7 @@ import (
 
 func TestCallsOnNullableSideFollowTheOnClause(t *testing.T) {
 	const refunded = "(payments p CROSS JOIN LATERAL refund(p.order_id))"
+	const fullJoin = "((SELECT refund(0)) v (n) FULL JOIN (VALUES (0)) w (m) ON n = m)"
 	for _, key := range []string{"", "PRIMARY KEY"} {
 		c := newClient(t, sql.Options{},
 			"CREATE TABLE orders (id int "+key+")", "CREATE TABLE payments (order_id int "+key+")", "CREATE TABLE refunds (id int)",
@@ -31,6 +32,13 @@ func TestCallsOnNullableSideFollowTheOnClause(t *testing.T) {
 			{"orders o LEFT JOIN " + refunded + " ON p.order_id <= o.id AND refund = o.id", "1 2 3 4"},
 			{"orders o LEFT JOIN (orders q LEFT JOIN " + refunded + " ON p.order_id = q.id / 2) ON q.id < o.id", "1"},
 			{"orders o LEFT JOIN (" + refunded + " CROSS JOIN (SELECT refund(0)) s) ON p.order_id = o.id", "0 1 2 3 4"},
+			{"orders o LEFT JOIN (" + refunded + " CROSS JOIN " + fullJoin + ") ON p.order_id = o.id", "0 1 2 3 4"},
+			{"orders o LEFT JOIN (" + fullJoin + " CROSS JOIN " + refunded + ") ON p.order_id = o.id WHERE o.id IN (1, 3)", "0 1 3"},
+			{"orders o LEFT JOIN (" + refunded + " FULL JOIN (VALUES (1)) v (n) ON n = p.order_id) ON p.order_id = o.id WHERE o.id = 1", "1"},
+			{"orders o LEFT JOIN (" + refunded + " FULL JOIN (VALUES (1)) v (n) ON n = p.order_id) ON coalesce(p.order_id, n) = o.id", "1 2 3 4 5 6"},
+			{"orders o LEFT JOIN (" + refunded + " FULL JOIN (VALUES (1)) v (n) ON n = p.order_id CROSS JOIN LATERAL refund(p.order_id + 10) r) " +
+				"ON coalesce(p.order_id, n) = o.id / 2", "1 2 3 4 5 6 11 12"},
+			{"orders o LEFT JOIN (payments p CROSS JOIN (LATERAL refund(p.order_id) FULL JOIN (VALUES (1)) v (n) ON n = refund)) ON p.order_id = o.id / 2", "1 2"},
 		} {
 			c.mustRun(t, "DELETE FROM refunds")
 			text := "SELECT * FROM " + test.from

@@ -29,7 +29,7 @@ func (p *planner) planFrom(node *tree.FromNode, request planRequest) (result *No
 	case node.Kind == tree.LeftJoin:
 		result = p.planLeftJoin(node, request)
 	default:
-		result = p.planFullJoin(node, request)
+		result = p.planRepeatableFullJoin(node, request)
 	}
 	result.isOrdered = result.isOrdered || result.IsSingleRow || len(request.order) == 0
 	return result

@@ -18,12 +18,16 @@ type repeatedSide struct {
 // filtersNestedCall reports whether the nullable side of the left join has side effects for each of its own rows, and the ON
 // clause selects among those by the other side. No condition precedes a full join.
 func filtersNestedCall(join *tree.FromNode) bool {
-	nullable := join.Children[1]
-	isCall := func(node *tree.FromNode) bool {
-		return node.HasSideEffects() && node.Requires.Overlaps(nullable.Provides) || slices.ContainsFunc(node.Conditions, tree.RepeatsSideEffects)
+	return containsCall(join.Children[1], join.Children[1].Provides) && tree.GetInputs(join.Conditions...).Overlaps(join.Children[0].Provides)
+}
+
+// containsCall reports whether node has side effects for each row of the relations of sideSlots. A full join counts as one relation.
+func containsCall(node *tree.FromNode, sideSlots tree.SlotSet) bool {
+	if node.Kind == tree.FullJoin {
+		return node.ContainsSideEffects() && node.GetRequires().Overlaps(sideSlots)
 	}
-	return nullable.ContainsNode(isCall) && tree.GetInputs(join.Conditions...).Overlaps(join.Children[0].Provides) &&
-		!nullable.ContainsNode(func(node *tree.FromNode) bool { return node.Kind == tree.FullJoin && node.ContainsSideEffects() })
+	return node.HasSideEffects() && node.Requires.Overlaps(sideSlots) || slices.ContainsFunc(node.Conditions, tree.RepeatsSideEffects) ||
+		slices.ContainsFunc(node.Children, func(child *tree.FromNode) bool { return containsCall(child, sideSlots) })
 }
 
 // joinsCall reports whether the ON clause or the nullable side of the left join has side effects for each row of the other side.
@@ -61,4 +65,17 @@ func (p *planner) planRepeatableLeaf(node *tree.FromNode, request planRequest) *
 	result := side.owner.planMemoized(p.planNumberedLeaf(node, planRequest{conjuncts: own, needed: needed}), nil, needed)
 	result.isOrdered = false
 	return result
+}
+
+// planRepeatableFullJoin is planFullJoin that runs a join with side effects only once for all runs of a repeatedSide.
+func (p *planner) planRepeatableFullJoin(node *tree.FromNode, request planRequest) *Node {
+	side := p.findRepeatedSide(node)
+	if side == nil || !node.ContainsSideEffects() || node.GetRequires().Overlaps(side.node.Provides) {
+		return p.planFullJoin(node, request)
+	}
+	needed := request.needed.Union(tree.GetInputs(request.conjuncts...))
+	p.currentSide = nil
+	joined := p.planFullJoin(node, planRequest{needed: needed})
+	p.currentSide = side
+	return p.planFilter(side.owner.planMemoized(joined, nil, needed), request.conjuncts)
 }

@@ -8,16 +8,17 @@ import (
 )
 
 // reduceOuterJoins turns each outer join in from whose rows of NULLs a condition above it rejects into an inner join, or a full
-// join into a left join. It leaves a FROM clause with side effects alone, where the kind of a join decides the number of calls.
+// join into a left join. With side effects, the kind of a join decides the number of calls. Then it reduces only full joins, and only
+// by the ON clauses of enclosing left joins, so that those precede the calls.
 func reduceOuterJoins(from *tree.FromNode) {
 	isOuter := func(node *tree.FromNode) bool { return node.Kind == tree.LeftJoin || node.Kind == tree.FullJoin }
-	if from.ContainsNode(isOuter) && !from.ContainsSideEffects() {
-		reduceJoin(from, nil)
+	if from.ContainsNode(isOuter) {
+		reduceJoin(from, nil, from.ContainsSideEffects())
 	}
 }
 
 // reduceJoin takes the slots that must not be NULL in a row of node.
-func reduceJoin(node *tree.FromNode, required tree.SlotSet) {
+func reduceJoin(node *tree.FromNode, required tree.SlotSet, hasSideEffects bool) {
 	isRequired := func(side int) bool { return required.Overlaps(node.Children[side].Provides) }
 	// In an inner join, a volatile condition would run for each row of the enclosing joins too.
 	if !slices.ContainsFunc(node.Conditions, (*tree.Expression).IsVolatile) {
@@ -26,16 +27,16 @@ func reduceJoin(node *tree.FromNode, required tree.SlotSet) {
 				slices.Reverse(node.Children)
 			}
 		}
-		if node.Kind == tree.LeftJoin && isRequired(1) {
+		if node.Kind == tree.LeftJoin && isRequired(1) && !hasSideEffects {
 			node.Kind = tree.InnerJoin
 		}
 	}
 	own := tree.SlotSet(nil).Union(collect.Map(node.Conditions, getRequiredSlots)...)
 	for side, child := range node.Children {
-		if node.Kind == tree.InnerJoin || node.Kind == tree.LeftJoin && side == 1 {
-			reduceJoin(child, required.Union(own))
+		if node.Kind == tree.InnerJoin && !hasSideEffects || node.Kind == tree.LeftJoin && side == 1 {
+			reduceJoin(child, required.Union(own), hasSideEffects)
 		} else {
-			reduceJoin(child, required)
+			reduceJoin(child, required, hasSideEffects)
 		}
 	}
 }

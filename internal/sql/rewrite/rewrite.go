@@ -23,11 +23,11 @@ func NewRewriter(switches tuning.Switches, evaluator ConstantEvaluator) Rewriter
 // RewriteStatement applies the rules that need the whole statement.
 func (r *Rewriter) RewriteStatement(statement *tree.Statement) {
 	for _, q := range statement.Queries {
-		// With side effects, this rule decides the number of calls.
+		// With side effects, these two rules decide the number of calls.
 		if q.HasSideEffects() || r.switches.IsEnabled(tuning.HavingPushdown) {
 			copyHavingToWhere(q)
 		}
-		if r.switches.IsEnabled(tuning.OuterJoinReduction) {
+		if q.From.ContainsSideEffects() || r.switches.IsEnabled(tuning.OuterJoinReduction) {
 			reduceOuterJoins(q.From)
 		}
 	}
