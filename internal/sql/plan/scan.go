@@ -98,6 +98,9 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 			s.Options.Scope = kv.LockedEntries
 		}
 	}
+	if source.IsUnlocked && s.FetchDecoder != nil { // an entry can commit before its row, whose owner must not skip a version that does not match
+		s.FetchFilter = p.newRowFilter(source, request.conjuncts)
+	}
 	positions := source.GetPositions(needed)
 	s.Decoder = table.NewDecoder(path.Index.Index, positions)
 	s.Options.Columns |= s.Decoder.GetMask()

@@ -25,9 +25,9 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 		return applyWaitPolicy(op, next, result)
 	}
 	holder := next.other
-	isInserted := hasPreparedInsert(next.entry)
+	isNewMatch := hasPreparedInsert(next.entry) || hasPreparedMatch(op, next.entry)
 	isAwaited := func() bool {
-		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || isInserted && holder.isPrepared())
+		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || isNewMatch && holder.isPrepared())
 	}
 	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
 		holder = getParticipant(owner)
@@ -42,6 +42,15 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 // hasPreparedInsert accepts a nil entry. A reader can find such a row through an index entry that has committed on another node.
 func hasPreparedInsert(entry *locktable.Entry) bool {
 	return entry.HasPreparedWrite(row.Existence) && entry.ApplyBase(nil) != nil
+}
+
+// hasPreparedMatch is hasPreparedInsert for an update of a column in the conditions of a kv.Skip read, after which the row satisfies them.
+func hasPreparedMatch(op *request, entry *locktable.Entry) bool {
+	if kv.WaitPolicy(op.Wait) != kv.Skip || !entry.HasPreparedWrite(op.GetConditionColumns()&^row.Existence) {
+		return false
+	}
+	value := entry.ApplyBase(nil) // nil for a delta, whose result is unknown here
+	return value == nil || row.Matches(value, op.RowConditions)
 }
 
 // waitForEnd waits for the outcome of a prepared holder as for an unavailable partition.
