@@ -48,6 +48,18 @@ its validation now counts such an insert as missed (`sim.TestUnlockedFetchOfComm
 
 A third found that a read by key skipped a locked row whose committed version did not match, so the holder's update was no conflict. The owner now tests the conditions first.
 
-**Open.** It cannot test an `OR`, an expression or a join condition, so with those it still skips such a row. The read would have to return locked rows, and leave the skip to the lock after the filter.
+It cannot test an `OR` or an expression. Such a scan of one table now returns locked rows (`kv.LockedRows`), and each is validated by a read of its own unless the query then tries
+to lock it. That costs a lock attempt for each matching locked row. In one simulated run of 16 clients with 10 claims each, an `OR` and `LIMIT 1`:
+
+| Order | Before: ms, failed claims | After |
+|---|---|---|
+| None | 654, 0 | 777, 0 |
+| `id` | 694, 0 | 735, 0 |
+| `-id`, which bounds nothing | 636, 79 | 550, 101 |
+
+The same tester found that an update's index entry can commit before its row, which the claim then skipped (30 of 2,000 races). The fetch now has all plain conditions, and waits for a prepared match.
+
+**Open.** With a join, a subquery or a routine, a locked row is still skipped untested: the test would read tables that its holder may write, so claims would conflict.
+Those reads would have to be dropped once the row is skipped. The wait for a prepared match covers neither expression indexes nor `FOR KEY SHARE` (from the code; no test).
 
 **Tests.** `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.

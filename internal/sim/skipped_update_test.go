@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
+	"spate/internal/kv/row"
+	"spate/internal/objstore/memstore"
+)
+
+// A claim locks the row of an index entry, which can commit first on another node.
+func TestClaimingFetchWaitsForCommittingMatch(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.BeforeEffect, isPrepare))
+		update := startCall(s.begin(s.nodes[0]).put(0, 77).put(1, 77).commit)
+		prepare.waitForHit(nil)
+
+		claimer := s.begin(s.nodes[1])
+		time.AfterFunc(100*time.Millisecond, prepare.release)
+		filter := []row.Condition{{Operand: row.Field{Column: amountColumn, Integer: 77}, Accepted: row.Equal}}
+		value, err := claimer.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip, Scope: kv.ExistingRow, Filter: filter})
+		require.NoError(t, err)
+		require.NotNil(t, value)
+		require.NoError(t, update.wait(t))
+	})
+}
