@@ -81,3 +81,8 @@ against 29, and 431 endpoints marked as down, so the hedges at other replicas ma
 | Refusing requests when a storage node lacks CPU time | A refusal costs nearly as much as a small read, and the clients' windows see that latency |
 | Priorities in `--max-write-rate` | It imitates a store that has none |
 | One write budget for all processes | Each client reacts only to its own refusals |
+
+## Open: a brown-out of every storage node got worse
+
+With all storage processes paused for 85% of the time during 9 s, on links of 40 Mbit/s, 87.7% of the requests completed and the longest outage was 9.6 s. f32a0160 had 97.7% and 5.5 s; one run each.
+The cause is not known, and no test shows it yet. The hedges to other endpoints are the first suspect.
