@@ -19,7 +19,6 @@ const (
 	ReasonMerge    Reason = "merge"
 	ReasonBurst    Reason = "burst"
 	ReasonOverload Reason = "overload"
-	ReasonSlowNode Reason = "slow-node"
 	ReasonNewNode  Reason = "new-node"
 	ReasonSize     Reason = "size"
 	ReasonCoAccess Reason = "co-access"
@@ -40,8 +39,6 @@ type Reshape struct {
 type planner struct {
 	*Snapshot
 	receivers []*Node
-	// backlogged holds the receivers with a recent lasting queue.
-	backlogged []*Node
 	// cheapest caches the receiver with the lowest price.
 	cheapest *Node
 	// reason is that of the present step. It selects the rules of canTake.
@@ -58,20 +55,18 @@ func (s *Snapshot) Plan() []Reshape {
 	if len(p.receivers) == 0 {
 		return nil
 	}
-	p.backlogged = slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return !node.isBacklogged })
 	if !s.config.IsPlacementManual {
 		p.spreadBursts()
 	}
 	if len(p.changed) == 0 { // nothing may delay the intents of a burst
 		p.drainNodes()
 		if !s.config.IsPlacementManual {
-			p.relieveSlowNodes()
 			p.mergeColdRanges()
 			p.rebalanceNodes()
 		}
 	}
 	// A source releases ranges in the order of the intents. Neighbours with similar loads stay in one batch.
-	slices.SortStableFunc(p.changed, func(a, b *Range) int { return compareLoadClasses(b, a) })
+	slices.SortStableFunc(p.changed, func(a, b *Range) int { return cmp.Compare(math.Ilogb(b.Load), math.Ilogb(a.Load)) })
 	reshapes := p.merges
 	for _, current := range p.changed {
 		reshapes = append(reshapes, current.buildReshape())
@@ -79,15 +74,12 @@ func (s *Snapshot) Plan() []Reshape {
 	return reshapes
 }
 
-// compareLoadClasses compares loads by their powers of two, so that a stable sort keeps similar neighbours together.
-func compareLoadClasses(a, b *Range) int { return cmp.Compare(math.Ilogb(a.Load), math.Ilogb(b.Load)) }
-
 // spreadBursts splits each range with a burst, or moves it whole if it is small and indivisible.
 func (p *planner) spreadBursts() {
 	p.reason = ReasonBurst
 	for index := range p.Ranges {
 		candidate := &p.Ranges[index]
-		if !candidate.hasBurst || !candidate.node.canReceive() || !candidate.isNewlyHot && p.getPrice(candidate.node) <= 1+handoffCost {
+		if !candidate.hasBurst || !candidate.node.canReceive() || p.getPrice(candidate.node) <= 1+handoffCost {
 			continue
 		}
 		if burstRatio*candidate.Load > p.getLargeLoad(candidate.node) {
@@ -102,15 +94,12 @@ func (p *planner) spreadBursts() {
 	}
 }
 
-func (p *planner) isAboveMean(node *Node) bool {
-	return node.Load > (1+handoffCost)*max(p.meanLoad, p.targetUtilization)*node.Cores
-}
-
-func (p *planner) needsRelief(node *Node) bool { return node.isOverloaded && p.isAboveMean(node) }
-
 // rebalanceNodes relieves the nodes that need it, fills new ones, and otherwise brings ranges together.
 func (p *planner) rebalanceNodes() {
-	hasOverload := slices.ContainsFunc(p.receivers, p.needsRelief)
+	isAboveMean := func(node *Node) bool {
+		return node.Load > (1+handoffCost)*max(p.meanLoad, p.targetUtilization)*node.Cores
+	}
+	hasOverload := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isOverloaded && isAboveMean(node) })
 	hasNewNode := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isNew })
 	reasons := map[*Node]Reason{}
 	// The effect of a node's earlier moves is not known yet. Only a hot range or a new node cannot wait for it.
@@ -118,8 +107,7 @@ func (p *planner) rebalanceNodes() {
 	for _, node := range p.receivers {
 		isInTransit[node] = node.transferCount > 0
 		switch {
-		case node.isShedding: // further moves would make the batch wait for its targets
-		case hasOverload && p.isAboveMean(node): // simultaneous handoffs share one pause
+		case hasOverload && isAboveMean(node): // simultaneous handoffs share one pause
 			reasons[node] = ReasonOverload
 		case p.hasOrphans:
 		case hasNewNode && !node.isNew:
@@ -178,9 +166,8 @@ func (p *planner) isLarge(candidate *Range) bool {
 	return p.getLoadWithFollowers(candidate) > p.getLargeLoad(candidate.node)
 }
 
-// getLargeLoad follows the forecast. Early in a ramp, a hot range is then split instead of displacing hundreds of others.
 func (p *planner) getLargeLoad(node *Node) float64 {
-	return max(p.meanWeight, p.targetUtilization) * node.Cores / 2
+	return max(p.meanWeight, p.config.TargetUtilization) * node.Cores / 2
 }
 
 func (s *Snapshot) getReceivers() []*Node {
@@ -197,14 +184,12 @@ func (p *planner) getCheapest() *Node {
 }
 
 // findTarget returns the node with the lowest price that can take moved, or nil if there is none below the mean.
-func (p *planner) findTarget(moved *Range) *Node { return p.findTargetBelow(moved, 1) }
-
-func (p *planner) findTargetBelow(moved *Range, maxPrice float64) (target *Node) {
+func (p *planner) findTarget(moved *Range) (target *Node) {
 	candidates := p.receivers
 	if cheapest := p.getCheapest(); p.canTake(cheapest, moved) {
 		candidates = []*Node{cheapest}
 	}
-	lowestPrice := maxPrice
+	lowestPrice := 1.0
 	for _, node := range candidates {
 		if price := p.getPrice(node); price < lowestPrice && p.canTake(node, moved) {
 			target, lowestPrice = node, price
@@ -251,8 +236,7 @@ func (p *planner) splitLargeRanges(source *Node) {
 }
 
 // relieveNode brings source down to the mean, by the moves that lower the cost. A large range moves only if the others have
-// not been enough, and one that adds exchanges only after those that add fewer for their load. Otherwise the hottest
-// move first, so that the fewest do.
+// not been enough, and one that adds exchanges only after those that add fewer for their load.
 func (p *planner) relieveNode(source *Node) {
 	if p.isRelieved(source) {
 		return
@@ -274,9 +258,7 @@ func (p *planner) relieveNode(source *Node) {
 			exchangesPerLoad[candidate] = exchangeRate / sumUsage(moved).Load
 		}
 	}
-	slices.SortStableFunc(small, func(a, b *Range) int {
-		return cmp.Or(cmp.Compare(exchangesPerLoad[a], exchangesPerLoad[b]), compareLoadClasses(b, a))
-	})
+	slices.SortStableFunc(small, func(a, b *Range) int { return cmp.Compare(exchangesPerLoad[a], exchangesPerLoad[b]) })
 	var target *Node
 	for _, candidate := range slices.Concat(small, large) {
 		if p.getPrice(source) <= 1 {

@@ -15,8 +15,6 @@ const (
 	bytesPerSizeUnit = 64 << 20
 	// manualPlacementTime is how long a range stays where a command has put it, unless its node is saturated.
 	manualPlacementTime = 15 * time.Second
-	// A cluster with maxIdleArrivalCount arrivals per report is not idle, however many nodes were started in advance.
-	maxIdleArrivalCount = 4
 )
 
 // usage is what a range takes of its owner, or the sum over the ranges of a node.
@@ -56,9 +54,6 @@ type Node struct {
 	isSaturated, isBacklogged bool
 	// isOverloaded is the result of overloadDetector.
 	isOverloaded bool
-	// shedShare is the result of deficit.getShedShare, and isShedding reports that the plan has acted on it.
-	shedShare  float64
-	isShedding bool
 	// isNew reports that the node has just joined, and takes its share from all others.
 	isNew bool
 	// transferCount counts the ranges on their way to or from the node.
@@ -81,8 +76,7 @@ type Range struct {
 	samples           []sample
 	changedAt, warmAt time.Time
 	previousOwners    [2]uint64
-	// isNewlyHot reports a burst for which isNewHotRange holds.
-	hasBurst, isNewlyHot bool
+	hasBurst          bool
 	// isHeld reports that a command or a split has just placed the range.
 	isHeld bool
 	// node is the owner, or the target of a recorded move. It is nil unless that node is live.
@@ -104,8 +98,6 @@ type Snapshot struct {
 	config       Config
 	state        *cluster.State
 	transactions transactionWindow
-	// isIndexed reports that indexTransactions has run.
-	isIndexed bool
 	// roundTrip is the median of the nodes' round trips to the controller.
 	roundTrip time.Duration
 	// targetUtilization is the present utilization that the expected growth turns into Config.TargetUtilization.
@@ -114,8 +106,6 @@ type Snapshot struct {
 	sizeLoad float64
 	// meanLoad, meanSize and meanWeight are per core, if all ranges were spread evenly, over the joining nodes too.
 	meanLoad, meanSize, meanWeight float64
-	// meanRangeWeight is the mean weight of a range.
-	meanRangeWeight float64
 	// isBackgroundDue reports that the plan should also even out sizes and bring ranges together.
 	isBackgroundDue bool
 	// hasOrphans reports that a failed node still has ranges. Empty nodes wait for those.
@@ -152,7 +142,6 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
 			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown, zone: node.Zone,
-			shedShare: history.deficit.getShedShare(),
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting
@@ -165,7 +154,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		nodes[node.Id] = described
 		snapshot.Nodes = append(snapshot.Nodes, described)
 	}
-	if arrivalRate*cluster.HeartbeatInterval.Seconds() < float64(min(len(roundTrips), maxIdleArrivalCount)) && now.Sub(t.firstReportAt) > cooldown {
+	if arrivalRate*cluster.HeartbeatInterval.Seconds() < float64(len(roundTrips)) && now.Sub(t.firstReportAt) > cooldown {
 		t.idleAt = now
 	}
 	if len(roundTrips) > 0 {
@@ -210,7 +199,6 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 	assign := func(assigned *cluster.Range, history *rangeHistory, source uint64) usage {
 		if source != 0 {
 			history.load = average{history.load.getValue(history.changedAt), now}
-			history.inTransitAt = now
 			for _, id := range []uint64{source, assigned.Owner} {
 				if node := nodes[id]; node != nil {
 					node.transferCount++
@@ -255,8 +243,6 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 			described.IsBusy = false
 			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated
 			described.hasBurst = hasBurst && age >= history.splitBackoff
-			// Without earlier reports, a range is not known to have been cold.
-			described.isNewlyHot = described.hasBurst && now.Sub(t.firstReportAt) > cooldown && isNewHotRange(history.wasSplitByLoad, len(history.samples))
 			node.ranges = append(node.ranges, described)
 		}
 	}
@@ -283,5 +269,4 @@ func (s *Snapshot) computeMeans(joiningCount int) {
 	s.meanSize = max(total.size, receiverCount, 1) / cores
 	s.sizeLoad = max(minChildShare*s.targetUtilization, idleWeight-s.meanLoad) / s.meanSize
 	s.meanWeight = max(s.meanLoad+s.sizeLoad*total.size/cores, idleWeight)
-	s.meanRangeWeight = s.getWeight(total) / float64(max(len(s.Ranges), 1))
 }

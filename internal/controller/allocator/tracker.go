@@ -70,13 +70,9 @@ type rangeHistory struct {
 	commandedAt time.Time
 	warmAt      time.Time
 	declinedAt  time.Time
-	// wasSplitByLoad reports that the range is a part of a range that was hot. Moves keep it.
-	wasSplitByLoad bool
 	// isBurstChild reports that the range was sized from the few samples of a burst.
 	isBurstChild bool
 	burstAt      time.Time
-	// inTransitAt is when the range was last seen in transit, and ignoredBurstAt when a burst was last taken for a backlog.
-	inTransitAt, ignoredBurstAt time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }
@@ -90,9 +86,6 @@ type nodeHistory struct {
 	unattributedLoad float64
 	// excessSeconds is the cumulative sum of overloadDetector.
 	excessSeconds float64
-	deficit       deficit
-	// receivedAt is when a plan last gave the node a range.
-	receivedAt time.Time
 	// unsampledCount counts the arrivals since the last transaction sample.
 	unsampledCount uint64
 }
@@ -111,7 +104,7 @@ type Tracker struct {
 	transactions            transactionWindow
 	overload                overloadDetector
 	firstReportAt, prunedAt time.Time
-	// idleAt is when a snapshot last found almost no arrivals.
+	// idleAt is when a snapshot last found less than one arrival per node and report.
 	idleAt    time.Time
 	needsPlan bool
 }
@@ -174,12 +167,9 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	history.Observe(now, heartbeat)
 	history.roundTrip = time.Duration(heartbeat.RoundTripNanos)
 	t.overload.observe(history, interval)
-	if now.Sub(history.receivedAt) >= cooldown {
-		history.deficit.observe(heartbeat)
-	}
 	t.observeRanges(now, history, heartbeat)
 	t.transactions.observe(now, history, heartbeat)
-	hasBurst := t.observeBursts(now, node.Id, heartbeat.Bursts)
+	hasBurst := t.observeBursts(now, history, heartbeat.Bursts)
 	t.needsPlan = t.needsPlan || isNew || hasBurst
 	return isNew || hasBurst || history.HasQueue
 }
@@ -272,37 +262,25 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 	var splitBackoff time.Duration
 	if len(reshape.Shares) > 1 {
 		splitBackoff = parent.getChildBackoff(now)
-		if reshape.Reason == ReasonBurst && splitBackoff == cooldown && !parent.isBurstChild {
-			splitBackoff /= 2 // the children were sized from a few samples
-		}
-	}
-	if source := t.nodes[intent.Source]; source != nil && (reshape.Reason == ReasonSlowNode || reshape.Reason == ReasonBurst) {
-		source.deficit = deficit{}
 	}
 	if reshape.Reason == ReasonOverload || reshape.Reason == ReasonCoAccess {
 		t.overload.recordRebalancing(now)
 	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
-		history.changedAt, history.inTransitAt = now, now
+		history.changedAt = now
 		history.splitBackoff = splitBackoff
 		history.parentLoad = inputs.load.value
 		history.isBurstChild = reshape.Reason == ReasonBurst
 		history.commandedAt = parent.commandedAt
 		if output.Owner != intent.Source {
 			history.previousOwners = [2]uint64{intent.Source, history.previousOwners[0]}
-			if reshape.Reason != ReasonSlowNode { // the overload test goes on, because a few ranges may be too few
-				t.recordTransfer(now, intent.Source)
-			}
+			t.recordTransfer(now, intent.Source)
 			t.recordTransfer(now, output.Owner)
-			if target := t.nodes[output.Owner]; target != nil {
-				target.receivedAt, target.deficit = now, deficit{}
-			}
 		}
 		if history == parent {
 			continue
 		}
-		history.wasSplitByLoad = len(reshape.Shares) > 1
 		share := 1 / float64(len(intent.Outputs))
 		if reshape.Shares != nil {
 			share = reshape.Shares[index]

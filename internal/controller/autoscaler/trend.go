@@ -27,7 +27,7 @@ func (h History) estimatePresent() observation {
 	rate := max(h.getMedian(0, bucket, observation.getRequestRate), 1)
 	return observation{
 		at: h[len(h)-1].at, requestRate: rate, completionRate: h.getMedian(0, bucket, observation.getCompletionRate),
-		load: min(h.getMedian(0, bucket, observation.getLoad), min(rate, h.getMeanRate(trendWindow/2))*h.getMedian(0, trendWindow, observation.getCost)),
+		load: min(h.getMedian(0, bucket, observation.getLoad), min(rate, h.getMeanRate())*h.getMedian(0, trendWindow, observation.getCost)),
 	}
 }
 
@@ -40,9 +40,9 @@ func (h History) getBaselineRate() float64 {
 	return recent
 }
 
-// getMeanRate covers the latest window. A stall and its backlog leave it unchanged.
-func (h History) getMeanRate(window time.Duration) (mean float64) {
-	observations := h[h.findYoungerThan(window):]
+// getMeanRate covers half of trendWindow. A stall and its backlog leave it unchanged.
+func (h History) getMeanRate() (mean float64) {
+	observations := h[h.findYoungerThan(trendWindow/2):]
 	for _, observed := range observations {
 		mean += observed.requestRate / float64(len(observations))
 	}
@@ -57,7 +57,7 @@ func (h History) hasBaseline() bool {
 
 // hasBacklog reports whether fewer requests than the baseline have arrived recently. A rise then only makes up for them.
 func (h History) hasBacklog() bool {
-	return h.getMeanRate(trendWindow/2) < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
+	return h.getMeanRate() < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
 }
 
 // estimateAddedRate returns the arrivals per second that the trend adds within horizon. A trend is extrapolated no further
@@ -71,11 +71,7 @@ func (h History) estimateAddedRate(minHorizon, horizon time.Duration) float64 {
 	baselineRate := h.getBaselineRate()
 	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
 		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
-		shorter := h.estimateSlope(window/trendBucketCount, baselineRate)
-		if shorter > trendBucketCount*slope {
-			shorter = h.limitSlope(shorter, window)
-		}
-		if shorter > trendBucketCount*slope {
+		if shorter := h.estimateSlope(window/trendBucketCount, baselineRate); shorter > trendBucketCount*slope {
 			slope, observedTime = shorter, window
 		}
 	}
