@@ -15,7 +15,10 @@ import (
 func TestClaimingFetchWaitsForCommittingMatch(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		prepare := s.holdRequests(matchRecords(s.nodes[1].Process, memstore.BeforeEffect, isPrepare))
-		update := startCall(s.begin(s.nodes[0]).put(0, 77).put(1, 77).commit)
+		updater := s.begin(s.nodes[0]).put(0, 77)
+		mutation := kv.Mutation{Key: getAccountKey(1), Value: encodeAmount(77), Columns: row.GetMask(amountColumn)} // without Columns, it counts as an insert
+		require.NoError(t, updater.Write(s.ctx, []kv.Mutation{mutation}))
+		update := startCall(updater.commit)
 		prepare.waitForHit(nil)
 
 		claimer := s.begin(s.nodes[1])
