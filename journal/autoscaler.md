@@ -95,12 +95,14 @@ its heartbeat, averages are divided by their coverage, and a node that reports l
 
 ## Stalls, short ramps and missing nodes
 
+**Reverted;** [ramp-moves](ramp-moves.md) says why.
+
 | Fault | Change | Before | After |
 |---|---|---|---|
 | After a step, the baseline is still low, so the end of a stall looked like a ramp: 146,000/s forecast at 6,000/s | In a window that contains a backlog, the slope must explain all arrivals since the stall began | Starts in 36 of 40 random stalls | 0 |
-| A rise to 30,000/s in 5 s kept its starts, because the longest window still showed it | A rate that is level for 1.6 s begins the wait for cancellation (`bca062f1`). **Removed:** an independent tester (a model) found that the onset of a ramp counts as level too, so 15 of 18 starts were cancelled; a ramp in steps of 3 s lost 136 starts instead of 3 (`TestRampCancelsNoStart`) | 36 nodes | 9 with the rule, so 36 again |
+| A rise to 30,000/s in 5 s kept its starts, because the longest window still showed it | A rate that is level for 1.6 s begins the wait for cancellation (`bca062f1`). **Removed:** an independent tester (a model) found that the onset of a ramp counts as level too, so a median of 15 starts were cancelled in a simulation; a ramp in steps of 3 s lost 136 starts instead of 3 (`TestRampCancelsNoStart`) | 36 nodes | 9 with the rule, so 36 again |
 | Completions had to rise after a scale-out whose nodes had not arrived | They are compared only after those nodes serve | With starts of 60 s, the target stayed at 26 | It follows the load |
 
-Of 600 ramps, 598 request nodes within 0.5 s. A ramp soon after a stall was first up to 1.5 s late, until the limit ended with the backlog's peak; it now takes at most 0.35 s.
+Of 600 ramps, 598 request nodes within 0.5 s. A ramp soon after a stall was first up to 1.5 s late, until the limit ended with the backlog's peak; it then took at most 0.35 s on our traces, but up to 2.5 s on a tester's.
 
 Unchanged: with starts of 60 s the overload lasts 63 s. A rise of 8 s keeps 20 nodes for 9. When new nodes release full client pools, the rise is still extrapolated: 197 nodes for 112.

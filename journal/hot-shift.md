@@ -142,6 +142,8 @@ first reached 48 requests, and reset the counts of the others, so the controller
 
 ## One split for an early report
 
+**Reverted;** [ramp-moves](ramp-moves.md) says why.
+
 At 400,000/s a shift took up to 14 plans, and its first split had ten pieces. The simulator's `early-bursts` trace reports each burst as 48 requests in 8 ms. It showed
 that children stayed on the source, because their moves gained nothing at the reported rate. Ten shifts, 112 nodes, 1,024 partitions, seeds 11 to 13:
 

@@ -1,5 +1,12 @@
 # Fewer moves in a ramp
 
+**Reverted,** together with the wide burst splits, the relief of slow nodes and the autoscaler's stall rule. `53235787` to `3a50ac50`, and `500376c1`, have the code.
+
+- `sim.TestSaturatedNodeIsNotSealedAndShedsItsRanges` failed in 48 of 48 runs with these changes, and in none without. A new node got a third of a saturated node's ranges after 3.25 s, against a bound of 0.5 s.
+  Which change causes that was not isolated.
+- An independent tester (a model) found that a ramp after a dip starts its nodes later: after 1.55, 1.60 and 2.50 s instead of 0.60, 0.95 and 1.30 s on three traces. With a dip of 100 ms each second, it reached 49 nodes of the 54 needed.
+- The real spike had half the moves, but the same worst window, so the changes did not pay for these regressions.
+
 ## Problem
 
 On separate machines, the ramp to 400,000 requests/s made 17,000 to 20,000 moves for 8,192 partitions. The policy simulator gives the same count. Nodes join in

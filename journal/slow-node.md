@@ -1,5 +1,7 @@
 # One slow node
 
+**Reverted;** [ramp-moves](ramp-moves.md) says why. In one later run each on real processes, a node paused for half of every 100 ms got no relief. At 90%, seven moves cut its rate from 431/s to 79/s, but p99 stayed near 280 ms.
+
 ## Problem
 
 On separate machines, about one node's share of the requests was late for seconds; hosts withheld up to a third of a machine. In the simulator's `slow-node` trace,
