@@ -41,6 +41,7 @@ func TestKeyShareHolderPrecedesDeletionThatWaitsForIt(t *testing.T) {
 				deletion.requireBlocked(t)
 				if isDeletionFirst {
 					update = sharer.startScript(resetCounter)
+					update.requireBlocked(t)
 				}
 				holder.requireRows("COMMIT")
 				time.Sleep(time.Second)
