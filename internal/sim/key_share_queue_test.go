@@ -53,3 +53,16 @@ func TestKeyShareHolderPrecedesDeletionThatWaitsForIt(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bug-waiting-delete-deadlocks-key-share-holder.md.
+func TestKnownBugUpdateOfKeyShareHolderDeadlocksWithWaitingDeletion(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		deleter := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")
+		sharer := s.openSession("BEGIN", shareCounterKey)
+		deletion := deleter.startScript("DELETE FROM counters WHERE id = 1")
+		deletion.requireBlocked(t)
+		sharer.requireSQLState("40001", resetCounter)
+		sharer.requireRows("ROLLBACK")
+		require.NoError(t, deletion.wait(t))
+	})
+}
