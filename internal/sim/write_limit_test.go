@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"spate/internal/base/latency"
+	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
@@ -57,8 +58,7 @@ func TestCollectionAndFailoverShareAWriteLimitWithCommits(t *testing.T) {
 						return nil
 					}
 					if !limit.AllowN(time.Now(), max(len(request.Names), 1)) {
-						time.Sleep(StoreOptions.MinLatency)
-						return &objstore.ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+						return refuseWithSlowDown()
 					}
 					deletionCount.Add(int64(len(request.Names)))
 					return nil
@@ -79,4 +79,31 @@ func TestCollectionAndFailoverShareAWriteLimitWithCommits(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A rate limit is not fair: it can refuse every PUT of one node for seconds, while other logs and all reads are fast.
+func TestNodeWithThrottledPutsIsNotReplaced(t *testing.T) {
+	for _, throttledDuration := range []time.Duration{600 * time.Millisecond, 4 * time.Second} {
+		t.Run(throttledDuration.String(), func(t *testing.T) {
+			runScenario(t, func(t *testing.T, s *scenario) {
+				const acceptedDuration = 300 * time.Millisecond
+				start := time.Now()
+				s.AddStoreHook(func(p *Process, request memstore.Request) error {
+					isThrottled := time.Since(start)%(throttledDuration+acceptedDuration) < throttledDuration
+					if isThrottled && p == s.nodes[0].Process && request.Phase == memstore.BeforeEffect && request.Operation == objstore.OpPut {
+						return refuseWithSlowDown()
+					}
+					return nil
+				})
+				require.Greater(t, s.measureCommitP99(12*time.Second), throttledDuration/2)
+				require.Equal(t, cluster.NodeState_SERVING, s.getView().GetNode(s.nodes[0].ID).GetState())
+				require.Zero(t, s.getView().Counters.GetSeals())
+			})
+		})
+	}
+}
+
+func refuseWithSlowDown() error {
+	time.Sleep(StoreOptions.MinLatency)
+	return &objstore.ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
 }

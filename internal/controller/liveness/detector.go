@@ -145,6 +145,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 		n.overloadedAt = now
 	}
 	d.endedStalls.record(now, n.log.observe(now, gap, heartbeat))
+	n.observeThrottledPuts(now, heartbeat.Usage.GetThrottledPuts())
 	n.observeDelays(gap, time.Duration(heartbeat.RoundTripNanos))
 	return Requests{NeedsSlot: d.requests.NeedsSlot && n.isSentinel, Suspects: d.requests.Suspects}
 }

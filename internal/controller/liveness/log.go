@@ -38,9 +38,12 @@ type logEvidence struct {
 	isStorageFast bool
 	// entryOutageAt is when storage last failed to answer the controller for two entries of the stalled slot.
 	entryOutageAt time.Time
-	// slowEntriesAt is when it last answered slowly for them.
+	// slowEntriesAt is when it last answered slowly for them, or throttledAt.
 	slowEntriesAt time.Time
-	series        stallSeries
+	// throttledAt is when the node last reported a throttled PUT during a stall. That response shows that it reaches storage.
+	throttledAt       time.Time
+	throttledPutCount uint64
+	series            stallSeries
 }
 
 // observe returns the length of the stall that has ended, or 0.
@@ -62,6 +65,15 @@ func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *clust
 		l.stalledAt = now
 	}
 	return endedStall
+}
+
+// observeThrottledPuts takes the node's total. A rate limit may stall one log and no other, and does not delay the reads of a probe.
+func (n *node) observeThrottledPuts(now time.Time, count uint64) {
+	if count > n.log.throttledPutCount && n.log.stall >= cluster.HeartbeatInterval {
+		n.log.throttledAt = now
+		n.discardLogDelays(now)
+	}
+	n.log.throttledPutCount = count
 }
 
 // Probe asks the controller to look for slots of a node's log in storage, in order.
@@ -256,7 +268,7 @@ func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) strin
 	}
 	worksForOthers := 2*counts.stalledCount <= counts.nodeCount && counts.advancingCount >= min(counts.stalledCount, cluster.MaxSentinelCount/2)
 	isPartitioned := l.isStorageFast && now.Sub(l.probedAt) < lateThreshold && now.Sub(l.foundAt) >= stallTimeout/2 &&
-		worksForOthers && !n.isLate(now)
+		now.Sub(l.throttledAt) >= stallTimeout && worksForOthers && !n.isLate(now)
 	ownStall := min(l.stall, now.Sub(d.writes.outageAt), now.Sub(l.entryOutageAt), now.Sub(d.startedAt)) // An outage may have ended the previous term.
 	if isPartitioned && ownStall >= d.endedStalls.extendTimeout(now, stallTimeout) ||
 		ownStall >= d.endedStalls.extendTimeout(now, maxStallTimeout) {

@@ -139,3 +139,27 @@ func TestKnownBugNodeWithLongRepeatedStallsIsReplacedLate(t *testing.T) {
 	require.Empty(t, s.advanceTime(10*time.Second), "the promised bound")
 	require.Equal(t, []uint64{1}, s.advanceTime(slowTimeout+time.Second))
 }
+
+// throttlePuts makes storage refuse a PUT of node 1 every 250 ms, for duration.
+func (s *script) throttlePuts(duration time.Duration) {
+	start, editHeartbeat := s.now, s.editHeartbeat
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		editHeartbeat(heartbeat)
+		if heartbeat.Node == 1 {
+			heartbeat.Usage = &cluster.Usage{ThrottledPuts: uint64(min(s.now.Sub(start), duration) / (250 * time.Millisecond))}
+		}
+	}
+}
+
+func TestThrottledPutsShowThatNodeReachesStorage(t *testing.T) {
+	for name, test := range map[string]struct{ throttledDuration, expectedDelay time.Duration }{
+		"cut after throttling": {3 * time.Second, 3*time.Second + stallTimeout},
+		"lasting throttling":   {time.Hour, maxStallTimeout},
+	} {
+		s := startScript(t)
+		s.stallLogs(1)
+		s.throttlePuts(test.throttledDuration)
+		require.Empty(t, s.advanceTime(test.expectedDelay), name)
+		require.Equal(t, []uint64{1}, s.advanceTime(tickInterval), name)
+	}
+}

@@ -46,8 +46,13 @@ func (s *stallSeries) observeProbe(isFast bool) {
 // ObserveEntryLatency records how long storage took for the requests of Probe.NeedsEntries.
 func (d *Detector) ObserveEntryLatency(now time.Time, id uint64, latency time.Duration) {
 	if n := d.nodes[id]; n != nil && latency >= lateThreshold {
-		n.log.series, n.log.slowEntriesAt, n.delays.logDelay = stallSeries{}, now, 0
+		n.discardLogDelays(now)
 	}
+}
+
+// discardLogDelays attributes the recent delays of the node's log to storage.
+func (n *node) discardLogDelays(now time.Time) {
+	n.log.series, n.log.slowEntriesAt, n.delays.logDelay = stallSeries{}, now, 0
 }
 
 // updateStallSeries ends the series that no stall continues, and blames a node for one if half of the logs that write have
