@@ -201,6 +201,7 @@ func TestAdditiveChangeAbortsNoWriterWhoseListOfColumnsIsUnchanged(t *testing.T)
 }
 
 func TestAddColumnCommitsWhileHolderWaitsForItsLock(t *testing.T) {
+	markParallel(t)
 	for _, statement := range []string{"UPDATE counters SET total = 1 WHERE id = %d", "CREATE TEMPORARY TABLE scratch%d ()"} {
 		for _, isHolderOlder := range []bool{false, true} {
 			for id := range 3 {

@@ -221,6 +221,7 @@ func TestReadOfSystemCatalogIgnoresOtherDatabases(t *testing.T) {
 }
 
 func TestNameLookupIsValidated(t *testing.T) {
+	markParallel(t)
 	const insert = "INSERT INTO counters VALUES (5, 0)"
 	for name, test := range map[string]struct{ write, change, expectedState string }{
 		"new table":        {insert, "CREATE TABLE tenant.counters AS TABLE public.counters", "40001"},
@@ -250,6 +251,7 @@ func TestNameLookupIsValidated(t *testing.T) {
 
 // The reader is the connection on which a migration tool holds its lock and keeps its history, while it migrates on another.
 func TestReadOfSystemCatalogConflictsOnlyIfItsResultChanges(t *testing.T) {
+	markParallel(t)
 	const findHistory = `SELECT EXISTS (SELECT 1 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
 		WHERE n.nspname = 'public' AND c.relname = 'history' AND c.relkind = 'r')`
 	const migration = "CREATE SCHEMA sales; CREATE TABLE sales.orders (id serial PRIMARY KEY); ALTER TABLE counters ADD note text; DROP TABLE prices"

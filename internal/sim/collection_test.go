@@ -24,6 +24,7 @@ func (s *scenario) writeForDuration(account int64, duration time.Duration) (amou
 }
 
 func TestPausedCollectorWakes(t *testing.T) {
+	markParallel(t)
 	for name, stop := range map[string]struct {
 		operation objstore.Operation
 		phase     memstore.Phase

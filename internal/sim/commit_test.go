@@ -52,6 +52,7 @@ func TestReaderMeetsTransactionDecidedOnOneNodeOnly(t *testing.T) {
 }
 
 func TestVoteIsAskedForAfterVoterTruncatedItsLog(t *testing.T) {
+	markParallel(t)
 	for name, killed := range map[string][]int{"by a participant": nil, "by a recovery": {1}, "of a dead voter": {0}, "with both dead": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWithLastingCut(t, func(t *testing.T, s *scenario) {

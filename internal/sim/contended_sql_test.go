@@ -53,6 +53,7 @@ func (s *sqlScenario) runContendingClients(clientCount int, warmUp time.Duration
 
 // Each transaction uses row 0, on node 0, and inserts a row on node 2 (I13).
 func TestContendedRowDoesNotWaitForStorage(t *testing.T) {
+	markParallel(t)
 	const (
 		put    = "UPDATE counters SET total = ID WHERE id = 0;"
 		add    = "UPDATE counters SET total = total + 1 WHERE id = 0;"
@@ -206,6 +207,7 @@ func (s *sqlScenario) createQueue() {
 }
 
 func TestQueueOnShardedIndex(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct {
 		lockingClause  string
 		minCommitCount int64

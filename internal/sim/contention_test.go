@@ -207,6 +207,7 @@ func (w *contendedWorkload) addCounters(counters Counters) {
 
 // An odd seed has faults. An even one has only skewed clocks, and every transaction must commit (I14).
 func TestRandomContention(t *testing.T) {
+	markParallel(t)
 	counters := Counters{}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/2, 1); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

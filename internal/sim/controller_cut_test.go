@@ -65,6 +65,7 @@ func TestControllersThatCannotReachEachOtherKeepOneActive(t *testing.T) {
 }
 
 func TestIsolatedMachineWithControllerLosesOnlyItsOwnNode(t *testing.T) {
+	markParallel(t)
 	for role, getController := range map[string]func(*scenario) *Process{"active": (*scenario).getActiveController, "standby": (*scenario).getStandby} {
 		t.Run(role, func(t *testing.T) {
 			runWithEachFirewall(t, func(t *testing.T, s *scenario) {
@@ -225,6 +226,7 @@ func TestControllersWithoutProxiesDoNotAlternate(t *testing.T) {
 }
 
 func TestTermStartedDuringCutSealsOnlyNodesWithoutProxy(t *testing.T) {
+	markParallel(t)
 	hostName, err := os.Hostname() // Every simulated proxy reports it.
 	require.NoError(t, err)
 	for hasHiddenProxy, expectedSealCount := range map[bool]int{false: 2, true: 0} {

@@ -45,6 +45,7 @@ func TestLogsOfFailedNodesAreReplayedByDifferentProcesses(t *testing.T) {
 }
 
 func TestControllerReplaysLogOfDelegateThatFails(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct {
 		phase    memstore.Phase
 		isKilled bool

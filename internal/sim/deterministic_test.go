@@ -23,6 +23,8 @@ func init() {
 	}
 }
 
+func markParallel(*testing.T) {}
+
 func TestSeedFixesTheRun(t *testing.T) {
 	fingerprints := map[uint64]bool{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

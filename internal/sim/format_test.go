@@ -287,6 +287,7 @@ func readArchive(t *testing.T, path string) storeArchive {
 }
 
 func TestStoresOfEarlierBuildsOpen(t *testing.T) {
+	markParallel(t)
 	paths, err := filepath.Glob("testdata/stores/*.json.gz")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

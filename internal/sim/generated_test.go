@@ -22,7 +22,10 @@ var (
 )
 
 // TestGeneratedSQL runs the seeds that the flags name. scripts/simulate parses its output.
-func TestGeneratedSQL(t *testing.T) { runGeneratedSQL(t, nil) }
+func TestGeneratedSQL(t *testing.T) {
+	sim.MarkParallel(t)
+	runGeneratedSQL(t, nil)
+}
 
 // These tests use few features, no fault and no switch, so that scripts/check-mutations needs few seeds.
 func TestGeneratedClaims(t *testing.T)    { runFeature(t, "claims", 24) }

@@ -111,6 +111,7 @@ func writeArchive(t *testing.T, path string, archive storeArchive) {
 }
 
 func TestClustersOfEarlierBuildsKilledUnderLoadUpgradeWhole(t *testing.T) {
+	markParallel(t)
 	const sealLength = 1 + layout.TrailerLength
 	paths, err := filepath.Glob("testdata/killed/*.json.gz")
 	require.NoError(t, err)

@@ -50,6 +50,7 @@ func (s *sqlScenario) requireIndexedRow(table string, id int) {
 }
 
 func TestAdditiveSchemaChangeAbortsNoCopyWhoseRoutinesUseTable(t *testing.T) {
+	markParallel(t)
 	for _, change := range []string{"ALTER TABLE %s ADD note text", "CREATE INDEX CONCURRENTLY ON %s (id)"} {
 		for _, table := range []string{"archive", "kinds", "audit", "limits", "rates"} {
 			t.Run(fmt.Sprintf(change, table), func(t *testing.T) {
@@ -167,6 +168,7 @@ func TestConcurrentIndexObeysLockTimeout(t *testing.T) {
 }
 
 func TestLockTimeoutBoundsBackfillButNotFinalStep(t *testing.T) {
+	markParallel(t)
 	for statement, expectedState := range map[string]string{
 		"UPDATE archive SET id = 2 WHERE id = 1": "55P03", "INSERT INTO archive VALUES (1)": "55P03", "CREATE TEMP TABLE staging (id int)": "",
 	} {

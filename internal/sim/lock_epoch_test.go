@@ -21,6 +21,7 @@ const (
 )
 
 func TestStatementAfterLockSeesEarlierHolder(t *testing.T) {
+	markParallel(t)
 	const lockRow = "SELECT 1 FROM counters WHERE id = 0 FOR "
 	for lock, holderLock := range map[string]string{
 		lockAdvisoryKey:                              lockAdvisoryKey,

@@ -154,6 +154,7 @@ func (m *modelRun) rollBack() error {
 }
 
 func TestTransactionsMatchMap(t *testing.T) {
+	markParallel(t)
 	for name, size := range map[string]struct{ keyCount, paddingBytes, transactionCount int }{
 		"in memory": {60, 0, 150},
 		// With nodes of 64 MiB, these write sets go to files before and at commit.

@@ -65,6 +65,7 @@ func (m *movingTable) moveAllRanges() {
 }
 
 func TestPauseOfMovingRange(t *testing.T) {
+	markParallel(t)
 	const rangeCount, probeCount = 400, 100
 	headUpdate := 3 * StoreOptions.MaxLatency / 2 // with the wait for the running one
 	for name, test := range map[string]struct {

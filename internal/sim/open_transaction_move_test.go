@@ -43,6 +43,7 @@ func (u *rangeUsage) endUse() time.Duration {
 
 // A move may abort a transaction only if one of its ranges has been in use for all of maxPostponement.
 func TestPlannedMoveSparesInteractiveTransactions(t *testing.T) {
+	markParallel(t)
 	const rangeCount, clientCount, maxPostponement = 200, 100, 2 * time.Second
 	for name, thinkTime := range map[string]time.Duration{"prompt clients": 2 * time.Millisecond, "slow clients": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {

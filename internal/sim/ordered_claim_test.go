@@ -15,6 +15,7 @@ import (
 const sellTickets = "UPDATE tickets SET stock = id, code = id + 100000, buyer = CASE WHEN id NOT IN (101, 102) THEN 1 END"
 
 func TestLimitedSkipLockedScanConflictsOnlyWithEarlierRows(t *testing.T) {
+	markParallel(t)
 	for clause, earlierID := range map[string]int{
 		"section = 25 ORDER BY id":                 100,
 		"section = 25 ORDER BY id DESC":            103,

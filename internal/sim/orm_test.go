@@ -14,6 +14,7 @@ import (
 )
 
 func TestSequenceServesManyNodes(t *testing.T) {
+	markParallel(t)
 	for _, cache := range []string{"CACHE 1", "CACHE 2"} {
 		t.Run(cache, func(t *testing.T) { checkSequenceOnManyNodes(t, cache) })
 	}

@@ -79,6 +79,7 @@ func (c *loadedCluster) listFencedIndexes() (indexes []int) {
 }
 
 func TestPartlyFailedNodesAreReplacedAndNoOthers(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct {
 		// startFault affects one of two nodes, as if they shared a machine.
 		startFault func(*loadedCluster, *Process)
@@ -122,6 +123,7 @@ func TestPartlyFailedNodesAreReplacedAndNoOthers(t *testing.T) {
 }
 
 func TestControllerThatWasCutOffSealsNobody(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct{ isCutFromStorage, isIdle bool }{
 		"from everything":            {isCutFromStorage: true},
 		"from all but storage":       {},

@@ -38,6 +38,7 @@ func (s *sqlScenario) runIncrements(getScript func(id int64) string) *loadResult
 }
 
 func TestRemoteReadUnderContendedLockCostsNoRoundTrip(t *testing.T) {
+	markParallel(t)
 	for name, increment := range remoteIncrements {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
@@ -53,6 +54,7 @@ func TestRemoteReadUnderContendedLockCostsNoRoundTrip(t *testing.T) {
 
 // The transactions without the lock run on node 2, so node 0 does not learn of their writes.
 func TestWrongPredictionLosesNoUpdate(t *testing.T) {
+	markParallel(t)
 	for name, increment := range remoteIncrements {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
@@ -69,6 +71,7 @@ func TestWrongPredictionLosesNoUpdate(t *testing.T) {
 }
 
 func TestPredictedReadsSurviveFaults(t *testing.T) {
+	markParallel(t)
 	for name, disturb := range map[string]func(*sqlScenario){
 		"remote row moves": func(s *sqlScenario) { s.move(keys.AppendInteger(s.group, 2), s.nodes[1]) },
 		"locked row moves": func(s *sqlScenario) { s.move(keys.AppendInteger(s.group, 0), s.nodes[1]) },

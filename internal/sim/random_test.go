@@ -72,6 +72,7 @@ func printCounters(counters Counters) {
 
 // An ordinary build does not repeat a seed's run, so this test adds seeds until every counter is positive.
 func TestRandomFaultsReachRareBranches(t *testing.T) {
+	markParallel(t)
 	counters, missing := Counters{}, slices.Clone(requiredCounters)
 	for index := uint64(0); index < *seedCount || len(missing) > 0 && !t.Failed(); index++ {
 		require.Less(t, index, *seedCount+maxCoverageSeeds, "counters that stayed 0: %v", missing)
@@ -81,6 +82,7 @@ func TestRandomFaultsReachRareBranches(t *testing.T) {
 }
 
 func TestRandomFaultsWithWitnesses(t *testing.T) {
+	markParallel(t)
 	for index := range *seedCount {
 		options := drawOptions(*firstSeed + index)
 		options.OmitsWitnesses = false

@@ -40,6 +40,7 @@ func (s *sqlScenario) startTransfers() (stop func()) {
 }
 
 func TestReadOnlyTransactionHasNoConflict(t *testing.T) {
+	markParallel(t)
 	for name, event := range map[string]func(*sqlScenario){
 		"writes on a node that is contacted later": func(*sqlScenario) { time.Sleep(100 * time.Millisecond) },
 		"checkpoints": func(*sqlScenario) { time.Sleep(8 * time.Second) },
@@ -118,6 +119,7 @@ func TestFixedSnapshotIsFresh(t *testing.T) {
 
 // At 100 bytes each, the reads would exceed the limit of a transaction on the scenario's nodes.
 func TestReadsDoNotExceedTransactionLimit(t *testing.T) {
+	markParallel(t)
 	for name, distinctBatchCount := range map[string]int64{"repeated keys": 1, "distinct keys": 300} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(t *testing.T, s *scenario) {

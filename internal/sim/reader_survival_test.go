@@ -32,6 +32,7 @@ func (s *scenario) scaleOut(nodeCount int) []*Node {
 }
 
 func TestScaleInWaitsForTransactionsOfCoordinator(t *testing.T) {
+	markParallel(t)
 	for name, idleTime := range map[string]time.Duration{"in use": 45 * time.Second, "abandoned": 310 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -17,6 +17,7 @@ import (
 )
 
 func TestRecoveryOfLargeStateIsRepeatedInOneTerm(t *testing.T) {
+	markParallel(t)
 	for name, isRepeated := range map[string]bool{"once": false, "twice": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(t *testing.T, s *scenario) {

@@ -32,6 +32,7 @@ func (s *sqlScenario) openRetry() sqlSession {
 }
 
 func TestUnrequestedLockChangesNoResult(t *testing.T) {
+	markParallel(t)
 	const lockRow = "SELECT id FROM tickets WHERE id = 1 "
 	catchError := func(body string) string { return "DO $$BEGIN " + body + "; EXCEPTION WHEN OTHERS THEN NULL; END$$" }
 	sources := []string{

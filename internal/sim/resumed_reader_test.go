@@ -20,6 +20,7 @@ func (s *sqlScenario) loseReaderCoordinator(script string) (reader sqlSession, t
 }
 
 func TestReadOnlyTransactionContinuesOnAnotherNode(t *testing.T) {
+	markParallel(t)
 	for name, resume := range map[string]func(*testing.T, sqlSession){
 		"query":       func(*testing.T, sqlSession) {},
 		"ROLLBACK TO": func(_ *testing.T, reader sqlSession) { reader.requireRows("ROLLBACK TO nested") },
@@ -46,6 +47,7 @@ func TestReadOnlyTransactionContinuesOnAnotherNode(t *testing.T) {
 }
 
 func TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct{ script, concurrentScript, statement, expectedState string }{
 		"commit":        {"SELECT", "SELECT", "COMMIT", ""},
 		"advisory lock": {"SELECT pg_advisory_xact_lock(1)", "SELECT", "COMMIT", "40001"},
@@ -76,6 +78,7 @@ func TestIdleReadOnlyTransactionKeepsVersionsWithoutItsNode(t *testing.T) {
 }
 
 func TestFailedReadOnlySubtransactionContinuesOnAnotherNode(t *testing.T) {
+	markParallel(t)
 	for name, script := range map[string]string{"no lock": "SELECT", "advisory lock": "SELECT pg_advisory_xact_lock(1)"} {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

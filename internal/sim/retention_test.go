@@ -47,6 +47,7 @@ func TestCollectorKeepsFilesThatOnlyALogRefersTo(t *testing.T) {
 }
 
 func TestOnlyAnIdleTransactionLosesItsSnapshot(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct{ isFixed, isIdle bool }{
 		"idle": {false, true}, "idle and read only": {true, true}, "running": {false, false}, "running on another node": {true, false},
 	} {

@@ -136,6 +136,7 @@ func (w *sequenceWorkload) addCounters(counters Counters) {
 }
 
 func TestSequenceOrderUnderRandomFaults(t *testing.T) {
+	markParallel(t)
 	counters := Counters{}
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/2, 1); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

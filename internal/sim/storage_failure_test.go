@@ -17,6 +17,7 @@ import (
 )
 
 func TestStorageFailureIsReportedWithinSeconds(t *testing.T) {
+	markParallel(t)
 	const maxDelay = 5 * time.Second
 	for expectedMessage, test := range map[string]struct {
 		putErr, otherErr error

@@ -108,6 +108,7 @@ func TestHealthPassesDuringTakeover(t *testing.T) {
 }
 
 func TestConcurrentAdminCommandsAreNotRefused(t *testing.T) {
+	markParallel(t)
 	runScenario(t, func(t *testing.T, s *scenario) {
 		client := &admin.Client{URL: "http://operator", Token: "token", HTTP: &http.Client{Transport: s.startAdminTransport(t)}}
 		for _, controller := range s.ListControllers() {

@@ -161,6 +161,7 @@ func (s *scenario) commitAndKill(lastAmount int64) (old *Node, lastCommitSlot ui
 }
 
 func TestLostSlotsStopRecoveryUntilTheyAreRestored(t *testing.T) {
+	markParallel(t)
 	const lastAmount = 2 * wal.RingSize
 	for name, listLostNames := range map[string]func(node, lastSlot uint64) []string{
 		"a segment": func(node, lastSlot uint64) []string {
@@ -229,6 +230,7 @@ func TestConcurrentSealsShareABoundOnListings(t *testing.T) {
 }
 
 func TestSlowServersOfOneLogGetNoNodeReplaced(t *testing.T) {
+	markParallel(t)
 	const unavailable = -1
 	for _, delay := range []time.Duration{200, 500, 900, 1500, 3000, unavailable} {
 		for _, interval := range []time.Duration{5, 500} {

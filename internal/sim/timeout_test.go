@@ -18,6 +18,7 @@ func (s *sqlScenario) holdRemoteKeys() *sqlClient {
 }
 
 func TestTimeoutsBoundSpeculativeInsert(t *testing.T) {
+	markParallel(t)
 	inserts := ""
 	for id := 100; id < 110; id++ {
 		inserts += fmt.Sprintf("INSERT INTO counters VALUES (%d, 0);", id)

@@ -14,6 +14,7 @@ func (s *scenario) dropDials(dropsDial func(from, to *Process) bool) {
 }
 
 func TestUnreachableNewNodesGetNoPartition(t *testing.T) {
+	markParallel(t)
 	for _, role := range []string{"proxy", "controller"} {
 		t.Run("for a "+role, func(t *testing.T) {
 			runScenario(t, func(t *testing.T, s *scenario) {

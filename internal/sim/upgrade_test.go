@@ -89,6 +89,7 @@ func rewriteCatalog(t *testing.T, c *Cluster, formatVersion int, replacer *strin
 }
 
 func TestUpgradeKeepsDataUsable(t *testing.T) {
+	markParallel(t)
 	for name, test := range map[string]struct{ setup, query, expected, rejected string }{
 		"deferred foreign key": {
 			setup: `CREATE TABLE customers (id int PRIMARY KEY, name text, login text GENERATED ALWAYS AS (lower(name COLLATE "C")) STORED UNIQUE);

@@ -41,6 +41,7 @@ func (s *scenario) measureCommitP99(duration time.Duration) time.Duration {
 }
 
 func TestCollectionAndFailoverShareAWriteLimitWithCommits(t *testing.T) {
+	markParallel(t)
 	for _, c := range []struct {
 		writeRatePerNode    int
 		maxP99, maxFailover time.Duration

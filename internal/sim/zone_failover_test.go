@@ -16,6 +16,7 @@ import (
 var zoneNodeCount = flag.Int("zone-nodes", 9, "compute nodes of TestSilentZoneFailsOverLikeOneNode")
 
 func TestSilentZoneFailsOverLikeOneNode(t *testing.T) {
+	markParallel(t)
 	for role, test := range map[string]struct {
 		getController func(*scenario) *Process
 		maxOutage     time.Duration
@@ -57,6 +58,7 @@ func TestSilentZoneLeavesConnectionsForOtherPartitions(t *testing.T) {
 }
 
 func TestFailoverOfOneNodeIsInvisibleToFullPool(t *testing.T) {
+	markParallel(t)
 	for _, isSilent := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSilent=", isSilent), func(t *testing.T) {
 			runZonedCluster(t, Options{NodeCount: 4}, zoneLoad{requestRate: 300, connectionCount: 40, twoRowPercent: 10}, func(t *testing.T, c *zonedCluster) {
@@ -86,6 +88,7 @@ func (c *Cluster) delayStorage() (meanNanos *atomic.Int64) {
 }
 
 func TestStorageBrownOutCausesNoFailoverAndEnds(t *testing.T) {
+	markParallel(t)
 	for _, delay := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			load := zoneLoad{requestRate: 100, connectionCount: 30, twoRowPercent: 25, poolTimeout: time.Second, clientTimeout: 2 * time.Second}
