@@ -33,6 +33,11 @@ const (
 	compactionInterval = 10 * time.Second
 	compactionTime     = 400 * time.Millisecond
 	compactionLoad     = 0.25
+	// Above busyUtilization, a real node needs hundreds of milliseconds to work off the queue of a flush.
+	busyUtilization = 0.75
+	// See trace.stolenShare.
+	stealInterval = 20 * time.Second
+	stealTime     = 8 * time.Second
 )
 
 // node models the CPU and the queue of a compute node.
@@ -45,6 +50,7 @@ type node struct {
 	hasShare bool
 	// The remaining fields describe the current tick.
 	arrivalCount, remoteCount float64
+	isBusy                    bool
 	heartbeat                 *cluster.Heartbeat
 }
 
@@ -63,7 +69,8 @@ func findTargetRate(targetUtilization float64) float64 {
 }
 
 // serveArrivals completes the heartbeat, and returns the number of arrivals that were delayed or refused.
-func (n *node) serveArrivals(now time.Time, cost float64) (delayedCount float64) {
+// cost is the elapsed time of a request, of which coreShare counts as CPU time.
+func (n *node) serveArrivals(now time.Time, cost, coreShare float64) (delayedCount float64) {
 	offered, capacity := n.arrivalCount+remoteCostRatio*n.remoteCount, tick.Seconds()/cost
 	served := min(n.backlog+offered, capacity)
 	refused := max(0, n.backlog+offered-served-maxQueueDelay.Seconds()/cost)
@@ -73,10 +80,11 @@ func (n *node) serveArrivals(now time.Time, cost float64) (delayedCount float64)
 		partition.OperationCount = uint64(math.Ceil(float64(partition.OperationCount) * servedRatio))
 	}
 	utilization := getUtilization(served/tick.Seconds(), cost)
+	n.isBusy = utilization > busyUtilization
 	if now.Before(n.compactingUntil) {
 		utilization = min(1, utilization+compactionLoad)
 	}
-	n.heartbeat.CpuNanos = int64(utilization * float64(tick))
+	n.heartbeat.CpuNanos = int64(coreShare * utilization * float64(tick))
 	n.heartbeat.Requests = &cluster.RequestLoad{
 		ArrivalCount: uint64(n.arrivalCount), RemoteArrivalCount: uint64(n.remoteCount),
 		CompletedCount: uint64(n.arrivalCount * servedRatio), RefusedCount: uint64(refused), QueueDelayNanos: int64(queueDelay),

@@ -20,8 +20,6 @@ import (
 const (
 	minNodeCount = 4
 	tick         = cluster.HeartbeatInterval
-	// handoffTicks is the time from a plan until its outputs serve. A range is paused in the last of them.
-	handoffTicks = 2
 	windowTicks  = int(5 * time.Second / tick)
 	startJitter  = 400 * time.Millisecond
 	// warmUp is left out of the results of a run that starts at the peak, which starts unbalanced.
@@ -43,6 +41,8 @@ type result struct {
 	// Shares of the requests that were delayed by a queue, a handoff or a lock: overall, and in the worst 5 s.
 	delayedShare, worstDelayedShare               float64
 	maxNodeCount, finalNodeCount, finalRangeCount int
+	// busyShare is the share of the requests that arrived at a node above busyUtilization.
+	busyShare float64
 	// nodeTimeRatio compares the node-seconds, starting nodes included, with those that the load needs.
 	nodeTimeRatio float64
 	counters      *cluster.Counters
@@ -56,9 +56,10 @@ type result struct {
 	peakTime, finalTime time.Duration
 	// maxHeartbeatBytes is the largest size of the heartbeats of one tick.
 	maxHeartbeatBytes int
+	burstPlanCount    int
+	// maxOwnedCount is the highest number of ranges on one node at the end.
+	maxOwnedCount int
 }
-
-type departure struct{ rangeID, node uint64 }
 
 type simulation struct {
 	setup
@@ -69,14 +70,15 @@ type simulation struct {
 	autoscaler *autoscaler.Autoscaler
 	start, now time.Time
 	nodes      map[uint64]*node
-	// pendingStarts holds the times at which starting nodes register, and inFlight the intents of each tick.
+	// pendingStarts holds the times at which starting nodes register.
 	pendingStarts []time.Time
-	inFlight      [handoffTicks][]*cluster.Intent
+	handoffs      []handoff
 	// spans and isPaused are indexed by range ID.
 	spans    map[uint64]*cachedSpan
 	isPaused map[uint64]bool
 	// rateGrowth is the rate of this tick relative to the usual one, or 1.
 	rateGrowth, meanRate float64
+	busyCount            float64
 	departures           map[departure]time.Time
 	planTimes            []time.Duration
 }
@@ -135,8 +137,8 @@ func simulate(base setup, source trace) (result, error) {
 	for index := range int(cmp.Or(base.duration, source.duration) / tick) {
 		elapsed := time.Duration(index) * tick
 		if source.startsAtPeak && elapsed == warmUp {
-			offered, delayed = nil, nil
-			s.returnCount, s.state.Counters = 0, &cluster.Counters{}
+			offered, delayed, s.busyCount = nil, nil, 0
+			s.returnCount, s.burstPlanCount, s.state.Counters = 0, 0, &cluster.Counters{}
 		}
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
 		offeredCount, delayedCount, err := s.runTick(index, neededNodeCount*targetRate)
@@ -154,7 +156,11 @@ func simulate(base setup, source trace) (result, error) {
 	slices.Sort(s.planTimes)
 	s.delayedShare, s.nodeTimeRatio = sum(delayed)/sum(offered), nodeTicks/idealNodeTicks
 	s.finalNodeCount, s.finalRangeCount = len(s.state.Nodes), len(s.state.Ranges)
+	s.busyShare = s.busyCount / sum(offered)
 	s.counters = s.state.Counters
+	for _, owner := range s.takeSnapshot().Nodes {
+		s.maxOwnedCount = max(s.maxOwnedCount, owner.RangeCount)
+	}
 	s.medianPlanTime, s.maxPlanTime = s.planTimes[len(s.planTimes)/2], s.planTimes[len(s.planTimes)-1]
 	return s.result, nil
 }
@@ -162,14 +168,7 @@ func simulate(base setup, source trace) (result, error) {
 func (s *simulation) runTick(index int, rate float64) (offeredCount, delayedCount float64, err error) {
 	s.workload.shiftHotShows(s.now.Sub(s.start))
 	s.now = s.now.Add(tick)
-	for _, intent := range s.inFlight[index%handoffTicks] {
-		s.completeIntent(intent)
-	}
-	s.inFlight[index%handoffTicks] = nil
-	clear(s.isPaused)
-	for _, intent := range s.inFlight[(index+1)%handoffTicks] {
-		s.isPaused[intent.Inputs[0].Id] = true
-	}
+	s.advanceHandoffs()
 	for len(s.pendingStarts) > 0 && !s.now.Before(s.pendingStarts[0]) {
 		s.pendingStarts = s.pendingStarts[1:]
 		s.registerNode()
@@ -187,7 +186,7 @@ func (s *simulation) runTick(index int, rate float64) (offeredCount, delayedCoun
 	s.scale()
 	isUrgent := s.tracker.TakeUrgency()
 	if isUrgent || index%2 == 0 {
-		s.inFlight[index%handoffTicks], err = s.balance()
+		err = s.balance()
 	}
 	return offeredCount, delayedCount, err
 }
@@ -199,40 +198,19 @@ func sum(values []float64) (total float64) {
 	return total
 }
 
-func (s *simulation) completeIntent(intent *cluster.Intent) {
-	var acquired []uint64
-	for _, output := range intent.Outputs {
-		acquired = append(acquired, output.Id)
-		if output.Owner != intent.Source {
-			if leftAt, ok := s.departures[departure{output.Id, output.Owner}]; ok && s.now.Sub(leftAt) < time.Minute {
-				s.returnCount++
-			}
-			s.departures[departure{output.Id, intent.Source}] = s.now
-		}
-	}
-	s.state.AcceptIntent(intent.Id, acquired)
-	// Waiting requests follow a range that was split.
-	if source := s.nodes[intent.Source]; len(intent.Outputs) > 1 {
-		backlog := source.backlog
-		source.backlog = 0
-		for _, output := range intent.Outputs {
-			s.nodes[output.Owner].backlog += backlog / float64(len(intent.Outputs))
-		}
-	}
-}
-
 func (s *simulation) takeSnapshot() *allocator.Snapshot {
 	return s.tracker.TakeSnapshot(s.now, s.state.State, func(uint64) bool { return true })
 }
 
-func (s *simulation) balance() (intents []*cluster.Intent, err error) {
+func (s *simulation) balance() error {
+	var intents []*cluster.Intent
 	start := time.Now()
 	reshapes := s.takeSnapshot().Plan()
 	s.planTimes = append(s.planTimes, time.Since(start))
 	for _, reshape := range reshapes {
 		intent, err := s.state.AddIntent(reshape.Inputs, reshape.Pieces)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.tracker.RecordIntent(s.now, intent, reshape)
 		if s.isVerbose {
@@ -241,7 +219,11 @@ func (s *simulation) balance() (intents []*cluster.Intent, err error) {
 		}
 		intents = append(intents, intent)
 	}
-	return intents, nil
+	if slices.ContainsFunc(reshapes, func(reshape allocator.Reshape) bool { return reshape.Reason == allocator.ReasonBurst }) {
+		s.burstPlanCount++
+	}
+	s.startHandoffs(intents)
+	return nil
 }
 
 func (s *simulation) scale() {

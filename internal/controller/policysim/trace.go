@@ -27,6 +27,14 @@ type trace struct {
 	applicationCount             int
 	applicationRate              float64
 	startsScattered, isContended bool
+	// isUniform gives the same load to all shows that are not hot.
+	isUniform bool
+	// hasEarlyBursts reports each burst with the least rate and the fewest routes that a compute node signals.
+	hasEarlyBursts bool
+	// warmingTime is how long the moves of a large batch wait for their targets.
+	warmingTime time.Duration
+	// stolenShare is the part of its core that one node loses in the last stealTime of every stealInterval.
+	stolenShare float64
 }
 
 // quietRate is 3,000 requests a second, relative to a peak of 400,000.
@@ -49,6 +57,15 @@ func interpolate(points ...point) func(time.Duration) float64 {
 
 func newRampTrace() trace {
 	return trace{name: "ramp", duration: 80 * time.Second, getRate: interpolate(point{0, 0.027}, point{20, 0.027}, point{44, 1})}
+}
+
+// newOnSaleTrace returns the ramp with the handoffs and the burst reports of separate machines.
+func newOnSaleTrace(name string, isUniform bool) trace {
+	return trace{
+		name: name, duration: 175 * time.Second, hotShowCount: 1, hotShare: 0.3, shiftInterval: 30 * time.Second,
+		getRate:   interpolate(point{0, quietRate}, point{20, quietRate}, point{110, 1}),
+		isUniform: isUniform, hasEarlyBursts: true, warmingTime: time.Second,
+	}
 }
 
 func listTraces() []trace {
@@ -78,6 +95,13 @@ func listTraces() []trace {
 			getRate: interpolate(point{0, quietRate}, point{20, quietRate}, point{30, 0.11}, point{32, quietRate}),
 		},
 		newRampTrace(),
+		newOnSaleTrace("on-sale", false),
+		newOnSaleTrace("uniform-on-sale", true),
+		{
+			name: "early-bursts", duration: 3 * time.Minute, getRate: steady, startsAtPeak: true,
+			hotShowCount: 1, hotShare: 0.3, shiftInterval: 15 * time.Second, hasEarlyBursts: true, warmingTime: time.Second,
+		},
+		{name: "slow-node", duration: 3 * time.Minute, getRate: steady, startsAtPeak: true, maxNodeRatio: 1, stolenShare: 0.75, warmingTime: time.Second},
 		{name: "slow-ramp", duration: 3 * time.Minute, getRate: interpolate(point{0, 0.3}, point{20, 0.3}, point{80, 1})},
 		{name: "short-rise", duration: time.Minute, getRate: interpolate(point{0, 0.027}, point{20, 0.027}, point{21, 0.068}, point{22, 0.027})},
 		{name: "step", duration: time.Minute, getRate: interpolate(point{0, 0.5}, point{20, 0.5}, point{20.1, 1})},

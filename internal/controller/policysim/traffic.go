@@ -16,6 +16,9 @@ const (
 	burstRatio      = 4
 	minBurstCount   = 56
 	burstRouteCount = 256
+	// An early report covers earlyBurstRouteCount requests in 8 ms.
+	earlyBurstRouteCount = 48
+	earlyBurstRate       = 6000
 	// Each transaction of an application uses all of its small tables. With a contended row, it commits
 	// distributedCommitRate times a second unless those have one owner.
 	tablesPerApplication  = 3
@@ -49,7 +52,7 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 		delayedCount += waitingCount
 	}
 	random, heartbeatBytes := s.workload.random, 0
-	for _, live := range s.state.Nodes {
+	for index, live := range s.state.Nodes {
 		n, cost := s.nodes[live.Id], requestSeconds*max(0.5, 1+costNoise*random.NormFloat64())
 		if s.workload.speedDeviation > 0 {
 			n.slowdown = speedCorrelation*n.slowdown + s.workload.speedDeviation*math.Sqrt(1-speedCorrelation*speedCorrelation)*random.NormFloat64()
@@ -62,7 +65,14 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 			n.compactingUntil = s.now.Add(compactionTime)
 		}
 		offeredCount += n.arrivalCount
-		delayedCount += n.serveArrivals(s.now, cost)
+		coreShare := 1.0
+		if elapsed := s.now.Sub(s.start); index == int(elapsed/stealInterval)%len(s.state.Nodes) && elapsed%stealInterval >= stealInterval-stealTime {
+			coreShare -= s.workload.stolenShare
+		}
+		delayedCount += n.serveArrivals(s.now, cost/coreShare, coreShare)
+		if n.isBusy {
+			s.busyCount += n.arrivalCount
+		}
 		s.tracker.Observe(s.now, live, n.heartbeat)
 		heartbeatBytes += n.heartbeat.SizeVT()
 	}
@@ -79,7 +89,12 @@ func (s *simulation) offerShowRequests(meanCount float64) (delayedCount float64)
 		count, remoteCount := w.drawPoisson(meanCount*w.getShare(span.cellSpan)), w.drawPoisson(remotePerCell*float64(span.end-span.first))
 		if count > burstRatio*s.rateGrowth*span.meanCount+minBurstCount {
 			burst := &cluster.Burst{RangeId: current.Id, RequestRate: count / tick.Seconds()}
-			for range min(int(count), burstRouteCount) {
+			routeCount := burstRouteCount
+			if w.hasEarlyBursts {
+				routeCount, burst.RequestRate = earlyBurstRouteCount, min(burst.RequestRate, earlyBurstRate)
+			}
+			s.expediteMove(current.Id)
+			for range min(int(count), routeCount) {
 				burst.Routes = append(burst.Routes, w.drawAccess(span.cellSpan).Low)
 			}
 			owner.heartbeat.Bursts = append(owner.heartbeat.Bursts, burst)

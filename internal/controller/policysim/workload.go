@@ -41,6 +41,9 @@ func newWorkload(source trace, partitionCount int, random *rand.Rand) *workload 
 	w := &workload{trace: source, random: random, cumulativeShares: []float64{0}}
 	var total float64
 	for _, rank := range random.Perm(partitionCount * showsPerPartition) {
+		if source.isUniform {
+			rank = 0
+		}
 		total += math.Pow(float64(rank+zipfOffset), -zipfExponent)
 		w.cumulativeShares = append(w.cumulativeShares, total)
 	}
