@@ -60,16 +60,23 @@ func (r *reshape) getResult() *cluster.ReshapeResult {
 }
 
 func (n *Node) handleAnnounce(_ context.Context, request *cluster.ReshapeRequest) (*cluster.Empty, error) {
-	n.overloadedAt.Store(new(time.Now()))
+	announcedAt := time.Now()
+	n.overloadedAt.Store(&announcedAt)
 	shares, err := n.prepareHandoffs([]*cluster.Intent{request.Intent}, true)
 	if err != nil {
 		return nil, err
 	}
-	n.warmTargets(shares, true)
+	warmed := n.warmTargets(shares, true)
 	if err := n.Engine.Announce(request.Intent); err != nil {
 		return nil, err
 	}
 	n.sessions.PauseRanges(request.Intent.Inputs)
+	closingDelay := time.Since(announcedAt)
+	go func() {
+		<-warmed
+		n.logger.Info("warmed the targets of an announced intent", "intent", request.Intent.Id, "targets", len(shares),
+			"closed", closingDelay, "warmed", time.Since(announcedAt))
+	}()
 	return &cluster.Empty{}, nil
 }
 
@@ -275,9 +282,14 @@ func (n *Node) releaseBatch(reshapes []*reshape, isUrgent bool, logger *slog.Log
 		firstDurableDelay = cmp.Or(firstDurableDelay, time.Since(closedAt))
 		n.deliverHandoffs(durable, byID)
 	}
-	if len(intents) > 1 || len(intents) == 1 && len(intents[0].Outputs) > 1 {
-		logger.Info("ended intents", "count", len(intents), "first_durable", firstDurableDelay, "last_durable", time.Since(closedAt))
+	lastDurableDelay, outputCount := time.Since(closedAt), 0
+	for _, intent := range intents {
+		<-byID[intent.Id].done
+		outputCount += len(intent.Outputs)
 	}
+	logger.Info("ended intents", "first_intent", intents[0].Id, "count", len(intents), "outputs", outputCount,
+		"first_drained", queue.firstReceivedAt.Sub(closedAt), "first_durable", firstDurableDelay, "last_durable", lastDurableDelay,
+		"acquired", time.Since(closedAt))
 }
 
 // resultQueue groups the results of Engine.Reshape by the slots that make them durable.
@@ -285,6 +297,8 @@ type resultQueue struct {
 	log      *wal.Log
 	source   <-chan txn.ReshapeResult
 	received []txn.ReshapeResult
+	// firstReceivedAt is when the transactions of the first intent had drained.
+	firstReceivedAt time.Time
 }
 
 // takeDurable waits for a result that is durable or declined, and returns it with those that follow it and are too.
@@ -293,6 +307,7 @@ func (q *resultQueue) takeDurable(ctx context.Context) ([]txn.ReshapeResult, err
 		select {
 		case result := <-q.source:
 			q.received = append(q.received, result)
+			q.firstReceivedAt = cmp.Or(q.firstReceivedAt, time.Now())
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

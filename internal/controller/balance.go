@@ -89,16 +89,14 @@ func (l *leader) runBalancer() {
 
 func (l *leader) applyPlan(reshapes []allocator.Reshape) {
 	l.mustUpdate(func(d *draft.Draft) {
-		counts := map[allocator.Reason]int{}
-		pieceCount := 0
+		var recorded []allocator.Reshape
 		for _, reshape := range reshapes {
 			// An intent is refused if the state changed since the snapshot. The next plan reflects that.
 			if err := l.addIntent(d, reshape); err == nil {
-				counts[reshape.Reason]++
-				pieceCount += len(reshape.Pieces)
+				recorded = append(recorded, reshape)
 			}
 		}
-		l.Logger.Info("rebalancing", "intents", counts, "pieces", pieceCount)
+		l.logPlan(recorded)
 	})
 }
 

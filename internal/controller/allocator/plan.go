@@ -31,9 +31,19 @@ const maxBackgroundTransferCount = 64
 type Reshape struct {
 	Inputs []*cluster.Range
 	Pieces []draft.Piece
+	// Load is that of the inputs, in cores, or 0 if the reshape does not depend on it.
+	Load float64
 	// Shares holds each output's part of the load, or is nil for equal parts.
 	Shares []float64
 	Reason Reason
+}
+
+// GetShare returns the part of the load that the output at index takes.
+func (r Reshape) GetShare(index int) float64 {
+	if r.Shares == nil {
+		return 1 / float64(len(r.Pieces))
+	}
+	return r.Shares[index]
 }
 
 type planner struct {

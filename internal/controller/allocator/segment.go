@@ -63,7 +63,7 @@ func (s *segment) divideAt(route []byte, upperShare float64) *segment {
 
 // buildReshape returns the move or the split that gives the segments of r to their nodes.
 func (r *Range) buildReshape() Reshape {
-	reshape := Reshape{Inputs: []*cluster.Range{r.Range}, Reason: r.reason}
+	reshape := Reshape{Inputs: []*cluster.Range{r.Range}, Load: r.Load, Reason: r.reason}
 	var previous *Node
 	for current := r.firstSegment; current != nil; current = current.next {
 		if current.node != previous {

@@ -281,11 +281,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		if history == parent {
 			continue
 		}
-		share := 1 / float64(len(intent.Outputs))
-		if reshape.Shares != nil {
-			share = reshape.Shares[index]
-		}
-		history.load = average{inputs.load.value * share, now}
+		history.load = average{inputs.load.value * reshape.GetShare(index), now}
 		if len(intent.Outputs) == 1 {
 			history.warmAt = inputs.warmAt // a merge of cold ranges is cold
 		}
