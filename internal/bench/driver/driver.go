@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +56,7 @@ type run struct {
 	commitBarrier pgclient.Statement
 	// start has a monotonic reading, so offsets do not follow steps of the wall clock.
 	start    time.Time
-	arrivals chan Arrival
+	pool     *pool
 	sequence atomic.Int64
 	monitor  monitor
 }
@@ -71,15 +70,15 @@ func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, wo
 	}
 	r := &run{options: options, endpoints: endpoints, statements: workload.GetStatements()}
 	r.commitBarrier = pgclient.Statement{Name: "commit_barrier", SQL: options.CommitBarrier}
-	sessions := make([]*Session, options.ConnectionCount)
+	connections := make([]*connection, options.ConnectionCount)
 	defer func() {
-		for _, session := range sessions {
-			if session != nil {
-				session.conn.Close()
+		for _, conn := range connections {
+			if conn != nil {
+				conn.Close()
 			}
 		}
 	}()
-	if err := r.openSessions(ctx, sessions); err != nil {
+	if err := r.openConnections(ctx, connections); err != nil {
 		return nil, err
 	}
 	if err := r.waitForStart(ctx); err != nil {
@@ -92,7 +91,7 @@ func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, wo
 	clientCPUBefore := readOwnCPU()
 
 	stopMonitor := r.monitor.start(r)
-	duration := r.generateLoad(ctx, sessions, workload)
+	duration := r.generateLoad(ctx, connections, workload)
 	stopMonitor()
 
 	measurements := r.monitor.getMeasurements()
@@ -105,17 +104,17 @@ func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, wo
 	return measurements, nil
 }
 
-func (r *run) openSessions(ctx context.Context, sessions []*Session) error {
+func (r *run) openConnections(ctx context.Context, connections []*connection) error {
 	const maxConcurrentConnects = 256
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentConnects)
-	for index := range sessions {
+	for index := range connections {
 		group.Go(func() error {
 			conn, err := r.endpoints.Connect(ctx, index, r.statements...)
 			if err != nil {
-				return fmt.Errorf("open connection %d of connection_count=%d: %w", index+1, len(sessions), err)
+				return fmt.Errorf("open connection %d of connection_count=%d: %w", index+1, len(connections), err)
 			}
-			sessions[index] = &Session{run: r, index: index, conn: conn, Random: r.options.NewRandom(index + 1)}
+			connections[index] = &connection{Conn: conn, index: index}
 			return nil
 		})
 	}
@@ -142,65 +141,26 @@ func (r *run) waitForStart(ctx context.Context) error {
 }
 
 // generateLoad returns the length of the schedule, once every arrival has been handled.
-func (r *run) generateLoad(ctx context.Context, sessions []*Session, workload Workload) time.Duration {
-	const maxQueueLength = 1 << 22
+func (r *run) generateLoad(ctx context.Context, connections []*connection, workload Workload) time.Duration {
 	options := r.options
-	queueLength := options.Profile.PeakRate / float64(options.ShardCount) * options.QueueTimeout.Seconds()
 	if options.ThreadCount > 0 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(options.ThreadCount))
 	}
-	r.arrivals = make(chan Arrival, int(min(2*queueLength+1024, maxQueueLength)))
-
-	// A session without a connection records requests as never sent.
-	discard := workload.NewHandler(&Session{run: r, Random: options.NewRandom(len(sessions) + 1)})
-	reconnectCtx, stopReconnecting := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopReconnecting()
-	var workers sync.WaitGroup
-	for _, session := range sessions {
-		handle := workload.NewHandler(session)
-		workers.Go(func() {
-			for session.ensureConnected(reconnectCtx) {
-				arrival, ok := r.takeArrival(ctx)
-				if !ok {
-					return
-				}
-				handle(arrival)
-			}
-		})
-	}
-
+	r.pool = newPool(r, workload)
+	finishRequests := r.pool.start(ctx, connections)
+	defer finishRequests()
 	if !options.IsClosedLoop {
-		r.scheduleArrivals(ctx, options.NewRandom(0), discard)
+		r.scheduleArrivals(ctx, options.NewRandom(0))
 	}
 	select {
 	case <-time.After(options.Profile.GetDuration() - time.Since(r.start)):
 	case <-ctx.Done():
 	}
-	duration := min(time.Since(r.start), options.Profile.GetDuration())
-	close(r.arrivals)
-	defer time.AfterFunc(options.QueueTimeout, stopReconnecting).Stop()
-	workers.Wait()
-	for arrival := range r.arrivals {
-		discard(arrival)
-	}
-	return duration
+	return min(time.Since(r.start), options.Profile.GetDuration())
 }
 
-func (r *run) takeArrival(ctx context.Context) (Arrival, bool) {
-	if !r.options.IsClosedLoop {
-		arrival, ok := <-r.arrivals
-		return arrival, ok
-	}
-	offset := time.Since(r.start)
-	if offset >= r.options.Profile.GetDuration() || ctx.Err() != nil {
-		return Arrival{}, false
-	}
-	return Arrival{r.sequence.Add(1), offset}, true
-}
-
-// scheduleArrivals queues each arrival once its time has come. It never blocks on the server: an
-// arrival that finds the queue full is discarded.
-func (r *run) scheduleArrivals(ctx context.Context, random *rand.Rand, discard func(Arrival)) {
+// scheduleArrivals queues each arrival once its time has come. It never blocks on the server.
+func (r *run) scheduleArrivals(ctx context.Context, random *rand.Rand) {
 	// minSleep batches arrivals, which saves thread wake-ups and adds at most that much latency.
 	const minSleep, maxSleep = time.Millisecond, 100 * time.Millisecond
 	profile := r.options.Profile
@@ -218,11 +178,6 @@ func (r *run) scheduleArrivals(ctx context.Context, random *rand.Rand, discard f
 			time.Sleep(min(max(offset-time.Since(r.start), minSleep), maxSleep))
 			now = time.Since(r.start)
 		}
-		arrival := Arrival{r.sequence.Add(1), offset}
-		select {
-		case r.arrivals <- arrival:
-		default:
-			discard(arrival)
-		}
+		r.pool.addArrival(Arrival{r.sequence.Add(1), offset})
 	}
 }

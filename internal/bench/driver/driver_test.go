@@ -1,12 +1,14 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +34,7 @@ var testStatement = &pgclient.Statement{Name: "test", SQL: "SELECT $1", Paramete
 type testServer struct {
 	address         string
 	connectionCount atomic.Int64
+	maxLoginCount   atomic.Int64 // 0 for no limit
 	// getCode returns the SQLSTATE that follows the result row, as when a commit fails.
 	getCode func(statement string, parameter int64) string
 }
@@ -56,7 +59,9 @@ func (s *testServer) serve(conn net.Conn) {
 	if _, ok := startup.(*pgproto3.StartupMessage); !ok {
 		return
 	}
-	s.connectionCount.Add(1)
+	if limit := s.maxLoginCount.Load(); s.connectionCount.Add(1) > limit && limit > 0 {
+		return
+	}
 	backend.Send(&pgproto3.AuthenticationOk{})
 	backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 	for code := succeed; code == hang || backend.Flush() == nil; {
@@ -130,6 +135,45 @@ func TestOutcomes(t *testing.T) {
 		require.Equal(t, 2, summary.DroppedConnectionCount)
 		require.ErrorContains(t, summary.Err(), "23505")
 	}
+}
+
+func TestRetryReleasesItsConnection(t *testing.T) {
+	// The first requests outnumber the connections, and fail until a later one has been sent.
+	const failingCount = 8
+	var isLaterSent atomic.Bool
+	server := startTestServer(t, func(_ string, sequence int64) string {
+		if sequence > 4*failingCount {
+			isLaterSent.Store(true)
+		}
+		if sequence <= failingCount && !isLaterSent.Load() {
+			return "40001"
+		}
+		return succeed
+	})
+	options := newTestOptions()
+	records, summary := runAgainst(t.Context(), t, server.address, options, false)
+	require.Len(t, records, summary.All.CompletedCount)
+	require.Positive(t, summary.RetryCount)
+	require.EqualValues(t, options.ConnectionCount, server.connectionCount.Load())
+	slices.SortFunc(records, func(a, b Record[int64]) int { return cmp.Compare(a.Request, b.Request) })
+	for i := range records[1:] {
+		require.LessOrEqual(t, records[i].ScheduledAt, records[i+1].ScheduledAt, "a retry must keep its scheduled time")
+	}
+}
+
+func TestRetriesEndWhenNoConnectionRemains(t *testing.T) {
+	server := startTestServer(t, func(_ string, sequence int64) string {
+		if sequence < 10 {
+			return "40001"
+		}
+		return disconnect
+	})
+	server.maxLoginCount.Store(1)
+	options := newTestOptions()
+	options.ConnectionCount, options.QueueTimeout = 1, 3*time.Second
+	records, summary := runAgainst(t.Context(), t, server.address, options, false)
+	require.Positive(t, summary.AbortedCount)
+	require.Len(t, records, summary.AbortedCount+summary.UnknownCount+summary.NotSentCount)
 }
 
 func TestDisconnectDuringCommitIsUnknown(t *testing.T) {

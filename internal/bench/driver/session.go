@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
@@ -10,18 +9,16 @@ import (
 	"spate/internal/check"
 )
 
-// Session is one connection with its goroutine.
+// Session runs one request at a time. The attempts of a request may use different connections.
 type Session struct {
 	// Random is seeded from the run's seed, the shard and the session.
 	Random *rand.Rand
 	// IsReadOnly exempts the following requests from Options.CommitBarrier.
 	IsReadOnly bool
 
-	run   *run
-	index int
-	conn  *pgclient.Conn // nil in the session that discards arrivals
-	// deadline is the I/O deadline of conn, from the start of the run.
-	deadline time.Duration
+	run    *run
+	handle func(Arrival)
+	conn   *connection // nil if the session discards arrivals, or waits to retry
 }
 
 // Completion is the end of a request. Times are Unix nanoseconds.
@@ -55,12 +52,12 @@ func (s *Session) Execute(arrival Arrival, attempt func(*pgclient.Conn) error) C
 	sent := time.Since(start)
 	done := sent
 	for isSendable := !s.IsExpired(arrival); isSendable; completion.RetryCount++ {
-		if s.deadline < sent+timeout {
+		if s.conn.deadline < sent+timeout {
 			// The margin saves a timer update for most requests.
-			s.deadline = sent + timeout + timeout/16
-			s.conn.SetDeadline(start.Add(s.deadline))
+			s.conn.deadline = sent + timeout + timeout/16
+			s.conn.SetDeadline(start.Add(s.conn.deadline))
 		}
-		if err = attempt(s.conn); err == nil && s.run.commitBarrier.SQL != "" && !s.IsReadOnly {
+		if err = attempt(s.conn.Conn); err == nil && s.run.commitBarrier.SQL != "" && !s.IsReadOnly {
 			err = s.conn.Bind(&s.run.commitBarrier).Exec()
 		}
 		done = time.Since(start)
@@ -68,7 +65,9 @@ func (s *Session) Execute(arrival Arrival, attempt func(*pgclient.Conn) error) C
 		if err == nil || !pgclient.IsRetryable(err) || s.conn.IsClosed() || done-arrival.Offset > timeout {
 			break
 		}
-		time.Sleep(pgclient.GetBackoff(completion.RetryCount))
+		if !s.waitForRetry(arrival, pgclient.GetBackoff(completion.RetryCount)) {
+			break
+		}
 		sent = time.Since(start)
 	}
 	startNanos := start.UnixNano()
@@ -78,18 +77,16 @@ func (s *Session) Execute(arrival Arrival, attempt func(*pgclient.Conn) error) C
 	return completion
 }
 
-// ensureConnected replaces a broken connection. It returns false if ctx ends first.
-func (s *Session) ensureConnected(ctx context.Context) bool {
-	if !s.conn.IsClosed() {
+// waitForRetry reports whether the session has a connection after backoff and before the timeout. In a closed
+// loop each connection is a client of its own, so the session keeps it.
+func (s *Session) waitForRetry(arrival Arrival, backoff time.Duration) bool {
+	if s.run.options.IsClosedLoop {
+		time.Sleep(backoff)
 		return true
 	}
-	s.run.monitor.addDroppedConnection()
-	for retryCount := 0; ctx.Err() == nil; retryCount++ {
-		if conn, err := s.run.endpoints.Connect(ctx, s.index, s.run.statements...); err == nil {
-			s.conn, s.deadline = conn, 0
-			return true
-		}
-		time.Sleep(4 * pgclient.GetBackoff(retryCount+4))
-	}
-	return false
+	s.run.pool.releaseConnection(s.conn)
+	s.conn = nil
+	time.Sleep(backoff)
+	s.conn = s.run.pool.acquireConnection()
+	return s.conn != nil && time.Since(s.run.start)-arrival.Offset <= s.run.options.Timeout
 }
