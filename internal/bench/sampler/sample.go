@@ -76,7 +76,7 @@ func (w *sampleWriter) addReading(kind, name string, current reading) error {
 	values := map[string]float64{}
 	for series, value := range current.values {
 		if counterName.MatchString(series) {
-			value = max(value-previous.values[series], 0) / current.time.Sub(previous.time).Seconds()
+			value = max(value-previous.values[series], 0) / float64(current.time.Unix()-previous.time.Unix())
 		}
 		if value != 0 {
 			const significantDigits = 4

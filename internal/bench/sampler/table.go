@@ -88,7 +88,7 @@ func formatIdleAndSteal(sum aggregate, _ float64) string {
 
 func (r *results) listDefaultColumns() []column {
 	const (
-		slowSeconds = `node/\w*slow\w*seconds_total\{cause=(\w+)`
+		slowSeconds = `client/proxy_slow_cause_seconds_total\{.*`
 		serverCPU   = `\w+-machine/process_cpu_total\{command=(compute|proxy|storage|controller|agent),`
 	)
 	serverSelector := newSelector(regexp.MustCompile(serverCPU))
@@ -110,8 +110,8 @@ func (r *results) listDefaultColumns() []column {
 		columns = append(columns, r.newColumn(strings.ToUpper(role), role+`-machine/cpu_([a-z]+)_total`, formatIdleAndSteal))
 	}
 	return append(columns,
-		r.newColumn("SLOW_SECONDS", slowSeconds, formatGroups),
-		r.newColumn("SLOW_NODES", slowSeconds, formatSources),
+		r.newColumn("SLOW_SECONDS", slowSeconds+`cause=(\w+)`, formatGroups),
+		r.newColumn("SLOW_NODES", slowSeconds+`node=(\w+)`, formatGroups),
 		r.newColumn("STOLEN_CORES", `\w+-machine/cpu_steal_total`, formatSources),
 		r.newColumn("SERVER_CORES", serverCPU, formatGroups))
 }
