@@ -33,6 +33,14 @@ A report took 2.8 µs per request. It now merges the shards instead of sorting t
 
 To repeat runs without loading again, we stopped the storage nodes and copied their directories, with hard links for the large bodies.
 
+## Scripts and samples
+
+The early runs kept no per-process metrics, so their stalls could only be inferred. `scripts/run-on-machines` now records every second of every process.
+An agent's nodes have no monitor port, so each client machine scrapes a share of them through its proxy. Nodes in a zone that is cut off are therefore
+missing until it returns. Rates with four digits and without zeros take about 0.4 KB per process and second.
+
+We first divided a counter's increase by the exact time between readings. A late reading during a takeover then showed two seals as 3.75. Dividing by whole seconds keeps the sums exact.
+
 ## Open
 
 - Compaction's writes grow during the hold, and filled the disks. A size-tiered policy with more runs while a node is busy would trade reads for them.

@@ -54,3 +54,21 @@ spinning and waking.
 - Unix sockets, which avoid the TCP stack in `write`. The client accepts such a URL.
 - Pipelining several requests per connection. It would amortize the system calls, but applications
   do not behave that way, and it would flatter the proxy too.
+
+## Retries release their connection
+
+A request used to keep its connection through all retries. When a node was lost and no controller could replace it, its requests soon held every connection, and the
+benchmark reported an outage of healthy partitions too. An application returns its connection to the pool between attempts, so the open-loop generator now does.
+This changes the measurement, not the server: fault figures from before and after it are not comparable.
+
+One run each on a busy machine: 3,000 requests/s for 20 s on 600 connections, with both controllers and one of four nodes paused for 10 s.
+
+| | Goodput during the pause | Never sent | Retries |
+|---|---|---|---|
+| The connection is kept | 0 from its second second | 12,852 | 25,579 |
+| It is released | 1,100/s for 2 s, then about 2,150/s | 0 | 78,625 |
+
+The pool still saturates, more slowly. Each attempt occupies a connection for the proxy's 40 ms, and the requests that retry accumulate, so the p50 of the others rose from 230 to 520 ms.
+
+Retries join the arrivals' FIFO queue. Two simpler designs were rejected without a trial: a channel of connections behind one dispatcher serves retries before all queued
+arrivals, and a goroutine per arrival needs 2 million of them in a 5 s backlog at 400,000/s.
