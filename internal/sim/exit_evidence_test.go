@@ -29,6 +29,7 @@ func (s *scenario) extendLeases() {
 	s.nodes[1].Process.JumpClock(time.Minute)
 	time.Sleep(time.Second)
 	s.nodes[1].Process.JumpClock(-time.Minute)
+	time.Sleep(3 * cluster.HeartbeatInterval) // Until heartbeats have spread the highest value, a clock can still pass its lease.
 }
 
 func TestRefusedConnectionIsNoEvidenceOfExit(t *testing.T) {
