@@ -146,9 +146,18 @@ const (
 	AbsentKey
 	// LockedEntries makes an Unlocked read of a secondary index return locked entries too. They still count as skipped.
 	LockedEntries
-	// LockedRows makes an Unlocked read return the committed version of a locked row. It counts as skipped only after a Get with wait policy Skip.
+	// LockedRows makes an Unlocked read return the committed version of a locked row. See AddLockStamp. The row counts as skipped
+	// only after Txn.SkipLockedRow or a Get with wait policy Skip.
 	LockedRows
+	// Unvalidated makes an Unlocked read return the latest committed version of every row, and leave no trace in the transaction.
+	Unvalidated
+	// DecidedRow is ExistingRow for a Get with wait policy Skip whose caller may have read a commit of the row's holder on another node.
+	// It waits for a prepared holder, unless that deletes the row or makes it fail the filter.
+	DecidedRow
 )
+
+// RequiresRow reports whether s is ExistingRow or DecidedRow.
+func (s LockScope) RequiresRow() bool { return s == ExistingRow || s == DecidedRow }
 
 // ReadOptions configures a read. The zero value is a snapshot read of all columns.
 type ReadOptions struct {

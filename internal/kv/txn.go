@@ -67,6 +67,10 @@ type Claimer interface {
 	// BoundSkippingScan limits those conflicts to the rows that may precede the query's latest one. It retains bound.
 	BoundSkippingScan(bound OrderBound)
 	FinishSkippingScan(ctx context.Context, isExhausted bool) error
+	// SkipLockedRow counts a locked row that scope LockedRows has returned as skipped, and retains key. It returns false if there are too many.
+	SkipLockedRow(key []byte) bool
+	// TakeNewestCommit returns at least the timestamps of the versions that scope Unvalidated has read since the previous call.
+	TakeNewestCommit() uint64
 }
 
 // Locker controls the locks that reads and writes take.

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv/keys"
+	"spate/internal/objstore/memstore"
 )
 
 // claimBesideOpenRelease finds no seat while another transaction frees one, and then writes what that one has read.
@@ -12,6 +16,7 @@ func claimBesideOpenRelease(t *testing.T, condition, expectedState string) {
 	t.Run(condition, func(t *testing.T) {
 		runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 			releaser := s.openSession(createTickets, "UPDATE tickets SET buyer = 1",
+				"CREATE FUNCTION is_free(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN $1 IS NULL; END'",
 				"BEGIN", "UPDATE tickets SET buyer = NULL WHERE id = 1 AND NOT EXISTS (SELECT FROM counters WHERE id = 7)")
 			buyer := s.openSession("BEGIN", "SELECT id FROM tickets WHERE "+condition+" LIMIT 1 FOR UPDATE SKIP LOCKED")
 			releaser.requireRows("COMMIT")
@@ -57,7 +62,100 @@ func TestClaimWithExpressionIgnoresCommittingClaim(t *testing.T) {
 	}
 }
 
-// See journal/bug-skip-locked-write-skew.md.
-func TestKnownBugSkipLockedSkipsRowThatAJoinRejects(t *testing.T) {
-	claimBesideOpenRelease(t, "NOT EXISTS (SELECT FROM counters WHERE counters.id = buyer)", "")
+func TestSkipLockedValidatesLockedRowThatOtherReadsReject(t *testing.T) {
+	for _, condition := range []string{"true", "section = 0", "id = 1"} {
+		claimBesideOpenRelease(t, condition+" AND NOT EXISTS (SELECT FROM counters WHERE counters.id = buyer)", "40001")
+		claimBesideOpenRelease(t, condition+" AND is_free(buyer)", "40001")
+		claimBesideOpenRelease(t, condition+" AND coalesce(buyer, -1) < random()", "40001")
+	}
+}
+
+// In these queries, a ticket is free if sales lacks it.
+var queriesOfUnsoldTickets = []string{
+	"tickets WHERE NOT EXISTS (SELECT FROM sales WHERE ticket = id) AND id < 3",
+	"tickets WHERE (SELECT count(*) FROM sales WHERE ticket = id) = 0 AND section = 0 AND id < 3",
+	"tickets LEFT JOIN sales ON ticket = id WHERE ticket IS NULL AND id < 3",
+	"tickets WHERE NOT is_sold(id) AND id IN (0, 1, 2)",
+}
+
+const createSales = `CREATE TABLE sales (ticket int PRIMARY KEY);
+	CREATE FUNCTION is_sold(int) RETURNS bool STABLE LANGUAGE plpgsql AS $$BEGIN RETURN EXISTS (SELECT FROM sales WHERE ticket = $1); END$$`
+
+func TestSkipLockedValidatesOtherTablesOnlyForRejectedRows(t *testing.T) {
+	for _, query := range queriesOfUnsoldTickets {
+		t.Run(query, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				claim := "SELECT id FROM " + query + " ORDER BY id LIMIT 2 FOR UPDATE OF tickets SKIP LOCKED"
+				first, second := s.openSession(createTickets, createSales, "BEGIN", claim), s.openSession("BEGIN")
+				require.Equal(t, "[2]", second.requireRows(claim))
+				first.requireRows("INSERT INTO sales VALUES (0), (1); COMMIT")
+				second.requireRows("INSERT INTO sales VALUES (2); COMMIT")
+
+				first.requireRows("BEGIN; SELECT FROM tickets WHERE id = 1 FOR UPDATE; SELECT FROM counters WHERE id = 7; DELETE FROM sales WHERE ticket = 1")
+				second.requireRows("BEGIN")
+				require.Empty(t, second.requireRows(claim))
+				first.requireRows("COMMIT")
+				second.requireSQLState("40001", "INSERT INTO counters VALUES (7, 0); COMMIT")
+			})
+		})
+	}
+}
+
+func TestSkipLockedValidatesRowWhoseEntryAnotherQueryHasClaimed(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		releaser := s.openSession(createTickets, "UPDATE tickets SET buyer = 1", "BEGIN", "SELECT FROM counters WHERE id = 7",
+			"UPDATE tickets SET buyer = NULL WHERE id = (SELECT id FROM tickets WHERE section = 9 LIMIT 1 FOR UPDATE SKIP LOCKED)")
+		buyer := s.openSession("BEGIN", "SELECT id FROM tickets WHERE section = 9 AND buyer IS NULL LIMIT 1 FOR UPDATE SKIP LOCKED")
+		releaser.requireRows("COMMIT")
+		buyer.requireSQLState("40001", "INSERT INTO counters VALUES (7, 0); COMMIT")
+	})
+}
+
+func TestLockedRowDoesNotRepeatModifyingWithQuery(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession(createTickets, "BEGIN", "SELECT FROM tickets WHERE id = 0 FOR UPDATE")
+		require.Equal(t, "[1]", s.openSession().requireRows(`WITH added AS (INSERT INTO counters VALUES (7, 0) RETURNING id)
+			SELECT id FROM tickets WHERE NOT EXISTS (SELECT FROM added WHERE added.id = tickets.id) ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED`))
+	})
+}
+
+// The update has committed at the owner of the index and of row 0, and is still prepared at the owner of row 1.
+func TestSkipLockedDoesNotSkipRowOfVisibleCommit(t *testing.T) {
+	for _, clause := range []string{
+		"abs(total) = 5 FOR UPDATE",
+		"abs(total) = 5 LIMIT 1 FOR UPDATE",
+		"abs(total) = 5 FOR SHARE",
+		"abs(total) = 5 FOR KEY SHARE",
+		"id = (SELECT total FROM counters WHERE id = 0) AND id > 0 FOR UPDATE",
+		"id = (SELECT nullif(total, 0) FROM counters WHERE id = 0) FOR UPDATE",
+	} {
+		t.Run(clause, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				writer := s.openSession("INSERT INTO counters SELECT g, g FROM generate_series(10, 400) g", "CREATE INDEX ON counters (abs(total))", "ANALYZE counters",
+					"SELECT spate_split('counters', '1000')")
+				s.move(keys.AppendInteger(s.group, 1000), s.nodes[0])
+				for _, partition := range s.getView().Ranges {
+					if !bytes.HasPrefix(partition.Start, s.group) {
+						s.move(partition.Start, s.nodes[0])
+					}
+				}
+				time.Sleep(convergenceDelay)
+				reader := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 2 FOR UPDATE")
+				writer.requireRows("BEGIN; UPDATE counters SET total = 1 WHERE id = 0; UPDATE counters SET total = 5 WHERE id IN (1, 7)")
+				prepare := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.AfterEffect, isPrepare))
+				commit := writer.startScript("COMMIT")
+				prepare.waitForHit(nil)
+				time.Sleep(60 * time.Millisecond)
+				s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
+				prepare.release()
+				time.Sleep(30 * time.Millisecond)
+				time.AfterFunc(100*time.Millisecond, func() { s.nodes[0].Process.SetCut(s.nodes[1].Process, false) })
+				rows := reader.requireRows("SELECT id FROM counters WHERE " + clause + " SKIP LOCKED")
+				require.NoError(t, commit.wait(t))
+				if rows != "[1]" {
+					reader.requireSQLState("40001", "INSERT INTO counters VALUES (7, 0); COMMIT")
+				}
+			})
+		})
+	}
 }

@@ -24,7 +24,7 @@ func TestClaimingFetchWaitsForCommittingMatch(t *testing.T) {
 		claimer := s.begin(s.nodes[1])
 		time.AfterFunc(100*time.Millisecond, prepare.release)
 		filter := []row.Condition{{Operand: row.Field{Column: amountColumn, Integer: 77}, Accepted: row.Equal}}
-		value, err := claimer.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip, Scope: kv.ExistingRow, Filter: filter})
+		value, err := claimer.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip, Scope: kv.DecidedRow, Filter: filter})
 		require.NoError(t, err)
 		require.NotNil(t, value)
 		require.NoError(t, update.wait(t))

@@ -526,6 +526,8 @@ func (*transaction) SyncWithLockHolders(context.Context) error { return nil }
 
 func (*transaction) FinishSkippingScan(context.Context, bool) error { return nil }
 
+func (*transaction) SkipLockedRow([]byte) bool       { return false }
+func (*transaction) TakeNewestCommit() uint64        { return 0 }
 func (*transaction) StartSkippingScan(bool)          {}
 func (*transaction) BoundSkippingScan(kv.OrderBound) {}
 func (*transaction) RecordSessionLock()              {}

@@ -37,6 +37,7 @@ const (
 	SemiJoins
 	AdaptiveScans
 	IndexUnions
+	LockedRowFilter
 	BatchedLookups
 	Prefetch
 	LiteralTemplates
@@ -84,7 +85,7 @@ var optimizationNames = [optimizationCount]string{
 	LockYielding: "LockYielding", LatchOnlySteps: "LatchOnlySteps", UnlatchedReads: "UnlatchedReads", DeferredCommit: "DeferredCommit",
 	FixedSnapshots: "FixedSnapshots", SubqueryMerging: "SubqueryMerging", WithInlining: "WithInlining", PredicatePushdown: "PredicatePushdown",
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
-	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch",
+	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"spate/internal/base/collect"
 )
 
 const maxSeatsPerSection = 24
@@ -32,8 +34,12 @@ func addClaims(g *grammar) {
 	// The lower half starts occupied, so that a release often frees a seat before those of an open claim.
 	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d, CASE WHEN n %% %[1]d < %[1]d / 2 THEN 1 END FROM generate_series(0, %d) n", seatsPerSection, sectionCount*seatsPerSection-1)
 	if !g.isChosen(3) {
-		g.addSetup("CREATE INDEX ON seats %s", g.pickText("(section, id) WHERE holder IS NULL", "(section, holder, id)", "(holder, section, id)"))
+		g.addSetup("CREATE INDEX ON seats %s", g.pickText("(section, id) WHERE holder IS NULL", "(section, holder, id)", "(holder, section, id)",
+			"((coalesce(holder, -1)), section, id)", "(section, (coalesce(holder, -1)), id)"))
 	}
+	g.addSetup("CREATE TABLE holders (number int PRIMARY KEY)")
+	g.addSetup("INSERT INTO holders SELECT generate_series(0, 99)")
+	g.addSetup("CREATE FUNCTION is_free(int) RETURNS bool %s LANGUAGE plpgsql AS 'BEGIN RETURN $1 IS NULL; END'", g.pickText("STABLE", "VOLATILE"))
 	g.addSetup(`CREATE FUNCTION claim_seat(int, int) RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE claimed int; BEGIN %s;
   RETURN QUERY UPDATE seats SET holder = $2 WHERE section = $1 AND id = claimed RETURNING id; END $$`, g.pickText(
 		"SELECT id INTO claimed FROM seats WHERE section = $1 AND holder IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
@@ -56,7 +62,8 @@ func addClaims(g *grammar) {
 		return func() Statement {
 			lock := seatLock{section: drawSection(), firstID: g.values.IntN(seatsPerSection/count) * count}
 			lock.lastID = lock.firstID + count - 1
-			return newStatement(text, lock.section, lock.firstID, lock.lastID).withAnnotation(lock)
+			s := newStatement(text, lock.section, lock.firstID, lock.lastID)
+			return lock.recordOccupiedSeats(s).withAnnotation(lock)
 		}
 	}
 	release := lockSeats("UPDATE seats SET holder = NULL WHERE section = ? AND id BETWEEN ? AND ?", 4)
@@ -71,7 +78,7 @@ func addClaims(g *grammar) {
 	g.addStatements(append(others, func() Statement { return g.drawClaim(drawSection()) })...)
 	g.transactions = append(g.transactions, func() Transaction {
 		if g.values.IntN(3) == 0 {
-			return g.newTransaction(append([]Statement{pickRandom(g.values, others...)()}, g.drawFragments(g.shape.IntN(2))...)...)
+			return g.newTransaction(slices.Concat([]Statement{pickRandom(g.values, others...)()}, g.drawPause("0.1"), g.drawFragments(g.shape.IntN(2)))...)
 		}
 		section := drawSection()
 		var statements []Statement
@@ -79,11 +86,29 @@ func addClaims(g *grammar) {
 			statements = append(statements, pickRandom(g.shape, queries...)(section))
 		}
 		statements = append(statements, g.drawClaim(section))
-		if g.isChosen(2) { // A release can start and commit meanwhile.
-			statements = append(statements, newStatement("SELECT pg_sleep(0.2)"))
-		}
-		return g.newTransaction(slices.Concat(statements, g.drawFragments(g.shape.IntN(2)))...)
+		return g.newTransaction(slices.Concat(statements, g.drawPause("0.2"), g.drawFragments(g.shape.IntN(2)))...)
 	})
+}
+
+// drawPause lets claims and releases overlap.
+func (g *grammar) drawPause(seconds string) []Statement {
+	if g.isChosen(2) {
+		return []Statement{newStatement("SELECT pg_sleep(" + seconds + ")")}
+	}
+	return nil
+}
+
+// recordOccupiedSeats returns s with a replay that also sets execution.occupiedSeats.
+func (l seatLock) recordOccupiedSeats(s Statement) Statement {
+	recording := s
+	recording.replay = func(r *replayer, e *execution, observed *Result) (Result, *Failure) {
+		if e.commit != nil {
+			occupied := r.runText("SELECT id FROM seats WHERE section = ? AND holder IS NOT NULL", l.section)
+			collect.SetEntry(&e.occupiedSeats, observed, occupied.listIntegers())
+		}
+		return r.runStatement(s, true), nil
+	}
+	return recording
 }
 
 func (g *grammar) drawClaim(section int) (s Statement) {
@@ -92,7 +117,12 @@ func (g *grammar) drawClaim(section int) (s Statement) {
 	if claim.isOrdered {
 		order = " ORDER BY id"
 	}
-	scan := fmt.Sprintf("FROM seats WHERE section = ? AND holder IS NULL%s LIMIT %d %s SKIP LOCKED", order, claim.limit, g.pickText("FOR UPDATE", "FOR NO KEY UPDATE"))
+	freeSeats := "WHERE holder IS NULL"
+	if g.isChosen(2) {
+		freeSeats = g.pickText("WHERE coalesce(holder, -1) = -1", "WHERE (holder IS NULL OR holder < 0)", "WHERE is_free(holder)",
+			"WHERE NOT EXISTS (SELECT FROM holders WHERE number = holder)", "LEFT JOIN holders ON number = holder WHERE number IS NULL")
+	}
+	scan := fmt.Sprintf("FROM seats %s AND section = ?%s LIMIT %d %s OF seats SKIP LOCKED", freeSeats, order, claim.limit, g.pickText("FOR UPDATE", "FOR NO KEY UPDATE"))
 	switch g.shape.IntN(4) {
 	case 0:
 		s, claim.holder = newStatement("SELECT id "+scan, section), 0
@@ -137,7 +167,7 @@ func (c seatClaim) replay(r *replayer, e *execution, observed *Result) (Result, 
 // checkSkippedSeats receives the seats that are free at the claim's position in the serial order, and that it has passed.
 func (c seatClaim) checkSkippedSeats(h *history, e *execution, observed *Result, skipped []int) *Failure {
 	checkPeriod := func(check Check, start, end time.Duration) *Failure {
-		lockedIDs, unknownCount := c.listRequestedLocks(h, e, start, end)
+		lockedIDs, unknownCount := c.listRequestedLocks(h, e, start, end, check == CheckClaimScans)
 		unexplained := slices.DeleteFunc(slices.Clone(skipped), func(id int) bool { return slices.Contains(lockedIDs, id) })
 		if len(unexplained) <= unknownCount {
 			return nil
@@ -149,7 +179,7 @@ func (c seatClaim) checkSkippedSeats(h *history, e *execution, observed *Result,
 		return failure
 	}
 	// A scan that skips a row and reaches its limit is not validated, so it may also miss the seats that are released later.
-	lockedIDs, unknownCount := c.listRequestedLocks(h, e, observed.SentAt, observed.ReceivedAt)
+	lockedIDs, unknownCount := c.listRequestedLocks(h, e, observed.SentAt, observed.ReceivedAt, true)
 	if len(observed.Rows) == c.limit && len(lockedIDs)+unknownCount > 0 {
 		return nil
 	}
@@ -158,7 +188,8 @@ func (c seatClaim) checkSkippedSeats(h *history, e *execution, observed *Result,
 
 // listRequestedLocks returns the seats that transactions other than e can have locked on request between start and end. unknownCount
 // bounds the further ones of claims whose results the history lacks, because they failed or the server repeated them.
-func (c seatClaim) listRequestedLocks(h *history, e *execution, start, end time.Duration) (ids []int, unknownCount int) {
+// onlyFreeSeats omits a seat whose committed version was occupied while it was locked, which a claim rejects instead of skipping it.
+func (c seatClaim) listRequestedLocks(h *history, e *execution, start, end time.Duration, onlyFreeSeats bool) (ids []int, unknownCount int) {
 	start -= 2 * h.script.Cluster.MaxNetworkLatency // The release of a lock on another node may follow the reply to an error.
 	for _, other := range h.executions {
 		if other == e || !other.overlaps(start, end) {
@@ -176,7 +207,9 @@ func (c seatClaim) listRequestedLocks(h *history, e *execution, start, end time.
 			switch lock := statement.annotation.(type) {
 			case seatLock:
 				for id := lock.firstID; id <= lock.lastID && lock.section == c.section && (isRunning || !lock.endsWithStatement); id++ {
-					ids = append(ids, id)
+					if !onlyFreeSeats || !slices.Contains(other.occupiedSeats[result], id) {
+						ids = append(ids, id)
+					}
 				}
 			case seatClaim:
 				if lock.section == c.section {

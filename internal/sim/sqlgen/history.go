@@ -20,6 +20,8 @@ type execution struct {
 	end Result
 	// commit is nil unless the transaction has, or may have, committed writes.
 	commit *commitAttempt
+	// occupiedSeats holds the seats that were occupied before the replay of the statement with a result.
+	occupiedSeats map[*Result][]int
 }
 
 func (e *execution) isCommitted() bool { return e.end.Code == "" && e.end.Tag != "ROLLBACK" }

@@ -135,6 +135,8 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 		return b.linkPreload(o, next)
 	case *plan.SkippingScanOperator:
 		return b.linkSkippingScan(o, next)
+	case *plan.LockedRowFilterOperator:
+		return b.linkLockedRowFilter(o, next)
 	case *plan.RoutineChangeFilterOperator:
 		return b.linkRoutineChangeFilter(o, next)
 	case *plan.UnchangedFilterOperator:

@@ -44,6 +44,8 @@ type Frame struct {
 	IsCursor bool
 	// IsFolding is set in the frame that evaluates constants during compilation.
 	IsFolding bool
+	// isLockedRowTest is set in lockedRowState.testFrame.
+	isLockedRowTest bool
 }
 
 type (

@@ -81,7 +81,12 @@ func (m *materializer) emitRows(f *Frame, slots tree.SlotSet, demand *plan.Deman
 
 func (b *Builder) linkCommonTable(o *plan.CommonTableOperator, next Step) Step {
 	rows := b.buildMaterialization(o.Materialized)
-	return func(f *Frame) error { return rows.emitRows(f, o.Slots, o.Demand, next) }
+	return func(f *Frame) error {
+		if f.isLockedRowTest { // the query must not run a second time
+			return errStoredRowsInTest
+		}
+		return rows.emitRows(f, o.Slots, o.Demand, next)
+	}
 }
 
 // materializer runs a WITH query, whose rows it adds to those at key.

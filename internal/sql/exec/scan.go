@@ -212,7 +212,7 @@ func (s *scanner) readSingleKey(f *Frame, next Step) (err error) {
 	if err := s.Decoder.Decode(s.retainKey(state.prefixBuffer), value, f.GetRange(s.Source.Slots)); err != nil {
 		return err
 	}
-	return next(f)
+	return s.emitRow(f, value, next)
 }
 
 // getBatchSize returns the rows of the next read, given those of the previous one. It starts with the
@@ -228,7 +228,7 @@ func (s *scanner) getBatchSize(f *Frame, previous int) int {
 	size := int(min(f.getDemand(s.Demand), int64(maxSize)))
 	switch {
 	case s.IsClaiming(): // A surplus entry would be hidden from other claimers.
-	case s.Options.Mode != kv.Unlocked || s.Filter == nil:
+	case s.Options.Mode != kv.Unlocked || s.Filter == nil && s.Options.Scope == kv.AnyKey:
 		size = max(size, 2*previous)
 	case previous > 0:
 		s.spareCredit.Store(spareExecutions)
@@ -281,7 +281,7 @@ func (s *scanner) emitEntries(f *Frame, state *scanState, next Step) (err error)
 		if start := len(state.fetchBuffer); s.FetchDecoder != nil {
 			state.fetchBuffer = table.AppendPrimaryKey(state.fetchBuffer, s.Source.Table, values)
 			state.fetchKeys = append(state.fetchKeys, slices.Clip(state.fetchBuffer[start:]))
-		} else if err := f.emit(next); err != nil {
+		} else if err := s.emitRow(f, entry.Value, next); err != nil {
 			return err
 		}
 	}
@@ -313,8 +313,16 @@ func (s *scanner) emitEntries(f *Frame, state *scanState, next Step) (err error)
 				return err
 			}
 		}
-		return f.emit(next)
+		return s.emitRow(f, value, next)
 	})
+}
+
+// emitRow calls next for the decoded row, whose stored form is value.
+func (s *scanner) emitRow(f *Frame, value []byte, next Step) error {
+	if s.LockStamp != nil {
+		f.slots[s.LockStamp[0]] = types.NewInt(int64(kv.GetLockStamp(value)))
+	}
+	return f.emit(next)
 }
 
 func (s *scanner) readSpans(f *Frame, state *scanState, next Step) error {

@@ -3,7 +3,6 @@ package exec
 import (
 	"errors"
 
-	"spate/internal/kv"
 	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
 )
@@ -27,7 +26,7 @@ func newUnlockingFilter(source *tree.TableSource, conjuncts []*tree.Expression, 
 
 // newRowConsumer returns the step that applies the filter of s.
 func (s *scanner) newRowConsumer(next Step) Step {
-	if s.Options.Scope == kv.ExistingRow && len(s.Filter) > 0 {
+	if s.Options.Scope.RequiresRow() && len(s.Filter) > 0 {
 		return newUnlockingFilter(s.Source, s.Filter, next)
 	}
 	return newFilter(s.Filter, next)

@@ -80,13 +80,16 @@ type AdaptiveScan struct {
 // replaces itself with a hash table of its uncorrelated part once its runs have cost as much as building that. The total
 // is then within a small factor of the better method, whatever the number of outer rows.
 func (p *planner) planTable(source *tree.TableSource, request planRequest) *Node {
+	if source.IsUnlocked {
+		return p.planUnlockedTable(source, request)
+	}
 	scan := p.newTableScan(source, request)
 	probe := p.planScan(scan)
 	equalities, local, others := tree.SplitCorrelation(request.conjuncts, source.Slots)
 	// The hash table evaluates local and its keys for rows that the statement may not ask for, so they must not fail.
 	local, computed := collect.Partition(local, func(e *tree.Expression) bool { return isColumnTest(source, e) })
 	equalities, computedKeys := collect.Partition(equalities, func(r tree.Restriction) bool { return r.Operand.Kind == tree.SlotKind })
-	if len(equalities) == 0 || p.reductions[source] != nil || source.IsUnlocked || scan.Options.IsForUpdate || len(request.order) > 0 && probe.isOrdered ||
+	if len(equalities) == 0 || p.reductions[source] != nil || scan.Options.IsForUpdate || len(request.order) > 0 && probe.isOrdered ||
 		slices.ContainsFunc(others, (*tree.Expression).IsVolatile) || !p.isEnabled(tuning.AdaptiveScans) {
 		return probe
 	}

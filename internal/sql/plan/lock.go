@@ -129,14 +129,14 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	}
 	scanRequest.needed = scanRequest.needed.Union(sortInputs, compared)
 	from := p.omitConditionsOfUniqueRow(q)
-	result := sort(p.planCandidates(q, from, scanRequest), scanRequest.needed)
+	result := sort(p.planCandidates(from, scanRequest), scanRequest.needed)
 	batchSize := request.demand
 	if p.CallsVolatileRoutine || request.demand == nil && q.Limit != nil {
 		batchSize = NewFixedDemand(1)
 	}
 	saved := scanRequest.needed
 	for _, lock := range q.Locks {
-		result = p.planLock(result, lock, rechecks, saved, needed, compared.Intersect(lock.Source.Slots), batchSize)
+		result = p.planLock(result, lock, q.From, saved, needed, compared.Intersect(lock.Source.Slots), batchSize)
 		saved = saved.Union(needed.Intersect(lock.Source.Slots))
 	}
 	if from != q.From {
@@ -166,7 +166,9 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 		lock.Wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
 		return nil
 	}
-	p.lockOnRead(scan, lock)
+	if p.lockOnRead(scan, lock); lock.Wait == kv.Skip && (readsOtherRows(q.From) || path.List != nil && path.List.Input != nil) {
+		scan.Options.Scope = kv.DecidedRow
+	}
 	return scan
 }
 
@@ -205,17 +207,24 @@ func (p *planner) newClaimingScan(q *tree.Query, request planRequest, needed tre
 		return nil
 	}
 	scan.Options = getLockOptions(lock, scan.Decoder)
+	scan.Options.Scope = kv.DecidedRow
 	return scan
 }
 
 func (s *TableScan) IsClaiming() bool { return s.Options.Mode == kv.Exclusive && !s.Path.IsPoint }
 
 // planLock locks and reads the rows of input. It omits those in which a column among compared has changed.
-func (p *planner) planLock(input *Node, lock *tree.RowLock, rechecks []*tree.Expression, saved, needed, compared tree.SlotSet, batchSize *Demand) *Node {
+func (p *planner) planLock(input *Node, lock *tree.RowLock, from *tree.FromNode, saved, needed, compared tree.SlotSet, batchSize *Demand) *Node {
 	source := lock.Source
-	decoder := newValueDecoder(source, needed)
+	decoder, rechecks := newValueDecoder(source, needed), listRechecks(from)
+	options, filter := getLockOptions(lock, decoder), p.newLockFilter(lock, rechecks)
+	if lock.Wait == kv.Skip && (!source.IsUnlocked || readsOtherRows(from)) {
+		if options.Scope = kv.DecidedRow; lock.IsExclusive() {
+			filter = p.newRowFilter(source, rechecks)
+		}
+	}
 	return input.wrap("LockRows on "+source.Table.Name, &LockOperator{
-		Input: input, Source: source, Decoder: decoder, Options: getLockOptions(lock, decoder), Filter: p.newLockFilter(lock, rechecks),
+		Input: input, Source: source, Decoder: decoder, Options: options, Filter: filter,
 		Saved: input.Provides.Intersect(saved), Compared: compared, BatchSize: batchSize,
 	})
 }

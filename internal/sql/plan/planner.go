@@ -88,8 +88,8 @@ type planner struct {
 	statistics     map[*catalog.Table]*statistics.Table
 	queryEstimates map[*tree.Query]*estimate
 	joinEstimates  map[joinEstimateKey]estimate
-	// filteredClaimSource is the table whose scans may return locked rows, or nil. See planCandidates.
-	filteredClaimSource *tree.TableSource
+	// candidates is the argument of the running planCandidates, or nil.
+	candidates *tree.FromNode
 }
 
 // ChooseOperators plans input. ReadSites is that of an earlier plan of the statement, which it extends, or nil.

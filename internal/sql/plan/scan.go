@@ -40,6 +40,8 @@ type TableScan struct {
 	Threshold *sortThreshold
 	// Classifier is set if the path can reach several entries of a row.
 	Classifier *table.EntryClassifier
+	// LockStamp is the slot for kv.GetLockStamp of the current row, or nil.
+	LockStamp tree.SlotSet
 }
 
 func (p *planner) newTableScan(source *tree.TableSource, request planRequest) *TableScan {
@@ -88,17 +90,22 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 		needed = needed.Union(collect.Map(s.Classifier.Positions, func(position int) int { return source.Slots[position] }))
 	}
 	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
-	if !path.covers(source, needed) || source.IsUnlocked && !path.Index.IsPrimary() {
+	needsFetch := !path.covers(source, needed) || source.IsUnlocked && !path.Index.IsPrimary()
+	if source.IsUnlocked && p.candidates != nil && !p.isTestedByOwner(s) {
+		needed = needed.Union(getConditionInputs(p.candidates))
+		if s.Options.Scope = kv.LockedRows; needsFetch {
+			s.Options.Scope = kv.LockedEntries
+			s.Filter = append(s.Filter, collect.Filter(request.conjuncts, func(e *tree.Expression) bool { // the row can be older than its entry
+				return !e.IsCostly && !e.IsVolatile() && !slices.Contains(s.Filter, e)
+			})...)
+		}
+	}
+	if needsFetch {
 		s.FetchDecoder, s.FetchSite = newValueDecoder(source, needed), p.getReadSite(source, source.Table.Primary)
 		s.FetchFilter = p.newRowFilter(source, s.Filter)
 		needed = source.GetKeySlots()
 	}
-	if p.returnsLockedRows(s) {
-		if s.Options.Scope = kv.LockedRows; s.FetchDecoder != nil {
-			s.Options.Scope = kv.LockedEntries
-		}
-	}
-	if source.IsUnlocked && s.FetchDecoder != nil { // an entry can commit before its row, whose owner must not skip a version that does not match
+	if source.IsUnlocked && needsFetch { // an entry can commit before its row, whose owner must not skip a version that does not match
 		s.FetchFilter = p.newRowFilter(source, request.conjuncts)
 	}
 	positions := source.GetPositions(needed)

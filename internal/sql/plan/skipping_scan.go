@@ -20,25 +20,6 @@ func (p *planner) planSkippingScan(q *tree.Query, input *Node, readsAhead bool) 
 	return input.wrap("", &SkippingScanOperator{Input: input, IsOrdered: isOrdered, Bound: bound})
 }
 
-// planCandidates plans from, which finds the rows that q locks. A locked row counts as skipped only if it passes the conditions,
-// so a scan whose owner cannot evaluate them all returns it. That must not cause reads of other tables, which the holder may change.
-func (p *planner) planCandidates(q *tree.Query, from *tree.FromNode, request planRequest) *Node {
-	defer func(enclosing *tree.TableSource) { p.filteredClaimSource = enclosing }(p.filteredClaimSource)
-	source, conjuncts := from.GetOnlyTable()
-	evaluated := slices.Concat(conjuncts, tree.GetSortValues(q.Order), collect.Map(q.SortValues, func(a tree.Assignment) *tree.Expression { return a.Value }))
-	if source != nil && source.IsUnlocked && !slices.ContainsFunc(evaluated, func(e *tree.Expression) bool { return e.IsCostly }) {
-		p.filteredClaimSource = source
-	}
-	return p.planFrom(from, request)
-}
-
-// returnsLockedRows reports whether s reads p.filteredClaimSource, and leaves some conditions to the executor.
-func (p *planner) returnsLockedRows(s *TableScan) bool {
-	source := p.filteredClaimSource
-	isInIndexUnion := s.Source != source || s.Path.List != nil && s.Path.List.Input != nil
-	return source != nil && s.Source.Slots.Overlaps(source.Slots) && (isInIndexUnion || len(s.Filter) > len(s.LockFilter)+len(s.FetchFilter))
-}
-
 // hasDefiniteOrder is false without ORDER BY, and for ORDER BY random().
 func hasDefiniteOrder(q *tree.Query) bool {
 	if len(q.Order) == 0 {

@@ -76,7 +76,7 @@ func (t *Txn) runReadRound(ctx context.Context, calls []*nodeCall) error {
 	if err := t.callAllWithCredits(ctx, calls); err != nil {
 		return err
 	}
-	advanceTo := t.snapshot
+	var advanceTo uint64
 	for _, call := range calls {
 		t.hasOperated = true
 		if status := call.result.Status; status != wire.Result_NOT_OWNER && status != wire.Result_SNAPSHOT_TOO_OLD && status != wire.Result_LOCK_UNAVAILABLE {

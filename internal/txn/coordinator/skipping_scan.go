@@ -15,6 +15,30 @@ type skippingScans struct {
 	// The other fields describe the queries with number. isShared is set if there are several.
 	isOrdered, isShared, hasSkippedRow bool
 	bound                              kv.OrderBound
+	// skippedKeys holds the arguments of SkipLockedRow, which have skippedBytes.
+	skippedKeys  [][]byte
+	skippedBytes int
+	// newestCommit is the highest argument of requireSnapshot since TakeNewestCommit.
+	newestCommit uint64
+}
+
+// maxSkippedBytes bounds skippingScans.skippedKeys.
+const maxSkippedBytes = 256 << 10
+
+// SkipLockedRow implements kv.Txn.
+func (t *Txn) SkipLockedRow(key []byte) bool {
+	scans := &t.skippingScans
+	if scans.skippedBytes += len(key); scans.skippedBytes > maxSkippedBytes {
+		return false
+	}
+	scans.skippedKeys = append(scans.skippedKeys, key)
+	return true
+}
+
+// TakeNewestCommit implements kv.Txn.
+func (t *Txn) TakeNewestCommit() (commit uint64) {
+	commit, t.skippingScans.newestCommit = t.skippingScans.newestCommit, 0
+	return commit
 }
 
 // lockingConflictCount is the number of conflicts from which a query that restarts locks its reads, and so delays a queue's producers.
@@ -62,7 +86,7 @@ func (t *Txn) trackSkippingScan(ctx context.Context, bound kv.OrderBound) (err e
 	t.dropLostReaders()
 	hasScanned := func(r *remote) bool { return r.skippingScan == t.skippingScans.number }
 	op := t.newRequest(wire.Operation_TRACK_SKIPPING_SCAN)
-	op.OrderBound = bound
+	op.OrderBound, op.Keys = bound, t.skippingScans.skippedKeys
 	advanceTo := t.snapshot
 	if slices.ContainsFunc(t.remotes, hasScanned) {
 		calls := newNodeCalls(t.listNodes(hasScanned), op.Operation)

@@ -64,6 +64,7 @@ func (t *Txn) readsLatest() bool {
 // requireSnapshot is advance for a result that is complete already. If validation would cost a round trip under locks,
 // or cannot be final yet, it is left to the commit or to resolveDependencies.
 func (t *Txn) requireSnapshot(ctx context.Context, target hlc.Timestamp) error {
+	t.skippingScans.newestCommit = max(t.skippingScans.newestCommit, target)
 	if t.readsLatest() && (t.hasDependencies || slices.ContainsFunc(t.remotes, hasReads)) {
 		t.requiredSnapshot = max(t.requiredSnapshot, target)
 		return nil

@@ -77,7 +77,7 @@ func (p *participant) getRows(op *request, result *wire.Result) blocker {
 		}
 		if len(op.RowConditions) > 0 && kv.ReadMode(op.Mode) != kv.Exclusive && !row.Matches(value, op.RowConditions) {
 			value = nil
-		} else if value != nil && op.GetReadColumns() == row.Existence {
+		} else if value != nil && op.GetReadColumns() == row.Existence && kv.LockScope(op.Scope) != kv.LockedRows {
 			value = []byte{}
 		}
 		byteCount += len(value)

@@ -36,7 +36,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		return nil, blocker{needsCentral: true}
 	}
 	hasFilter := len(op.RowConditions) > 0 && !p.hasRequestedLock(entry) && !entry.HasPreparedWrite(op.GetConditionColumns())
-	needsRow := kv.LockScope(op.Scope) == kv.ExistingRow
+	needsRow := kv.LockScope(op.Scope).RequiresRow()
 	var stored []byte
 	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts {
 		var ok bool
@@ -95,7 +95,7 @@ func (p *participant) chooseUnrequestedOrigin(isAbsent bool) locktable.Origin {
 // handleSpilledConflict is applyReadWaitPolicy for a key that next.other has spilled. As in the lock table, an absent row fails no read.
 func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRequest locktable.Request, next blocker, result *wire.Result) blocker {
 	next.isUnrequested = next.isUnwritten && kv.LockScope(op.Scope) == kv.AbsentKey
-	if kv.LockScope(op.Scope) == kv.ExistingRow && next.other.isOpen() {
+	if kv.LockScope(op.Scope).RequiresRow() && next.other.isOpen() {
 		if stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start); !ok {
 			return blocker{isMiss: true}
 		} else if stored == nil && (lockRequest.Preempts || op.LockTimeoutNanos > 0) {

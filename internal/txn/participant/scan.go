@@ -113,9 +113,11 @@ func (s *scanner) emitRow(key, value []byte) bool {
 		s.lastKey = key
 		return false
 	}
-	if s.mode >= unlockedScan && s.p.skipIfLocked(s.op, s.p.shard.locks.Find(key), s.mode == claimingScan) {
-		s.result.HasSkippedRow = s.result.HasSkippedRow || s.mode == claimingScan
-		return true
+	if s.mode >= unlockedScan {
+		if value = s.p.skipIfLocked(s.op, s.p.shard.locks.Find(key), value, s.mode == claimingScan); value == nil {
+			s.result.HasSkippedRow = s.result.HasSkippedRow || s.mode == claimingScan
+			return true
+		}
 	}
 	s.read.Predicate.AddMatch(key)
 	s.read.Predicate.AddHighFields(key, value)

@@ -43,9 +43,9 @@ type skippingScan struct {
 	hashBuffer [8]uint64
 }
 
-// ensureSkippingScan returns nil if op is not part of a SKIP LOCKED query.
+// ensureSkippingScan returns nil if op is not part of a SKIP LOCKED query, or is never validated.
 func (p *participant) ensureSkippingScan(op *request) *skippingScan {
-	if op.SkippingScan == 0 {
+	if op.SkippingScan == 0 || kv.LockScope(op.Scope) == kv.Unvalidated {
 		return nil
 	} else if p.skippingScan == nil || p.skippingScan.number != op.SkippingScan {
 		scan := &skippingScan{number: op.SkippingScan}
@@ -69,15 +69,6 @@ func (s *skippingScan) recordLockAttempt(key []byte) {
 	}
 }
 
-// includeLockedKey reports whether op returns key although it is locked.
-func (s *skippingScan) includeLockedKey(op *request, key []byte) bool {
-	scope := kv.LockScope(op.Scope)
-	if s != nil && scope == kv.LockedRows {
-		s.lockedKeys = append(s.lockedKeys, slices.Clone(key))
-	}
-	return scope == kv.LockedRows || scope == kv.LockedEntries
-}
-
 // listReads returns the reads of s and of s.lockedRows.
 func (s *skippingScan) listReads() []trackedRead {
 	if s.lockedRows == nil {
@@ -93,16 +84,32 @@ func (s *skippingScan) recordSkippedRow(key []byte, holder *participant, isInser
 	}
 }
 
-// skipIfLocked reports whether an Unlocked or claiming read omits the row of entry, which may be nil.
-func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, isClaim bool) bool {
+// skipLockedRow returns the value that op returns for a row that holder has locked, or nil.
+func (p *participant) skipLockedRow(op *request, key, value []byte, holder *participant, isInserted bool) []byte {
+	scan := p.ensureSkippingScan(op)
+	scan.recordSkippedRow(key, holder, isInserted)
+	switch scope := kv.LockScope(op.Scope); {
+	case scope == kv.LockedRows && scan != nil && value != nil:
+		scan.lockedKeys = append(scan.lockedKeys, slices.Clone(key))
+		if holder.isOpen() {
+			return kv.AddLockStamp(value, p.engine.Clock.GetLatest())
+		}
+		return kv.AddLockStamp(value, max(holder.proposal, 1)-1)
+	case scope == kv.LockedRows || scope == kv.LockedEntries || scope == kv.Unvalidated:
+		return value
+	}
+	return nil
+}
+
+// skipIfLocked returns the value that an Unlocked or claiming read returns for the row of entry, or nil. entry may be nil.
+func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, value []byte, isClaim bool) []byte {
 	if holder := entry.FindRequestedHolder(&p.owner); holder != nil {
-		p.ensureSkippingScan(op).recordSkippedRow(entry.GetKey(), getParticipant(holder), hasPreparedInsert(entry))
-		return !p.ensureSkippingScan(op).includeLockedKey(op, entry.GetKey())
+		return p.skipLockedRow(op, entry.GetKey(), value, getParticipant(holder), hasPreparedInsert(entry))
 	} else if isClaim && entry.IsBlocked(&p.owner, claimRequest) {
 		p.ensureSkippingScan(op).excludeKey(entry.GetKey())
-		return true
+		return nil
 	}
-	return false
+	return value
 }
 
 func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Result) ([]byte, blocker) {
@@ -114,17 +121,15 @@ func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Re
 	switch {
 	case !ok || spilled.isMiss:
 		return nil, blocker{isMiss: true}
-	case isLocked && stored != nil && !op.MatchesRow(key, stored): // it is rejected, not skipped, so it stays validated
-	case spilled.other != nil:
-		p.ensureSkippingScan(op).recordSkippedRow(key, spilled.other, true) // a spilled write can be an insert
-		if p.ensureSkippingScan(op).includeLockedKey(op, key) {
-			value = stored
-		}
-	case p.skipIfLocked(op, target.entry, op.Kind == wire.Operation_CLAIM):
-	case isLocked:
+	case kv.LockScope(op.Scope) == kv.Unvalidated:
 		value = stored
+	case isLocked && !op.MatchesRow(key, stored): // it is rejected or absent, not skipped, so it stays validated
+	case spilled.other != nil:
+		value = p.skipLockedRow(op, key, stored, spilled.other, true) // a spilled write can be an insert
+	case isLocked:
+		value = p.skipIfLocked(op, target.entry, stored, false)
 	default:
-		value = target.entry.ApplyBase(stored)
+		value = p.skipIfLocked(op, target.entry, target.entry.ApplyBase(stored), op.Kind == wire.Operation_CLAIM)
 	}
 	return value, p.acceptSkippingRead(op, target.owned, target.Read, result)
 }
@@ -133,6 +138,9 @@ func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Re
 func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, read locktable.Read, result *wire.Result) blocker {
 	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 	scan := p.ensureSkippingScan(op)
+	if kv.LockScope(op.Scope) == kv.Unvalidated {
+		p.acceptLatestRead(owned, result)
+	}
 	if scan == nil {
 		return blocker{}
 	}
@@ -226,6 +234,9 @@ func (p *participant) trackSkippingScan(op *request, result *wire.Result) blocke
 	default:
 		p.engine.Statistics.Conflicts.Add(1)
 		return failOperation(result, wire.ErrPrepareConflict)
+	}
+	for _, key := range op.Keys {
+		scan.lockedRows.excludeKey(key)
 	}
 	needed, next := p.validateSkippingReads(op, scan, make([]trackedRead, 0, 1), result)
 	if scan.lockedRows != nil && next.isZero() && result.Status == wire.Result_OK {

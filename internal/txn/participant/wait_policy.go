@@ -44,13 +44,14 @@ func hasPreparedInsert(entry *locktable.Entry) bool {
 	return entry.HasPreparedWrite(row.Existence) && entry.ApplyBase(nil) != nil
 }
 
-// hasPreparedMatch is hasPreparedInsert for an update of a column in the conditions of a kv.Skip read, after which the row satisfies them.
+// hasPreparedMatch reports whether op has scope kv.DecidedRow, and the row of entry may satisfy its conditions after the prepared writes.
 func hasPreparedMatch(op *request, entry *locktable.Entry) bool {
-	if kv.WaitPolicy(op.Wait) != kv.Skip || !entry.HasPreparedWrite(op.GetConditionColumns()&^row.Existence) {
+	if kv.LockScope(op.Scope) != kv.DecidedRow {
 		return false
+	} else if value := entry.ApplyBase(nil); value != nil {
+		return row.Matches(value, op.RowConditions)
 	}
-	value := entry.ApplyBase(nil) // nil for a delta, whose result is unknown here
-	return value == nil || row.Matches(value, op.RowConditions)
+	return !entry.HasPreparedWrite(row.Existence)
 }
 
 // waitForEnd waits for the outcome of a prepared holder as for an unavailable partition.
