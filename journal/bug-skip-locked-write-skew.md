@@ -59,7 +59,26 @@ to lock it. That costs a lock attempt for each matching locked row. In one simul
 
 The same tester found that an update's index entry can commit before its row, which the claim then skipped (30 of 2,000 races). The fetch now has all plain conditions, and waits for a prepared match.
 
-**Open.** With a join, a subquery or a routine, a locked row is still skipped untested: the test would read tables that its holder may write, so claims would conflict.
-Those reads would have to be dropped once the row is skipped. The wait for a prepared match covers neither expression indexes nor `FOR KEY SHARE` (from the code; no test).
+## One rule
 
-**Tests.** `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.
+Each of those fixes named a case in which a scan must return locked rows, and left others: a join, a subquery, a routine, a volatile condition such as `clock_timestamp()`,
+an expression index, an entry that another query had claimed. The default is now reversed. **A locked row counts as skipped only if the query accepts its committed
+version**, and a scan returns it unless the planner proves that the owner tests every condition.
+
+| Option | Result |
+|---|---|
+| Skip the row untested, and validate its columns | Rejected unbuilt: it misses a holder that changes only the other table |
+| Evaluate the query on locked rows | Serializable, but `NOT EXISTS (SELECT FROM sales ...)` reads what each holder writes, so concurrent claims conflict |
+| Tag reads by row, and drop those of skipped rows | Rejected unbuilt: batches, hash tables and cached subqueries share reads between rows |
+| **Test locked rows first, without validation** | Chosen, on top of the second; switch `LockedRowFilter` |
+
+The test is the `FROM` clause with a batch of locked rows in place of the table. It runs in a frame of its own, so nothing that it caches reaches the query. An accepted row is skipped
+without a lock attempt. Any other enters the query, whose validated reads reject it.
+
+A holder's commit can be visible on one node while its lock remains on another. So the owner stamps a locked row with a timestamp below that commit, and a test that has read a newer
+version does not count. A lock attempt that rests on more than the row itself (another table, an index entry, the snapshot of `FOR KEY SHARE`) waits for a prepared holder, unless that
+deletes the row or makes it fail the plain conditions, as a claim does.
+
+The generator had missed the bug twice: its claims had one spelling, and its check accepted any lock as the reason for a skipped seat. A lock now counts only if the seat was free under it.
+
+**Tests.** `internal/sim/rejected_locked_row_test.go`, `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.

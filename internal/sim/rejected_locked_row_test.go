@@ -12,7 +12,7 @@ import (
 )
 
 // claimBesideOpenRelease finds no seat while another transaction frees one, and then writes what that one has read.
-func claimBesideOpenRelease(t *testing.T, condition, expectedState string) {
+func claimBesideOpenRelease(t *testing.T, condition string) {
 	t.Run(condition, func(t *testing.T) {
 		runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 			releaser := s.openSession(createTickets, "UPDATE tickets SET buyer = 1",
@@ -20,23 +20,23 @@ func claimBesideOpenRelease(t *testing.T, condition, expectedState string) {
 				"BEGIN", "UPDATE tickets SET buyer = NULL WHERE id = 1 AND NOT EXISTS (SELECT FROM counters WHERE id = 7)")
 			buyer := s.openSession("BEGIN", "SELECT id FROM tickets WHERE "+condition+" LIMIT 1 FOR UPDATE SKIP LOCKED")
 			releaser.requireRows("COMMIT")
-			buyer.requireSQLState(expectedState, "INSERT INTO counters VALUES (7, 0); COMMIT")
+			buyer.requireSQLState("40001", "INSERT INTO counters VALUES (7, 0); COMMIT")
 		})
 	})
 }
 
 func TestSkipLockedValidatesLockedRowThatDoesNotMatch(t *testing.T) {
 	for _, condition := range []string{"true", "section = 0", "code = 1", "id = 1", "id IN (1, 2)"} {
-		claimBesideOpenRelease(t, condition+" AND buyer IS NULL", "40001")
+		claimBesideOpenRelease(t, condition+" AND buyer IS NULL")
 	}
 }
 
 func TestSkipLockedValidatesLockedRowThatAnExpressionRejects(t *testing.T) {
 	for _, condition := range []string{"true", "section = 0", "code = 1", "id = 1", "id IN (1, 2)", "(code = 1 OR section = 7)"} {
-		claimBesideOpenRelease(t, condition+" AND coalesce(buyer, 0) = 0", "40001")
-		claimBesideOpenRelease(t, condition+" AND (buyer IS NULL OR stock > 0) ORDER BY stock", "40001")
+		claimBesideOpenRelease(t, condition+" AND coalesce(buyer, 0) = 0")
+		claimBesideOpenRelease(t, condition+" AND (buyer IS NULL OR stock > 0) ORDER BY stock")
 	}
-	claimBesideOpenRelease(t, "(code = 1 OR section = 7) AND buyer IS NULL", "40001")
+	claimBesideOpenRelease(t, "(code = 1 OR section = 7) AND buyer IS NULL")
 }
 
 // Each claim is exhausted, and meets the rows of a claim that is open, committing or committed.
@@ -64,9 +64,9 @@ func TestClaimWithExpressionIgnoresCommittingClaim(t *testing.T) {
 
 func TestSkipLockedValidatesLockedRowThatOtherReadsReject(t *testing.T) {
 	for _, condition := range []string{"true", "section = 0", "id = 1"} {
-		claimBesideOpenRelease(t, condition+" AND NOT EXISTS (SELECT FROM counters WHERE counters.id = buyer)", "40001")
-		claimBesideOpenRelease(t, condition+" AND is_free(buyer)", "40001")
-		claimBesideOpenRelease(t, condition+" AND coalesce(buyer, -1) < random()", "40001")
+		claimBesideOpenRelease(t, condition+" AND NOT EXISTS (SELECT FROM counters WHERE counters.id = buyer)")
+		claimBesideOpenRelease(t, condition+" AND is_free(buyer)")
+		claimBesideOpenRelease(t, condition+" AND coalesce(buyer, -1) < random()")
 	}
 }
 
@@ -125,14 +125,14 @@ func TestSkipLockedDoesNotSkipRowOfVisibleCommit(t *testing.T) {
 		"abs(total) = 5 FOR UPDATE",
 		"abs(total) = 5 LIMIT 1 FOR UPDATE",
 		"abs(total) = 5 FOR SHARE",
-		"abs(total) = 5 FOR KEY SHARE",
+		"total = 5 FOR KEY SHARE",
 		"id = (SELECT total FROM counters WHERE id = 0) AND id > 0 FOR UPDATE",
 		"id = (SELECT nullif(total, 0) FROM counters WHERE id = 0) FOR UPDATE",
 	} {
 		t.Run(clause, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-				writer := s.openSession("INSERT INTO counters SELECT g, g FROM generate_series(10, 400) g", "CREATE INDEX ON counters (abs(total))", "ANALYZE counters",
-					"SELECT spate_split('counters', '1000')")
+				writer := s.openSession("INSERT INTO counters SELECT g, g FROM generate_series(10, 400) g", "CREATE INDEX ON counters (abs(total))",
+					"CREATE INDEX ON counters (total)", "ANALYZE counters", "SELECT spate_split('counters', '1000')")
 				s.move(keys.AppendInteger(s.group, 1000), s.nodes[0])
 				for _, partition := range s.getView().Ranges {
 					if !bytes.HasPrefix(partition.Start, s.group) {
@@ -141,7 +141,8 @@ func TestSkipLockedDoesNotSkipRowOfVisibleCommit(t *testing.T) {
 				}
 				time.Sleep(convergenceDelay)
 				reader := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 2 FOR UPDATE")
-				writer.requireRows("BEGIN; UPDATE counters SET total = 1 WHERE id = 0; UPDATE counters SET total = 5 WHERE id IN (1, 7)")
+				writer.requireRows("BEGIN; UPDATE counters SET total = 1 WHERE id = 0")
+				writer.requireRows("SELECT FROM counters WHERE id = 1 FOR UPDATE; UPDATE counters SET total = 5 WHERE id = 1")
 				prepare := s.holdRequests(matchRecords(s.nodes[0].Process, memstore.AfterEffect, isPrepare))
 				commit := writer.startScript("COMMIT")
 				prepare.waitForHit(nil)
