@@ -1518,7 +1518,9 @@ type Reply struct {
 	// The error arose before the statement started, where PostgreSQL reports it in place of BindComplete.
 	IsBindError bool `protobuf:"varint,13,opt,name=is_bind_error,json=isBindError,proto3" json:"is_bind_error,omitempty"`
 	// The node would have run the transaction again after the error, had it been one request.
-	IsRerunnable  bool `protobuf:"varint,14,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
+	IsRerunnable bool `protobuf:"varint,14,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
+	// An encoded delay.Breakdown of the time since the request arrived.
+	Delays        []byte `protobuf:"bytes,15,opt,name=delays,proto3" json:"delays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1672,13 @@ func (x *Reply) GetIsRerunnable() bool {
 		return x.IsRerunnable
 	}
 	return false
+}
+
+func (x *Reply) GetDelays() []byte {
+	if x != nil {
+		return x.Delays
+	}
+	return nil
 }
 
 type Result struct {
@@ -2326,7 +2335,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xc0\x06\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xd8\x06\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -2347,7 +2356,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fside_effects\x18\v \x01(\x0e2\x1b.spate.protocol.SideEffectsR\vsideEffects\x12\x1b\n" +
 	"\tmay_write\x18\f \x01(\bR\bmayWrite\x12\"\n" +
 	"\ris_bind_error\x18\r \x01(\bR\visBindError\x12#\n" +
-	"\ris_rerunnable\x18\x0e \x01(\bR\fisRerunnable\"i\n" +
+	"\ris_rerunnable\x18\x0e \x01(\bR\fisRerunnable\x12\x16\n" +
+	"\x06delays\x18\x0f \x01(\fR\x06delays\"i\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +

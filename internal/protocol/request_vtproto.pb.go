@@ -459,6 +459,11 @@ func (m *Reply) CloneVT() *Reply {
 		copy(tmpBytes, rhs)
 		r.ResumeToken = tmpBytes
 	}
+	if rhs := m.Delays; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Delays = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1923,6 +1928,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.Delays) > 0 {
+		i -= len(m.Delays)
+		copy(dAtA[i:], m.Delays)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Delays)))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.IsRerunnable {
 		i--
 		if m.IsRerunnable {
@@ -2577,12 +2589,14 @@ func (m *Reply) ResetVT() {
 		f2 := m.Route[:0]
 		f3 := m.Range[:0]
 		f4 := m.ResumeToken[:0]
+		f5 := m.Delays[:0]
 		m.Reset()
 		m.Results = f0
 		m.Error = f1
 		m.Route = f2
 		m.Range = f3
 		m.ResumeToken = f4
+		m.Delays = f5
 	}
 }
 func (m *Reply) ReturnToVTPool() {
@@ -3100,6 +3114,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.IsRerunnable {
 		n += 2
+	}
+	l = len(m.Delays)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Locks != nil {
 		l = m.Locks.SizeVT()
@@ -6745,6 +6763,40 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRerunnable = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delays", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Delays = append(m.Delays[:0], dAtA[iNdEx:postIndex]...)
+			if m.Delays == nil {
+				m.Delays = []byte{}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Locks", wireType)
@@ -11472,6 +11524,37 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRerunnable = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delays", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Delays = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Locks", wireType)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"spate/internal/base/delay"
 	"spate/internal/base/latency"
 	"spate/internal/cluster"
 	"spate/internal/objstore"
@@ -59,6 +60,8 @@ type Counters struct {
 	Storage atomic.Pointer[cluster.StorageHealth]
 	// Latency holds the time to the first reply of one in latencySamplePeriod requests, waits and reruns included.
 	Latency latency.Histogram
+	// Delays divides that time, for all requests, by cause.
+	Delays delay.Totals
 	// RefusedConnections counts failed logins and connections past the limit.
 	RefusedConnections atomic.Int64
 	// Requests counts the requests sent to compute nodes, resent ones included.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/delay"
 	"spate/internal/cluster"
 	"spate/internal/kv"
 	"spate/internal/protocol"
@@ -45,6 +46,9 @@ type exchange struct {
 	// firstSlot is a lower bound on the slot that holds the commit record of the call.
 	firstSlot uint64
 	start     time.Time
+	timer     requestTimer
+	// wokenAt is when Wake last queued the client.
+	wokenAt time.Time
 
 	route []byte
 	// learner predicted route, and is nil if the request has none. literalTypes holds the types of the literals that
@@ -123,6 +127,7 @@ func (c *client) buildRequest(isLast bool) {
 	e.hasDelivered = false
 	e.learner = nil
 	e.start = time.Now()
+	e.timer.startRequest(e.start)
 	e.request = protocol.Request{
 		Transaction: t.id, IsFirst: t.link == nil, IsLast: isLast, Steps: c.batch.messages, Sequences: c.sequences, Locks: c.locks.held,
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: protocol.Placement_THIS_NODE, ProcessId: c.processID,
@@ -172,6 +177,7 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 	if rand.Uint32()%latencySamplePeriod == 0 {
 		defer c.proxy.Counters.Latency.RecordSince(e.start)
 	}
+	defer e.timer.endRequest(&c.proxy.Counters.Delays)
 	if !e.request.IsFirst {
 		return c.sendLaterRequest()
 	}
@@ -198,7 +204,9 @@ func (c *client) sendLaterRequest() (*protocol.Reply, error) {
 	}
 	waited := min(time.Since(e.start), time.Duration(l.silenceNanos.Load()))
 	t.isSameMessage = e.request.IsSameMessage
+	timer := e.timer
 	c.buildRequest(isLast)
+	e.timer = timer
 	e.request.IsLast, e.request.SavepointCount, e.request.Snapshot = isLast, uint32(len(t.savepoints)), snapshot
 	e.start, e.request.WaitedNanos = e.start.Add(-waited), int64(waited)
 	reply, err = c.sendFirstRequest()
@@ -263,6 +271,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 		err = c.waitForReply()
 	}
 	c.setCancelTarget(nil, 0)
+	e.timer.endCall(l.peer.Node, time.Duration(e.request.HeldNanos), e.reply.Reply, err)
 	if err == nil && e.reply.State != protocol.Reply_IN_DOUBT {
 		l.recordReply(e.reply.DurableSlot, e.reply.IsRestricted)
 		c.applySessionState(l, e.reply.Reply)
@@ -281,6 +290,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 		return nil, errNodeLost
 	}
 	c.proxy.Counters.Lookups.Add(1)
+	defer e.timer.endInterval(delay.Retry)
 	switch outcome := c.waitForOutcome(c.proxy.router.startLookup(l, t.id, e.firstSlot)); outcome.GetStatus() {
 	case cluster.LookupResponse_NOT_COMMITTED:
 		return nil, errNodeLost

@@ -83,6 +83,6 @@ func (r *pooledReply) release() {
 		}
 		*result = protocol.Result{Output: result.Output[:0]}
 	}
-	*reply = protocol.Reply{Results: reply.Results[:0]}
+	*reply = protocol.Reply{Results: reply.Results[:0], Delays: reply.Delays[:0]}
 	replyPool.Put(reply)
 }

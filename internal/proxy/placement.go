@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/delay"
 	"spate/internal/cluster"
 	"spate/internal/protocol"
 	"spate/internal/sql/types"
@@ -61,7 +62,9 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			// After an exit, the round trip shows that the next node has not exited at the same time.
 			if c.batch.isLarge() || exitCount > 0 {
 				waitStart := time.Now()
-				if err := c.reserveNodeMemory(l); err != nil {
+				err := c.reserveNodeMemory(l)
+				c.exchange.timer.endInterval(delay.Credit)
+				if err != nil {
 					return nil, err
 				}
 				if l.isUsable() { // otherwise the time counts as a wait for the partition (I12)
@@ -151,6 +154,7 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 	if l := r.findLink(&e.request); l != nil && remaining > 0 {
 		return l, nil
 	}
+	defer e.timer.endInterval(delay.Move)
 	r.outages.waiterCount.Add(1)
 	defer r.outages.waiterCount.Add(-1)
 	timer := time.NewTimer(min(protocol.MaxPartitionWait-time.Since(start), outageWait))

@@ -61,6 +61,9 @@ type RemoteError string
 
 func (e RemoteError) Error() string { return string(e) }
 
+// Counters counts the frames that all connections of the process have sent, and the writes that carried them.
+var Counters struct{ Frames, Writes atomic.Int64 }
+
 type pendingCall struct {
 	response Message
 	done     func(error)
@@ -87,11 +90,12 @@ type Conn struct {
 	// partCount counts the parts of large messages that were read or written.
 	partCount atomic.Uint64
 
-	mu         sync.Mutex
-	queued     []byte
-	lastCallID uint64
-	pending    fifo.Map[pendingCall]
-	isClosed   bool
+	mu               sync.Mutex
+	queued           []byte
+	queuedFrameCount int64
+	lastCallID       uint64
+	pending          fifo.Map[pendingCall]
+	isClosed         bool
 	// dequeued, if not nil, is closed when the writer takes queued.
 	dequeued chan struct{}
 }
@@ -239,6 +243,7 @@ func (c *Conn) enqueueFrame(kind frameKind, method Method, callID uint64, messag
 		c.Close()
 		return nil
 	}
+	c.queuedFrameCount++
 	offset := len(c.queued)
 	c.queued = slices.Grow(c.queued, headerLength+size)[:offset+headerLength+size]
 	frame := c.queued[offset:]
@@ -268,13 +273,17 @@ func (c *Conn) runWriter() {
 		runtime.Gosched() // lets runnable senders join this write
 		c.mu.Lock()
 		batch, c.queued = c.queued, batch[:0]
+		frameCount := c.queuedFrameCount
+		c.queuedFrameCount = 0
 		if c.dequeued != nil {
 			close(c.dequeued)
 			c.dequeued = nil
 		}
 		c.mu.Unlock()
+		Counters.Frames.Add(frameCount)
 		writtenBytes := 0
 		for part := range slices.Chunk(batch, maxBacklogBytes) {
+			Counters.Writes.Add(1)
 			if _, err := c.stream.Write(part); err != nil {
 				c.Close()
 				return

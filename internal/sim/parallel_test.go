@@ -108,7 +108,7 @@ func (w *parallelWorkload) splitAndMerge(random *rand.Rand) {
 	halves := []*cluster.Range{left, right}
 	for _, intent := range []*cluster.Intent{{Inputs: []*cluster.Range{whole}, Outputs: halves}, {Inputs: halves, Outputs: []*cluster.Range{whole}}} {
 		assert.NoError(w.t, (<-engine.Reshape([]*cluster.Intent{intent}, func() bool { return true })).Err)
-		engine.ListLockWaits()
+		engine.ListLockWaits(false)
 		runtime.Gosched()
 	}
 }

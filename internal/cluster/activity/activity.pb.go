@@ -76,7 +76,9 @@ type Request struct {
 	IncludesSlowStatements bool                   `protobuf:"varint,1,opt,name=includes_slow_statements,json=includesSlowStatements,proto3" json:"includes_slow_statements,omitempty"`
 	IncludesLockWaits      bool                   `protobuf:"varint,2,opt,name=includes_lock_waits,json=includesLockWaits,proto3" json:"includes_lock_waits,omitempty"`
 	// Transactions that the node coordinates.
-	Priorities    []uint64 `protobuf:"varint,3,rep,packed,name=priorities,proto3" json:"priorities,omitempty"`
+	Priorities []uint64 `protobuf:"varint,3,rep,packed,name=priorities,proto3" json:"priorities,omitempty"`
+	// Omits the lock waits below LongLockWait.
+	IsLongOnly    bool `protobuf:"varint,4,opt,name=is_long_only,json=isLongOnly,proto3" json:"is_long_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *Request) GetPriorities() []uint64 {
 		return x.Priorities
 	}
 	return nil
+}
+
+func (x *Request) GetIsLongOnly() bool {
+	if x != nil {
+		return x.IsLongOnly
+	}
+	return false
 }
 
 type Report struct {
@@ -297,8 +306,10 @@ type SlowStatement struct {
 	ErrorCode        string `protobuf:"bytes,4,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	NodeCount        int64  `protobuf:"varint,5,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	StorageReadCount int64  `protobuf:"varint,6,opt,name=storage_read_count,json=storageReadCount,proto3" json:"storage_read_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An encoded delay.Breakdown.
+	Delays        []byte `protobuf:"bytes,7,opt,name=delays,proto3" json:"delays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlowStatement) Reset() {
@@ -371,6 +382,13 @@ func (x *SlowStatement) GetStorageReadCount() int64 {
 		return x.StorageReadCount
 	}
 	return 0
+}
+
+func (x *SlowStatement) GetDelays() []byte {
+	if x != nil {
+		return x.Delays
+	}
+	return nil
 }
 
 // Transaction identifies all attempts of a transaction.
@@ -786,13 +804,15 @@ var File_internal_cluster_activity_activity_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/activity/activity.proto\x12\x0espate.activity\"\x93\x01\n" +
+	"(internal/cluster/activity/activity.proto\x12\x0espate.activity\"\xb5\x01\n" +
 	"\aRequest\x128\n" +
 	"\x18includes_slow_statements\x18\x01 \x01(\bR\x16includesSlowStatements\x12.\n" +
 	"\x13includes_lock_waits\x18\x02 \x01(\bR\x11includesLockWaits\x12\x1e\n" +
 	"\n" +
 	"priorities\x18\x03 \x03(\x04R\n" +
-	"priorities\"\xab\x02\n" +
+	"priorities\x12 \n" +
+	"\fis_long_only\x18\x04 \x01(\bR\n" +
+	"isLongOnly\"\xab\x02\n" +
 	"\x06Report\x12F\n" +
 	"\x0fslow_statements\x18\x01 \x03(\v2\x1d.spate.activity.SlowStatementR\x0eslowStatements\x127\n" +
 	"\n" +
@@ -812,7 +832,7 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"started_at\x18\x05 \x01(\x03R\tstartedAt\x124\n" +
 	"\x16transaction_started_at\x18\x06 \x01(\x03R\x14transactionStartedAt\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\a \x01(\rR\tprocessId\"\xfd\x01\n" +
+	"process_id\x18\a \x01(\rR\tprocessId\"\x95\x02\n" +
 	"\rSlowStatement\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x127\n" +
 	"\tstatement\x18\x02 \x01(\v2\x19.spate.activity.StatementR\tstatement\x123\n" +
@@ -821,7 +841,8 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"error_code\x18\x04 \x01(\tR\terrorCode\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x05 \x01(\x03R\tnodeCount\x12,\n" +
-	"\x12storage_read_count\x18\x06 \x01(\x03R\x10storageReadCount\"\x84\x01\n" +
+	"\x12storage_read_count\x18\x06 \x01(\x03R\x10storageReadCount\x12\x16\n" +
+	"\x06delays\x18\a \x01(\fR\x06delays\"\x84\x01\n" +
 	"\vTransaction\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\x127\n" +

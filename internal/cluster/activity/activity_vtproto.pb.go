@@ -27,6 +27,7 @@ func (m *Request) CloneVT() *Request {
 	r := new(Request)
 	r.IncludesSlowStatements = m.IncludesSlowStatements
 	r.IncludesLockWaits = m.IncludesLockWaits
+	r.IsLongOnly = m.IsLongOnly
 	if rhs := m.Priorities; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -114,6 +115,11 @@ func (m *SlowStatement) CloneVT() *SlowStatement {
 	r.ErrorCode = m.ErrorCode
 	r.NodeCount = m.NodeCount
 	r.StorageReadCount = m.StorageReadCount
+	if rhs := m.Delays; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Delays = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -291,6 +297,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLongOnly {
+		i--
+		if m.IsLongOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Priorities) > 0 {
 		var pksize2 int
@@ -515,6 +531,13 @@ func (m *SlowStatement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Delays) > 0 {
+		i -= len(m.Delays)
+		copy(dAtA[i:], m.Delays)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Delays)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.StorageReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageReadCount))
@@ -948,6 +971,9 @@ func (m *Request) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IsLongOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1046,6 +1072,10 @@ func (m *SlowStatement) SizeVT() (n int) {
 	}
 	if m.StorageReadCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageReadCount))
+	}
+	l = len(m.Delays)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1340,6 +1370,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Priorities", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLongOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLongOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1992,6 +2042,40 @@ func (m *SlowStatement) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delays", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Delays = append(m.Delays[:0], dAtA[iNdEx:postIndex]...)
+			if m.Delays == nil {
+				m.Delays = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

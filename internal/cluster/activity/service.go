@@ -2,6 +2,7 @@
 package activity
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ const methodReport rpc.Method = 176 // Request, Report
 const (
 	// MaxLockWaits bounds the lock waits that one node reports.
 	MaxLockWaits = 1000
+	// LongLockWait is the wait of one operation from which CollectLongLockWaits reports it.
+	LongLockWait = 3 * time.Second
 	// reportTimeout bounds the wait for one node.
 	reportTimeout = 5 * time.Second
 )
@@ -26,8 +29,10 @@ type Service struct {
 	SlowLog SlowLog
 	Pool    *rpc.Pool
 	Cluster *cluster.Client
-	// ListLockWaits returns the waits on this node, without statements.
-	ListLockWaits func() []*LockWait
+	// Timeout, if not 0, replaces reportTimeout.
+	Timeout time.Duration
+	// ListLockWaits returns the waits on this node, without statements. With isLongOnly, it omits those below LongLockWait.
+	ListLockWaits func(isLongOnly bool) []*LockWait
 	// FindStatements returns the statements of the transactions with priorities that this node coordinates.
 	FindStatements func(priorities []uint64) map[uint64]*Statement
 }
@@ -41,7 +46,7 @@ func (s *Service) Register(handlers *rpc.Handlers) {
 			report.SlowStatements = s.SlowLog.list()
 		}
 		if request.IncludesLockWaits {
-			report.LockWaits = s.ListLockWaits()
+			report.LockWaits = s.ListLockWaits(request.IsLongOnly)
 		}
 		if len(request.Priorities) > 0 {
 			report.Statements = s.FindStatements(request.Priorities)
@@ -52,7 +57,7 @@ func (s *Service) Register(handlers *rpc.Handlers) {
 
 // queryNodes sends each live node the result of newRequest, unless that is nil.
 func (s *Service) queryNodes(ctx context.Context, newRequest func(node uint64) *Request) (reports map[uint64]*Report, silentNodes []uint64) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.Timeout, reportTimeout))
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
@@ -91,7 +96,16 @@ func (s *Service) CollectSlowStatements(ctx context.Context) (statements []*Slow
 // CollectLockWaits returns the lock waits of the nodes that answer. A transaction that has ended meanwhile, or that
 // no client runs, has no statement.
 func (s *Service) CollectLockWaits(ctx context.Context) (waits []*LockWait, silentNodes []uint64) {
-	reports, silentNodes := s.queryNodes(ctx, func(uint64) *Request { return &Request{IncludesLockWaits: true} })
+	return s.collectLockWaits(ctx, &Request{IncludesLockWaits: true})
+}
+
+// CollectLongLockWaits is CollectLockWaits for the waits of at least LongLockWait. It does not delay a node that has none.
+func (s *Service) CollectLongLockWaits(ctx context.Context) (waits []*LockWait, silentNodes []uint64) {
+	return s.collectLockWaits(ctx, &Request{IncludesLockWaits: true, IsLongOnly: true})
+}
+
+func (s *Service) collectLockWaits(ctx context.Context, request *Request) (waits []*LockWait, silentNodes []uint64) {
+	reports, silentNodes := s.queryNodes(ctx, func(uint64) *Request { return request })
 	var transactions []*Transaction
 	for _, report := range reports {
 		for _, wait := range report.LockWaits {

@@ -51,6 +51,13 @@ func (w *worker) recordOutcome(reply *protocol.Reply) {
 	}
 }
 
+// addDelays completes a reply with the causes of the request's time so far.
+func (t *transaction) addDelays(reply *protocol.Reply) *protocol.Reply {
+	breakdown := t.delays.GetBreakdown(time.Since(t.arrival))
+	reply.Delays = breakdown.AppendEncoded(t.encodedDelays[:0])
+	return reply
+}
+
 func (p statementProgress) describe() *activity.Statement {
 	application, _ := p.settings.Get("application_name")
 	return &activity.Statement{
@@ -104,9 +111,10 @@ func (t *transaction) logIfSlow() {
 	request := t.progress.statementProgress
 	request.text = cmp.Or(strings.Join(texts, "; "), "COMMIT")
 	request.startedAt = t.arrival.UnixMicro()
+	delays := t.delays.GetBreakdown(duration)
 	log.Add(&activity.SlowStatement{
 		Statement: request.describe(), DurationMicroseconds: duration.Microseconds(), ErrorCode: t.outcome.errorCode,
-		NodeCount: int64(t.outcome.nodeCount), StorageReadCount: int64(t.outcome.storageReads),
+		NodeCount: int64(t.outcome.nodeCount), StorageReadCount: int64(t.outcome.storageReads), Delays: delays.AppendEncoded(nil),
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
+	"spate/internal/base/delay"
 	"spate/internal/cluster"
 	"spate/internal/protocol"
 )
@@ -47,6 +48,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 	}
 	if !mayWait {
 		ticket.Arrival = time.Now() // the wait does not show overload
+		t.delays.Add(delay.Move, ticket.Arrival.Sub(t.arrival))
 	}
 	var redirectReply *protocol.Reply
 	if request.IsFirst {
@@ -57,6 +59,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 		if len(request.Route) > 0 && !request.IsReported {
 			server.config.Node.CountArrival(ticket.Key, request.Route)
 		}
+		t.queuedAt = ticket.Arrival
 		credit.SubmitTask(t.link.conn, &t.task, ticket)
 	case mayWait && t.hasNewerRoute():
 		go t.submitAfterAcquisition()
@@ -65,7 +68,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 			server.config.Scheduler.CountUnsubmitted(ticket.Key, 1, 0)
 		}
 		t.end()
-		server.sendReply(t.call, redirectReply)
+		server.sendReply(t.call, t.addDelays(redirectReply))
 	}
 }
 
@@ -99,10 +102,12 @@ func (s *Server) countHeldArrival(route []byte) {
 // Run implements admission.Job.
 func (t *transaction) Run() {
 	server := t.link.server
-	if t.request.IsFirst && time.Since(t.arrival) >= relocateDelay {
+	queueDelay := time.Since(t.queuedAt)
+	t.delays.Add(delay.Admission, queueDelay)
+	if t.request.IsFirst && t.queuedAt.Sub(t.arrival)+queueDelay >= relocateDelay {
 		if _, redirectReply := server.findQueue(t.request); redirectReply != nil {
 			t.endRequest(false, false)
-			server.sendReply(t.call, redirectReply)
+			server.sendReply(t.call, t.addDelays(redirectReply))
 			return
 		}
 	}
@@ -116,8 +121,9 @@ func (t *transaction) Run() {
 
 // Refuse implements admission.Job.
 func (t *transaction) Refuse() {
+	t.delays.Add(delay.Admission, time.Since(t.queuedAt))
 	t.end()
-	t.link.server.sendReply(t.call, newErrorReply(protocol.ErrOverloaded))
+	t.link.server.sendReply(t.call, t.addDelays(newErrorReply(protocol.ErrOverloaded)))
 }
 
 // TakeLoad returns the traffic since the previous call.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 )
@@ -22,6 +23,7 @@ type deferredReply struct {
 	retry error
 	// resumeToken replaces that of the encoded request then.
 	resumeToken []byte
+	wait        delay.Span
 }
 
 // SizeVT implements rpc.Message.
@@ -35,8 +37,8 @@ func (r *deferredReply) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 // UnmarshalVT implements rpc.Message.
 func (r *deferredReply) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
 
-// maxStatusBytes bounds the encoding of the fields that sendReply sets.
-const maxStatusBytes = 16
+// maxStatusBytes bounds the encoding of the fields that addStatus and addDelays set, except for rare delays.
+const maxStatusBytes = 16 + delay.TypicalEncodedBytes
 
 func appendReply(buffer []byte, reply *protocol.Reply) []byte {
 	offset, size := len(buffer), reply.SizeVT()
@@ -67,7 +69,7 @@ func (w *worker) deferReply(reply *protocol.Reply) {
 	t := w.transaction
 	deferred := deferredReply{
 		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == protocol.Reply_OPEN, isPending: true,
-		resumeToken: t.request.ResumeToken,
+		resumeToken: t.request.ResumeToken, wait: t.delays.StartSpan(),
 	}
 	t.request = nil
 	deferred.isInterruptible = reply.State != protocol.Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
@@ -96,8 +98,11 @@ func (t *transaction) sendDeferred(err error) {
 	isPending := deferred.isPending
 	deferred.isPending = false
 	t.link.mu.Unlock()
+	if !isPending {
+		return
+	}
+	deferred.wait.End(delay.Log)
 	switch {
-	case !isPending:
 	case err != nil && errors.As(err, new(*kv.RetryError)):
 		deferred.retry = err
 		t.request, _ = decodeRequest(t.encodedRequest) // it has been decoded before
@@ -105,13 +110,13 @@ func (t *transaction) sendDeferred(err error) {
 		go newWorker(server).serveRequest(t)
 	case errors.Is(err, kv.ErrVoteTimeout):
 		t.endRequest(false, true)
-		server.sendReply(t.call, newErrorReply(err))
+		server.sendReply(t.call, t.addDelays(newErrorReply(err)))
 	case err != nil:
 		t.endRequest(false, true)
-		server.sendReply(t.call, &protocol.Reply{State: protocol.Reply_IN_DOUBT})
+		server.sendReply(t.call, t.addDelays(&protocol.Reply{State: protocol.Reply_IN_DOUBT}))
 	default:
 		// Concatenated messages decode as one. The proxy sends no request that changes t before it has the reply.
-		deferred.encoded = appendReply(deferred.encoded, server.addStatus(&protocol.Reply{}))
+		deferred.encoded = appendReply(deferred.encoded, server.addStatus(t.addDelays(&protocol.Reply{})))
 		t.endRequest(deferred.isOpen, true)
 		t.call.Reply(deferred)
 	}
@@ -122,8 +127,9 @@ func (t *transaction) interruptDeferred() {
 	if t.deferred.isPending && t.deferred.isInterruptible {
 		t.deferred.isPending = false
 		go func() {
+			t.deferred.wait.End(delay.Log)
 			t.endRequest(false, true)
-			t.link.server.sendReply(t.call, newErrorReply(context.Cause(t.ctx)))
+			t.link.server.sendReply(t.call, t.addDelays(newErrorReply(context.Cause(t.ctx))))
 		}()
 	}
 }

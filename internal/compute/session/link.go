@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/delay"
 	"spate/internal/base/fifo"
 	"spate/internal/base/quota"
 	"spate/internal/kv"
@@ -94,12 +95,15 @@ type transaction struct {
 	settings       *settings.Settings
 	statements     []*statement // one per step
 	arrival        time.Time
+	queuedAt       time.Time
 	task           admission.Task
 	timeout        statementTimer
 
 	firstStatements [2]*statement
 	progress        progress
 	outcome         requestOutcome
+	delays          delay.Recorder
+	encodedDelays   [delay.TypicalEncodedBytes]byte
 }
 
 type continuation struct {
@@ -263,6 +267,9 @@ func (l *link) receiveRequest(call rpc.Request, payload []byte) {
 	t.arrival = call.Conn.GetReadTime()
 	t.request, t.encodedRequest = request, encoded
 	t.requestNumber++
+	if !request.IsFirst {
+		t.delays.Reset()
+	}
 	t.settings = l.settings[request.SettingsSlot]
 	t.statements = append(t.firstStatements[:0], statements...)
 	t.submitRequest(true)
@@ -313,7 +320,8 @@ func (l *link) startRequest(request *protocol.Request) *transaction {
 		return nil
 	case t == nil:
 		t = &transaction{link: l, id: request.Transaction}
-		t.task.Initialize(context.Background(), l.server.config.Scheduler, t)
+		t.delays.Context = context.Background()
+		t.task.Initialize(&t.delays, l.server.config.Scheduler, t)
 		l.transactions.Add(t.id, t)
 	case t.isRunning || t.isAborted:
 		return nil

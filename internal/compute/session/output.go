@@ -225,7 +225,7 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	reply.SideEffects = o.sideEffects
 	w.syncAdvisoryLocks(reply)
 	w.statementLocks = w.session.Locks.Held
-	w.server.sendReply(o.call, reply)
+	w.server.sendReply(o.call, w.addDelays(reply))
 	o.hasCall = false
 	o.hasSent, o.hasSentRows = true, true
 	w.restart.isValid = false
@@ -268,7 +268,7 @@ func (o *output) requestWritePermission() error {
 	if err := o.expectContinuation(); err != nil {
 		return err
 	}
-	w.server.sendReply(o.call, &protocol.Reply{State: protocol.Reply_PARTIAL, MayWrite: true})
+	w.server.sendReply(o.call, w.addDelays(&protocol.Reply{State: protocol.Reply_PARTIAL, MayWrite: true}))
 	o.hasCall = false
 	return o.waitForCall()
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
@@ -122,6 +123,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 			}
 		}
 		w.server.Counters.Retries.Add(1)
+		w.delays.DiscardAttempt()
 		if time.Since(attemptStart) < longAttemptDuration {
 			w.pauseBeforeRetry(attemptCount)
 		}
@@ -244,6 +246,7 @@ func (w *worker) pauseBeforeRetry(attemptCount int) {
 		if w.canRerun() && w.txn != nil {
 			w.txn.Rollback()
 		}
+		defer w.delays.StartSpan().End(delay.Retry)
 		time.Sleep(rand.N(time.Duration(min(attemptCount, 20)) * time.Millisecond))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"spate/internal/base/hlc"
+	"spate/internal/base/latency"
 	"spate/internal/base/spinlock"
 	"spate/internal/base/wakeup"
 	"spate/internal/objstore"
@@ -60,14 +61,22 @@ type pendingSlot struct {
 	clock     hlc.Timestamp // hlc.Max while the slot is open
 	data      []byte        // the body, until Run replaces it by the entry
 	startedAt time.Time
-	isStored  bool
+	// requestedAt is when the first record or waiter needed the slot. It can be zero for a full slot.
+	requestedAt time.Time
+	isStored    bool
 	// provenClock is proven once this slot and all earlier ones are stored.
 	provenClock hlc.Timestamp
 	callbacks   []func(error)
 }
 
+// SlotLatency divides the time of a log's slots. Wait ends when the PUTs start. Put and Durable start then, and end when the
+// slot is stored, and when all earlier ones are too.
+type SlotLatency struct{ Wait, Put, Durable latency.Histogram }
+
 // Log is the writer of one node's log.
 type Log struct {
+	Latency SlotLatency
+
 	store *objstore.Reliable
 	node  uint64
 	clock *hlc.Clock
@@ -127,7 +136,7 @@ func (l *Log) getOpenSlot() *pendingSlot { return l.pending[len(l.pending)-1] }
 
 func (l *Log) requestSlot() {
 	if !l.isRequested {
-		l.isRequested = true
+		l.isRequested, l.getOpenSlot().requestedAt = true, time.Now()
 		l.signalWriter()
 	}
 }
@@ -358,6 +367,9 @@ func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, slotHeader, time.Durat
 	}
 	l.startedCount++
 	slot.startedAt = time.Now()
+	if !slot.requestedAt.IsZero() {
+		l.Latency.Wait.Record(slot.startedAt.Sub(slot.requestedAt))
+	}
 	interval := l.pacer.closeSlot(slot.startedAt, l.store.GetCounters()[objstore.OpPut].Refusals)
 	l.nextSlotAt, l.hasCheckFailed = slot.startedAt.Add(interval), false
 	l.recordProofStart(slot.clock, slot.startedAt)
@@ -381,6 +393,7 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, body []byte) {
 		l.fail(fmt.Errorf("write slot %d: %w", slot.index, err))
 		return
 	}
+	l.Latency.Put.RecordSince(slot.startedAt)
 	l.mu.Lock()
 	slot.isStored, l.answeredSlotEnd = true, max(l.answeredSlotEnd, slot.index+1)
 	l.pacer.observeLatency(time.Since(slot.startedAt))
@@ -443,6 +456,9 @@ func (l *Log) unlockAndRelease() {
 		l.signalWriter()
 	}
 	l.mu.Unlock()
+	for _, slot := range durable {
+		l.Latency.Durable.RecordSince(slot.startedAt)
+	}
 	finishSlots(durable, nil)
 	l.notifyReaders(readers)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/expfmt"
 
+	"spate/internal/base/delay"
 	"spate/internal/base/latency"
 )
 
@@ -42,6 +43,16 @@ func (s Sink) describe(name, help string) *prometheus.Desc {
 // AddCounter adds a value that only rises. It appends "_total" to name.
 func (s Sink) AddCounter(name, help string, value int64) {
 	s.metrics <- prometheus.MustNewConstMetric(s.describe(name+"_total", help), prometheus.CounterValue, float64(value))
+}
+
+// addCauseSeconds adds a counter with the label "cause" for each cause that has time in sum. It appends "_seconds_total" to name.
+func (s Sink) addCauseSeconds(name, help string, sum delay.Sum) {
+	description := prometheus.NewDesc(namePrefix+name+"_seconds_total", help, []string{"cause"}, s.labels)
+	for cause, microseconds := range sum.Microseconds {
+		if microseconds > 0 {
+			s.metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(microseconds)/1e6, delay.Cause(cause).String())
+		}
+	}
 }
 
 // AddGauge adds a value that can fall.

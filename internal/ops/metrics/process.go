@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"spate/internal/rpc"
 )
 
 // Process holds the state that one process exposes. The zero value is not ready and has no metrics of a role.
@@ -53,10 +55,12 @@ func (p *Process) RenderMetrics() ([]byte, error) {
 	p.mu.Unlock()
 	return Render(Source(func(sink Sink) {
 		sink.AddFlag("ready", "1 if /readyz succeeds.", p.checkReadiness() == nil)
+		sink.AddCounter("rpc_frames", "Messages sent to other processes.", rpc.Counters.Frames.Load())
+		sink.AddCounter("rpc_writes", "Socket writes that carried those messages.", rpc.Counters.Writes.Load())
 		for _, source := range sources {
 			source(sink)
 		}
-	}), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	}), collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(collectors.MetricsScheduler)), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 }
 
 // NewHandler returns the handler of /healthz, /readyz and /metrics. It does not authenticate.

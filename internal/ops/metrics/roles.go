@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"spate/internal/base/delay"
 	"spate/internal/base/priority"
 	"spate/internal/compute"
 	"spate/internal/objstore"
@@ -77,6 +78,11 @@ func (p *Process) WatchCompute(node *compute.Node) {
 		sink.AddCounter("partition_unpacked_blocks", "Blocks that reads decompressed.", node.Engine.Files.GetUnpackCount())
 		sink.AddGauge("partition_cache_bytes", "Memory of the cache of sorted files.", float64(node.Engine.Files.GetCacheBytes()))
 		sink.AddCounter("log_slots", "Durable slots of the node's log.", int64(node.GetDurableSlot()))
+		slots := &node.Engine.Log.Latency
+		sink.AddHistogram("log_slot_wait_seconds", "Time from the first request for a slot to the start of its PUTs.", &slots.Wait)
+		sink.AddHistogram("log_slot_put_seconds", "Time from the start of a slot's PUTs until it is stored.", &slots.Put)
+		sink.AddHistogram("log_slot_durable_seconds", "Time from the start of a slot's PUTs until it and all earlier slots are stored.", &slots.Durable)
+		sink.AddGauge("node_id", "ID of the compute node.", float64(node.ID))
 		successCount, failureCount := node.Engine.Log.GetWitnessCounts()
 		sink.AddCounter("log_witness_checks", "Freshness proofs by the witnesses or a read of the log's entries.", successCount+node.Engine.Log.GetRingCheckCount())
 		sink.AddCounter("log_witness_fallbacks", "Witness checks that failed or were left to storage.", failureCount)
@@ -105,6 +111,17 @@ func (p *Process) WatchProxy(counters *proxy.Counters) {
 		sink.AddCounter("proxy_reruns", "Requests that ran again after their node was lost.", counters.Reruns.Load())
 		sink.AddCounter("proxy_unknown_outcomes", "Errors with SQLSTATE 40003.", counters.UnknownOutcomes.Load())
 		sink.AddHistogram("proxy_sampled_request_seconds", "Time to the first reply, for a random sample of requests.", &counters.Latency)
+		bands, nodes := counters.Delays.GetSums()
+		for index, sum := range bands {
+			sink := sink.WithLabel("band", delay.Bands[index].Name)
+			sink.AddCounter("proxy_timed_requests", "Requests of clients, by their time to the first reply.", int64(sum.RequestCount))
+			sink.addCauseSeconds("proxy_request_cause", "Time to the first reply, by cause.", sum)
+		}
+		for node, sum := range nodes {
+			sink := sink.WithLabel("node", strconv.FormatUint(node, 10))
+			sink.AddCounter("proxy_slow_requests", "Requests of at least 250 ms, by coordinator.", int64(sum.RequestCount))
+			sink.addCauseSeconds("proxy_slow_cause", "Time of the requests of at least 250 ms, by cause and by the node that they waited for.", sum)
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/cluster/activity"
 	"spate/internal/kv/keys"
 	"spate/internal/sql/advisory"
@@ -51,9 +52,11 @@ func (b *builder) getStatementColumns(prefix string, statement *activity.Stateme
 
 func (b *builder) fillSlowStatements() {
 	for _, slow := range collectActivity(b, Activity.CollectSlowStatements) {
+		delays := delay.DecodeBreakdown(slow.Delays)
 		b.addRow(b.getStatementColumns("", slow.Statement), columns{
 			"node": slow.Node, "duration_ms": float64(slow.DurationMicroseconds) / 1000, "sqlstate": getOptional(slow.ErrorCode),
 			"node_count": slow.NodeCount, "storage_reads": slow.StorageReadCount,
+			"causes": delays.Describe(), "remote_node": chooseValue(delays.RemoteNode != 0, delays.RemoteNode, nil),
 		})
 	}
 }

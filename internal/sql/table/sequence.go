@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
@@ -155,6 +156,7 @@ func (s *Sequences) advanceCached(host Host, schema *catalog.Catalog, sequence *
 }
 
 func waitForValue(ctx context.Context, cache *sequenceCache, sequence *catalog.Sequence, waiter sequenceWaiter) (int64, error) {
+	defer delay.StartSpan(ctx).End(delay.Sequence)
 	waiter.done = make(chan struct{})
 	cache.addWaiter(sequence, &waiter)
 	select {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/txn/wire"
 )
@@ -21,7 +22,9 @@ var (
 
 // callOrCancel runs op at r. After an error the operation may still be running, but result does not change any more.
 func (t *Txn) callOrCancel(ctx context.Context, r *remote, op *wire.Request, result *wire.Result) error {
-	done := make(chan error, 1)
+	done, wait := make(chan error, 1), delay.StartSpan(ctx)
+	result.Node = r.Node // a lost call has no reply
+	defer func() { wait.EndRemote(result.GetDelays()) }()
 	callID := r.send(op, result, func(err error) { done <- err })
 	err := t.waitForReply(ctx, done)
 	if errors.Is(err, errCancellationTimeout) && !r.Conn.AbandonCall(callID) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/base/hlc"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
@@ -69,12 +70,17 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	if mayDefer && expected == 0 {
 		return t.deferWait(t.local.GetBarrier())
 	}
+	wait := delay.StartSpan(ctx)
+	defer wait.End(delay.Log)
 	if err := db.Log.Wait(ctx, t.local.GetBarrier()); err != nil {
 		return cmp.Or(context.Cause(ctx), error(wire.ErrNodeLost))
 	}
+	wait.End(delay.Log)
 	for range expected {
 		select {
 		case reply := <-confirmations:
+			reply.result.Node = reply.remote.Node // a lost call has no reply
+			wait.EndRemote(reply.result.GetDelays())
 			if err := t.checkConfirmation(reply); err != nil {
 				t.failure = err
 				return err
@@ -196,7 +202,7 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 		return err
 	}
 	if op.Kind == wire.Operation_PREPARE {
-		return t.collectVotes(op, result.Timestamp)
+		return t.collectVotes(ctx, op, result.Timestamp)
 	}
 	t.isFinished = true
 	db.Statistics.SingleNodeCommits.Add(1)
@@ -205,6 +211,7 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	if t.takeDeferralPermission() {
 		return t.deferWait(barrier)
 	}
+	defer delay.StartSpan(ctx).End(delay.Log)
 	if db.Log.Wait(context.Background(), barrier) != nil {
 		return kv.ErrInDoubt
 	}
@@ -213,11 +220,12 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 
 // collectVotes completes a commit whose local participant is prepared. Without remote participants it only waits
 // for its dependencies, and is applied before it is durable, like any commit on one node.
-func (t *Txn) collectVotes(op *wire.Request, proposal hlc.Timestamp) error {
+func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.Timestamp) error {
 	db, barrier := t.db, wal.Barrier{Stamp: proposal}
 	t.isFinished = true
 	t.deferral.barrier = barrier
 	votes := t.local.NewVoteCounter()
+	t.deferral.votes, t.deferral.voteWait = votes, delay.StartSpan(ctx)
 	if len(t.remotes) > 0 {
 		db.Log.Notify(barrier, func(err error) { votes.AddReply(nil, err) })
 	}
@@ -245,6 +253,7 @@ func (t *Txn) collectVotes(op *wire.Request, proposal hlc.Timestamp) error {
 	if t.takeDeferralPermission() && t.deferral.canRetry {
 		return kv.ErrDeferred
 	}
+	defer t.deferral.voteWait.End(delay.Log)
 	completed := make(chan error, 1)
 	t.NotifyDeferred(func(err error) { completed <- err })
 	return <-completed
@@ -254,6 +263,8 @@ func (t *Txn) collectVotes(op *wire.Request, proposal hlc.Timestamp) error {
 func (t *Txn) completeCommit(done func(error)) {
 	db := t.db
 	commit, failure := t.local.GetOutcome()
+	wait := t.deferral.voteWait
+	t.deferral.votes.EndWait(wait)
 	if len(t.catalog.Changes) > 0 {
 		done = t.completeSchemaChange(done)
 	}
@@ -262,7 +273,10 @@ func (t *Txn) completeCommit(done func(error)) {
 		if failure == nil {
 			db.Statistics.MultiNodeCommits.Add(1)
 		}
-		t.sendOutcome(commit, func() { done(failure) })
+		t.sendOutcome(commit, func() {
+			wait.End(delay.Release)
+			done(failure)
+		})
 	case failure != nil:
 		done(failure)
 	default:

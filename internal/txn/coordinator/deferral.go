@@ -1,9 +1,11 @@
 package coordinator
 
 import (
+	"spate/internal/base/delay"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
+	"spate/internal/txn/participant"
 )
 
 // deferral is the state of AllowDeferral and NotifyDeferred.
@@ -12,6 +14,9 @@ type deferral struct {
 	barrier             wal.Barrier
 	// needsOutcome is set if the deferred wait is for the outcome of a prepare.
 	needsOutcome bool
+	// voteWait starts when the prepares are sent, whose replies votes counts.
+	votes    *participant.VoteCounter
+	voteWait delay.Span
 }
 
 // AllowDeferral implements kv.Txn.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/wire"
@@ -19,6 +20,8 @@ type nodeCall struct {
 	result wire.Result
 	// err is the failure of a remote call.
 	err error
+	// elapsed is the duration of a remote call.
+	elapsed time.Duration
 }
 
 // callAll runs operations, each on another node, at the same time. An unreachable node that is not a participant yet
@@ -46,7 +49,7 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 		call.op.ObservedTimestamp = t.round.GetObservedTimestamp(call.node)
 		call.op.Encode()
 		remotes[index].send(&call.op, &call.result, func(err error) {
-			call.err = err
+			call.err, call.elapsed = err, time.Since(sentAt)
 			done <- nil
 		})
 		pendingCount++
@@ -55,11 +58,18 @@ func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	if index := slices.IndexFunc(calls, func(call *nodeCall) bool { return call.node == t.db.Node }); index >= 0 {
 		operationErr = t.callParticipant(ctx, t.db.Node, &calls[index].op, &calls[index].result)
 	}
+	var wait delay.Span
+	if pendingCount > 0 {
+		wait = delay.StartSpan(ctx)
+	}
 	for range pendingCount {
 		if err := t.waitForReply(ctx, done); err != nil {
 			t.failure = wire.ErrNodeLost // operations may still be running
 			return context.Cause(ctx)
 		}
+	}
+	if pendingCount > 0 {
+		wait.EndRemote(slices.MaxFunc(calls, func(a, b *nodeCall) int { return cmp.Compare(a.elapsed, b.elapsed) }).result.GetDelays())
 	}
 	for index, r := range remotes {
 		if call := calls[index]; r != nil && call.err == nil {

@@ -11,6 +11,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/participant"
@@ -96,6 +97,9 @@ func (t *Txn) callParticipant(ctx context.Context, node uint64, op *wire.Request
 	if node == t.db.Node {
 		t.acquireScratch()
 		err = t.local.RunOperation(ctx, op, result, &t.participantScratch)
+		if result.HasWaited() {
+			recordLocalDelays(ctx, result)
+		}
 	} else {
 		err = t.callRemote(ctx, node, op, result)
 	}
@@ -104,6 +108,13 @@ func (t *Txn) callParticipant(ctx context.Context, node uint64, op *wire.Request
 		t.conflict = wire.ErrConflict // the operation was cut short after it locked a version above the snapshot
 	}
 	return err
+}
+
+func recordLocalDelays(ctx context.Context, result *wire.Result) {
+	recorder := delay.FindRecorder(ctx)
+	for cause, duration := range result.GetDelays().Durations {
+		recorder.Add(delay.Cause(cause), duration)
+	}
 }
 
 // recordResult must follow every operation, local or remote.
@@ -127,7 +138,9 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	if !t.options.OwnerDeadline.IsZero() {
 		defer t.chargeOwnerWait(time.Now())
 	}
+	dial := delay.StartSpan(ctx)
 	conn, err := db.ConnectToNode(ctx, node)
+	dial.EndRemote(delay.Breakdown{RemoteNode: node})
 	if err != nil || conn.Context().Err() != nil {
 		return nil
 	}
@@ -307,17 +320,18 @@ func (t *Txn) waitForOwner(ctx context.Context, owner uint64, route []byte, dead
 		*deadline = time.Now().Add(timeout)
 	}
 	defer t.chargeOwnerWait(time.Now())
+	defer delay.StartSpan(ctx).End(delay.Move)
 	changed := db.Cluster.Changed()
 	if db.Cluster.Locate(route).Owner == owner {
-		delay := wire.RerouteDelay
+		pollDelay := wire.RerouteDelay
 		if owner == db.Node { // changed is closed once the release is durable
-			delay = participant.ScalePollDelay(delay, int(db.releaseWaiterCount.Add(1)))
+			pollDelay = participant.ScalePollDelay(pollDelay, int(db.releaseWaiterCount.Add(1)))
 			defer db.releaseWaiterCount.Add(-1)
 		}
 		select {
 		case <-changed:
 			admission.YieldAfterLockWait(ctx)
-		case <-time.After(delay):
+		case <-time.After(pollDelay):
 			db.Statistics.WaitPolls.Add(1)
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -442,6 +456,10 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 	}
 	result := make(chan error, 1)
 	r.credit = &admission.Waiter{Key: admission.RemoteKey, IsRetry: t.options.Priority != 0, Done: func(err error) { result <- err }}
+	defer func(start time.Time) {
+		held := time.Since(start)
+		delay.FindRecorder(ctx).AddRemote(&delay.Breakdown{RemoteNode: r.Node, Durations: delay.Durations{delay.Admission: held}}, held)
+	}(time.Now())
 	sender.Admit(r.credit)
 	waiter := r.credit
 	defer context.AfterFunc(ctx, func() { sender.Cancel(waiter, ctx.Err()) })()

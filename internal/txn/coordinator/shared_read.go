@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"spate/internal/base/delay"
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
@@ -63,9 +64,10 @@ func (t *Txn) getShared(ctx context.Context, op *wire.Request) ([]byte, error) {
 	db, key, columns := t.db, op.Keys[0], op.GetReadColumns()
 	slot := db.sharedRows.getSlot(key, columns)
 	if shared := slot.Load(); shared != nil && shared.columns == columns && bytes.Equal(shared.key, key) {
-		read := db.joinSharedRead(shared)
+		read, wait := db.joinSharedRead(shared), delay.StartSpan(ctx)
 		select {
 		case <-read.done:
+			wait.End(delay.Writer)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/delay"
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
 	"spate/internal/txn/clockround"
@@ -81,9 +82,10 @@ func (t *Txn) FixSnapshot(ctx context.Context) error {
 }
 
 func (t *Txn) advanceToNewRound(ctx context.Context) error {
-	round := t.db.rounds.JoinRound()
+	round, wait := t.db.rounds.JoinRound(), delay.StartSpan(ctx)
 	select {
 	case <-round.Done:
+		wait.End(delay.RemoteNetwork)
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -139,6 +141,7 @@ func (t *Txn) fixVerifiedSnapshot(ctx context.Context) error {
 
 // waitForVerification sets t.isSnapshotGlobal if t.round is verified within timeout.
 func (t *Txn) waitForVerification(ctx context.Context, timeout time.Duration) error {
+	defer delay.StartSpan(ctx).End(delay.Log)
 	select {
 	case <-t.round.StartVerification():
 		t.isSnapshotGlobal = t.round.IsVerified

@@ -58,6 +58,7 @@ func (r *remoteTask) Run() {
 		r.result = scanResultPool.Get().(*wire.Result)
 	}
 	start := time.Now()
+	r.result.Node, r.result.AdmissionNanos = p.engine.Node, int64(start.Sub(r.arrival))
 	next := p.stepAndLock(r.op, r.result)
 	if err := p.runOperation(&r.task, r.op, r.result, next); err != nil {
 		r.result.Status = wire.Result_FAILED
@@ -74,6 +75,7 @@ func (r *remoteTask) Refuse() {
 	p := r.participant
 	p.engine.mu.LockCentral()
 	p.mayRunLatchOnly = false
+	r.result.AdmissionNanos = r.getUnassignedNanos()
 	failOperation(r.result, wire.ErrOverloaded)
 	p.end(wire.ErrOverloaded) // it has dropped the buffered operations
 	p.replyAndUnlock(r.remoteOperation)

@@ -72,6 +72,8 @@ type Engine struct {
 	aborted map[vote.TransactionID]abortedParticipant
 	// children holds, by priority and from the outermost, the transactions for which another one waits.
 	children map[uint64][]*participant
+	// longWaiters holds the participants whose current operation has waited activity.LongLockWait for locks.
+	longWaiters map[*participant]bool
 	// declarationCount counts the calls of DeclareWaiters that are in effect.
 	declarationCount atomic.Int32
 	// inDoubt holds the participants with isInDoubt.
@@ -107,7 +109,7 @@ func NewEngine(h *host.Host) *Engine {
 		distributed: map[vote.TransactionID]*participant{}, catalog: catalog.NewState(),
 		copies: copyTable{byID: map[uint64]*rowCopy{}, byKey: map[string]*rowCopy{}}, readLeases: readLeaseTable{countByHolder: map[uint64]int{}},
 		lastOrderedStarts: map[uint64]hlc.Timestamp{}, aborted: map[vote.TransactionID]abortedParticipant{},
-		children: map[uint64][]*participant{},
+		children: map[uint64][]*participant{}, longWaiters: map[*participant]bool{},
 	}
 	e.mu.engine = e
 	e.deadlocks = waitgraph.Detector{Node: h.Node, SendProbe: e.sendProbe}

@@ -337,7 +337,7 @@ func (p *participant) runOperation(ctx context.Context, op *request, result *wir
 		if next.isZero() {
 			break
 		}
-		err = p.waitFor(ctx, next, op.getRunning(), result, &wait)
+		err = p.waitAndRecordDelay(ctx, next, op.getRunning(), result, &wait)
 		if next.isMiss && err == nil {
 			next = p.stepOutsideCentral(op, result)
 		} else {
@@ -345,6 +345,9 @@ func (p *participant) runOperation(ctx context.Context, op *request, result *wir
 		}
 	}
 	p.stopWaiting(&wait)
+	if isLongLockWait(result) {
+		delete(p.engine.longWaiters, p)
+	}
 	return err
 }
 

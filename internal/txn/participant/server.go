@@ -2,6 +2,7 @@ package participant
 
 import (
 	sync "sync"
+	"time"
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/vote"
@@ -34,9 +35,10 @@ type abortedParticipant struct {
 
 // remoteOperation is an operation from a coordinator on another node.
 type remoteOperation struct {
-	call   rpc.Request
-	op     *request
-	result *wire.Result
+	call    rpc.Request
+	op      *request
+	result  *wire.Result
+	arrival time.Time
 }
 
 // handleOperation runs on the connection's reader, so outcomes and vote queries wait only for operations that need no admission.
@@ -54,7 +56,7 @@ func (e *Engine) handleOperation(call rpc.Request, operation *wire.Operation) {
 
 // startOperation runs op, on a new goroutine if it must wait, or returns the task that will.
 func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
-	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &wire.Result{}}
+	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &wire.Result{Node: e.Node}, call.Conn.GetReadTime()}
 	var added *participant
 	if op.IsFirst {
 		added = &participant{engine: e, id: id, conn: call.Conn}
@@ -120,7 +122,7 @@ func (p *participant) replyAndUnlock(finished remoteOperation) {
 	p.finishOperation(finished.result)
 	barrier := p.getBarrier()
 	if isPrepare {
-		p.replyToPrepare(finished.call, finished.result)
+		p.replyToPrepare(finished)
 	}
 	p.answerPendingQueries()
 	e.mu.Unlock()
@@ -129,8 +131,9 @@ func (p *participant) replyAndUnlock(finished remoteOperation) {
 	}
 }
 
-func (p *participant) replyToPrepare(call rpc.Request, result *wire.Result) {
-	e := p.engine
+func (p *participant) replyToPrepare(finished remoteOperation) {
+	e, call, result := p.engine, finished.call, finished.result
+	result.CpuNanos = finished.getUnassignedNanos()
 	if result.Status != wire.Result_OK {
 		e.Statistics.RefusedPrepares.Add(1)
 		p.end(wire.ErrEnded)
@@ -139,11 +142,12 @@ func (p *participant) replyToPrepare(call rpc.Request, result *wire.Result) {
 	}
 	p.notifyCoordinator(func(timestamp hlc.Timestamp) {
 		result.Timestamp = timestamp
+		result.WriterNanos += finished.getUnassignedNanos()
 		if timestamp == 0 {
 			failOperation(result, p.failure)
 			call.Reply(result)
 		} else {
-			e.replyWhenDurable(call, wal.Barrier{Stamp: p.proposal}, result)
+			e.sendResultWhenDurable(finished, wal.Barrier{Stamp: p.proposal})
 		}
 	})
 }
@@ -159,12 +163,13 @@ func (e *Engine) sendResult(finished remoteOperation, barrier wal.Barrier) {
 		}
 	}
 	result.Timestamp = e.Clock.Now()
+	result.CpuNanos = finished.getUnassignedNanos()
 	switch {
 	case result.Status == wire.Result_OK && op.Kind == wire.Operation_CONFIRM:
-		e.replyWhenDurable(call, barrier, result)
+		e.sendResultWhenDurable(finished, barrier)
 	case op.ConfirmsResult && wire.IsAccess(op.Kind):
 		result.IsConfirmed = true
-		e.replyWhenDurable(call, barrier, result)
+		e.sendResultWhenDurable(finished, barrier)
 	default:
 		result.IsConfirmed = e.Log.IsSatisfied(barrier)
 		call.Reply(result)

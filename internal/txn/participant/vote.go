@@ -190,13 +190,15 @@ func (e *Engine) replyWithVote(call rpc.Request, id vote.TransactionID) {
 }
 
 func (e *Engine) replyWhenDurable(call rpc.Request, barrier wal.Barrier, response rpc.Message) {
-	e.Log.Notify(barrier, func(err error) {
-		if err != nil {
-			call.Fail(err)
-		} else {
-			call.Reply(response)
-		}
-	})
+	e.Log.Notify(barrier, func(err error) { replyOrFail(call, response, err) })
+}
+
+func replyOrFail(call rpc.Request, response rpc.Message, err error) {
+	if err != nil {
+		call.Fail(err)
+	} else {
+		call.Reply(response)
+	}
 }
 
 // GetResolvedBefore returns a timestamp below which every proposal of this node has a durable outcome. It

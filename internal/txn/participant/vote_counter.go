@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"spate/internal/base/delay"
 	"spate/internal/base/hlc"
 	"spate/internal/txn/wire"
 )
@@ -10,11 +11,14 @@ type VoteCounter struct {
 	participant  *participant
 	missingCount int
 	commit       hlc.Timestamp
+	// The last vote before the outcome was lastReply, or else the local one, which had waited for lastCause.
+	lastReply *wire.Result
+	lastCause delay.Cause
 }
 
 // NewVoteCounter expects AddOwnVote. With peers it also expects a reply for each of them, and one for the prepare record of l.
 func (l *Local) NewVoteCounter() *VoteCounter {
-	counter := &VoteCounter{participant: &l.participant, missingCount: 1}
+	counter := &VoteCounter{participant: &l.participant, missingCount: 1, lastCause: delay.Writer}
 	if len(l.peers) > 0 {
 		counter.missingCount += len(l.peers) + 1
 	}
@@ -30,8 +34,26 @@ func (c *VoteCounter) AddOwnVote(hasKeptLocks bool, publishWrites func()) {
 			publishWrites()
 			p.passLocks()
 		}
-		p.notifyVote(c.addVote)
+		p.notifyVote(func(timestamp hlc.Timestamp) {
+			c.recordArrival(nil, delay.Writer)
+			c.addVote(timestamp)
+		})
 	})
+}
+
+func (c *VoteCounter) recordArrival(reply *wire.Result, cause delay.Cause) {
+	if !c.participant.hasEnded() {
+		c.lastReply, c.lastCause = reply, cause
+	}
+}
+
+// EndWait assigns all of wait to the last vote, because the others arrived meanwhile. The transaction must be decided.
+func (c *VoteCounter) EndWait(wait delay.Span) {
+	if c.lastReply != nil {
+		wait.EndRemote(c.lastReply.GetDelays())
+	} else {
+		wait.End(c.lastCause)
+	}
 }
 
 func (c *VoteCounter) addVote(timestamp hlc.Timestamp) {
@@ -51,6 +73,7 @@ func (c *VoteCounter) AddReply(result *wire.Result, err error) {
 	}
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
+	c.recordArrival(result, delay.Log)
 	switch {
 	case err != nil:
 		p.startResolving()

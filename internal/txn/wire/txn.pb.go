@@ -1307,8 +1307,17 @@ type Result struct {
 	HasMovedPartition bool `protobuf:"varint,23,opt,name=has_moved_partition,json=hasMovedPartition,proto3" json:"has_moved_partition,omitempty"`
 	// A claiming scan has skipped a matching entry.
 	HasSkippedRow bool `protobuf:"varint,25,opt,name=has_skipped_row,json=hasSkippedRow,proto3" json:"has_skipped_row,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The time of the operation by delay.Cause. Only a remote participant sets node, cpu_nanos and log_nanos.
+	Node           uint64 `protobuf:"varint,40,opt,name=node,proto3" json:"node,omitempty"`
+	AdmissionNanos int64  `protobuf:"varint,41,opt,name=admission_nanos,json=admissionNanos,proto3" json:"admission_nanos,omitempty"`
+	CpuNanos       int64  `protobuf:"varint,42,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	LockNanos      int64  `protobuf:"varint,43,opt,name=lock_nanos,json=lockNanos,proto3" json:"lock_nanos,omitempty"`
+	WriterNanos    int64  `protobuf:"varint,44,opt,name=writer_nanos,json=writerNanos,proto3" json:"writer_nanos,omitempty"`
+	MissNanos      int64  `protobuf:"varint,45,opt,name=miss_nanos,json=missNanos,proto3" json:"miss_nanos,omitempty"`
+	MoveNanos      int64  `protobuf:"varint,46,opt,name=move_nanos,json=moveNanos,proto3" json:"move_nanos,omitempty"`
+	LogNanos       int64  `protobuf:"varint,47,opt,name=log_nanos,json=logNanos,proto3" json:"log_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1521,6 +1530,62 @@ func (x *Result) GetHasSkippedRow() bool {
 		return x.HasSkippedRow
 	}
 	return false
+}
+
+func (x *Result) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Result) GetAdmissionNanos() int64 {
+	if x != nil {
+		return x.AdmissionNanos
+	}
+	return 0
+}
+
+func (x *Result) GetCpuNanos() int64 {
+	if x != nil {
+		return x.CpuNanos
+	}
+	return 0
+}
+
+func (x *Result) GetLockNanos() int64 {
+	if x != nil {
+		return x.LockNanos
+	}
+	return 0
+}
+
+func (x *Result) GetWriterNanos() int64 {
+	if x != nil {
+		return x.WriterNanos
+	}
+	return 0
+}
+
+func (x *Result) GetMissNanos() int64 {
+	if x != nil {
+		return x.MissNanos
+	}
+	return 0
+}
+
+func (x *Result) GetMoveNanos() int64 {
+	if x != nil {
+		return x.MoveNanos
+	}
+	return 0
+}
+
+func (x *Result) GetLogNanos() int64 {
+	if x != nil {
+		return x.LogNanos
+	}
+	return 0
 }
 
 // Outcome ends a transaction at a participant. If it is a call, the empty reply follows the release of the locks.
@@ -2343,7 +2408,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\xfc\a\n" +
+	" \x01(\bR\fisAnnotation\"\xf3\t\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -2373,7 +2438,18 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
 	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\x12&\n" +
-	"\x0fhas_skipped_row\x18\x19 \x01(\bR\rhasSkippedRow\"\x90\x01\n" +
+	"\x0fhas_skipped_row\x18\x19 \x01(\bR\rhasSkippedRow\x12\x12\n" +
+	"\x04node\x18( \x01(\x04R\x04node\x12'\n" +
+	"\x0fadmission_nanos\x18) \x01(\x03R\x0eadmissionNanos\x12\x1b\n" +
+	"\tcpu_nanos\x18* \x01(\x03R\bcpuNanos\x12\x1d\n" +
+	"\n" +
+	"lock_nanos\x18+ \x01(\x03R\tlockNanos\x12!\n" +
+	"\fwriter_nanos\x18, \x01(\x03R\vwriterNanos\x12\x1d\n" +
+	"\n" +
+	"miss_nanos\x18- \x01(\x03R\tmissNanos\x12\x1d\n" +
+	"\n" +
+	"move_nanos\x18. \x01(\x03R\tmoveNanos\x12\x1b\n" +
+	"\tlog_nanos\x18/ \x01(\x03R\blogNanos\"\x90\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +
