@@ -48,6 +48,7 @@ type Bounds struct {
 type Autoscaler struct {
 	config    Config
 	recent    History
+	pools     poolTracker
 	startedAt time.Time
 	// peaks holds the loads within the scale-in delay that no later one exceeded, highest first.
 	peaks []observation
@@ -55,10 +56,17 @@ type Autoscaler struct {
 	// last at which no node could be removed. The start of the history counts as each.
 	scaledOutAt, risingAt, neededAt time.Time
 	// beforeScaleOut is the demand before the last scale-out, until that has been enough.
-	beforeScaleOut       *observation
+	beforeScaleOut       *scaleOutBaseline
 	previousCount, floor int
 	// servedCount is the part of floor that has served. Starts up to it replace failed nodes, and are never cancelled.
 	servedCount int
+}
+
+// scaleOutBaseline is the demand before a scale-out.
+type scaleOutBaseline struct {
+	observation
+	// effectiveCount is the number of serving nodes at which completions must have risen.
+	effectiveCount int
 }
 
 // New returns an autoscaler that removes no node until it has seen a whole scale-in delay. inherited is the history of
@@ -148,11 +156,12 @@ func (d *decision) scaleOut() {
 		if d.present.at.Sub(d.scaledOutAt) > d.horizon+trendWindow && hysteresisRatio*d.present.completionRate >= d.present.requestRate-1 {
 			d.beforeScaleOut = nil
 		}
-	case d.canRaiseGoodput(d.present, d.StartTime):
+	case d.canRaiseGoodput():
 		d.floor = d.getNodeCount(d.forecast)
 		d.scaledOutAt = d.present.at
-		if d.beforeScaleOut == nil || d.present.at.Sub(d.beforeScaleOut.at) >= d.StartTime {
-			d.beforeScaleOut = new(d.present)
+		if d.beforeScaleOut == nil || d.hasScaleOutArrived() {
+			servingCount := d.NodeCount - d.StartingCount
+			d.beforeScaleOut = &scaleOutBaseline{d.present, min(d.floor, servingCount+servingCount/4+1)}
 		}
 		d.FloorReason = fmt.Sprintf("offered load is %.1f cores at %.0f requests/s, and expected to be %.1f at %.0f in %s",
 			d.present.load, d.present.requestRate, d.forecast, d.ExpectedGrowth*d.present.requestRate, d.horizon.Round(time.Second))
@@ -201,6 +210,7 @@ func (d *decision) scaleIn() {
 }
 
 func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observation) {
+	demand = a.pools.correctDemand(now, demand, a.recent)
 	// Nodes take a moment to find a new controller. Until then, a lower rate than the inherited one shows missing reports.
 	if count := len(a.recent); count == 0 || now.Sub(a.startedAt) > 2*load.FastTimeConstant || demand.RequestRate >= a.recent[count-1].requestRate {
 		a.recent = a.recent.add(observation{now, demand.OfferedLoad, demand.RequestRate, demand.CompletionRate})
@@ -220,11 +230,15 @@ func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observa
 
 // canRaiseGoodput is false for one scale-in delay if the nodes of the last scale-out have started, and
 // completions have not risen. Then the limit is elsewhere, for example in a machine that the nodes share.
-func (a *Autoscaler) canRaiseGoodput(present observation, startTime time.Duration) bool {
-	before := a.beforeScaleOut
+func (d *decision) canRaiseGoodput() bool {
+	before := d.beforeScaleOut
 	if before == nil {
 		return true
 	}
-	age := present.at.Sub(before.at)
-	return age < startTime || age > a.config.ScaleInDelay || present.completionRate >= hysteresisRatio*before.completionRate
+	return !d.hasScaleOutArrived() || d.present.at.Sub(before.at) > d.config.ScaleInDelay ||
+		d.present.completionRate >= hysteresisRatio*before.completionRate
+}
+
+func (d *decision) hasScaleOutArrived() bool {
+	return d.present.at.Sub(d.beforeScaleOut.at) >= d.StartTime && d.NodeCount-d.StartingCount >= d.beforeScaleOut.effectiveCount
 }

@@ -10,6 +10,8 @@ import (
 type Demand struct {
 	// OfferedLoad, RequestRate and CompletionRate are sums over all nodes. RequestRate counts first attempts as they arrive.
 	OfferedLoad, RequestRate, CompletionRate float64
+	// ServedLoad is the part of OfferedLoad that the nodes have completed.
+	ServedLoad float64
 	// IsSaturated reports that so many nodes have a queue that clients may be unable to send their requests.
 	IsSaturated bool
 	// HasOutage reports that a node is failing or being recovered, or that storage is slow.
@@ -27,7 +29,7 @@ type Demand struct {
 func MeasureDemand(nodes []*load.Node) (demand Demand) {
 	var saturatedShare, waiting float64
 	for _, node := range nodes {
-		demand.OfferedLoad += node.Served
+		demand.ServedLoad += node.Served
 		demand.RequestRate += node.ArrivalRate
 		demand.CompletionRate += node.CompletionRate
 		demand.CoresPerNode += node.Cores
@@ -37,7 +39,7 @@ func MeasureDemand(nodes []*load.Node) (demand Demand) {
 		}
 	}
 	// What a few nodes leave unserved while the others have free capacity needs a move, or cannot be divided.
-	demand.OfferedLoad += waiting * saturatedShare * saturatedShare
+	demand.OfferedLoad = demand.ServedLoad + waiting*saturatedShare*saturatedShare
 	demand.IsSaturated = saturatedShare >= 0.5
 	demand.CoresPerNode /= float64(max(len(nodes), 1))
 	return demand

@@ -11,7 +11,8 @@ const (
 	// A trend compares the median arrival rates of trendBucketCount consecutive buckets. Their length doubles from one
 	// heartbeat interval until they cover trendWindow, so a steep ramp is found early and a slow one is found at all.
 	trendBucketCount = 4
-	trendWindow      = 16 * trendBucketCount * cluster.HeartbeatInterval
+	minTrendWindow   = trendBucketCount * cluster.HeartbeatInterval
+	trendWindow      = 16 * minTrendWindow
 	// A rise is noise below minTrendDeviations standard deviations of random arrivals, or if delaying the arrivals of
 	// maxArrivalJitter explains it.
 	minTrendDeviations = 4
@@ -27,7 +28,7 @@ func (h History) estimatePresent() observation {
 	rate := max(h.getMedian(0, bucket, observation.getRequestRate), 1)
 	return observation{
 		at: h[len(h)-1].at, requestRate: rate, completionRate: h.getMedian(0, bucket, observation.getCompletionRate),
-		load: min(h.getMedian(0, bucket, observation.getLoad), min(rate, h.getMeanRate())*h.getMedian(0, trendWindow, observation.getCost)),
+		load: min(h.getMedian(0, bucket, observation.getLoad), min(rate, h.getMeanRate(trendWindow/2))*h.getMedian(0, trendWindow, observation.getCost)),
 	}
 }
 
@@ -40,9 +41,9 @@ func (h History) getBaselineRate() float64 {
 	return recent
 }
 
-// getMeanRate covers half of trendWindow. A stall and its backlog leave it unchanged.
-func (h History) getMeanRate() (mean float64) {
-	observations := h[h.findYoungerThan(trendWindow/2):]
+// getMeanRate covers the latest window. A stall and its backlog leave it unchanged.
+func (h History) getMeanRate(window time.Duration) (mean float64) {
+	observations := h[h.findYoungerThan(window):]
 	for _, observed := range observations {
 		mean += observed.requestRate / float64(len(observations))
 	}
@@ -57,7 +58,7 @@ func (h History) hasBaseline() bool {
 
 // hasBacklog reports whether fewer requests than the baseline have arrived recently. A rise then only makes up for them.
 func (h History) hasBacklog() bool {
-	return h.getMeanRate() < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
+	return h.getMeanRate(trendWindow/2) < h.getMedian(0, 2*trendWindow, observation.getRequestRate)
 }
 
 // estimateAddedRate returns the arrivals per second that the trend adds within horizon. A trend is extrapolated no further
@@ -69,14 +70,20 @@ func (h History) estimateAddedRate(minHorizon, horizon time.Duration) float64 {
 	var slope float64
 	var observedTime time.Duration
 	baselineRate := h.getBaselineRate()
-	for window := trendWindow; window >= trendBucketCount*cluster.HeartbeatInterval; window /= 2 {
+	for window := trendWindow; window >= minTrendWindow; window /= 2 {
 		// A shorter window is less exact, so it counts only if the ramp has clearly become steeper.
-		if shorter := h.estimateSlope(window/trendBucketCount, baselineRate); shorter > trendBucketCount*slope {
+		if shorter := h.estimateSlope(window/trendBucketCount, baselineRate); shorter > trendBucketCount*slope && !h.isExplainedByStall(window) {
 			slope, observedTime = shorter, window
 		}
 	}
 	horizon = min(horizon, max(minHorizon, observedTime))
 	return min(min(slope, h.getMaxSlope())*horizon.Seconds(), maxRateGrowth*baselineRate)
+}
+
+// isExplainedByStall reports whether a rise within window may be a backlog. A stall much shorter than a bucket changes no
+// median, and the longest window always counts, so that a stall does not interrupt the forecast of a ramp.
+func (h History) isExplainedByStall(window time.Duration) bool {
+	return window < trendWindow && window/trendBucketCount <= 4*h.findPendingStall()
 }
 
 // estimateSlope returns the growth of the arrival rate per second. The rate must have risen in every bucket, and

@@ -70,12 +70,15 @@ func findTargetRate(targetUtilization float64) float64 {
 
 // serveArrivals completes the heartbeat, and returns the number of arrivals that were delayed or refused.
 // cost is the elapsed time of a request, of which coreShare counts as CPU time.
-func (n *node) serveArrivals(now time.Time, cost, coreShare float64) (delayedCount float64) {
+func (n *node) serveArrivals(now time.Time, cost, coreShare float64, areRefusalsRetried bool) (delayedCount float64) {
 	offered, capacity := n.arrivalCount+remoteCostRatio*n.remoteCount, tick.Seconds()/cost
 	served := min(n.backlog+offered, capacity)
 	refused := max(0, n.backlog+offered-served-maxQueueDelay.Seconds()/cost)
-	n.backlog += offered - served - refused
-	servedRatio, queueDelay := served/max(offered, 1), time.Duration(n.backlog*cost*float64(time.Second))
+	n.backlog += offered - served
+	if !areRefusalsRetried {
+		n.backlog -= refused
+	}
+	servedRatio, queueDelay := served/max(offered, 1), min(time.Duration(n.backlog*cost*float64(time.Second)), maxQueueDelay)
 	for _, partition := range n.heartbeat.Partitions {
 		partition.OperationCount = uint64(math.Ceil(float64(partition.OperationCount) * servedRatio))
 	}

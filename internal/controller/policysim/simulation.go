@@ -59,12 +59,15 @@ type result struct {
 	burstPlanCount    int
 	// maxOwnedCount is the highest number of ranges on one node at the end.
 	maxOwnedCount int
+	// overloadTime is the total time in which over a tenth of the requests were delayed.
+	overloadTime time.Duration
 }
 
 type simulation struct {
 	setup
 	result
 	workload   *workload
+	pools      clientPools
 	state      *draft.Draft
 	tracker    *allocator.Tracker
 	autoscaler *autoscaler.Autoscaler
@@ -132,6 +135,7 @@ func simulate(base setup, source trace) (result, error) {
 	}
 	s := newSimulation(base, source, config)
 	targetRate := findTargetRate(controller.DefaultTargetUtilization) / (1 + spanningShare*remoteCostRatio)
+	s.pools.connectionCount = source.poolTime.Seconds() * targetRate * float64(base.peakNodeCount)
 	var offered, delayed []float64
 	var nodeTicks, idealNodeTicks float64
 	for index := range int(cmp.Or(base.duration, source.duration) / tick) {
@@ -141,9 +145,15 @@ func simulate(base setup, source trace) (result, error) {
 			s.returnCount, s.burstPlanCount, s.state.Counters = 0, 0, &cluster.Counters{}
 		}
 		neededNodeCount := source.getRate(elapsed) * float64(base.peakNodeCount)
-		offeredCount, delayedCount, err := s.runTick(index, neededNodeCount*targetRate)
+		offeredCount, delayedCount, err := s.runTick(index, s.limitRate(neededNodeCount*targetRate))
 		if err != nil {
 			return result{}, err
+		}
+		if s.pools.waitingCount > 0 {
+			delayedCount = offeredCount
+		}
+		if 10*delayedCount > offeredCount {
+			s.overloadTime += tick
 		}
 		offered, delayed = append(offered, offeredCount), append(delayed, delayedCount)
 		s.maxNodeCount = max(s.maxNodeCount, len(s.state.Nodes))

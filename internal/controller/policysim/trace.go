@@ -35,6 +35,8 @@ type trace struct {
 	warmingTime time.Duration
 	// stolenShare is the part of its core that one node loses in the last stealTime of every stealInterval.
 	stolenShare float64
+	// poolTime, if not 0, limits the requests in the cluster to those that arrive in that time at the peak.
+	poolTime time.Duration
 }
 
 // quietRate is 3,000 requests a second, relative to a peak of 400,000.
@@ -59,6 +61,28 @@ func newRampTrace() trace {
 	return trace{name: "ramp", duration: 80 * time.Second, getRate: interpolate(point{0, 0.027}, point{20, 0.027}, point{44, 1})}
 }
 
+// newDipTrace returns the ramp with a rate that is multiplied by share for length, every interval from start. No backlog follows.
+func newDipTrace(name string, start, length, interval time.Duration, share float64) trace {
+	dipped := newRampTrace()
+	getRampRate := dipped.getRate
+	dipped.name, dipped.getRate = name, func(elapsed time.Duration) float64 {
+		if elapsed >= start && (elapsed-start)%interval < length {
+			return share * getRampRate(elapsed)
+		}
+		return getRampRate(elapsed)
+	}
+	return dipped
+}
+
+func listDipTraces() []trace {
+	return []trace{
+		newDipTrace("short-dip", 19500*time.Millisecond, 200*time.Millisecond, time.Hour, 0.5),
+		newDipTrace("deep-dip", 19500*time.Millisecond, 500*time.Millisecond, time.Hour, 0),
+		newDipTrace("long-dip", 18*time.Second, 2*time.Second, time.Hour, 0.5),
+		newDipTrace("periodic-dips", 0, tick, time.Second, 0.3),
+	}
+}
+
 // newOnSaleTrace returns the ramp with the handoffs and the burst reports of separate machines.
 func newOnSaleTrace(name string, isUniform bool) trace {
 	return trace{
@@ -68,12 +92,20 @@ func newOnSaleTrace(name string, isUniform bool) trace {
 	}
 }
 
+// newFullPoolTrace returns a step that takes riseSeconds, from clients whose pools suffice for the peak at 120 ms per request.
+func newFullPoolTrace(name string, baseRate, riseSeconds float64) trace {
+	return trace{
+		name: name, duration: time.Minute, poolTime: 120 * time.Millisecond,
+		getRate: interpolate(point{0, baseRate}, point{20, baseRate}, point{20 + riseSeconds, 1}),
+	}
+}
+
 func listTraces() []trace {
 	steady := interpolate(point{0, 1})
 	idle := interpolate(point{0, 0})
 	stall := interpolate(point{0, 1}, point{15, 1}, point{15.1, 0}, point{15.6, 0}, point{16.4, 1}, point{16.5, 2}, point{17.3, 2}, point{17.4, 1})
 	tooth := interpolate(point{0, 0.3}, point{59, 1}, point{60, 0.3})
-	return []trace{
+	return append([]trace{
 		{name: "steady", duration: 10 * time.Minute, getRate: steady, startsAtPeak: true},
 		{
 			name: "spike", duration: 12 * time.Minute, hotShowCount: 1, hotShare: 0.3, shiftInterval: 30 * time.Second,
@@ -118,5 +150,7 @@ func listTraces() []trace {
 			applicationCount: 1, applicationRate: 3000, isContended: true, startsScattered: true,
 		},
 		{name: "applications", duration: time.Minute, getRate: idle, applicationCount: 4, applicationRate: 3500, isContended: true},
-	}
+		newFullPoolTrace("full-pools", 0.03, 1),
+		newFullPoolTrace("sudden-full-pools", quietRate, 0.1),
+	}, listDipTraces()...)
 }

@@ -69,7 +69,7 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 		if elapsed := s.now.Sub(s.start); index == int(elapsed/stealInterval)%len(s.state.Nodes) && elapsed%stealInterval >= stealInterval-stealTime {
 			coreShare -= s.workload.stolenShare
 		}
-		delayedCount += n.serveArrivals(s.now, cost/coreShare, coreShare)
+		delayedCount += n.serveArrivals(s.now, cost/coreShare, coreShare, s.pools.connectionCount > 0)
 		if n.isBusy {
 			s.busyCount += n.arrivalCount
 		}
