@@ -40,7 +40,7 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	}
 	flags := command.Flags()
 	c.register(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 120 ms per request)")
-	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load (create and fill), run, check, report (the last run's figures, merged over its shards)")
+	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load (create and fill), age (the earlier sales), night (its traffic, then a scan of the tickets), run, check, report (the last run's figures, merged over its shards)")
 	flags.StringVar(&c.config.HistoryDirectory, "history", defaultHistoryDirectory, "directory of the recorded history")
 
 	flags.StringVar((*string)(&c.config.Schema), "schema", string(c.config.Schema), "tables to create: keyed (composite keys) or orm (serial ids and secondary indexes)")
@@ -64,6 +64,9 @@ request fails with an unexpected error, or the run is void. See docs/benchmark.m
 	flags.IntVar(&c.config.Driver.ShardIndex, "shard-index", 0, "index of this process among --shard-count, from 0")
 	flags.IntVar(&c.config.Driver.ShardCount, "shard-count", 1, "processes that share the load; in the run step all need the same --seed and --start-at")
 	flags.StringVar(&c.startAt, "start-at", "", "start time in RFC 3339 format (default: once connected)")
+
+	flags.IntVar(&c.config.Ageing.SaleCount, "earlier-sales", 0, "unmeasured runs of the profile before the measured one; adds age to the default steps")
+	flags.DurationVar(&c.config.Ageing.NightDuration, "night", 0, "time at the base rate after the earlier sales; adds night to the default steps")
 
 	sizes := &c.config.Sizes
 	flags.IntVar(&sizes.ShowCount, "shows", 0, "shows to load (default: by the planned request count)")
@@ -108,11 +111,17 @@ func (c *onSaleCommand) resolveProfile(isSet func(flag string) bool) (driver.Pro
 
 func (c *onSaleCommand) resolveConfig(isSet func(flag string) bool) (err error) {
 	for _, step := range c.steps {
-		if !slices.Contains([]string{"load", "create", "fill", "run", "check", "report"}, step) {
-			return fmt.Errorf("--steps has %q: expected load, create, fill, run, check or report", step)
+		if !slices.Contains([]string{"load", "create", "fill", "age", "night", "run", "check", "report"}, step) {
+			return fmt.Errorf("--steps has %q: expected load, create, fill, age, night, run, check or report", step)
 		}
 	}
 	config := &c.config
+	if !isSet("steps") && config.Ageing.SaleCount > 0 {
+		c.steps = append(c.steps, "age")
+	}
+	if !isSet("steps") && config.Ageing.NightDuration > 0 {
+		c.steps = append(c.steps, "night")
+	}
 	if config.Driver.ShardCount > 1 && (len(c.steps) > 1 || !c.hasStep("fill") && !c.hasStep("run") || c.hasStep("create")) {
 		return errors.New("--shard-count needs --steps fill or --steps run: create once before all shards, and check once after them")
 	}
@@ -127,7 +136,7 @@ func (c *onSaleCommand) resolveConfig(isSet func(flag string) bool) (err error) 
 			return fmt.Errorf("--start-at: %w", err)
 		}
 	}
-	if c.hasStep("create") || c.hasStep("fill") || c.hasStep("run") || c.hasStep("check") {
+	if slices.ContainsFunc(c.steps, func(step string) bool { return step != "report" }) {
 		if config.Endpoints, err = c.connect(); err != nil {
 			return err
 		}
@@ -154,6 +163,9 @@ func (c *onSaleCommand) run(command *cobra.Command) error {
 			return fmt.Errorf("fill: %w", err)
 		}
 	}
+	if err := c.ageDatabase(ctx); err != nil {
+		return err
+	}
 	var runErr error
 	if c.hasStep("run") || c.hasStep("report") {
 		result, err := c.getResult(ctx)
@@ -169,6 +181,21 @@ func (c *onSaleCommand) run(command *cobra.Command) error {
 		return fmt.Errorf("interrupted before the check: run `spate check %s`", c.config.HistoryDirectory)
 	}
 	return errors.Join(runErr, c.output.addVerdict(onsale.Check(ctx, c.config)))
+}
+
+func (c *onSaleCommand) ageDatabase(ctx context.Context) error {
+	logResult := func(result *onsale.Result) {
+		c.output.logf("unmeasured run ended with a goodput of %.0f/s", result.Goodput)
+	}
+	if c.hasStep("age") {
+		if err := onsale.RunEarlierSales(ctx, c.config, logResult); err != nil {
+			return err
+		}
+	}
+	if c.hasStep("night") {
+		return onsale.RunNight(ctx, c.config, logResult)
+	}
+	return nil
 }
 
 func (c *onSaleCommand) getResult(ctx context.Context) (*onsale.Result, error) {

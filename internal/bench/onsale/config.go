@@ -113,6 +113,7 @@ type Config struct {
 	Schema  Schema
 	Traffic Traffic
 	Sizes   Sizes
+	Ageing  Ageing
 	Driver  driver.Options
 	// Parallelism is the number of connections that Load and Check use.
 	Parallelism int
@@ -175,6 +176,8 @@ func (c Config) Validate() error {
 	require(c.Parallelism >= 1, "parallelism=%d: expected at least 1", c.Parallelism)
 	require(s.MinRowCount >= 0 && s.MinRowCount <= 1<<40, "rows=%d: expected 0 to %d", s.MinRowCount, 1<<40)
 	require(c.BatchBytes >= 1 && c.BatchBytes <= 1<<28, "batch_bytes=%d: expected 1 to %d", c.BatchBytes, 1<<28)
+	require(c.Ageing.SaleCount >= 0 && c.Ageing.SaleCount <= 1000, "earlier_sales=%d: expected 0 to 1000", c.Ageing.SaleCount)
+	require(c.Ageing.NightDuration >= 0, "night=%v: expected at least 0", c.Ageing.NightDuration)
 	require(c.ClockSkew >= 0, "clock_skew=%v: expected at least 0", c.ClockSkew)
 	options := c.Driver
 	options.Seed, options.StartAt = 1, time.Now() // only Run needs the shards to agree on these

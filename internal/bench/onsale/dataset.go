@@ -107,7 +107,7 @@ func planDataset(config Config) (*Dataset, error) {
 			dataset.Tours = append(dataset.Tours, show)
 			demand += requestsPerInterval * hotProbability
 		}
-		seatCount := min(max(int(demand*seatsPerRequest/sizes.Occupancy), sizes.MinSeats), cmp.Or(sizes.MaxSeats, math.MaxInt32))
+		seatCount := min(max(int(demand*config.Ageing.getDemandFactor(profile)*seatsPerRequest/sizes.Occupancy), sizes.MinSeats), cmp.Or(sizes.MaxSeats, math.MaxInt32))
 		if traffic.Mix == MixRealistic {
 			lowest := cmp.Or(sizes.MinSeats, min(20_000, cmp.Or(sizes.MaxSeats, 20_000)))
 			highest := cmp.Or(sizes.MaxSeats, max(80_000, lowest))

@@ -75,6 +75,7 @@ type statements struct {
 	payHold, releaseHold                             *pgclient.Statement
 	claimSeats, markHoldPaid, findPayment, closeHold *pgclient.Statement
 	scanSeats, scanHolds, scanOrders, scanPayments   *pgclient.Statement
+	sumTicketBytes                                   *pgclient.Statement
 }
 
 var keyedStatements, ormStatements = newStatements(library), newStatements(ormLibrary)
@@ -96,6 +97,7 @@ func newStatements(library *pgclient.Library) *statements {
 		scanHolds:       library.GetStatement("scan_holds", integer, integer, integer),
 		scanOrders:      library.GetStatement("scan_orders", integer, integer),
 		scanPayments:    library.GetStatement("scan_payments", integer, integer),
+		sumTicketBytes:  library.GetStatement("sum_ticket_bytes", bigint, bigint),
 	}
 }
 

@@ -20,3 +20,6 @@ WHERE customer_id >= $1 AND customer_id < $2;
 -- name: scan_payments
 SELECT customer_id, order_id, payment_id, amount_cents FROM payments
 WHERE customer_id >= $1 AND customer_id < $2;
+
+-- name: sum_ticket_bytes
+SELECT coalesce(sum(length(document)), 0) FROM tickets WHERE customer_id >= $1 AND customer_id < $2;

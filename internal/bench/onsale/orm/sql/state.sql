@@ -23,3 +23,6 @@ WHERE o.customer_id >= $1 AND o.customer_id < $2;
 SELECT o.customer_id::int, h.request_id, p.request_id, p.amount_cents
 FROM orders o JOIN payments p ON p.order_id = o.id LEFT JOIN holds h ON h.id = o.hold_id
 WHERE o.customer_id >= $1 AND o.customer_id < $2;
+
+-- name: sum_ticket_bytes
+SELECT coalesce(sum(length(document)), 0) FROM tickets WHERE id >= $1 AND id < $2;
