@@ -30,17 +30,40 @@ machine, and calls then get slower and larger. A call that needs a reservation t
 
 ## Memory snapshots
 
-An allocator whose machine is reverted would repeat values, and other nodes would commit them. Only a durable record per call could rule that out. Instead, a slot for which
-nobody waits follows each call within 20 ms, callers ping the allocator so that a revert breaks their connections, and the first call of a connection waits for a freshness proof.
-That leaves a snapshot younger than one ping, and a revert before the slot is sent.
+An allocator whose machine is reverted would repeat values, and other nodes would commit them.
 
-By reasoning, not by experiment, blocks had no such limit for stored values: only a node's own transactions used its block, and each left a record in its log.
-A call counter that callers echo does not close the window, because a caller that has been idle since the snapshot sees nothing wrong.
+| Option | Result |
+|---|---|
+| A slot after each call, pings that let a revert break the connections, and a freshness proof for each new connection | Built first, and removed. It missed a snapshot younger than one ping of 250 ms, and a revert before the slot. |
+| A call counter that callers echo | A caller that has been idle since the snapshot sees nothing wrong |
+| A durable record per call | A serial storage round in every insert, or the commit dependency above |
+| A round trip on one fixed connection to a peer | Relies on TCP and TLS. A reverted machine can take the retransmitted reply to its lost round for its own. |
+| A second node, the guard, stores a digest of all results (kept) | One more round trip per batch, also on the allocator's node |
 
-A second node would close it without a storage round, so "only a durable record" above is too strong. The allocator would release a value only after a round trip on one fixed connection to a peer,
-and discard its reservations whenever that connection fails or is slow. A reverted allocator could then use only new reservations, which its log fences. Confirming by a slot while the peer is slow is not safe,
-because a reverted connection looks slow before it looks broken. This was designed and not built. Every `nextval` would take one more round trip, also on the allocator's node, and a slow peer would cause gaps and storage waits.
-PostgreSQL repeats values after any revert, so the window stays as a documented assumption.
+`spec/sequence_revert.pml` is the model, and `txn/procedure/guard.go` the mechanism. A counter in place of the digest would have the fault of the fixed connection.
+While only its own node calls, the allocator needs no guard, because only one copy of it can write the next slot. So a single node pays nothing.
+The first other caller becomes the guard, and that call waits for one slot, which fences the snapshots that know of no guard.
+
+A guard that is silent for 500 ms is given up together with all reservations. Confirming by a slot instead is not safe: a reverted machine's connection looks slow, and its log may not have moved.
+Waiting for the guard's seal would keep the order under both faults, but a cut between two live nodes would stop every insert. So after a lost guard *and* a revert, values are distinct but can be out of order.
+
+Four further paths repeated values, and the first analysis had missed them:
+
+- `ALTER SEQUENCE` on a reverted allocator wrote its stale position to the counter. That now passes the guard too.
+- `SELECT nextval(...)` wrote no slot, so a reverted *caller* could commit the same value of a block again, also with `CACHE`. Such a commit now waits for a slot in place of a freshness proof.
+- A reverted caller could repeat its return of unused values after another node had taken exactly those. A return must now leave a part of the last grant.
+- A reverted caller could continue a statement differently, and use the values that it had returned. The return now follows a slot of the caller, usually that of its commit.
+  Meanwhile a statement on that node takes the values over, after one call has shown that they are still the latest. Waiting for the slot would have cost each `INSERT ... SELECT` a storage round.
+
+One client in the simulator, in virtual time; means of 400 statements:
+
+| Statement | Before | With the guard |
+|---|---|---|
+| A write with `nextval`, on another node | 32.1 ms | 35.4 ms |
+| The same on the allocator's node | 28.9 ms | 31.7 ms |
+| `SELECT nextval(...)`, with witnesses | 11.3 ms | 35.2 ms |
+
+The 64 holders of a contended row, in the test below, commit 634 transactions (one run). The allocator sends one more message per round trip at any load. The figures in the later sections precede the guard.
 
 ## Contended rows
 

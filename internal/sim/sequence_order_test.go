@@ -76,13 +76,12 @@ func TestNextvalWaitsForNoStorageRequestOfAllocator(t *testing.T) {
 	})
 }
 
-// A machine that is reverted to a memory snapshot loses its connections, and cannot prove its freshness.
-func TestFirstNextvalOfConnectionNeedsFreshAllocator(t *testing.T) {
+// The allocator's snapshots from before that call would ask no guard.
+func TestFirstNextvalOfOtherNodeNeedsLogWriteOfAllocator(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		session := s.openSession("CREATE SEQUENCE numbers", formatNextval(0))
+		session := s.openSession("CREATE SEQUENCE numbers", formatNextval(2))
 		s.setIsolated(s.nodes[2].Process, true)
-		s.nodes[0].Process.ResetConnections(s.nodes[2].Process)
-		require.Greater(t, parseInteger(session.mustRunScript(formatNextval(0))[0].Rows[0][0]), int64(2), "a value of the successor")
+		require.Greater(t, session.takeValue(0), int64(128), "a value of the successor")
 	})
 }
 

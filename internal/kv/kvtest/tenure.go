@@ -14,8 +14,14 @@ func (db *DB) CallInTenure(ctx context.Context, key []byte, arguments []int64) (
 	return results, 0, err
 }
 
-// UseTenure implements kv.TenureUser.
-func (*transaction) UseTenure() {}
+// IsTenureShared implements kv.Tenures.
+func (*DB) IsTenureShared() bool { return false }
+
+// PrepareSnapshotFence implements kv.Tenures.
+func (*DB) PrepareSnapshotFence() func() error { return func() error { return nil } }
+
+// RequireLogWrite implements kv.TenureUser.
+func (*transaction) RequireLogWrite() {}
 
 // GetContentionHorizon implements kv.TenureUser.
 func (*transaction) GetContentionHorizon() uint64 { return 0 }

@@ -42,6 +42,8 @@ type Sequences struct {
 	db        kv.DB
 	allocator allocator
 	client    allocatorClient
+	// pendingReturns maps a counter ID to its latest *pendingReturn.
+	pendingReturns sync.Map
 
 	mutex  sync.RWMutex
 	caches map[counterRules]*sequenceCache
@@ -113,6 +115,7 @@ func (s *Sequences) Advance(host Host, oid types.OID, caller SequenceCaller, usa
 		return 0, err
 	}
 	host.GetTransaction().RequireLatestCatalog() // a replaced counter repeats the values of its successor
+	host.GetTransaction().RequireLogWrite()
 	if isOrdered(sequence) {
 		return s.advanceOrdered(host, schema, sequence, caller, usage)
 	}
@@ -259,6 +262,7 @@ func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
 
 // GetState returns the state of sequence, in which the values of allocated blocks count as used.
 func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (catalog.SequenceState, error) {
+	s.waitForReturn(ctx, sequence.CounterID)
 	state, err := s.readStoredState(ctx, sequence)
 	if err == nil && state.IsCalled && isOrdered(sequence) {
 		err = s.readAllocatorState(ctx, sequence, &state)

@@ -34,10 +34,11 @@ const (
 	// waitOperation is takeOperation that waits for reservations.
 	waitOperation
 	// returnOperation is followed by a counter ID, the last value of a grant, and the number of unused values that end with it.
-	// It must not be repeated.
 	returnOperation
 	// readOperation is followed by a counter ID. It returns the state of the counter, or nothing if its row has that.
 	readOperation
+	// releaseOperation is followed by a counter ID. It removes the reservation, and returns an unusedValues or nothing.
+	releaseOperation
 )
 
 // valueRequest asks for neededCount values, and up to surplusCount more.
@@ -98,6 +99,8 @@ type reservation struct {
 	// size was requested at extendedAt, and takenCount values have been handed out since.
 	size, takenCount int64
 	extendedAt       time.Time
+	// lastGrantCount is what a return has left of the last grant.
+	lastGrantCount int64
 	// mayExtendEarly is set by a successful extension, unless the sequence is near its end.
 	mayExtendEarly, isNearEnd bool
 	// isIdle is set by an eviction, and cleared by a use.
@@ -126,14 +129,19 @@ func (a *allocator) checkTenure() bool {
 	return a.tenure != 0
 }
 
-// tryAdvance takes the mutex, and returns the next value if this node is the allocator and has reserved it.
+// isPrivate reports whether this node is the allocator and gets its own values without a message. It needs no mutex.
+func (a *allocator) isPrivate() bool {
+	return !a.owner.db.IsTenureShared() && a.owner.db.GetTenure(allocatorKey) != 0
+}
+
+// tryAdvance takes the mutex, and returns the next value if this node is the allocator, has reserved it, and serves no other node.
 func (a *allocator) tryAdvance(sequence *catalog.Sequence, isDefinitionStable bool) (value int64, ok bool) {
-	if a.owner.db.GetTenure(allocatorKey) == 0 {
+	if !a.isPrivate() {
 		return 0, false
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.checkTenure() {
+	if a.owner.db.IsTenureShared() || !a.checkTenure() { // in this order, as a tenure stops being shared by ending
 		return 0, false
 	}
 	grant := a.takeValues(sequence, 1, isDefinitionStable)
@@ -147,7 +155,7 @@ func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64, isDef
 	}
 	taken := r.values.takeValues(maxCount, r.increment)
 	r.takenCount += taken.count
-	r.isIdle = false
+	r.isIdle, r.lastGrantCount = false, taken.count
 	if r.mayExtendEarly && r.values.countUnused() <= r.size/2 {
 		a.startExtension(r, valueRequest{sequence: *sequence, neededCount: 1, surplusCount: maxCount - 1, isDefinitionStable: isDefinitionStable})
 	}
@@ -243,13 +251,15 @@ func (a *allocator) runExtension(r *reservation, update *allocation) {
 	}
 }
 
-// returnValues hands out again the count values that end with last, unless later ones have been taken.
-// Near the end of the sequence, where a move must leave no gap, it releases the mutex to store that.
+// returnValues hands out again the count values that end with last, unless later ones have been taken. The caller has used an
+// earlier value of the same grant, so the repeated return of a reverted machine does nothing. Near the end of the sequence, where
+// a move must leave no gap, it releases the mutex to store that.
 func (a *allocator) returnValues(ctx context.Context, counterID, last, count int64) error {
 	r := a.reservations[counterID]
-	if r == nil || count >= r.values.usedCount || r.getState().Value != last {
+	if r == nil || count >= min(r.lastGrantCount, r.values.usedCount) || r.getState().Value != last {
 		return nil
 	}
+	r.lastGrantCount -= count
 	if r.values.usedCount -= count; !r.isNearEnd {
 		return nil
 	}
@@ -258,25 +268,39 @@ func (a *allocator) returnValues(ctx context.Context, counterID, last, count int
 	return a.releaseReservation(ctx, counterID)
 }
 
-// takeUnusedValues takes the mutex and removes the reservation of a counter. Its results are those of sequenceCache.takeUnusedValues.
-func (a *allocator) takeUnusedValues(ctx context.Context, counterID int64) (last catalog.SequenceState, end int64, found bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	r := a.reservations[counterID]
-	if r == nil {
-		return last, 0, false
-	}
-	delete(a.reservations, counterID)
-	if r.pending != nil && a.waitForExtension(ctx, r.pending) != nil || r.values.count == 0 {
-		return last, 0, false
-	}
-	return r.getState(), r.values.getValue(r.values.count-1, r.increment), true
+// unusedValues follow last and extend to end.
+type unusedValues struct {
+	last catalog.SequenceState
+	end  int64
 }
 
-// releaseReservation takes the mutex, and returns the unused values of a counter to its row.
-func (a *allocator) releaseReservation(ctx context.Context, counterID int64) (err error) {
-	if last, end, found := a.takeUnusedValues(ctx, counterID); found {
-		_, _, err = a.owner.rewindCounter(ctx, &catalog.Sequence{CounterID: counterID}, last, end)
+func (u *unusedValues) listFields() fieldList {
+	return fieldList{[]*int64{&u.last.Value, &u.end}, []*bool{&u.last.IsCalled}}
+}
+
+// removeReservation serves releaseOperation. It releases the mutex while it waits for an extension.
+func (a *allocator) removeReservation(ctx context.Context, counterID int64) []int64 {
+	r := a.reservations[counterID]
+	delete(a.reservations, counterID)
+	if r == nil || r.pending != nil && a.waitForExtension(ctx, r.pending) != nil || r.values.count == 0 {
+		return nil
+	}
+	unused := unusedValues{r.getState(), r.values.getValue(r.values.count-1, r.increment)}
+	return unused.listFields().encodeValues()
+}
+
+// releaseReservation takes the mutex, and returns the unused values of a counter to its row if this node is the allocator.
+func (a *allocator) releaseReservation(ctx context.Context, counterID int64) error {
+	if a.owner.db.GetTenure(allocatorKey) == 0 {
+		return nil
+	}
+	results, _, err := a.owner.db.CallInTenure(ctx, allocatorKey, []int64{releaseOperation, counterID})
+	if len(results) == 0 {
+		return err
+	}
+	var unused unusedValues
+	if _, err = unused.listFields().decodeValues(results); err == nil {
+		_, _, err = a.owner.rewindCounter(ctx, &catalog.Sequence{CounterID: counterID}, unused.last, unused.end)
 	}
 	return err
 }
@@ -297,6 +321,8 @@ func (a *allocator) serveCall(ctx context.Context, arguments []int64) ([]int64, 
 			return listStateFields(new(r.getState())).encodeValues(), nil
 		}
 		return nil, nil
+	case len(arguments) == 2 && arguments[0] == releaseOperation:
+		return a.removeReservation(ctx, arguments[1]), nil
 	}
 	return nil, fmt.Errorf("sequence allocator has no operation for arguments=%v", arguments)
 }

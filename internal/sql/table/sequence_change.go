@@ -35,6 +35,7 @@ func ReplaceCounter(host Host, sequences *Sequences, current, changed *catalog.S
 
 // revokeValues must follow LockSequence.
 func (s *Sequences) revokeValues(ctx context.Context, sequence *catalog.Sequence) error {
+	s.waitForReturn(ctx, sequence.CounterID)
 	return s.db.CallAllNodes(ctx, definitionIndex, []int64{int64(sequence.OID), sequence.CounterID})
 }
 
@@ -45,6 +46,7 @@ func (s *Sequences) serveRevocation(ctx context.Context, arguments []int64) (_ [
 	}
 	sequence := &catalog.Sequence{Header: catalog.Header{OID: types.OID(arguments[0])}, CounterID: arguments[1]}
 	s.client.discardShared(sequence.CounterID)
+	s.waitForReturn(ctx, sequence.CounterID)
 	if s.findCache(sequence) != nil {
 		_, _, err = s.releaseBlock(ctx, sequence)
 	} else {

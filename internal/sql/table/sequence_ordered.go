@@ -66,7 +66,6 @@ func (v *statementValues) chooseSurplusCount() int64 {
 func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence *catalog.Sequence, caller SequenceCaller, usage *SequenceUsage) (int64, error) {
 	transaction, taken := host.GetTransaction(), usage.getValues(sequence)
 	transaction.UseCatalog(taken.dependencies)
-	transaction.UseTenure()
 	// The statement of a cursor outlasts requests, and alternates with other statements of its session.
 	if taken.requestNumber != caller.RequestNumber || taken.last != caller.Previous.Value {
 		taken.values, taken.takenCount, taken.requestNumber = block{}, 0, caller.RequestNumber
@@ -80,6 +79,9 @@ func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence 
 		taken.values, taken.takenCount, taken.lockRequestCount = block{}, 0, count
 	}
 	expectedCount := usage.countExpectedValue(sequence.OID)
+	if taken.values.isEmpty() {
+		taken.values = s.reclaimValues(host.GetContext(), sequence)
+	}
 	if taken.values.isEmpty() {
 		// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
 		if value, ok := s.allocator.tryAdvance(sequence, schema.IsUncommitted()); ok {
@@ -100,7 +102,7 @@ func (s *Sequences) fetchValues(host Host, taken *statementValues, caller Sequen
 	waiter := valueWaiter{isDefinitionStable: isDefinitionStable}
 	if host.GetSwitches().IsEnabled(tuning.SequenceSurplus) {
 		waiter.surplusCount = max(taken.chooseSurplusCount(), expectedCount)
-		if waiter.surplusCount == expectedCount && !caller.HasSessionLocks && s.db.GetTenure(allocatorKey) == 0 {
+		if waiter.surplusCount == expectedCount && !caller.HasSessionLocks && !s.allocator.isPrivate() {
 			waiter.horizon = host.GetTransaction().GetContentionHorizon()
 		}
 	}
@@ -113,14 +115,6 @@ func (s *Sequences) fetchValues(host Host, taken *statementValues, caller Sequen
 		err = s.runUnderDefinitionLock(host, taken.sequence, fetch)
 	}
 	return err
-}
-
-// returnValues gives the allocator the values that a completed statement has not used.
-func (s *Sequences) returnValues(ctx context.Context, taken *statementValues) {
-	if unused := &taken.values; !unused.isEmpty() {
-		last := unused.getValue(unused.count-1, taken.sequence.Increment)
-		_, _ = s.db.CallOwner(ctx, allocatorKey, []int64{returnOperation, taken.sequence.CounterID, last, unused.countUnused()})
-	}
 }
 
 // readAllocatorState replaces state, which is that of the counter of sequence, by the allocator's if that has a reservation.

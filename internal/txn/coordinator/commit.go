@@ -67,12 +67,14 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 		}
 	}
 	t.releaseScratch()
+	barrier := t.local.GetBarrier()
+	barrier.Stamp = max(barrier.Stamp, t.requiredStamp)
 	if mayDefer && expected == 0 {
-		return t.deferWait(t.local.GetBarrier())
+		return t.deferWait(barrier)
 	}
 	wait := delay.StartSpan(ctx)
 	defer wait.End(delay.Log)
-	if err := db.Log.Wait(ctx, t.local.GetBarrier()); err != nil {
+	if err := db.Log.Wait(ctx, barrier); err != nil {
 		return cmp.Or(context.Cause(ctx), error(wire.ErrNodeLost))
 	}
 	wait.End(delay.Log)
@@ -169,6 +171,9 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 		return err
 	}
 	if !t.statistics.HasWrites {
+		if t.needsLogWrite {
+			t.requiredStamp = db.Clock.Now()
+		}
 		return t.confirmResults(ctx, true)
 	} else if t.hasLostReads {
 		return wire.ErrNodeLost

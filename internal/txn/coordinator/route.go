@@ -58,7 +58,6 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 
 func (t *Txn) fillHeader(op *wire.Request) {
 	t.local.RecordOperation(true)
-	op.NeedsCommitProof = t.needsCommitProof
 	op.LocksReads = t.options.LockReads
 	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites && !t.hasConfirmed
 	op.HasLocks = t.hasLocks

@@ -1,8 +1,7 @@
 package coordinator
 
-// UseTenure implements kv.TenureUser. No announcement reaches a sealed node, and the proof of an interactive transaction may precede
-// its later requests. So its commit needs a new proof even without writes.
-func (t *Txn) UseTenure() { t.needsCommitProof = !t.options.IsRerunnable }
+// RequireLogWrite implements kv.TenureUser.
+func (t *Txn) RequireLogWrite() { t.needsLogWrite = true }
 
 // GetLockRequestCount implements kv.TenureUser.
 func (t *Txn) GetLockRequestCount() int { return t.lockRequestCount }

@@ -69,8 +69,9 @@ type Txn struct {
 	// hasConfirmed is set once the client may know of the transaction's reads and locks.
 	hasConfirmed   bool
 	isRollbackOnly bool
-	// needsCommitProof is set by UseTenure.
-	needsCommitProof bool
+	// needsLogWrite is set by RequireLogWrite. A commit without writes then sets requiredStamp.
+	needsLogWrite bool
+	requiredStamp hlc.Timestamp
 	// hasDependencies is set if Confirm must first call resolveDependencies.
 	hasDependencies     bool
 	firstReadNode       uint64

@@ -213,7 +213,7 @@ func (p *participant) releaseDependents() {
 
 func (p *participant) waitForDependencies(op *request, result *wire.Result) blocker {
 	if op.ReleasesLocks {
-		p.startLockProof(op)
+		p.startLockProof()
 		p.replaceLocksByReads()
 	}
 	for index := len(p.dependencies) - 1; index >= 0; index-- {

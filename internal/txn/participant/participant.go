@@ -418,7 +418,7 @@ func (p *participant) confirmResults(op *request, result *wire.Result) blocker {
 		return next
 	}
 	if op.ProvesLocks {
-		p.startLockProof(op)
+		p.startLockProof()
 	}
 	if op.ReleasesLocks {
 		p.release(nil)
@@ -427,8 +427,8 @@ func (p *participant) confirmResults(op *request, result *wire.Result) blocker {
 }
 
 // startLockProof makes getBarrier prove that the node is unfenced, so that no successor can have granted a lock that p holds.
-func (p *participant) startLockProof(op *request) {
-	if p.hasLocks() || op.NeedsCommitProof {
+func (p *participant) startLockProof() {
+	if p.hasLocks() {
 		p.proofStart = p.engine.Log.StartRead()
 	}
 }

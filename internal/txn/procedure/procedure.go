@@ -27,13 +27,16 @@ type Service struct {
 
 // NewService takes a function that returns when this node acquired the partition of key.
 func NewService(h *host.Host, findAcquisition func(key []byte) (acquiredAt hlc.Timestamp, isOwned bool)) *Service {
-	return &Service{Host: h, findAcquisition: findAcquisition}
+	s := &Service{Host: h, findAcquisition: findAcquisition}
+	s.tenures.session.Store(&guardSession{})
+	return s
 }
 
 // Register adds the handlers for the calls of other nodes.
 func (s *Service) Register(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, wire.MethodCallProcedure, s.runProcedure)
-	rpc.Handle(handlers, wire.MethodCallInTenure, s.handleTenureCall)
+	rpc.Handle(handlers, wire.MethodCallInTenure, s.runTenureCall)
+	rpc.HandleInline(handlers, wire.MethodUpdateGuard, s.tenures.guarded.handleUpdate)
 	rpc.Handle(handlers, wire.MethodAnnounceTenure, s.handleTenureAnnouncement)
 }
 

@@ -3,30 +3,19 @@ package procedure
 import (
 	"context"
 	"errors"
-	sync "sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"spate/internal/base/ctxtime"
-	"spate/internal/engine/wal"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
-	"spate/internal/rpc"
 	"spate/internal/txn/wire"
 )
 
 // This file implements kv.Tenures. An owner that has released a key knows it. One that was sealed may not, so its successor first
 // makes every live node aware of the seal, and callers discard the replies of sealed nodes. See journal/ordered-sequences.md.
-
-// keepaliveInterval separates the pings to an owner. A revert of its machine to a memory snapshot from before a ping breaks the
-// connection, and the first call on the next one asks for a freshness proof.
-const keepaliveInterval = 250 * time.Millisecond
-
-// A slot follows each call within markerSlotDelay, so that an earlier memory snapshot fails that proof. A slot that started at
-// once would delay the one with the caller's prepare.
-const markerSlotDelay = 20 * time.Millisecond
 
 // acquisitionPollInterval separates the checks of MaintainTenure.
 const acquisitionPollInterval = 250 * time.Millisecond
@@ -38,14 +27,14 @@ type tenureState struct {
 	// announcedThrough is a timestamp from before the last completed announcement.
 	announcedThrough atomic.Uint64
 	announcement     singleflight.Group
-	// provenConns has a *rpc.Conn as a key if its peer has proved its freshness, and is being pinged.
-	provenConns sync.Map
+	session          atomic.Pointer[guardSession]
+	guarded          guardedOwner
 }
 
 // GetTenure implements kv.Tenures.
 func (s *Service) GetTenure(key []byte) uint64 {
 	if acquiredAt, isOwned := s.findAcquisition(key); isOwned && acquiredAt <= s.tenures.announcedThrough.Load() {
-		return acquiredAt
+		return max(acquiredAt, s.tenures.session.Load().startedAt)
 	}
 	return 0
 }
@@ -68,7 +57,7 @@ func (s *Service) CallInTenure(ctx context.Context, key []byte, arguments []int6
 			return nil, 0, wire.ErrOutage
 		}
 		sentAt = s.Clock.Now()
-		reply, err := s.sendTenureCall(ctx, owner, &wire.TenureCall{Key: key, Values: arguments})
+		reply, err := s.sendTenureCall(ctx, owner, &wire.TenureCall{Key: key, Values: arguments, Caller: s.Node, SentAt: sentAt})
 		switch {
 		case err != nil || s.Cluster.GetView().IsFenced(owner):
 		case reply.Hint == nil:
@@ -91,38 +80,9 @@ func (s *Service) sendTenureCall(ctx context.Context, owner uint64, call *wire.T
 	if err != nil {
 		return nil, err
 	}
-	if _, isProven := s.tenures.provenConns.Load(conn); !isProven {
-		call.NeedsProof = true
-		s.WatchConnection(owner, conn)
-	}
+	s.WatchConnection(owner, conn)
 	reply := &wire.TenureReply{}
-	if err := conn.Call(ctx, wire.MethodCallInTenure, call, reply); err != nil {
-		return nil, err
-	}
-	if call.NeedsProof {
-		if _, isPinged := s.tenures.provenConns.LoadOrStore(conn, nil); !isPinged {
-			go s.pingOwner(conn, owner, keys.GetRoute(call.Key))
-		}
-	}
-	return reply, nil
-}
-
-func (s *Service) pingOwner(conn *rpc.Conn, owner uint64, route []byte) {
-	defer s.tenures.provenConns.Delete(conn)
-	for ctxtime.Sleep(conn.Context(), keepaliveInterval) && s.Cluster.Locate(route).Owner == owner {
-		conn.Send(wire.MethodAnnounceTenure, &wire.TenureAnnouncement{})
-	}
-}
-
-func (s *Service) handleTenureCall(ctx context.Context, call *wire.TenureCall) (*wire.TenureReply, error) {
-	arrival := s.Clock.Now()
-	time.AfterFunc(markerSlotDelay, func() { s.Log.Notify(wal.Barrier{Stamp: arrival}, func(error) {}) })
-	if call.NeedsProof {
-		if err := s.Log.Wait(ctx, wal.Barrier{Arrival: arrival}); err != nil {
-			return nil, err
-		}
-	}
-	return s.runTenureCall(ctx, call)
+	return reply, conn.Call(ctx, wire.MethodCallInTenure, call, reply)
 }
 
 func (s *Service) runTenureCall(ctx context.Context, call *wire.TenureCall) (*wire.TenureReply, error) {
@@ -132,7 +92,10 @@ func (s *Service) runTenureCall(ctx context.Context, call *wire.TenureCall) (*wi
 	var results *wire.ProcedureCall
 	err := s.beginTenure(ctx, call.Key)
 	if err == nil {
-		results, err = s.runProcedure(ctx, &wire.ProcedureCall{Index: uint32(keys.GetIndex(call.Key)), Values: call.Values})
+		session := s.tenures.session.Load()
+		if results, err = s.runProcedure(ctx, &wire.ProcedureCall{Index: uint32(keys.GetIndex(call.Key)), Values: call.Values}); err == nil {
+			err = s.confirmResults(ctx, session, call, results.Values)
+		}
 	}
 	if errors.Is(err, kv.ErrTenureEnded) {
 		return &wire.TenureReply{Hint: s.Cluster.Locate(keys.GetRoute(call.Key))}, nil
@@ -164,6 +127,7 @@ func (s *Service) announceTenure() error {
 	startedAt := s.Clock.Now()
 	err := s.callLiveNodes(ctx, func(node uint64) error {
 		if node == s.Node {
+			s.tenures.guarded.forgetOwner()
 			return nil
 		}
 		conn, err := s.ConnectToNode(ctx, node)
@@ -173,12 +137,14 @@ func (s *Service) announceTenure() error {
 		return conn.Call(ctx, wire.MethodAnnounceTenure, &wire.TenureAnnouncement{Version: s.Cluster.GetView().Version}, nil)
 	})
 	if err == nil {
+		s.tenures.session.Store(&guardSession{startedAt: s.Clock.Now()})
 		s.tenures.announcedThrough.Store(startedAt)
 	}
 	return err
 }
 
 func (s *Service) handleTenureAnnouncement(ctx context.Context, announcement *wire.TenureAnnouncement) (*wire.TenureAnnouncement, error) {
+	s.tenures.guarded.forgetOwner()
 	for s.Cluster.GetView().Version < announcement.Version {
 		if _, err := s.Cluster.Refresh(ctx); err != nil {
 			return nil, err

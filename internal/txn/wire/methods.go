@@ -20,4 +20,5 @@ const (
 	MethodCancel                                                  // Cancellation
 	MethodCallInTenure                                            // TenureCall, TenureReply
 	MethodAnnounceTenure                                          // TenureAnnouncement
+	MethodUpdateGuard                                             // GuardUpdate, GuardUpdate
 )

@@ -28,8 +28,6 @@ type Request struct {
 	ObservedStamp hlc.Timestamp
 	// CONFIRM: with IsWriter or HasReadUnderLock, the catalog objects must be unchanged also after the snapshot.
 	IsWriter, HasReadUnderLock bool
-	// NeedsCommitProof extends Operation.ProvesLocks to a participant without locks.
-	NeedsCommitProof bool
 	// READ_CATALOG: AcceptsPreviousCatalog limits the wait for an undecided schema change.
 	AcceptsPreviousCatalog bool
 	// PREPARE: with KeepsLocks, no transaction follows this one until the other prepares are sent.

@@ -27,8 +27,9 @@ type TenureCall struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Values []int64                `protobuf:"zigzag64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
-	// The owner first proves its freshness.
-	NeedsProof    bool `protobuf:"varint,3,opt,name=needs_proof,json=needsProof,proto3" json:"needs_proof,omitempty"`
+	// These identify the call.
+	Caller        uint64 `protobuf:"varint,3,opt,name=caller,proto3" json:"caller,omitempty"`
+	SentAt        uint64 `protobuf:"fixed64,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,11 +78,18 @@ func (x *TenureCall) GetValues() []int64 {
 	return nil
 }
 
-func (x *TenureCall) GetNeedsProof() bool {
+func (x *TenureCall) GetCaller() uint64 {
 	if x != nil {
-		return x.NeedsProof
+		return x.Caller
 	}
-	return false
+	return 0
+}
+
+func (x *TenureCall) GetSentAt() uint64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
 }
 
 type TenureReply struct {
@@ -137,6 +145,75 @@ func (x *TenureReply) GetHint() *cluster.Range {
 	return nil
 }
 
+// GuardUpdate replaces previous_digest by digest at the guard of node, or begins a session if previous_digest is 0.
+type GuardUpdate struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Node           uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Session        uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	PreviousDigest uint64                 `protobuf:"fixed64,3,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	Digest         uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GuardUpdate) Reset() {
+	*x = GuardUpdate{}
+	mi := &file_internal_txn_wire_tenure_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuardUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuardUpdate) ProtoMessage() {}
+
+func (x *GuardUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_wire_tenure_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuardUpdate.ProtoReflect.Descriptor instead.
+func (*GuardUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_txn_wire_tenure_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GuardUpdate) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *GuardUpdate) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *GuardUpdate) GetPreviousDigest() uint64 {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return 0
+}
+
+func (x *GuardUpdate) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // TenureAnnouncement is answered once the receiver's view of the cluster state has at least this version.
 type TenureAnnouncement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +224,7 @@ type TenureAnnouncement struct {
 
 func (x *TenureAnnouncement) Reset() {
 	*x = TenureAnnouncement{}
-	mi := &file_internal_txn_wire_tenure_proto_msgTypes[2]
+	mi := &file_internal_txn_wire_tenure_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +236,7 @@ func (x *TenureAnnouncement) String() string {
 func (*TenureAnnouncement) ProtoMessage() {}
 
 func (x *TenureAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_tenure_proto_msgTypes[2]
+	mi := &file_internal_txn_wire_tenure_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +249,7 @@ func (x *TenureAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenureAnnouncement.ProtoReflect.Descriptor instead.
 func (*TenureAnnouncement) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_tenure_proto_rawDescGZIP(), []int{2}
+	return file_internal_txn_wire_tenure_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TenureAnnouncement) GetVersion() uint64 {
@@ -186,16 +263,21 @@ var File_internal_txn_wire_tenure_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_tenure_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/txn/wire/tenure.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"W\n" +
+	"\x1einternal/txn/wire/tenure.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"g\n" +
 	"\n" +
 	"TenureCall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\x12R\x06values\x12\x1f\n" +
-	"\vneeds_proof\x18\x03 \x01(\bR\n" +
-	"needsProof\"O\n" +
+	"\x06values\x18\x02 \x03(\x12R\x06values\x12\x16\n" +
+	"\x06caller\x18\x03 \x01(\x04R\x06caller\x12\x17\n" +
+	"\asent_at\x18\x04 \x01(\x06R\x06sentAt\"O\n" +
 	"\vTenureReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\x12R\x06values\x12(\n" +
-	"\x04hint\x18\x02 \x01(\v2\x14.spate.cluster.RangeR\x04hint\".\n" +
+	"\x04hint\x18\x02 \x01(\v2\x14.spate.cluster.RangeR\x04hint\"|\n" +
+	"\vGuardUpdate\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
+	"\x0fprevious_digest\x18\x03 \x01(\x06R\x0epreviousDigest\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\x06R\x06digest\".\n" +
 	"\x12TenureAnnouncement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversionB\x19Z\x17spate/internal/txn/wireb\x06proto3"
 
@@ -211,15 +293,16 @@ func file_internal_txn_wire_tenure_proto_rawDescGZIP() []byte {
 	return file_internal_txn_wire_tenure_proto_rawDescData
 }
 
-var file_internal_txn_wire_tenure_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_txn_wire_tenure_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_txn_wire_tenure_proto_goTypes = []any{
 	(*TenureCall)(nil),         // 0: spate.txn.TenureCall
 	(*TenureReply)(nil),        // 1: spate.txn.TenureReply
-	(*TenureAnnouncement)(nil), // 2: spate.txn.TenureAnnouncement
-	(*cluster.Range)(nil),      // 3: spate.cluster.Range
+	(*GuardUpdate)(nil),        // 2: spate.txn.GuardUpdate
+	(*TenureAnnouncement)(nil), // 3: spate.txn.TenureAnnouncement
+	(*cluster.Range)(nil),      // 4: spate.cluster.Range
 }
 var file_internal_txn_wire_tenure_proto_depIdxs = []int32{
-	3, // 0: spate.txn.TenureReply.hint:type_name -> spate.cluster.Range
+	4, // 0: spate.txn.TenureReply.hint:type_name -> spate.cluster.Range
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -238,7 +321,7 @@ func file_internal_txn_wire_tenure_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_wire_tenure_proto_rawDesc), len(file_internal_txn_wire_tenure_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
