@@ -75,11 +75,12 @@ func TestCommitWithoutWritesLogsSlotAfterNextval(t *testing.T) {
 func TestUnusedValuesReachOtherNodesOnlyAfterLogWrite(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		session := s.openSession("CREATE SEQUENCE numbers", formatNextval(1), "BEGIN", "SELECT FROM counters WHERE id = 0")
+		other := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 1")
 		s.pauseAllControllers()
 		s.nodes[0].Process.SetCutFromStorage(true)
 		statement := session.startScript("SELECT nextval('numbers') FROM generate_series(1, 6)")
 		time.Sleep(100 * time.Millisecond)
-		require.Greater(t, s.openSession().requireInteger(formatNextval(1)), int64(8))
+		require.Greater(t, other.requireInteger(formatNextval(1)), int64(8))
 		s.nodes[0].Process.SetCutFromStorage(false)
 		require.NoError(t, statement.wait(t))
 	})
