@@ -14,10 +14,13 @@ const (
 	burstRatio      = 4
 	burstSlack      = 8
 	meanCountWeight = 0.125
-	// A burst is signaled once it has minBurstRouteCount requests and has lasted minBurstDuration.
-	minBurstRouteCount = 48
-	maxBurstRouteCount = 768
-	minBurstDuration   = 8 * time.Millisecond
+	// A burst is signaled once it has minBurstRouteCount requests and has lasted minBurstDuration. Until maxSamplingDuration it
+	// also needs routesPerNode requests for each node of the cluster, so that one split gives even pieces.
+	minBurstRouteCount  = 48
+	maxBurstRouteCount  = 768
+	routesPerNode       = 12
+	minBurstDuration    = 8 * time.Millisecond
+	maxSamplingDuration = 30 * time.Millisecond
 )
 
 // burstDetector notices from arrivals that a range has become hot. CPU time and queue delay show that about
@@ -27,6 +30,14 @@ type burstDetector struct {
 	ranges map[uint64]*arrivals
 	// count and meanCount are the sums over ranges.
 	count, meanCount float64
+	// sampleSize is the number of requests at which a burst is signaled before maxSamplingDuration.
+	sampleSize int
+}
+
+func (d *burstDetector) setNodeCount(nodeCount int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.sampleSize = min(routesPerNode*nodeCount, maxBurstRouteCount)
 }
 
 // arrivals describes the requests for one range since the last report.
@@ -62,7 +73,7 @@ func (d *burstDetector) countArrival(rangeID uint64, route []byte) bool {
 	if len(a.routes) < maxBurstRouteCount {
 		a.routes = append(a.routes, bytes.Clone(route))
 	}
-	if a.isSignaled || a.burstCount < minBurstRouteCount || time.Since(a.startedAt) < minBurstDuration {
+	if a.isSignaled || a.burstCount < minBurstRouteCount || !a.hasMeasurableBurst() || a.burstCount < d.sampleSize && a.isSampling() {
 		return false
 	}
 	a.isSignaled = true
@@ -73,19 +84,29 @@ func (a *arrivals) hasMeasurableBurst() bool {
 	return a.burstCount >= burstSlack && time.Since(a.startedAt) >= minBurstDuration
 }
 
-// takeBursts returns the bursts since the previous call.
+func (a *arrivals) isSampling() bool {
+	return a.burstCount > 0 && time.Since(a.startedAt) < maxSamplingDuration
+}
+
+// takeBursts returns the bursts since the previous call. Unless one has been signaled, those that have just begun continue.
 func (d *burstDetector) takeBursts() (bursts []*cluster.Burst) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.count, d.meanCount = 0, 0
 	// The ranges of a show that was split earlier become hot together, and the first to signal ends the count of all.
-	totalCount := 0
+	totalCount, isSignaled := 0, false
 	for _, a := range d.ranges {
+		isSignaled = isSignaled || a.isSignaled
 		if a.hasMeasurableBurst() {
 			totalCount += a.burstCount
 		}
 	}
 	for id, a := range d.ranges {
+		if !isSignaled && a.isSampling() {
+			d.count += a.count
+			d.meanCount += a.meanCount
+			continue
+		}
 		if totalCount >= minBurstRouteCount && a.hasMeasurableBurst() {
 			bursts = append(bursts, &cluster.Burst{RangeId: id, RequestRate: float64(a.burstCount) / time.Since(a.startedAt).Seconds(), Routes: a.routes})
 		}

@@ -60,3 +60,22 @@ func TestBacklogOfAllRangesIsNoBurst(t *testing.T) {
 		require.Empty(t, sendRequests(3000))
 	})
 }
+
+func TestBurstOnLargeClusterIsSampledAcrossPeriodicReport(t *testing.T) {
+	for rate, expectedCount := range map[int]int{40_000: 50 * routesPerNode, 5000: 150} {
+		synctest.Test(t, func(t *testing.T) {
+			detector := burstDetector{ranges: map[uint64]*arrivals{}}
+			detector.setNodeCount(50)
+			for count := 0; !detector.countArrival(7, []byte("route")); count++ {
+				time.Sleep(time.Second / time.Duration(rate))
+				if count == 100 {
+					require.Empty(t, detector.takeBursts())
+				}
+			}
+			bursts := detector.takeBursts()
+			require.Len(t, bursts, 1)
+			require.InDelta(t, expectedCount, len(bursts[0].Routes), 1)
+			require.InEpsilon(t, rate, bursts[0].RequestRate, 0.05)
+		})
+	}
+}

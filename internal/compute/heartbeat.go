@@ -167,7 +167,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	return response
 }
 
-// adaptToLoad sets the intervals of slots and witness checks.
+// adaptToLoad sets the intervals of slots and witness checks, and the sample size of bursts.
 func (n *Node) adaptToLoad(heartbeat *cluster.Heartbeat) {
 	liveCount := 0
 	for _, node := range n.cluster.GetView().Nodes {
@@ -175,6 +175,7 @@ func (n *Node) adaptToLoad(heartbeat *cluster.Heartbeat) {
 			liveCount++
 		}
 	}
+	n.bursts.setNodeCount(liveCount)
 	pace := wal.ChoosePace(liveCount)
 	if fixed := n.config.SlotInterval; fixed != 0 {
 		pace = wal.Pace{Shortest: fixed, Longest: fixed}

@@ -12,9 +12,21 @@ import (
 // because it is reported after its first milliseconds, when only some clients have turned to the range.
 const burstRatio = 4
 
+// burstTransitTime covers the handoff of a burst and the first requests at its targets.
+const burstTransitTime = cooldown / 2
+
+// minBurstRouteCount is the number of requests at which a compute node signals the burst of one range.
+const minBurstRouteCount = 48
+
+// isNewHotRange reports whether a burst is that of one range that was never hot. Its rate is then only a lower bound.
+func isNewHotRange(wasSplitByLoad bool, routeCount int) bool {
+	return !wasSplitByLoad && routeCount >= minBurstRouteCount
+}
+
 // observeBursts sets the load of the ranges whose bursts began too recently for an average to show them, if together they
 // overload node. It reports whether they do. See journal/hot-shift.md.
-func (t *Tracker) observeBursts(now time.Time, node *nodeHistory, bursts []*cluster.Burst) bool {
+func (t *Tracker) observeBursts(now time.Time, nodeID uint64, bursts []*cluster.Burst) bool {
+	node := t.nodes[nodeID]
 	if now.Sub(t.idleAt) < cooldown { // the first requests of all clients arrive together
 		return false
 	}
@@ -24,10 +36,15 @@ func (t *Tracker) observeBursts(now time.Time, node *nodeHistory, bursts []*clus
 	minChildLoad := t.config.getMinChildLoad(node.Cores)
 	bursts = slices.DeleteFunc(slices.Clone(bursts), func(burst *cluster.Burst) bool {
 		tracked := t.getRange(now, burst.RangeId)
-		// The backlog of a hot range looks like a burst, after a handoff or a queue.
-		isBacklog := now.Sub(tracked.changedAt) < load.SlowTimeConstant && tracked.load.value > minChildLoad/burstRatio ||
+		// The backlog of a hot range looks like a burst, at the target of a handoff or after a queue.
+		hasArrived := now.Sub(tracked.inTransitAt) < load.SlowTimeConstant && nodeID != tracked.previousOwners[0]
+		isBacklog := hasArrived && tracked.load.value > minChildLoad/burstRatio ||
 			now.Sub(node.BackloggedAt) < load.SlowTimeConstant && tracked.load.value > 2*minChildLoad
-		// So does each run of serial IDs to its shard.
+		if isBacklog && isNewHotRange(tracked.wasSplitByLoad, len(burst.Routes)) && getLoad(burst) > burstRatio*burstRatio*tracked.load.value {
+			isBacklog = now.Sub(tracked.ignoredBurstAt) >= load.FastTimeConstant // a backlog is reported only once
+			tracked.ignoredBurstAt = now
+		}
+		// Each run of serial IDs looks like a burst to its shard.
 		return isBacklog || slices.ContainsFunc(burst.Routes, isInSpreadShard) || !(getLoad(burst) > burstRatio*tracked.load.value)
 	})
 	var addedLoad float64

@@ -10,7 +10,7 @@ import (
 //
 //   - Each node costs the squares of its load and its size, scaled so that one more unit of weight costs about 1 at the mean.
 //   - Each exchange of a transaction with another node adds load to both, and costs a part of its round trip.
-//   - A handoff costs a share of the weight that it pauses.
+//   - A handoff costs a share of the weight that it pauses. In a move for load, a cold range costs as much as an average one.
 const (
 	// handoffCost is the least difference of prices at which a range moves.
 	handoffCost = 0.2
@@ -92,7 +92,7 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 	if node == moved.node || !node.canReceive() {
 		return false
 	} else if p.reason == ReasonBurst {
-		return true
+		return !node.isBacklogged || 2*len(p.backlogged) > len(p.receivers) // as after a stall of the whole cluster
 	}
 	isReturn := slices.Contains(moved.previousOwners[:], node.ID) && p.now.Sub(moved.changedAt) < returnDelay
 	if isReturn || moved.isHeld || p.reason == ReasonNewNode && !node.isNew {
@@ -114,13 +114,16 @@ func (p *planner) getGain(moved []*segment, target *Node) float64 {
 	}
 	changes := listChanges(moved, target, exchangeRate*cost.Seconds())
 	utilization := (target.Load + changes[0].Load) / target.Cores
-	var increase float64
+	var increase, minWeight float64
+	if p.reason == ReasonNewNode || p.reason == ReasonOverload {
+		minWeight = min(p.meanRangeWeight, p.config.getMinChildLoad(target.Cores)/4)
+	}
 	for _, change := range changes {
 		increase += p.getCostIncrease(change.node, change.usage)
 	}
 	for _, current := range moved {
 		source := current.node
-		increase += handoffCost * p.getWeight(current.usage)
+		increase += handoffCost * max(p.getWeight(current.usage), minWeight)
 		if exchangeRate > 0 {
 			utilization = max(utilization, source.Load/source.Cores)
 		}

@@ -49,6 +49,8 @@ func (r Reshape) GetShare(index int) float64 {
 type planner struct {
 	*Snapshot
 	receivers []*Node
+	// backlogged holds the receivers with a recent lasting queue.
+	backlogged []*Node
 	// cheapest caches the receiver with the lowest price.
 	cheapest *Node
 	// reason is that of the present step. It selects the rules of canTake.
@@ -65,10 +67,11 @@ func (s *Snapshot) Plan() []Reshape {
 	if len(p.receivers) == 0 {
 		return nil
 	}
+	p.backlogged = slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return !node.isBacklogged })
 	if !s.config.IsPlacementManual {
 		p.spreadBursts()
 	}
-	if len(p.changed) == 0 { // nothing may delay the intents of a burst
+	if len(p.changed) == 0 && !s.isBurstInTransit { // nothing may delay the intents of a burst
 		p.drainNodes()
 		if !s.config.IsPlacementManual {
 			p.mergeColdRanges()
@@ -76,7 +79,7 @@ func (s *Snapshot) Plan() []Reshape {
 		}
 	}
 	// A source releases ranges in the order of the intents. Neighbours with similar loads stay in one batch.
-	slices.SortStableFunc(p.changed, func(a, b *Range) int { return cmp.Compare(math.Ilogb(b.Load), math.Ilogb(a.Load)) })
+	slices.SortStableFunc(p.changed, func(a, b *Range) int { return compareLoadClasses(b, a) })
 	reshapes := p.merges
 	for _, current := range p.changed {
 		reshapes = append(reshapes, current.buildReshape())
@@ -84,12 +87,15 @@ func (s *Snapshot) Plan() []Reshape {
 	return reshapes
 }
 
+// compareLoadClasses compares loads by their powers of two, so that a stable sort keeps similar neighbours together.
+func compareLoadClasses(a, b *Range) int { return cmp.Compare(math.Ilogb(a.Load), math.Ilogb(b.Load)) }
+
 // spreadBursts splits each range with a burst, or moves it whole if it is small and indivisible.
 func (p *planner) spreadBursts() {
 	p.reason = ReasonBurst
 	for index := range p.Ranges {
 		candidate := &p.Ranges[index]
-		if !candidate.hasBurst || !candidate.node.canReceive() || p.getPrice(candidate.node) <= 1+handoffCost {
+		if !candidate.hasBurst || !candidate.node.canReceive() || !candidate.isNewlyHot && p.getPrice(candidate.node) <= 1+handoffCost {
 			continue
 		}
 		if burstRatio*candidate.Load > p.getLargeLoad(candidate.node) {
@@ -104,12 +110,15 @@ func (p *planner) spreadBursts() {
 	}
 }
 
+func (p *planner) isAboveMean(node *Node) bool {
+	return node.Load > (1+handoffCost)*max(p.meanLoad, p.targetUtilization)*node.Cores
+}
+
+func (p *planner) needsRelief(node *Node) bool { return node.isOverloaded && p.isAboveMean(node) }
+
 // rebalanceNodes relieves the nodes that need it, fills new ones, and otherwise brings ranges together.
 func (p *planner) rebalanceNodes() {
-	isAboveMean := func(node *Node) bool {
-		return node.Load > (1+handoffCost)*max(p.meanLoad, p.targetUtilization)*node.Cores
-	}
-	hasOverload := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isOverloaded && isAboveMean(node) })
+	hasOverload := slices.ContainsFunc(p.receivers, p.needsRelief)
 	hasNewNode := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isNew })
 	reasons := map[*Node]Reason{}
 	// The effect of a node's earlier moves is not known yet. Only a hot range or a new node cannot wait for it.
@@ -117,7 +126,7 @@ func (p *planner) rebalanceNodes() {
 	for _, node := range p.receivers {
 		isInTransit[node] = node.transferCount > 0
 		switch {
-		case hasOverload && isAboveMean(node): // simultaneous handoffs share one pause
+		case hasOverload && p.isAboveMean(node): // simultaneous handoffs share one pause
 			reasons[node] = ReasonOverload
 		case p.hasOrphans:
 		case hasNewNode && !node.isNew:
@@ -129,8 +138,11 @@ func (p *planner) rebalanceNodes() {
 	if len(reasons) == 0 && (!p.isBackgroundDue || p.hasOrphans) {
 		return
 	}
-	p.indexTransactions()
 	sources := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return reasons[node] == "" })
+	for _, source := range sources {
+		source.smoothLoads()
+	}
+	p.indexTransactions()
 	slices.SortStableFunc(sources, func(a, b *Node) int { return p.comparePrices(b, a) })
 	for _, source := range sources {
 		p.reason = reasons[source]
@@ -176,8 +188,9 @@ func (p *planner) isLarge(candidate *Range) bool {
 	return p.getLoadWithFollowers(candidate) > p.getLargeLoad(candidate.node)
 }
 
+// getLargeLoad follows the forecast. Early in a ramp, a hot range is then split instead of displacing hundreds of others.
 func (p *planner) getLargeLoad(node *Node) float64 {
-	return max(p.meanWeight, p.config.TargetUtilization) * node.Cores / 2
+	return max(p.meanWeight, p.targetUtilization) * node.Cores / 2
 }
 
 func (s *Snapshot) getReceivers() []*Node {
@@ -231,8 +244,17 @@ func (p *planner) evaluateMove(seed *segment, target *Node) move {
 	return best
 }
 
+// getMinSourcePrice is below the mean while a new node has under half of its share. Those that joined just before it may have
+// taken more than theirs, and give nothing back.
+func (p *planner) getMinSourcePrice() float64 {
+	if p.reason == ReasonNewNode && !p.hasJoiningNodes && 2*p.getPrice(p.getCheapest()) < 1 {
+		return 1 - handoffCost
+	}
+	return 1
+}
+
 func (p *planner) isRelieved(source *Node) bool {
-	return p.getPrice(source) <= max(1, p.getPrice(p.getCheapest())+handoffCost)
+	return p.getPrice(source) <= max(p.getMinSourcePrice(), p.getPrice(p.getCheapest())+handoffCost)
 }
 
 func (p *planner) splitLargeRanges(source *Node) {
@@ -246,7 +268,8 @@ func (p *planner) splitLargeRanges(source *Node) {
 }
 
 // relieveNode brings source down to the mean, by the moves that lower the cost. A large range moves only if the others have
-// not been enough, and one that adds exchanges only after those that add fewer for their load.
+// not been enough, and one that adds exchanges only after those that add fewer for their load. Otherwise the hottest
+// move first, so that the fewest do.
 func (p *planner) relieveNode(source *Node) {
 	if p.isRelieved(source) {
 		return
@@ -268,10 +291,12 @@ func (p *planner) relieveNode(source *Node) {
 			exchangesPerLoad[candidate] = exchangeRate / sumUsage(moved).Load
 		}
 	}
-	slices.SortStableFunc(small, func(a, b *Range) int { return cmp.Compare(exchangesPerLoad[a], exchangesPerLoad[b]) })
+	slices.SortStableFunc(small, func(a, b *Range) int {
+		return cmp.Or(cmp.Compare(exchangesPerLoad[a], exchangesPerLoad[b]), compareLoadClasses(b, a))
+	})
 	var target *Node
 	for _, candidate := range slices.Concat(small, large) {
-		if p.getPrice(source) <= 1 {
+		if p.getPrice(source) <= p.getMinSourcePrice() {
 			return
 		} else if !candidate.canBeSeed() {
 			continue

@@ -15,6 +15,8 @@ const (
 	bytesPerSizeUnit = 64 << 20
 	// manualPlacementTime is how long a range stays where a command has put it, unless its node is saturated.
 	manualPlacementTime = 15 * time.Second
+	// A cluster with maxIdleArrivalCount arrivals per report is not idle, however many nodes were started in advance.
+	maxIdleArrivalCount = 4
 )
 
 // usage is what a range takes of its owner, or the sum over the ranges of a node.
@@ -54,6 +56,8 @@ type Node struct {
 	isSaturated, isBacklogged bool
 	// isOverloaded is the result of overloadDetector.
 	isOverloaded bool
+	// completionRate is that of the latest report.
+	completionRate float64
 	// isNew reports that the node has just joined, and takes its share from all others.
 	isNew bool
 	// transferCount counts the ranges on their way to or from the node.
@@ -76,7 +80,8 @@ type Range struct {
 	samples           []sample
 	changedAt, warmAt time.Time
 	previousOwners    [2]uint64
-	hasBurst          bool
+	// isNewlyHot reports a burst for which isNewHotRange holds.
+	hasBurst, isNewlyHot bool
 	// isHeld reports that a command or a split has just placed the range.
 	isHeld bool
 	// node is the owner, or the target of a recorded move. It is nil unless that node is live.
@@ -106,10 +111,15 @@ type Snapshot struct {
 	sizeLoad float64
 	// meanLoad, meanSize and meanWeight are per core, if all ranges were spread evenly, over the joining nodes too.
 	meanLoad, meanSize, meanWeight float64
+	// meanRangeWeight is the mean weight of a range.
+	meanRangeWeight float64
 	// isBackgroundDue reports that the plan should also even out sizes and bring ranges together.
 	isBackgroundDue bool
 	// hasOrphans reports that a failed node still has ranges. Empty nodes wait for those.
-	hasOrphans bool
+	hasOrphans      bool
+	hasJoiningNodes bool
+	// isBurstInTransit reports that a new hot range has just been split. Other moves, also those to new nodes, wait.
+	isBurstInTransit bool
 }
 
 func (s *Snapshot) getWeight(used usage) float64 { return used.Load + s.sizeLoad*used.size }
@@ -124,6 +134,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 	snapshot := &Snapshot{
 		now: now, config: t.config, state: state, transactions: t.transactions,
 		targetUtilization: t.config.TargetUtilization / max(t.ExpectedGrowth, 1),
+		isBurstInTransit:  now.Sub(t.burstSplitAt) < burstTransitTime,
 	}
 	// About one plan in each window of samples, once a whole window has followed the last rebalancing.
 	rebalancingAge := now.Sub(t.overload.rebalancedAt).Seconds()
@@ -142,6 +153,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
 			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown, zone: node.Zone,
+			completionRate: history.CompletionRate,
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting
@@ -154,7 +166,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		nodes[node.Id] = described
 		snapshot.Nodes = append(snapshot.Nodes, described)
 	}
-	if arrivalRate*cluster.HeartbeatInterval.Seconds() < float64(len(roundTrips)) && now.Sub(t.firstReportAt) > cooldown {
+	if arrivalRate*cluster.HeartbeatInterval.Seconds() < float64(min(len(roundTrips), maxIdleArrivalCount)) && now.Sub(t.firstReportAt) > cooldown {
 		t.idleAt = now
 	}
 	if len(roundTrips) > 0 {
@@ -165,7 +177,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 	snapshot.Ranges = t.describeRanges(now, state, nodes)
 	snapshot.hasOrphans = slices.ContainsFunc(state.Ranges, func(current *cluster.Range) bool { return nodes[current.Owner] == nil })
 	for _, node := range snapshot.Nodes {
-		if node.isNew && snapshot.hasOrphans {
+		if node.isNew && (snapshot.hasOrphans || snapshot.isBurstInTransit) {
 			t.nodes[node.ID].joinedAt = now
 		}
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
@@ -199,6 +211,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 	assign := func(assigned *cluster.Range, history *rangeHistory, source uint64) usage {
 		if source != 0 {
 			history.load = average{history.load.getValue(history.changedAt), now}
+			history.inTransitAt = now
 			for _, id := range []uint64{source, assigned.Owner} {
 				if node := nodes[id]; node != nil {
 					node.transferCount++
@@ -243,6 +256,8 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 			described.IsBusy = false
 			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated
 			described.hasBurst = hasBurst && age >= history.splitBackoff
+			// Without earlier reports, a range is not known to have been cold.
+			described.isNewlyHot = described.hasBurst && now.Sub(t.firstReportAt) > cooldown && isNewHotRange(history.wasSplitByLoad, len(history.samples))
 			node.ranges = append(node.ranges, described)
 		}
 	}
@@ -252,6 +267,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 // computeMeans lets the size of an average node count as the load that raises the mean to half of the target utilization,
 // and at least as the least load of a child range.
 func (s *Snapshot) computeMeans(joiningCount int) {
+	s.hasJoiningNodes = joiningCount > 0
 	var total usage
 	var cores, receiverCount float64
 	for _, node := range s.Nodes {
@@ -269,4 +285,5 @@ func (s *Snapshot) computeMeans(joiningCount int) {
 	s.meanSize = max(total.size, receiverCount, 1) / cores
 	s.sizeLoad = max(minChildShare*s.targetUtilization, idleWeight-s.meanLoad) / s.meanSize
 	s.meanWeight = max(s.meanLoad+s.sizeLoad*total.size/cores, idleWeight)
+	s.meanRangeWeight = s.getWeight(total) / float64(max(len(s.Ranges), 1))
 }

@@ -182,11 +182,16 @@ func (p *planner) divideByLoad(hot *Range, loads map[*Node]float64) (moves []mov
 	for _, node := range p.receivers {
 		totalLoad += loads[node]
 	}
+	sampledCount := len(hot.samples) / samplesPerChild
 	if p.reason == ReasonBurst {
 		totalLoad *= burstRatio
+		if hot.isNewlyHot {
+			totalLoad *= burstRatio
+			sampledCount = len(hot.samples) // many inexact children have a smaller maximum than a few exact ones
+		}
 	}
 	minChildLoad := p.config.getMinChildLoad(source.Cores)
-	childCount := min(int(totalLoad/minChildLoad), maxChildCount, len(hot.samples)/samplesPerChild)
+	childCount := min(int(totalLoad/minChildLoad), maxChildCount, sampledCount)
 	nodes := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return node != source && !p.canTake(node, hot) })
 	allocations := fillEvenly(nodes, childCount, totalLoad, func(node *Node) float64 { return p.getWeight(node.usage) - loads[node] })
 	allocations = slices.DeleteFunc(allocations, func(a allocation) bool { return a.amount < minChildLoad/2 })
@@ -224,10 +229,11 @@ func (p *planner) divideByLoad(hot *Range, loads map[*Node]float64) (moves []mov
 	return moves
 }
 
-// splitByLoad moves each child of hot, alone or with its followers, if that lowers the cost.
+// splitByLoad moves each child of hot, alone or with its followers, if that lowers the cost. The load of a newly hot range
+// is only a lower bound, so all of its children move.
 func (p *planner) splitByLoad(hot *Range) {
 	for _, child := range p.divideByLoad(hot, map[*Node]float64{hot.node: p.getLoadWithFollowers(hot)}) {
-		if best := p.evaluateMove(child.segments[0], child.target); best.gain > 0 {
+		if best := p.evaluateMove(child.segments[0], child.target); best.gain > 0 || hot.isNewlyHot && p.reason == ReasonBurst && child.target != hot.node {
 			p.moveSegments(best.segments, best.target)
 		}
 	}

@@ -70,9 +70,13 @@ type rangeHistory struct {
 	commandedAt time.Time
 	warmAt      time.Time
 	declinedAt  time.Time
+	// wasSplitByLoad reports that the range is a part of a range that was hot. Moves keep it.
+	wasSplitByLoad bool
 	// isBurstChild reports that the range was sized from the few samples of a burst.
 	isBurstChild bool
 	burstAt      time.Time
+	// inTransitAt is when the range was last seen in transit, and ignoredBurstAt when a burst was last taken for a backlog.
+	inTransitAt, ignoredBurstAt time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }
@@ -104,9 +108,11 @@ type Tracker struct {
 	transactions            transactionWindow
 	overload                overloadDetector
 	firstReportAt, prunedAt time.Time
-	// idleAt is when a snapshot last found less than one arrival per node and report.
-	idleAt    time.Time
-	needsPlan bool
+	// idleAt is when a snapshot last found almost no arrivals.
+	idleAt time.Time
+	// burstSplitAt is when the split of a burst last suspended the other moves.
+	burstSplitAt time.Time
+	needsPlan    bool
 }
 
 // NewTracker returns a tracker with no history.
@@ -169,7 +175,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	t.overload.observe(history, interval)
 	t.observeRanges(now, history, heartbeat)
 	t.transactions.observe(now, history, heartbeat)
-	hasBurst := t.observeBursts(now, history, heartbeat.Bursts)
+	hasBurst := t.observeBursts(now, node.Id, heartbeat.Bursts)
 	t.needsPlan = t.needsPlan || isNew || hasBurst
 	return isNew || hasBurst || history.HasQueue
 }
@@ -262,13 +268,20 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 	var splitBackoff time.Duration
 	if len(reshape.Shares) > 1 {
 		splitBackoff = parent.getChildBackoff(now)
+		if reshape.Reason == ReasonBurst && splitBackoff == cooldown && !parent.isBurstChild {
+			splitBackoff = burstTransitTime // the children were sized from a few samples
+			// Frequent bursts must not stop all other moves.
+			if now.Sub(t.burstSplitAt) >= load.SlowTimeConstant {
+				t.burstSplitAt = now
+			}
+		}
 	}
 	if reshape.Reason == ReasonOverload || reshape.Reason == ReasonCoAccess {
 		t.overload.recordRebalancing(now)
 	}
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
-		history.changedAt = now
+		history.changedAt, history.inTransitAt = now, now
 		history.splitBackoff = splitBackoff
 		history.parentLoad = inputs.load.value
 		history.isBurstChild = reshape.Reason == ReasonBurst
@@ -281,6 +294,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		if history == parent {
 			continue
 		}
+		history.wasSplitByLoad = len(reshape.Shares) > 1
 		history.load = average{inputs.load.value * reshape.GetShare(index), now}
 		if len(intent.Outputs) == 1 {
 			history.warmAt = inputs.warmAt // a merge of cold ranges is cold

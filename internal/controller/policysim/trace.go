@@ -29,7 +29,7 @@ type trace struct {
 	startsScattered, isContended bool
 	// isUniform gives the same load to all shows that are not hot.
 	isUniform bool
-	// hasEarlyBursts reports each burst with the least rate and the fewest routes that a compute node signals.
+	// hasEarlyBursts reports each burst while only a few clients have turned to it.
 	hasEarlyBursts bool
 	// warmingTime is how long the moves of a large batch wait for their targets.
 	warmingTime time.Duration

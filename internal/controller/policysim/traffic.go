@@ -16,8 +16,8 @@ const (
 	burstRatio      = 4
 	minBurstCount   = 56
 	burstRouteCount = 256
-	// An early report covers earlyBurstRouteCount requests in 8 ms.
-	earlyBurstRouteCount = 48
+	// An early report covers earlyBurstRouteCount requests in 30 ms.
+	earlyBurstRouteCount = 180
 	earlyBurstRate       = 6000
 	// Each transaction of an application uses all of its small tables. With a contended row, it commits
 	// distributedCommitRate times a second unless those have one owner.
