@@ -41,6 +41,7 @@ var _ kv.DB = (*Engine)(nil)
 
 // NewEngine returns an engine that owns nothing. ctx must end when the node stops or its log fails.
 func NewEngine(ctx context.Context, config Config) *Engine {
+	config.Files.ApplySwitches(config.Switches)
 	h := host.NewHost(ctx, config)
 	participants, rounds := participant.NewEngine(h), &clockround.Service{Host: h}
 	return &Engine{

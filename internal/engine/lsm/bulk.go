@@ -61,9 +61,16 @@ func (w *writer) addBulkEntry(key []byte, version *Version) error {
 	if w.writtenBytes > w.expectedBytes {
 		w.expectedBytes = 4 * w.writtenBytes
 	}
+	w.runBytes = w.expectedBytes
+	return w.addEntry(key, w.encodeBulkRecord(version), 0, false)
+}
+
+// encodeBulkRecord returns a record that is valid until the next call.
+func (w *writer) encodeBulkRecord(version *Version) []byte {
 	version.Columns = normalizeColumns(version.Columns)
+	w.separateRow(version, false)
 	w.bulkRecord = appendRecord(w.bulkRecord[:0], version, flagIngested)
-	return w.addEntry(key, w.bulkRecord, 0, false)
+	return w.bulkRecord
 }
 
 func (w *writer) finishBulk(err error) (*Bulk, error) {
@@ -115,22 +122,6 @@ func (p *Partition) Ingest(files []*FileReference, commit, proposal hlc.Timestam
 		current.layers = append(current.layers, older...)
 	}
 	p.setState(nil, newView(segments, view.oldestSnapshot), nil)
-}
-
-// mayOverlap reports whether the table may have keys within routes.
-func (r *FileReference) mayOverlap(routes keys.Span) bool {
-	return len(r.FirstKey) == 0 ||
-		bytes.Compare(keys.GetRoute(r.FirstKey), routes.End) < 0 && bytes.Compare(keys.GetRoute(r.LastKey), routes.Start) >= 0
-}
-
-// mayHoldKeys reports whether the bounds of the table, if it has any, overlap span.
-func (r *FileReference) mayHoldKeys(span keys.Span) bool {
-	return len(r.FirstKey) == 0 || bytes.Compare(r.FirstKey, span.End) < 0 && bytes.Compare(r.LastKey, span.Start) >= 0
-}
-
-// isWithin reports whether the table is known to have no keys outside routes.
-func (r *FileReference) isWithin(routes keys.Span) bool {
-	return len(r.FirstKey) > 0 && routes.Contains(keys.GetRoute(r.FirstKey)) && routes.Contains(keys.GetRoute(r.LastKey))
 }
 
 // isIngested reports whether l is a run of tables of a Bulk, whose key bounds are known.
@@ -264,5 +255,5 @@ func estimateBulkBytes(reference *FileReference, routes keys.Span) int64 {
 			count++
 		}
 	}
-	return scaleBytes(int64(reference.TableBytes), count, int64(len(reference.RouteSamples)))
+	return scaleBytes(reference.getDataBytes(), count, int64(len(reference.RouteSamples)))
 }

@@ -14,7 +14,7 @@ import (
 const maxUnmergedDepth = 2
 
 // MergeBulks returns one Bulk with the effect of inputs, of which a later one overrides an earlier one. It rewrites only the indexes
-// whose tables overlap, and refers to the files of inputs for the others.
+// whose tables overlap, and refers to the files of inputs for the others, and for blobs.
 func (s *Store) MergeBulks(ctx context.Context, inputs []*Bulk) (*Bulk, error) {
 	tables := map[keys.IndexID][]*FileReference{}
 	for _, input := range inputs {
@@ -44,8 +44,8 @@ func (s *Store) MergeBulks(ctx context.Context, inputs []*Bulk) (*Bulk, error) {
 // ReplaceInputs makes b, the result of MergeBulks, own the files of inputs that it refers to, and finishes the others.
 func (b *Bulk) ReplaceInputs(inputs []*Bulk) {
 	isReferenced := map[FileID]bool{}
-	for _, reference := range b.Files {
-		isReferenced[FileID{reference.Node, reference.Sequence}] = true
+	for _, file := range (&Descriptor{Files: b.Files}).ListFiles() {
+		isReferenced[file] = true
 	}
 	for _, input := range inputs {
 		for _, file := range input.files {
@@ -77,14 +77,19 @@ func (r *rewriter) mergeBulkTables(index keys.IndexID, tables []*FileReference) 
 	m := &r.merger
 	m.span = getKeySpan(index, keys.AllRoutes())
 	m.closeCursors()
-	m.addLayers(source.GetView().segments[0].layers)
-	err := r.visitKeys(func(key []byte, _ bool) error {
+	runs := source.GetView().segments[0].layers
+	m.addLayers(runs)
+	r.selectRelocatedFiles(runs, func(FileID) bool { return false })
+	r.runBytes = sumBytes(runs)
+	r.expectedBytes += r.runBytes
+	combine := func([]byte) ([]byte, hlc.Timestamp) {
 		newest := r.versions[0]
 		for _, older := range r.versions[1:] {
 			newest.Columns |= older.Columns
 		}
-		return r.addBulkEntry(key, &newest)
-	})
+		return r.encodeBulkRecord(&newest), 0
+	}
+	err := r.mergeKeys(combine, func(entry mergedEntry) error { return r.addEntry(entry.key, entry.records, 0, false) })
 	for _, reference := range tables {
 		r.store.evictTable(reference.getTailAddress(), keys.AllRoutes())
 	}

@@ -29,6 +29,7 @@ type block struct {
 	cachedPointer *atomic.Pointer[block]
 	// address is zero for a block that was unpacked from a page, which only its cachedPointer leads to.
 	address blockAddress
+	leaf    *leaf
 	// tail is set only for a tail. It and the fields below share a cache line with the filter of the tableTail that follows.
 	tail  *tableTail
 	entry int32
@@ -48,7 +49,15 @@ const (
 )
 
 func newBlock(address blockAddress, kind blockType, payload []byte) *block {
-	if kind != typeTail && kind != typeVersion1Tail {
+	if kind == typeLeaf {
+		adjacent := &struct {
+			block
+			decoded leaf
+		}{block: block{address: address, kind: kind, payload: payload}}
+		adjacent.leaf = &adjacent.decoded
+		adjacent.leaf.decode(payload)
+		return &adjacent.block
+	} else if kind != typeTail && kind != typeVersion1Tail {
 		return &block{address: address, kind: kind, payload: payload}
 	}
 	adjacent := &struct {
@@ -63,7 +72,9 @@ func newBlock(address blockAddress, kind blockType, payload []byte) *block {
 func (b *block) getMemoryBytes() int64 {
 	size := cap(b.payload) + blockOverheadBytes
 	if b.tail != nil {
-		size += 8*(len(b.tail.unpackedBlocks)+len(b.tail.pages)) + tailOverheadBytes
+		size += 8*(len(b.tail.unpackedBlocks)+len(b.tail.pages)+2*len(b.tail.filterParts)) + tailOverheadBytes
+	} else if b.leaf != nil {
+		size += 8*len(b.leaf.unpackedBlocks) + int(unsafe.Sizeof(leaf{}))
 	}
 	if b.kind == typeVersion1Tail {
 		size += cap(b.tail.keyEnds) + cap(b.tail.pageExtents) + cap(b.tail.commits)
@@ -338,6 +349,11 @@ func (c *cache) remove(b *block) {
 }
 
 func (c *cache) removeLocked(b *block) {
+	for position := 0; b.leaf != nil && position < len(b.leaf.unpackedBlocks); position++ {
+		if unpacked := b.leaf.unpackedBlocks[position].Load(); unpacked != nil {
+			c.removeLocked(unpacked)
+		}
+	}
 	if b.cachedPointer != nil {
 		b.cachedPointer.Store(nil)
 		b.cachedPointer = nil

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // changeQuery is one call of HasChanged.
@@ -69,7 +70,7 @@ func (q *changeQuery) searchLayer(l *layer, span keys.Span) bool {
 		})
 	}
 	for index, last := l.findTable(span.Start), l.findTable(span.End); index <= last; index++ {
-		if t := &l.tables[index]; t.reference.NewestCommit > q.after && q.searchTable(t, span) {
+		if t := &l.tables[index]; t.reference.NewestCommit > q.after && t.mayHoldKeys(span) && q.searchTable(t, span) {
 			return true
 		}
 	}
@@ -83,23 +84,37 @@ func (q *changeQuery) searchTable(t *table, span keys.Span) bool {
 		return false
 	}
 	for blockIndex, end := tail.findBlocks(span); blockIndex < end; blockIndex++ {
-		if t.getNewestCommit(tail, blockIndex) <= q.after {
+		if tail.isOlderThan(blockIndex, q.after+1) {
 			continue
 		}
-		data, _ := q.workspace.findData(q.read, t, tail, blockIndex, unpackCost)
-		if data == nil {
-			q.isMissing = true
-			continue
+		source, found, ok := q.read.findData(t, tail, blockIndex)
+		q.isMissing = q.isMissing || !ok
+		if found != nil && q.searchLeaf(t, found, span) || ok && found == nil && q.searchBlock(t, source, span) {
+			return true
 		}
-		for slot := data.search(span.Start); slot < data.getCount(); slot++ {
-			key, records := data.getEntry(slot)
-			if bytes.Compare(key, span.End) >= 0 {
-				break
-			}
-			q.workspace.history.openRecords(t, records)
-			if q.searchHistory(key) {
-				return true
-			}
+	}
+	return false
+}
+
+func (q *changeQuery) searchLeaf(t *table, l *leaf, span keys.Span) bool {
+	for position, end := l.findBlocks(span); position < end; position++ {
+		if !l.isOlderThan(position, q.after+1) && q.searchBlock(t, l.getBlock(q.read, position), span) {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *changeQuery) searchBlock(t *table, source blockSource, span keys.Span) bool {
+	data := q.workspace.unpackIfDue(q.read, &source, unpackCost)
+	for slot := data.search(span.Start); slot < data.getCount(); slot++ {
+		key, records := data.getEntry(slot)
+		if bytes.Compare(key, span.End) >= 0 {
+			break
+		}
+		q.workspace.history.openRecords(t, records)
+		if q.searchHistory(key) {
+			return true
 		}
 	}
 	return false
@@ -114,11 +129,23 @@ func (q *changeQuery) searchHistory(key []byte) bool {
 				return false
 			}
 		} else if !h.isSummary && h.Commit <= q.through && h.Columns&normalizeColumns(q.read.Columns) != 0 {
-			if q.read.Filter == nil || q.read.Filter.MatchesVersion(key, &h.Version) {
+			if q.read.Filter == nil || q.matchesFilter(key, &h.Version) {
 				return true
 			}
 		}
 	}
 	q.isMissing = q.isMissing || h.isMissing
 	return false
+}
+
+// matchesFilter shows the filter the whole row of version, which it overwrites.
+func (q *changeQuery) matchesFilter(key []byte, version *Version) bool {
+	if version.hasBlob {
+		version.Value, version.hasBlob = q.read.resolveBlob(version.Value, row.AllColumns), false
+		if version.Value == nil {
+			q.isMissing = true
+			return false
+		}
+	}
+	return q.read.Filter.MatchesVersion(key, version)
 }

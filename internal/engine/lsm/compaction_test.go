@@ -120,7 +120,7 @@ func TestHistoryOfAHotRowIsMergedOnlyOnceItCanBeFolded(t *testing.T) {
 
 func TestLargeCompactionStreamsIntoSeveralFilesAndDropsIndexes(t *testing.T) {
 	h := newHarness(t, 1<<20)
-	h.store.limits.fileBytes = 1 << 20
+	h.store.limits.fileBytes, h.store.limits.blobBytes = 1<<20, 1<<20
 	p := h.openEmpty(0, 3000)
 	for round := range 3 {
 		for number := round; number < 3000; number += 3 {

@@ -8,11 +8,14 @@ import (
 	"spate/internal/kv/keys"
 )
 
-// ListFiles returns the distinct files that d refers to, ascending.
+// ListFiles returns the distinct files that d refers to, ascending: those of its tables and those of their blobs.
 func (d *Descriptor) ListFiles() []FileID {
-	files := make([]FileID, len(d.GetFiles()))
-	for index, reference := range d.GetFiles() {
-		files[index] = FileID{reference.Node, reference.Sequence}
+	files := make([]FileID, 0, len(d.GetFiles()))
+	for _, reference := range d.GetFiles() {
+		files = append(files, FileID{reference.Node, reference.Sequence})
+		for extent := range reference.listBlobExtents() {
+			files = append(files, extent.file)
+		}
 	}
 	slices.SortFunc(files, func(a, b FileID) int {
 		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Sequence, b.Sequence))
@@ -25,6 +28,9 @@ func (r *FileReference) getTailAddress() blockAddress {
 }
 
 func (r *FileReference) getStoredBytes() int64 { return int64(cmp.Or(r.StoredBytes, r.TableBytes)) }
+
+// getDataBytes returns the size of the table and its blobs before compression.
+func (r *FileReference) getDataBytes() int64 { return int64(r.TableBytes) + int64(r.BlobBytes) }
 
 // getDescriptor describes the runs of v and omits its memtables.
 func (v *View) getDescriptor() *Descriptor {

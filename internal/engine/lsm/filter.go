@@ -3,6 +3,9 @@ package lsm
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
+	"sort"
+	"sync/atomic"
 
 	"spate/internal/kv/keys"
 
@@ -96,15 +99,31 @@ func (r *Read) excludeLayers(layers []layer, probe *filterProbe) (excluded layer
 	return excluded
 }
 
-// findFilter returns the filter of t, or nil if it has none in memory.
-func (r *Read) findFilter(t *table, tail *tableTail) []byte {
-	if len(tail.filterExtent) == 0 {
+// filterPart is the state of the filter of some consecutive pages.
+type filterPart struct {
+	cachedPointer atomic.Pointer[block]
+	// searchedFilterCount is cache.filterCount when the cache last lacked the filter.
+	searchedFilterCount atomic.Uint32
+}
+
+// findFilterPart returns the part of the filter of t that covers a block. It requires that there are parts.
+func (t *table) findFilterPart(tail *tableTail, blockIndex int) (*filterPart, blockAddress) {
+	index := sort.Search(len(tail.filterParts)-1, func(index int) bool {
+		return int(binary.LittleEndian.Uint32(tail.filterStarts[4*index:])) > blockIndex
+	})
+	return &tail.filterParts[index], decodeExtent(t.tail.file, tail.filterExtents[index*extentBytes:])
+}
+
+// findFilter returns the filter that covers a block of t, or nil if there is none in memory.
+func (r *Read) findFilter(t *table, tail *tableTail, blockIndex int) []byte {
+	if len(tail.filterExtents) == 0 {
 		return tail.filter
 	}
-	found := tail.filterBlock.Load()
-	if filterCount := r.cache.filterCount.Load(); found == nil && tail.searchedFilterCount.Load() != filterCount {
-		found = r.cache.find(decodeExtent(t.tail.file, tail.filterExtent), &tail.filterBlock)
-		tail.searchedFilterCount.Store(filterCount)
+	part, address := t.findFilterPart(tail, blockIndex)
+	found := part.cachedPointer.Load()
+	if filterCount := r.cache.filterCount.Load(); found == nil && address.length > 0 && part.searchedFilterCount.Load() != filterCount {
+		found = r.cache.find(address, &part.cachedPointer)
+		part.searchedFilterCount.Store(filterCount)
 	}
 	if found == nil {
 		return nil
@@ -115,16 +134,35 @@ func (r *Read) findFilter(t *table, tail *tableTail) []byte {
 
 // recordAbsence records that a read of t found nothing, which the filter could have said without a page.
 func (t *tableTail) recordAbsence() {
-	if len(t.filterExtent) > 0 && !t.needsFilter.Load() {
+	if len(t.filterExtents) > 0 && !t.needsFilter.Load() {
 		t.needsFilter.Store(true)
 	}
 }
 
-// requestFilter adds the filter of t to a miss of one of its pages, if it has been useful.
-func (r *Read) requestFilter(t *table, tail *tableTail) {
-	if tail.needsFilter.Load() && tail.filterBlock.Load() == nil {
-		r.missing = append(r.missing, decodeExtent(t.tail.file, tail.filterExtent))
+// requestFilter adds the filter that covers a block of t to the miss of its page, if filters have been useful in t.
+func (r *Read) requestFilter(t *table, tail *tableTail, blockIndex int) {
+	if !tail.needsFilter.Load() {
+		return
 	}
+	if part, address := t.findFilterPart(tail, blockIndex); address.length > 0 && part.cachedPointer.Load() == nil {
+		r.missing = append(r.missing, address)
+	}
+}
+
+// appendFilters appends the parts of the filter that cover pages, which ascend. Each part follows its pages in the file.
+func (t *tableTail) appendFilters(addresses, pages []blockAddress) []blockAddress {
+	for extent := range slices.Chunk(t.filterExtents, extentBytes) {
+		if len(pages) == 0 {
+			break
+		}
+		part := decodeExtent(pages[0].file, extent)
+		coveredCount := sort.Search(len(pages), func(index int) bool { return pages[index].offset >= part.offset })
+		if coveredCount > 0 && part.length > 0 {
+			addresses = append(addresses, part)
+		}
+		pages = pages[coveredCount:]
+	}
+	return addresses
 }
 
 // filterDepth is the number of leading tuple elements up to which the prefixes of keys are in a filter. A scan of such a
@@ -160,11 +198,16 @@ func findSpanPrefix(span keys.Span) (found filterProbe) {
 	return found
 }
 
-// excludesPrefix reports whether a filter in memory shows that t has no key with prefix.
-func (r *Read) excludesPrefix(t *table, tail *tableTail, prefix *filterProbe) bool {
+// excludesPrefix reports whether a filter in memory shows that t has no key with prefix from start upward. The first such key would be
+// in the block that the tail gives for start.
+func (r *Read) excludesPrefix(t *table, tail *tableTail, prefix *filterProbe, start []byte) bool {
 	if prefix.depth == 0 || tail.prefixDepth < prefix.depth {
 		return false
 	}
-	filter := r.findFilter(t, tail)
+	blockIndex := 0
+	if len(tail.filterStarts) > 0 {
+		blockIndex = tail.search(start)
+	}
+	filter := r.findFilter(t, tail, blockIndex)
 	return len(filter) > 0 && prefix.getUnsetBits(filter) != 0
 }

@@ -23,10 +23,9 @@ type versionCombiner struct {
 // encodedSummary is the record in versionCombiner.encoded[start:end] that precedes the version at index.
 type encodedSummary struct{ index, start, end int }
 
-// fold combines the versions up to the horizon into one and encodes the result. versions is last
-// applied first and is overwritten. isBottom says that no older layer exists, so that a tombstone
-// hides nothing. records is empty if nothing remains, and valid until the next call.
-func (c *versionCombiner) fold(versions []Version, isBottom bool) (records []byte, newestCommit hlc.Timestamp) {
+// fold combines the versions up to the horizon into one. versions is last applied first and is overwritten. isBottom says that no
+// older layer exists, so that a tombstone hides nothing. The result is valid until the next call.
+func (c *versionCombiner) fold(versions []Version, isBottom bool) []Version {
 	c.folded.reset()
 	kept := versions[:0]
 	for index := 0; index < len(versions) && !c.folded.isComplete(); index++ {
@@ -39,7 +38,11 @@ func (c *versionCombiner) fold(versions []Version, isBottom bool) (records []byt
 	if c.folded.isSet && (c.folded.Kind == Put || !isBottom) {
 		kept = append(kept, c.folded.Version)
 	}
+	return kept
+}
 
+// encodeRecords encodes the result of fold. records is valid until the next call.
+func (c *versionCombiner) encodeRecords(kept []Version) (records []byte, newestCommit hlc.Timestamp) {
 	c.summarize(kept)
 	c.records = c.records[:0]
 	for index := range kept {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	fileMagic     = "SPATESF"
 	// A trailer is the block type, the format version and the checksum.
 	trailerBytes = 6
@@ -28,6 +28,9 @@ const (
 	typePage
 	typeTail
 	typeFilter
+	typeBlob
+	typeCompressedBlob
+	typeLeaf
 )
 
 // blockAddress locates a block, trailer included.

@@ -34,14 +34,17 @@ func (g *indexGarbage) estimateBytes() int64 {
 
 // countHiddenRow adds to the statistics the wide row in older that the last entry, of key, has replaced. It does no I/O.
 func (r *rewriter) countHiddenRow(older []layer, key []byte, kind Kind) {
-	if kind != Delete && !slices.ContainsFunc(older, func(l layer) bool { return l.maxEntryBytes > 0 }) {
+	if kind != Delete && !slices.ContainsFunc(older, func(l layer) bool { return l.maxEntryBytes > 0 || l.blobFraction > 0 }) {
 		return
 	}
 	var hiddenBytes int64
 	w, read := r.merger.workspace, Read{Snapshot: hlc.Max, cache: r.store.cache, isBackground: true}
 	w.startKey()
 	if isCached := w.addLayers(&read, older, key, hashKey(key)); !isCached {
-		hiddenBytes = r.store.measureOwnBlock(older, key)
+		hiddenBytes = r.store.estimateUncachedRow(older, key, kind)
+	} else if w.sum.isSet && w.sum.hasBlob {
+		_, pointer := cutPointer(w.sum.Value)
+		hiddenBytes = pointer.rowBytes
 	} else if w.sum.isSet {
 		hiddenBytes = int64(len(w.sum.Value))
 	}
@@ -53,8 +56,9 @@ func (r *rewriter) countHiddenRow(older []layer, key []byte, kind Kind) {
 	}
 }
 
-// measureOwnBlock returns the size of the newest entry of key that a cached tail shows to fill a block alone, or 0.
-func (s *Store) measureOwnBlock(layers []layer, key []byte) int64 {
+// estimateUncachedRow returns the size of the newest entry of key that a cached tail shows to fill a block alone, or 0. For a deletion
+// from an index that consists mostly of blobs, and is therefore cheap to merge, it assumes the largest entry.
+func (s *Store) estimateUncachedRow(layers []layer, key []byte, kind Kind) int64 {
 	for index := range layers {
 		run := &layers[index]
 		if run.maxEntryBytes <= maxBlockBytes {
@@ -64,6 +68,11 @@ func (s *Store) measureOwnBlock(layers []layer, key []byte) int64 {
 		found := s.cache.find(t.tail, nil)
 		if found == nil || found.tail.getPageCount() == 0 {
 			continue
+		}
+		for index, statistics := range found.tail.listStatistics(t.reference) {
+			if kind == Delete && index == keys.GetIndex(key) && statistics.blobBytes > garbageRatio*int64(t.reference.TableBytes) {
+				return int64(t.reference.MaxEntryBytes)
+			}
 		}
 		blockIndex := found.tail.search(key)
 		if suffix, order := found.tail.cutPrefix(key); order != 0 || blockIndex == found.tail.getBlockCount() || !bytes.Equal(suffix, found.tail.getKeySuffix(blockIndex)) {
@@ -94,8 +103,9 @@ func (s *Store) visitStatistics(run *layer, routes keys.Span, visit func(keys.In
 		isWithin := found.tail.isWithin(routes)
 		for index, statistics := range found.tail.listStatistics(t.reference) {
 			if !isWithin {
-				first, end := found.tail.findBlocks(getKeySpan(index, routes))
-				wholeFirst, wholeEnd := found.tail.findBlocks(getKeySpan(index, keys.AllRoutes()))
+				samples := found.tail.getSamples()
+				first, end := samples.findBlocks(getKeySpan(index, routes))
+				wholeFirst, wholeEnd := samples.findBlocks(getKeySpan(index, keys.AllRoutes()))
 				for _, field := range statistics.listFields() {
 					*field = scaleBytes(*field, int64(end-first), int64(wholeEnd-wholeFirst))
 				}

@@ -77,7 +77,7 @@ func (s *Store) evictTable(tail blockAddress, routes keys.Span) {
 	for blockIndex := range found.tail.unpackedBlocks {
 		s.cache.remove(found.tail.unpackedBlocks[blockIndex].Load())
 	}
-	for extent := range slices.Chunk(slices.Concat(found.tail.pageExtents, found.tail.filterExtent), extentBytes) {
+	for extent := range slices.Chunk(slices.Concat(found.tail.pageExtents, found.tail.filterExtents), extentBytes) {
 		s.cache.remove(s.cache.find(decodeExtent(tail.file, extent), nil))
 	}
 	s.cache.remove(found)

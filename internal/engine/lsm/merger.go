@@ -31,6 +31,9 @@ type cursor struct {
 
 	layer *layer
 	tail  *tableTail
+	// leaf is set if the block at blockIndex is one. The cursor is then in its block at leafPosition.
+	leaf         *leaf
+	leafPosition int
 	// data is nil if stream reads packed.
 	data                         dataBlock
 	stream                       entryStream
@@ -61,7 +64,7 @@ func (m *merger) addCursor(memory *memtable, l *layer) {
 func (m *merger) closeCursors() {
 	for index := range m.cursors {
 		c := &m.cursors[index]
-		c.key, c.memory, c.layer, c.tail, c.data, c.packed, c.records, c.deferredKey = nil, nil, nil, nil, nil, nil, nil, nil
+		c.key, c.memory, c.layer, c.tail, c.leaf, c.data, c.packed, c.records, c.deferredKey = nil, nil, nil, nil, nil, nil, nil, nil, nil
 	}
 	m.cursors = m.cursors[:0]
 }
@@ -192,10 +195,10 @@ func (m *merger) startSeek(c *cursor) bool {
 		cpu.Prefetch(c.memory.getRow(c.row))
 		return true
 	}
-	c.tableIndex, c.tail = c.layer.findTable(m.getOrigin()), nil
+	c.tableIndex, c.tail, c.leaf = c.layer.findTable(m.getOrigin()), nil, nil
 	ok := m.findBlock(c, seekCost)
 	if !ok && m.prefix.depth > 0 && c.tail != nil {
-		m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail)
+		m.read.requestFilter(&c.layer.tables[c.tableIndex], c.tail, c.blockIndex)
 	}
 	return ok
 }
@@ -232,7 +235,7 @@ func (m *merger) advanceCursor(c *cursor) bool {
 		m.setKey(c, key)
 		return true
 	}
-	c.blockIndex += m.getStep()
+	c.leaveBlock(m.getStep())
 	return m.findBlock(c, passCost) && m.enterBlock(c)
 }
 
@@ -297,6 +300,14 @@ func (m *merger) loadFirstEntry(c *cursor) []byte {
 
 func (c *cursor) hasBlock() bool { return c.data != nil || c.packed != nil || c.deferredKey != nil }
 
+// leaveBlock must precede findBlock for the next block in the direction of step.
+func (c *cursor) leaveBlock(step int) {
+	c.leafPosition += step
+	if c.leaf == nil || c.leafPosition < 0 || c.leafPosition == c.leaf.getBlockCount() {
+		c.leaf, c.blockIndex = nil, c.blockIndex+step
+	}
+}
+
 // enterBlock moves c to the first key of the span from the result of findBlock onward.
 func (m *merger) enterBlock(c *cursor) bool {
 	ok := true
@@ -306,7 +317,7 @@ func (m *merger) enterBlock(c *cursor) bool {
 			m.setKey(c, key)
 			break
 		}
-		c.blockIndex += m.getStep()
+		c.leaveBlock(m.getStep())
 		ok = m.findBlock(c, seekCost)
 	}
 	return ok
@@ -333,7 +344,7 @@ func (m *merger) findBlock(c *cursor, cost int) bool {
 				return false
 			}
 			switch {
-			case !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix):
+			case !c.tail.hasIndex(keys.GetIndex(m.span.Start)) || m.read.excludesPrefix(t, c.tail, &m.prefix, m.span.Start):
 				c.blockIndex = -1
 			case m.reverse:
 				c.blockIndex = min(c.tail.search(m.span.End), c.tail.getBlockCount()-1)
@@ -366,14 +377,25 @@ func (c *cursor) getPageAddress() blockAddress {
 
 // loadBlock gives c the block at c.blockIndex.
 func (m *merger) loadBlock(c *cursor, cost int) bool {
-	c.data, c.packed = m.workspace.findData(m.read, &c.layer.tables[c.tableIndex], c.tail, c.blockIndex, cost)
-	if !c.hasBlock() {
-		m.readAhead(c)
-		return false
+	var source blockSource
+	if c.leaf == nil {
+		var ok bool
+		source, c.leaf, ok = m.read.findData(&c.layer.tables[c.tableIndex], c.tail, c.blockIndex)
+		if !ok {
+			m.readAhead(c)
+			return false
+		}
+		if m.read.isBackground {
+			c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.getPageAddress(), nil) != nil
+		}
+		if c.leaf != nil {
+			c.leafPosition = min(c.leaf.search(m.getOrigin()), c.leaf.getBlockCount()-1)
+		}
 	}
-	if m.read.isBackground {
-		c.wasCached = c.tail.getPageCount() == 0 || m.read.cache.find(c.getPageAddress(), nil) != nil
+	if c.leaf != nil {
+		source = c.leaf.getBlock(m.read, c.leafPosition)
 	}
+	c.data, c.packed = m.workspace.unpackIfDue(m.read, &source, cost+len(source.packed)), source.packed
 	c.data.prefetch()
 	return true
 }
@@ -406,10 +428,7 @@ func (m *merger) leaveTable(c *cursor) bool {
 func (m *merger) readAhead(c *cursor) {
 	step, file := m.getStep(), c.layer.tables[c.tableIndex].tail.file
 	missed, _ := c.tail.findPage(c.blockIndex)
-	isCached := func(pageIndex int) bool {
-		address := c.tail.getPageAddress(file, pageIndex)
-		return m.read.pins[address] != nil || m.read.cache.find(address, nil) != nil
-	}
+	isCached := func(pageIndex int) bool { return m.read.hasBlock(c.tail.getPageAddress(file, pageIndex)) }
 	count := minReadAheadPages
 	if m.read.isBackground {
 		count = maxReadAheadPages

@@ -65,6 +65,9 @@ func TestPartitionsMatchModel(t *testing.T) {
 			inlineBytes:     rapid.SampledFrom([]int{0, 100}).Draw(t, "inlineBytes"),
 			historyBytes:    60,
 			summaryBytes:    30,
+			blobBytes:       rapid.SampledFrom([]int{8, 1 << 20}).Draw(t, "blobBytes"),
+			blobExtentBytes: rapid.SampledFrom([]int64{0, 60, 1 << 20}).Draw(t, "blobExtentBytes"),
+			oversizedBytes:  rapid.SampledFrom([]int{0, 1 << 20}).Draw(t, "oversizedBytes"),
 			flushFileBytes:  rapid.SampledFrom([]int{200, 1 << 20}).Draw(t, "flushFileBytes"),
 			fileBytes:       rapid.SampledFrom([]int{200, 1 << 20}).Draw(t, "fileBytes"),
 			tier:            tierRule{rapid.IntRange(2, 4).Draw(t, "minRunCount"), 90},
@@ -98,7 +101,7 @@ func drawKey(t *rapid.T) []byte {
 }
 
 func drawColumns(t *rapid.T) row.Mask {
-	return rapid.SampledFrom([]row.Mask{row.AllColumns, row.GetMask(1), row.GetMask(2)}).Draw(t, "columns")
+	return rapid.SampledFrom([]row.Mask{row.AllColumns, row.GetMask(1), row.GetMask(2), row.GetMask(3)}).Draw(t, "columns")
 }
 
 func drawValue(t *rapid.T) []byte {
@@ -309,6 +312,18 @@ func (m *machine) collectFiles(t *rapid.T) {
 	}
 }
 
+// selectColumns returns value without its wide field, that of column 3, unless columns has it.
+func selectColumns(value []byte, columns row.Mask) []byte {
+	for rest := value; len(rest) > 0 && columns&row.GetMask(3) == 0; {
+		field, following := row.DecodeField(rest)
+		if field.Column == 3 {
+			return value[:len(value)-len(rest)]
+		}
+		rest = following
+	}
+	return value
+}
+
 func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow) {
 	oldest := p.OldestSnapshot()
 	require.LessOrEqual(t, oldest, m.horizon)
@@ -334,12 +349,12 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 		key := makeKey(index, route)
 		versions, expected, actual := rows[string(key)], parameters, parameters
 		value := versions.resolve(&expected)
-		if actualValue := m.get(p, &actual, key); !bytes.Equal(value, actualValue) || (value == nil) != (actualValue == nil) {
+		if actualValue := m.get(p, &actual, key); !bytes.Equal(selectColumns(value, actual.Columns), selectColumns(actualValue, actual.Columns)) || (value == nil) != (actualValue == nil) {
 			t.Fatalf("key %x at snapshot %d: got %#v, expected %#v", key, snapshot, actualValue, value)
 		}
 		checkResults(&expected, &actual)
 		if versions.resolve(&expectedScan) != nil {
-			expectedEntries = append(expectedEntries, entry{key, value})
+			expectedEntries = append(expectedEntries, entry{key, selectColumns(value, actual.Columns)})
 		}
 		isChanged := slices.ContainsFunc(versions, isChange)
 		require.Equal(t, isChanged, m.hasChanged(p, &actual, keys.Span{Start: key}, snapshot, through))
@@ -353,6 +368,9 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 	entries := m.scan(p, &actual, span, reverse, rapid.IntRange(1, 30).Draw(t, "batchSize"))
 	if reverse {
 		slices.Reverse(entries)
+	}
+	for position := range entries {
+		entries[position].value = selectColumns(entries[position].value, actual.Columns)
 	}
 	require.Equal(t, expectedEntries, entries)
 	checkResults(&expectedScan, &actual)

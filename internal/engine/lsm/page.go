@@ -14,7 +14,7 @@ import (
 // the cache keeps, so that a block costs a decompression instead of a storage round. See journal/compressed-pages.md.
 type page []byte
 
-func (p page) getPacked(position int) []byte {
+func (p page) getBlock(position int) []byte {
 	count := int(binary.LittleEndian.Uint16(p[len(p)-2:]))
 	end, offsets := len(p)-2-2*count, p[len(p)-2-2*(count-position):]
 	if position+1 < count {

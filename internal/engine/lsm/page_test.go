@@ -69,18 +69,23 @@ func TestWarmCacheLoadsNarrowRowsAndOnlyTheIndexOfWideOnes(t *testing.T) {
 	p := h.open(loaded.Export())
 	_, err := h.store.WarmCache(t.Context(), []*Descriptor{p.GetDescriptor()})
 	require.NoError(t, err)
-	require.Less(t, h.store.GetCacheBytes(), int64(narrowCount))
+	require.Less(t, h.store.GetCacheBytes(), int64(narrowCount+20*wideCount))
 	for number := 0; number < narrowCount; number += 101 {
 		require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(1, number)))
 	}
 	require.Zero(t, h.storageReads)
 
-	h.store.SetCacheCapacity(1 << 18)
-	for number := 0; number < wideCount; number += 400 {
-		h.storageReads = 0
-		require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(2, number)))
-		require.Equal(t, 1, h.storageReads, "with a quarter of the cache")
+	requireGets := func(first, maxGetCount int) {
+		for number := first; number < wideCount; number += 400 {
+			h.storageReads = 0
+			require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(2, number)))
+			require.Positive(t, h.storageReads)
+			require.LessOrEqual(t, h.storageReads, maxGetCount)
+		}
 	}
+	requireGets(0, 1)
+	h.store.SetCacheCapacity(1 << 18)
+	requireGets(1, 2) // The page with the blob's pointer may have been evicted.
 	getCount := h.countRequests(objstore.OpGetRange)
 	_, err = h.store.WarmCache(t.Context(), []*Descriptor{p.GetDescriptor()})
 	require.NoError(t, err)

@@ -183,7 +183,16 @@ type FileReference struct {
 	// The size of the largest key with its records, if it exceeds 16 KiB.
 	MaxEntryBytes uint32 `protobuf:"varint,14,opt,name=max_entry_bytes,json=maxEntryBytes,proto3" json:"max_entry_bytes,omitempty"`
 	// The part of file_bytes that the table takes. 0 in version 1, where that is table_bytes.
-	StoredBytes   uint32 `protobuf:"varint,15,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes uint32 `protobuf:"varint,15,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// Since version 3, unless first_key is set: the IDs of the indexes with keys in the table, and the bounds of their routes.
+	Indexes      []uint32 `protobuf:"varint,16,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	LowestRoute  []byte   `protobuf:"bytes,17,opt,name=lowest_route,json=lowestRoute,proto3" json:"lowest_route,omitempty"`
+	HighestRoute []byte   `protobuf:"bytes,18,opt,name=highest_route,json=highestRoute,proto3" json:"highest_route,omitempty"`
+	// The size of the table's blobs before compression. table_bytes omits it.
+	BlobBytes uint64 `protobuf:"varint,19,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`
+	// Five varints for each index and each file with blobs of it: the file's node, sequence and size, the distance from the start of
+	// the first blob to the end of the last, and the bytes that they take.
+	BlobExtents   []byte `protobuf:"bytes,20,opt,name=blob_extents,json=blobExtents,proto3" json:"blob_extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +330,41 @@ func (x *FileReference) GetStoredBytes() uint32 {
 		return x.StoredBytes
 	}
 	return 0
+}
+
+func (x *FileReference) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *FileReference) GetLowestRoute() []byte {
+	if x != nil {
+		return x.LowestRoute
+	}
+	return nil
+}
+
+func (x *FileReference) GetHighestRoute() []byte {
+	if x != nil {
+		return x.HighestRoute
+	}
+	return nil
+}
+
+func (x *FileReference) GetBlobBytes() uint64 {
+	if x != nil {
+		return x.BlobBytes
+	}
+	return 0
+}
+
+func (x *FileReference) GetBlobExtents() []byte {
+	if x != nil {
+		return x.BlobExtents
+	}
+	return nil
 }
 
 // Image is the whole state of a partition.
@@ -589,7 +633,7 @@ const file_internal_engine_lsm_partition_proto_rawDesc = "" +
 	"\x0fSegmentBoundary\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\fR\x05route\x12\x1d\n" +
 	"\n" +
-	"file_index\x18\x02 \x01(\rR\tfileIndex\"\xfb\x03\n" +
+	"file_index\x18\x02 \x01(\rR\tfileIndex\"\x9f\x05\n" +
 	"\rFileReference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -610,7 +654,13 @@ const file_internal_engine_lsm_partition_proto_rawDesc = "" +
 	"\tfirst_key\x18\f \x01(\fR\bfirstKey\x12\x19\n" +
 	"\blast_key\x18\r \x01(\fR\alastKey\x12&\n" +
 	"\x0fmax_entry_bytes\x18\x0e \x01(\rR\rmaxEntryBytes\x12!\n" +
-	"\fstored_bytes\x18\x0f \x01(\rR\vstoredBytes\"T\n" +
+	"\fstored_bytes\x18\x0f \x01(\rR\vstoredBytes\x12\x18\n" +
+	"\aindexes\x18\x10 \x03(\rR\aindexes\x12!\n" +
+	"\flowest_route\x18\x11 \x01(\fR\vlowestRoute\x12#\n" +
+	"\rhighest_route\x18\x12 \x01(\fR\fhighestRoute\x12\x1d\n" +
+	"\n" +
+	"blob_bytes\x18\x13 \x01(\x04R\tblobBytes\x12!\n" +
+	"\fblob_extents\x18\x14 \x01(\fR\vblobExtents\"T\n" +
 	"\x05Image\x12-\n" +
 	"\x06layout\x18\x01 \x01(\v2\x15.spate.lsm.DescriptorR\x06layout\x12\x1c\n" +
 	"\tremainder\x18\x02 \x01(\fR\tremainder\">\n" +

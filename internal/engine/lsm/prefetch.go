@@ -57,7 +57,7 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			if found := s.cache.find(reference.getTailAddress(), nil); found != nil {
-				for _, address := range s.listNarrowPages(descriptor, reference, found.tail) {
+				for _, address := range s.listUncachedBlocks(descriptor, reference, found.tail, isNarrow) {
 					pages = admit(pages, address)
 				}
 			}

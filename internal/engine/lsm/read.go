@@ -16,7 +16,7 @@ const slabBytes = 8 << 10
 type Read struct {
 	// Snapshot must be at least the partition's OldestSnapshot.
 	Snapshot, ObservedTimestamp hlc.Timestamp
-	// Columns lists the columns that the reader uses; 0 means all.
+	// Columns lists the columns that the reader uses; 0 means all. The rows that it gets may lack the others.
 	Columns row.Mask
 	// Filter, if not nil, excludes what the reader does not depend on.
 	Filter Filter
@@ -38,6 +38,10 @@ type Read struct {
 	countedBytes  int
 	// isBackground keeps the read from changing what the cache holds.
 	isBackground bool
+	// hasMissedBlob tells ReadAhead that a scan needs blobs.
+	hasMissedBlob bool
+	// blobReadAhead, if not nil, gets the blobs that the read needs, and the read continues without them.
+	blobReadAhead *blobReadAhead
 }
 
 // Filter narrows what a read depends on.
@@ -113,19 +117,25 @@ func (w *workspace) addHistory(read *Read) bool {
 	return !h.isMissing
 }
 
-// finishKey returns the row of the current key, or nil.
-func (w *workspace) finishKey(read *Read) []byte {
-	if !w.sum.isSet {
-		return nil
+// finishKey returns the row of the current key, or nil. ok is false if its blob must be fetched.
+func (w *workspace) finishKey(read *Read) (value []byte, ok bool) {
+	switch {
+	case !w.sum.isSet:
+		return nil, true
+	case w.sum.Kind != Put:
+	case w.sum.isBuffered:
+		value = w.concatenate(w.sum.Value, nil)
+	default:
+		value = w.sum.Value
+	}
+	if w.sum.hasBlob {
+		value = read.resolveBlob(value, read.Columns)
+		if value == nil {
+			return nil, false
+		}
 	}
 	read.observe(w.sum.Commit, w.sum.Proposal)
-	switch {
-	case w.sum.Kind != Put:
-		return nil
-	case w.sum.isBuffered:
-		return w.concatenate(w.sum.Value, nil)
-	}
-	return w.sum.Value
+	return value, true
 }
 
 func (r *Read) observe(commit, proposal hlc.Timestamp) {
@@ -162,23 +172,29 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 		return presenceUnknown
 	}
 	tail.prefetchIndex()
-	filter := read.findFilter(t, tail)
-	if len(filter) > 0 && probe.getUnsetBits(filter) != 0 {
+	if len(tail.filter) > 0 && probe.getUnsetBits(tail.filter) != 0 {
 		return keyAbsent
 	}
 	blockIndex := tail.search(key)
-	if blockIndex == tail.getBlockCount() || t.getNewestCommit(tail, blockIndex) < lowestCommit || len(filter) == 0 && !tail.hasIndex(keys.GetIndex(key)) {
+	if blockIndex == tail.getBlockCount() || tail.isOlderThan(blockIndex, lowestCommit) || lowestCommit > 0 && t.reference.NewestCommit < lowestCommit {
 		return keyAbsent
 	}
-	records, ok := w.findRecords(read, t, tail, blockIndex, key, probe.hash)
+	filter := read.findFilter(t, tail, blockIndex)
+	if len(filter) > 0 && probe.getUnsetBits(filter) != 0 || len(filter) == 0 && !tail.mayHoldKey(key) {
+		return keyAbsent
+	}
+	source, foundLeaf, ok := read.findData(t, tail, blockIndex)
 	switch {
+	case foundLeaf != nil:
+		source = foundLeaf.getBlock(read, foundLeaf.search(key))
 	case ok:
 	case len(filter) > 0:
 		return blockMissing
 	default:
-		read.requestFilter(t, tail)
+		read.requestFilter(t, tail, blockIndex)
 		return presenceUnknown
 	}
+	records := w.findRecords(read, &source, key, probe.hash)
 	if records == nil {
 		tail.recordAbsence()
 		return keyAbsent
@@ -214,7 +230,7 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 			return nil, false
 		}
 	}
-	return w.finishKey(read), true
+	return w.finishKey(read)
 }
 
 // addLayers adds the versions of key in layers to the current key. It returns false if a block is missing.

@@ -24,6 +24,16 @@ func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Parti
 	window := min(maxReadAheadBytes, s.cache.getCapacity()/readAheadDivisor)
 	// Concurrent scans share the memory for GETs in flight.
 	window = min(window, max((s.limits.fetchWindowBytes-s.GetFetchingBytes())/4, minTableCostBytes))
+	if read.hasMissedBlob {
+		read.hasMissedBlob = false
+		blobs := blobReadAhead{read, window}
+		for p := range partitions {
+			if part := w.clipSpan(span, p.Span()); part.IsEmpty() || blobs.remainingBytes <= 0 || !blobs.addSpan(p, part, false) {
+				break
+			}
+			blobs.remainingBytes -= minTableCostBytes
+		}
+	}
 	for _, pass := range []readAheadPass{{read, window, true}, {read, 2 * window, false}} {
 		for p := range partitions {
 			if pass.remainingBytes <= 0 || w.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {
@@ -59,6 +69,9 @@ func (r *readAheadPass) addSegment(layers []layer, span keys.Span) {
 func (r *readAheadPass) addRun(l *layer, span keys.Span, limitBytes int64) (passedBytes int64) {
 	for index, last := l.findTable(span.Start), l.findTable(span.End); index <= last && passedBytes < limitBytes; index++ {
 		t := &l.tables[index]
+		if !t.mayHoldKeys(span) {
+			continue
+		}
 		tail := r.read.findTail(t)
 		if tail == nil {
 			passedBytes += max(min(t.reference.getStoredBytes(), l.bytes), minTableCostBytes)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"spate/internal/kv/keys"
 )
 
 const (
@@ -19,6 +21,10 @@ const (
 type reclaimer struct {
 	nextPass    time.Time
 	sparseSince map[FileID]time.Time
+	// sparseFiles holds the files that have been sparse for reclaimDelay. Jobs share it, so each pass replaces it.
+	sparseFiles map[FileID]bool
+	// sharedSince holds the tails of the tables that may keep blobs outside their segments alive.
+	sharedSince map[blockAddress]time.Time
 	// dividedSince holds the first route of each group of segments that could be united.
 	dividedSince map[string]time.Time
 }
@@ -41,6 +47,7 @@ func (s *Store) planReclamation(views []*View, retention Retention, now time.Tim
 			for index := range group {
 				current := &group[index]
 				if next := cmp.Or(s.planGarbage(view, current, retention), r.planSparseTables(view, current, now)); next != nil {
+					next.sparseFiles = r.sparseFiles
 					planned.addJob(next)
 				}
 			}
@@ -52,43 +59,67 @@ func (s *Store) planReclamation(views []*View, retention Retention, now time.Tim
 
 func (r *reclaimer) findSparseFiles(views []*View, now time.Time) {
 	// deficits holds the bytes that each file lacks to be dense enough.
-	deficits := map[FileID]int64{}
+	deficits, sharedSince := map[FileID]int64{}, map[blockAddress]time.Time{}
+	addUse := func(file FileID, fileBytes, usedBytes int64) {
+		if fileBytes < minSparseBytes {
+			return
+		}
+		deficit, isKnown := deficits[file]
+		if !isKnown {
+			deficit = fileBytes / sparseRatio
+		}
+		deficits[file] = deficit - usedBytes
+	}
 	for _, view := range views {
 		for _, current := range view.segments {
 			for _, l := range current.listRuns() {
 				getShare := l.estimateShares(current.routes)
 				for index := range l.tables {
 					t := &l.tables[index]
-					if t.reference.FileBytes < minSparseBytes {
-						continue
+					addUse(t.tail.file, int64(t.reference.FileBytes), int64(getShare(t)*float64(t.reference.getStoredBytes())))
+					for extent := range t.reference.listBlobExtents() {
+						addUse(extent.file, extent.fileBytes, extent.liveBytes) // exact once the table lies within its segment
 					}
-					deficit, isKnown := deficits[t.tail.file]
-					if !isKnown {
-						deficit = int64(t.reference.FileBytes) / sparseRatio
+					if t.reference.mayRetainBlobs(current.routes) {
+						sharedSince[t.tail] = cmp.Or(r.sharedSince[t.tail], now)
 					}
-					deficits[t.tail.file] = deficit - int64(getShare(t)*float64(t.reference.getStoredBytes()))
 				}
 			}
 		}
 	}
-	sparseSince := map[FileID]time.Time{}
+	sparseSince, sparseFiles := map[FileID]time.Time{}, map[FileID]bool{}
 	for file, deficit := range deficits {
 		if deficit > 0 {
 			sparseSince[file] = cmp.Or(r.sparseSince[file], now)
+			sparseFiles[file] = now.Sub(sparseSince[file]) >= reclaimDelay
 		}
 	}
-	r.sparseSince = sparseSince
+	r.sparseSince, r.sparseFiles, r.sharedSince = sparseSince, sparseFiles, sharedSince
 }
 
-// planSparseTables returns a job that rewrites consecutive tables of current whose files have long been sparse, and no
-// others. It returns nil if there are none.
+// mayRetainBlobs reports whether the table may refer to enough blobs outside routes to pay for its rewrite, which drops them.
+func (r *FileReference) mayRetainBlobs(routes keys.Span) bool {
+	return isWorthRewriting(int64(r.BlobBytes), int64(r.TableBytes)) && !r.isWithin(routes)
+}
+
+// isWasteful reports whether t, in a segment with routes, keeps much more storage alive than it needs.
+func (r *reclaimer) isWasteful(t *table, routes keys.Span, now time.Time) bool {
+	for extent := range t.reference.listBlobExtents() {
+		if extent.hasGarbage() || r.sparseFiles[extent.file] {
+			return true
+		}
+	}
+	return r.sparseFiles[t.tail.file] || t.reference.mayRetainBlobs(routes) && now.Sub(r.sharedSince[t.tail]) >= reclaimDelay
+}
+
+// planSparseTables returns a job that rewrites consecutive wasteful tables of current, and no others.
+// It returns nil if there are none.
 func (r *reclaimer) planSparseTables(view *View, current *segment, now time.Time) *job {
 	// findSparse returns the first range of such tables in run.
 	findSparse := func(run *layer) (first, end int) {
 		for index := range run.tables {
-			since, isSparse := r.sparseSince[run.tables[index].tail.file]
 			switch {
-			case isSparse && now.Sub(since) >= reclaimDelay:
+			case r.isWasteful(&run.tables[index], current.routes, now):
 				end = index + 1
 			case first < end:
 				return first, end

@@ -31,6 +31,8 @@ type job struct {
 	oldestSnapshot hlc.Timestamp
 	inputBytes     int64
 	output         []*FileReference
+	// sparseFiles holds the files out of which the job copies its blobs.
+	sparseFiles map[FileID]bool
 }
 
 func (j *job) addReplacement(routes keys.Span, inputs, older []layer) *replacement {
@@ -103,6 +105,7 @@ func (v *View) planFlush(runBytes int64) (jobs []*job, replacements []*replaceme
 // rewriter runs the jobs of one flush or compaction.
 type rewriter struct {
 	*writer
+	relocation
 	retention Retention
 	merger    merger
 	history   history
@@ -216,7 +219,9 @@ func (r *rewriter) runJob(current *job) error {
 	first := current.replacements[0]
 	r.hasKeyBounds, r.continuesRun = first.isPartial() && first.layers[0].isIngested(), len(first.keptBefore) > 0
 	r.combiner.horizon = max(r.retention.Horizon, current.oldestSnapshot)
+	var sources []layer
 	for _, change := range current.replacements {
+		sources = append(sources, change.sources...)
 		for _, l := range change.sources {
 			change.oldestSnapshot = max(change.oldestSnapshot, min(l.newestCommit, r.combiner.horizon))
 			if l.memory != nil {
@@ -224,6 +229,9 @@ func (r *rewriter) runJob(current *job) error {
 			}
 		}
 	}
+	// The output may be installed in only some of its segments. It must not refer to the files of the others, which may be gone by then (I7).
+	r.selectRelocatedFiles(sources, func(file FileID) bool { return len(current.replacements) > 1 || current.sparseFiles[file] })
+	r.runBytes = current.inputBytes
 	err := r.store.visitTails(r.ctx, r.merger.read, listInputs(current), func(_ keys.Span, _ *table, tail *tableTail) {
 		indexes = tail.appendIndexes(indexes)
 	})
@@ -257,40 +265,45 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 	m.closeCursors()
 	m.addLayers(change.sources)
 	isBottom := !r.store.mayHoldKeys(change.older, span)
-	return r.visitKeys(func(key []byte, wasCached bool) error {
+	combine := func(key []byte) ([]byte, hlc.Timestamp) {
 		if !isBottom && change.sources[0].memory != nil {
 			r.collectBaseRow(change, key)
 		}
-		records, newestCommit := r.combiner.fold(r.versions, isBottom)
-		if len(records) == 0 {
-			return nil
+		kept := r.combiner.fold(r.versions, isBottom)
+		for index := range kept {
+			r.separateRow(&kept[index], index == 0 && change.sources[0].memory != nil)
 		}
-		if err := r.addEntry(key, records, newestCommit, wasCached); err != nil {
+		return r.combiner.encodeRecords(kept)
+	}
+	return r.mergeKeys(combine, func(entry mergedEntry) error {
+		if err := r.addEntry(entry.key, entry.records, entry.newestCommit, entry.wasCached); err != nil {
 			return err
 		}
-		if newestKind := Kind(records[0] & kindMask); !isBottom && newestKind != Delta {
-			r.countHiddenRow(change.older, key, newestKind)
+		if newestKind := Kind(entry.records[0] & kindMask); !isBottom && newestKind != Delta {
+			r.countHiddenRow(change.older, entry.key, newestKind)
 		}
 		return nil
 	})
 }
 
-// visitKeys calls visit for each key of r.merger, after collectVersions.
-func (r *rewriter) visitKeys(visit func(key []byte, wasCached bool) error) error {
+// mergeKeys calls combine for each key of r.merger, after collectVersions, and later write unless no records remain.
+func (r *rewriter) mergeKeys(combine func(key []byte) (records []byte, newestCommit hlc.Timestamp), write func(mergedEntry) error) error {
 	m := &r.merger
 	for {
 		r.mergedKey = r.mergedKey[:0]
 		for ok := m.seek(); ok; ok = m.advance() {
 			key := m.findKey()
 			if key == nil {
-				return nil
+				return r.drainQueue(write)
 			}
 			wasCached, isComplete := r.collectVersions()
 			if !isComplete {
 				break
 			}
-			if err := visit(key, wasCached); err != nil {
-				return err
+			if records, newestCommit := combine(key); len(records) > 0 {
+				if err := r.enqueueEntry(mergedEntry{key, records, newestCommit, wasCached}, write); err != nil {
+					return err
+				}
 			}
 			r.mergedKey = append(r.mergedKey[:0], key...)
 		}
@@ -312,7 +325,7 @@ func (r *rewriter) collectBaseRow(change *replacement, key []byte) {
 	w, read := r.merger.workspace, Read{Snapshot: r.combiner.horizon, cache: r.store.cache, isBackground: true}
 	w.startKey()
 	ok := w.addLayers(&read, change.older, key, hashKey(key))
-	if ok && w.sum.isComplete() && !w.hasInvisible && len(w.sum.Value) <= maxNarrowBytes {
+	if ok && w.sum.isComplete() && !w.hasInvisible && !w.sum.hasBlob && len(w.sum.Value) <= maxNarrowBytes {
 		r.versions = append(r.versions, w.sum.Version)
 		change.oldestSnapshot = max(change.oldestSnapshot, w.sum.Commit)
 	}

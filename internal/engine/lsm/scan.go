@@ -31,6 +31,9 @@ func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool
 	w.cursors = s.cursors
 	p.store.Counters.ScannedVersions.add(w.stripe, int64(p.store.limits.scanSteps-s.remainingSteps))
 	w.release()
+	if s.hasMissedBlob {
+		p.readBlobsAhead(read, s.unread, reverse)
+	}
 	return s.unread, outcome != scanMissed
 }
 
@@ -51,6 +54,7 @@ type scan struct {
 	unread         keys.Span
 	remainingSteps int
 	visitsDeleted  bool
+	hasMissedBlob  bool
 	// lastKey is the last key that was read, if unread does not exclude it yet.
 	lastKey []byte
 
@@ -137,7 +141,9 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 		}
 		value, isResolved := s.resolveFilteredKey(key)
 		if !isResolved {
-			s.collectHistoryMisses()
+			if !s.hasMissedBlob {
+				s.collectHistoryMisses()
+			}
 			break
 		}
 		s.lastKey = key
@@ -173,7 +179,7 @@ func (s *scan) collectHistoryMisses() {
 }
 
 // visitPlainRows continues a forward scan within the block of the current key, without merging, while no other layer
-// has a key and the newest version is a visible put. It returns false if visit does.
+// has a key and the newest version is a visible put without a blob. It returns false if visit does.
 func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 	var c *cursor
 	end := s.span.End
@@ -198,7 +204,7 @@ func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 			version.Commit, version.Proposal = reference.NewestCommit, reference.IngestProposal
 		}
 		decodeRecord(c.records, &version)
-		if version.Kind != Put || version.Commit > s.read.Snapshot || bytes.Compare(key, end) >= 0 {
+		if version.Kind != Put || version.hasBlob || version.Commit > s.read.Snapshot || bytes.Compare(key, end) >= 0 {
 			s.setKey(c, key)
 			c.isCurrent = false // It has already advanced.
 			break
@@ -237,7 +243,9 @@ func (s *scan) resolveKey() (value []byte, ok bool) {
 		}
 	}
 	s.remainingSteps -= w.stepCount
-	return w.finishKey(s.read), true
+	value, ok = w.finishKey(s.read)
+	s.hasMissedBlob = !ok
+	return value, ok
 }
 
 // extendEmptyRange records that key, just resolved, has no row at or above the snapshot. It reports

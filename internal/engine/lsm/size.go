@@ -41,7 +41,7 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, rangeCount int) int64 {
 	var weight int64
 	for index := range l.tables {
 		t := &l.tables[index]
-		tableBytes := int64(t.reference.TableBytes)
+		tableBytes := t.reference.getDataBytes()
 		if !t.reference.mayOverlap(routes) {
 			continue
 		} else if t.reference.isWithin(routes) {
@@ -49,11 +49,11 @@ func (s *Store) weighLayer(l *layer, routes keys.Span, rangeCount int) int64 {
 			continue
 		}
 		found := s.cache.find(t.tail, nil)
-		if found == nil || found.tail.getBlockCount() == 1 {
+		if found == nil || found.tail.getBlockCount() == 1 && len(found.tail.samples) == 0 {
 			weight += tableBytes / int64(rangeCount)
 			continue
 		}
-		found.tail.visitBlockRanges(t.reference, routes, func(first, end int, blockBytes int64) { weight += int64(end-first) * blockBytes })
+		found.tail.visitSampleRanges(t.reference, routes, func(first, end int, sampleBytes int64) { weight += int64(end-first) * sampleBytes })
 	}
 	return weight
 }
@@ -63,9 +63,9 @@ func (l *layer) estimateShares(routes keys.Span) func(t *table) float64 {
 	usedBytes, crossingBytes := l.bytes, int64(1)
 	for index := range l.tables {
 		if reference := l.tables[index].reference; reference.isWithin(routes) {
-			usedBytes -= int64(reference.TableBytes)
+			usedBytes -= reference.getDataBytes()
 		} else {
-			crossingBytes += int64(reference.TableBytes)
+			crossingBytes += reference.getDataBytes()
 		}
 	}
 	return func(t *table) float64 {
@@ -82,21 +82,23 @@ type routeSample struct {
 	bytes int64
 }
 
-// visitBlockRanges calls visit for each index with the blocks that end within routes, and their mean size before compression.
-func (t *tableTail) visitBlockRanges(reference *FileReference, routes keys.Span, visit func(first, end int, blockBytes int64)) {
+// visitSampleRanges calls visit for each index with the range of getSamples within routes, and the mean size that one stands for.
+func (t *tableTail) visitSampleRanges(reference *FileReference, routes keys.Span, visit func(first, end int, sampleBytes int64)) {
+	samples := t.getSamples()
 	for index, statistics := range t.listStatistics(reference) {
 		span, whole := getKeySpan(index, routes), getKeySpan(index, keys.AllRoutes())
-		if first, end := t.search(span.Start), t.search(span.End); first < end {
-			visit(first, end, statistics.bytes/int64(max(t.search(whole.End)-t.search(whole.Start), 1)))
+		if first, end := samples.search(span.Start), samples.search(span.End); first < end {
+			visit(first, end, statistics.bytes/int64(max(samples.search(whole.End)-samples.search(whole.Start), 1)))
 		}
 	}
 }
 
-// appendSamples appends a sample for each block of t that ends within routes.
+// appendSamples appends the samples of t within routes.
 func (t *tableTail) appendSamples(samples []routeSample, reference *FileReference, routes keys.Span) []routeSample {
-	t.visitBlockRanges(reference, routes, func(first, end int, blockBytes int64) {
-		for blockIndex := first; blockIndex < end; blockIndex++ {
-			samples = append(samples, routeSample{keys.GetRoute(slices.Concat(t.keyPrefix, t.getKeySuffix(blockIndex))), blockBytes})
+	sampleKeys := t.getSamples()
+	t.visitSampleRanges(reference, routes, func(first, end int, sampleBytes int64) {
+		for index := first; index < end; index++ {
+			samples = append(samples, routeSample{keys.GetRoute(slices.Concat(sampleKeys.keyPrefix, sampleKeys.getKeySuffix(index))), sampleBytes})
 		}
 	})
 	return samples
@@ -121,7 +123,7 @@ func findQuantiles(samples []routeSample, rangeCount int) [][]byte {
 }
 
 // SuggestSplit returns ascending routes strictly within descriptor: at most rangeCount-1 that divide
-// its flushed data evenly by size, to the precision of a block, and the start of each partition group
+// its flushed data evenly by size, to the precision of its samples, and the start of each partition group
 // after the first that has data.
 func (s *Store) SuggestSplit(ctx context.Context, descriptor *Descriptor, rangeCount int) ([][]byte, error) {
 	segments, err := descriptor.decodeSegments()

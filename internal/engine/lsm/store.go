@@ -57,17 +57,19 @@ type Store struct {
 
 	// Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
 	reclaimer    reclaimer
-	warmedTables map[blockAddress]bool
+	warmedTables map[blockAddress]warmStage
 }
 
 // limits holds the sizes that shape files and reads. Tests shrink them.
 type limits struct {
 	blockBytes      int // before compression
 	minBlockEntries int
-	pageBytes       int // less than 64 KiB: block offsets have 16 bits
-	inlineBytes     int // a table's only page, and its filter, up to this size are stored in its tail
-	historyBytes    int // older versions of a key beyond this size get a block of their own
-	summaryBytes    int // least distance between two summary records
+	pageBytes       int   // less than 64 KiB: block offsets have 16 bits
+	inlineBytes     int   // a table's only page, and its filter, up to this size are stored in its tail
+	historyBytes    int   // older versions of a key beyond this size get a block of their own
+	summaryBytes    int   // least distance between two summary records
+	blobBytes       int   // of the wide fields of a row that is stored as a blob
+	blobExtentBytes int64 // a rewrite copies the blobs of smaller extents
 	// flushRunBytes bounds the memtables that one run of a flush holds. The versions of a key in a run are one entry, which
 	// cannot span files.
 	flushRunBytes    int64
@@ -90,6 +92,8 @@ var defaultLimits = limits{
 	inlineBytes:      4 << 10,
 	historyBytes:     4 << 10,
 	summaryBytes:     512,
+	blobBytes:        2 << 10,
+	blobExtentBytes:  1 << 20,
 	flushRunBytes:    64 << 20,
 	flushFileBytes:   64 << 20,
 	fileBytes:        32 << 20,
@@ -124,7 +128,7 @@ func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 		cache:          newCache(cacheBytes),
 		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
 		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
-		warmedTables:   map[blockAddress]bool{},
+		warmedTables:   map[blockAddress]warmStage{},
 		unfinished:     map[uint64]struct{}{},
 		pending:        map[uint64]struct{}{},
 	}

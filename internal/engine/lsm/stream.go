@@ -13,25 +13,19 @@ const (
 	passCost = unpackCost / 4
 )
 
-// unpackIfDue charges a read of a packed block of tail, and returns the unpacked block or nil.
-func (w *workspace) unpackIfDue(read *Read, tail *tableTail, blockIndex int, packed []byte, cost int) dataBlock {
+// unpackIfDue returns the block of source, or nil if that is packed and stays so. It charges cost for a packed one.
+func (w *workspace) unpackIfDue(read *Read, source *blockSource, cost int) dataBlock {
+	if source.packed == nil {
+		return source.data
+	}
 	w.packedReadCost += cost
 	if w.packedReadCost < unpackCost || read.isBackground {
 		return nil
 	}
 	w.packedReadCost %= unpackCost
-	data := w.stream.unpackBlock(packed)
-	read.cache.insertUnpacked(data, &tail.unpackedBlocks[blockIndex])
+	data := w.stream.unpackBlock(source.packed)
+	read.cache.insertUnpacked(data, source.unpackedPointer)
 	return data
-}
-
-// findData is Read.findData with unpackIfDue. packed matters only if data is nil.
-func (w *workspace) findData(read *Read, t *table, tail *tableTail, blockIndex, cost int) (data dataBlock, packed []byte) {
-	data, packed = read.findData(t, tail, blockIndex)
-	if packed != nil {
-		data = w.unpackIfDue(read, tail, blockIndex, packed, cost+len(packed))
-	}
-	return data, packed
 }
 
 // recentStream is the position of a point read in a packed block. The next one often continues from there, as in an UPDATE of a range.
@@ -41,12 +35,9 @@ type recentStream struct {
 	entryStream
 }
 
-// findRecords returns the records of key in a block of t, or nil. ok is false if the block's page must be fetched.
-func (w *workspace) findRecords(read *Read, t *table, tail *tableTail, blockIndex int, key []byte, hash uint64) (records []byte, ok bool) {
-	data, packed := read.findData(t, tail, blockIndex)
-	if data == nil && packed == nil {
-		return nil, false
-	}
+// findRecords returns the records of key in a block, or nil.
+func (w *workspace) findRecords(read *Read, source *blockSource, key []byte, hash uint64) []byte {
+	data, packed := source.data, source.packed
 	var recent *recentStream
 	if packed != nil {
 		recent = w.findRecentStream(packed, key)
@@ -54,10 +45,10 @@ func (w *workspace) findRecords(read *Read, t *table, tail *tableTail, blockInde
 		if recent == nil {
 			cost = seekCost + len(packed)
 		}
-		data = w.unpackIfDue(read, tail, blockIndex, packed, cost)
+		data = w.unpackIfDue(read, source, cost)
 	}
 	if data != nil {
-		return data.findRecords(key, hash), true
+		return data.findRecords(key, hash)
 	}
 	if recent == nil {
 		w.openedStreamCount++
@@ -67,16 +58,16 @@ func (w *workspace) findRecords(read *Read, t *table, tail *tableTail, blockInde
 		found := recent.seek(key)
 		if !found {
 			recent.source = nil
-			return nil, true
+			return nil
 		}
 	}
 	for len(recent.rest) > 0 && bytes.Compare(recent.key, key) < 0 {
 		recent.next()
 	}
 	if !bytes.Equal(recent.key, key) {
-		return nil, true
+		return nil
 	}
-	return w.concatenate(recent.records, nil), true
+	return w.concatenate(recent.records, nil)
 }
 
 // findRecentStream returns a stream of packed that has not passed key, or nil.

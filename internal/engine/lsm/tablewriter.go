@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// A block of wide rows grows to limits.minBlockEntries or maxBlockBytes, so that the index of 500 GB of them fits
-	// in a default cache. A larger block has one entry, and is not packed, which bounds the time of a read.
+	// A block of large entries grows to limits.minBlockEntries or maxBlockBytes.
+	// A larger block has one entry, and is not packed, which bounds the time of a read.
 	maxBlockBytes = 40 << 10
+	// maxPageBlocks bounds the index of a page whose blocks compress well.
+	maxPageBlocks = 256
 	// Packing must save 1/minSavingDivisor of a block.
 	minSavingDivisor = 8
 	// The only block of a table is not packed up to this size.
@@ -28,37 +30,58 @@ type tableState struct {
 	tableStart int
 	// tableBytes counts the finished blocks before compression.
 	tableBytes int
-	// hashes has an element per key, and prefixHashes one per distinct prefix that is not a key.
-	hashes, prefixHashes []uint64
-	statistics           []indexStatistics
-	// hasCachedPage is set if a page of the table was added to the cache, and hasPackedPage if one is compressed.
-	hasCachedPage, hasPackedPage bool
+	keyCount   int
+	statistics []indexStatistics
+	sampler    sampler
+
+	// The current part of the filter. filterHashes has the keys and prefixes of its finished blocks, and filterStart is the offset of its
+	// first page. hasCachedPage is set if one of its pages was added to the cache.
+	filterHashes  []uint64
+	filterStart   int
+	hasCachedPage bool
 
 	// The current page.
-	page, pageOffsets []byte
-	wasPageCached     bool
-	packer            packer
+	page          leaf
+	pageOffsets   []byte
+	pageCommit    hlc.Timestamp
+	wasPageCached bool
+	packer        packer
+	encoded       []byte
 
 	// The current data block.
 	block, offsets []byte
-	lastKey        []byte
-	blockCommit    hlc.Timestamp
-	cachedCount    int
+	// hashes has an element per key, and prefixHashes one per prefix that is not a key and that the previous key lacks.
+	hashes, prefixHashes []uint64
+	lastKey              []byte
+	blockCommit          hlc.Timestamp
+	cachedCount          int
+	blockBlobBytes       int64
 }
 
 // isBlockFull reports whether an entry of entryBytes must start another block.
 func (w *writer) isBlockFull(entryBytes int) bool {
 	count := len(w.offsets) / 2
 	size := len(w.block) + 3*count + entryBytes + 8
-	return count > 0 && (size > maxBlockBytes || size > w.store.limits.blockBytes && count >= w.store.limits.minBlockEntries)
+	return count > 0 && (size > maxBlockBytes || size > w.store.limits.blockBytes && count >= w.store.limits.minBlockEntries || w.isSampleDue(w.blockBlobBytes))
+}
+
+// isSampleDue reports whether entries with blobBytes in blobs must end their block, because only the last keys of blocks are candidates for a split.
+func (w *writer) isSampleDue(blobBytes int64) bool {
+	const minSampleCount, maxSampleBytes = 8, 8 << 20
+	return blobBytes >= min(max(w.runBytes/minSampleCount, maxBlockBytes), maxSampleBytes)
+}
+
+func isWorthCompressing(compressedBytes, originalBytes int) bool {
+	return compressedBytes < originalBytes-originalBytes/minSavingDivisor
 }
 
 // appendEntry adds an entry to the current block.
 func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wasCached bool) {
 	route := keys.GetRoute(key)
-	if len(w.hashes) == 0 || keys.GetIndex(key) != keys.GetIndex(w.lastKey) {
+	if w.keyCount == 0 || keys.GetIndex(key) != keys.GetIndex(w.lastKey) {
 		w.tail.indexes, w.statistics = append(w.tail.indexes, key[:keys.IndexLength]...), append(w.statistics, indexStatistics{})
-		if len(w.hashes) == 0 || bytes.Compare(route, w.tail.lowestRoute) < 0 {
+		clear(w.extentIndexes)
+		if w.keyCount == 0 || bytes.Compare(route, w.tail.lowestRoute) < 0 {
 			w.tail.lowestRoute = append(w.tail.lowestRoute[:0], route...)
 		}
 	}
@@ -67,33 +90,40 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 	}
 
 	var newest Version
-	older, entryBytes, statistics := decodeRecord(records, &newest), len(key)+len(records), &w.statistics[len(w.statistics)-1]
-	w.historyBytes += int64(len(older))
+	older, statistics := decodeRecord(records, &newest), &w.statistics[len(w.statistics)-1]
+	entryBytes, olderBytes := int64(len(key)+len(records)), int64(len(older))
+	if newest.hasBlob || len(older) > 0 {
+		blobBytes, obsoleteBytes := w.addBlobReferences(records)
+		statistics.blobBytes += blobBytes
+		entryBytes, olderBytes, w.blockBlobBytes = entryBytes+blobBytes, olderBytes+obsoleteBytes, w.blockBlobBytes+blobBytes
+	}
+	w.writtenBytes += entryBytes
+	w.historyBytes += olderBytes
 	statistics.keyCount++
-	statistics.bytes += int64(entryBytes)
+	statistics.bytes += entryBytes
 	if newest.Kind == Delete {
 		statistics.tombstoneCount++
-		statistics.obsoleteBytes += int64(entryBytes)
+		statistics.obsoleteBytes += entryBytes
 	} else {
-		statistics.obsoleteBytes += int64(len(older))
+		statistics.obsoleteBytes += olderBytes
 	}
 	if entryBytes > minRecordedEntryBytes {
-		w.reference.MaxEntryBytes = max(w.reference.MaxEntryBytes, uint32(entryBytes))
+		w.reference.MaxEntryBytes = max(w.reference.MaxEntryBytes, uint32(min(entryBytes, maxEntryBytes)))
 	}
 	// Reading the latest version of a hot row, or its neighbours, should not load a long history.
 	if len(older) > w.store.limits.historyBytes {
-		address := w.appendBlock(older, typeHistory, wasCached && w.store.cache.hasFreeCapacity())
+		address := w.appendBlock(&w.file, older, typeHistory, wasCached && w.store.cache.hasFreeCapacity())
 		records = appendExtent(append(bytes.Clone(records[:len(records)-len(older)]), flagOverflow), address)
 		records = binary.LittleEndian.AppendUint64(records, findLowestProposal(older))
 		w.tableBytes += len(older)
 	}
 
 	for prefix := range listPrefixes(key) {
-		if len(prefix) < len(key) && (len(w.hashes) == 0 || !bytes.HasPrefix(w.lastKey, prefix)) {
+		if len(prefix) < len(key) && (w.keyCount == 0 || !bytes.HasPrefix(w.lastKey, prefix)) {
 			w.prefixHashes = append(w.prefixHashes, hashKey(prefix))
 		}
 	}
-	w.hashes = append(w.hashes, hashKey(key))
+	w.hashes, w.keyCount = append(w.hashes, hashKey(key)), w.keyCount+1
 	w.offsets = binary.LittleEndian.AppendUint16(w.offsets, uint16(len(w.block)))
 	w.block = append(appendPrefixed(w.block, key), records...)
 	w.lastKey = append(w.lastKey[:0], key...)
@@ -105,102 +135,33 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 
 func (w *writer) finishBlock(isLast bool) {
 	count := len(w.offsets) / 2
-	for _, hash := range w.hashes[len(w.hashes)-count:] {
+	for _, hash := range w.hashes {
 		w.block = append(w.block, byte(hash))
 	}
 	w.block = binary.LittleEndian.AppendUint16(append(w.block, w.offsets...), uint16(count))
-	w.storeBlock(isLast && w.tail.getBlockCount() == 0, 4*w.cachedCount >= count)
+	w.storeBlock(isLast && w.keyCount == count, 4*w.cachedCount >= count)
 
-	w.tail.keySuffixes = append(w.tail.keySuffixes, w.lastKey...)
-	w.tail.keyEnds = binary.LittleEndian.AppendUint32(w.tail.keyEnds, uint32(len(w.tail.keySuffixes)))
-	w.tail.commits = binary.LittleEndian.AppendUint64(w.tail.commits, w.blockCommit)
+	w.filterHashes = append(append(w.filterHashes, w.hashes...), w.prefixHashes...)
 	w.reference.NewestCommit = max(w.reference.NewestCommit, w.blockCommit)
 	w.tableBytes += len(w.block)
-	w.block, w.offsets, w.blockCommit, w.cachedCount = w.block[:0], w.offsets[:0], 0, 0
+	w.sampler.offerBlock(w.lastKey, int64(len(w.block))+w.blockBlobBytes)
+	w.block, w.offsets, w.hashes, w.prefixHashes = w.block[:0], w.offsets[:0], w.hashes[:0], w.prefixHashes[:0]
+	w.blockCommit, w.cachedCount, w.blockBlobBytes = 0, 0, 0
 }
 
-// storeBlock puts the completed w.block into the tail, the current page or a page of its own.
-func (w *writer) storeBlock(isOnlyBlock, wasCached bool) {
-	packed := w.block
-	if len(w.block) <= maxBlockBytes && (!isOnlyBlock || len(w.block) > maxInlineBlockBytes) {
-		packed = w.packer.packBlock(w.block)
-	}
-	isPacked := len(packed) < len(w.block)-len(w.block)/minSavingDivisor
-	if !isPacked && isOnlyBlock && len(w.block) <= w.store.limits.inlineBytes {
-		w.tail.inlineBlock = append(w.tail.inlineBlock, w.block...)
-		return
-	}
-	if !isPacked || len(w.page)+len(packed) > w.store.limits.pageBytes {
-		w.finishPage(false)
-	}
-	if len(w.page) == 0 {
-		w.tail.firstBlocks = binary.LittleEndian.AppendUint32(w.tail.firstBlocks, uint32(w.tail.getBlockCount()))
-	}
-	if !isPacked {
-		w.appendPage(w.block, typeData, wasCached)
-		return
-	}
-	w.pageOffsets = binary.LittleEndian.AppendUint16(w.pageOffsets, uint16(len(w.page)))
-	w.page, w.wasPageCached, w.hasPackedPage = append(w.page, packed...), w.wasPageCached || wasCached, true
-}
-
-func (w *writer) finishPage(isLast bool) {
-	if len(w.page) == 0 {
-		return
-	}
-	w.page = binary.LittleEndian.AppendUint16(append(w.page, w.pageOffsets...), uint16(len(w.pageOffsets)/2))
-	if isLast && w.tail.getPageCount() == 0 && len(w.page) <= w.store.limits.inlineBytes {
-		w.tail.inlinePage = append(w.tail.inlinePage, w.page...)
-	} else {
-		w.appendPage(w.page, typePage, w.wasPageCached)
-	}
-	w.page, w.pageOffsets, w.wasPageCached = w.page[:0], w.pageOffsets[:0], false
-}
-
-func (w *writer) appendPage(payload []byte, kind blockType, wasCached bool) {
-	shouldCache := wasCached || w.store.cache.hasFreeCapacity()
-	w.tail.pageExtents = appendExtent(w.tail.pageExtents, w.appendBlock(payload, kind, shouldCache))
-	w.hasCachedPage = w.hasCachedPage || shouldCache
-}
-
-// storeFilter keeps a large filter out of the tail, because only reads of absent keys need it. It omits one that
-// would take half as much memory as the pages that it saves reading.
-func (w *writer) storeFilter() {
-	w.prefixHashes = append(w.prefixHashes, w.hashes...)
-	hashes := w.prefixHashes
-	w.prefixHashes, w.tail.filterDepth = hashes[:0], append(w.tail.filterDepth, filterDepth)
-	switch size := getFilterBytes(len(hashes)); {
-	case size <= w.store.limits.inlineBytes:
-		w.tail.filter = appendFilter(w.tail.filter, hashes)
-	case 2*size <= len(w.data)-w.tableStart:
-		w.block = appendFilter(w.block[:0], hashes)
-		w.tail.filterExtent = appendExtent(w.tail.filterExtent, w.appendBlock(w.block, typeFilter, w.hasCachedPage))
-	}
-}
-
-// encodeTail completes w.tail, and removes from it what the reader can infer.
+// encodeTail completes w.tail.
 func (w *writer) encodeTail() []byte {
 	t := &w.tail
-	whole, count := tableTail{keyEnds: slices.Clone(t.keyEnds), keySuffixes: t.keySuffixes}, t.getBlockCount()
-	t.keyPrefix = append(t.keyPrefix, w.lastKey[:getSharedLength(whole.getKeySuffix(0), w.lastKey)]...)
-	t.keyEnds, t.keySuffixes = t.keyEnds[:0], t.keySuffixes[:0]
-	for blockIndex := range count {
-		t.keySuffixes = append(t.keySuffixes, whole.getKeySuffix(blockIndex)[len(t.keyPrefix):]...)
-		t.keyEnds = binary.LittleEndian.AppendUint32(t.keyEnds, uint32(len(t.keySuffixes)))
-	}
-	if bytes.Equal(t.commits[8:], t.commits[:8*count-8]) { // all are equal
-		t.commits = t.commits[:0]
-	}
-	if !w.hasPackedPage {
-		t.firstBlocks = t.firstBlocks[:0]
-	}
+	t.compress()
+	t.samples = w.sampler.finishTable(t.samples, w.lastKey, t.getBlockCount())
 	for index := range w.statistics {
 		for _, field := range w.statistics[index].listFields() {
 			t.statistics = binary.AppendUvarint(t.statistics, uint64(*field))
 		}
+		t.blobBytes = binary.AppendUvarint(t.blobBytes, uint64(w.statistics[index].blobBytes))
 	}
-	w.block = t.appendEncoded(w.block[:0])
-	return bytes.Clone(w.block)
+	w.encoded = t.appendEncoded(w.encoded[:0])
+	return bytes.Clone(w.encoded)
 }
 
 func (w *writer) finishTable() {
@@ -211,24 +172,30 @@ func (w *writer) finishTable() {
 		w.finishBlock(true)
 	}
 	w.finishPage(true)
-	w.storeFilter()
+	w.finishFilter()
 	payload := w.encodeTail()
 	w.tails = append(w.tails, pendingTail{w.reference, payload})
 	w.tailBytes += len(payload) + trailerBytes
-	w.reference.StoredBytes = uint32(len(w.data) - w.tableStart + len(payload) + trailerBytes)
+	w.reference.StoredBytes = uint32(len(w.file.data) - w.tableStart + len(payload) + trailerBytes)
 	w.reference.TableBytes = uint32(w.tableBytes + len(payload) - len(w.tail.inlineBlock) - len(w.tail.inlinePage))
 	w.fileTableBytes += int(w.reference.TableBytes)
 	if w.hasKeyBounds {
 		w.reference.LastKey = bytes.Clone(w.lastKey)
+	} else {
+		w.reference.Indexes = make([]uint32, 0, len(w.statistics))
+		for id := range slices.Chunk(w.tail.indexes, keys.IndexLength) {
+			w.reference.Indexes = append(w.reference.Indexes, uint32(keys.GetIndex(id)))
+		}
+		w.reference.LowestRoute, w.reference.HighestRoute = bytes.Clone(w.tail.lowestRoute), bytes.Clone(w.tail.highestRoute)
 	}
 	if w.isBulk {
 		routes := keys.Span{Start: w.tail.lowestRoute, End: keys.Next(w.tail.highestRoute)}
-		quantiles := findQuantiles(w.tail.appendSamples(nil, w.reference, routes), min(bulkSampleCount, w.tail.getBlockCount()))
+		samples := w.tail.appendSamples(nil, w.reference, routes)
+		quantiles := findQuantiles(samples, min(bulkSampleCount, len(samples)))
 		w.reference.RouteSamples = append(append([][]byte{bytes.Clone(routes.Start)}, quantiles...), bytes.Clone(w.tail.highestRoute))
 	}
 	for _, section := range w.tail.listSections() {
 		*section = (*section)[:0]
 	}
-	w.reference, w.hashes, w.statistics, w.block = nil, w.hashes[:0], w.statistics[:0], w.block[:0]
-	w.tableBytes, w.hasCachedPage, w.hasPackedPage = 0, false, false
+	w.reference, w.statistics, w.tableBytes, w.keyCount = nil, w.statistics[:0], 0, 0
 }

@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"spate/internal/base/cpu"
-	"spate/internal/base/hlc"
 	"spate/internal/kv/keys"
 )
 
@@ -22,20 +20,18 @@ const (
 	minWideBlockBytes = 16 << 10
 )
 
-// tableTail is the decoded index of a table. Its blocks are stored in pages; an uncompressed block is a page by itself.
+// tableTail is the decoded root of a table's index. Its blocks are stored in pages. An uncompressed block is a page by itself, and a leaf
+// counts as one block.
 type tableTail struct {
 	// prefixDepth is the value of filterDepth.
 	prefixDepth byte
-	// filter is empty if the table has none, or if filterExtent locates it.
-	filter, filterExtent []byte
+	// filter is empty if the table has none, or if filterExtents locates its parts.
+	filter, filterExtents []byte
 	// searchedBytes is the start of the sections that a search reads.
 	searchedBytes []byte
 	// filterDepth is empty, or one byte: the filter also holds the key prefixes of up to that many tuple elements.
 	filterDepth []byte
-	// The last key of each block is keyPrefix and a part of keySuffixes, whose 32-bit end is in keyEnds.
-	keyPrefix, keyEnds, keySuffixes []byte
-	// commits holds the highest commit of each block. It is empty if all have that of the table.
-	commits []byte
+	keyIndex
 	// A small table has inlineBlock or inlinePage in place of pageExtents.
 	inlineBlock, inlinePage []byte
 	pageExtents             []byte
@@ -44,6 +40,12 @@ type tableTail struct {
 	// indexes lists the IDs of the indexes with keys in the table, 4 bytes each, and statistics their indexStatistics.
 	indexes, statistics       []byte
 	lowestRoute, highestRoute []byte
+	// filterStarts holds the 32-bit index of the first block of each part of the filter after the first.
+	filterStarts []byte
+	// blobBytes holds a varint for each index. It is empty before version 3.
+	blobBytes []byte
+	// samples is empty, or what a sampler has selected.
+	samples []byte
 
 	// These point to what the cache holds. The first is nil if no block is packed, and the second if the blocks are wide.
 	unpackedBlocks, pages []atomic.Pointer[block]
@@ -51,9 +53,7 @@ type tableTail struct {
 	inlinePointers [12]atomic.Pointer[block]
 	// regions has an element for each regionPageCount pages.
 	regions     []region
-	filterBlock atomic.Pointer[block]
-	// searchedFilterCount is cache.filterCount when the cache last lacked the filter.
-	searchedFilterCount atomic.Uint32
+	filterParts []filterPart
 	// needsFilter is set once a read has found nothing.
 	needsFilter atomic.Bool
 }
@@ -65,16 +65,18 @@ type indexStatistics struct {
 	// obsoleteBytes is the part of bytes that tombstones and superseded versions take, plus the wide rows that the table
 	// hides in older runs.
 	bytes, obsoleteBytes int64
+	// blobBytes is the part of bytes in blobs.
+	blobBytes int64
 }
 
 func (s *indexStatistics) listFields() [4]*int64 {
 	return [...]*int64{&s.keyCount, &s.tombstoneCount, &s.bytes, &s.obsoleteBytes}
 }
 
-func (t *tableTail) listSections() [15]*[]byte {
+func (t *tableTail) listSections() [18]*[]byte {
 	return [...]*[]byte{
-		&t.filter, &t.filterExtent, &t.indexes, &t.keyPrefix, &t.keyEnds, &t.keySuffixes, &t.commits, &t.inlineBlock, &t.inlinePage,
-		&t.pageExtents, &t.firstBlocks, &t.statistics, &t.lowestRoute, &t.highestRoute, &t.filterDepth,
+		&t.filter, &t.filterExtents, &t.indexes, &t.keyPrefix, &t.keyEnds, &t.keySuffixes, &t.commits, &t.inlineBlock, &t.inlinePage,
+		&t.pageExtents, &t.firstBlocks, &t.statistics, &t.lowestRoute, &t.highestRoute, &t.filterDepth, &t.filterStarts, &t.blobBytes, &t.samples,
 	}
 }
 
@@ -100,7 +102,8 @@ func (t *tableTail) decode(kind blockType, payload []byte) {
 	}
 	pageCount := t.getPageCount()
 	t.regions = make([]region, (pageCount+regionPageCount-1)/regionPageCount)
-	isWide := pageCount > 0 && len(t.firstBlocks) == 0 &&
+	t.filterParts = make([]filterPart, len(t.filterExtents)/extentBytes)
+	isWide := pageCount > 0 && len(t.firstBlocks) == 0 && len(t.blobBytes) == 0 &&
 		t.getPageAddress(FileID{}, pageCount-1).getEnd()-int64(t.getPageAddress(FileID{}, 0).offset) >= int64(pageCount)*minWideBlockBytes
 	if len(t.firstBlocks) > 0 {
 		pointers := t.makePointers(pageCount + t.getBlockCount())
@@ -151,8 +154,6 @@ func decodeExtent(file FileID, encoded []byte) blockAddress {
 	return blockAddress{file, binary.LittleEndian.Uint32(encoded), binary.LittleEndian.Uint32(encoded[4:])}
 }
 
-func (t *tableTail) getBlockCount() int { return len(t.keyEnds) / 4 }
-
 // getPageCount returns 0 if the data is inline.
 func (t *tableTail) getPageCount() int { return len(t.pageExtents) / extentBytes }
 
@@ -168,50 +169,6 @@ func (t *tableTail) findPage(blockIndex int) (pageIndex, position int) {
 	getFirst := func(index int) int { return int(binary.LittleEndian.Uint32(t.firstBlocks[4*index:])) }
 	pageIndex = sort.Search(len(t.firstBlocks)/4, func(index int) bool { return getFirst(index) > blockIndex }) - 1
 	return pageIndex, blockIndex - getFirst(pageIndex)
-}
-
-func (t *tableTail) getKeySuffix(blockIndex int) []byte {
-	start := uint32(0)
-	if blockIndex > 0 {
-		start = binary.LittleEndian.Uint32(t.keyEnds[4*blockIndex-4:])
-	}
-	return t.keySuffixes[start:binary.LittleEndian.Uint32(t.keyEnds[4*blockIndex:])]
-}
-
-// cutPrefix returns key without keyPrefix, or else whether it sorts below (-1) or above (1) all last keys.
-func (t *tableTail) cutPrefix(key []byte) (suffix []byte, order int) {
-	length := min(len(key), len(t.keyPrefix))
-	return key[length:], bytes.Compare(key[:length], t.keyPrefix)
-}
-
-// endsBelow reports whether the last key of a block is below key.
-func (t *tableTail) endsBelow(blockIndex int, key []byte) bool {
-	suffix, order := t.cutPrefix(key)
-	return order > 0 || order == 0 && bytes.Compare(t.getKeySuffix(blockIndex), suffix) < 0
-}
-
-// search returns the first block whose last key is at or above key.
-func (t *tableTail) search(key []byte) int {
-	suffix, order := t.cutPrefix(key)
-	if order != 0 {
-		return max(order, 0) * t.getBlockCount()
-	}
-	return sort.Search(t.getBlockCount(), func(index int) bool { return bytes.Compare(t.getKeySuffix(index), suffix) >= 0 })
-}
-
-// getNewestCommit returns the highest commit in a block of t.
-func (t *table) getNewestCommit(tail *tableTail, blockIndex int) hlc.Timestamp {
-	if len(tail.commits) > 0 {
-		if commit := binary.LittleEndian.Uint64(tail.commits[8*blockIndex:]); commit != 0 { // 0 in an ingested table of version 1
-			return commit
-		}
-	}
-	return t.reference.NewestCommit
-}
-
-// findBlocks returns the range of blocks that may hold keys of span.
-func (t *tableTail) findBlocks(span keys.Span) (first, end int) {
-	return t.search(span.Start), min(t.search(span.End)+1, t.getBlockCount())
 }
 
 // findPages returns the range of pages that may hold keys of span.
@@ -250,7 +207,7 @@ func matchAnyIndex(keys.IndexID, indexStatistics) bool { return true }
 // listStatistics yields each index of the table. For version 1 it knows only the size, to the precision of a block.
 func (t *tableTail) listStatistics(reference *FileReference) iter.Seq2[keys.IndexID, indexStatistics] {
 	return func(yield func(keys.IndexID, indexStatistics) bool) {
-		encoded := t.statistics
+		encoded, encodedBlobBytes := t.statistics, t.blobBytes
 		for id := range slices.Chunk(t.indexes, keys.IndexLength) {
 			index, statistics := keys.GetIndex(id), indexStatistics{}
 			if len(t.statistics) == 0 {
@@ -261,6 +218,10 @@ func (t *tableTail) listStatistics(reference *FileReference) iter.Seq2[keys.Inde
 					value, rest := cutUvarint(encoded)
 					*field, encoded = int64(value), rest
 				}
+			}
+			if len(encodedBlobBytes) > 0 {
+				value, rest := cutUvarint(encodedBlobBytes)
+				statistics.blobBytes, encodedBlobBytes = int64(value), rest
 			}
 			if !yield(index, statistics) {
 				return

@@ -21,6 +21,8 @@ const (
 type Version struct {
 	Commit, Proposal hlc.Timestamp
 	Kind             Kind
+	// hasBlob is set if Value holds the narrow fields of the row and a blobPointer. No such Version leaves the package.
+	hasBlob bool
 	// Columns lists the columns that change; 0 means all.
 	Columns row.Mask
 	Value   []byte
@@ -33,6 +35,7 @@ const (
 	flagIngested = 1 << 3 // takes its timestamps from the FileReference
 	flagColumns  = 1 << 4
 	flagOverflow = 1 << 5 // not a version: the extent of the block with the older records, and their lowest proposal
+	flagBlob     = 1 << 6
 )
 
 func normalizeColumns(columns row.Mask) row.Mask {
@@ -63,6 +66,9 @@ func appendRecord(buffer []byte, version *Version, flags byte) []byte {
 	if version.Columns != row.AllColumns {
 		flags |= flagColumns
 	}
+	if version.hasBlob {
+		flags |= flagBlob
+	}
 	buffer = append(buffer, flags|byte(version.Kind))
 	if flags&flagIngested == 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, version.Commit)
@@ -78,7 +84,7 @@ func appendRecord(buffer []byte, version *Version, flags byte) []byte {
 // the remaining bytes. It leaves the timestamps of an ingested record unchanged.
 func decodeRecord(encoded []byte, version *Version) []byte {
 	flags, rest := encoded[0], encoded[1:]
-	version.Kind, version.Columns = Kind(flags&kindMask), row.AllColumns
+	version.Kind, version.hasBlob, version.Columns = Kind(flags&kindMask), flags&flagBlob != 0, row.AllColumns
 	if flags&flagIngested == 0 {
 		var distance uint64
 		version.Commit = binary.LittleEndian.Uint64(rest)
@@ -112,7 +118,7 @@ func (a *accumulator) addOlder(version *Version) {
 		a.Version, a.isSet = *version, true
 		return
 	}
-	a.Kind = version.Kind
+	a.Kind, a.hasBlob = version.Kind, version.hasBlob
 	a.combine(version, version.Value, a.Value)
 }
 
@@ -193,7 +199,7 @@ func (h *history) nextInMemory() bool {
 		return false
 	}
 	stored, value := h.memory.getVersion(h.address)
-	h.Kind, h.isSummary = stored.kind, stored.kind == Delta && !h.isSummary
+	h.Kind, h.hasBlob, h.isSummary = stored.kind, false, stored.kind == Delta && !h.isSummary
 	if h.isSummary {
 		stored, value = h.memory.getVersion(stored.sum)
 		h.summaryBase = stored.previous

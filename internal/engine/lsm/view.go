@@ -34,8 +34,9 @@ type layer struct {
 	newestCommit hlc.Timestamp
 	// maxEntryBytes is the highest FileReference.MaxEntryBytes.
 	maxEntryBytes int64
-	// bytes estimates the part within the segment.
-	bytes int64
+	// bytes estimates the part within the segment, and blobFraction the fraction of that in blobs.
+	bytes        int64
+	blobFraction float64
 }
 
 // table is a handle on one table of a sorted file.
@@ -48,23 +49,6 @@ type table struct {
 	lowerKey, firstKey, lastKey keys.Abbreviation
 }
 
-// mayHoldKeys is FileReference.mayHoldKeys. If span.End is nil, span is the single key span.Start.
-func (t *table) mayHoldKeys(span keys.Span) bool {
-	if !t.hasKeyBounds {
-		return true
-	}
-	start := keys.Abbreviate(span.Start, 0)
-	isAboveFirst, _ := t.firstKey.IsBelow(&start)
-	isBelowLast, _ := start.IsBelow(&t.lastKey)
-	switch {
-	case isAboveFirst && isBelowLast:
-		return true
-	case span.End == nil:
-		return bytes.Compare(span.Start, t.reference.LastKey) <= 0 && bytes.Compare(span.Start, t.reference.FirstKey) >= 0
-	}
-	return t.reference.mayHoldKeys(span)
-}
-
 func getKeySpan(index keys.IndexID, routes keys.Span) keys.Span {
 	return keys.Span{Start: keys.Join(index, routes.Start), End: keys.Join(index, routes.End)}
 }
@@ -75,6 +59,7 @@ func newMemoryLayer(memory *memtable) layer {
 
 func newRun(references []*FileReference) layer {
 	run := layer{tables: make([]table, len(references))}
+	var blobBytes uint64
 	for index, reference := range references {
 		t := &run.tables[index]
 		t.tail, t.reference, t.lowerKey = reference.getTailAddress(), reference, keys.Abbreviate(reference.LowerKey, 0)
@@ -83,7 +68,9 @@ func newRun(references []*FileReference) layer {
 		}
 		run.newestCommit = max(run.newestCommit, reference.NewestCommit)
 		run.maxEntryBytes = max(run.maxEntryBytes, int64(reference.MaxEntryBytes))
+		blobBytes += reference.BlobBytes
 	}
+	run.blobFraction = float64(blobBytes) / float64(max(run.getWholeBytes(), 1))
 	run.bytes = max(run.getWholeBytes()-int64(references[0].ExcludedBytes), 0)
 	return run
 }
@@ -95,7 +82,7 @@ func (l *layer) getWholeBytes() int64 {
 	}
 	var total int64
 	for index := range l.tables {
-		total += int64(l.tables[index].reference.TableBytes)
+		total += l.tables[index].reference.getDataBytes()
 	}
 	return total
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,7 @@ const (
 	yieldBytes = 8 << 10
 	// bulkSampleCount is the number of subranges into which the route samples divide a bulk table.
 	bulkSampleCount = 32
-	// maxTableKeys bounds the tail and the filter that a cold read may have to load.
+	// maxTableKeys bounds the tail that a cold read may have to load.
 	maxTableKeys = 64 << 10
 	bulkFileKeys = 64 << 10
 	// tailReserveBytes follow an oversized block in the buffer, so that the tail of its table causes no copy.
@@ -33,26 +34,26 @@ const (
 // writer packs runs into sorted files, uploads them and adds their blocks to the cache. One file is
 // uploaded while the next is built.
 type writer struct {
-	store     *Store
-	ctx       context.Context
-	uploads   *errgroup.Group
-	fileBytes int
-	// expectedBytes estimates what is still to be written, to size the buffers.
-	expectedBytes int64
-	isBulk        bool
-	bulkRecord    []byte
+	store          *Store
+	ctx            context.Context
+	uploads        *errgroup.Group
+	runningUploads sync.WaitGroup
+	fileBytes      int
+	// expectedBytes estimates what is still to be written, to size the buffers, and runBytes the size of the current run.
+	expectedBytes, runBytes int64
+	isBulk                  bool
+	bulkRecord              []byte
 	// hasKeyBounds gives each table one index, a FirstKey and a LastKey. continuesRun gives the first one a LowerKey.
 	hasKeyBounds, continuesRun bool
 	files                      []FileID
 	writtenBytes               int64
 	historyBytes               int64 // the part of writtenBytes after the first record of each key
-	yieldedBytes               int64
+	unyieldedBytes             int
 	pacing                     pacing
 	resumedAt                  time.Time
 
 	// The current file. Its tails follow all data blocks, so that one GET can read many.
-	file         FileID
-	data         []byte
+	file         outputFile
 	tails        []pendingTail
 	tailBytes    int
 	fileKeyCount int
@@ -61,6 +62,13 @@ type writer struct {
 
 	run []*FileReference
 	tableState
+	blobState
+}
+
+// outputFile is a file that is being built. Its data is nil between files.
+type outputFile struct {
+	id   FileID
+	data []byte
 }
 
 type pendingTail struct {
@@ -70,8 +78,9 @@ type pendingTail struct {
 
 func (s *Store) newWriter(ctx context.Context, fileBytes int, expectedBytes int64) *writer {
 	uploads, ctx := errgroup.WithContext(ctx)
-	uploads.SetLimit(1)
-	return &writer{pacing: bulkPacing, resumedAt: time.Now(), store: s, ctx: ctx, uploads: uploads, fileBytes: fileBytes, expectedBytes: expectedBytes}
+	w := &writer{pacing: bulkPacing, resumedAt: time.Now(), store: s, ctx: ctx, uploads: uploads, fileBytes: fileBytes, expectedBytes: expectedBytes}
+	w.blobFileBytes, w.extentIndexes = map[FileID]int64{}, map[FileID]int{}
+	return w
 }
 
 // addEntry adds a key above all others of the current run. wasCached says that its source was in
@@ -91,21 +100,22 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 	}
 	if w.isOversized(entryBytes) {
 		w.finishFile()
-		w.waitForUpload()
+		w.waitForUploads()
 	}
 	w.fileKeyCount++
-	if w.reference != nil && (len(w.hashes) >= maxTableKeys || w.hasKeyBounds && keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
+	if w.reference != nil && (w.keyCount >= maxTableKeys || w.hasKeyBounds && keys.GetIndex(key) != keys.GetIndex(w.lastKey)) {
 		w.finishTable()
 	}
 	if w.reference == nil {
 		w.startTable(key)
 	}
 	w.appendEntry(key, records, newestCommit, wasCached)
+	w.pointerValues = w.pointerValues[:0]
 
-	if w.writtenBytes += int64(entryBytes); w.writtenBytes-w.yieldedBytes < yieldBytes {
+	if w.unyieldedBytes += entryBytes; w.unyieldedBytes < yieldBytes {
 		return nil
 	}
-	w.yieldedBytes = w.writtenBytes
+	w.unyieldedBytes = 0
 	// Go polls the network only when nothing is runnable, or every 10 ms. On a node with one core, yielding
 	// without sleeping would therefore add 10 ms to every message while a file is written.
 	if slice := time.Since(w.resumedAt); slice >= timeSlice {
@@ -123,27 +133,26 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 // time, and does not copy it to the cache.
 func (w *writer) isOversized(byteCount int) bool { return byteCount > w.store.limits.oversizedBytes }
 
-// waitForUpload relies on the limit of one goroutine in w.uploads.
-func (w *writer) waitForUpload() { w.uploads.Go(func() error { return nil }) }
+func (w *writer) waitForUploads() { w.runningUploads.Wait() }
 
-// growBuffer makes w.data fit byteCount more. It approaches the expected size in steps, because that ignores compression, and
+// growBuffer makes file fit byteCount more. It approaches the expected size in steps, because that ignores compression, and
 // touching a buffer of many megabytes takes a core for longer than a time slice.
-func (w *writer) growBuffer(byteCount int) {
+func (w *writer) growBuffer(file *outputFile, byteCount int) {
 	const initialBytes, growthFactor = 256 << 10, 4
-	if neededBytes := len(w.data) + byteCount; neededBytes > cap(w.data) {
+	if neededBytes := len(file.data) + byteCount; neededBytes > cap(file.data) {
 		expectedBytes := min(int64(neededBytes+w.tailBytes)+max(w.expectedBytes-w.writtenBytes, 0), int64(w.fileBytes)) * 9 / 8
-		w.data = slices.Grow(w.data, max(byteCount, min(int(expectedBytes), max(growthFactor*len(w.data), initialBytes))-len(w.data)))
+		file.data = slices.Grow(file.data, max(byteCount, min(int(expectedBytes), max(growthFactor*len(file.data), initialBytes))-len(file.data)))
 	}
 }
 
-func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) blockAddress {
-	address := blockAddress{w.file, uint32(len(w.data)), uint32(len(payload) + trailerBytes)}
+func (w *writer) appendBlock(file *outputFile, payload []byte, kind blockType, shouldCache bool) blockAddress {
+	address := blockAddress{file.id, uint32(len(file.data)), uint32(len(payload) + trailerBytes)}
 	if kind != typeTail && w.isOversized(len(payload)) {
-		w.growBuffer(int(address.length) + w.tailBytes + tailReserveBytes)
+		w.growBuffer(file, int(address.length)+w.tailBytes+tailReserveBytes)
 		shouldCache = false
 	}
-	w.growBuffer(int(address.length))
-	w.data = appendTrailer(append(w.data, payload...), kind, w.file, address.offset)
+	w.growBuffer(file, int(address.length))
+	file.data = appendTrailer(append(file.data, payload...), kind, file.id, address.offset)
 	if shouldCache {
 		if kind != typeTail {
 			payload = bytes.Clone(payload)
@@ -153,13 +162,18 @@ func (w *writer) appendBlock(payload []byte, kind blockType, shouldCache bool) b
 	return address
 }
 
-func (w *writer) startTable(firstKey []byte) {
-	if w.data == nil {
-		w.file = w.store.allocateFile()
-		w.files = append(w.files, w.file)
-		w.data = append([]byte(fileMagic), formatVersion)
+// startFile does nothing if file has been started.
+func (w *writer) startFile(file *outputFile) {
+	if file.data == nil {
+		*file = outputFile{w.store.allocateFile(), append([]byte(fileMagic), formatVersion)}
+		w.files = append(w.files, file.id)
 	}
-	w.reference, w.tableStart = &FileReference{Node: w.file.Node, Sequence: w.file.Sequence}, len(w.data)
+}
+
+func (w *writer) startTable(firstKey []byte) {
+	w.startFile(&w.file)
+	w.reference, w.tableStart = &FileReference{Node: w.file.id.Node, Sequence: w.file.id.Sequence}, len(w.file.data)
+	w.filterStart = w.tableStart
 	if w.hasKeyBounds {
 		w.reference.FirstKey = bytes.Clone(firstKey)
 	} else if len(w.run) > 0 || w.continuesRun {
@@ -177,21 +191,31 @@ func (w *writer) finishRun() []*FileReference {
 	return run
 }
 
+// finishFile uploads the current file of tables and that of blobs, in parallel.
 func (w *writer) finishFile() {
 	w.finishTable()
-	if w.data == nil {
+	if w.file.data == nil {
 		return
 	}
-	fileBytes := uint32(len(w.data) + w.tailBytes)
-	w.data = slices.Grow(w.data, w.tailBytes)
+	fileBytes := uint32(len(w.file.data) + w.tailBytes)
+	w.file.data = slices.Grow(w.file.data, w.tailBytes)
 	for _, tail := range w.tails {
-		address := w.appendBlock(tail.payload, typeTail, true)
+		address := w.appendBlock(&w.file, tail.payload, typeTail, true)
 		tail.reference.TailOffset, tail.reference.TailLength, tail.reference.FileBytes = address.offset, address.length, fileBytes
 	}
-	name, data := layout.FileName(w.file.Node, w.file.Sequence), w.data
-	w.data, w.tails, w.tailBytes, w.fileKeyCount, w.fileTableBytes = nil, nil, 0, 0, 0
+	w.tails, w.tailBytes, w.fileKeyCount, w.fileTableBytes = nil, 0, 0, 0
+	w.waitForUploads()
+	w.finishBlobFile()
+	w.startUpload(&w.file)
+}
+
+func (w *writer) startUpload(file *outputFile) {
+	name, data := layout.FileName(file.id.Node, file.id.Sequence), file.data
+	file.data = nil
 	w.store.Counters.WrittenBytes.Add(int64(len(data)))
+	w.runningUploads.Add(1)
 	w.uploads.Go(func() error {
+		defer w.runningUploads.Done()
 		// A machine that was reverted to a memory snapshot reuses names, and must not replace a live file.
 		existing, err := objstore.Create(w.ctx, w.store.objects, name, data)
 		if existing != nil {
@@ -209,6 +233,7 @@ func (w *writer) finishFile() {
 func (w *writer) finish(err error) error {
 	if err == nil {
 		w.finishFile()
+		w.encodeBlobExtents()
 	}
 	if uploadErr := w.uploads.Wait(); uploadErr != nil {
 		err = uploadErr

@@ -27,6 +27,7 @@ const (
 	DeferredCommit
 	FixedSnapshots
 	DelegatedReplay
+	Blobs
 
 	SubqueryMerging
 	WithInlining
@@ -76,6 +77,9 @@ const (
 	BulkInsertInterval
 	HeldBytes
 	LargeTransactionBytes
+	BlobBytes
+	BlobExtentBytes
+	PageBytes
 	thresholdCount
 )
 
@@ -87,7 +91,7 @@ var optimizationNames = [optimizationCount]string{
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
-	DelegatedReplay: "DelegatedReplay",
+	DelegatedReplay: "DelegatedReplay", Blobs: "Blobs",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
 }
 
@@ -101,6 +105,7 @@ var thresholds = [thresholdCount]struct {
 	IndexedReads: {"IndexedReads", 2}, LockedRows: {"LockedRows", 2}, SpeculativeOperations: {"SpeculativeOperations", 2},
 	PredictionWaiters: {"PredictionWaiters", 1}, LoggedBytes: {"LoggedBytes", 300}, BulkInsertBytes: {"BulkInsertBytes", 800},
 	BulkInsertInterval: {"BulkInsertInterval", 2}, HeldBytes: {"HeldBytes", 2400}, LargeTransactionBytes: {"LargeTransactionBytes", 1500},
+	BlobBytes: {"BlobBytes", 3}, BlobExtentBytes: {"BlobExtentBytes", 40}, PageBytes: {"PageBytes", 512},
 }
 
 // Switch disables one optimization or lowers one threshold.
@@ -143,6 +148,9 @@ func selectSwitches(isSelected func(Switch) bool) (members []Switch) {
 
 // Disable returns the switch that disables o.
 func Disable(o Optimization) Switch { return Switch(o) }
+
+// Lower returns the switch that lowers t.
+func Lower(t Threshold) Switch { return t.getSwitch() }
 
 // DisableAll returns the switches that disable every optimization and lower no threshold.
 func DisableAll() Switches {

@@ -34,7 +34,7 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 	if next := p.findSpilledLock(key); !next.isZero() {
 		return next
 	}
-	stored, ok := p.readRow(owned, p.startRead(row.AllColumns), key)
+	stored, ok := p.readRow(owned, p.startRead(lockRequest.Columns|row.Existence), key)
 	if !ok {
 		return blocker{isMiss: true}
 	}

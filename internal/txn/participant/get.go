@@ -69,7 +69,7 @@ func (p *participant) getRows(op *request, result *wire.Result) blocker {
 		value, next := p.getKey(op, op.Keys[result.DoneCount], result)
 		if next.isMiss {
 			for _, key := range op.Keys[result.DoneCount+1:] {
-				p.collectMisses(key, true, kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK)
+				p.collectMisses(key, op.GetReadColumns(), kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK)
 			}
 		}
 		if !next.isZero() || result.Status != wire.Result_OK {
@@ -88,16 +88,17 @@ func (p *participant) getRows(op *request, result *wire.Result) blocker {
 }
 
 // collectMisses adds the blocks that key lacks to p.read, so that one fetch loads those of many keys of a batch.
-func (p *participant) collectMisses(key []byte, isRead, isLocked bool) {
+// columns is 0 if the row is not read.
+func (p *participant) collectMisses(key []byte, columns row.Mask, isLocked bool) {
 	if p.engine.Files.IsFetchFull(&p.read) {
 		return
 	}
 	if isLocked {
 		p.findSpilledLock(key)
 	}
-	if owned := p.findPartition(keys.GetRoute(key)); owned != nil && isRead {
+	if owned := p.findPartition(keys.GetRoute(key)); owned != nil && columns != 0 {
 		p.findOwnWrite(nil, key, 0)
-		read := p.startRead(row.AllColumns)
+		read := p.startRead(columns)
 		if !isLocked && !p.readsLatest {
 			read.Snapshot = p.snapshot
 		}

@@ -4,6 +4,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/rpc"
 	"spate/internal/txn/wire"
 )
@@ -20,7 +21,7 @@ func (e *Engine) PrefetchKeys(batch [][]byte) {
 	if e.prefetchCount.Load() >= maxPrefetchCount || e.Files.GetFetchingBytes() > e.MaxTransactionBytes {
 		return
 	}
-	read, isCached := &lsm.Read{Snapshot: hlc.Max}, true
+	read, isCached := &lsm.Read{Snapshot: hlc.Max, Columns: row.Existence}, true
 	directory := e.directory.Load()
 	for _, key := range batch {
 		if len(key) < keys.PrefixLength || e.Files.IsFetchFull(read) {

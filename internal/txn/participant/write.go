@@ -29,7 +29,11 @@ func (p *participant) applyWrites(op *request, result *wire.Result) blocker {
 		for next.isMiss && len(rest) > 0 {
 			rest, err = nodestate.DecodeWrite(rest, &write)
 			if err == nil {
-				p.collectMisses(write.Key, write.MustNotExist, true)
+				var readColumns row.Mask
+				if write.MustNotExist {
+					readColumns = row.Existence
+				}
+				p.collectMisses(write.Key, readColumns, true)
 			}
 		}
 		if next.entry != nil || next.other != nil {
@@ -69,7 +73,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire
 		if !ok {
 			return blocker{isMiss: true}
 		} else if !own.IsComplete() {
-			existing, ok = p.readRow(owned, p.startRead(row.AllColumns), write.Key)
+			existing, ok = p.readRow(owned, p.startRead(row.Existence), write.Key)
 			if !ok {
 				return blocker{isMiss: true}
 			}
