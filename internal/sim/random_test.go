@@ -15,6 +15,7 @@ import (
 
 	"spate/internal/controller"
 	"spate/internal/engine/wal"
+	"spate/internal/kv/tuning"
 )
 
 var (
@@ -103,9 +104,17 @@ func drawOptions(seed uint64) Options {
 		LogRetention: pickRandom(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
 		// A network that is slower than storage lets a log write overtake a message.
 		MaxNetworkLatency: pickRandom(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
+		Switches:          drawFormatSwitches(seed),
 		// Most seeds run the default configuration.
 		OmitsWitnesses: random.IntN(5) > 0,
 	}
+}
+
+// drawFormatSwitches lets the small rows and tables of the workloads reach blobs, leaves and filters in parts.
+func drawFormatSwitches(seed uint64) tuning.Switches {
+	random := rand.New(rand.NewPCG(seed, 34))
+	members := []tuning.Switch{tuning.Lower(tuning.BlobBytes), tuning.Lower(tuning.BlobExtentBytes), tuning.Lower(tuning.PageBytes)}
+	return tuning.NewSwitches(slices.DeleteFunc(members, func(tuning.Switch) bool { return random.IntN(2) == 0 })...)
 }
 
 func runRandomFaultsWithOptions(t *testing.T, options Options, counters Counters) (fingerprint uint64) {
