@@ -134,13 +134,14 @@ func newControllerCommand() *cobra.Command {
 	var agents, nodeZones []string
 	var pods kubernetesFlags
 	var witness witnessFlags
+	var period historyPeriod
 	command := &cobra.Command{
 		Use:   "controller",
 		Short: "Run one controller; of several, one is active",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) (err error) {
-				config := controller.Config{Policy: scaling.policy, AgentAddresses: agents, Zone: node.zone}
+				config := controller.Config{Policy: scaling.policy, AgentAddresses: agents, Zone: node.zone, HistoryPeriod: period.Duration}
 				if config.HostName, err = os.Hostname(); err != nil {
 					return err
 				}
@@ -187,6 +188,7 @@ func newControllerCommand() *cobra.Command {
 	command.Flags().BoolVar(&isBalancing, "balance", true, "move, split and merge partitions automatically; drains and failovers move them regardless")
 	pods.register(command)
 	witness.register(command)
+	period.register(command)
 	scaling.register(command, "--min-nodes", "all", "2GiB")
 	return command
 }

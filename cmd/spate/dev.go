@@ -52,6 +52,7 @@ func (f *devFlags) start(ctx context.Context) (_ *dev.Cluster, err error) {
 
 func newDevCommand() *cobra.Command {
 	f := &devFlags{latency: defaultStorageLatency}
+	var period historyPeriod
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine",
@@ -61,6 +62,7 @@ directory, it has the same data and credentials.`,
 		Example: "  spate dev\n  PGSERVICEFILE=spate-data/pg_service.conf psql service=spate",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			f.config.ControllerArguments = slices.Insert(f.config.ControllerArguments, 0, "--history="+period.String())
 			cluster, err := f.start(command.Context())
 			if err != nil {
 				return err
@@ -81,6 +83,7 @@ directory, it has the same data and credentials.`,
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
 	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness")
+	period.register(command)
 	f.scaling.register(command, "by machine size", "by machine size", "by machine size")
 	f.store.register(command, "s3://bucket/prefix to use in place of the built-in store, with the AWS credential chain")
 	return command

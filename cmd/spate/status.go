@@ -114,6 +114,7 @@ func writeStatus(output io.Writer, status *admin.Status) error {
 			floor.NodeCount, floor.From.Local().Format(time.RFC3339), floor.Until.Local().Format(time.RFC3339))
 	}
 	fmt.Fprintf(table, "%d commits on one node, %d on several\n", counters["single_node_commits"], counters["multi_node_commits"])
+	fmt.Fprintln(table, describeHistory(status.History))
 	if status.StorageError != "" {
 		fmt.Fprintln(table, "ERROR:", status.StorageError)
 	}

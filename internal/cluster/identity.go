@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/rpc"
 )
 
@@ -73,6 +74,9 @@ func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error)
 
 // explainAbsentState returns ErrStateMissing if the store holds objects, which a new cluster would collect as garbage.
 func (c *Client) explainAbsentState(ctx context.Context, location string) error {
+	if _, prefix := objstore.SplitURL(location); layout.NewLocation(prefix).IsBranch() {
+		return fmt.Errorf("%w: the branch in %s was deleted, or its creation did not finish; run `spate branch create`", ErrStateMissing, location)
+	}
 	objects, err := c.store.List(ctx, "")
 	if err != nil {
 		return fmt.Errorf("list %s, which has no %s: %w", location, RootName, err)
@@ -125,3 +129,6 @@ func (c *Client) Adopt(ctx context.Context, identity *Identity) error {
 	_, err = writer.Commit(ctx, next)
 	return err
 }
+
+// IsBranch reports whether the cluster started from an instant of another one.
+func (s *State) IsBranch() bool { return s.NextNodeId >= layout.FirstBranchNode }

@@ -35,8 +35,16 @@ func Initialize(ctx context.Context, store objstore.Store) error {
 		Version: 1, NextNodeId: 1, NextEpoch: 2, Counters: &Counters{},
 		Ranges: []*Range{{Id: 1, Start: all.Start, End: all.End, IsInitial: true}},
 	}
-	data := encodeObject(RootName, &Root{Deltas: []*Delta{{Changes: first}}})
-	existing, err := objstore.Create(ctx, objstore.NewReliable(store), RootName, data)
+	return createRoot(ctx, store, &Root{Deltas: []*Delta{{Changes: first}}})
+}
+
+// InitializeWithState is Initialize for a cluster that starts with data. first must have version 1.
+func InitializeWithState(ctx context.Context, store objstore.Store, first *State, identity *Identity) error {
+	return createRoot(ctx, store, &Root{Deltas: []*Delta{{Changes: first}}, Identity: identity, ProtocolVersion: rpc.ProtocolVersion})
+}
+
+func createRoot(ctx context.Context, store objstore.Store, root *Root) error {
+	existing, err := objstore.Create(ctx, objstore.NewReliable(store), RootName, encodeObject(RootName, root))
 	if existing != nil {
 		return ErrAlreadyInitialized
 	}

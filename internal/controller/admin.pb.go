@@ -341,6 +341,7 @@ type Status struct {
 	// The sum over the processes that the active controller and its predecessors have heard from, ended ones included.
 	Usage         *cluster.Usage       `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	NodeFloors    []*cluster.NodeFloor `protobuf:"bytes,40,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
+	History       *HistoryStatus       `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +509,99 @@ func (x *Status) GetNodeFloors() []*cluster.NodeFloor {
 	return nil
 }
 
+func (x *Status) GetHistory() *HistoryStatus {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// HistoryStatus describes what storage holds only for the history and for branches.
+type HistoryStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PeriodNanos int64                  `protobuf:"varint,1,opt,name=period_nanos,json=periodNanos,proto3" json:"period_nanos,omitempty"`
+	// The earliest instant from which a branch can start, or 0 if there is no history.
+	StartUnixNanos  int64  `protobuf:"varint,2,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
+	ByteCount       int64  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	ObjectCount     int64  `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	BranchCount     uint32 `protobuf:"varint,5,opt,name=branch_count,json=branchCount,proto3" json:"branch_count,omitempty"`
+	BranchByteCount int64  `protobuf:"varint,6,opt,name=branch_byte_count,json=branchByteCount,proto3" json:"branch_byte_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HistoryStatus) Reset() {
+	*x = HistoryStatus{}
+	mi := &file_internal_controller_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryStatus) ProtoMessage() {}
+
+func (x *HistoryStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryStatus.ProtoReflect.Descriptor instead.
+func (*HistoryStatus) Descriptor() ([]byte, []int) {
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HistoryStatus) GetPeriodNanos() int64 {
+	if x != nil {
+		return x.PeriodNanos
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetStartUnixNanos() int64 {
+	if x != nil {
+		return x.StartUnixNanos
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetObjectCount() int64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetBranchCount() uint32 {
+	if x != nil {
+		return x.BranchCount
+	}
+	return 0
+}
+
+func (x *HistoryStatus) GetBranchByteCount() int64 {
+	if x != nil {
+		return x.BranchByteCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -533,7 +627,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[5]
+	mi := &file_internal_controller_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +639,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[5]
+	mi := &file_internal_controller_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +652,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -681,7 +775,7 @@ type ProcessStatus struct {
 
 func (x *ProcessStatus) Reset() {
 	*x = ProcessStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[6]
+	mi := &file_internal_controller_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +787,7 @@ func (x *ProcessStatus) String() string {
 func (*ProcessStatus) ProtoMessage() {}
 
 func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[6]
+	mi := &file_internal_controller_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +800,7 @@ func (x *ProcessStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStatus.ProtoReflect.Descriptor instead.
 func (*ProcessStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProcessStatus) GetAddress() string {
@@ -758,7 +852,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_controller_admin_proto_msgTypes[7]
+	mi := &file_internal_controller_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +864,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[7]
+	mi := &file_internal_controller_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +877,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decision) GetUnixNanos() int64 {
@@ -836,7 +930,7 @@ type LoadPoint struct {
 
 func (x *LoadPoint) Reset() {
 	*x = LoadPoint{}
-	mi := &file_internal_controller_admin_proto_msgTypes[8]
+	mi := &file_internal_controller_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +942,7 @@ func (x *LoadPoint) String() string {
 func (*LoadPoint) ProtoMessage() {}
 
 func (x *LoadPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[8]
+	mi := &file_internal_controller_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +955,7 @@ func (x *LoadPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadPoint.ProtoReflect.Descriptor instead.
 func (*LoadPoint) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LoadPoint) GetUnixNanos() int64 {
@@ -944,7 +1038,7 @@ type PartitionList struct {
 
 func (x *PartitionList) Reset() {
 	*x = PartitionList{}
-	mi := &file_internal_controller_admin_proto_msgTypes[9]
+	mi := &file_internal_controller_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1050,7 @@ func (x *PartitionList) String() string {
 func (*PartitionList) ProtoMessage() {}
 
 func (x *PartitionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[9]
+	mi := &file_internal_controller_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1063,7 @@ func (x *PartitionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
 func (*PartitionList) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionList) GetPartitions() []*PartitionStatus {
@@ -995,7 +1089,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[10]
+	mi := &file_internal_controller_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1101,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[10]
+	mi := &file_internal_controller_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1114,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionStatus) GetRange() *cluster.Range {
@@ -1075,7 +1169,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	mi := &file_internal_controller_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1181,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	mi := &file_internal_controller_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1194,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveRequest) GetRangeIds() []uint64 {
@@ -1128,7 +1222,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[12]
+	mi := &file_internal_controller_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1234,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[12]
+	mi := &file_internal_controller_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1247,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitRequest) GetRangeId() uint64 {
@@ -1180,7 +1274,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[13]
+	mi := &file_internal_controller_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1286,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[13]
+	mi := &file_internal_controller_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1299,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeRequest) GetRangeId() uint64 {
@@ -1225,7 +1319,7 @@ type ScaleRequest struct {
 
 func (x *ScaleRequest) Reset() {
 	*x = ScaleRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[14]
+	mi := &file_internal_controller_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1331,7 @@ func (x *ScaleRequest) String() string {
 func (*ScaleRequest) ProtoMessage() {}
 
 func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[14]
+	mi := &file_internal_controller_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1344,7 @@ func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleRequest.ProtoReflect.Descriptor instead.
 func (*ScaleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScaleRequest) GetNodeCount() uint32 {
@@ -1286,7 +1380,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12\x1b\n" +
-	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xf7\x06\n" +
+	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xb2\a\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1308,7 +1402,16 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x12entry_outage_nodes\x18) \x03(\x04R\x10entryOutageNodes\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
-	"nodeFloors\"\xca\x03\n" +
+	"nodeFloors\x129\n" +
+	"\ahistory\x182 \x01(\v2\x1f.spate.controller.HistoryStatusR\ahistory\"\xed\x01\n" +
+	"\rHistoryStatus\x12!\n" +
+	"\fperiod_nanos\x18\x01 \x01(\x03R\vperiodNanos\x12(\n" +
+	"\x10start_unix_nanos\x18\x02 \x01(\x03R\x0estartUnixNanos\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x03R\tbyteCount\x12!\n" +
+	"\fobject_count\x18\x04 \x01(\x03R\vobjectCount\x12!\n" +
+	"\fbranch_count\x18\x05 \x01(\rR\vbranchCount\x12*\n" +
+	"\x11branch_byte_count\x18\x06 \x01(\x03R\x0fbranchByteCount\"\xca\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
@@ -1392,55 +1495,57 @@ func file_internal_controller_admin_proto_rawDescGZIP() []byte {
 	return file_internal_controller_admin_proto_rawDescData
 }
 
-var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_controller_admin_proto_goTypes = []any{
 	(*StandbyHeartbeat)(nil),      // 0: spate.controller.StandbyHeartbeat
 	(*StandbyResponse)(nil),       // 1: spate.controller.StandbyResponse
 	(*UsageSnapshot)(nil),         // 2: spate.controller.UsageSnapshot
 	(*UsageSample)(nil),           // 3: spate.controller.UsageSample
 	(*Status)(nil),                // 4: spate.controller.Status
-	(*NodeStatus)(nil),            // 5: spate.controller.NodeStatus
-	(*ProcessStatus)(nil),         // 6: spate.controller.ProcessStatus
-	(*Decision)(nil),              // 7: spate.controller.Decision
-	(*LoadPoint)(nil),             // 8: spate.controller.LoadPoint
-	(*PartitionList)(nil),         // 9: spate.controller.PartitionList
-	(*PartitionStatus)(nil),       // 10: spate.controller.PartitionStatus
-	(*MoveRequest)(nil),           // 11: spate.controller.MoveRequest
-	(*SplitRequest)(nil),          // 12: spate.controller.SplitRequest
-	(*MergeRequest)(nil),          // 13: spate.controller.MergeRequest
-	(*ScaleRequest)(nil),          // 14: spate.controller.ScaleRequest
-	(*cluster.Usage)(nil),         // 15: spate.cluster.Usage
-	(*cluster.Witness)(nil),       // 16: spate.cluster.Witness
-	(*cluster.DemandHistory)(nil), // 17: spate.cluster.DemandHistory
-	(*cluster.Counters)(nil),      // 18: spate.cluster.Counters
-	(*cluster.NodeFloor)(nil),     // 19: spate.cluster.NodeFloor
-	(cluster.NodeState)(0),        // 20: spate.cluster.NodeState
-	(*cluster.Range)(nil),         // 21: spate.cluster.Range
+	(*HistoryStatus)(nil),         // 5: spate.controller.HistoryStatus
+	(*NodeStatus)(nil),            // 6: spate.controller.NodeStatus
+	(*ProcessStatus)(nil),         // 7: spate.controller.ProcessStatus
+	(*Decision)(nil),              // 8: spate.controller.Decision
+	(*LoadPoint)(nil),             // 9: spate.controller.LoadPoint
+	(*PartitionList)(nil),         // 10: spate.controller.PartitionList
+	(*PartitionStatus)(nil),       // 11: spate.controller.PartitionStatus
+	(*MoveRequest)(nil),           // 12: spate.controller.MoveRequest
+	(*SplitRequest)(nil),          // 13: spate.controller.SplitRequest
+	(*MergeRequest)(nil),          // 14: spate.controller.MergeRequest
+	(*ScaleRequest)(nil),          // 15: spate.controller.ScaleRequest
+	(*cluster.Usage)(nil),         // 16: spate.cluster.Usage
+	(*cluster.Witness)(nil),       // 17: spate.cluster.Witness
+	(*cluster.DemandHistory)(nil), // 18: spate.cluster.DemandHistory
+	(*cluster.Counters)(nil),      // 19: spate.cluster.Counters
+	(*cluster.NodeFloor)(nil),     // 20: spate.cluster.NodeFloor
+	(cluster.NodeState)(0),        // 21: spate.cluster.NodeState
+	(*cluster.Range)(nil),         // 22: spate.cluster.Range
 }
 var file_internal_controller_admin_proto_depIdxs = []int32{
-	15, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
-	16, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
-	17, // 2: spate.controller.StandbyResponse.demand_history:type_name -> spate.cluster.DemandHistory
+	16, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
+	17, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
+	18, // 2: spate.controller.StandbyResponse.demand_history:type_name -> spate.cluster.DemandHistory
 	2,  // 3: spate.controller.StandbyResponse.usage:type_name -> spate.controller.UsageSnapshot
-	15, // 4: spate.controller.UsageSnapshot.total:type_name -> spate.cluster.Usage
+	16, // 4: spate.controller.UsageSnapshot.total:type_name -> spate.cluster.Usage
 	3,  // 5: spate.controller.UsageSnapshot.samples:type_name -> spate.controller.UsageSample
-	15, // 6: spate.controller.UsageSample.usage:type_name -> spate.cluster.Usage
-	5,  // 7: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
-	6,  // 8: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
-	6,  // 9: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
-	18, // 10: spate.controller.Status.counters:type_name -> spate.cluster.Counters
-	7,  // 11: spate.controller.Status.decisions:type_name -> spate.controller.Decision
-	8,  // 12: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
-	15, // 13: spate.controller.Status.usage:type_name -> spate.cluster.Usage
-	19, // 14: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
-	20, // 15: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
-	10, // 16: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
-	21, // 17: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 6: spate.controller.UsageSample.usage:type_name -> spate.cluster.Usage
+	6,  // 7: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
+	7,  // 8: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
+	7,  // 9: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
+	19, // 10: spate.controller.Status.counters:type_name -> spate.cluster.Counters
+	8,  // 11: spate.controller.Status.decisions:type_name -> spate.controller.Decision
+	9,  // 12: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
+	16, // 13: spate.controller.Status.usage:type_name -> spate.cluster.Usage
+	20, // 14: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
+	5,  // 15: spate.controller.Status.history:type_name -> spate.controller.HistoryStatus
+	21, // 16: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
+	11, // 17: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
+	22, // 18: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_admin_proto_init() }
@@ -1454,7 +1559,7 @@ func file_internal_controller_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_admin_proto_rawDesc), len(file_internal_controller_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,6 +66,9 @@ type Config struct {
 	// LogRetention is how long log slots outlive the checkpoint that covers them, and failed nodes their
 	// recovery, so that proxies can look up outcomes (I11). 0 selects DefaultLogRetention.
 	LogRetention time.Duration
+	// HistoryPeriod and BaseLogBytes are Period and BaseLogBytes of history.Config.
+	HistoryPeriod time.Duration
+	BaseLogBytes  uint64
 	// Seed seeds the choice of instance names and writer tokens. 0 selects a random seed.
 	Seed uint64
 	// Logger may be nil, which selects slog.Default.
@@ -120,6 +123,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	p.client = cluster.NewClient(config.Store, p.pool)
 	if _, err := p.client.Refresh(ctx); err != nil && ctx.Err() == nil {
 		return err
+	}
+	if p.client.GetView().IsBranch() {
+		p.HistoryPeriod = 0 // A branch has no branches.
 	}
 	background.Go(func() { p.listener.run(ctx) })
 	if listener := config.WitnessListener; listener != nil {

@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"context"
 	"maps"
 	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/draft"
 	"spate/internal/controller/gc"
+	"spate/internal/history"
+	"spate/internal/objstore"
 )
 
 // retentionInterval is the period of the update that records checkpoints and truncation points.
@@ -113,11 +116,15 @@ func (r *retention) retireNodes(d *draft.Draft, nodes []*cluster.Node) {
 func (l *leader) newCollectorConfig() gc.Config {
 	return gc.Config{
 		Store: l.Store, GetView: l.client.GetView, GetUsage: l.usage.getTotal, Interval: l.LogRetention / 4, Logger: l.Logger,
-		RecordCollected: func(slots map[uint64]uint64) {
-			l.mustUpdate(func(d *draft.Draft) {
+		History:       history.Config{Period: l.HistoryPeriod, BaseLogBytes: l.BaseLogBytes, RefreshView: l.client.Refresh},
+		IsSpaceLow:    objstore.NewReliable(l.Store).IsSpaceLow,
+		ReportHistory: func(status gc.HistoryStatus) { l.reports.history.Store(&status) },
+		RecordCollected: func(ctx context.Context, slots map[uint64]uint64) error {
+			return l.updateState(ctx, func(d *draft.Draft) error {
 				for id, slot := range slots {
 					d.EditNode(id, func(edited *cluster.Node) bool { edited.CollectedSlot = slot; return true })
 				}
+				return nil
 			})
 		},
 	}

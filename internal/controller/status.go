@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/gc"
 	"spate/internal/controller/liveness"
 )
 
@@ -24,6 +25,7 @@ const (
 // reports holds what only Status needs.
 type reports struct {
 	startingNodeCount atomic.Uint32
+	history           atomic.Pointer[gc.HistoryStatus]
 
 	mu          sync.Mutex
 	decisions   []*Decision
@@ -132,6 +134,18 @@ func (m *monitor) listProcesses(processes map[processKey]processReport, isActive
 	return statuses
 }
 
+func (l *leader) describeHistory() *HistoryStatus {
+	status := &HistoryStatus{PeriodNanos: int64(l.HistoryPeriod)}
+	if reported := l.reports.history.Load(); reported != nil {
+		status.ByteCount, status.ObjectCount = reported.ByteCount, reported.ObjectCount
+		status.BranchCount, status.BranchByteCount = uint32(reported.BranchCount), reported.BranchByteCount
+		if !reported.Start.IsZero() {
+			status.StartUnixNanos = max(reported.Start.UnixNano(), time.Now().UnixNano()-status.PeriodNanos)
+		}
+	}
+	return status
+}
+
 func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	view := l.client.GetView()
 	self := &ProcessStatus{Address: l.Address, Zone: l.Zone, Pid: int64(os.Getpid()), IsActive: true}
@@ -143,6 +157,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.usage.getTotal(), IsTermNew: time.Since(l.electedAt) < processTimeout,
 	}
 	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
+	status.History = l.describeHistory()
 	for _, node := range view.Nodes {
 		status.Nodes = append(status.Nodes, l.describeNode(node))
 		l.monitor.updateDetector(func(detector *liveness.Detector) {

@@ -228,7 +228,7 @@ func (r *Reliable) getAdmission(name string) *endpointAdmission {
 	index, endpointCount := 0, 1
 	if client, isS3 := r.store.(*S3); isS3 {
 		endpoints := client.location.Load().endpoints
-		index, endpointCount = endpoints.getHomeIndex(client.hashKey(client.prefix+name)), len(endpoints.endpoints)
+		index, endpointCount = endpoints.getHomeIndex(client.hashKey(client.keys.GetReadKey(name))), len(endpoints.endpoints)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

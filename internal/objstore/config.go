@@ -13,6 +13,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+
+	"spate/internal/objstore/layout"
 )
 
 // Addressing selects where a request names its bucket.
@@ -78,7 +80,7 @@ func Open(ctx context.Context, config Config) (*S3, error) {
 		}
 	}
 	s := &S3{
-		bucket: bucket, prefix: prefix, addressing: config.Addressing, hasExplicitEndpoints: len(config.Endpoints) > 0,
+		bucket: bucket, prefix: prefix, keys: layout.NewLocation(prefix), addressing: config.Addressing, hasExplicitEndpoints: len(config.Endpoints) > 0,
 		credentials: &credentialCache{retrieve: retrieveCredentials},
 		transport: newTransport(&tls.Config{
 			RootCAs: config.RootCAs, ServerName: config.ServerName, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true,

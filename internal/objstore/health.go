@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"spate/internal/base/ctxtime"
 )
 
 const (
@@ -18,6 +21,8 @@ const (
 	// expiryMemory is how long a response with an expiry date is reported. Every process reads the cluster state
 	// more often than that.
 	expiryMemory = 30 * time.Second
+	// lowSpaceMemory exceeds a cycle of the collector, whose requests reach every endpoint.
+	lowSpaceMemory = 20 * time.Second
 )
 
 var (
@@ -40,6 +45,30 @@ func (r *Reliable) CheckHealth() error {
 		return err
 	}
 	return r.CheckSafety()
+}
+
+// IsFull reports whether CheckHealth returns ErrFull.
+func (r *Reliable) IsFull() bool { return errors.Is(r.failures.getError(), ErrFull) }
+
+// RunUnlessFull cancels run once the store is full. It is for the writes of a caller that must go on to free space.
+func (r *Reliable) RunUnlessFull(ctx context.Context, run func(context.Context) error) error {
+	const checkInterval = 250 * time.Millisecond
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for ctxtime.Sleep(ctx, checkInterval) {
+			if r.IsFull() {
+				cancel(ErrFull)
+			}
+		}
+	}()
+	return run(ctx)
+}
+
+// IsSpaceLow reports whether a node of the built-in store has recently said that its disk is nearly full.
+func (r *Reliable) IsSpaceLow() bool {
+	client, isS3 := r.store.(*S3)
+	return isS3 && client.lowSpaceAt.Load() != nil && time.Since(*client.lowSpaceAt.Load()) < lowSpaceMemory
 }
 
 // CheckSafety is the part of CheckHealth that returns ErrUnsupportedStore.

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"spate/internal/objstore/layout"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 // S3 is a Store in one prefix of an S3 bucket.
 type S3 struct {
 	bucket, prefix       string
+	keys                 layout.Location
 	addressing           Addressing
 	hasExplicitEndpoints bool
 	credentials          *credentialCache
@@ -40,6 +43,8 @@ type S3 struct {
 	redirectTargets sync.Map
 
 	lastExpiry atomic.Pointer[expiryNotice]
+	// lowSpaceAt is the time of the last response with placement.LowSpaceHeader.
+	lowSpaceAt atomic.Pointer[time.Time]
 
 	// versionCleanups maps an object name to its *versionCleanup.
 	versionCleanups     sync.Map
@@ -58,7 +63,11 @@ func (s *S3) sendToObject(ctx context.Context, name string, r request) (response
 	if name == "" {
 		return response{}, fmt.Errorf("%w: the object name is empty", ErrRejected)
 	}
-	r.key = s.prefix + name
+	if r.method == http.MethodGet || r.method == http.MethodHead {
+		r.key = s.keys.GetReadKey(name)
+	} else {
+		r.key = s.prefix + name
+	}
 	reply, err := s.send(ctx, r)
 	// A directory bucket sends this header with the value NotImplemented.
 	if expiration := reply.header.Get("X-Amz-Expiration"); strings.Contains(expiration, "expiry-date") {

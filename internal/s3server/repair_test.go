@@ -173,6 +173,8 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 	cluster := s3servertest.NewCluster(t, 3, nil)
 	objects := putObjects(t, cluster, "object/", 20)
 	ctx, client := newTimeoutContext(t), cluster.OpenClient()
+	requireObjects(t, client, objects)
+	require.False(t, objstore.NewReliable(client).IsSpaceLow())
 	cluster.Disks[1].FreeBytes.Store(1 << 20)
 	isRefused := func(name string, size int) bool {
 		_, err := client.Put(ctx, name, make([]byte, size), objstore.Condition{})
@@ -191,6 +193,7 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 	_, err := store.Head(ctx, "refused")
 	require.ErrorIs(t, err, objstore.ErrNotFound)
 	requireObjects(t, client, objects)
+	require.True(t, store.IsSpaceLow())
 	require.NoError(t, store.Delete(ctx, []string{"object/0", "object/1"}))
 
 	cluster.Disks[1].FreeBytes.Store(1 << 40)

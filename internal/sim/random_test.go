@@ -15,6 +15,7 @@ import (
 
 	"spate/internal/controller"
 	"spate/internal/engine/wal"
+	"spate/internal/history"
 	"spate/internal/kv/tuning"
 )
 
@@ -38,6 +39,7 @@ var requiredCounters = []string{
 	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
 	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
 	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits", "log.LostEntries", "log.InterruptedSealers",
+	"branch.Latest", "branch.Past",
 	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.Claims", "sql.Numbers", "sql.LostClaims", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
 }
 
@@ -107,6 +109,8 @@ func drawOptions(seed uint64) Options {
 		Switches:          drawFormatSwitches(seed),
 		// Most seeds run the default configuration.
 		OmitsWitnesses: random.IntN(5) > 0,
+		HistoryPeriod:  pickRandom(random, []time.Duration{0, 8 * time.Second, history.DefaultPeriod, history.DefaultPeriod}),
+		BaseLogBytes:   pickRandom(random, []uint64{0, 1, 1, 64 << 10}),
 	}
 }
 
@@ -126,13 +130,15 @@ func runRandomFaultsWithOptions(t *testing.T, options Options, counters Counters
 			}
 		}()
 		Run(t, options, func(t *testing.T, c *Cluster) {
-			var w workload
+			var w branchableWorkload
 			if seed%2 == 1 {
 				w = newBank(t, c)
 			} else {
 				w = newSQLWorkload(t, c)
 			}
+			checkBranches := startRandomBranches(t, c, w, counters)
 			runWorkload(t, c, w, seed)
+			checkBranches()
 			w.addCounters(counters)
 			c.AddCounters(counters)
 			fingerprint = c.GetFingerprint()

@@ -2,15 +2,14 @@
 //
 // Each decision rests on one durable version of the cluster state, and what is garbage in one version is
 // garbage in every later one. So a collector may pause anywhere, and may outlive its controller's term.
+// Garbage stays for as long as the history or a branch pins it.
 package gc
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +19,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/recovery"
+	"spate/internal/history"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 )
@@ -27,9 +27,6 @@ import (
 const (
 	deleteBatchSize = 1000
 	concurrency     = 8
-	// Marking reads the checkpoint of every node. One read at a time for nodesPerMarker nodes spreads that load
-	// over several seconds.
-	nodesPerMarker = 16
 	// sweepPeriod is the number of cycles between listings of all log segments, which are costly.
 	sweepPeriod = 40
 	// listedObjectsPerCycle makes the listing of spare names rarer as the tombstones of ended nodes accumulate.
@@ -46,9 +43,15 @@ type Config struct {
 	// GetUsage, if not nil, returns the totals of all processes.
 	GetUsage func() *cluster.Usage
 	// RecordCollected stores Node.CollectedSlot for the nodes with the given IDs.
-	RecordCollected func(slots map[uint64]uint64)
-	Interval        time.Duration
-	Logger          *slog.Logger
+	RecordCollected func(ctx context.Context, slots map[uint64]uint64) error
+	// History is that of history.Config. Its store and logger are set by New.
+	History history.Config
+	// IsSpaceLow may be nil.
+	IsSpaceLow func() bool
+	// ReportHistory, if not nil, is called after each cycle.
+	ReportHistory func(HistoryStatus)
+	Interval      time.Duration
+	Logger        *slog.Logger
 }
 
 // Collector holds what one cycle leaves for the next. Losing it costs only time.
@@ -58,31 +61,59 @@ type Collector struct {
 	// garbageFiles are deleted one cycle after they were found, so that a read that began before a
 	// compaction can finish.
 	garbageFiles []string
-	// collectedVersion is the version of the last complete cycle.
-	collectedVersion uint64
+	keeper       *history.Keeper
+	// listedView and listedReleaseCount are the version and history.Keeper.ReleaseCount at the last complete listing.
+	listedView                         *cluster.View
+	listedReleaseCount                 uint64
+	retainedFiles, retainedCheckpoints retainedTotals
 	// spareVersion is the version at the last listing of spare names, and spareListingDelay the cycles until the next.
 	spareVersion      uint64
 	spareListingDelay int
+	// bodyVersion is the version at the last listing of bodies.
+	bodyVersion uint64
 }
 
 // New returns a collector.
-func New(config Config) *Collector { return &Collector{config: config} }
+func New(config Config) *Collector {
+	config.History.Store, config.History.Logger = objstore.NewReliable(config.Store), config.Logger
+	return &Collector{config: config, keeper: history.NewKeeper(config.History)}
+}
 
 // Run collects every Config.Interval until ctx ends.
 func Run(ctx context.Context, config Config) {
 	ctx, collector := priority.WithClass(ctx, priority.Background), New(config)
+	_, _ = collector.updateHistory(ctx) // Collect repeats it and reports the error
 	// Counting from the clock lets short terms reach a sweep too.
 	for cycle := time.Now().UnixNano()/int64(config.Interval) + 1; ; cycle++ {
 		for start := time.Now(); time.Since(start) < config.Interval; {
 			if !ctxtime.Sleep(ctx, config.Interval/deletionsPerCycle) {
 				return
 			}
-			_ = collector.deleteTruncatedSlots(ctx, config.GetView()) // Collect repeats it and reports the error
+			_ = collector.collectBetweenCycles(ctx) // Collect repeats it and reports the error
 		}
 		if err := collector.Collect(ctx, cycle%sweepPeriod == 0); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("garbage collection is postponed", "error", err)
 		}
 	}
+}
+
+func (c *Collector) updateHistory(ctx context.Context) (*cluster.View, error) {
+	defer c.reportHistory()
+	return c.keeper.Update(ctx, c.config.GetView(), c.isSpaceLow())
+}
+
+func (c *Collector) reportHistory() {
+	if c.config.ReportHistory != nil {
+		c.config.ReportHistory(c.getHistoryStatus())
+	}
+}
+
+// collectBetweenCycles deletes the truncated slots. If storage is full, it also discards the history at once.
+func (c *Collector) collectBetweenCycles(ctx context.Context) error {
+	if c.keeper.IsFillingStore() {
+		return c.collectVersion(ctx, false)
+	}
+	return c.deleteTruncatedSlots(ctx, c.keeper.LimitTruncation(c.config.GetView()))
 }
 
 // Collect runs one cycle. isSweep also finds the objects that a fenced node or a late duplicate of a PUT
@@ -92,24 +123,28 @@ func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
 		return err
 	}
 	c.garbageFiles = nil
-	view := c.config.GetView()
-	if view.Version == c.collectedVersion && !isSweep {
-		return c.deleteSpareObjects(ctx, view)
+	return c.collectVersion(ctx, isSweep)
+}
+
+func (c *Collector) collectVersion(ctx context.Context, isSweep bool) error {
+	view, err := c.updateHistory(ctx)
+	if err != nil {
+		return err
+	} else if !isSweep && !c.isListingDue(view) {
+		return c.deleteLogObjects(ctx, view, false)
 	}
+	defer c.reportHistory()
 	// Files come first: marking reads the checkpoints and slots that later versions allow to be deleted.
-	err := c.findGarbageFiles(ctx, view)
-	if err != nil { // One failed read would otherwise keep every file for another cycle.
-		view = c.config.GetView()
+	if err = c.findGarbageFiles(ctx, view); err != nil { // One failed read would otherwise keep every file for another cycle.
+		if view, err = c.updateHistory(ctx); err != nil {
+			return err
+		}
 		err = c.findGarbageFiles(ctx, view)
 	}
-	err = errors.Join(err, c.deleteTruncatedSlots(ctx, view), c.deleteSpareObjects(ctx, view), c.sweepLogObjects(ctx, view, layout.Body),
-		c.deleteCheckpoints(ctx, view),
+	err = errors.Join(err, c.deleteExpiredHistory(ctx, view), c.deleteLogObjects(ctx, view, isSweep && err == nil), c.deleteCheckpoints(ctx, view),
 		cluster.DeleteOldSnapshots(ctx, c.config.Store))
-	if err == nil && isSweep {
-		err = c.sweepLogObjects(ctx, view, layout.Segment)
-	}
 	if err == nil {
-		c.collectedVersion = view.Version
+		c.listedView, c.listedReleaseCount = view, c.keeper.ReleaseCount
 	}
 	return err
 }
@@ -151,73 +186,42 @@ func (c *Collector) writeWithinBudget(ctx context.Context, names []string, maxBa
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// visitObjects calls visit for every object of kind, one call at a time.
-func (c *Collector) visitObjects(ctx context.Context, kind layout.Kind, visit func(node, sequence uint64, object objstore.Object)) error {
-	var mu sync.Mutex
-	group, ctx := newGroup(ctx)
-	for _, prefix := range kind.ListPrefixes() {
-		group.Go(func() error {
-			objects, err := c.config.Store.List(ctx, prefix)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, object := range objects {
-				if node, sequence, ok := kind.ParseName(object.Name); ok {
-					visit(node, sequence, object)
-				}
-			}
-			return err
-		})
-	}
-	return group.Wait()
-}
-
 func (c *Collector) deleteCheckpoints(ctx context.Context, view *cluster.View) error {
 	var names []string
-	err := c.visitObjects(ctx, layout.Checkpoint, func(node, sequence uint64, _ objstore.Object) {
-		if isRemoved(view, node) || sequence < view.GetNode(node).GetCheckpoint().GetSequence() {
-			names = append(names, layout.Checkpoint.Name(node, sequence))
+	var retained retainedTotals
+	err := objstore.VisitObjects(ctx, c.config.Store, layout.Checkpoint, func(node, sequence uint64, object objstore.Object) {
+		isReplaced := isRemoved(view, node) || sequence < view.GetNode(node).GetCheckpoint().GetSequence()
+		if isReplaced && retained.addObject(c.keeper.GetPin(layout.Checkpoint, node, sequence), object) {
+			names = append(names, object.Name)
 		}
 	})
 	if err != nil {
 		return err
 	}
+	c.retainedCheckpoints = retained
 	return c.deleteObjects(ctx, names)
 }
 
 func (c *Collector) findGarbageFiles(ctx context.Context, view *cluster.View) error {
-	unmarked := map[lsm.FileID]bool{}
-	err := c.visitObjects(ctx, layout.File, func(node, sequence uint64, _ objstore.Object) {
+	candidates := map[lsm.FileID]objstore.Object{}
+	err := objstore.VisitObjects(ctx, c.config.Store, layout.File, func(node, sequence uint64, object objstore.Object) {
 		writer := view.GetNode(node)
 		if isRemoved(view, node) || writer.GetState() == cluster.NodeState_RECOVERED || sequence < writer.GetCheckpoint().GetUploadWatermark() {
-			unmarked[lsm.FileID{Node: node, Sequence: sequence}] = true
+			candidates[lsm.FileID{Node: node, Sequence: sequence}] = object
 		}
 	})
-	if err != nil || len(unmarked) == 0 {
+	if err != nil || len(candidates) == 0 {
 		return err
 	}
-	var mu sync.Mutex
-	group, ctx := newGroup(ctx)
-	heldRanges := recovery.ListHeldRanges(view)
-	group.SetLimit(1 + len(view.Nodes)/nodesPerMarker)
-	for _, node := range view.Nodes {
-		group.Go(func() error {
-			files, err := recovery.ListFiles(ctx, c.config.Store, node, heldRanges[node.Id])
-			if err != nil {
-				return fmt.Errorf("list the files of node %d: %w", node.Id, err)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for _, file := range files {
-				delete(unmarked, file)
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	marks, err := recovery.MarkFiles(ctx, c.config.Store, view)
+	if err != nil {
 		return err
 	}
-	for file := range unmarked {
-		c.garbageFiles = append(c.garbageFiles, layout.FileName(file.Node, file.Sequence))
+	c.retainedFiles = retainedTotals{}
+	for file, object := range candidates {
+		if !marks.Files[file] && c.retainedFiles.addObject(c.keeper.GetPin(layout.File, file.Node, file.Sequence), object) {
+			c.garbageFiles = append(c.garbageFiles, object.Name)
+		}
 	}
 	return nil
 }

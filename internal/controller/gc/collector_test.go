@@ -19,7 +19,7 @@ import (
 )
 
 func newCollector(store objstore.Store, state *cluster.State) *Collector {
-	return New(Config{Store: store, GetView: func() *cluster.View { return &cluster.View{State: state} }, RecordCollected: func(map[uint64]uint64) {}})
+	return New(Config{Store: store, GetView: func() *cluster.View { return &cluster.View{State: state} }, RecordCollected: func(context.Context, map[uint64]uint64) error { return nil }})
 }
 
 func exists(t *testing.T, store objstore.Store, name string) bool {

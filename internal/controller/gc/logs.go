@@ -30,6 +30,22 @@ func isLogGarbage(view *cluster.View, object objstore.Object) bool {
 	return isBody && (isRemoved(view, id) || slot < view.GetNode(id).GetTruncatedSlot())
 }
 
+// deleteLogObjects deletes what is truncated and archived.
+func (c *Collector) deleteLogObjects(ctx context.Context, view *cluster.View, isSweep bool) error {
+	view = c.keeper.LimitTruncation(view)
+	if view.Version == c.bodyVersion && !isSweep {
+		return c.deleteSpareObjects(ctx, view)
+	}
+	err := errors.Join(c.deleteTruncatedSlots(ctx, view), c.deleteSpareObjects(ctx, view), c.sweepLogObjects(ctx, view, layout.Body))
+	if err == nil && isSweep {
+		err = c.sweepLogObjects(ctx, view, layout.Segment)
+	}
+	if err == nil {
+		c.bodyVersion = view.Version
+	}
+	return err
+}
+
 // deleteTruncatedSlots deletes the first names of segments, and retires the rings of logs that are truncated to their end. It
 // records its progress after each round, so that a controller with a short term, or a throttled one, still reduces a backlog.
 func (c *Collector) deleteTruncatedSlots(ctx context.Context, view *cluster.View) error {
@@ -56,14 +72,21 @@ func (c *Collector) deleteTruncatedSlots(ctx context.Context, view *cluster.View
 		if err := c.deleteObjects(ctx, names); err != nil || len(collected)+len(ended) == 0 {
 			return err
 		}
-		c.config.RecordCollected(collected)
+		if err := c.recordCollected(ctx, collected); err != nil {
+			return err
+		}
 		for _, node := range ended {
 			if err := c.retireRing(ctx, node.Id); err != nil {
 				return err
+			} else if err := c.recordCollected(ctx, map[uint64]uint64{node.Id: node.EndSlot}); err != nil {
+				return err
 			}
-			c.config.RecordCollected(map[uint64]uint64{node.Id: node.EndSlot})
 		}
 	}
+}
+
+func (c *Collector) recordCollected(ctx context.Context, slots map[uint64]uint64) error {
+	return c.keeper.Store.RunUnlessFull(ctx, func(ctx context.Context) error { return c.config.RecordCollected(ctx, slots) })
 }
 
 // retireRing removes the records from the entries of a log.
@@ -116,7 +139,7 @@ func (c *Collector) deleteSpareObjects(ctx context.Context, view *cluster.View) 
 // sweepLogObjects lists the segments or the bodies.
 func (c *Collector) sweepLogObjects(ctx context.Context, view *cluster.View, kind layout.Kind) error {
 	var names []string
-	err := c.visitObjects(ctx, kind, func(_, _ uint64, object objstore.Object) {
+	err := objstore.VisitObjects(ctx, c.config.Store, kind, func(_, _ uint64, object objstore.Object) {
 		if isLogGarbage(view, object) {
 			names = append(names, object.Name)
 		}

@@ -95,14 +95,14 @@ func (c *Checkpoint) ListFiles() (files []lsm.FileID) {
 		files = appendFileIDs(files, release.Files)
 	}
 	for _, prepared := range c.Prepared {
-		files = prepared.Record.appendIngestedFiles(files)
+		files = prepared.Record.AppendIngestedFiles(files)
 	}
 	return appendFileIDs(files, c.PendingFiles)
 }
 
 // ListFiles returns the sorted files that the record refers to, with repeats.
 func (r *Record) ListFiles() ([]lsm.FileID, error) {
-	files := r.appendIngestedFiles(appendFileIDs(nil, r.SentFiles))
+	files := r.AppendIngestedFiles(appendFileIDs(nil, r.SentFiles))
 	for _, handoff := range r.Handoffs {
 		image, err := DecodeImage(handoff)
 		if err != nil {
@@ -113,7 +113,8 @@ func (r *Record) ListFiles() ([]lsm.FileID, error) {
 	return files, nil
 }
 
-func (r *Record) appendIngestedFiles(ids []lsm.FileID) []lsm.FileID {
+// AppendIngestedFiles appends the files of a large write set.
+func (r *Record) AppendIngestedFiles(ids []lsm.FileID) []lsm.FileID {
 	for _, ingest := range r.Ingests {
 		ids = append(ids, (&lsm.Descriptor{Files: ingest.Files}).ListFiles()...)
 	}

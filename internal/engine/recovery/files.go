@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
@@ -19,10 +22,15 @@ import (
 func ListHeldRanges(view *cluster.View) map[uint64][]*cluster.Range {
 	ranges := map[uint64][]*cluster.Range{}
 	for _, current := range view.Ranges {
-		holder := cmp.Or(current.Source, current.Owner)
+		holder, _ := GetHolder(current)
 		ranges[holder] = append(ranges[holder], current)
 	}
 	return ranges
+}
+
+// GetHolder returns the node that has the contents of a range, and the epoch under which it has them.
+func GetHolder(held *cluster.Range) (node, epoch uint64) {
+	return cmp.Or(held.Source, held.Owner), getHeldEpoch(held)
 }
 
 func getHeldEpoch(held *cluster.Range) uint64 {
@@ -32,12 +40,50 @@ func getHeldEpoch(held *cluster.Range) uint64 {
 	return held.Epoch
 }
 
+// Marks holds the files that one version of the cluster state protects from collection (I7).
+type Marks struct {
+	Files map[lsm.FileID]bool
+	// Timestamp is the highest of the checkpoints and ACQUIRE records that were read.
+	Timestamp hlc.Timestamp
+}
+
+// MarkFiles is ListFiles for every node of view.
+func MarkFiles(ctx context.Context, store objstore.Store, view *cluster.View) (*Marks, error) {
+	// One read at a time for nodesPerMarker nodes spreads the load over several seconds.
+	const nodesPerMarker = 16
+	var mu sync.Mutex
+	marks, heldRanges := &Marks{Files: map[lsm.FileID]bool{}}, ListHeldRanges(view)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + len(view.Nodes)/nodesPerMarker)
+	for _, node := range view.Nodes {
+		group.Go(func() error {
+			timestamp := node.Checkpoint.GetTimestamp()
+			files, err := listFiles(ctx, store, node, heldRanges[node.Id], func(stamp hlc.Timestamp) { timestamp = max(timestamp, stamp) })
+			if err != nil {
+				return fmt.Errorf("list the files of node %d: %w", node.Id, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			marks.Timestamp = max(marks.Timestamp, timestamp)
+			for _, file := range files {
+				marks.Files[file] = true
+			}
+			return nil
+		})
+	}
+	return marks, group.Wait()
+}
+
 // ListFiles returns, with repeats, the files that node protects from collection (I7). node and heldRanges must come
 // from one version of the cluster state.
 //
 // It reads the log only if the recorded checkpoint lacks one of heldRanges. Otherwise a file that only the log refers to
 // is at or above the node's upload watermark, or belongs to a range that another node holds.
 func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node, heldRanges []*cluster.Range) ([]lsm.FileID, error) {
+	return listFiles(ctx, store, node, heldRanges, func(hlc.Timestamp) {})
+}
+
+func listFiles(ctx context.Context, store objstore.Store, node *cluster.Node, heldRanges []*cluster.Range, observeAcquire func(hlc.Timestamp)) ([]lsm.FileID, error) {
 	checkpoint, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
 	if err != nil {
 		return nil, err
@@ -58,8 +104,9 @@ func ListFiles(ctx context.Context, store objstore.Store, node *cluster.Node, he
 		end = node.EndSlot
 	}
 	options := wal.ReadOptions{IsLegacy: !node.HasRing, ReducePayload: removeWrites}
-	_, readErr := readRecords(ctx, store, node.Id, first, end, options, func(_ hlc.Timestamp, record *nodestate.Record) error {
+	_, readErr := readRecords(ctx, store, node.Id, first, end, options, func(stamp hlc.Timestamp, record *nodestate.Record) error {
 		for _, handoff := range record.Handoffs {
+			observeAcquire(stamp)
 			found[handoff.GetRange().GetEpoch()] = handoff.GetRange()
 		}
 		for _, output := range record.Intent.GetOutputs() {

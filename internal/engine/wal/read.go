@@ -65,7 +65,7 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, op
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &logReader{store: store, node: node, end: end}
+	r := &logReader{store: store, node: node, end: end, firstUndecided: UnknownEnd}
 	r.getTail = shareResult(func() (ringTail, error) {
 		if end == UnknownEnd {
 			return readLiveTail(ctx, store, node, first)
@@ -78,6 +78,9 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, op
 			return err
 		}
 		r.end = tail.getEnd()
+		if len(tail.undecided) > 0 {
+			r.firstUndecided = tail.undecided[0]
+		}
 	}
 	var getSegment func() ([]encodedSlot, error)
 	_, err := fetchSlots(first, r.end, options, func(index uint64) slotFetch {
@@ -130,9 +133,9 @@ func shareResult[T any](load func() (T, error)) func() (T, error) {
 }
 
 type logReader struct {
-	store     objstore.Store
-	node, end uint64
-	getTail   func() (ringTail, error)
+	store                     objstore.Store
+	node, end, firstUndecided uint64
+	getTail                   func() (ringTail, error)
 }
 
 // readSegment returns the slots from the start of a segment. If that is not archived, they come from the ring.
@@ -176,7 +179,7 @@ func (r *logReader) readPayload(ctx context.Context, names []string, matches fun
 }
 
 func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot) (slot *Slot, err error) {
-	slot = &Slot{Index: encoded.getIndex()}
+	slot = &Slot{Index: encoded.getIndex(), IsUndecided: encoded.getIndex() >= r.firstUndecided}
 	name, body := layout.Body.Name(r.node, slot.Index), []byte(encoded[slotHeaderLength:])
 	if len(body) == 0 {
 		body, err = r.readPayload(ctx, []string{name, objstore.GetSpareName(name)}, func(payload []byte) bool {

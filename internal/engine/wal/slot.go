@@ -37,6 +37,8 @@ type Slot struct {
 	// Clock is above the stamps of the slot's records. Lease bounds the timestamps that the node served.
 	Clock, Lease hlc.Timestamp
 	Records      []Record
+	// IsUndecided is set by a Read up to UnknownEnd if a seal may still end the log before this slot.
+	IsUndecided bool
 
 	legacyHeader
 }

@@ -77,7 +77,7 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 
 // MayStartName reports whether the name of an object that a cluster needs can start with prefix.
 func MayStartName(prefix string) bool {
-	directories := append([]string{"cluster/"}, placement.SpareDirectories[:]...)
+	directories := append([]string{"cluster/", HistoryDirectory, BranchDirectory}, placement.SpareDirectories[:]...)
 	for _, kind := range []Kind{Slot, Segment, Body, Head, File, Checkpoint} {
 		directories = append(directories, kind.ListPrefixes()...)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 )
 
 // Phase says on which side of the effect a Hook is called.
@@ -42,15 +43,19 @@ type Hook func(ctx context.Context, request Request) error
 
 // Client is one client's view of a Store.
 type Client struct {
-	store *Store
-	hook  atomic.Pointer[Hook]
+	store    *Store
+	hook     atomic.Pointer[Hook]
+	location layout.Location
 }
 
 var _ objstore.Store = (*Client)(nil)
 
 // NewClient returns a view of s whose requests pass through hook, which may be nil.
-func (s *Store) NewClient(hook Hook) *Client {
-	c := &Client{store: s}
+func (s *Store) NewClient(hook Hook) *Client { return s.NewClientWithPrefix("", hook) }
+
+// NewClientWithPrefix is NewClient for the cluster at prefix. hook sees the names without it.
+func (s *Store) NewClientWithPrefix(prefix string, hook Hook) *Client {
+	c := &Client{store: s, location: layout.NewLocation(prefix)}
 	c.SetHook(hook)
 	return c
 }
@@ -64,6 +69,7 @@ func (c *Client) SetHook(hook Hook) {
 func (c *Client) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
 	next := newObject(data)
 	request := Request{Operation: objstore.OpPut, Name: name, Data: data, Condition: condition}
+	name = c.location.Prefix + name
 	if condition.IfAbsent && c.store.passesEarlyCheck(name) {
 		condition.IfAbsent = false
 	}
@@ -104,7 +110,10 @@ func (c *Client) Head(ctx context.Context, name string) (objstore.Object, error)
 // List implements objstore.Store.
 func (c *Client) List(ctx context.Context, prefix string) (objects []objstore.Object, err error) {
 	err = c.runRequest(ctx, Request{Operation: objstore.OpList, Name: prefix}, func() error {
-		objects = c.store.listObjects(prefix)
+		objects = c.store.listObjects(c.location.Prefix + prefix)
+		for index := range objects {
+			objects[index].Name = objects[index].Name[len(c.location.Prefix):]
+		}
 		return nil
 	})
 	if err != nil {
@@ -119,15 +128,19 @@ func (c *Client) Delete(ctx context.Context, names []string) error {
 		return nil
 	}
 	request := Request{Operation: objstore.OpDelete, Name: names[0], Names: slices.Clone(names)}
+	keys := make([]string, len(names))
+	for index, name := range names {
+		keys[index] = c.location.Prefix + name
+	}
 	return c.runRequest(ctx, request, func() error {
-		c.store.deleteObjects(request.Names)
+		c.store.deleteObjects(keys)
 		return nil
 	})
 }
 
 func (c *Client) readObject(ctx context.Context, op objstore.Operation, name string) (current object, err error) {
 	err = c.runRequest(ctx, Request{Operation: op, Name: name}, func() (err error) {
-		current, err = c.store.getObject(name)
+		current, err = c.store.getObject(c.location.GetReadKey(name))
 		return err
 	})
 	if err != nil {

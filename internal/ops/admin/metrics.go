@@ -64,6 +64,7 @@ func (s *Status) addMetrics(sink metrics.Sink) {
 	sink.AddGauge("cluster_busy_partitions", "Partitions that are being moved, split, merged or recovered.", float64(s.BusyPartitionCount))
 	sink.AddGauge("cluster_max_nodes", "Upper bound of the autoscaler.", float64(s.MaxNodes))
 	sink.AddGauge("cluster_starting_nodes", "Instances that have not registered yet.", float64(s.StartingNodeCount))
+	s.History.addMetrics(sink)
 	nodeCounts := map[[2]string]int{{RoleCompute, StateServing}: 0, {RoleController, "standby"}: 0}
 	for _, node := range s.Nodes {
 		nodeCounts[[2]string{node.Role, node.State}]++

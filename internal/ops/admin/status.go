@@ -44,6 +44,7 @@ type Status struct {
 	PinnedNodeCount   int        `json:"pinned_node_count"`
 	StartingNodeCount int        `json:"starting_node_count"`
 	Decisions         []Decision `json:"decisions"`
+	History           History    `json:"history"`
 	// StorageError is set while object storage is full, unavailable or unsafe.
 	StorageError string `json:"storage_error,omitempty"`
 }
@@ -125,6 +126,7 @@ func convertStatus(source *controller.Status) *Status {
 		PartitionCount: int(source.PartitionCount), BusyPartitionCount: int(source.BusyPartitionCount),
 		UnservedPartitionCount: int(source.UnservedPartitionCount),
 		MinNodes:               int(source.MinNodes), MaxNodes: int(source.MaxNodes),
+		History:         convertHistory(source.History),
 		NodeFloors:      convertNodeFloors(source.NodeFloors),
 		PinnedNodeCount: int(source.PinnedNodeCount), StartingNodeCount: int(source.StartingNodeCount),
 		Counters: map[string]int64{

@@ -13,7 +13,7 @@ import (
 // plain HTTP only on loopback, so every other endpoint uses TLS, whatever its scheme says.
 func (d Directory) configureBuiltInStore(config *objstore.Config) error {
 	key, keyErr := d.ReadStoreKey()
-	clientTLS, tlsErr := d.ReadClientTLS()
+	clientTLS, tlsErr := d.readClientTLS(d.getStoreAuthorityFile())
 	if err := errors.Join(keyErr, tlsErr); err != nil {
 		return err
 	}

@@ -52,8 +52,10 @@ func writeCertificates(directory string) error {
 }
 
 // ReadClientTLS returns a configuration that trusts only the cluster's nodes and presents no certificate.
-func (d Directory) ReadClientTLS() (*tls.Config, error) {
-	path, roots := d.Join(credentialsDirectory, authorityFile), x509.NewCertPool()
+func (d Directory) ReadClientTLS() (*tls.Config, error) { return d.readClientTLS(authorityFile) }
+
+func (d Directory) readClientTLS(fileName string) (*tls.Config, error) {
+	path, roots := d.Join(credentialsDirectory, fileName), x509.NewCertPool()
 	authority, err := readFile(path)
 	if err != nil {
 		return nil, err

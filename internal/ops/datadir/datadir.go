@@ -41,6 +41,8 @@ type Store struct {
 	Endpoints []string `json:"endpoints,omitempty"`
 	// IsBuiltInStore selects the generated StoreKey in place of the AWS credential chain.
 	IsBuiltInStore bool `json:"is_stand_in,omitempty"`
+	// ParentDirectory is set for a branch whose storage nodes belong to the `spate dev` of that directory, and so change their ports.
+	ParentDirectory Directory `json:"parent_directory,omitempty"`
 }
 
 // Files within a data directory.

@@ -49,6 +49,8 @@ type Options struct {
 
 // Node is one run of a storage node. After a failure it is closed, and a new Node recovers from the disk.
 type Node struct {
+	isSpaceLow atomic.Bool
+
 	options Options
 	logger  *slog.Logger
 	handler http.Handler

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"spate/internal/base/latency"
+	"spate/internal/base/placement"
 	"spate/internal/base/priority"
 	"spate/internal/s3server/replica"
 )
@@ -139,6 +140,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	}
 	if err != nil {
 		reply = newErrorResponse(w, err)
+	}
+	if node := h.options.GetNode(); node != nil && node.IsSpaceLow() {
+		w.Header().Set(placement.LowSpaceHeader, "1")
 	}
 	r.delay.Wait()
 	time.Sleep(latency - r.delay.EndTime.Sub(start))

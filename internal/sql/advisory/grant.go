@@ -26,8 +26,9 @@ import (
 
 // The keys of one lock differ only in their index. They have one route, and so one owner.
 const (
-	lockIndex               = keys.AdvisoryLockIndex
-	grantIndex keys.IndexID = 4
+	lockIndex = keys.AdvisoryLockIndex
+	// GrantIndex holds the session-level grants, which are the only rows.
+	GrantIndex keys.IndexID = 4
 	// The token of a grant selects one of the indexes from firstLivenessIndex.
 	firstLivenessIndex = keys.FirstLivenessIndex
 
@@ -68,7 +69,7 @@ func (t Target) getLivenessKey(token uint64) []byte {
 // IsLockKey reports whether key is one of the keys of a lock.
 func IsLockKey(key []byte) bool {
 	index := keys.GetIndex(key)
-	return index == lockIndex || index == grantIndex || index == keys.SharedHoldersIndex || index >= firstLivenessIndex
+	return index == lockIndex || index == GrantIndex || index == keys.SharedHoldersIndex || index >= firstLivenessIndex
 }
 
 // grant is the stored form of a session-level lock.
@@ -84,7 +85,7 @@ func findGrant(grants []grant, token uint64) int {
 }
 
 func (t Target) readGrants(ctx context.Context, txn kv.Reader, mode kv.ReadMode) ([]grant, error) {
-	stored, err := txn.Get(ctx, t.getKey(grantIndex), kv.ReadOptions{Mode: mode})
+	stored, err := txn.Get(ctx, t.getKey(GrantIndex), kv.ReadOptions{Mode: mode})
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,7 @@ func (t Target) updateGrants(ctx context.Context, txn kv.Txn, modify func(grants
 }
 
 func (t Target) writeGrants(ctx context.Context, txn kv.Writer, grants []grant) error {
-	mutation := kv.Mutation{Key: t.getKey(grantIndex)}
+	mutation := kv.Mutation{Key: t.getKey(GrantIndex)}
 	if len(grants) > 0 {
 		encoded, _ := binary.Append(nil, binary.BigEndian, grants) // grant has a fixed size
 		mutation.Value = row.AppendBytes(nil, grantsColumn, encoded)

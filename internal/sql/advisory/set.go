@@ -196,7 +196,7 @@ func (s *Set) Verify(ctx context.Context, db kv.DB, parent kv.Txn) error {
 	}
 	grantKeys := make([][]byte, len(s.committed))
 	for index, lock := range s.committed {
-		grantKeys[index] = lock.getKey(grantIndex)
+		grantKeys[index] = lock.getKey(GrantIndex)
 	}
 	isLost := false
 	err := runTransaction(ctx, db, parent, func(txn kv.Txn) error {

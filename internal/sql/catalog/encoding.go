@@ -88,6 +88,17 @@ func Encode(object any) ([]byte, error) {
 	return json.Marshal(stored)
 }
 
+// RemovePassword returns a stored role without its password. isChanged is false for any other data.
+func RemovePassword(data []byte) (_ []byte, isChanged bool) {
+	var stored envelope
+	if json.Unmarshal(data, &stored) != nil || stored.Role == nil || stored.Role.Verifier == "" {
+		return data, false
+	}
+	stored.Role.Verifier = ""
+	data, _ = json.Marshal(stored) // cannot fail for a decoded value
+	return data, true
+}
+
 func (e *envelope) getObject() Object {
 	switch {
 	case e.Schema != nil:

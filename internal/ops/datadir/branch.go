@@ -1,0 +1,127 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"spate/internal/base/hlc"
+	"spate/internal/cluster"
+	"spate/internal/history/branch"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+)
+
+const (
+	// storeAuthorityFile holds the certificate authority of the built-in store in the directory of a branch, whose nodes have another one.
+	storeAuthorityFile = "storage-ca.pem"
+	// firstReadTimeout exceeds an election in the built-in store.
+	firstReadTimeout = 10 * time.Second
+)
+
+func (d Directory) getStoreAuthorityFile() string {
+	if _, err := os.Stat(d.Join(credentialsDirectory, storeAuthorityFile)); errors.Is(err, fs.ErrNotExist) {
+		return authorityFile
+	}
+	return storeAuthorityFile
+}
+
+// OpenOwnStore returns a client of store once it has found the cluster of d there. Unlike a node, it does not wait for storage.
+func (d Directory) OpenOwnStore(ctx context.Context, store Store) (*objstore.Reliable, error) {
+	client, err := d.OpenStore(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	reliable := objstore.NewReliable(client)
+	m, err := d.newMembership(reliable, store.URL)
+	if err != nil {
+		return nil, err
+	}
+	readCtx, cancel := context.WithTimeout(ctx, firstReadTimeout)
+	defer cancel()
+	if _, err = m.client.ReadID(readCtx, m.expected); err != nil && readCtx.Err() != nil {
+		return nil, fmt.Errorf("%s at %v does not answer; if a `spate dev` runs that store, start it: %w", store.URL, store.Endpoints, err)
+	}
+	return reliable, err
+}
+
+// FollowParent returns the store of a branch with the endpoints that its parent's directory now records.
+func (d Directory) FollowParent(ctx context.Context, store Store) (Store, error) {
+	if parent, err := store.ParentDirectory.ReadStore(); err == nil {
+		store.Endpoints = parent.Endpoints
+	}
+	if _, err := d.OpenOwnStore(ctx, store); err != nil && !errors.Is(err, cluster.ErrNotUpgraded) {
+		return store, fmt.Errorf("this branch uses the storage of `spate dev --data-dir %s`: %w", store.ParentDirectory, err)
+	}
+	return store, nil
+}
+
+// CreateBranch creates a branch of the cluster of d in store, and gives it the data directory output, which must be absent or empty.
+func (d Directory) CreateBranch(ctx context.Context, store Store, name string, instant hlc.Timestamp, output Directory) (err error) {
+	id, err := branch.NewID(name)
+	if err != nil {
+		return err
+	}
+	entries, readErr := os.ReadDir(string(output))
+	if len(entries) > 0 || readErr != nil && !errors.Is(readErr, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("--output-dir %s must be an empty or a new directory", output), readErr)
+	}
+	parent, err := d.OpenOwnStore(ctx, store)
+	if err != nil {
+		return err
+	}
+	if isCreated, err := output.CreateCredentials(); err != nil || !isCreated {
+		return errors.Join(fmt.Errorf("could not create new credentials in --output-dir %s", output), err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(output.Join(credentialsDirectory)), os.RemoveAll(output.Join(storeFile)))
+		}
+		if err != nil && readErr != nil {
+			err = errors.Join(err, os.Remove(string(output)))
+		}
+	}()
+	store.URL = strings.TrimRight(store.URL, "/") + "/" + strings.TrimSuffix(layout.GetBranchPrefix(id), "/")
+	if store.IsBuiltInStore {
+		if store.ParentDirectory, err = d.shareBuiltInStore(store, output); err != nil {
+			return err
+		}
+	}
+	// After a crash, this record keeps `spate dev` from starting an empty cluster in output.
+	if err := output.WriteStore(store); err != nil {
+		return err
+	}
+	client, err := output.OpenStore(ctx, store)
+	if err != nil {
+		return err
+	}
+	m, err := output.newMembership(objstore.NewReliable(client), store.URL)
+	if err != nil {
+		return err
+	}
+	return branch.Create(ctx, parent, branch.Request{ID: id, Name: name, Instant: instant, Store: m.store, Identity: m.expected})
+}
+
+// shareBuiltInStore copies the store's key and certificate authority to output, and returns its Store.ParentDirectory.
+func (d Directory) shareBuiltInStore(store Store, output Directory) (Directory, error) {
+	for source, target := range map[string]string{storeKeyFile: storeKeyFile, d.getStoreAuthorityFile(): storeAuthorityFile} {
+		data, err := readFile(d.Join(credentialsDirectory, source))
+		if err == nil {
+			err = WriteFile(output.Join(credentialsDirectory, target), data)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	if slices.ContainsFunc(store.Endpoints, func(endpoint string) bool { return !strings.HasPrefix(endpoint, "http://") }) {
+		return "", nil
+	}
+	path, err := filepath.Abs(string(d))
+	return Directory(path), err
+}
