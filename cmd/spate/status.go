@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"spate/internal/base/delay"
 	"spate/internal/bench/driver"
 	"spate/internal/ops/admin"
 	"spate/internal/ops/datadir"
@@ -126,6 +127,8 @@ func writeStatus(output io.Writer, status *admin.Status) error {
 
 // newStatusPoller adapts getStatus to the samples that a benchmark run records.
 func newStatusPoller(getStatus func(context.Context) (*admin.Status, error)) func(context.Context) (driver.ClusterStatus, error) {
+	var reportedUntil time.Time
+	isFirst := true
 	return func(ctx context.Context) (driver.ClusterStatus, error) {
 		status, err := getStatus(ctx)
 		if err != nil {
@@ -137,6 +140,10 @@ func newStatusPoller(getStatus func(context.Context) (*admin.Status, error)) fun
 		}
 		sample := driver.ClusterStatus{PartitionCount: status.PartitionCount, Counters: status.Counters}
 		sample.SetNodeLoads(loads)
+		sample.SlowRequests, reportedUntil = admin.SumSlowRequests(status.SlowRequests, reportedUntil)
+		if isFirst { // those requests preceded the run
+			sample.SlowRequests, isFirst = delay.Report{}, false
+		}
 		for _, usage := range status.GetStorageUsage() {
 			sample.StorageDollars += usage.Dollars
 		}

@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Empty struct {
@@ -2020,8 +2020,10 @@ type ProxyHeartbeat struct {
 	// As in Heartbeat, for the time since the previous heartbeat.
 	DelayedNodes []uint64 `protobuf:"varint,8,rep,packed,name=delayed_nodes,json=delayedNodes,proto3" json:"delayed_nodes,omitempty"`
 	// As in activity.SessionReport.
-	ProxyId       uint64 `protobuf:"fixed64,15,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
-	Zone          string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	ProxyId uint64 `protobuf:"fixed64,15,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
+	Zone    string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The slow requests that have ended since the previous heartbeat.
+	SlowTimes     []*SlowTime `protobuf:"bytes,10,rep,name=slow_times,json=slowTimes,proto3" json:"slow_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2126,6 +2128,74 @@ func (x *ProxyHeartbeat) GetZone() string {
 	return ""
 }
 
+func (x *ProxyHeartbeat) GetSlowTimes() []*SlowTime {
+	if x != nil {
+		return x.SlowTimes
+	}
+	return nil
+}
+
+// SlowTime is a delay.Sum of the requests of at least delay.SlowThreshold, at one node or at all.
+type SlowTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	RequestCount  uint64                 `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	Microseconds  []uint64               `protobuf:"varint,3,rep,packed,name=microseconds,proto3" json:"microseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowTime) Reset() {
+	*x = SlowTime{}
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowTime) ProtoMessage() {}
+
+func (x *SlowTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowTime.ProtoReflect.Descriptor instead.
+func (*SlowTime) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SlowTime) GetNode() uint64 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *SlowTime) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *SlowTime) GetMicroseconds() []uint64 {
+	if x != nil {
+		return x.Microseconds
+	}
+	return nil
+}
+
 // StorageHealth is what a process's recent storage requests show.
 type StorageHealth struct {
 	state     protoimpl.MessageState  `protogen:"open.v1"`
@@ -2138,7 +2208,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2220,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2233,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -2192,7 +2262,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2274,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2329,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2341,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2528,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x128\n" +
-	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\xcb\x02\n" +
+	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\x83\x03\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
@@ -2469,7 +2539,14 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x10connecting_nodes\x18\a \x03(\x04R\x0fconnectingNodes\x12#\n" +
 	"\rdelayed_nodes\x18\b \x03(\x04R\fdelayedNodes\x12\x19\n" +
 	"\bproxy_id\x18\x0f \x01(\x06R\aproxyId\x12\x12\n" +
-	"\x04zone\x18\t \x01(\tR\x04zone\"\xb0\x01\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\x126\n" +
+	"\n" +
+	"slow_times\x18\n" +
+	" \x03(\v2\x17.spate.cluster.SlowTimeR\tslowTimes\"g\n" +
+	"\bSlowTime\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12\"\n" +
+	"\fmicroseconds\x18\x03 \x03(\x04R\fmicroseconds\"\xb0\x01\n" +
 	"\rStorageHealth\x12D\n" +
 	"\tcondition\x18\x01 \x01(\x0e2&.spate.cluster.StorageHealth.ConditionR\tcondition\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"?\n" +
@@ -2493,7 +2570,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2527,42 +2604,44 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*WatchRequest)(nil),              // 29: spate.cluster.WatchRequest
 	(*WatchResponse)(nil),             // 30: spate.cluster.WatchResponse
 	(*ProxyHeartbeat)(nil),            // 31: spate.cluster.ProxyHeartbeat
-	(*StorageHealth)(nil),             // 32: spate.cluster.StorageHealth
-	(*DemandHistory_Observation)(nil), // 33: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 34: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),       // 35: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 36: spate.cluster.Intent
-	(*Range)(nil),                     // 37: spate.cluster.Range
-	(*Delta)(nil),                     // 38: spate.cluster.Delta
-	(*State)(nil),                     // 39: spate.cluster.State
+	(*SlowTime)(nil),                  // 32: spate.cluster.SlowTime
+	(*StorageHealth)(nil),             // 33: spate.cluster.StorageHealth
+	(*DemandHistory_Observation)(nil), // 34: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 35: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),       // 36: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 37: spate.cluster.Intent
+	(*Range)(nil),                     // 38: spate.cluster.Range
+	(*Delta)(nil),                     // 39: spate.cluster.Delta
+	(*State)(nil),                     // 40: spate.cluster.State
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	35, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	36, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	10, // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	11, // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	9,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	13, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
 	14, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
 	16, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	33, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	34, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
 	15, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	36, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	36, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	37, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	37, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
 	21, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	37, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	38, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
 	22, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	37, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	34, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	38, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	39, // 17: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
+	38, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	35, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	39, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	40, // 17: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
 	9,  // 18: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	1,  // 19: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
-	0,  // 20: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	32, // 19: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
+	1,  // 20: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
+	0,  // 21: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -2577,7 +2656,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

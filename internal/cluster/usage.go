@@ -24,6 +24,20 @@ func (u *Usage) AddIncrease(previous, current *Usage) {
 	u.LatencyCounts = addIncreases(u.LatencyCounts, previous.GetLatencyCounts(), current.GetLatencyCounts())
 }
 
+// AddIncrease is that of Usage.
+func (t *SlowTime) AddIncrease(previous, current *SlowTime) {
+	t.RequestCount += getIncrease(previous.GetRequestCount(), current.GetRequestCount())
+	t.Microseconds = addIncreases(t.Microseconds, previous.GetMicroseconds(), current.GetMicroseconds())
+}
+
+// SumMicroseconds returns the time of all causes.
+func (t *SlowTime) SumMicroseconds() (total uint64) {
+	for _, microseconds := range t.Microseconds {
+		total += microseconds
+	}
+	return total
+}
+
 func getIncrease(previous, current uint64) uint64 { return current - min(previous, current) }
 
 func addIncreases(totals, previous, current []uint64) []uint64 {

@@ -184,6 +184,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	witness.Host{Network: config.Network, Name: config.HostName, ListenAddress: config.Listener.Addr().String()}.Register(handlers)
 	n.Engine.Register(handlers)
 	n.sessions.Register(handlers)
+	reporter.FindLockHolders = n.sessions.FindLockHolders
 	reporter.FindStatements = n.sessions.FindStatements
 	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)

@@ -923,7 +923,10 @@ type LoadPoint struct {
 	// Indexed by objstore.Operation.
 	StorageRequestRates []float32 `protobuf:"fixed32,9,rep,packed,name=storage_request_rates,json=storageRequestRates,proto3" json:"storage_request_rates,omitempty"`
 	// Errors that clients received.
-	ErrorRate     float64 `protobuf:"fixed64,15,opt,name=error_rate,json=errorRate,proto3" json:"error_rate,omitempty"`
+	ErrorRate float64 `protobuf:"fixed64,15,opt,name=error_rate,json=errorRate,proto3" json:"error_rate,omitempty"`
+	// The slow requests since the previous point, and their time at the nodes that had the most.
+	SlowTime      *cluster.SlowTime   `protobuf:"bytes,10,opt,name=slow_time,json=slowTime,proto3" json:"slow_time,omitempty"`
+	SlowestNodes  []*cluster.SlowTime `protobuf:"bytes,11,rep,name=slowest_nodes,json=slowestNodes,proto3" json:"slowest_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,10 +1031,26 @@ func (x *LoadPoint) GetErrorRate() float64 {
 	return 0
 }
 
+func (x *LoadPoint) GetSlowTime() *cluster.SlowTime {
+	if x != nil {
+		return x.SlowTime
+	}
+	return nil
+}
+
+func (x *LoadPoint) GetSlowestNodes() []*cluster.SlowTime {
+	if x != nil {
+		return x.SlowestNodes
+	}
+	return nil
+}
+
 type PartitionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In route order.
-	Partitions    []*PartitionStatus `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []*PartitionStatus `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The most used first.
+	HotKeys       []*HotKey `protobuf:"bytes,2,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,6 +1092,66 @@ func (x *PartitionList) GetPartitions() []*PartitionStatus {
 	return nil
 }
 
+func (x *PartitionList) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+// HotKey is a partition group and a value of its first column, with the share of recent transactions that used them.
+type HotKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HotKey) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *HotKey) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 type PartitionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *cluster.Range         `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1089,7 +1168,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	mi := &file_internal_controller_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1180,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[11]
+	mi := &file_internal_controller_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1193,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionStatus) GetRange() *cluster.Range {
@@ -1169,7 +1248,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[12]
+	mi := &file_internal_controller_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1260,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[12]
+	mi := &file_internal_controller_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1273,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveRequest) GetRangeIds() []uint64 {
@@ -1222,7 +1301,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[13]
+	mi := &file_internal_controller_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1313,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[13]
+	mi := &file_internal_controller_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1326,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitRequest) GetRangeId() uint64 {
@@ -1274,7 +1353,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[14]
+	mi := &file_internal_controller_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1365,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[14]
+	mi := &file_internal_controller_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1378,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeRequest) GetRangeId() uint64 {
@@ -1319,7 +1398,7 @@ type ScaleRequest struct {
 
 func (x *ScaleRequest) Reset() {
 	*x = ScaleRequest{}
-	mi := &file_internal_controller_admin_proto_msgTypes[15]
+	mi := &file_internal_controller_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1410,7 @@ func (x *ScaleRequest) String() string {
 func (*ScaleRequest) ProtoMessage() {}
 
 func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_admin_proto_msgTypes[15]
+	mi := &file_internal_controller_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1423,7 @@ func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleRequest.ProtoReflect.Descriptor instead.
 func (*ScaleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_admin_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScaleRequest) GetNodeCount() uint32 {
@@ -1443,7 +1522,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vfailed_node\x18\x04 \x01(\x04R\n" +
-	"failedNode\"\xd9\x02\n" +
+	"failedNode\"\xcd\x03\n" +
 	"\tLoadPoint\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x1d\n" +
@@ -1457,11 +1536,18 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\tp99_nanos\x18\b \x01(\x03R\bp99Nanos\x122\n" +
 	"\x15storage_request_rates\x18\t \x03(\x02R\x13storageRequestRates\x12\x1d\n" +
 	"\n" +
-	"error_rate\x18\x0f \x01(\x01R\terrorRate\"R\n" +
+	"error_rate\x18\x0f \x01(\x01R\terrorRate\x124\n" +
+	"\tslow_time\x18\n" +
+	" \x01(\v2\x17.spate.cluster.SlowTimeR\bslowTime\x12<\n" +
+	"\rslowest_nodes\x18\v \x03(\v2\x17.spate.cluster.SlowTimeR\fslowestNodes\"\x87\x01\n" +
 	"\rPartitionList\x12A\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2!.spate.controller.PartitionStatusR\n" +
-	"partitions\"\xd3\x01\n" +
+	"partitions\x123\n" +
+	"\bhot_keys\x18\x02 \x03(\v2\x18.spate.controller.HotKeyR\ahotKeys\"6\n" +
+	"\x06HotKey\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xd3\x01\n" +
 	"\x0fPartitionStatus\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.spate.cluster.RangeR\x05range\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
@@ -1495,7 +1581,7 @@ func file_internal_controller_admin_proto_rawDescGZIP() []byte {
 	return file_internal_controller_admin_proto_rawDescData
 }
 
-var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_controller_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_controller_admin_proto_goTypes = []any{
 	(*StandbyHeartbeat)(nil),      // 0: spate.controller.StandbyHeartbeat
 	(*StandbyResponse)(nil),       // 1: spate.controller.StandbyResponse
@@ -1508,44 +1594,49 @@ var file_internal_controller_admin_proto_goTypes = []any{
 	(*Decision)(nil),              // 8: spate.controller.Decision
 	(*LoadPoint)(nil),             // 9: spate.controller.LoadPoint
 	(*PartitionList)(nil),         // 10: spate.controller.PartitionList
-	(*PartitionStatus)(nil),       // 11: spate.controller.PartitionStatus
-	(*MoveRequest)(nil),           // 12: spate.controller.MoveRequest
-	(*SplitRequest)(nil),          // 13: spate.controller.SplitRequest
-	(*MergeRequest)(nil),          // 14: spate.controller.MergeRequest
-	(*ScaleRequest)(nil),          // 15: spate.controller.ScaleRequest
-	(*cluster.Usage)(nil),         // 16: spate.cluster.Usage
-	(*cluster.Witness)(nil),       // 17: spate.cluster.Witness
-	(*cluster.DemandHistory)(nil), // 18: spate.cluster.DemandHistory
-	(*cluster.Counters)(nil),      // 19: spate.cluster.Counters
-	(*cluster.NodeFloor)(nil),     // 20: spate.cluster.NodeFloor
-	(cluster.NodeState)(0),        // 21: spate.cluster.NodeState
-	(*cluster.Range)(nil),         // 22: spate.cluster.Range
+	(*HotKey)(nil),                // 11: spate.controller.HotKey
+	(*PartitionStatus)(nil),       // 12: spate.controller.PartitionStatus
+	(*MoveRequest)(nil),           // 13: spate.controller.MoveRequest
+	(*SplitRequest)(nil),          // 14: spate.controller.SplitRequest
+	(*MergeRequest)(nil),          // 15: spate.controller.MergeRequest
+	(*ScaleRequest)(nil),          // 16: spate.controller.ScaleRequest
+	(*cluster.Usage)(nil),         // 17: spate.cluster.Usage
+	(*cluster.Witness)(nil),       // 18: spate.cluster.Witness
+	(*cluster.DemandHistory)(nil), // 19: spate.cluster.DemandHistory
+	(*cluster.Counters)(nil),      // 20: spate.cluster.Counters
+	(*cluster.NodeFloor)(nil),     // 21: spate.cluster.NodeFloor
+	(cluster.NodeState)(0),        // 22: spate.cluster.NodeState
+	(*cluster.SlowTime)(nil),      // 23: spate.cluster.SlowTime
+	(*cluster.Range)(nil),         // 24: spate.cluster.Range
 }
 var file_internal_controller_admin_proto_depIdxs = []int32{
-	16, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
-	17, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
-	18, // 2: spate.controller.StandbyResponse.demand_history:type_name -> spate.cluster.DemandHistory
+	17, // 0: spate.controller.StandbyHeartbeat.usage:type_name -> spate.cluster.Usage
+	18, // 1: spate.controller.StandbyHeartbeat.witness:type_name -> spate.cluster.Witness
+	19, // 2: spate.controller.StandbyResponse.demand_history:type_name -> spate.cluster.DemandHistory
 	2,  // 3: spate.controller.StandbyResponse.usage:type_name -> spate.controller.UsageSnapshot
-	16, // 4: spate.controller.UsageSnapshot.total:type_name -> spate.cluster.Usage
+	17, // 4: spate.controller.UsageSnapshot.total:type_name -> spate.cluster.Usage
 	3,  // 5: spate.controller.UsageSnapshot.samples:type_name -> spate.controller.UsageSample
-	16, // 6: spate.controller.UsageSample.usage:type_name -> spate.cluster.Usage
+	17, // 6: spate.controller.UsageSample.usage:type_name -> spate.cluster.Usage
 	6,  // 7: spate.controller.Status.nodes:type_name -> spate.controller.NodeStatus
 	7,  // 8: spate.controller.Status.controllers:type_name -> spate.controller.ProcessStatus
 	7,  // 9: spate.controller.Status.proxies:type_name -> spate.controller.ProcessStatus
-	19, // 10: spate.controller.Status.counters:type_name -> spate.cluster.Counters
+	20, // 10: spate.controller.Status.counters:type_name -> spate.cluster.Counters
 	8,  // 11: spate.controller.Status.decisions:type_name -> spate.controller.Decision
 	9,  // 12: spate.controller.Status.load_history:type_name -> spate.controller.LoadPoint
-	16, // 13: spate.controller.Status.usage:type_name -> spate.cluster.Usage
-	20, // 14: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
+	17, // 13: spate.controller.Status.usage:type_name -> spate.cluster.Usage
+	21, // 14: spate.controller.Status.node_floors:type_name -> spate.cluster.NodeFloor
 	5,  // 15: spate.controller.Status.history:type_name -> spate.controller.HistoryStatus
-	21, // 16: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
-	11, // 17: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
-	22, // 18: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 16: spate.controller.NodeStatus.state:type_name -> spate.cluster.NodeState
+	23, // 17: spate.controller.LoadPoint.slow_time:type_name -> spate.cluster.SlowTime
+	23, // 18: spate.controller.LoadPoint.slowest_nodes:type_name -> spate.cluster.SlowTime
+	12, // 19: spate.controller.PartitionList.partitions:type_name -> spate.controller.PartitionStatus
+	11, // 20: spate.controller.PartitionList.hot_keys:type_name -> spate.controller.HotKey
+	24, // 21: spate.controller.PartitionStatus.range:type_name -> spate.cluster.Range
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_admin_proto_init() }
@@ -1559,7 +1650,7 @@ func file_internal_controller_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_admin_proto_rawDesc), len(file_internal_controller_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,9 +32,14 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 
 // ListPartitions returns every partition in route order.
 func (c *Client) ListPartitions(ctx context.Context) ([]*PartitionStatus, error) {
-	list := &PartitionList{}
-	err := c.cluster.CallController(ctx, methodListPartitions, nil, list)
+	list, err := c.GetPartitionList(ctx)
 	return list.Partitions, err
+}
+
+// GetPartitionList is ListPartitions with the hot keys.
+func (c *Client) GetPartitionList(ctx context.Context) (*PartitionList, error) {
+	list := &PartitionList{}
+	return list, c.cluster.CallController(ctx, methodListPartitions, nil, list)
 }
 
 // MovePartition returns once node owns the range. The balancer may move it again later.

@@ -73,6 +73,7 @@ func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.Pr
 	key := processKey{heartbeat.Address, heartbeat.Pid, heartbeat.Host}
 	l.proxyRegistry.ObserveHeartbeat(request.Conn, heartbeat.ProxyId)
 	l.monitor.observeProxy(key, heartbeat, heartbeat.Host == l.HostName)
+	l.reports.slowTime.observe(heartbeat.SlowTimes)
 	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }

@@ -18,6 +18,9 @@ import (
 const (
 	decisionHistoryLength = 100
 	loadHistoryLength     = 300
+	hotKeyCount           = 10
+	// rateSettlingTime is how long the moving averages of a new term, which start at 0, take to reach 95% of the rates.
+	rateSettlingTime = 3 * rateWindow
 	// maxPendingDuration is how long a range may be in transit before it counts as unserved.
 	maxPendingDuration = 2 * time.Second
 )
@@ -26,6 +29,7 @@ const (
 type reports struct {
 	startingNodeCount atomic.Uint32
 	history           atomic.Pointer[gc.HistoryStatus]
+	slowTime          slowTimeTotals
 
 	mu          sync.Mutex
 	decisions   []*Decision
@@ -87,7 +91,10 @@ func (l *leader) recordLoadPoint() {
 		}
 	}
 	l.usage.observe(usageSource{process: processKey{address: l.Address, pid: int64(os.Getpid())}}, cluster.NewUsage(l.Store))
-	l.usage.completePoint(point)
+	l.reports.slowTime.completePoint(point)
+	if !l.usage.completePoint(point) || time.Since(l.electedAt) < rateSettlingTime {
+		return // the history has a gap in place of rates that are too low
+	}
 	l.reports.mu.Lock()
 	defer l.reports.mu.Unlock()
 	l.reports.loadHistory = appendBounded(l.reports.loadHistory, point, loadHistoryLength)
@@ -185,7 +192,11 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 
 func (l *leader) listPartitions(context.Context, *cluster.Empty) (*PartitionList, error) {
 	const hotPartitionCount = 16
-	list, ranges := &PartitionList{}, l.takeSnapshot(l.client.GetView().State).Ranges
+	snapshot := l.takeSnapshot(l.client.GetView().State)
+	list, ranges := &PartitionList{}, snapshot.Ranges
+	for _, key := range snapshot.ListHotKeys(hotKeyCount) {
+		list.HotKeys = append(list.HotKeys, &HotKey{Prefix: []byte(key.Prefix), Share: key.Share})
+	}
 	var loadedIndexes []int
 	for index, current := range ranges {
 		if current.Load > 0 {

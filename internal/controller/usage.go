@@ -116,21 +116,22 @@ func (u *usageTotals) resetWindow() {
 	u.isFirstPoint = true
 }
 
-// completePoint sets the storage request rates and the latency quantiles of the next load point.
-func (u *usageTotals) completePoint(point *LoadPoint) {
+// completePoint sets the storage request rates and the latency quantiles of the next load point, if it can.
+func (u *usageTotals) completePoint(point *LoadPoint) (isComplete bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(u.latest, func(_ usageSource, sample usageSample) bool { return now.Sub(sample.time) > usageRetention })
 	if u.isFirstPoint {
 		u.isFirstPoint = false
-		return // the first heartbeats of a term carry totals from before it
+		return false // the first heartbeats of a term carry totals from before it
 	}
 	if len(u.window) > 0 && now.Sub(u.window[len(u.window)-1].time) > maxPointInterval {
 		u.window = nil
-		return // this process was paused, and the heartbeats of that time have yet to be counted
+		return false // this process was paused, and the heartbeats of that time have yet to be counted
 	}
-	if len(u.window) > 0 {
+	isComplete = len(u.window) > 0
+	if isComplete {
 		last, sinceLast, inWindow := u.window[len(u.window)-1], &cluster.Usage{}, &cluster.Usage{}
 		sinceLast.AddIncrease(last.usage, &u.total)
 		for _, count := range sinceLast.StorageRequests {
@@ -142,4 +143,5 @@ func (u *usageTotals) completePoint(point *LoadPoint) {
 		point.P99Nanos = int64(latency.EstimateQuantile(inWindow.LatencyCounts, 0.99))
 	}
 	u.window = appendBounded(u.window, usageSample{u.total.CloneVT(), now}, latencyWindowPoints)
+	return isComplete
 }

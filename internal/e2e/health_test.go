@@ -72,9 +72,10 @@ func TestHealthNamesTheCauseAndKeepsTheIncident(t *testing.T) {
 	blocked := waiter.PgConn().Exec(t.Context(), "INSERT INTO seats VALUES (1)")
 	remedy := fmt.Sprintf("pg_terminate_backend(%d)", blocker.PgConn().PID())
 	WaitUntil(t, time.Minute, "the lock wait is reported", func() bool { return strings.Contains(readText(t, client, "/v1/activity"), "blocker") })
+	waitForHealth(fmt.Sprintf("degraded: statements have waited more than 3 s for a lock that PID %d holds", blocker.PgConn().PID()), true)
 	t.Run("browser", func(t *testing.T) {
 		page := renderPage(t, client)
-		for _, expected := range []string{`role="status" class="ok"`, "down: storage is unreachable", "node " + owner.ID + " failed", remedy, "pg_sleep(?)", "storage-2"} {
+		for _, expected := range []string{`role="status" class="degraded"`, "down: storage is unreachable", "node " + owner.ID + " failed", remedy, "pg_sleep(?)", "storage-2", `data-label="Causes"`} {
 			require.Contains(t, page, expected)
 		}
 		require.NotRegexp(t, `private|NaN|undefined`, page)
@@ -82,4 +83,5 @@ func TestHealthNamesTheCauseAndKeepsTheIncident(t *testing.T) {
 	_, err = c.Connect().Exec(t.Context(), "SELECT "+remedy)
 	require.NoError(t, err)
 	require.NoError(t, blocked.Close())
+	waitForHealth("ok\n", true)
 }

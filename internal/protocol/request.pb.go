@@ -1372,11 +1372,13 @@ func (x *Sequences) GetCreationIds() []int64 {
 
 // AdvisoryLock is a session-level advisory lock, as in package advisory.
 type AdvisoryLock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tuple         []byte                 `protobuf:"bytes,1,opt,name=tuple,proto3" json:"tuple,omitempty"`
-	IsShared      bool                   `protobuf:"varint,2,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
-	Count         int64                  `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
-	Token         uint64                 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tuple    []byte                 `protobuf:"bytes,1,opt,name=tuple,proto3" json:"tuple,omitempty"`
+	IsShared bool                   `protobuf:"varint,2,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	Count    int64                  `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Token    uint64                 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
+	// Only with MethodWatchLock: the session that holds the lock.
+	ProcessId     uint32 `protobuf:"fixed32,15,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1437,13 @@ func (x *AdvisoryLock) GetCount() int64 {
 func (x *AdvisoryLock) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *AdvisoryLock) GetProcessId() uint32 {
+	if x != nil {
+		return x.ProcessId
 	}
 	return 0
 }
@@ -2328,12 +2337,14 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x12R\x06values\x12\x17\n" +
 	"\alast_id\x18\x03 \x01(\rR\x06lastId\x12!\n" +
-	"\fcreation_ids\x18\x04 \x03(\x10R\vcreationIds\"m\n" +
+	"\fcreation_ids\x18\x04 \x03(\x10R\vcreationIds\"\x8c\x01\n" +
 	"\fAdvisoryLock\x12\x14\n" +
 	"\x05tuple\x18\x01 \x01(\fR\x05tuple\x12\x1b\n" +
 	"\tis_shared\x18\x02 \x01(\bR\bisShared\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"C\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x0f \x01(\aR\tprocessId\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
 	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xd8\x06\n" +
 	"\x05Reply\x121\n" +

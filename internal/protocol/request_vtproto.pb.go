@@ -376,6 +376,7 @@ func (m *AdvisoryLock) CloneVT() *AdvisoryLock {
 	r.IsShared = m.IsShared
 	r.Count = m.Count
 	r.Token = m.Token
+	r.ProcessId = m.ProcessId
 	if rhs := m.Tuple; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1786,6 +1787,12 @@ func (m *AdvisoryLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProcessId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ProcessId))
+		i--
+		dAtA[i] = 0x7d
+	}
 	if m.Token != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
@@ -3037,6 +3044,9 @@ func (m *AdvisoryLock) SizeVT() (n int) {
 	}
 	if m.Token != 0 {
 		n += 9
+	}
+	if m.ProcessId != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6245,6 +6255,16 @@ func (m *AdvisoryLock) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11014,6 +11034,16 @@ func (m *AdvisoryLock) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
+			}
+			m.ProcessId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProcessId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

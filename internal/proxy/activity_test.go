@@ -48,6 +48,7 @@ func TestLockWaitsNameBothSides(t *testing.T) {
 		execute(t, blocker, "SELECT pg_advisory_lock(7)")
 		locked := startStatement(t, waiter, "SELECT pg_advisory_lock(7)")
 		assert.Equal(t, "advisory | 7 | app | SELECT pg_advisory_lock(7)", queryText(t, observer, summary))
+		assert.EqualValues(t, blocker.PgConn().PID(), queryInteger(t, observer, "SELECT blocker_pid FROM spate_lock_waits"))
 		execute(t, blocker, "DISCARD ALL")
 		require.NoError(t, <-locked)
 		assert.Zero(t, queryInteger(t, observer, "SELECT count(*) FROM spate_lock_waits"))

@@ -74,6 +74,8 @@ func (c *client) startLockWatch(l *link, lock *protocol.AdvisoryLock) {
 	ctx, release := context.WithCancel(r.ctx)
 	watch := &lockWatch{release, make(chan struct{})}
 	c.locks.watches[lock.Token] = watch
+	lock = lock.CloneVT()
+	lock.ProcessId = c.processID
 	go func() {
 		defer close(watch.ended)
 		for l != nil && ctx.Err() == nil {

@@ -2,9 +2,12 @@ package proxy
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"spate/internal/base/delay"
+	"spate/internal/cluster"
 	"spate/internal/protocol"
 )
 
@@ -68,4 +71,23 @@ func (t *requestTimer) endCall(node uint64, creditDelay time.Duration, reply *pr
 func (t *requestTimer) endRequest(totals *delay.Totals) {
 	totals.Record(&t.breakdown, t.node)
 	t.intervalStart = time.Time{}
+}
+
+// slowTimeReporter holds, by node, the totals that heartbeats have covered.
+type slowTimeReporter struct{ reported map[uint64]*cluster.SlowTime }
+
+// takeIncreases returns cluster.ProxyHeartbeat.SlowTimes.
+func (r *slowTimeReporter) takeIncreases(totals *delay.Totals) (increases []*cluster.SlowTime) {
+	_, sums := totals.GetSums()
+	current := make(map[uint64]*cluster.SlowTime, len(sums))
+	for _, node := range slices.Sorted(maps.Keys(sums)) {
+		sum, increase := sums[node], &cluster.SlowTime{Node: node}
+		current[node] = &cluster.SlowTime{RequestCount: sum.RequestCount, Microseconds: sum.Microseconds[:]}
+		increase.AddIncrease(r.reported[node], current[node])
+		if increase.RequestCount > 0 || increase.SumMicroseconds() > 0 {
+			increases = append(increases, increase)
+		}
+	}
+	r.reported = current
+	return increases
 }

@@ -34,6 +34,15 @@ func delayLogWrites(t *testing.T, p *testProxy, id int64) {
 	})
 }
 
+func sumIncreases(before, after map[uint64]delay.Sum) (durations delay.Durations) {
+	for node, sum := range after {
+		for cause, microseconds := range sum.Microseconds {
+			durations[cause] += time.Duration(microseconds-before[node].Microseconds[cause]) * time.Microsecond
+		}
+	}
+	return durations
+}
+
 func TestSlowRequestIsChargedToItsCauseAndNode(t *testing.T) {
 	const localRow, remoteRow = 1, 99
 	const update = "UPDATE counters SET total = 2 * total + 1 WHERE id = 1; UPDATE counters SET total = 2 * total + 1 WHERE id = 99"
@@ -56,16 +65,31 @@ func TestSlowRequestIsChargedToItsCauseAndNode(t *testing.T) {
 				elapsed := time.Since(start)
 
 				_, after := p.counters.Delays.GetSums()
-				var durations delay.Durations
-				for node, sum := range after {
-					for cause, microseconds := range sum.Microseconds {
-						durations[cause] += time.Duration(microseconds-before[node].Microseconds[cause]) * time.Microsecond
-					}
-				}
+				durations := sumIncreases(before, after)
 				assert.InDelta(t, elapsed, durations.GetTotal(), float64(20*time.Millisecond), durations.Describe())
 				owner := findOwner(t, p, test.id).ID
 				assert.Greater(t, after[owner].Microseconds[cause]-before[owner].Microseconds[cause], uint64(injectedDelay.Microseconds()*3/4), durations.Describe())
 			})
 		})
 	}
+}
+
+func TestFailoverIsChargedToMoveAndRetry(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		const update = "UPDATE counters SET total = total + 1 WHERE id = $1"
+		conn := p.connect(t)
+		createSpreadTable(t, p, conn)
+		for id := range 100 {
+			execute(t, conn, update, id)
+		}
+		_, before := p.counters.Delays.GetSums()
+		findOwner(t, p, 99).Process.Kill(true)
+		start := time.Now()
+		execute(t, conn, update, 99)
+		elapsed := time.Since(start)
+		_, after := p.counters.Delays.GetSums()
+		durations := sumIncreases(before, after)
+		assert.InDelta(t, elapsed, durations.GetTotal(), float64(20*time.Millisecond), durations.Describe())
+		assert.Greater(t, durations[delay.Move]+durations[delay.Retry], elapsed/2, durations.Describe())
+	})
 }

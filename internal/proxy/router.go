@@ -248,11 +248,13 @@ func (r *router) sendHeartbeats() {
 	ticker := time.NewTicker(cluster.ProxyHeartbeatInterval)
 	defer ticker.Stop()
 	host, _ := os.Hostname() // without it, the address and the process ID identify the proxy
+	var slowTimes slowTimeReporter
 	for r.ctx.Err() == nil {
 		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid()), Host: host, Usage: cluster.NewUsage(r.store)}
 		heartbeat.ProxyId, heartbeat.Zone = r.proxyID, r.zone
 		heartbeat.Usage.ClientErrors = uint64(r.counters.Errors.Load())
 		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
+		heartbeat.SlowTimes = slowTimes.takeIncreases(&r.counters.Delays)
 		var linkedCount int64
 		for _, n := range *r.nodes.Load() {
 			heartbeat.HighestNode = n.peer.Node

@@ -273,6 +273,7 @@ func (r *Result) String() string {
 	}
 	text.WriteString(formatHotShifts(r.HotShifts))
 	fmt.Fprintf(&text, "worst 5 s window: p99 %v, class %s, from %d s\n", r.WorstClass.WorstWindowP99, r.WorstClass.Name, r.WorstClass.WorstWindowStart)
+	text.WriteString(r.FormatSlowRequests(r.WorstClass))
 	text.WriteString(r.formatPeakWindows())
 	if r.VoidReason != "" {
 		text.WriteString("VOID: " + r.VoidReason + "\n")

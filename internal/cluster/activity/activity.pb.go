@@ -78,7 +78,9 @@ type Request struct {
 	// Transactions that the node coordinates.
 	Priorities []uint64 `protobuf:"varint,3,rep,packed,name=priorities,proto3" json:"priorities,omitempty"`
 	// Omits the lock waits below LongLockWait.
-	IsLongOnly    bool `protobuf:"varint,4,opt,name=is_long_only,json=isLongOnly,proto3" json:"is_long_only,omitempty"`
+	IsLongOnly bool `protobuf:"varint,4,opt,name=is_long_only,json=isLongOnly,proto3" json:"is_long_only,omitempty"`
+	// Keys that session-level advisory locks on the node may hold.
+	LockedKeys    [][]byte `protobuf:"bytes,5,rep,name=locked_keys,json=lockedKeys,proto3" json:"locked_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,14 +143,23 @@ func (x *Request) GetIsLongOnly() bool {
 	return false
 }
 
+func (x *Request) GetLockedKeys() [][]byte {
+	if x != nil {
+		return x.LockedKeys
+	}
+	return nil
+}
+
 type Report struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SlowStatements []*SlowStatement       `protobuf:"bytes,1,rep,name=slow_statements,json=slowStatements,proto3" json:"slow_statements,omitempty"`
 	LockWaits      []*LockWait            `protobuf:"bytes,2,rep,name=lock_waits,json=lockWaits,proto3" json:"lock_waits,omitempty"`
 	// Keyed by priority.
-	Statements    map[uint64]*Statement `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Statements map[uint64]*Statement `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The process ID of the holder of each of Request.locked_keys, or 0.
+	HolderProcessIds []uint32 `protobuf:"varint,4,rep,packed,name=holder_process_ids,json=holderProcessIds,proto3" json:"holder_process_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -198,6 +209,13 @@ func (x *Report) GetLockWaits() []*LockWait {
 func (x *Report) GetStatements() map[uint64]*Statement {
 	if x != nil {
 		return x.Statements
+	}
+	return nil
+}
+
+func (x *Report) GetHolderProcessIds() []uint32 {
+	if x != nil {
+		return x.HolderProcessIds
 	}
 	return nil
 }
@@ -804,7 +822,7 @@ var File_internal_cluster_activity_activity_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/activity/activity.proto\x12\x0espate.activity\"\xb5\x01\n" +
+	"(internal/cluster/activity/activity.proto\x12\x0espate.activity\"\xd6\x01\n" +
 	"\aRequest\x128\n" +
 	"\x18includes_slow_statements\x18\x01 \x01(\bR\x16includesSlowStatements\x12.\n" +
 	"\x13includes_lock_waits\x18\x02 \x01(\bR\x11includesLockWaits\x12\x1e\n" +
@@ -812,14 +830,17 @@ const file_internal_cluster_activity_activity_proto_rawDesc = "" +
 	"priorities\x18\x03 \x03(\x04R\n" +
 	"priorities\x12 \n" +
 	"\fis_long_only\x18\x04 \x01(\bR\n" +
-	"isLongOnly\"\xab\x02\n" +
+	"isLongOnly\x12\x1f\n" +
+	"\vlocked_keys\x18\x05 \x03(\fR\n" +
+	"lockedKeys\"\xd9\x02\n" +
 	"\x06Report\x12F\n" +
 	"\x0fslow_statements\x18\x01 \x03(\v2\x1d.spate.activity.SlowStatementR\x0eslowStatements\x127\n" +
 	"\n" +
 	"lock_waits\x18\x02 \x03(\v2\x18.spate.activity.LockWaitR\tlockWaits\x12F\n" +
 	"\n" +
 	"statements\x18\x03 \x03(\v2&.spate.activity.Report.StatementsEntryR\n" +
-	"statements\x1aX\n" +
+	"statements\x12,\n" +
+	"\x12holder_process_ids\x18\x04 \x03(\rR\x10holderProcessIds\x1aX\n" +
 	"\x0fStatementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.spate.activity.StatementR\x05value:\x028\x01\"\xeb\x01\n" +

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/kv"
 	"spate/internal/rpc"
 )
 
@@ -35,6 +36,8 @@ type Service struct {
 	ListLockWaits func(isLongOnly bool) []*LockWait
 	// FindStatements returns the statements of the transactions with priorities that this node coordinates.
 	FindStatements func(priorities []uint64) map[uint64]*Statement
+	// FindLockHolders returns Report.HolderProcessIds.
+	FindLockHolders func(lockedKeys [][]byte) []uint32
 }
 
 // Register adds the methods of s to handlers.
@@ -50,6 +53,9 @@ func (s *Service) Register(handlers *rpc.Handlers) {
 		}
 		if len(request.Priorities) > 0 {
 			report.Statements = s.FindStatements(request.Priorities)
+		}
+		if len(request.LockedKeys) > 0 {
+			report.HolderProcessIds = s.FindLockHolders(request.LockedKeys)
 		}
 		return report, nil
 	})
@@ -94,7 +100,7 @@ func (s *Service) CollectSlowStatements(ctx context.Context) (statements []*Slow
 }
 
 // CollectLockWaits returns the lock waits of the nodes that answer. A transaction that has ended meanwhile, or that
-// no client runs, has no statement.
+// no client runs, has no statement. That of an idle session with an advisory lock has only ProcessId.
 func (s *Service) CollectLockWaits(ctx context.Context) (waits []*LockWait, silentNodes []uint64) {
 	return s.collectLockWaits(ctx, &Request{IncludesLockWaits: true})
 }
@@ -118,9 +124,21 @@ func (s *Service) collectLockWaits(ctx context.Context, request *Request) (waits
 			requests[transaction.Coordinator] = &Request{Priorities: append(requests[transaction.Coordinator].GetPriorities(), transaction.Priority)}
 		}
 	}
+	keyIndexes := map[*Transaction]int{}
+	for _, wait := range waits {
+		if request := requests[wait.Blocker.Coordinator]; request != nil && wait.Blocker.Priority == kv.OldestPriority {
+			keyIndexes[wait.Blocker] = len(request.LockedKeys)
+			request.LockedKeys = append(request.LockedKeys, wait.Key)
+		}
+	}
 	reports, _ = s.queryNodes(ctx, func(node uint64) *Request { return requests[node] })
 	for _, transaction := range transactions {
 		transaction.Statement = reports[transaction.Coordinator].GetStatements()[transaction.Priority]
+	}
+	for blocker, index := range keyIndexes {
+		if processIDs := reports[blocker.Coordinator].GetHolderProcessIds(); index < len(processIDs) && processIDs[index] != 0 {
+			blocker.Statement = &Statement{ProcessId: processIDs[index]}
+		}
 	}
 	return waits, silentNodes
 }

@@ -1,23 +1,45 @@
 package activity
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 const (
 	slowLogLength = 256
+	// SlowestWindow is how long a SlowLog keeps the slowestPerMinute slowest statements of each minute.
+	SlowestWindow    = 5 * time.Minute
+	slowestPerMinute = 20
 	// MaxTextBytes bounds the text of a Statement.
 	MaxTextBytes = 1 << 10
 )
 
-// SlowLog holds the latest slow statements of a node. The zero value is empty and safe for concurrent use.
+// SlowLog holds the latest and the slowest statements of a node. The zero value is empty and safe for concurrent use.
 type SlowLog struct {
 	mu      sync.Mutex
 	entries [slowLogLength]*SlowStatement
 	count   int
+	minutes [SlowestWindow/time.Minute + 1]slowestOfMinute
+}
+
+type slowestOfMinute struct {
+	unixMinute int64
+	// entries is sorted by CompareSlowestFirst.
+	entries []*SlowStatement
+}
+
+// CompareSlowestFirst orders by descending duration.
+func CompareSlowestFirst(a, b *SlowStatement) int {
+	return cmp.Compare(b.DurationMicroseconds, a.DurationMicroseconds)
+}
+
+// GetEndTime returns when the request ended, by the clock of its node.
+func (s *SlowStatement) GetEndTime() time.Time {
+	return time.UnixMicro(s.Statement.GetStartedAt() + s.DurationMicroseconds)
 }
 
 // Add replaces the oldest entry. entry must not change afterwards.
@@ -26,12 +48,28 @@ func (l *SlowLog) Add(entry *SlowStatement) {
 	defer l.mu.Unlock()
 	l.entries[l.count%slowLogLength] = entry
 	l.count++
+	unixMinute := time.Now().Unix() / 60
+	minute := &l.minutes[unixMinute%int64(len(l.minutes))]
+	if minute.unixMinute != unixMinute {
+		*minute = slowestOfMinute{unixMinute: unixMinute}
+	}
+	if index, _ := slices.BinarySearchFunc(minute.entries, entry, CompareSlowestFirst); index < slowestPerMinute {
+		minute.entries = slices.Insert(minute.entries[:min(len(minute.entries), slowestPerMinute-1)], index, entry)
+	}
 }
 
 func (l *SlowLog) list() []*SlowStatement {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Clone(l.entries[:min(l.count, slowLogLength)])
+	entries := slices.Clone(l.entries[:min(l.count, slowLogLength)])
+	for _, minute := range l.minutes {
+		for _, entry := range minute.entries {
+			if !slices.Contains(l.entries[:], entry) {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries
 }
 
 const cutMarker = "..."

@@ -1,8 +1,11 @@
 package activity
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -24,12 +27,30 @@ func TestRedact(t *testing.T) {
 }
 
 func TestSlowLogKeepsTheLatestEntries(t *testing.T) {
-	var log SlowLog
-	for index := range int64(3 * slowLogLength) {
-		log.Add(&SlowStatement{DurationMicroseconds: index})
-	}
-	assert.Len(t, log.list(), slowLogLength)
-	for _, entry := range log.list() {
-		assert.GreaterOrEqual(t, entry.DurationMicroseconds, int64(2*slowLogLength))
-	}
+	synctest.Test(t, func(t *testing.T) { // all entries fall into one minute
+		var log SlowLog
+		for index := range int64(3 * slowLogLength) {
+			log.Add(&SlowStatement{DurationMicroseconds: index})
+		}
+		assert.Len(t, log.list(), slowLogLength)
+		for _, entry := range log.list() {
+			assert.GreaterOrEqual(t, entry.DurationMicroseconds, int64(2*slowLogLength))
+		}
+	})
+}
+
+func TestSlowLogKeepsTheSlowestEntriesDuringAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log SlowLog
+		slowest := &SlowStatement{DurationMicroseconds: 1e9}
+		log.Add(slowest)
+		for elapsed := time.Duration(0); elapsed <= SlowestWindow+time.Minute; elapsed += time.Minute {
+			for index := range int64(2 * slowLogLength) {
+				log.Add(&SlowStatement{DurationMicroseconds: index})
+			}
+			assert.Equal(t, elapsed <= SlowestWindow, slices.Contains(log.list(), slowest), elapsed)
+			time.Sleep(time.Minute)
+		}
+		assert.Len(t, log.list(), slowLogLength+(len(log.minutes)-1)*slowestPerMinute)
+	})
 }

@@ -79,7 +79,9 @@ func (l *link) receiveWatchLock(call rpc.Request, message *protocol.AdvisoryLock
 		holder = advisory.StartHolder(l.server.config.DB, decodeLock(message))
 		l.holdLock(holder)
 	}
+	l.server.watchedLocks.Store(message, nil)
 	go func() {
+		defer l.server.watchedLocks.Delete(message)
 		if holder.Wait() {
 			call.Reply(nil)
 		} else {

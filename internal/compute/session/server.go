@@ -64,7 +64,9 @@ type Counters struct {
 
 // Server runs the requests of proxies.
 type Server struct {
-	Counters Counters
+	// watchedLocks is the set of the *protocol.AdvisoryLock that proxies watch.
+	watchedLocks sync.Map
+	Counters     Counters
 
 	config Config
 	// workers holds idle *worker values.

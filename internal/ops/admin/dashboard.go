@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"spate/internal/base/delay"
 	"spate/internal/objstore"
 )
 
@@ -24,16 +25,19 @@ var dollarsPerRequest = [objstore.OperationCount]float64{
 
 // Overview is what the dashboard shows.
 type Overview struct {
-	Health  Health   `json:"health"`
-	Events  []Event  `json:"events"`
-	HotKeys []HotKey `json:"hot_keys"`
+	Health           Health  `json:"health"`
+	Events           []Event `json:"events"`
+	UnixMilliseconds int64   `json:"unix_ms"`
+	// HotKeys and Partitions are nil if no controller has answered.
+	HotKeys      []HotKey          `json:"hot_keys"`
+	Partitions   []Partition       `json:"partitions"`
+	SlowRequests []delay.ReportRow `json:"slow_requests"`
 	// StorageMilliseconds is the duration of one read of the cluster state, or 0 if that failed.
 	StorageMilliseconds float64 `json:"storage_ms"`
 	// Status is the last one that a controller has given.
-	Status     *Status        `json:"status"`
-	Partitions []Partition    `json:"partitions"`
-	History    []LoadPoint    `json:"history"`
-	Storage    []StorageUsage `json:"storage"`
+	Status  *Status        `json:"status"`
+	History []LoadPoint    `json:"history"`
+	Storage []StorageUsage `json:"storage"`
 }
 
 // LoadPoint describes one second. Latencies are 0 if no request was sampled.
@@ -44,6 +48,7 @@ type LoadPoint struct {
 	RequestRate      float64 `json:"request_rate"`
 	RefusalRate      float64 `json:"refusal_rate"`
 	ErrorRate        float64 `json:"error_rate"`
+	SlowCount        uint64  `json:"slow_count"`
 	P50Milliseconds  float64 `json:"p50_ms"`
 	P99Milliseconds  float64 `json:"p99_ms"`
 	StorageRate      float64 `json:"storage_rate"`
@@ -82,7 +87,10 @@ func (s *Server) getOverview(ctx context.Context, _ Command) (any, error) {
 	const secondsPerHour, averagedPointCount = 3600, 15
 	observed := s.observeCluster(ctx)
 	source, events := s.timeline.getStatus()
-	overview := &Overview{Health: observed.getHealth(), Events: events, Status: s.completeStatus(source), Partitions: []Partition{}, History: []LoadPoint{}}
+	overview := &Overview{Health: observed.getHealth(), Events: events, Status: s.completeStatus(source), History: []LoadPoint{}}
+	overview.UnixMilliseconds = time.Now().UnixMilli()
+	slowRequests, _ := SumSlowRequests(listSlowRequests(source.LoadHistory), observed.time.Add(-slowRequestWindow))
+	overview.SlowRequests = slowRequests.ListRows()
 	if observed.storageErr == nil {
 		overview.StorageMilliseconds = float64(observed.storageLatency) / float64(time.Millisecond)
 	}
@@ -94,7 +102,7 @@ func (s *Server) getOverview(ctx context.Context, _ Command) (any, error) {
 	for index, measured := range source.LoadHistory {
 		point := LoadPoint{
 			UnixMilliseconds: measured.UnixNanos / 1e6, NodeCount: measured.NodeCount, Load: measured.Load,
-			RequestRate: measured.RequestRate, RefusalRate: measured.RefusalRate, ErrorRate: measured.ErrorRate,
+			RequestRate: measured.RequestRate, RefusalRate: measured.RefusalRate, ErrorRate: measured.ErrorRate, SlowCount: measured.SlowTime.GetRequestCount(),
 			P50Milliseconds: float64(measured.P50Nanos) / 1e6, P99Milliseconds: float64(measured.P99Nanos) / 1e6,
 		}
 		for operation := range min(len(measured.StorageRequestRates), len(dollarsPerRequest)) {

@@ -12,6 +12,7 @@ import (
 	"spate/internal/base/ctxtime"
 	"spate/internal/base/placement"
 	"spate/internal/cluster"
+	"spate/internal/cluster/activity"
 	"spate/internal/controller"
 	"spate/internal/ops/metrics"
 )
@@ -56,8 +57,9 @@ type observation struct {
 	storage     *cluster.StorageHealth
 	storeLayout placement.Layout
 	// source is nil if no controller has answered.
-	source     *controller.Status
-	otherNodes []Node
+	source        *controller.Status
+	otherNodes    []Node
+	longLockWaits []*activity.LockWait
 }
 
 // observeCluster also adds its result to the timeline.
@@ -75,6 +77,7 @@ func (s *Server) observeCluster(ctx context.Context) observation {
 		}
 	})
 	probes.Go(func() { o.storeLayout = s.store.FetchLayout(ctx) })
+	probes.Go(func() { o.longLockWaits, _ = s.activity.CollectLongLockWaits(ctx) })
 	o.source = s.fetchCompleteStatus(ctx)
 	probes.Wait()
 	if o.source == nil && o.storageErr == nil && !o.storage.IsBlocking() {
@@ -124,6 +127,7 @@ func (o observation) getHealth() Health {
 	if o.storage.GetCondition() == cluster.StorageHealth_UNSAFE {
 		health.addCause(HealthDegraded, "%s", o.storage.Message)
 	}
+	health.addLockCause(o.longLockWaits)
 	for _, node := range o.otherNodes {
 		if node.State != StateServing {
 			health.addCause(HealthDegraded, "%s is %s", node.ID, node.State)

@@ -3,8 +3,6 @@ package admin
 import (
 	"bytes"
 	"cmp"
-	"math"
-	"slices"
 	"strings"
 
 	"spate/internal/controller"
@@ -15,48 +13,22 @@ import (
 type HotKey struct {
 	// Name is like "shows.id = 7".
 	Name string `json:"name"`
-	// Load is a lower bound in cores, and Share is its part of the load of all partitions.
-	Load           float64 `json:"load"`
+	// Share is the part of recent transactions that used the key.
 	Share          float64 `json:"share"`
 	PartitionCount int     `json:"partition_count"`
 }
 
-// getKeyPrefix returns the group and the first element of route, or nil.
-func getKeyPrefix(route []byte) []byte {
-	if elements, _ := keys.SplitRoute(route); len(elements) > 0 {
-		return route[:keys.GroupLength+len(elements[0])]
-	}
-	return nil
-}
-
-// getNextPrefix returns the lowest route that a key after those with prefix can have.
-func getNextPrefix(prefix []byte) []byte {
-	element, _, _ := keys.DecodeElement(prefix[keys.GroupLength:])
-	if element.Kind != keys.IntegerElement || element.Descending || element.Integer == math.MaxInt64 {
-		return keys.PrefixEnd(prefix)
-	}
-	return keys.AppendInteger(slices.Clone(prefix[:keys.GroupLength]), element.Integer+1)
-}
-
-// listHotKeys adds up the partitions that lie within one key, and the hottest rows of the others.
-func (g groupNames) listHotKeys(partitions []*controller.PartitionStatus) (hotKeys []HotKey) {
-	const hotKeyCount = 10
-	byPrefix, totalLoad := map[string]HotKey{}, 0.0
-	for _, partition := range partitions {
-		totalLoad += partition.Load
-		prefix, load := getKeyPrefix(partition.Range.Start), partition.Load
-		if prefix == nil || bytes.Compare(partition.Range.End, getNextPrefix(prefix)) > 0 {
-			prefix, load = getKeyPrefix(partition.HottestRoute), load*partition.HottestShare
+func (g groupNames) listHotKeys(list *controller.PartitionList) []HotKey {
+	hotKeys := []HotKey{}
+	for _, source := range list.HotKeys {
+		group, value, _ := strings.Cut(keys.FormatRoute(source.Prefix)[1:], "/")
+		key := HotKey{Name: cmp.Or(g[keys.GetGroup(source.Prefix)].Column, "group "+group) + " = " + value, Share: source.Share}
+		for _, partition := range list.Partitions {
+			if partition.Range.Span().Contains(source.Prefix) || bytes.HasPrefix(partition.Range.Start, source.Prefix) {
+				key.PartitionCount++
+			}
 		}
-		if sum := byPrefix[string(prefix)]; prefix != nil && load > 0 {
-			byPrefix[string(prefix)] = HotKey{Load: sum.Load + load, PartitionCount: sum.PartitionCount + 1}
-		}
+		hotKeys = append(hotKeys, key)
 	}
-	for prefix, sum := range byPrefix {
-		group, value, _ := strings.Cut(keys.FormatRoute([]byte(prefix))[1:], "/")
-		sum.Name, sum.Share = cmp.Or(g[keys.GetGroup([]byte(prefix))].Column, "group "+group)+" = "+value, sum.Load/totalLoad
-		hotKeys = append(hotKeys, sum)
-	}
-	slices.SortFunc(hotKeys, func(a, b HotKey) int { return cmp.Compare(b.Load, a.Load) })
-	return hotKeys[:min(len(hotKeys), hotKeyCount)]
+	return hotKeys
 }

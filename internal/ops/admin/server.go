@@ -25,6 +25,8 @@ const (
 	tableNameTimeout = 500 * time.Millisecond
 	// degradedTimeout bounds each step of a status that fails if storage does.
 	degradedTimeout = 500 * time.Millisecond
+	// activityTimeout bounds the delay that a paused node adds to a health check.
+	activityTimeout = 750 * time.Millisecond
 	maxRequestBytes = 1 << 20
 )
 
@@ -70,7 +72,7 @@ func NewServer(ctx context.Context, store objstore.Store, network rpc.Network, a
 	state := cluster.NewClient(store, pool)
 	return &Server{
 		Controller: controller.NewClient(state), token: adminToken, pool: pool, state: state, store: objstore.NewReliable(store),
-		activity: &activity.Service{Pool: pool, Cluster: state},
+		activity: &activity.Service{Pool: pool, Cluster: state, Timeout: activityTimeout},
 	}
 }
 
@@ -182,13 +184,16 @@ func (s *Server) listPartitions(ctx context.Context) ([]Partition, []HotKey, err
 	nameCtx, cancel := context.WithTimeout(ctx, tableNameTimeout)
 	defer cancel()
 	names, _ := s.fetchGroupNames(nameCtx) // the list is useful without names while nodes are down
-	sources, err := s.Controller.ListPartitions(ctx)
-	partitions := make([]Partition, len(sources))
-	for index, source := range sources {
+	list, err := s.Controller.GetPartitionList(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	partitions := make([]Partition, len(list.Partitions))
+	for index, source := range list.Partitions {
 		partitions[index] = convertPartition(source)
 		partitions[index].Tables = names.listTables(source.Range)
 	}
-	return partitions, names.listHotKeys(sources), err
+	return partitions, names.listHotKeys(list), nil
 }
 
 func (s *Server) split(ctx context.Context, command Command) (any, error) {

@@ -45,6 +45,8 @@ type Status struct {
 	StartingNodeCount int        `json:"starting_node_count"`
 	Decisions         []Decision `json:"decisions"`
 	History           History    `json:"history"`
+	// SlowRequests covers the last statusPointCount seconds.
+	SlowRequests []SlowRequests `json:"slow_requests,omitempty"`
 	// StorageError is set while object storage is full, unavailable or unsafe.
 	StorageError string `json:"storage_error,omitempty"`
 }
@@ -135,6 +137,7 @@ func convertStatus(source *controller.Status) *Status {
 			"single_node_commits": int64(source.Usage.GetSingleNodeCommits()), "multi_node_commits": int64(source.Usage.GetMultiNodeCommits()),
 		},
 	}
+	status.SlowRequests = listSlowRequests(keepLast(source.LoadHistory, statusPointCount))
 	requestCounts := make([]uint64, objstore.OperationCount)
 	copy(requestCounts, source.Usage.GetStorageRequests())
 	for operation, count := range requestCounts {

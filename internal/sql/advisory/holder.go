@@ -38,6 +38,9 @@ func StartHolder(db kv.DB, lock Lock) *Holder {
 	return h
 }
 
+// GetHolderKey returns the key that a Holder of l keeps locked.
+func (l Lock) GetHolderKey() []byte { return l.getLivenessKey(l.Token) }
+
 // Wait returns when h has ended, and reports whether that is because its grant no longer exists.
 func (h *Holder) Wait() (isLost bool) {
 	<-h.done

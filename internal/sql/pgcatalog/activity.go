@@ -40,6 +40,8 @@ func collectActivity[T any](b *builder, collect func(Activity, context.Context) 
 func (b *builder) getStatementColumns(prefix string, statement *activity.Statement) columns {
 	if statement == nil {
 		return nil
+	} else if statement.StartedAt == 0 {
+		return columns{prefix + "pid": statement.ProcessId}
 	}
 	isVisible := b.Access.IsSuperuser() || statement.RoleId == b.Access.Role.OID
 	return columns{

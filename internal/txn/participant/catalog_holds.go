@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/delay"
 	"spate/internal/kv"
 	"spate/internal/txn/wire"
 )
@@ -38,12 +39,15 @@ func (l *Local) AcquireHolds(ctx context.Context, held, objects []kv.ObjectID, h
 			return nil
 		}
 		l.catalog.Held.Store(&held)
+		wait := delay.StartSpan(ctx)
 		select {
 		case <-gate.opened:
+			wait.End(delay.Lock)
 			l.engine.catalogGate.CompareAndSwap(gate, nil)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(queuedProbeDelay):
+			wait.End(delay.Lock)
 			if !admission.ReportLockWait(ctx) {
 				return errTooManyWaiters
 			}

@@ -9,9 +9,10 @@ function getAxisLimit(value) {
   return 2 * scale * Math.ceil(value / scale / 2);
 }
 
-// Draws history over time. Each series is [label, field]. With hasGaps, a value of 0 means no data.
-export function createChart({ title, series, hasGaps = false }, history) {
-  const end = history.at(-1)?.unix_ms ?? Date.now();
+// Draws history up to the time now. Each series is [label, field]. With hasGaps, a value of 0 means no data.
+export function createChart({ title, series, hasGaps = false }, history, now) {
+  const isCurrent = now - history.at(-1)?.unix_ms < maxGapMilliseconds;
+  const end = isCurrent ? history.at(-1).unix_ms : now;
   const start = Math.min(history[0]?.unix_ms ?? end, end - minSpanMilliseconds);
   const limit = getAxisLimit(Math.max(1, ...series.flatMap(([, field]) => history.map((point) => point[field]))));
   const getX = (time) => left + ((time - start) / (end - start)) * (width - left - right);
@@ -29,12 +30,12 @@ export function createChart({ title, series, hasGaps = false }, history) {
     const steps = history.map((point, position) =>
       hasValue(point) ? `${hasValue(history[position - 1]) && point.unix_ms - history[position - 1].unix_ms < maxGapMilliseconds ? "L" : "M"}${getX(point.unix_ms)},${getY(point[field])}h0` : "");
     shapes.push(createShape("path", { class: `series-${index}`, d: steps.join("") }));
-    const latest = hasValue(history.at(-1)) ? formatNumber(history.at(-1)[field]) : "–";
+    const latest = isCurrent && hasValue(history.at(-1)) ? formatNumber(history.at(-1)[field]) : "–";
     heading.push(createElement("span", { class: `series-${index}` }, [`${label} ${latest}`]));
   });
   const pointWidth = getX(start + 1000) - left;
   for (const point of history) {
-    const values = series.map(([label, field]) => `${label} ${formatNumber(point[field])}`).join(", ");
+    const values = series.map(([label, field]) => `${label} ${hasGaps && point[field] === 0 ? "–" : formatNumber(point[field])}`).join(", ");
     shapes.push(createShape("rect", { x: getX(point.unix_ms) - pointWidth / 2, width: pointWidth, height: height - bottom }, [
       createShape("title", {}, [`${formatTime(point.unix_ms)}: ${values}`]),
     ]));

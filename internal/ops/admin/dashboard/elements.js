@@ -14,9 +14,9 @@ export function createShape(tag, attributes = {}, children = []) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-// Each column is [heading, class name, function from a row to its cell].
+// Each column is [heading, class name, function from a row to its cell]. rows is null if they are unknown.
 export function createTable(columns, rows) {
-  if (rows.length === 0) return createElement("p", { class: "note" }, ["None"]);
+  if (!rows?.length) return createElement("p", { class: "note" }, [rows ? "None" : "Unknown"]);
   const header = createElement("tr", {}, columns.map(([heading, style]) => createElement("th", { class: style }, [heading])));
   const createRow = (row) =>
     createElement("tr", {}, columns.map(([heading, style, getCell]) => createElement("td", { "data-label": heading, class: style }, [getCell(row)])));

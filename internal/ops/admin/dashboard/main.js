@@ -8,7 +8,7 @@ const activityRefreshMilliseconds = 5000;
 const minHottestLoad = 0.1;
 
 const charts = [
-  { title: "Requests per second", series: [["run", "request_rate"], ["refused", "refusal_rate"], ["errors", "error_rate"]] },
+  { title: "Requests/s", series: [["run", "request_rate"], ["refused", "refusal_rate"], ["errors", "error_rate"], ["slow", "slow_count"]] },
   { title: "Latency at the proxies, ms", series: [["p50", "p50_ms"], ["p99", "p99_ms"]], hasGaps: true },
   { title: "Compute nodes", series: [["", "node_count"]] },
   { title: "Offered load, cores", series: [["", "load"]] },
@@ -23,7 +23,11 @@ function setContent(id, ...children) {
   if (!isPointedAt && (selection.isCollapsed || !element.contains(selection.anchorNode))) element.replaceChildren(...children);
 }
 
-const formatStatement = (statement) => (statement ? `${statement.role}, PID ${statement.pid}: ${statement.text}` : "(no statement)");
+function formatStatement(statement) {
+  if (!statement) return "(no statement)";
+  return statement.role ? `${statement.role}, PID ${statement.pid}: ${statement.text}` : `PID ${statement.pid}: holds an advisory lock`;
+}
+
 const sumField = (items, field) => items.reduce((sum, item) => sum + (item[field] ?? 0), 0);
 const sortByLoad = (items) => items.toSorted((a, b) => b.load - a.load);
 const formatTables = (partition) => partition.tables?.join(", ") || "(none)";
@@ -36,6 +40,7 @@ function renderSummary({ nodes, counters, ...status }) {
   const commitCount = counters.single_node_commits + counters.multi_node_commits;
   setContent("summary", [
     `compute nodes: ${countNodes("compute")} (${scaling})`, `proxies: ${countNodes("proxy")}`, `controllers: ${countNodes("controller")}`,
+    `partitions: ${formatNumber(status.partition_count)}`,
     ...["moves", "splits", "merges", "seals"].map((name) => `${name}: ${formatNumber(counters[name])}`),
     `commits: ${formatNumber(commitCount)} (${formatNumber((100 * counters.multi_node_commits) / Math.max(commitCount, 1))}% on several nodes)`,
   ].join(" · "));
@@ -61,7 +66,8 @@ function renderOwners(nodes, partitions) {
     ["Cores", "number", (node) => formatNumber(node.load ?? 0)],
     ["Requests/s", "number", (node) => formatNumber(node.request_rate ?? 0)],
     ["Memory", "number", (node) => formatBytes(node.memory_bytes)],
-    [`${formatNumber(partitions.length)} partitions`, "", createCells],
+    ["Partitions", "number", (node) => formatNumber(byOwner.get(node.id)?.length ?? 0)],
+    ["Load by partition", "", createCells],
   ], nodes.filter((node) => node.role === "compute")));
   setContent("legend", createCell(0), "idle", createCell(1), `${formatNumber(hottestLoad)} cores`, createCell(0, "", true), "changing");
 }
@@ -105,40 +111,53 @@ function renderHealth({ health, events, storage_ms }, nodes) {
   ].join(" · "));
 }
 
-function renderActivity({ lock_waits, slow_statements }) {
-  setContent("waits", createTable([
+function renderActivity({ lock_waits, slow_statements, silent_nodes }) {
+  const createWarnings = () => (silent_nodes ? [createElement("p", { class: "warning" }, [`No answer from nodes ${silent_nodes.join(", ")}`])] : []);
+  const noRows = silent_nodes ? null : [];
+  setContent("waits", ...createWarnings(), createTable([
     ["Since", "", ({ waiter }) => (waiter ? formatTime(waiter.started_at) : "")],
     ["Waiter", "wrap", ({ waiter }) => formatStatement(waiter)],
     ["Blocker", "wrap", ({ blocker }) => formatStatement(blocker)],
     ["To end it", "wrap", ({ blocker }) => (blocker ? `SELECT pg_terminate_backend(${blocker.pid})` : "")],
-  ], lock_waits ?? []));
-  setContent("slow", createTable([
+  ], lock_waits ?? noRows));
+  setContent("slow", ...createWarnings(), createTable([
     ["Start", "", (statement) => formatTime(statement.started_at)],
     ["ms", "number", (statement) => formatNumber(statement.duration_ms)],
     ["Statement", "wrap", formatStatement],
+    ["Node", "number", (statement) => statement.node],
+    ["Causes", "wrap", (statement) => statement.causes],
     ["Error", "", (statement) => statement.sqlstate],
-  ], slow_statements ?? []));
+  ], slow_statements ?? noRows));
 }
 
-function renderOverview({ status, partitions, history, storage, hot_keys, ...overview }) {
+function renderOverview({ status, partitions, history, storage, hot_keys, slow_requests, unix_ms, ...overview }) {
   renderHealth(overview, status.nodes);
-  if (!status.nodes) return;
-  setContent("keys", createTable([
-    ["Key", "wrap", (key) => key.name],
-    ["Share of load", "number", (key) => `${formatNumber(100 * key.share)}%`],
-    ["Cores", "number", (key) => formatNumber(key.load)],
-    ["Partitions", "number", (key) => formatNumber(key.partition_count)],
-  ], hot_keys ?? []));
-  renderSummary(status);
-  setContent("charts", ...charts.map((chart) => createChart(chart, history)));
-  renderOwners(status.nodes, partitions);
-  renderLoadByTable(partitions);
-  renderStorage(storage);
+  setContent("charts", ...charts.map((chart) => createChart(chart, history, unix_ms)));
   setContent("decisions", createTable([
     ["Time", "", (decision) => formatTime(decision.time)],
     ["Action", "wrap", (decision) => decision.action],
     ["Reason", "wrap", (decision) => decision.reason],
   ], (status.decisions ?? []).toReversed()));
+  if (!partitions) {
+    for (const id of ["keys", "causes", "owners", "ranges", "tables", "storage"]) setContent(id, createTable([], null));
+    for (const id of ["summary", "legend"]) setContent(id);
+    return;
+  }
+  setContent("causes", createTable([
+    ["At", "", (row) => row.name],
+    ["Seconds", "number", (row) => formatNumber(row.seconds)],
+    ["Share", "number", (row) => `${Math.round(100 * row.share)}%`],
+    ["Causes", "wrap", (row) => row.causes],
+  ], slow_requests ?? []));
+  setContent("keys", createTable([
+    ["Key", "wrap", (key) => key.name],
+    ["Share of transactions", "number", (key) => `${formatNumber(100 * key.share)}%`],
+    ["Partitions", "number", (key) => formatNumber(key.partition_count)],
+  ], hot_keys));
+  renderSummary(status);
+  renderOwners(status.nodes, partitions);
+  renderLoadByTable(partitions);
+  renderStorage(storage);
 }
 
 const errors = new Map();
