@@ -188,6 +188,8 @@ type ReadOptions struct {
 	GuardsKeys bool
 	// UnlockedColumns is the part of Columns that a Shared Get with GuardsKeys validates instead of locking.
 	UnlockedColumns row.Mask
+	// UnusedColumns is the part of Columns that a Shared read without a filter only locks. Their returned values are unspecified.
+	UnusedColumns row.Mask
 	// HighColumns, unless it is empty, lists all that the caller uses of the columns that row.HighColumns stands for.
 	HighColumns []row.ColumnID
 	// IsForUpdate says that the statement changes the table of a Snapshot read. If the read takes a lock, that is then

@@ -208,13 +208,13 @@ func (t *transaction) getVisible(key string, value []byte, options kv.ReadOption
 			value = t.undo[changes[first]].value
 		}
 	}
-	if value == nil || options.Columns == 0 || options.Mode == kv.Exclusive {
+	if value == nil || options.Columns|options.UnusedColumns == 0 || options.Mode == kv.Exclusive {
 		return value
 	}
 	reduced := []byte{}
 	for len(value) > 0 {
 		field, rest := row.DecodeField(value)
-		if options.Columns&row.GetMask(field.Column) != 0 {
+		if cmp.Or(options.Columns, row.AllColumns)&^options.UnusedColumns&row.GetMask(field.Column) != 0 {
 			reduced = append(reduced, value[:len(value)-len(rest)]...)
 		}
 		value = rest

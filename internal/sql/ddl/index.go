@@ -164,7 +164,8 @@ func (e *editor) addIndex(index *catalog.Index) error {
 	}
 	var batch table.Batch
 	batch.Start(e.host)
-	if err = e.scanRows(func(values []types.Value) error { return batch.Rewrite(writer, index.OID, values) }); err == nil {
+	addEntry := func(values []types.Value) error { return batch.Rewrite(writer, index.OID, values) }
+	if err = e.runScan(func() error { return table.ScanIndexInputs(e.host, writer, index.OID, addEntry) }); err == nil {
 		err = batch.Flush()
 	}
 	if err != nil {

@@ -139,12 +139,17 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 
 // scanRows visits, as its owner, the rows of the table as edited so far, and keeps writers out until the transaction ends.
 func (e *editor) scanRows(visit func(values []types.Value) error) error {
+	return e.runScan(func() error { return table.Scan(e.host, e.table, kv.Shared, visit) })
+}
+
+// runScan is scanRows for any scan that locks the whole table.
+func (e *editor) runScan(scan func() error) error {
 	if e.isNew {
 		return nil
 	}
 	e.table.Link()
 	e.isAdditive = false // The scan misses the rows of open transactions.
-	return runMaintenance(e.host, e.table, func() error { return table.Scan(e.host, e.table, kv.Shared, visit) })
+	return runMaintenance(e.host, e.table, scan)
 }
 
 // runMaintenance calls run, which evaluates the stored expressions of object, as the owner of object. The routines that they

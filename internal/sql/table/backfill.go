@@ -20,6 +20,25 @@ func (w *Writer) findEncoder(oid types.OID) *indexEncoder {
 	return w.indexes[slices.IndexFunc(w.indexes, func(index *indexEncoder) bool { return index.OID == oid })]
 }
 
+// newInputReader returns the decoder and the options of a read that locks whole rows, and needs only the inputs of index. It loads no
+// other wide field.
+func (w *Writer) newInputReader(index *indexEncoder) (*Decoder, kv.ReadOptions) {
+	var positions []int
+	for _, column := range w.Table.Columns {
+		if index.inputs&row.GetMask(column.ID) != 0 {
+			positions = append(positions, column.Position)
+		}
+	}
+	decoder := NewDecoder(w.Table.Primary, positions)
+	return decoder, kv.ReadOptions{Mode: kv.Shared, UnusedColumns: w.indexes[0].decoder.GetMask() &^ decoder.GetMask()}
+}
+
+// ScanIndexInputs is Scan with kv.Shared that sets only the values on which the index with oid depends.
+func ScanIndexInputs(host Host, w *Writer, oid types.OID, visit func(values []types.Value) error) error {
+	decoder, options := w.newInputReader(w.findEncoder(oid))
+	return scanTable(host, w.Table, decoder, options, visit)
+}
+
 // Rewrite stores an existing row in the new index with oid, or in every index if oid is 0.
 func (b *Batch) Rewrite(w *Writer, oid types.OID, values []types.Value) error {
 	if oid == 0 && w.hasRowID && values[len(values)-1].IsNull() {
@@ -79,13 +98,14 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte) (skipp
 	batch.Start(host)
 	batch.useWriter(w)
 	transaction, index := host.GetTransaction(), w.findEncoder(oid)
-	first, err := transaction.Get(host.GetContext(), rowKeys[0], kv.ReadOptions{Mode: kv.Shared})
+	decoder, options := w.newInputReader(index)
+	first, err := transaction.Get(host.GetContext(), rowKeys[0], options)
 	if err != nil {
 		return nil, err
 	}
 	values := make([]types.Value, len(w.Table.Columns))
 	addEntry := func(key, stored []byte) error {
-		if err := w.indexes[0].decoder.Decode(key, stored, values); err != nil {
+		if err := decoder.Decode(key, stored, values); err != nil {
 			return err
 		}
 		return batch.putEntry(w, index, values)
@@ -96,7 +116,8 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte) (skipp
 		}
 	}
 	others := rowKeys[1:]
-	err = kv.VisitRows(host.GetContext(), transaction, others, kv.ReadOptions{Mode: kv.Shared, Wait: kv.Skip}, func(position int, stored []byte) error {
+	options.Wait = kv.Skip
+	err = kv.VisitRows(host.GetContext(), transaction, others, options, func(position int, stored []byte) error {
 		if stored == nil {
 			skipped = append(skipped, others[position])
 			return nil

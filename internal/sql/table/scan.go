@@ -29,7 +29,7 @@ func scanTable(host Host, table *catalog.Table, decoder *Decoder, options kv.Rea
 }
 
 func scanSpan(host Host, index *catalog.Index, decoder *Decoder, span keys.Span, options kv.ReadOptions, visit func(values []types.Value) error) error {
-	options.Columns = decoder.GetMask()
+	options.Columns = decoder.GetMask() | options.UnusedColumns
 	values := make([]types.Value, len(index.Table.Columns))
 	return scanEntries(host, index, span, options, func(entry kv.Entry) error {
 		if err := decoder.Decode(entry.Key, entry.Value, values); err != nil {

@@ -200,7 +200,7 @@ func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, 
 	op.IsPinned, op.InheritsLock = options.IsPinned, options.InheritsLock
 	op.Scope = uint32(options.Scope)
 	op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
-	op.HighColumns = options.HighColumns
+	op.HighColumns, op.UnusedColumns = options.HighColumns, options.UnusedColumns
 	if (options.Mode == kv.Shared || options.Mode == kv.Exclusive) && (options.IsPinned || keys.GetIndex(span.Start) >= keys.FirstUserID) {
 		t.recordLockRequest()
 	}

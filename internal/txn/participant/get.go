@@ -69,7 +69,7 @@ func (p *participant) getRows(op *request, result *wire.Result) blocker {
 		value, next := p.getKey(op, op.Keys[result.DoneCount], result)
 		if next.isMiss {
 			for _, key := range op.Keys[result.DoneCount+1:] {
-				p.collectMisses(key, op.GetReadColumns(), kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK)
+				p.collectMisses(key, op.GetReadColumns()&^op.UnusedColumns, kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK)
 			}
 		}
 		if !next.isZero() || result.Status != wire.Result_OK {

@@ -40,7 +40,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	var stored []byte
 	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts {
 		var ok bool
-		stored, ok = p.readRow(target.owned, p.startRead(target.Columns), key)
+		stored, ok = p.readRow(target.owned, p.startRead(target.Columns&^op.UnusedColumns), key)
 		if !ok {
 			return nil, blocker{isMiss: true}
 		}

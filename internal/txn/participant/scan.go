@@ -336,7 +336,7 @@ func (p *participant) scanBatch(op *request, result *wire.Result) blocker {
 	if s.includesPreparedWrites() {
 		covered = s.collectPrepared(covered)
 	}
-	read := p.startRead(columns)
+	read := p.startRead(columns &^ op.UnusedColumns)
 	if mode == snapshotScan {
 		p.startSnapshotRead(op, owned, columns)
 	}

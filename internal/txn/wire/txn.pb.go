@@ -296,6 +296,8 @@ type Operation struct {
 	GuardsKeys bool `protobuf:"varint,48,opt,name=guards_keys,json=guardsKeys,proto3" json:"guards_keys,omitempty"`
 	// GET: kv.ReadOptions.UnlockedColumns.
 	UnlockedColumns uint64 `protobuf:"varint,111,opt,name=unlocked_columns,json=unlockedColumns,proto3" json:"unlocked_columns,omitempty"`
+	// GET and SCAN: kv.ReadOptions.UnusedColumns.
+	UnusedColumns uint64 `protobuf:"varint,134,opt,name=unused_columns,json=unusedColumns,proto3" json:"unused_columns,omitempty"`
 	// GET and SCAN: kv.ReadOptions.HighColumns.
 	HighColumns []uint32 `protobuf:"varint,112,rep,packed,name=high_columns,json=highColumns,proto3" json:"high_columns,omitempty"`
 	// GET: kv.ReadOptions.InheritsLock.
@@ -629,6 +631,13 @@ func (x *Operation) GetGuardsKeys() bool {
 func (x *Operation) GetUnlockedColumns() uint64 {
 	if x != nil {
 		return x.UnlockedColumns
+	}
+	return 0
+}
+
+func (x *Operation) GetUnusedColumns() uint64 {
+	if x != nil {
+		return x.UnusedColumns
 	}
 	return 0
 }
@@ -2259,7 +2268,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xdb\x15\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x83\x16\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2303,7 +2312,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"orderTerms\x12\x1f\n" +
 	"\vguards_keys\x180 \x01(\bR\n" +
 	"guardsKeys\x12)\n" +
-	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12!\n" +
+	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12&\n" +
+	"\x0eunused_columns\x18\x86\x01 \x01(\x04R\runusedColumns\x12!\n" +
 	"\fhigh_columns\x18p \x03(\rR\vhighColumns\x12#\n" +
 	"\rinherits_lock\x18r \x01(\bR\finheritsLock\x12!\n" +
 	"\fyields_locks\x18x \x01(\bR\vyieldsLocks\x12A\n" +

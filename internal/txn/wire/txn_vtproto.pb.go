@@ -52,6 +52,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.LocksSkippingScan = m.LocksSkippingScan
 	r.GuardsKeys = m.GuardsKeys
 	r.UnlockedColumns = m.UnlockedColumns
+	r.UnusedColumns = m.UnusedColumns
 	r.InheritsLock = m.InheritsLock
 	r.YieldsLocks = m.YieldsLocks
 	r.MayTakeOver = m.MayTakeOver
@@ -641,6 +642,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnusedColumns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnusedColumns))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.YieldsLocks {
 		i--
@@ -2792,6 +2800,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.YieldsLocks {
 		n += 3
+	}
+	if m.UnusedColumns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnusedColumns))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4980,6 +4991,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.YieldsLocks = bool(v != 0)
+		case 134:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedColumns", wireType)
+			}
+			m.UnusedColumns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnusedColumns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9694,6 +9724,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.YieldsLocks = bool(v != 0)
+		case 134:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedColumns", wireType)
+			}
+			m.UnusedColumns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnusedColumns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
