@@ -3,11 +3,15 @@ package objstore
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/ctxtime"
 )
 
 func TestKeysOfDownEndpointGoToItsOtherReplicas(t *testing.T) {
@@ -34,5 +38,60 @@ func TestKeysOfDownEndpointGoToItsOtherReplicas(t *testing.T) {
 		set.mu.Unlock()
 		require.Equal(t, map[int]int{1: keyCount}, countByIndex(&request{key: "key"}))
 		time.Sleep(2 * watchdogIdleTicks * watchdogInterval) // lets the watchdog end
+	})
+}
+
+func TestSilenceOfAllEndpointsInTurnStartsNoFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const endpointCount, period, pauseDuration = 9, 800 * time.Millisecond, 680 * time.Millisecond
+		var endpoints []*endpoint
+		for range endpointCount {
+			endpoints = append(endpoints, &endpoint{})
+		}
+		var isBrownOut, isFirstStopped atomic.Bool
+		start := time.Now()
+		serveRequest := func(ctx context.Context, e *endpoint, _ string) bool {
+			offset := time.Duration(slices.Index(endpoints, e)) * period / endpointCount
+			for ctxtime.Sleep(ctx, 15*time.Millisecond) {
+				isPaused := isBrownOut.Load() && (time.Since(start)+offset)%period < pauseDuration || isFirstStopped.Load() && e == endpoints[0]
+				if !isPaused {
+					return true
+				}
+			}
+			return false
+		}
+		set := newEndpointSet(endpoints, serveRequest)
+		var failoverCount atomic.Int64
+		var clients sync.WaitGroup
+		ctx, cancel := context.WithCancel(withAttemptOptions(t.Context(), attemptOptions{startFailover: func() { failoverCount.Add(1) }}))
+		defer time.Sleep(2*watchdogIdleTicks*watchdogInterval + probeTimeout) // lets the watchdog and its probes end
+		defer clients.Wait()
+		defer cancel()
+		for keyHash := range uint32(endpointCount) {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					c := set.beginCall(ctx, &request{}, keyHash)
+					serveRequest(ctx, c.endpoint, "")
+					set.endCall(c, callAnswered)
+				}
+			})
+		}
+		countFailovers := func(duration time.Duration) int64 {
+			failoverCount.Store(0)
+			time.Sleep(duration)
+			return failoverCount.Load()
+		}
+
+		isBrownOut.Store(true)
+		time.Sleep(2 * period)
+		require.Zero(t, countFailovers(30*time.Second))
+		isFirstStopped.Store(true)
+		require.Positive(t, countFailovers(1200*time.Millisecond), "a stopped endpoint during the brown-out")
+
+		isBrownOut.Store(false)
+		isFirstStopped.Store(false)
+		time.Sleep(2 * sharedSilenceMemory)
+		isFirstStopped.Store(true)
+		require.Positive(t, countFailovers(200*time.Millisecond), "a stopped endpoint after the brown-out")
 	})
 }
