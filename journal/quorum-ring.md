@@ -83,6 +83,10 @@ that was paused before its first slot has none (`FORMAT_FROM_OBJECTS` in `spec/l
 An independent tester (a model) found that the first version lacked two of these rules: one corrupt entry failed every scan, and deleted entries of the first lap looked unused. The head covers that lap.
 Creating all entries in advance would too, for 96 PUTs before a node's first commit.
 
+"Silent" holds only for slots that the sealing controller has not heard of. It passes the count from the node's last heartbeat, or from its checkpoint, to the seal, which refuses a lower end
+(`TestUndoneSlotThatAHeartbeatCountedStopsRecovery`). That leaves about the last 0.1 s of a node that crashes, and more if it was cut off from the controller or the controllers died too. The model has no heartbeats.
+Proxies could narrow that by reporting the slot of each acknowledged commit. But a failover would have to wait for their reports, a dead proxy gives none, and a count cannot expose a clone's version of a slot. That is neither modelled nor built.
+
 A sealer could proceed with two entries after a timeout. That was rejected, because a lost entry beside an unreachable one would lose a commit silently (`NO_THIRD_ENTRY`).
 
 ## Results

@@ -58,8 +58,7 @@ The same machine, after [the quorum ring](quorum-ring.md) had replaced the log's
 | PUT at 800/s, server µs, three runs | 441 to 456 | 459 to 519 |
 | **All storage nodes paused for 170 of every 200 ms, for 9 s**: requests completed; longest outage, s | 97.7%; 5.5 | **87.7%; 9.6** |
 
-In the last row both builds have no goodput during the fault, and regain it 3 to 4 s afterwards. Why the new one completes fewer requests is unknown. It logged 73 suspicions
-against 29, and 431 endpoints marked as down, so the hedges at other replicas may add load to a store that is slow everywhere. The ring also writes more objects.
+In the last row both builds have no goodput during the fault, and regain it 3 to 4 s afterwards. The last section has the cause of the difference.
 
 ## Wrong guesses
 
@@ -82,7 +81,25 @@ against 29, and 431 endpoints marked as down, so the hedges at other replicas ma
 | Priorities in `--max-write-rate` | It imitates a store that has none |
 | One write budget for all processes | Each client reacts only to its own refusals |
 
-## Open: a brown-out of every storage node got worse
+## A brown-out of every storage node
 
-With all storage processes paused for 85% of the time during 9 s, on links of 40 Mbit/s, 87.7% of the requests completed and the longest outage was 9.6 s. f32a0160 had 97.7% and 5.5 s; one run each.
-The cause is not known, and no test shows it yet. The hedges to other endpoints are the first suspect.
+The model's storage nodes need one core, and get 0.6 while they are paused for 170 of every 200 ms. Their pauses are not aligned, so some endpoint has always just answered, and the rule that none is marked down
+while all are silent never applied. Each mark repeated about 25 waiting requests at other replicas, which forwarded them. Clients opened 2,900 connections in 6 s.
+
+A client now remembers each endpoint's longest silence of the last second. If most have had one of 120 ms, its limit is four times their median, up to 1 s. That also delays the failover from an endpoint that stops during a brown-out.
+
+On four cores of a busy machine; each figure is one run.
+
+| Build | Longest outage, s | Requests completed | Marked down |
+|---|---|---|---|
+| f32a0160 | 4.3 | 100% | |
+| Before | 9.6, 8.9 | 85%, 91% | 515, 407 |
+| The new limit if over two thirds were silent | 4.1, 4.6 | 100%, 99% | 107, 133 |
+| The same, with timeouts of 3 to 4 s for attempts, probes and silence | 4.6 | 100% | 110 |
+| **The new limit if most were silent (kept)** | 6.1, 3.7 | 95%, 100% | 115, 110 |
+| No failover, as a bound | 3.4 | 100% | 0 |
+
+These runs do not separate the two thresholds. In one, half of the remaining marks fell in the first second. Latency stays above 1 s throughout the fault in every build, and is normal about 3 s after it.
+With all 32 cores the regression does not show: 0.7 s before this change, against 4.6 s for f32a0160.
+
+`TestSilenceOfAllEndpointsInTurnStartsNoFailover` counts 338 failovers without the rule. `e2e.TestSaleRecoversFromStorageBrownOut` asserts recovery and checks the history; it does not starve storage, so it does not measure the regression.
