@@ -33,11 +33,11 @@ func (f timeFlag) Set(text string) error {
 
 func newScaleCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "scale {N | auto | --min N [--from TIME] --until TIME}",
+		Use:   "scale {N | auto | --min N [--from TIME] --until TIME [--spread KEY]...}",
 		Short: "Pin the number of compute nodes, return it to the autoscaler, or raise its minimum for a period",
 		Example: `  spate scale 12
   spate scale auto
-  spate scale --min 100 --from "2027-03-05 09:55" --until "2027-03-05 12:00"`,
+  spate scale --min 100 --from "2027-03-05 09:55" --until "2027-03-05 12:00" --spread shows/7`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	floor := admin.NodeFloor{From: time.Now()}
@@ -45,13 +45,14 @@ func newScaleCommand() *cobra.Command {
 	flags.Uint32Var(&floor.NodeCount, "min", 0, "least number of compute nodes during the period; autoscaling stays on; 0 removes all periods")
 	flags.Var(timeFlag{&floor.From}, "from", "when those nodes must be ready: RFC 3339, local 'YYYY-MM-DD HH:MM', or a duration from now (default: now)")
 	flags.Var(timeFlag{&floor.Until}, "until", "end of the period, in the same forms")
+	flags.StringArrayVar(&floor.Spread, "spread", nil, "key prefix, as TABLE/VALUE, whose rows are divided among the nodes and cached in advance; repeatable")
 	return newAdminCommand(command, func(client *admin.Client, arguments []string) error {
-		hasFloor, hasPeriod := flags.Changed("min"), flags.Changed("from") || flags.Changed("until")
+		hasFloor, hasPeriod := flags.Changed("min"), flags.Changed("from") || flags.Changed("until") || flags.Changed("spread")
 		switch {
 		case hasFloor == (len(arguments) == 1):
 			return errors.New("expected exactly one of a node count, auto and --min")
 		case hasPeriod && floor.NodeCount == 0:
-			return errors.New("--from and --until need a positive --min")
+			return errors.New("--from, --until and --spread need a positive --min")
 		case floor.NodeCount > 0 && !flags.Changed("until"):
 			return errors.New("--min needs --until")
 		case hasFloor:

@@ -37,4 +37,5 @@ const (
 	MethodGetStorageHealth // Empty, StorageHealth
 	MethodGetState         // WatchRequest, WatchResponse without deltas
 	MethodPoll             // PollRequest, PollResponse
+	MethodPreload          // Range, Empty
 )

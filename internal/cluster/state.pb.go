@@ -242,12 +242,14 @@ func (x *State) GetScaledNodeCount() uint32 {
 
 // NodeFloor raises the minimum of the autoscaler for a period, in Unix seconds.
 type NodeFloor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeCount     uint32                 `protobuf:"varint,1,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodeCount uint32                 `protobuf:"varint,1,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	From      int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until     int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// The routes with each prefix are divided among all nodes, and loaded into their caches.
+	SpreadPrefixes [][]byte `protobuf:"bytes,4,rep,name=spread_prefixes,json=spreadPrefixes,proto3" json:"spread_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeFloor) Reset() {
@@ -299,6 +301,13 @@ func (x *NodeFloor) GetUntil() int64 {
 		return x.Until
 	}
 	return 0
+}
+
+func (x *NodeFloor) GetSpreadPrefixes() [][]byte {
+	if x != nil {
+		return x.SpreadPrefixes
+	}
+	return nil
 }
 
 // WitnessSet names the controllers that confirm, all of them together, that a node is not fenced.
@@ -1182,12 +1191,13 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\rcontroller_id\x18\x1e \x01(\x04R\fcontrollerId\x129\n" +
 	"\vnode_floors\x18\x1f \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
 	"nodeFloors\x12*\n" +
-	"\x11scaled_node_count\x18  \x01(\rR\x0fscaledNodeCount\"T\n" +
+	"\x11scaled_node_count\x18  \x01(\rR\x0fscaledNodeCount\"}\n" +
 	"\tNodeFloor\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"b\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12'\n" +
+	"\x0fspread_prefixes\x18\x04 \x03(\fR\x0espreadPrefixes\"b\n" +
 	"\n" +
 	"WitnessSet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

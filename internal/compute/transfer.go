@@ -62,6 +62,7 @@ func (n *Node) registerTransferHandlers(handlers *rpc.Handlers) {
 		return &cluster.AcquireRequest{Handoffs: handoffs}, err
 	})
 	rpc.Handle(handlers, methodPrefetch, n.handlePrefetch)
+	rpc.Handle(handlers, cluster.MethodPreload, n.handlePreload)
 }
 
 // isSuperseded reports whether the cluster state has assigned the start of target again. A live node is

@@ -128,6 +128,14 @@ func (n *Node) handlePrefetch(_ context.Context, request *PrefetchRequest) (*clu
 	return &cluster.Empty{}, n.Engine.Files.Prefetch(n.ctx, request.Descriptors, request.HotBlocks, request.BudgetBytes)
 }
 
+func (n *Node) handlePreload(ctx context.Context, request *cluster.Range) (*cluster.Empty, error) {
+	descriptor := n.Engine.GetDescriptor(request.Id)
+	if descriptor == nil {
+		return nil, fmt.Errorf("node %d does not own range %d", n.ID, request.Id)
+	}
+	return &cluster.Empty{}, n.Engine.Files.Preload(ctx, []*lsm.Descriptor{descriptor})
+}
+
 // prefetchLateFiles loads what the source of handoffs has flushed or compacted since its request to prefetch.
 func (n *Node) prefetchLateFiles(handoffs []*cluster.Handoff) {
 	var descriptors []*lsm.Descriptor

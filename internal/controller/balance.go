@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,38 +104,32 @@ func (l *leader) runSizeSplitter() {
 	if l.Policy.IsPlacementManual {
 		return
 	}
-	// checkedSizes holds the size at which the owner last suggested no boundary for a range.
-	checkedSizes := map[uint64]int64{}
+	l.background.Go(l.runSpreader)
 	runPeriodically(l.ctx, sizeSplitInterval, func() {
 		view := l.client.GetView()
-		stillChecked := map[uint64]int64{}
-		var mu sync.Mutex
 		var group errgroup.Group
 		group.SetLimit(handoffConcurrency)
-		for _, candidate := range l.takeSnapshot(view.State).Ranges {
-			pieceCount := int64(1)
+		ranges := l.takeSnapshot(view.State).Ranges
+		for index := range ranges {
+			candidate, pieceCount := &ranges[index], int64(1)
 			if maxBytes := l.Policy.MaxPartitionBytes; candidate.SizeBytes > maxBytes {
-				pieceCount = min(candidate.SizeBytes/(maxBytes*3/4+1)+1, maxSizePieceCount)
+				pieceCount = candidate.SizeBytes/(maxBytes*3/4+1) + 1
 			}
-			if candidate.IsBusy || candidate.SizeBytes <= 0 || pieceCount == 1 && !allocator.SpansGroups(candidate.Span()) {
+			if candidate.IsBusy || candidate.IsIndivisible || pieceCount == 1 && !allocator.SpansGroups(candidate.Span()) {
 				continue
 			}
 			group.Go(func() error {
-				if checkedSizes[candidate.Id] == candidate.SizeBytes || l.splitBySize(view, candidate.Range, uint32(pieceCount)) {
-					mu.Lock()
-					defer mu.Unlock()
-					stillChecked[candidate.Id] = candidate.SizeBytes
-				}
+				l.splitBySize(view, allocator.SizeSplit{Range: candidate, PieceCount: int(pieceCount)})
 				return nil
 			})
 		}
 		_ = group.Wait()
-		checkedSizes = stillChecked
 	})
 }
 
-// splitBySize reports whether the owner found no boundary. After a failure, the next round tries again.
-func (l *leader) splitBySize(view *cluster.View, current *cluster.Range, pieceCount uint32) (isIndivisible bool) {
+// splitBySize splits current in place. After a failure, the next round tries again.
+func (l *leader) splitBySize(view *cluster.View, split allocator.SizeSplit) {
+	current, pieceCount := split.Range.Range, uint32(min(split.PieceCount, maxSizePieceCount))
 	ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
 	defer cancel()
 	routes, err := l.suggestBoundaries(ctx, view, current, pieceCount)
@@ -146,15 +139,19 @@ func (l *leader) splitBySize(view *cluster.View, current *cluster.Range, pieceCo
 		}
 		routes = slices.DeleteFunc(sortRoutes(routes), func(route []byte) bool { return bytes.Compare(route, current.Start) <= 0 })
 	}
-	if err != nil || len(routes) == 0 {
-		return err == nil
+	if err != nil {
+		return
+	} else if len(routes) == 0 {
+		l.trackerMu.Lock()
+		defer l.trackerMu.Unlock()
+		l.tracker.RecordIndivisible(time.Now(), split)
+		return
 	}
 	reshape := allocator.Reshape{Inputs: []*cluster.Range{current}, Pieces: []draft.Piece{{Owner: current.Owner}}, Reason: allocator.ReasonSize}
 	for _, route := range routes {
 		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: route, Owner: current.Owner})
 	}
 	l.applyPlan([]allocator.Reshape{reshape})
-	return false
 }
 
 // suggestBoundaries returns ascending routes inside current.

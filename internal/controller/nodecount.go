@@ -61,6 +61,9 @@ func (l *leader) addNodeFloor(ctx context.Context, floor *cluster.NodeFloor) err
 			return fmt.Errorf("the cluster already has the maximum of %d floors", maxNodeFloorCount)
 		}
 		floors = append(floors, floor)
+		if err := checkSpreadPrefixes(floors); err != nil {
+			return err
+		}
 		d.NodeFloors = floors
 		d.IsChanged = true
 		return nil

@@ -36,6 +36,9 @@ func (t *Tracker) observeBursts(now time.Time, nodeID uint64, bursts []*cluster.
 	minChildLoad := t.config.getMinChildLoad(node.Cores)
 	bursts = slices.DeleteFunc(slices.Clone(bursts), func(burst *cluster.Burst) bool {
 		tracked := t.getRange(now, burst.RangeId)
+		if now.Sub(tracked.spreadAt) < 2*load.SlowTimeConstant { // all nodes get this burst
+			return true
+		}
 		// The backlog of a hot range looks like a burst, at the target of a handoff or after a queue.
 		hasArrived := now.Sub(tracked.inTransitAt) < load.SlowTimeConstant && nodeID != tracked.previousOwners[0]
 		isBacklog := hasArrived && tracked.load.value > minChildLoad/burstRatio ||

@@ -21,6 +21,7 @@ const (
 	ReasonOverload Reason = "overload"
 	ReasonNewNode  Reason = "new-node"
 	ReasonSize     Reason = "size"
+	ReasonSpread   Reason = "spread"
 	ReasonCoAccess Reason = "co-access"
 )
 

@@ -76,6 +76,8 @@ type Range struct {
 	SizeBytes int64
 	// IsBusy reports that the range can take no intent now.
 	IsBusy bool
+	// IsIndivisible reports that a split by size would find no boundary.
+	IsIndivisible bool
 
 	samples           []sample
 	changedAt, warmAt time.Time
@@ -237,8 +239,8 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		history, node := t.getRange(now, current.Id), nodes[current.Owner]
 		described := &ranges[index]
 		*described = Range{
-			Range: current, SizeBytes: history.sizeBytes, IsBusy: true, samples: history.samples,
-			changedAt: history.changedAt, warmAt: history.warmAt, previousOwners: history.previousOwners, node: node,
+			Range: current, SizeBytes: history.sizeBytes, IsBusy: true, IsIndivisible: history.sizeBytes <= 0 || history.sizeBytes == history.indivisibleBytes,
+			samples: history.samples, changedAt: history.changedAt, warmAt: history.warmAt, previousOwners: history.previousOwners, node: node,
 		}
 		hasBurst := now.Sub(history.burstAt) < load.FastTimeConstant
 		if hasBurst && (reshaping[current.Id] || current.IsPending()) { // the split follows the move at once

@@ -59,7 +59,9 @@ type rangeHistory struct {
 	load average
 	// sizeBytes is negative while unknown.
 	sizeBytes int64
-	samples   []sample // oldest first
+	// indivisibleBytes is the size at which the owner last found no boundary.
+	indivisibleBytes int64
+	samples          []sample // oldest first
 	// changedAt is when the range was created or moved, and previousOwners the nodes that it last left.
 	changedAt      time.Time
 	previousOwners [2]uint64
@@ -77,6 +79,8 @@ type rangeHistory struct {
 	burstAt      time.Time
 	// inTransitAt is when the range was last seen in transit, and ignoredBurstAt when a burst was last taken for a backlog.
 	inTransitAt, ignoredBurstAt time.Time
+	// spreadAt is when the range was last a piece of a span that is spread in advance.
+	spreadAt time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time
 }

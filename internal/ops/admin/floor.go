@@ -2,9 +2,13 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"spate/internal/cluster"
+	"spate/internal/kv/keys"
 )
 
 // NodeFloor is a least number of compute nodes for a period.
@@ -12,11 +16,44 @@ type NodeFloor struct {
 	NodeCount uint32    `json:"node_count"`
 	From      time.Time `json:"from"`
 	Until     time.Time `json:"until"`
+	// Spread holds key prefixes to divide among the nodes and to warm. Each is a route, as in /16/7. In a command, the name of
+	// a table or index may replace the group, as in shows/7.
+	Spread []string `json:"spread,omitempty"`
 }
 
 func (s *Server) addNodeFloor(ctx context.Context, command Command) (any, error) {
-	floor := command.Floor
-	return nil, s.Controller.AddNodeFloor(ctx, &cluster.NodeFloor{NodeCount: floor.NodeCount, From: floor.From.Unix(), Until: floor.Until.Unix()})
+	floor := &cluster.NodeFloor{NodeCount: command.Floor.NodeCount, From: command.Floor.From.Unix(), Until: command.Floor.Until.Unix()}
+	if len(command.Floor.Spread) > 0 {
+		names, err := s.fetchGroupNames(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("list the tables: %w", err)
+		}
+		for _, text := range command.Floor.Spread {
+			prefix, err := names.parseKeyPrefix(text)
+			if err != nil {
+				return nil, err
+			}
+			floor.SpreadPrefixes = append(floor.SpreadPrefixes, prefix)
+		}
+	}
+	return nil, s.Controller.AddNodeFloor(ctx, floor)
+}
+
+// parseKeyPrefix returns the route of an element of NodeFloor.Spread.
+func (g groupNames) parseKeyPrefix(text string) ([]byte, error) {
+	relation, _, _ := strings.Cut(text, "/")
+	if relation == "" {
+		return keys.ParseRoute(text)
+	}
+	for group, name := range g {
+		if !slices.Contains(name.Relations, relation) {
+			continue
+		} else if group.IsSharded() {
+			return nil, fmt.Errorf("key %q cannot be spread, because %s is sharded", text, relation)
+		}
+		return keys.ParseRoute(fmt.Sprintf("/%d%s", group, text[len(relation):]))
+	}
+	return nil, fmt.Errorf("key %q starts with no table that `spate partitions` lists; expected TABLE/VALUE, as in shows/7", text)
 }
 
 // convertFloorTime limits unixSeconds to the years that JSON can encode.
@@ -27,7 +64,11 @@ func convertFloorTime(unixSeconds int64) time.Time {
 
 func convertNodeFloors(source []*cluster.NodeFloor) (floors []NodeFloor) {
 	for _, floor := range source {
-		floors = append(floors, NodeFloor{floor.NodeCount, convertFloorTime(floor.From), convertFloorTime(floor.Until)})
+		converted := NodeFloor{NodeCount: floor.NodeCount, From: convertFloorTime(floor.From), Until: convertFloorTime(floor.Until)}
+		for _, prefix := range floor.SpreadPrefixes {
+			converted.Spread = append(converted.Spread, keys.FormatRoute(prefix))
+		}
+		floors = append(floors, converted)
 	}
 	return floors
 }
