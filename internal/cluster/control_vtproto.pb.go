@@ -105,6 +105,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ProofSlot = m.ProofSlot
 	r.AnsweredSlotEnd = m.AnsweredSlotEnd
 	r.TimerDelayNanos = m.TimerDelayNanos
+	r.PausedNanos = m.PausedNanos
 	r.Usage = m.Usage.CloneVT()
 	r.HasProxy = m.HasProxy
 	if rhs := m.Partitions; rhs != nil {
@@ -1046,6 +1047,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.PausedNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.DelayedNodes) > 0 {
 		var pksize2 int
@@ -3123,6 +3131,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.PausedNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedNanos))
+	}
 	if len(m.Transactions) > 0 {
 		for _, e := range m.Transactions {
 			l = e.SizeVT()
@@ -4820,6 +4831,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelayedNodes", wireType)
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedNanos", wireType)
+			}
+			m.PausedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 2 {
@@ -9938,6 +9968,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelayedNodes", wireType)
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedNanos", wireType)
+			}
+			m.PausedNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 2 {

@@ -56,6 +56,7 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 		Bursts:       n.bursts.takeBursts(),
 		Transactions: n.Engine.TakeTransactionSamples(),
 	}
+	report.PausedNanos = int64(n.pauses.takePausedTime(report.Requests.ArrivalCount > 0))
 	if n.IsDraining() {
 		report.OpenTransactionCount = uint32(n.sessions.GetTransactionCount())
 	}

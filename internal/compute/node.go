@@ -123,6 +123,7 @@ type Node struct {
 	checkpoints checkpointer
 	transfers   transfers
 	bursts      burstDetector
+	pauses      pauseMeter
 }
 
 // Start registers a new node and starts it. It stops when ctx ends or storage rejects its write.
@@ -214,6 +215,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		n.tasks.Go(n.runPeerPings)
 	}
 	n.tasks.Go(n.runEvidenceSlots)
+	n.tasks.Go(func() { n.pauses.runSampling(n.ctx, n.config.ReadCPUTime) })
 	n.tasks.Go(n.runIsolationReports)
 	n.tasks.Go(n.runCheckpoints)
 	n.tasks.Go(n.runCompactions)

@@ -92,9 +92,10 @@ func (t *transaction) appendParticipants(participants []participant) []participa
 
 // indexTransactions gives each range and segment its uses. It leaves out the transactions that use a range without a node.
 func (s *Snapshot) indexTransactions() {
-	if len(s.transactions) == 0 {
+	if len(s.transactions) == 0 || s.isIndexed {
 		return
 	}
+	s.isIndexed = true
 	latest := s.transactions[len(s.transactions)-1].at
 	coveredTime := load.SlowTimeConstant -
 		decay.Apply(load.SlowTimeConstant, latest.Sub(s.transactions[0].at)+cluster.HeartbeatInterval, load.SlowTimeConstant)

@@ -89,7 +89,7 @@ func listChanges(moved []*segment, target *Node, exchangeLoad float64) []nodeCha
 
 // canTake reports whether node may be the target of a move of moved, for p.reason.
 func (p *planner) canTake(node *Node, moved *Range) bool {
-	if node == moved.node || !node.canReceive() {
+	if node == moved.node || !node.canReceive() || node.isSlow {
 		return false
 	} else if p.reason == ReasonBurst {
 		return !node.isBacklogged || 2*len(p.backlogged) > len(p.receivers) // as after a stall of the whole cluster

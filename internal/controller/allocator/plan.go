@@ -19,6 +19,7 @@ const (
 	ReasonMerge    Reason = "merge"
 	ReasonBurst    Reason = "burst"
 	ReasonOverload Reason = "overload"
+	ReasonSlowNode Reason = "slow-node"
 	ReasonNewNode  Reason = "new-node"
 	ReasonSize     Reason = "size"
 	ReasonSpread   Reason = "spread"
@@ -64,7 +65,7 @@ type planner struct {
 
 // Plan returns the moves, splits by load and merges that the snapshot calls for.
 func (s *Snapshot) Plan() []Reshape {
-	p := &planner{Snapshot: s, receivers: s.getReceivers()}
+	p := &planner{Snapshot: s, receivers: slices.DeleteFunc(s.getReceivers(), func(node *Node) bool { return node.isSlow })}
 	if len(p.receivers) == 0 {
 		return nil
 	}
@@ -75,6 +76,7 @@ func (s *Snapshot) Plan() []Reshape {
 	if len(p.changed) == 0 && !s.isBurstInTransit { // nothing may delay the intents of a burst
 		p.drainNodes()
 		if !s.config.IsPlacementManual {
+			p.relieveSlowNodes()
 			p.mergeColdRanges()
 			p.rebalanceNodes()
 		}
@@ -208,12 +210,14 @@ func (p *planner) getCheapest() *Node {
 }
 
 // findTarget returns the node with the lowest price that can take moved, or nil if there is none below the mean.
-func (p *planner) findTarget(moved *Range) (target *Node) {
+func (p *planner) findTarget(moved *Range) *Node { return p.findTargetBelow(moved, 1) }
+
+func (p *planner) findTargetBelow(moved *Range, maxPrice float64) (target *Node) {
 	candidates := p.receivers
 	if cheapest := p.getCheapest(); p.canTake(cheapest, moved) {
 		candidates = []*Node{cheapest}
 	}
-	lowestPrice := 1.0
+	lowestPrice := maxPrice
 	for _, node := range candidates {
 		if price := p.getPrice(node); price < lowestPrice && p.canTake(node, moved) {
 			target, lowestPrice = node, price

@@ -16,7 +16,7 @@ func (n *Node) smoothLoads() {
 	var inexact []*Range
 	var totalLoad float64
 	for _, current := range n.ranges {
-		if count := current.Load / requestLoad; count > minActiveCount && count < minExactCount && len(current.samples) == 0 {
+		if count := current.Load / requestLoad; count > minActiveCount && count < minExactCount && len(current.samples) == 0 && current.firstSegment == nil {
 			inexact = append(inexact, current)
 			totalLoad += current.Load
 		}

@@ -58,6 +58,8 @@ type Node struct {
 	isOverloaded bool
 	// completionRate is that of the latest report.
 	completionRate float64
+	// isSlow is the result of markSlowNodes.
+	isSlow bool
 	// isNew reports that the node has just joined, and takes its share from all others.
 	isNew bool
 	// transferCount counts the ranges on their way to or from the node.
@@ -105,6 +107,8 @@ type Snapshot struct {
 	config       Config
 	state        *cluster.State
 	transactions transactionWindow
+	// isIndexed reports that indexTransactions has run.
+	isIndexed bool
 	// roundTrip is the median of the nodes' round trips to the controller.
 	roundTrip time.Duration
 	// targetUtilization is the present utilization that the expected growth turns into Config.TargetUtilization.
@@ -184,6 +188,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		}
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
+	t.markSlowNodes(now, snapshot.getReceivers())
 	snapshot.computeMeans(joiningCount)
 	if snapshot.isBackgroundDue && 2*snapshot.meanLoad > t.config.TargetUtilization {
 		for _, node := range snapshot.Nodes { // its share may have been in transit when it joined
@@ -276,7 +281,7 @@ func (s *Snapshot) computeMeans(joiningCount int) {
 		if node.IsHealthy {
 			total.add(node.usage, 1)
 		}
-		if node.canReceive() {
+		if node.canReceive() && !node.isSlow {
 			cores += node.Cores
 			receiverCount++
 		}

@@ -179,7 +179,7 @@ func chooseBoundaries(candidates []boundary, expectedShares []float64, minShare 
 func (p *planner) divideByLoad(hot *Range, loads map[*Node]float64) (moves []move) {
 	source := hot.node
 	var totalLoad float64
-	for _, node := range p.receivers {
+	for _, node := range p.Nodes {
 		totalLoad += loads[node]
 	}
 	sampledCount := len(hot.samples) / samplesPerChild

@@ -94,6 +94,9 @@ type nodeHistory struct {
 	unattributedLoad float64
 	// excessSeconds is the cumulative sum of overloadDetector.
 	excessSeconds float64
+	// pausedShare is the average share of time without CPU, and slowAt when that last made the node slow.
+	pausedShare float64
+	slowAt      time.Time
 	// unsampledCount counts the arrivals since the last transaction sample.
 	unsampledCount uint64
 }
@@ -177,6 +180,7 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	history.Observe(now, heartbeat)
 	history.roundTrip = time.Duration(heartbeat.RoundTripNanos)
 	t.overload.observe(history, interval)
+	history.observePauses(heartbeat)
 	t.observeRanges(now, history, heartbeat)
 	t.transactions.observe(now, history, heartbeat)
 	hasBurst := t.observeBursts(now, node.Id, heartbeat.Bursts)
