@@ -20,7 +20,7 @@ func (c *testCluster) reportPauses(reportCount, pausedCount int, pause time.Dura
 				if owned.Owner == node.Id {
 					heartbeat.Partitions = append(heartbeat.Partitions, &cluster.PartitionLoad{Id: owned.Id, OperationCount: 1})
 					heartbeat.Requests.CompletedCount++
-					heartbeat.CpuNanos += int64(time.Millisecond)
+					heartbeat.CpuNanos += int64(300 * time.Microsecond)
 				}
 			}
 			if index < pausedCount {

@@ -13,7 +13,7 @@ import (
 const (
 	// bytesPerSizeUnit is the data that costs a node as much as owning one more range.
 	bytesPerSizeUnit = 64 << 20
-	// manualPlacementTime is how long a range stays where a command has put it, unless its node is saturated.
+	// manualPlacementTime is how long a range stays where a command has put it, unless its node is saturated or slow.
 	manualPlacementTime = 15 * time.Second
 	// A cluster with maxIdleArrivalCount arrivals per report is not idle, however many nodes were started in advance.
 	maxIdleArrivalCount = 4
@@ -180,6 +180,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		snapshot.roundTrip = roundTrips[(len(roundTrips)-1)/2]
 		t.overload.setLimit(now, reportedLoad/cores, snapshot.targetUtilization)
 	}
+	t.markSlowNodes(now, snapshot.getReceivers())
 	snapshot.Ranges = t.describeRanges(now, state, nodes)
 	snapshot.hasOrphans = slices.ContainsFunc(state.Ranges, func(current *cluster.Range) bool { return nodes[current.Owner] == nil })
 	for _, node := range snapshot.Nodes {
@@ -188,7 +189,6 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		}
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
-	t.markSlowNodes(now, snapshot.getReceivers())
 	snapshot.computeMeans(joiningCount)
 	if snapshot.isBackgroundDue && 2*snapshot.meanLoad > t.config.TargetUtilization {
 		for _, node := range snapshot.Nodes { // its share may have been in transit when it joined
@@ -261,7 +261,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= load.FastTimeConstant {
 			age := now.Sub(history.changedAt)
 			described.IsBusy = false
-			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated
+			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated && !node.isSlow
 			described.hasBurst = hasBurst && age >= history.splitBackoff
 			// Without earlier reports, a range is not known to have been cold.
 			described.isNewlyHot = described.hasBurst && now.Sub(t.firstReportAt) > cooldown && isNewHotRange(history.wasSplitByLoad, len(history.samples))
