@@ -338,7 +338,9 @@ type Heartbeat struct {
 	// How late the process last woke from a timer. It shows a lack of CPU time, in the process or on its machine.
 	TimerDelayNanos int64 `protobuf:"varint,19,opt,name=timer_delay_nanos,json=timerDelayNanos,proto3" json:"timer_delay_nanos,omitempty"`
 	// The part of the interval in which the process got no CPU time although it was runnable.
-	PausedNanos int64    `protobuf:"varint,33,opt,name=paused_nanos,json=pausedNanos,proto3" json:"paused_nanos,omitempty"`
+	PausedNanos int64 `protobuf:"varint,33,opt,name=paused_nanos,json=pausedNanos,proto3" json:"paused_nanos,omitempty"`
+	// The part of its runnable time that the hypervisor has recently withheld from the node's machine.
+	StolenShare float32  `protobuf:"fixed32,34,opt,name=stolen_share,json=stolenShare,proto3" json:"stolen_share,omitempty"`
 	Usage       *Usage   `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	Bursts      []*Burst `protobuf:"bytes,21,rep,name=bursts,proto3" json:"bursts,omitempty"`
 	// A proxy has recently sent the node a message.
@@ -529,6 +531,13 @@ func (x *Heartbeat) GetTimerDelayNanos() int64 {
 func (x *Heartbeat) GetPausedNanos() int64 {
 	if x != nil {
 		return x.PausedNanos
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetStolenShare() float32 {
+	if x != nil {
+		return x.StolenShare
 	}
 	return 0
 }
@@ -2396,7 +2405,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	" \x01(\tR\bhostName\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xbb\b\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xde\b\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2426,7 +2435,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
 	"\x11answered_slot_end\x18\x17 \x01(\x04R\x0fansweredSlotEnd\x12*\n" +
 	"\x11timer_delay_nanos\x18\x13 \x01(\x03R\x0ftimerDelayNanos\x12!\n" +
-	"\fpaused_nanos\x18! \x01(\x03R\vpausedNanos\x12*\n" +
+	"\fpaused_nanos\x18! \x01(\x03R\vpausedNanos\x12!\n" +
+	"\fstolen_share\x18\" \x01(\x02R\vstolenShare\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12\x1b\n" +
 	"\thas_proxy\x18\x16 \x01(\bR\bhasProxy\x12D\n" +

@@ -106,6 +106,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.AnsweredSlotEnd = m.AnsweredSlotEnd
 	r.TimerDelayNanos = m.TimerDelayNanos
 	r.PausedNanos = m.PausedNanos
+	r.StolenShare = m.StolenShare
 	r.Usage = m.Usage.CloneVT()
 	r.HasProxy = m.HasProxy
 	if rhs := m.Partitions; rhs != nil {
@@ -1047,6 +1048,14 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.StolenShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StolenShare))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x95
 	}
 	if m.PausedNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedNanos))
@@ -3134,6 +3143,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.PausedNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedNanos))
 	}
+	if m.StolenShare != 0 {
+		n += 6
+	}
 	if len(m.Transactions) > 0 {
 		for _, e := range m.Transactions {
 			l = e.SizeVT()
@@ -4851,6 +4863,17 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 34:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StolenShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StolenShare = float32(math.Float32frombits(v))
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
@@ -9988,6 +10011,17 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 34:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StolenShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StolenShare = float32(math.Float32frombits(v))
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)

@@ -36,6 +36,8 @@ type reporter struct {
 	node               *Node
 	reportedAt, sizeAt time.Time
 	cpuTime            time.Duration
+	// stolenShare is measured only once a second on an idle node.
+	stolenShare float32
 	// needsAllSizes is set by a response, and cleared by the next report.
 	needsAllSizes atomic.Bool
 }
@@ -57,6 +59,10 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 		Transactions: n.Engine.TakeTransactionSamples(),
 	}
 	report.PausedNanos = int64(n.pauses.takePausedTime(report.Requests.ArrivalCount > 0))
+	if n.config.TakeStolenShare != nil && (includesSizes || len(report.Partitions) > 0) {
+		r.stolenShare = float32(n.config.TakeStolenShare())
+	}
+	report.StolenShare = r.stolenShare
 	if n.IsDraining() {
 		report.OpenTransactionCount = uint32(n.sessions.GetTransactionCount())
 	}

@@ -82,8 +82,10 @@ type Config struct {
 	// ReadWallClock defaults to time.Now, ReadCPUTime to the process's CPU time, Seed to a random value.
 	ReadWallClock func() time.Time
 	ReadCPUTime   func() time.Duration
-	Seed          uint64
-	Logger        *slog.Logger
+	// TakeStolenShare is optional. With the default ReadCPUTime, it is that of a cpu.StealMeter.
+	TakeStolenShare func() float64
+	Seed            uint64
+	Logger          *slog.Logger
 	// Switches, ObserveRecord and ObserveCommit are for tests. See txn.Config and session.Config.
 	Switches      tuning.Switches
 	ObserveRecord func(hlc.Timestamp, *nodestate.Record)
@@ -132,7 +134,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		config.ReadWallClock = time.Now
 	}
 	if config.ReadCPUTime == nil {
-		config.ReadCPUTime = cpu.ReadTime
+		config.ReadCPUTime, config.TakeStolenShare = cpu.ReadTime, new(cpu.StealMeter).TakeShare
 	}
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	n := &Node{config: config, Store: objstore.NewReliable(config.Store), heartbeatNeeded: make(chan struct{}, 1), tailsNeeded: make(chan struct{}, 1)}

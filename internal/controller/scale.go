@@ -13,6 +13,7 @@ import (
 	"spate/internal/controller/draft"
 	"spate/internal/controller/liveness"
 	"spate/internal/controller/load"
+	"spate/internal/controller/provision"
 )
 
 const (
@@ -101,7 +102,11 @@ func (s *scaler) resizeCluster(view *cluster.View) {
 	var loads []*load.Node
 	for _, node := range view.Nodes {
 		if node.IsLive() {
-			loads = append(loads, s.tracker.GetLoad(node))
+			nodeLoad := s.tracker.GetLoad(node)
+			loads = append(loads, nodeLoad)
+			if recorder, canRecord := s.Provisioner.(provision.SlownessRecorder); canRecord && 2*nodeLoad.LostShare > 1 {
+				recorder.RecordSlowness(node.Instance)
+			}
 		}
 	}
 	demand := autoscaler.MeasureDemand(loads)

@@ -92,7 +92,7 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 	if node == moved.node || !node.canReceive() || node.isSlow {
 		return false
 	} else if p.reason == ReasonBurst {
-		return !node.isBacklogged || 2*len(p.backlogged) > len(p.receivers) // as after a stall of the whole cluster
+		return !node.isBacklogged && !node.isLimited() || 2*len(p.congested) > len(p.receivers) // as after a stall of the whole cluster
 	}
 	isReturn := slices.Contains(moved.previousOwners[:], node.ID) && p.now.Sub(moved.changedAt) < returnDelay
 	if isReturn || moved.isHeld || p.reason == ReasonNewNode && !node.isNew {

@@ -51,8 +51,8 @@ func (r Reshape) GetShare(index int) float64 {
 type planner struct {
 	*Snapshot
 	receivers []*Node
-	// backlogged holds the receivers with a recent lasting queue.
-	backlogged []*Node
+	// congested holds the receivers that are limited or have had a lasting queue.
+	congested []*Node
 	// cheapest caches the receiver with the lowest price.
 	cheapest *Node
 	// reason is that of the present step. It selects the rules of canTake.
@@ -69,7 +69,7 @@ func (s *Snapshot) Plan() []Reshape {
 	if len(p.receivers) == 0 {
 		return nil
 	}
-	p.backlogged = slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return !node.isBacklogged })
+	p.congested = slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return !node.isBacklogged && !node.isLimited() })
 	if !s.config.IsPlacementManual {
 		p.spreadBursts()
 	}
@@ -77,6 +77,7 @@ func (s *Snapshot) Plan() []Reshape {
 		p.drainNodes()
 		if !s.config.IsPlacementManual {
 			p.relieveSlowNodes()
+			p.relieveLimitedNodes()
 			p.mergeColdRanges()
 			p.rebalanceNodes()
 		}
@@ -193,7 +194,7 @@ func (p *planner) isLarge(candidate *Range) bool {
 
 // getLargeLoad follows the forecast. Early in a ramp, a hot range is then split instead of displacing hundreds of others.
 func (p *planner) getLargeLoad(node *Node) float64 {
-	return max(p.meanWeight, p.targetUtilization) * node.Cores / 2
+	return max(p.meanWeight, p.targetUtilization) * node.nominalCores / 2
 }
 
 func (s *Snapshot) getReceivers() []*Node {

@@ -10,9 +10,15 @@ import (
 )
 
 // reportPauses makes the first pausedCount nodes report a pause in each heartbeat, and returns the intents of the plans.
-func (c *testCluster) reportPauses(reportCount, pausedCount int, pause time.Duration) (reshapes []Reshape) {
+func (c *testCluster) reportPauses(reportCount, pausedCount int, pause time.Duration) []Reshape {
+	return c.reportOwnedRanges(reportCount, pausedCount, max(cluster.HeartbeatInterval, pause), func(heartbeat *cluster.Heartbeat) {
+		heartbeat.PausedNanos = int64(pause)
+	})
+}
+
+// reportOwnedRanges reports one request for each range. modify changes the heartbeats of the first modifiedCount nodes.
+func (c *testCluster) reportOwnedRanges(reportCount, modifiedCount int, interval time.Duration, modify func(*cluster.Heartbeat)) (reshapes []Reshape) {
 	for range reportCount {
-		interval := max(cluster.HeartbeatInterval, pause)
 		c.now = c.now.Add(interval)
 		for index, node := range c.state.Nodes {
 			heartbeat := &cluster.Heartbeat{IntervalNanos: int64(interval), Requests: &cluster.RequestLoad{}}
@@ -20,11 +26,11 @@ func (c *testCluster) reportPauses(reportCount, pausedCount int, pause time.Dura
 				if owned.Owner == node.Id {
 					heartbeat.Partitions = append(heartbeat.Partitions, &cluster.PartitionLoad{Id: owned.Id, OperationCount: 1})
 					heartbeat.Requests.CompletedCount++
-					heartbeat.CpuNanos += int64(300 * time.Microsecond)
+					heartbeat.CpuNanos += int64(150 * time.Microsecond)
 				}
 			}
-			if index < pausedCount {
-				heartbeat.PausedNanos = int64(pause)
+			if index < modifiedCount {
+				modify(heartbeat)
 			}
 			c.tracker.Observe(c.now, node, heartbeat)
 		}

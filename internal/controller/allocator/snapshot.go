@@ -44,14 +44,18 @@ func getSize(sized *cluster.Range, sizeBytes int64) float64 {
 // Node is a live node as it will be when the recorded intents have completed.
 type Node struct {
 	usage
-	ID         uint64
+	ID uint64
+	// Cores is the effective number, at most nominalCores.
 	Cores      float64
 	RangeCount int
 	IsDraining bool
 	// IsHealthy reports that the node answers, and can therefore give up and take ranges.
 	IsHealthy bool
 
-	zone string
+	zone         string
+	nominalCores float64
+	// isSettled reports that no plan has changed the ranges of the node for reliefInterval.
+	isSettled bool
 	// isBacklogged reports a recent lasting queue, whatever its cause.
 	isSaturated, isBacklogged bool
 	// isOverloaded is the result of overloadDetector.
@@ -159,7 +163,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
 			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown, zone: node.Zone,
-			completionRate: history.CompletionRate,
+			completionRate: history.CompletionRate, nominalCores: history.Cores,
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting
@@ -180,7 +184,9 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		snapshot.roundTrip = roundTrips[(len(roundTrips)-1)/2]
 		t.overload.setLimit(now, reportedLoad/cores, snapshot.targetUtilization)
 	}
-	t.markSlowNodes(now, snapshot.getReceivers())
+	receivers := snapshot.getReceivers()
+	t.markSlowNodes(now, receivers)
+	t.limitCapacities(now, receivers)
 	snapshot.Ranges = t.describeRanges(now, state, nodes)
 	snapshot.hasOrphans = slices.ContainsFunc(state.Ranges, func(current *cluster.Range) bool { return nodes[current.Owner] == nil })
 	for _, node := range snapshot.Nodes {
@@ -261,7 +267,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 		if node != nil && node.IsHealthy && !current.IsPending() && now.Sub(history.declinedAt) >= load.FastTimeConstant {
 			age := now.Sub(history.changedAt)
 			described.IsBusy = false
-			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated && !node.isSlow
+			described.isHeld = age < history.splitBackoff || now.Sub(history.commandedAt) < manualPlacementTime && !node.isSaturated && !node.isSlow && !node.isLimited()
 			described.hasBurst = hasBurst && age >= history.splitBackoff
 			// Without earlier reports, a range is not known to have been cold.
 			described.isNewlyHot = described.hasBurst && now.Sub(t.firstReportAt) > cooldown && isNewHotRange(history.wasSplitByLoad, len(history.samples))

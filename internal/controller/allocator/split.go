@@ -190,7 +190,7 @@ func (p *planner) divideByLoad(hot *Range, loads map[*Node]float64) (moves []mov
 			sampledCount = len(hot.samples) // many inexact children have a smaller maximum than a few exact ones
 		}
 	}
-	minChildLoad := p.config.getMinChildLoad(source.Cores)
+	minChildLoad := p.config.getMinChildLoad(source.nominalCores)
 	childCount := min(int(totalLoad/minChildLoad), maxChildCount, sampledCount)
 	nodes := slices.DeleteFunc(slices.Clone(p.receivers), func(node *Node) bool { return node != source && !p.canTake(node, hot) })
 	allocations := fillEvenly(nodes, childCount, totalLoad, func(node *Node) float64 { return p.getWeight(node.usage) - loads[node] })

@@ -97,6 +97,9 @@ type nodeHistory struct {
 	// pausedShare is the average share of time without CPU, and slowAt when that last made the node slow.
 	pausedShare float64
 	slowAt      time.Time
+	// queueLoss is the part of the capacity that queues had shown to be missing at queueLossAt.
+	queueLoss   float64
+	queueLossAt time.Time
 	// unsampledCount counts the arrivals since the last transaction sample.
 	unsampledCount uint64
 }

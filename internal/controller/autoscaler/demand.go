@@ -6,6 +6,9 @@ import (
 	"spate/internal/controller/load"
 )
 
+// maxLostShare bounds the part of all cores that is replaced because hosts withhold it. More nodes also add load to those hosts.
+const maxLostShare = 0.15
+
 // Demand is the input of one scaling decision.
 type Demand struct {
 	// OfferedLoad, RequestRate and CompletionRate are sums over all nodes. RequestRate counts first attempts as they arrive.
@@ -27,13 +30,14 @@ type Demand struct {
 
 // MeasureDemand returns the load, the rates and the node size of nodes.
 func MeasureDemand(nodes []*load.Node) (demand Demand) {
-	var saturatedShare, waiting float64
+	var saturatedShare, waiting, lostCores float64
 	for _, node := range nodes {
 		demand.ServedLoad += node.Served
 		demand.RequestRate += node.ArrivalRate
 		demand.CompletionRate += node.CompletionRate
 		demand.CoresPerNode += node.Cores
 		waiting += node.Waiting
+		lostCores += node.Cores * node.LostShare
 		if node.IsSaturated {
 			saturatedShare += 1 / float64(len(nodes))
 		}
@@ -41,6 +45,7 @@ func MeasureDemand(nodes []*load.Node) (demand Demand) {
 	// What a few nodes leave unserved while the others have free capacity needs a move, or cannot be divided.
 	demand.OfferedLoad = demand.ServedLoad + waiting*saturatedShare*saturatedShare
 	demand.IsSaturated = saturatedShare >= 0.5
+	demand.CoresPerNode -= min(lostCores, maxLostShare*demand.CoresPerNode)
 	demand.CoresPerNode /= float64(max(len(nodes), 1))
 	return demand
 }

@@ -29,6 +29,8 @@ const (
 	saturatedUtilization = 0.6
 	// minUsableCores is what any workload can use of a larger node. Above that, a mutex may be the limit.
 	minUsableCores = 2
+	longQueueDelay = 40 * time.Millisecond
+	stealMemory    = 8 * time.Second
 )
 
 // RemoveOverhead returns the cores that requestRate would take on a saturated node, given that it takes
@@ -67,10 +69,17 @@ type Node struct {
 	HasQueue, IsSaturated       bool
 	// BackloggedAt is when a queue had last been there for most of FastTimeConstant.
 	BackloggedAt time.Time
+	// HasLongQueue reports a queue that has lasted for about two reports, and delays requests for longQueueDelay.
+	HasLongQueue bool
+	// StolenShare is that of the heartbeats. It rises within a second, and falls with the time constant stealMemory.
+	StolenShare float64
+	// LostShare is the part of Cores that the allocator does not count.
+	LostShare float64
 
 	operationCost, arrivalCost unitCost
 	// queuedShare and usedCores are fast averages of the time with a queue and of the CPU time.
 	queuedShare, usedCores float64
+	recentStolenShare      float64
 }
 
 // GetOperationCost returns the load of one operation per second on a range.
@@ -98,7 +107,7 @@ func (n *Node) updateSaturation(interval time.Duration, usedCores float64) (usab
 		n.BackloggedAt = n.ReportedAt
 	}
 	usableCores = min(n.Cores, max(n.usedCores, minUsableCores))
-	n.IsSaturated = isBacklogged && n.usedCores >= saturatedUtilization*usableCores
+	n.IsSaturated = isBacklogged && n.usedCores >= saturatedUtilization*usableCores*(1-n.recentStolenShare/2)
 	if n.IsSaturated {
 		return usableCores
 	}
@@ -120,7 +129,11 @@ func (n *Node) Observe(now time.Time, heartbeat *cluster.Heartbeat) {
 	}
 	n.ReportedAt = now
 	n.HasQueue = requests.GetRefusedCount() > 0 || queueDelay >= saturatedQueueDelay
+	decay.UpdateAverage(&n.recentStolenShare, float64(heartbeat.StolenShare), interval, SlowTimeConstant/2)
+	decay.UpdateAverage(&n.StolenShare, n.recentStolenShare, interval, stealMemory)
+	n.StolenShare = max(n.StolenShare, n.recentStolenShare)
 	usableCores := n.updateSaturation(interval, usedCores)
+	n.HasLongQueue = queueDelay >= longQueueDelay && n.queuedShare > 2*saturatedUtilization/3
 	n.Served = RemoveOverhead(min(usedCores, usableCores), usableCores, completionRate+remoteRate) * n.Cores / usableCores
 	n.Unserved, n.Waiting = 0, 0
 	if n.IsSaturated {

@@ -88,7 +88,6 @@ func (n *node) serveArrivals(now time.Time, cost, coreShare float64, areRefusals
 		utilization = min(1, utilization+compactionLoad)
 	}
 	n.heartbeat.CpuNanos = int64(coreShare * utilization * float64(tick))
-	n.heartbeat.PausedNanos = int64((1 - coreShare) * float64(tick))
 	n.heartbeat.Requests = &cluster.RequestLoad{
 		ArrivalCount: uint64(n.arrivalCount), RemoteArrivalCount: uint64(n.remoteCount),
 		CompletedCount: uint64(n.arrivalCount * servedRatio), RefusedCount: uint64(refused), QueueDelayNanos: int64(queueDelay),

@@ -31,6 +31,8 @@ func TestPolicyOnEveryTrace(t *testing.T) {
 				require.Equal(t, minNodeCount, outcome.finalNodeCount)
 			case "short-rise":
 				require.Equal(t, minNodeCount, outcome.maxNodeCount)
+			case "steal":
+				require.Less(t, outcome.delayedShare, 0.02)
 			case "shared-machine":
 				require.LessOrEqual(t, outcome.maxNodeCount, 24)
 			}

@@ -35,6 +35,8 @@ type trace struct {
 	warmingTime time.Duration
 	// stolenShare is the part of its core that one node loses in the last stealTime of every stealInterval.
 	stolenShare float64
+	// hasRecordedSteal runs the nodes on the machines of recordedSteal.
+	hasRecordedSteal bool
 	// poolTime, if not 0, limits the requests in the cluster to those that arrive in that time at the peak.
 	poolTime time.Duration
 }
@@ -92,6 +94,12 @@ func newOnSaleTrace(name string, isUniform bool) trace {
 	}
 }
 
+func newStealTrace() trace {
+	source := newOnSaleTrace("steal", false)
+	source.hasRecordedSteal, source.maxNodeRatio = true, 2
+	return source
+}
+
 // newFullPoolTrace returns a step that takes riseSeconds, from clients whose pools suffice for the peak at 120 ms per request.
 func newFullPoolTrace(name string, baseRate, riseSeconds float64) trace {
 	return trace{
@@ -129,6 +137,7 @@ func listTraces() []trace {
 		newRampTrace(),
 		newOnSaleTrace("on-sale", false),
 		newOnSaleTrace("uniform-on-sale", true),
+		newStealTrace(),
 		{
 			name: "early-bursts", duration: 3 * time.Minute, getRate: steady, startsAtPeak: true,
 			hotShowCount: 1, hotShare: 0.3, shiftInterval: 15 * time.Second, hasEarlyBursts: true, warmingTime: time.Second,

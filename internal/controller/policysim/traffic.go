@@ -65,10 +65,7 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 			n.compactingUntil = s.now.Add(compactionTime)
 		}
 		offeredCount += n.arrivalCount
-		coreShare := 1.0
-		if elapsed := s.now.Sub(s.start); index == int(elapsed/stealInterval)%len(s.state.Nodes) && elapsed%stealInterval >= stealInterval-stealTime {
-			coreShare -= s.workload.stolenShare
-		}
+		coreShare := s.getCoreShare(index)
 		delayedCount += n.serveArrivals(s.now, cost/coreShare, coreShare, s.pools.connectionCount > 0)
 		if n.isBusy {
 			s.busyCount += n.arrivalCount

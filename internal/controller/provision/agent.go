@@ -29,6 +29,9 @@ const (
 	changeTimeout = 5 * time.Second
 	// faultMemory is how long the fault of an instance counts against its agent.
 	faultMemory = 5 * time.Minute
+	// For slownessMemory, a slow agent counts as running slowInstanceCount more instances.
+	slownessMemory    = 30 * time.Second
+	slowInstanceCount = 2
 )
 
 var instanceName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
@@ -87,10 +90,18 @@ type agent struct {
 	startCount, listedCount int
 	// seenAt and faultAt hold, within faultMemory, when each instance was last started or listed, and when it failed.
 	seenAt, faultAt map[string]time.Time
+	slowAt          time.Time
 }
 
 func (a *agent) getShare() float64 {
 	return float64(a.listedCount+a.startCount) / float64(a.state.Capacity)
+}
+
+func (a *agent) getWeightedShare() float64 {
+	if time.Since(a.slowAt) < slownessMemory {
+		return a.getShare() + slowInstanceCount/float64(a.state.Capacity)
+	}
+	return a.getShare()
 }
 
 // NewAgents returns a provisioner for the agents at addresses.
@@ -170,7 +181,7 @@ func (a *Agents) chooseAgent() *agent {
 	}
 	return slices.MinFunc(candidates, func(first, second *agent) int {
 		return cmp.Or(len(first.faultAt)-len(second.faultAt), zoneSizes[first.state.Zone]-zoneSizes[second.state.Zone],
-			cmp.Compare(first.getShare(), second.getShare()))
+			cmp.Compare(first.getWeightedShare(), second.getWeightedShare()))
 	})
 }
 
@@ -212,6 +223,17 @@ func (a *Agents) RecordFault(name string) {
 	for _, host := range a.agents {
 		if _, isHost := host.seenAt[name]; isHost {
 			host.faultAt[name] = time.Now()
+		}
+	}
+}
+
+// RecordSlowness implements SlownessRecorder.
+func (a *Agents) RecordSlowness(name string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, host := range a.agents {
+		if _, isHost := host.seenAt[name]; isHost {
+			host.slowAt = time.Now()
 		}
 	}
 }

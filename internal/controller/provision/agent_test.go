@@ -126,3 +126,15 @@ func TestAgentWithFaultyInstanceIsChosenLast(t *testing.T) {
 		require.Len(t, hosts[0].instances, 1)
 	})
 }
+
+func TestSlowAgentIsChosenOnlyWhenOthersRunMoreInstances(t *testing.T) {
+	agents, err := NewAgents(nil, []string{"slow", "fast"})
+	require.NoError(t, err)
+	slow, fast := agents.agents[0], agents.agents[1]
+	slow.state, fast.state = &AgentState{Capacity: 8}, &AgentState{Capacity: 8}
+	slow.listedCount, fast.listedCount, slow.seenAt["first"] = 1, 2, time.Now()
+	agents.RecordSlowness("first")
+	require.Same(t, fast, agents.chooseAgent())
+	fast.listedCount = 4
+	require.Same(t, slow, agents.chooseAgent())
+}

@@ -42,6 +42,12 @@ type FaultRecorder interface {
 	RecordFault(name string)
 }
 
+// SlownessRecorder is a Provisioner that prefers fast machines.
+type SlownessRecorder interface {
+	// RecordSlowness notes that the machine of the instance gets much less CPU time than it asks for. It does not block.
+	RecordSlowness(name string)
+}
+
 // ZoneChooser is a Provisioner that spreads instances evenly over zones.
 type ZoneChooser interface {
 	// GetNextZone returns the zone that the next Start would use, or "" if that is unknown. It does not block.
