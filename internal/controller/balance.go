@@ -104,7 +104,6 @@ func (l *leader) runSizeSplitter() {
 	if l.Policy.IsPlacementManual {
 		return
 	}
-	l.background.Go(l.runSpreader)
 	runPeriodically(l.ctx, sizeSplitInterval, func() {
 		view := l.client.GetView()
 		var group errgroup.Group

@@ -112,7 +112,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
 		l.runLoadReports, l.runChallengeResponses, l.runWitnessKeeper, l.runExitedInstanceDeletion,
-		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter, l.runUsageWrites,
+		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter, l.runSpreader, l.runUsageWrites,
 	} {
 		l.background.Go(run)
 	}
