@@ -26,6 +26,7 @@ func (c *testCluster) reportOwnedRanges(reportCount, modifiedCount int, interval
 				if owned.Owner == node.Id {
 					heartbeat.Partitions = append(heartbeat.Partitions, &cluster.PartitionLoad{Id: owned.Id, OperationCount: 1})
 					heartbeat.Requests.CompletedCount++
+					heartbeat.Requests.ArrivalCount++
 					heartbeat.CpuNanos += int64(150 * time.Microsecond)
 				}
 			}
