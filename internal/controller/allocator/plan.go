@@ -135,7 +135,7 @@ func (p *planner) rebalanceNodes() {
 		case p.hasOrphans:
 		case hasNewNode && !node.isNew:
 			reasons[node] = ReasonNewNode
-		case p.isBackgroundDue && p.hasExcessData(node):
+		case p.isBackgroundDue && !node.isLimited() && p.hasExcessData(node):
 			reasons[node] = ReasonSize
 		}
 	}
