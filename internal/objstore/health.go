@@ -39,7 +39,7 @@ var (
 //   - ErrUnavailable, while a request that began at least 2 s ago is being retried, and none of its operation has been answered for 2 s.
 //   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
 //
-// If the caller of such a request gives up, its error remains for 6 s, or until a request of that operation is answered.
+// If the caller of such a request gives up, its error remains for 6 s, unless a request of that operation is answered after its last attempt.
 func (r *Reliable) CheckHealth() error {
 	if err := r.failures.getError(); err != nil {
 		return err
@@ -99,9 +99,9 @@ func (r *Reliable) getExpiryError() error {
 
 // failingRequest is a request whose attempts have all failed. failureSet.mu guards its fields.
 type failingRequest struct {
-	op                     Operation
-	startedAt, abandonedAt time.Time
-	lastErr                error
+	op                               Operation
+	startedAt, failedAt, abandonedAt time.Time
+	lastErr                          error
 }
 
 func (f *failingRequest) isRefusedAsFull() bool {
@@ -132,7 +132,7 @@ func (s *failureSet) recordFailure(op Operation, request *failingRequest, start 
 		request = &failingRequest{op: op, startedAt: start}
 		s.retrying[request] = struct{}{}
 	}
-	request.lastErr = err
+	request.lastErr, request.failedAt = err, time.Now()
 	return request
 }
 
@@ -153,10 +153,15 @@ func (s *failureSet) recordAbandonment(op Operation, request *failingRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.retrying, request)
-	if request.isReportable() {
+	if request.isReportable() && !s.wasAnsweredSince(op, request.failedAt) {
 		request.abandonedAt = time.Now()
 		s.abandoned[op].Store(request)
 	}
+}
+
+func (s *failureSet) wasAnsweredSince(op Operation, start time.Time) bool {
+	answeredAt := s.answeredAt[op].Load()
+	return answeredAt != nil && answeredAt.After(start)
 }
 
 func (s *failureSet) getError() error {
@@ -174,8 +179,7 @@ func (s *failureSet) getError() error {
 	}
 	// One slow upload or unreadable object must not make the proxies refuse every transaction.
 	requests = slices.DeleteFunc(requests, func(request *failingRequest) bool {
-		answeredAt := s.answeredAt[request.op].Load()
-		return answeredAt != nil && time.Since(*answeredAt) < unavailableAge
+		return s.wasAnsweredSince(request.op, time.Now().Add(-unavailableAge))
 	})
 	if len(requests) > 0 && requests[0].isReportable() {
 		return fmt.Errorf("%w: %s", ErrUnavailable, requests[0].lastErr.Error())

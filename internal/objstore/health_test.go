@@ -1,0 +1,28 @@
+package objstore
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The third PUT of a quorum is abandoned at the end of its back-off, after the other two have succeeded.
+func TestAbandonedRequestIsReportedOnlyWithoutAnAnswerSinceItsFailure(t *testing.T) {
+	for hasLaterAnswer, expected := range map[bool]error{false: ErrFull, true: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			failures := &NewReliable(nil).failures
+			failures.recordAnswer(OpPut, nil)
+			time.Sleep(time.Millisecond)
+			request := failures.recordFailure(OpPut, nil, time.Now(), &ResponseError{StatusCode: http.StatusInsufficientStorage})
+			time.Sleep(time.Millisecond)
+			if hasLaterAnswer {
+				failures.recordAnswer(OpPut, nil)
+			}
+			failures.recordAbandonment(OpPut, request)
+			require.ErrorIs(t, failures.getError(), expected)
+		})
+	}
+}
