@@ -45,9 +45,12 @@ func TestUnreachableNewNodesGetNoPartition(t *testing.T) {
 
 func TestNodeThatControllerCannotDialIsReplaced(t *testing.T) {
 	runScenario(t, func(_ *testing.T, s *scenario) {
-		active := s.getActiveController()
-		s.dropDials(func(from, to *Process) bool { return from == active && to == s.nodes[1].Process })
-		active.ResetConnections(s.nodes[1].Process)
+		// A standby that can dial the node may take over, and then has no reason to replace it.
+		controllers := []*Process{s.getActiveController(), s.getStandby()}
+		s.dropDials(func(from, to *Process) bool { return slices.Contains(controllers, from) && to == s.nodes[1].Process })
+		for _, controller := range controllers {
+			controller.ResetConnections(s.nodes[1].Process)
+		}
 		s.nodes[0].Process.Kill(false)
 		s.requireFailover(1, 8*time.Second)
 		s.requireAmounts(0, 0, 0)
