@@ -16,6 +16,10 @@ import (
 // RootName is the name of the object that holds the cluster state.
 const RootName = "cluster/state"
 
+// ChallengeName is the object by which another process asks whether a silent controller still works. The active controller
+// deletes it if it reaches most of the cluster. Safety does not depend on it.
+const ChallengeName = "cluster/takeover"
+
 const snapshotPrefix = "cluster/snapshot/"
 
 var (

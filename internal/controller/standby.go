@@ -19,10 +19,6 @@ import (
 	"spate/internal/objstore"
 )
 
-// challengeName is the object by which a standby asks whether a silent controller still works. The active controller
-// deletes it if it reaches most of the cluster. Safety does not depend on it.
-const challengeName = "cluster/takeover"
-
 const (
 	// A standby takes over when the active controller has refused connections for refusedTakeoverTimeout.
 	refusedTakeoverTimeout = 150 * time.Millisecond
@@ -132,10 +128,10 @@ func (s *standby) waitForSilence(ctx context.Context) (term uint64) {
 
 // challengeController reports whether the active controller deletes a challenge within timeout. Standbys share one challenge.
 func (s *standby) challengeController(ctx context.Context, timeout time.Duration) (isDeleted bool) {
-	challenge, _, err := s.Store.Get(ctx, challengeName)
+	challenge, _, err := s.Store.Get(ctx, cluster.ChallengeName)
 	if errors.Is(err, objstore.ErrNotFound) {
 		challenge = []byte(rand.Text())
-		_, err = s.Store.Put(ctx, challengeName, challenge, objstore.Condition{})
+		_, err = s.Store.Put(ctx, cluster.ChallengeName, challenge, objstore.Condition{})
 	}
 	deadline := time.Now().Add(timeout)
 	if err != nil {
@@ -145,7 +141,7 @@ func (s *standby) challengeController(ctx context.Context, timeout time.Duration
 	// The next challenge follows the deletion, so that a death just after it does not take two timeouts to notice.
 	for isLast := false; !isDeleted && !isLast && ctxtime.Sleep(ctx, min(time.Until(deadline), minResponseTimeout)); {
 		isLast = !time.Now().Before(deadline)
-		current, _, err := s.Store.Get(ctx, challengeName)
+		current, _, err := s.Store.Get(ctx, cluster.ChallengeName)
 		isDeleted = errors.Is(err, objstore.ErrNotFound) || err == nil && !bytes.Equal(current, challenge)
 	}
 	return isDeleted
@@ -226,8 +222,8 @@ func (l *leader) runChallengeResponses() {
 			continue
 		}
 		checkedAt = time.Now()
-		if _, err := l.Store.Head(l.ctx, challengeName); err == nil && l.waitForMajority(checkedAt.Add(-cluster.HeartbeatInterval)) {
-			_ = l.Store.Delete(l.ctx, []string{challengeName}) // after a failure, the standby takes over
+		if _, err := l.Store.Head(l.ctx, cluster.ChallengeName); err == nil && l.waitForMajority(checkedAt.Add(-cluster.HeartbeatInterval)) {
+			_ = l.Store.Delete(l.ctx, []string{cluster.ChallengeName}) // after a failure, the standby takes over
 		}
 	}
 }

@@ -85,8 +85,8 @@ func (b *Branch) SetState(state Branch_State) {
 
 func (b *Branch) getStateAge() time.Duration { return time.Since(time.Unix(0, b.ChangedUnixNanos)) }
 
-// DeleteBranchObjects requires that the branch is DELETED. It returns how many objects it found.
-func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string) (int, error) {
+// DeleteBranchObjects requires that the branch is DELETED, unless keepsPins is set. It returns how many objects it found.
+func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string, keepsPins bool) (int, error) {
 	prefix := layout.GetBranchPrefix(id)
 	objects, err := store.List(ctx, prefix)
 	if err != nil || len(objects) == 0 {
@@ -96,9 +96,11 @@ func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string) (
 	if err := store.Delete(ctx, []string{prefix + cluster.RootName}); err != nil {
 		return 0, err
 	}
-	names := make([]string, len(objects))
-	for index, object := range objects {
-		names[index] = object.Name
+	var names []string
+	for _, object := range objects {
+		if !keepsPins || object.Name != getInheritedFilesName(id) {
+			names = append(names, object.Name)
+		}
 	}
 	return len(names), store.Delete(ctx, names)
 }
@@ -144,7 +146,7 @@ func (k *Keeper) cleanUpBranch(ctx context.Context, branch *Branch) error {
 			return nil
 		})
 	}
-	if objectCount, err := DeleteBranchObjects(ctx, k.Store, branch.Id); err != nil || objectCount > 0 || branch.getStateAge() < deletionDuration {
+	if objectCount, err := DeleteBranchObjects(ctx, k.Store, branch.Id, false); err != nil || objectCount > 0 || branch.getStateAge() < deletionDuration {
 		return err
 	}
 	return UpdateRegistry(ctx, k.Store, func(registry *Registry) error {

@@ -50,7 +50,7 @@ func (r *Reliable) CheckHealth() error {
 // IsFull reports whether CheckHealth returns ErrFull.
 func (r *Reliable) IsFull() bool { return errors.Is(r.failures.getError(), ErrFull) }
 
-// RunUnlessFull cancels run once the store is full. It is for the writes of a caller that must go on to free space.
+// RunUnlessFull cancels run, and returns ErrFull, once the store is full. It is for writes that must not wait for space.
 func (r *Reliable) RunUnlessFull(ctx context.Context, run func(context.Context) error) error {
 	const checkInterval = 250 * time.Millisecond
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -62,7 +62,11 @@ func (r *Reliable) RunUnlessFull(ctx context.Context, run func(context.Context) 
 			}
 		}
 	}()
-	return run(ctx)
+	err := run(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), ErrFull) {
+		return ErrFull
+	}
+	return err
 }
 
 // IsSpaceLow reports whether a node of the built-in store has recently said that its disk is nearly full.

@@ -92,6 +92,7 @@ func TestBranchAndParentAreIndependent(t *testing.T) {
 		s.runBranch(t, prefix, func(t *testing.T, c *Cluster) {
 			created := &scenario{Cluster: c, t: t}
 			created.requireAmounts(amount, 0, 0)
+			require.ErrorContains(t, branch.Delete(s.ctx, s.Store, "copy"), "is running")
 			created.requireDurableAmounts(amount, created.writeForDuration(1, 15*time.Second), 0)
 			_, err := c.createBranch(c.NewProcess("operator"), "nested", history.Latest)
 			require.ErrorContains(t, err, "a branch cannot have branches")
@@ -299,5 +300,25 @@ func TestHistoryContinuesAfterLostSegment(t *testing.T) {
 		require.ErrorIs(t, err, objstore.ErrNotFound)
 		s.requireBranchRows(s.mustCreateBranch("before", before.instant), before)
 		s.requireBranchRows(s.mustCreateBranch("after", after.instant), after)
+	})
+}
+
+func TestBranchDeletionFreesFullStore(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.mustCreateBranch("copy", history.Latest)
+		operator := s.NewProcess("operator")
+		var hasSpace atomic.Bool
+		s.AddStoreHook(func(p *Process, request memstore.Request) error {
+			if p == operator && request.Operation == objstore.OpDelete {
+				hasSpace.Store(true)
+			} else if p == operator && request.Operation == objstore.OpPut && !hasSpace.Load() {
+				return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
+			}
+			return nil
+		})
+		_, err := s.createBranch(operator, "second", history.Latest)
+		require.ErrorIs(t, err, objstore.ErrFull)
+		require.NoError(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"))
+		require.Empty(t, s.listNames(layout.BranchDirectory))
 	})
 }

@@ -67,10 +67,13 @@ func (c *Cluster) readSnapshot() (snapshot snapshotRows) {
 		}
 		return nil
 	}
-	for runOnce(c.ctx, c.PickNode().Engine, kv.Options{FixesSnapshot: true}, read) != nil && c.ctx.Err() == nil {
-		time.Sleep(50 * time.Millisecond)
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if err := runOnce(c.ctx, c.PickNode().Engine, kv.Options{FixesSnapshot: true}, read); err == nil || c.ctx.Err() != nil {
+			return snapshot
+		} else if time.Now().After(deadline) {
+			panic("sim: no snapshot could be read within two minutes: " + err.Error())
+		}
 	}
-	return snapshot
 }
 
 // branchableWorkload can check a branch of its cluster.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/history"
@@ -21,6 +22,8 @@ const (
 	// MaxCount bounds the branches of a cluster, whose collector holds the file list of each in memory.
 	MaxCount       = 100
 	cleanupTimeout = 30 * time.Second
+	// challengeTimeout covers two checks of an active controller for cluster.ChallengeName.
+	challengeTimeout = 1500 * time.Millisecond
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -44,7 +47,7 @@ type Request struct {
 }
 
 // Create creates a branch of the cluster in parent. After an error or a crash, the branch is deleted or has no cluster state.
-func Create(ctx context.Context, parent objstore.Store, request Request) (err error) {
+func Create(ctx context.Context, parent objstore.Store, request Request) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, history.CreationTimeout, fmt.Errorf("the creation took more than %v", history.CreationTimeout))
 	defer cancel()
 	if view, err := cluster.NewClient(parent, nil).Refresh(ctx); err != nil {
@@ -52,16 +55,19 @@ func Create(ctx context.Context, parent objstore.Store, request Request) (err er
 	} else if view.IsBranch() {
 		return errors.New("this cluster is a branch, and a branch cannot have branches; create one from its parent, or restore a backup of it into a new cluster")
 	}
-	defer func() {
-		if err != nil {
-			cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-			defer cancel()
-			_ = deleteByID(cleanupCtx, parent, request.ID) // The parent's collector repeats it.
-		}
-	}()
-	if err := registerBranch(ctx, parent, request); err != nil {
-		return err
+	err := objstore.NewReliable(parent).RunUnlessFull(ctx, func(ctx context.Context) error { return registerBranch(ctx, parent, request) })
+	if err == nil {
+		err = completeBranch(ctx, parent, request)
 	}
+	if err != nil && !errors.Is(err, objstore.ErrFull) {
+		cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		_ = deleteByID(cleanupCtx, parent, request.ID) // The parent's collector repeats it.
+	}
+	return err
+}
+
+func completeBranch(ctx context.Context, parent objstore.Store, request Request) error {
 	state, err := writeObjects(ctx, parent, request)
 	if err != nil {
 		return err
@@ -106,7 +112,7 @@ func registerBranch(ctx context.Context, parent objstore.Store, request Request)
 // ErrNotFound reports that no branch has a given name.
 var ErrNotFound = errors.New("the branch does not exist")
 
-// Delete deletes the objects of a branch, and ends its pins. If it is interrupted after its first update, the parent's collector completes it.
+// Delete deletes the objects of a branch that is not running, and ends its pins. If it is interrupted after its first update, the parent's collector completes it.
 func Delete(ctx context.Context, parent objstore.Store, name string) error {
 	branches, err := history.ListBranches(ctx, parent)
 	if err != nil {
@@ -114,14 +120,42 @@ func Delete(ctx context.Context, parent objstore.Store, name string) error {
 	}
 	for _, entry := range removeDeleted(branches) {
 		if entry.Name == name {
-			return deleteByID(ctx, parent, entry.Id)
+			return deleteStopped(ctx, objstore.NewReliable(parent), entry)
 		}
 	}
 	return fmt.Errorf("%w: %.80q; see `spate branch list`", ErrNotFound, name)
 }
 
+func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *history.Branch) error {
+	err := parent.RunUnlessFull(ctx, func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
+	if errors.Is(err, objstore.ErrFull) && entry.State == history.Branch_READY {
+		// No branch can commit now, and the update of the registry needs the space.
+		_, err = history.DeleteBranchObjects(ctx, parent, entry.Id, true)
+	}
+	if err != nil {
+		return err
+	}
+	return deleteByID(ctx, parent, entry.Id)
+}
+
+// checkStopped fails if the branch has a working controller. Its nodes would go on acknowledging commits after the deletion.
+func checkStopped(ctx context.Context, parent objstore.Store, entry *history.Branch) error {
+	name := layout.GetBranchPrefix(entry.Id) + cluster.ChallengeName
+	if _, err := parent.Put(ctx, name, []byte(entry.Id), objstore.Condition{}); err != nil {
+		return err
+	}
+	ctxtime.Sleep(ctx, challengeTimeout)
+	_, err := parent.Head(ctx, name)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return fmt.Errorf("branch %q is running; stop its processes, then delete it", entry.Name)
+	}
+	return err
+}
+
 func deleteByID(ctx context.Context, parent objstore.Store, id string) error {
-	err := history.UpdateRegistry(ctx, parent, func(registry *history.Registry) error {
+	updateCtx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+	defer cancel()
+	err := history.UpdateRegistry(updateCtx, parent, func(registry *history.Registry) error {
 		entry := registry.FindBranch(id)
 		if entry == nil {
 			return ErrNotFound
@@ -130,7 +164,7 @@ func deleteByID(ctx context.Context, parent objstore.Store, id string) error {
 		return nil
 	})
 	if err == nil {
-		_, err = history.DeleteBranchObjects(ctx, parent, id)
+		_, err = history.DeleteBranchObjects(ctx, parent, id, false)
 	}
 	return err
 }
