@@ -111,7 +111,7 @@ func (a *logArchiver) archiveLog(ctx context.Context, node *cluster.Node) error 
 		// The checkpoint reflects the start of the replay slot, so it may no longer protect the files that this slot ingests.
 		err = a.copySlots(ctx, node, end+1, end)
 	}
-	if isLost(err) || errors.Is(err, wal.ErrLostSlot) || errors.Is(err, wal.ErrMissingSlot) {
+	if isLost(err) {
 		a.lossErr, a.position.Slot = err, end
 		return nil
 	}

@@ -40,7 +40,16 @@ var ErrOutsideHistory = errors.New("the time is outside the history")
 // OpenCut returns the result of the transactions with a commit timestamp up to instant, which may be Latest. Only the rows
 // within routes are valid. Its partitions belong to files. The caller must keep the collector from deleting what it reads.
 func OpenCut(ctx context.Context, store objstore.Store, files *lsm.Store, instant hlc.Timestamp, routes keys.Span) (*Cut, error) {
-	r := &cutReader{store: store, client: cluster.NewClient(store, nil), instant: instant, routes: routes}
+	for attempt := 1; ; attempt++ {
+		cut, err := (&cutReader{store: store, client: cluster.NewClient(store, nil), instant: instant, routes: routes}).readCut(ctx, files)
+		// Without a history, a slow reader loses the logs of its version. Latest can start from a later one.
+		if instant != Latest || !isLost(err) || attempt == maxFailedRoundCount {
+			return cut, err
+		}
+	}
+}
+
+func (r *cutReader) readCut(ctx context.Context, files *lsm.Store) (*Cut, error) {
 	base, err := r.findBase(ctx)
 	if err != nil {
 		return nil, err
@@ -164,6 +173,9 @@ func (r *cutReader) readRound(ctx context.Context, shouldReadPacks bool) error {
 	}
 	var packs map[uint64][]packID
 	if shouldReadPacks {
+		if err := r.skipEmptyLogs(ctx, view); err != nil {
+			return err
+		}
 		if packs, err = listPacks(ctx, r.store); err != nil {
 			return err
 		}
@@ -179,6 +191,21 @@ func (r *cutReader) readRound(ctx context.Context, shouldReadPacks bool) error {
 		})
 	}
 	return group.Wait()
+}
+
+// skipEmptyLogs ends the logs of the removed nodes that have no pack yet. A node with a slot is not removed before that is archived.
+func (r *cutReader) skipEmptyLogs(ctx context.Context, view *cluster.View) error {
+	index := &Index{}
+	if _, err := readObject(ctx, r.store, indexName, index); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		return err
+	}
+	for _, log := range r.logs {
+		position := index.Positions[log.node]
+		if len(index.Bases) > 0 && view.GetNode(log.node) == nil && (log.node >= index.NextNodeId || position != nil && position.Slot == 0) {
+			log.nextSlot = logEnd
+		}
+	}
+	return nil
 }
 
 // listPacks returns the packs of each node, ascending by first slot.

@@ -16,6 +16,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
+	"spate/internal/engine/wal"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/rpc"
@@ -95,7 +96,7 @@ func swapObject(ctx context.Context, store objstore.Store, name, etag string, me
 
 // isLost reports whether err says that an object is absent or corrupt.
 func isLost(err error) bool {
-	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, layout.ErrCorrupt)
+	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, layout.ErrCorrupt) || errors.Is(err, wal.ErrLostSlot) || errors.Is(err, wal.ErrMissingSlot)
 }
 
 func appendFiles(files []*nodestate.File, ids iter.Seq[lsm.FileID]) []*nodestate.File {

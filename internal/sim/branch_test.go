@@ -322,3 +322,31 @@ func TestBranchDeletionFreesFullStore(t *testing.T) {
 		require.Empty(t, s.listNames(layout.BranchDirectory))
 	})
 }
+
+func TestBranchSkipsEmptyLogThatWasRemovedBeforeItWasArchived(t *testing.T) {
+	runScenarioWithHistory(t, history.DefaultPeriod, func(t *testing.T, s *scenario) {
+		expected, active := s.readSnapshot(), s.getActiveController()
+		s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p == active && request.Name == "_history/index"
+		}).waitForHit(nil)
+		registered := &cluster.RegisterResponse{}
+		require.NoError(t, s.State.CallController(s.ctx, cluster.MethodRegister, &cluster.RegisterRequest{Address: "absent:rpc", Token: []byte{1}}, registered))
+		WaitUntil(t, "the node is removed", func() bool { return s.getView().GetNode(registered.Node) == nil })
+		s.requireBranchRows(s.mustCreateBranch("copy", expected.instant), expected)
+	})
+}
+
+func TestBranchOfLatestInstantRestartsWhenItsLogsAreCollected(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		expected, operator := s.readSnapshot(), s.NewProcess("operator")
+		reads := s.holdRequests(matchObjects(operator, objstore.OpGet, layout.Slot, memstore.BeforeEffect))
+		var prefix string
+		creation := startCall(func() (err error) { prefix, err = s.createBranch(operator, "slow", history.Latest); return err })
+		reads.waitForHit(nil)
+		s.nodes[0].Process.Kill(false)
+		s.waitForRemoval(s.nodes[0])
+		reads.release()
+		require.NoError(t, creation.wait(t))
+		s.requireBranchRows(prefix, expected)
+	})
+}
