@@ -82,9 +82,8 @@ func TestWideRowsStayNearMemoryLimit(t *testing.T) {
 	require.LessOrEqual(t, measureWideRowPeakMiB(t, 0), wideRowMemoryLimitMiB*11/10) // The limit of Go's collector is soft.
 }
 
-// This test passes while its bug shows. See journal/bug-wide-row-scan-exceeds-memory-limit.md.
-func TestKnownBugScanOfWideRowsExceedsMemoryLimit(t *testing.T) {
-	require.Greater(t, measureWideRowPeakMiB(t, 8), wideRowMemoryLimitMiB)
+func TestScansOfWideRowsStayNearMemoryLimit(t *testing.T) {
+	require.LessOrEqual(t, measureWideRowPeakMiB(t, 8), wideRowMemoryLimitMiB*11/10)
 }
 
 // This test passes while its bug shows. See journal/bug-restore-of-wide-rows-exceeds-memory.md.
