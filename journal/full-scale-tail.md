@@ -10,3 +10,43 @@ There `f32a0160` had worst windows of 1.3 to 2.0 s, and no local run has reprodu
 
 The smallest cluster for that rate has 53 machines and 384 cores: the last run left 40% of its compute and client machines idle, and 68% of its storage machines, which are now 18 in place of 21.
 One spike answers each question.
+
+## First cluster, `cfa8600e`
+
+300 million rows in 8,192 partitions; both runs shared that load. The check of their 104 million requests passed after every compute node was killed. Hosts stole 10 to 16% of all CPU time, and half of some machines for minutes.
+
+| | Run 1, peak of 95 s | Run 2, until the cut in second 112 |
+|---|---|---|
+| Worst window, ms | 5,017 | 515 |
+| Median window at the peak, ms | 354 | about 170 |
+| Nodes | 34 | 38 |
+| Server CPU per request at the peak, µs | 163 | |
+| PUT/s at the peak; moves | 4,800; 11,146 | |
+
+**The tail is that of the slowest node.** In run 1, one of the first four nodes was on a machine that lost half of its CPU time. It saturated at about 7,000 requests/s while the other three had room, and got no relief:
+load was estimated from CPU time, so it looked idle. It and two or three like it had nearly all the time of requests above 250 ms, and 70% of that time was spent at proxies, waiting for their credit.
+Run 2 used the same machines, but that host had calmed down. Its worst seconds were those in which a new, cold node received its whole share.
+
+Without a slow node or a move, 3.4% of the requests took 100 to 250 ms. Mean milliseconds by cause, in seconds 104 to 111 of run 2:
+
+| | Log | Network | Participant's log | Credit | Admission | Network to participant | Participant's release | Proxy | Prepared writer | Cache miss |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Under 100 ms | 39 | 8.6 | 4.3 | 0 | 1.0 | 0.8 | 0.9 | 1.3 | 1.5 | 0.5 |
+| 100 to 250 ms | 38 | 21 | 20 | 9.4 | 8.2 | 7.9 | 7.6 | 3.9 | 3.1 | 0.3 |
+
+**A zone's loss no longer collapses the cluster.** The cut removed 12 of 38 nodes, 6 of 18 storage machines and the active controller for 45 s. All 12 were recovered after 2.7 s.
+Goodput was below 30% from 2 to 6 s after the cut, about 55% until 13 s, 92% from 20 s, and 100% by 35 s. The orphans had gone to a few successors, which were offered 3 to 6 cores of work while their machines were half idle.
+The last 8% was the backlog of one generator, whose own machine lost half of its CPU time.
+
+### Wrong guesses
+
+- Hot shifts were expected to be the worst windows. On healthy nodes they cost 200 to 300 ms for one second; they were bad only where a piece went to a slow node.
+- Cache misses and prepared writers were the suspects for the steady tail. Together they are 3% of it.
+
+## Questions for a second cluster
+
+The allocator now balances by the cores that a node really gets, and spreads orphans over all survivors. That was developed on a replay of the recorded steal time, since one machine cannot give its processes different hosts.
+
+1. Does it remove the slow node's tail on real hosts, and what is the worst window then?
+2. Does the controller keep up with copying all logs into the history, which is new and on by default? From 3,000 requests/s that extrapolates to 29 MB/s on one machine.
+3. Does goodput return sooner after a zone's loss?
