@@ -88,6 +88,23 @@ func addClaims(g *grammar) {
 		statements = append(statements, g.drawClaim(section))
 		return g.newTransaction(slices.Concat(statements, g.drawPause("0.2"), g.drawFragments(g.shape.IntN(2)))...)
 	})
+	addWaitingList(g, sectionCount)
+}
+
+// addWaitingList adds sections with one seat, each of which gets one release and one claim, so that no other lock explains a missed seat.
+// The claim often finds nothing while the release is open, and writes after that has committed.
+func addWaitingList(g *grammar, firstSection int) {
+	g.addSetup("INSERT INTO seats SELECT %d + n, 0, 1 FROM generate_series(0, %d) n", firstSection, transactionCount/2)
+	g.addSetup("CREATE TABLE waiting_list (section int PRIMARY KEY)")
+	drawCount := 0
+	g.transactions = append(g.transactions, func() Transaction {
+		lock := seatLock{section: firstSection + drawCount/2}
+		if drawCount++; drawCount%2 == 1 {
+			release := lock.recordOccupiedSeats(newStatement("UPDATE seats SET holder = NULL WHERE section = ? AND id = 0", lock.section))
+			return g.newTransaction(release.withAnnotation(lock), newStatement("SELECT pg_sleep(0.3)"))
+		}
+		return g.newTransaction(g.drawClaim(lock.section), newStatement("SELECT pg_sleep(0.3)"), newStatement("INSERT INTO waiting_list VALUES (?)", lock.section))
+	})
 }
 
 // drawPause lets claims and releases overlap.
