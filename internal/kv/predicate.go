@@ -25,11 +25,19 @@ func MatchesKey(key []byte, conditions []KeyCondition) bool {
 }
 
 func (c *KeyCondition) compareKey(key []byte) row.Ordering {
+	if c.Element == sampleElement && len(c.Operand) == sampleOperandBytes {
+		return compareWithSample(key, c.Operand)
+	}
+	return row.Less << (1 + bytes.Compare(getElement(key, c.Element), c.Operand))
+}
+
+// getElement returns the encoded element at index of the tuple of key.
+func getElement(key []byte, index int) []byte {
 	tuple := key[keys.PrefixLength:]
-	for range min(c.Element, len(tuple)) {
+	for range min(index, len(tuple)) {
 		tuple = tuple[keys.GetElementLength(tuple):]
 	}
-	return row.Less << (1 + bytes.Compare(tuple[:keys.GetElementLength(tuple)], c.Operand))
+	return tuple[:keys.GetElementLength(tuple)]
 }
 
 // OrderBound is a position in the order of a query. It has a term for each leading sort key that an index stores.

@@ -18,7 +18,8 @@ type Reduction struct {
 	// KeyElements has bit n set if the rows of a group agree in element n of their keys.
 	KeyElements uint64
 	// Fields ascends by column. A column has each role at most once.
-	Fields []ReducedField
+	Fields    []ReducedField
+	FirstRows FirstRows
 }
 
 // ReducedField is one use of a column. Every role but Group yields a Partial.
@@ -58,6 +59,9 @@ func (r *Reduction) Encode() []byte {
 	for _, field := range r.Fields {
 		encoded = binary.AppendUvarint(encoded, uint64(field.Column)*uint64(roleCount)+uint64(field.Role))
 	}
+	if r.FirstRows.Count > 0 {
+		return r.FirstRows.appendEncoded(append(encoded, 0))
+	}
 	return encoded
 }
 
@@ -70,6 +74,9 @@ func DecodeReduction(encoded []byte) (r *Reduction) {
 		}
 		if encoded = encoded[length:]; r == nil {
 			r = &Reduction{KeyElements: number}
+		} else if number == 0 {
+			r.FirstRows = decodeFirstRows(encoded)
+			return r
 		} else {
 			r.Fields = append(r.Fields, ReducedField{row.ColumnID(number / uint64(roleCount)), Role(number % uint64(roleCount))})
 		}
@@ -96,6 +103,7 @@ type Reducer struct {
 	identity  []byte
 	fields    []row.Field
 	byteCount int
+	selector  rowSelector
 }
 
 type group struct {
@@ -107,10 +115,16 @@ type group struct {
 }
 
 // GetSize returns the number of entries so far and their approximate bytes.
-func (r *Reducer) GetSize() (entryCount, byteCount int) { return len(r.groups), r.byteCount }
+func (r *Reducer) GetSize() (entryCount, byteCount int) {
+	return len(r.groups) + min(len(r.selector.entries), r.FirstRows.Count), r.byteCount + r.selector.byteCount
+}
 
 // Add adds a row. It retains key and value.
 func (r *Reducer) Add(key, value []byte) {
+	if r.FirstRows.Count > 0 {
+		r.selector.addEntry(&r.FirstRows, Entry{key, value})
+		return
+	}
 	r.identity, r.fields = r.identity[:0], slices.Grow(r.fields[:0], len(r.Fields))[:len(r.Fields)]
 	for elements, tuple := r.KeyElements, key[keys.PrefixLength:]; elements != 0; elements >>= 1 {
 		length := keys.GetElementLength(tuple)
@@ -206,6 +220,15 @@ func (r *Reducer) accumulate(partial *Partial, role Role, field *row.Field) {
 
 // ListGroups yields the key of each group's first row, and the input of DecodeGroup.
 func (r *Reducer) ListGroups(yield func(key, value []byte) bool) {
+	if r.Reduction == nil {
+		return
+	}
+	r.selector.pruneEntries(&r.FirstRows)
+	for _, entry := range r.selector.entries {
+		if !yield(entry.Key, entry.Value) {
+			return
+		}
+	}
 	buffer := make([]byte, 0, r.byteCount)
 	for number, current := range r.groups {
 		start := len(buffer)

@@ -39,6 +39,7 @@ const (
 	AdaptiveScans
 	IndexUnions
 	LockedRowFilter
+	PartialSorts
 	BatchedLookups
 	Prefetch
 	LiteralTemplates
@@ -62,6 +63,7 @@ const (
 	ProbeCount
 	ReducedEntries
 	PrunedRows
+	SpareSortedRows
 	FlushMutations
 	StagedRows
 	ParentLookups
@@ -90,6 +92,7 @@ var optimizationNames = [optimizationCount]string{
 	FixedSnapshots: "FixedSnapshots", SubqueryMerging: "SubqueryMerging", WithInlining: "WithInlining", PredicatePushdown: "PredicatePushdown",
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
+	PartialSorts:     "PartialSorts",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", Blobs: "Blobs",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
@@ -101,7 +104,8 @@ var thresholds = [thresholdCount]struct {
 }{
 	BatchRows: {"BatchRows", 5}, BatchSpans: {"BatchSpans", 2}, LookupRows: {"LookupRows", 9}, ProbeCount: {"ProbeCount", 2},
 	ReducedEntries: {"ReducedEntries", 3}, PrunedRows: {"PrunedRows", 4}, FlushMutations: {"FlushMutations", 4}, StagedRows: {"StagedRows", 3},
-	ParentLookups: {"ParentLookups", 2}, ChildLookups: {"ChildLookups", 2}, ScanEntries: {"ScanEntries", 6}, ParallelLocks: {"ParallelLocks", 2},
+	SpareSortedRows: {"SpareSortedRows", 1},
+	ParentLookups:   {"ParentLookups", 2}, ChildLookups: {"ChildLookups", 2}, ScanEntries: {"ScanEntries", 6}, ParallelLocks: {"ParallelLocks", 2},
 	IndexedReads: {"IndexedReads", 2}, LockedRows: {"LockedRows", 2}, SpeculativeOperations: {"SpeculativeOperations", 2},
 	PredictionWaiters: {"PredictionWaiters", 1}, LoggedBytes: {"LoggedBytes", 300}, BulkInsertBytes: {"BulkInsertBytes", 800},
 	BulkInsertInterval: {"BulkInsertInterval", 2}, HeldBytes: {"HeldBytes", 2400}, LargeTransactionBytes: {"LargeTransactionBytes", 1500},

@@ -30,7 +30,7 @@ type seatClaim struct {
 func addClaims(g *grammar) {
 	seatsPerSection, sectionCount := pickRandom(g.shape, 8, maxSeatsPerSection, maxSeatsPerSection), min(g.keyCount, 4)
 	drawSection := func() int { return g.drawKey() % sectionCount }
-	g.addSetup("CREATE TABLE seats (section int, id int, holder int, PRIMARY KEY (section, id))")
+	g.addSetup("CREATE TABLE seats (section int, id int, holder int, rank int GENERATED ALWAYS AS (-id) STORED, PRIMARY KEY (section, id))")
 	// The lower half starts occupied, so that a release often frees a seat before those of an open claim.
 	g.addSetup("INSERT INTO seats SELECT n / %d, n %% %[1]d, CASE WHEN n %% %[1]d < %[1]d / 2 THEN 1 END FROM generate_series(0, %d) n", seatsPerSection, sectionCount*seatsPerSection-1)
 	if !g.isChosen(3) {
@@ -51,6 +51,12 @@ func addClaims(g *grammar) {
 	queries := []func(section int) Statement{
 		func(section int) Statement {
 			return newStatement("SELECT count(*) FROM seats WHERE section = ? AND holder IS NULL", section)
+		},
+		func(section int) Statement {
+			return newStatement("SELECT count(DISTINCT id) FROM (SELECT id FROM seats WHERE section = ? AND holder IS NULL ORDER BY random() LIMIT 3) s", section)
+		},
+		func(section int) Statement {
+			return newStatement("SELECT count(*) FROM seats WHERE holder > 0 AND rank < ?", -section)
 		},
 		func(section int) Statement {
 			return newOrderedQuery("SELECT id, holder FROM seats WHERE section = ? ORDER BY id", section)
@@ -130,9 +136,9 @@ func (l seatLock) recordOccupiedSeats(s Statement) Statement {
 
 func (g *grammar) drawClaim(section int) (s Statement) {
 	claim := seatClaim{section: section, limit: pickRandom(g.shape, 1, 1, 1, 2, 3, maxSeatsPerSection), holder: 1 + g.values.IntN(99), isOrdered: !g.isChosen(4)}
-	order := ""
+	order := g.pickText("", " ORDER BY random()")
 	if claim.isOrdered {
-		order = " ORDER BY id"
+		order = " ORDER BY " + g.pickText("id", "id", "rank DESC", "holder NULLS FIRST, rank DESC, id")
 	}
 	freeSeats := "WHERE holder IS NULL"
 	if g.isChosen(2) {

@@ -91,6 +91,8 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 		return b.linkLeadingRows(o, next)
 	case *plan.IncrementalSortOperator:
 		return b.linkIncrementalSort(o, next)
+	case *plan.PartialSortOperator:
+		return b.linkPartialSort(o, next)
 	case *plan.MultiPassSortOperator:
 		return b.linkMultiPassSort(o, next)
 	case *plan.WindowOperator:

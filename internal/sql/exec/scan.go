@@ -338,6 +338,7 @@ func (s *scanner) readSpans(f *Frame, state *scanState, next Step) error {
 	if isEmpty, err := state.evaluateConditions(f, s.Pushed); isEmpty {
 		return err
 	}
+	s.addSampleConditions(f, request)
 	batchSize := f.getThreshold(tuning.BatchSpans, maxBatchSpans)
 	if s.Demand != nil {
 		batchSize = 1
@@ -359,7 +360,7 @@ func (s *scanner) readPrefixes(f *Frame, state *scanState, prefixes [][]byte, ne
 		state.spans = append(state.spans, span)
 	}
 	request := &state.request
-	if request.CountOnly || s.Reduced != nil || s.Threshold != nil {
+	if request.CountOnly || s.Reduced != nil || s.Threshold != nil || s.SortKeys != nil || s.IsSampled {
 		return s.scanUnordered(f, state, next)
 	}
 	if s.Demand != nil {
@@ -389,6 +390,9 @@ func (s *scanner) readPrefixes(f *Frame, state *scanState, prefixes [][]byte, ne
 func (s *scanner) scanUnordered(f *Frame, state *scanState, next Step) error {
 	state.progress = reductionProgress{}
 	choose := func() *kv.Reduction { return chooseReduction(s.Reduced, f, &state.progress) }
+	if s.SortKeys != nil {
+		choose = func() *kv.Reduction { return s.newFirstRowsReduction(f) }
+	}
 	request := &state.request
 	return table.ScanParallel(f.Execution.Context, f.Execution.Txn, request, choose, s.Path.Index.Index, state.spans, func(entries []kv.Entry) error {
 		state.entries = append(state.entries[:0], entries...)

@@ -193,10 +193,10 @@ func (p *accessPath) isKeyRestricted() bool {
 func (p *planner) choosePath(source *tree.TableSource, request planRequest) *accessPath {
 	paths := p.listPaths(source, request)
 	if len(paths) == 1 {
-		return paths[0]
+		return p.preferOwnerFilter(source, paths[0], request)
 	}
 	best, _ := p.rankPaths(source, paths, request)
-	return best
+	return p.preferOwnerFilter(source, best, request)
 }
 
 // pathWork is the least number of planning steps that one path counts as.

@@ -96,6 +96,8 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	sort := func(input *Node, needed tree.SlotSet) *Node {
 		if len(q.Order) == 0 || len(request.order) > 0 && input.isOrdered {
 			return input
+		} else if sorted := p.planPartialSort(q, input, needed, request.sortedDemand); sorted != nil {
+			return sorted
 		}
 		return p.planSort(p.planAssignments(input, q.SortValues), q.Order, needed, nil)
 	}

@@ -59,6 +59,8 @@ type planRequest struct {
 	demand *Demand
 	// limited is the query whose LIMIT gives demand, or nil.
 	limited *tree.Query
+	// sortedDemand is the demand for the rows after a sort, or nil.
+	sortedDemand *Demand
 }
 
 func (r planRequest) getUnorderedDemand() *Demand {

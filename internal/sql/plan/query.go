@@ -28,6 +28,7 @@ func (p *planner) planQuery(q *tree.Query, needed tree.SlotSet, outerDemand *Dem
 	}
 	limit := p.newLimiter(q)
 	request := planRequest{needed: needed, order: q.Order, demand: limit.getDemand(outerDemand), limited: q}
+	request.sortedDemand = request.demand
 	switch {
 	case q.IsGrouped || len(level.Windows) > 0:
 		request.order, request.demand = nil, nil
@@ -48,6 +49,11 @@ func (p *planner) planQuery(q *tree.Query, needed tree.SlotSet, outerDemand *Dem
 		result = p.planFrom(q.From, request)
 	}
 	isOrdered := len(q.Order) == 0 || len(request.order) > 0 && result.isOrdered
+	if !isOrdered && !q.IsGrouped && q.DistinctKeys == nil && len(level.Windows)+len(level.SetCalls) == 0 && !q.HasSideEffects() {
+		if sorted := p.planPartialSort(q, result, needed, request.sortedDemand); sorted != nil {
+			return p.planRestart(limit.planLimit(sorted), q)
+		}
+	}
 	for _, window := range level.Windows {
 		result = p.planWindow(result, window, needed)
 	}

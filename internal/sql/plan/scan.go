@@ -40,6 +40,10 @@ type TableScan struct {
 	Threshold *sortThreshold
 	// Classifier is set if the path can reach several entries of a row.
 	Classifier *table.EntryClassifier
+	// The owners return a random sample with IsSampled, or the first rows in the order of SortKeys, as the state with SelectionID says.
+	IsSampled   bool
+	SortKeys    []kv.SortKey
+	SelectionID int
 	// LockStamp is the slot for kv.GetLockStamp of the current row, or nil.
 	LockStamp tree.SlotSet
 }
@@ -190,6 +194,11 @@ func (s *TableScan) listDetails() (details []string) {
 	addDetail("Filter at Owner", collect.Map(s.Pushed, func(condition PushedCondition) string { return condition.Column.Name }))
 	if s.Threshold != nil {
 		addDetail("Sort Limit at Owner", []string{s.Threshold.Column.Name})
+	}
+	if s.IsSampled {
+		addDetail("Mode", []string{"random sample at owner"})
+	} else if s.SortKeys != nil {
+		addDetail("Mode", []string{"first rows at owner"})
 	}
 	if s.Reduced != nil {
 		addDetail("Mode", []string{"partial aggregation at owner"})
