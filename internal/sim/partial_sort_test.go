@@ -53,10 +53,10 @@ func TestRandomOrderFromSamplesIsUniformAndComplete(t *testing.T) {
 }
 
 func TestRangeWithOneBoundIgnoresRowsThatItRejects(t *testing.T) {
-	for priority, expectedState := range map[int]string{98: "", 99: "40001"} {
+	for priority, expectedState := range map[int]string{0: "", 1: "40001"} {
 		t.Run(fmt.Sprint(priority), func(t *testing.T) {
 			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-				reader := s.openSession(createUnits, "BEGIN", "SELECT count(*) FROM units WHERE due < 500 AND priority > 98")
+				reader := s.openSession(createUnits, "BEGIN", "SELECT count(*) FROM units WHERE due < 500 AND priority > 0")
 				s.openSession(fmt.Sprintf("INSERT INTO units VALUES (0, %d, '', 7)", priority))
 				reader.requireSQLState(expectedState, "INSERT INTO counters VALUES (7, 0); COMMIT")
 			})

@@ -8,10 +8,12 @@ import (
 	"spate/internal/kv/row"
 )
 
+const maxHashedRows = 64
+
 // highFields tells the columns of row.HighColumns apart, by the values that a read has found in them.
 type highFields struct {
 	columns []row.ColumnID
-	// rowHashes holds hashRow of the first maxMatchCount rows.
+	// rowHashes holds hashRow of the first maxHashedRows rows.
 	rowHashes []uint64
 }
 
@@ -34,7 +36,7 @@ func (r *Read) SetHighColumns(columns []row.ColumnID, conditions []row.Condition
 
 // AddHighFields records that value was read at key. It does nothing without Read.SetHighColumns.
 func (p *Predicate) AddHighFields(key, value []byte) {
-	if p != nil && p.highFields != nil && len(p.highFields.rowHashes) < maxMatchCount {
+	if p != nil && p.highFields != nil && len(p.highFields.rowHashes) < maxHashedRows {
 		p.highFields.rowHashes = append(p.highFields.rowHashes, p.highFields.hashRow(key, value))
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // maxMatchCount is the number of matching rows above which a Predicate ignores its conditions on values.
-const maxMatchCount = 64
+const maxMatchCount = 4096
 
 // Read describes what a transaction has read.
 type Read struct {
