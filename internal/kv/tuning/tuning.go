@@ -25,6 +25,8 @@ const (
 	LatchOnlySteps
 	UnlatchedReads
 	DeferredCommit
+	EarlyReply
+	RedundantSlots
 	FixedSnapshots
 	DelegatedReplay
 	Blobs
@@ -82,6 +84,7 @@ const (
 	BlobBytes
 	BlobExtentBytes
 	PageBytes
+	RedundantRecordRate
 	thresholdCount
 )
 
@@ -94,7 +97,7 @@ var optimizationNames = [optimizationCount]string{
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	PartialSorts:     "PartialSorts",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
-	DelegatedReplay: "DelegatedReplay", Blobs: "Blobs",
+	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
 }
 
@@ -110,6 +113,7 @@ var thresholds = [thresholdCount]struct {
 	PredictionWaiters: {"PredictionWaiters", 1}, LoggedBytes: {"LoggedBytes", 300}, BulkInsertBytes: {"BulkInsertBytes", 800},
 	BulkInsertInterval: {"BulkInsertInterval", 2}, HeldBytes: {"HeldBytes", 2400}, LargeTransactionBytes: {"LargeTransactionBytes", 1500},
 	BlobBytes: {"BlobBytes", 3}, BlobExtentBytes: {"BlobExtentBytes", 40}, PageBytes: {"PageBytes", 512},
+	RedundantRecordRate: {"RedundantRecordRate", 20},
 }
 
 // Switch disables one optimization or lowers one threshold.

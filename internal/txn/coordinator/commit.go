@@ -125,6 +125,13 @@ func (t *Txn) sendOutcome(commit hlc.Timestamp, done func()) {
 	outcome := &wire.Outcome{Coordinator: t.local.GetID().Coordinator, Start: t.local.GetID().Start, CommitTimestamp: commit}
 	t.local.RemovePeer(nil)
 	remotes := t.remotes
+	if commit != 0 && t.mayReplyEarly() {
+		for _, r := range remotes {
+			r.Conn.Send(wire.MethodOutcome, outcome)
+		}
+		done()
+		return
+	}
 	timer := time.AfterFunc(wire.ReleaseTimeout, done)
 	var pendingCount atomic.Int32
 	pendingCount.Store(1)
@@ -144,6 +151,17 @@ func (t *Txn) sendOutcome(commit hlc.Timestamp, done func()) {
 		}
 	}
 	countReply(nil)
+}
+
+// mayReplyEarly reports whether each remote participant that holds locks has voted with AllowsEarlyReply.
+func (t *Txn) mayReplyEarly() bool {
+	holderCount := 0
+	for _, r := range t.remotes {
+		if r.hasLocks {
+			holderCount++
+		}
+	}
+	return holderCount == t.deferral.votes.GetEarlyReplyCount()
 }
 
 // Rollback implements kv.Txn.

@@ -88,6 +88,8 @@ type Engine struct {
 	lastOrderedStarts map[uint64]hlc.Timestamp
 	// refusedThrough is at or above the start of every transaction for which a vote query got a refusal.
 	refusedThrough hlc.Timestamp
+	// polledIndexes is the kv.IndexSet whose inserts allow no early reply.
+	polledIndexes atomic.Uint64
 
 	catalog catalog.State
 	// catalogWriter has announced catalog changes and not yet ended.

@@ -93,10 +93,12 @@ type participant struct {
 	exceedsShare bool
 
 	// proposal is nonzero once the participant is prepared.
-	proposal    hlc.Timestamp
-	preparedAt  time.Time
-	isResolving bool
-	commit      hlc.Timestamp
+	proposal   hlc.Timestamp
+	preparedAt time.Time
+	// allowsEarlyReply is set at the prepare if the client may learn of the commit before this participant does.
+	allowsEarlyReply bool
+	isResolving      bool
+	commit           hlc.Timestamp
 	// failure says why the participant ended without committing.
 	failure *kv.RetryError
 	// activeIndex is the position in the activeList of anchorShard, or else of the engine.

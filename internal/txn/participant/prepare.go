@@ -87,6 +87,7 @@ func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 		p.endCommitted(commit)
 		return commit
 	}
+	p.allowsEarlyReply = p.mayAllowEarlyReply(op)
 	p.markPrepared(e.appendRecord(&nodestate.Record{
 		Kind: nodestate.Record_PREPARE, Writes: writes, Ingests: p.spill.listIngests(),
 		RequestId: bytes.Clone(op.RequestRecord.RequestID), Result: bytes.Clone(op.RequestRecord.Result),

@@ -140,6 +140,7 @@ func (p *participant) replyToPrepare(finished remoteOperation) {
 		call.Reply(result)
 		return
 	}
+	result.AllowsEarlyReply = p.allowsEarlyReply
 	p.notifyCoordinator(func(timestamp hlc.Timestamp) {
 		result.Timestamp = timestamp
 		result.WriterNanos += finished.getUnassignedNanos()

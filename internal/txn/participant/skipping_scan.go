@@ -136,6 +136,12 @@ func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Re
 
 // acceptSkippingRead follows an Unlocked or claiming read of owned. It may run latch-only.
 func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, read locktable.Read, result *wire.Result) blocker {
+	if holder := p.findEarlyReplier(read.Span); holder != nil && p.isLatchOnly {
+		return blocker{needsCentral: true}
+	} else if holder != nil {
+		holder.stopEarlyReplies()
+		return blocker{other: holder}
+	}
 	p.observedStamp = max(p.observedStamp, p.read.NewestProposal)
 	scan := p.ensureSkippingScan(op)
 	if kv.LockScope(op.Scope) == kv.Unvalidated {

@@ -11,6 +11,8 @@ type VoteCounter struct {
 	participant  *participant
 	missingCount int
 	commit       hlc.Timestamp
+	// earlyReplyCount counts the votes with AllowsEarlyReply.
+	earlyReplyCount int
 	// The last vote before the outcome was lastReply, or else the local one, which had waited for lastCause.
 	lastReply *wire.Result
 	lastCause delay.Cause
@@ -44,8 +46,14 @@ func (c *VoteCounter) AddOwnVote(hasKeptLocks bool, publishWrites func()) {
 func (c *VoteCounter) recordArrival(reply *wire.Result, cause delay.Cause) {
 	if !c.participant.hasEnded() {
 		c.lastReply, c.lastCause = reply, cause
+		if reply.GetAllowsEarlyReply() {
+			c.earlyReplyCount++
+		}
 	}
 }
+
+// GetEarlyReplyCount returns how many participants need not confirm a commit. The transaction must be decided.
+func (c *VoteCounter) GetEarlyReplyCount() int { return c.earlyReplyCount }
 
 // EndWait assigns all of wait to the last vote, because the others arrived meanwhile. The transaction must be decided.
 func (c *VoteCounter) EndWait(wait delay.Span) {

@@ -36,6 +36,7 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 	if !isAwaited() {
 		return applyWaitPolicy(op, next, result)
 	}
+	holder.stopEarlyReplies()
 	return waitForEnd(holder, result)
 }
 
@@ -62,10 +63,10 @@ func waitForEnd(holder *participant, result *wire.Result) blocker {
 	return blocker{other: holder}
 }
 
-// mayBeAcknowledged reports whether the coordinator of p can have given up waiting for the reply to its outcome. The latch of
+// mayBeAcknowledged reports whether the coordinator of p can have replied to its client before p has the outcome. The latch of
 // any lock of p suffices.
 func (p *participant) mayBeAcknowledged() bool {
-	return p.isPrepared() && p.conn != nil && (time.Since(p.preparedAt) >= wire.ReleaseTimeout || p.conn.Context().Err() != nil)
+	return p.isPrepared() && p.conn != nil && (p.allowsEarlyReply || time.Since(p.preparedAt) >= wire.ReleaseTimeout || p.conn.Context().Err() != nil)
 }
 
 // applyWaitPolicy returns next if op waits for locks.
@@ -101,6 +102,8 @@ func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *
 func (p *participant) isBlockedByClient() bool {
 	p.engine.mu.latchAllShards()
 	switch next := p.blocker; {
+	case p.isBlockedOnlyByEarlyRepliers():
+		return false
 	case next.entry != nil:
 		return next.entry.IsBlockedByClient(&p.owner, next.request)
 	case next.awaitsReaders:

@@ -320,6 +320,7 @@ func (m *Result) CloneVT() *Result {
 	r.IsContended = m.IsContended
 	r.HasMovedPartition = m.HasMovedPartition
 	r.HasSkippedRow = m.HasSkippedRow
+	r.AllowsEarlyReply = m.AllowsEarlyReply
 	r.Node = m.Node
 	r.AdmissionNanos = m.AdmissionNanos
 	r.CpuNanos = m.CpuNanos
@@ -1771,6 +1772,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.AllowsEarlyReply {
+		i--
+		if m.AllowsEarlyReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HasSkippedRow {
 		i--
 		if m.HasSkippedRow {
@@ -3030,6 +3043,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reason))
 	}
 	if m.HasSkippedRow {
+		n += 3
+	}
+	if m.AllowsEarlyReply {
 		n += 3
 	}
 	if m.Node != 0 {
@@ -6542,6 +6558,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSkippedRow = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsEarlyReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsEarlyReply = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
@@ -11265,6 +11301,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSkippedRow = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsEarlyReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsEarlyReply = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
