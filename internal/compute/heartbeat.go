@@ -11,6 +11,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
+	"spate/internal/kv/tuning"
 )
 
 const (
@@ -187,6 +188,10 @@ func (n *Node) adaptToLoad(heartbeat *cluster.Heartbeat) {
 	if fixed := n.config.SlotInterval; fixed != 0 {
 		pace = wal.Pace{Shortest: fixed, Longest: fixed}
 	}
+	if !n.config.Switches.IsEnabled(tuning.RedundantSlots) {
+		pace.Redundant = 0
+	}
+	pace.RedundantRecordRate = n.config.Switches.GetThreshold(tuning.RedundantRecordRate, pace.RedundantRecordRate)
 	n.Engine.Log.SetPace(pace)
 	if capacity := float64(heartbeat.IntervalNanos) * n.config.Cores; capacity > 0 {
 		arrivalCount := heartbeat.Requests.GetArrivalCount() + heartbeat.Requests.GetRemoteArrivalCount()

@@ -66,14 +66,15 @@ func NewMatchCondition(etag string) Condition {
 
 // Replace stores data, which must differ from all earlier contents. Calls must not overlap. isReadBack means that a replica
 // counted because it already held data, which another writer with the same state may have put there at any time.
-func (o *QuorumObject) Replace(ctx context.Context, data []byte) (isReadBack bool, err error) {
+// usesAllReplicas sends a third request at once, so that the slowest one does not count.
+func (o *QuorumObject) Replace(ctx context.Context, data []byte, usesAllReplicas bool) (isReadBack bool, err error) {
 	o.mu.Lock()
 	o.version++
 	previous, version := o.replicas, o.version // A PUT that outlasts this call must not see a later ETag.
 	o.mu.Unlock()
 	checksum := xxhash.Sum64(data)
 	var directCount atomic.Int32
-	err = o.runQuorum(ctx, OpPut, len(data), &previous, func(ctx context.Context, index int) error {
+	err = o.runQuorum(ctx, OpPut, len(data), usesAllReplicas, &previous, func(ctx context.Context, index int) error {
 		o.updateReplica(index, version, func(state *replicaState) { state.unanswered = append(state.unanswered, checksum) })
 		etag, isDirect, err := o.replaceReplica(ctx, o.names[index], data, previous[index])
 		if err == nil {
@@ -120,7 +121,7 @@ func (o *QuorumObject) NewCheck() func(context.Context) bool {
 	expected := o.replicas
 	o.mu.Unlock()
 	return func(ctx context.Context) bool {
-		return o.runQuorum(ctx, OpHead, 0, &expected, func(ctx context.Context, index int) error {
+		return o.runQuorum(ctx, OpHead, 0, false, &expected, func(ctx context.Context, index int) error {
 			return o.checkReplica(ctx, o.names[index], expected[index])
 		}) == nil
 	}
@@ -184,7 +185,9 @@ func (o *QuorumObject) chooseReserve(domains [ReplicaCount]string, states *[Repl
 }
 
 // runQuorum returns once send has succeeded for QuorumSize replicas, or has failed for one.
-func (o *QuorumObject) runQuorum(ctx context.Context, op Operation, size int, states *[ReplicaCount]replicaState, send func(context.Context, int) error) error {
+func (o *QuorumObject) runQuorum(
+	ctx context.Context, op Operation, size int, usesAllReplicas bool, states *[ReplicaCount]replicaState, send func(context.Context, int) error,
+) error {
 	r, round, results := o.store, &quorumRound{}, make(chan error, ReplicaCount)
 	window := &r.operations[op].windows[getSizeClass(int64(size))]
 	var domains [ReplicaCount]string
@@ -215,8 +218,18 @@ func (o *QuorumObject) runQuorum(ctx context.Context, op Operation, size int, st
 	round.startReserve = func() { go runRequest(reserve) }
 	round.hasReserve.Store(true)
 	defer round.isOver.Store(true)
+	recordUnanswered := func() {
+		for index := range ReplicaCount {
+			recordLatency(index, false)
+		}
+	}
+	if usesAllReplicas && !r.domains.isAvoided(domains[reserve]) {
+		round.useReserve()
+		defer time.AfterFunc(time.Duration(window.outlierLatency.Load()), recordUnanswered) // the last request is no outlier yet
+	} else {
+		defer recordUnanswered()
+	}
 	for index := range ReplicaCount {
-		defer recordLatency(index, false)
 		if index != reserve {
 			go runRequest(index)
 		}

@@ -92,6 +92,12 @@ func (d *slowDomains) recordFastAttempt(domain string) {
 	delete(d.byName, domain)
 }
 
+func (d *slowDomains) isAvoided(domain string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.byName[domain].avoidedUntil.After(time.Now())
+}
+
 // isSlower reports whether domain is avoided, and for longer than other.
 func (d *slowDomains) isSlower(domain, other string) bool {
 	d.mu.Lock()

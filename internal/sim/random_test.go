@@ -114,10 +114,12 @@ func drawOptions(seed uint64) Options {
 	}
 }
 
-// drawFormatSwitches lets the small rows and tables of the workloads reach blobs, leaves and filters in parts.
+// drawFormatSwitches lets the small rows and tables of the workloads reach blobs, leaves, filters in parts and slots in three entries.
 func drawFormatSwitches(seed uint64) tuning.Switches {
 	random := rand.New(rand.NewPCG(seed, 34))
-	members := []tuning.Switch{tuning.Lower(tuning.BlobBytes), tuning.Lower(tuning.BlobExtentBytes), tuning.Lower(tuning.PageBytes)}
+	members := []tuning.Switch{
+		tuning.Lower(tuning.RedundantRecordRate), tuning.Lower(tuning.BlobBytes), tuning.Lower(tuning.BlobExtentBytes), tuning.Lower(tuning.PageBytes),
+	}
 	return tuning.NewSwitches(slices.DeleteFunc(members, func(tuning.Switch) bool { return random.IntN(2) == 0 })...)
 }
 

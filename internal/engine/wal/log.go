@@ -64,6 +64,7 @@ type pendingSlot struct {
 	// requestedAt is when the first record or waiter needed the slot. It can be zero for a full slot.
 	requestedAt time.Time
 	isStored    bool
+	isRedundant bool
 	// provenClock is proven once this slot and all earlier ones are stored.
 	provenClock hlc.Timestamp
 	callbacks   []func(error)
@@ -113,7 +114,7 @@ func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval ti
 		log.ring[index] = log.store.NewQuorumObject(ListEntryNames(node, uint64(index)))
 	}
 	log.checkNeeded, log.slotStored = make(chan struct{}, 1), make(chan struct{}, 1)
-	log.SetPace(Pace{slotInterval, slotInterval})
+	log.SetPace(Pace{Shortest: slotInterval, Longest: slotInterval})
 	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
 	return log
@@ -371,6 +372,7 @@ func (l *Log) startSlot(next *pendingSlot) (*pendingSlot, slotHeader, time.Durat
 		l.Latency.Wait.Record(slot.startedAt.Sub(slot.requestedAt))
 	}
 	interval := l.pacer.closeSlot(slot.startedAt, l.store.GetCounters()[objstore.OpPut].Refusals)
+	slot.isRedundant = l.pacer.isRedundant
 	l.nextSlotAt, l.hasCheckFailed = slot.startedAt.Add(interval), false
 	l.recordProofStart(slot.clock, slot.startedAt)
 	return slot, slotHeader{archived: l.archived, storedCount: l.durableSlot.Load()}, interval
@@ -384,7 +386,7 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, body []byte) {
 		err = l.createObject(ctx, layout.Body.Name(l.node, slot.index), body)
 	}
 	if err == nil {
-		isReadBack, err = l.ring[slot.index%RingSize].Replace(ctx, slot.data)
+		isReadBack, err = l.ring[slot.index%RingSize].Replace(ctx, slot.data, slot.isRedundant)
 	}
 	if conflict, isConflict := errors.AsType[*objstore.ConflictError](err); isConflict {
 		err = l.explainConflict(slot.index, conflict)

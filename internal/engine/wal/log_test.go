@@ -168,7 +168,7 @@ func TestReadRejectsMissingAndCorruptSlots(t *testing.T) {
 
 func TestSlotIntervalFollowsTheRecordRate(t *testing.T) {
 	for recordInterval, expected := range map[time.Duration]time.Duration{
-		2 * time.Millisecond: 17 * time.Millisecond, 100 * time.Microsecond: DefaultSlotInterval,
+		2 * time.Millisecond: 17 * time.Millisecond, 100 * time.Microsecond: 7200 * time.Microsecond,
 	} {
 		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, _ *memstore.Store, _ <-chan error) {
 			log.SetPace(ChoosePace(4))

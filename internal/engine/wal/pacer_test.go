@@ -27,3 +27,24 @@ func TestPutRateOfLargeClustersIsBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestThirdEntryHidesSlowPutsAtTheSamePutRate(t *testing.T) {
+	measurePace := func(pace Pace) (percentile99 time.Duration, putCount int64) {
+		options := memstore.Options{Seed: 1, TailProbability: 0.01, TailLatency: 300 * time.Millisecond}
+		runLogTest(t, options, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+			log.SetPace(pace)
+			measureRecordLatencies(log, 4*RingSize, maxSlotInterval) // Hedges need samples.
+			putCount = -store.GetStats().Requests[objstore.OpPut]
+			latencies := measureRecordLatencies(log, 60_000, 500*time.Microsecond)
+			percentile99, putCount = latencies[len(latencies)*99/100], putCount+store.GetStats().Requests[objstore.OpPut]
+			t.Logf("%+v: %d PUTs, p50 %v, p99 %v", pace, putCount, latencies[len(latencies)/2], percentile99)
+		})
+		return percentile99, putCount
+	}
+	pace := ChoosePace(38)
+	redundantLatency, redundantPutCount := measurePace(pace)
+	pace.Redundant = 0
+	hedgedLatency, hedgedPutCount := measurePace(pace)
+	require.Less(t, redundantLatency, hedgedLatency*9/10)
+	require.InEpsilon(t, hedgedPutCount, redundantPutCount, 0.1)
+}
