@@ -98,6 +98,9 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 	if isReturn || moved.isHeld || p.reason == ReasonNewNode && !node.isNew {
 		return false
 	}
+	if p.isStaged(moved.node) && node.Load >= p.getLoadLimit(node) {
+		return false
+	}
 	// The load of a backlogged node is only a lower bound.
 	return p.reason == ReasonCoAccess || !node.isBacklogged
 }

@@ -54,5 +54,9 @@ func (d *overloadDetector) observe(node *nodeHistory, interval time.Duration) {
 }
 
 func (d *overloadDetector) isOverloaded(node *nodeHistory) bool {
+	// A node that refuses requests does not wait for a threshold that other rebalancings have raised.
+	if node.IsSaturated && node.IsRefusing && node.excessSeconds >= cooldown.Seconds()/10 {
+		return true
+	}
 	return node.excessSeconds >= d.getThreshold(node.ReportedAt)
 }

@@ -7,8 +7,11 @@ import (
 	"spate/internal/cluster"
 )
 
-// maxSuccessorCount bounds the nodes that share the ranges of a failed or draining node.
+// maxSuccessorCount bounds the nodes that share the ranges of a draining node, or of a failed one with little load.
 const maxSuccessorCount = 8
+
+// minPlacedWeight makes ranges without load or size spread by their count.
+const minPlacedWeight = 1e-6
 
 // allocation is the part of an amount that one node takes.
 type allocation struct {
@@ -68,6 +71,46 @@ func (s *Snapshot) placeRanges(ranges []*Range, candidates []*Node) []*Node {
 	return assignRuns(amounts, fillEvenly(candidates, min(maxSuccessorCount, len(ranges)), totalAmount, getWeight))
 }
 
+// needsAllCandidates reports whether ranges have much load, and no empty node waits for them.
+func (s *Snapshot) needsAllCandidates(ranges []*Range, candidates []*Node) bool {
+	var totalLoad float64
+	for _, placed := range ranges {
+		totalLoad += placed.Load
+	}
+	return len(candidates) > 0 && 3*totalLoad > s.config.TargetUtilization*candidates[0].nominalCores &&
+		!slices.ContainsFunc(candidates, func(node *Node) bool { return node.RangeCount == 0 && node.Load == 0 })
+}
+
+// spreadRanges returns a new owner for each of ranges, and adds the range to it. Hot ranges go to the least loaded nodes. The
+// others are divided by cores, because an outage distorts the measured loads. See journal/correlated-failover.md.
+func (s *Snapshot) spreadRanges(ranges []*Range, candidates []*Node) []*Node {
+	isHot := func(placed *Range) bool { return 4*placed.Load > s.config.getMinChildLoad(candidates[0].nominalCores) }
+	amounts := make([]float64, len(ranges))
+	var totalAmount float64
+	var hotIndexes []int
+	for index, placed := range ranges {
+		if isHot(placed) {
+			hotIndexes = append(hotIndexes, index)
+		} else {
+			amounts[index] = s.getWeight(placed.usage) + minPlacedWeight
+			totalAmount += amounts[index]
+		}
+	}
+	owners := assignRuns(amounts, fillEvenly(candidates, len(candidates), totalAmount, func(*Node) float64 { return 0 }))
+	slices.SortStableFunc(hotIndexes, func(a, b int) int { return cmp.Compare(ranges[b].Load, ranges[a].Load) })
+	for _, index := range hotIndexes {
+		getUtilization := func(node *Node) float64 { return (node.Load + ranges[index].Load) / node.Cores }
+		owners[index] = slices.MinFunc(candidates, func(a, b *Node) int { return cmp.Compare(getUtilization(a), getUtilization(b)) })
+		owners[index].add(ranges[index].usage, 1)
+	}
+	for index, placed := range ranges {
+		if !isHot(placed) {
+			owners[index].add(placed.usage, 1)
+		}
+	}
+	return owners
+}
+
 func getIDs(nodes []*Node) (ids []uint64) {
 	for _, node := range nodes {
 		ids = append(ids, node.ID)
@@ -85,6 +128,9 @@ func (s *Snapshot) ChooseSuccessors(orphans []*cluster.Range) []uint64 {
 	candidates := s.getReceivers()
 	if len(candidates) == 0 {
 		candidates = slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return !node.IsHealthy })
+	}
+	if s.needsAllCandidates(ranges, candidates) {
+		return getIDs(s.spreadRanges(ranges, candidates))
 	}
 	successors := s.placeRanges(ranges, candidates)
 	for index, successor := range successors {

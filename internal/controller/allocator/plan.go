@@ -315,7 +315,7 @@ func (p *planner) relieveNode(source *Node) {
 		if best.gain <= 0 {
 			best = p.evaluateMove(candidate.getWhole(), p.findTarget(candidate))
 		}
-		if best.gain > 0 {
+		if best.gain > 0 && !p.exceedsFirstStage(source, best) {
 			target = best.target
 			p.moveSegments(best.segments, target)
 		}

@@ -54,6 +54,8 @@ type Node struct {
 
 	zone         string
 	nominalCores float64
+	// age is the time since the node joined.
+	age time.Duration
 	// isSettled reports that no plan has changed the ranges of the node for reliefInterval.
 	isSettled bool
 	// isBacklogged reports a recent lasting queue, whatever its cause.
@@ -128,6 +130,8 @@ type Snapshot struct {
 	// hasOrphans reports that a failed node still has ranges. Empty nodes wait for those.
 	hasOrphans      bool
 	hasJoiningNodes bool
+	// usesStages reports that new nodes take their share gradually.
+	usesStages bool
 	// isBurstInTransit reports that a new hot range has just been split. Other moves, also those to new nodes, wait.
 	isBurstInTransit bool
 }
@@ -163,7 +167,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 			ID: node.Id, Cores: history.Cores, IsDraining: node.State == cluster.NodeState_DRAINING, IsHealthy: isHealthy(node.Id),
 			isSaturated: history.IsSaturated, isBacklogged: now.Sub(history.BackloggedAt) < load.SlowTimeConstant,
 			isOverloaded: t.overload.isOverloaded(history), isNew: now.Sub(history.joinedAt) < cooldown, zone: node.Zone,
-			completionRate: history.CompletionRate, nominalCores: history.Cores,
+			completionRate: history.CompletionRate, nominalCores: history.Cores, age: now.Sub(history.joinedAt),
 		}
 		if described.IsHealthy {
 			reportedLoad += history.Served + history.Waiting
@@ -196,6 +200,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
 	snapshot.computeMeans(joiningCount)
+	snapshot.prepareStages()
 	if snapshot.isBackgroundDue && 2*snapshot.meanLoad > t.config.TargetUtilization {
 		for _, node := range snapshot.Nodes { // its share may have been in transit when it joined
 			node.isNew = node.isNew || now.Sub(t.nodes[node.ID].joinedAt) < returnDelay && 3*snapshot.getPrice(node) < 1

@@ -55,6 +55,8 @@ type Autoscaler struct {
 	// scaledOutAt is the time of the last scale-out, risingAt that of the last trend or saturation, and neededAt the
 	// last at which no node could be removed. The start of the history counts as each.
 	scaledOutAt, risingAt, neededAt time.Time
+	// trendAt is the time of the last trend, and outageAt that of the last outage that did not interrupt one.
+	trendAt, outageAt time.Time
 	// beforeScaleOut is the demand before the last scale-out, until that has been enough.
 	beforeScaleOut       *scaleOutBaseline
 	previousCount, floor int
@@ -110,6 +112,11 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	d := decision{Autoscaler: a, Demand: demand, horizon: demand.StartTime + batchInterval}
 	d.present = a.recordDemand(now, demand)
 	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon)
+	if a.isOutageBacklog(demand, d.present) {
+		addedRate = 0
+	} else if addedRate > 0 {
+		a.trendAt = now
+	}
 	d.ExpectedGrowth = 1 + addedRate/d.present.requestRate
 	if count := demand.PinnedCount; count > 0 {
 		a.floor, a.servedCount = a.config.MinNodes, 0

@@ -46,3 +46,14 @@ func TestNewTermReplacesNodesWhoseLoadItNeverSaw(t *testing.T) {
 	idle := Demand{NodeCount: 48, StartTime: 10 * time.Second}
 	require.Equal(t, testConfig.MinNodes, decideRepeatedly(t, autoscaler, &now, 6*time.Minute, idle).Ceiling)
 }
+
+func TestBacklogOfPartialOutageIsNotExtrapolated(t *testing.T) {
+	now, demand := time.Unix(0, 0), peakDemand
+	autoscaler := New(now, testConfig, nil)
+	decideRepeatedly(t, autoscaler, &now, 20*time.Second, demand)
+	demand.HasOutage, demand.RequestRate = true, 350_000
+	decideRepeatedly(t, autoscaler, &now, 2*time.Second, demand)
+	for demand.HasOutage = false; demand.RequestRate < 550_000; demand.RequestRate += 10_000 {
+		require.EqualValues(t, 1, decideRepeatedly(t, autoscaler, &now, 4*DecisionInterval, demand).ExpectedGrowth)
+	}
+}

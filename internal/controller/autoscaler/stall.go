@@ -12,6 +12,8 @@ const (
 	levelWindow = trendWindow / trendBucketCount
 	// Arrivals exceed the backlog of a stall once they do so by backlogDeviations standard deviations.
 	backlogDeviations = 2
+	// maxBacklogRatio bounds the arrivals after an outage, relative to the usual ones.
+	maxBacklogRatio = 1.75
 )
 
 // findPendingStall returns the duration of the longest recent stall whose backlog can explain all later arrivals, or 0.
@@ -57,4 +59,12 @@ func (h History) hasSettled(level, tolerance float64) bool {
 		}
 	}
 	return false
+}
+
+// isOutageBacklog reports whether an outage under steady load can explain a rise. One of a few nodes causes no stall.
+func (a *Autoscaler) isOutageBacklog(demand Demand, present observation) bool {
+	if demand.HasOutage && present.at.Sub(a.trendAt) > levelWindow {
+		a.outageAt = present.at
+	}
+	return present.at.Sub(a.outageAt) < 2*trendWindow && demand.RequestRate < maxBacklogRatio*a.recent.getBaselineRate()
 }

@@ -71,6 +71,8 @@ type Node struct {
 	BackloggedAt time.Time
 	// HasLongQueue reports a queue that has lasted for about two reports, and delays requests for longQueueDelay.
 	HasLongQueue bool
+	// IsRefusing describes the latest report.
+	IsRefusing bool
 	// StolenShare is that of the heartbeats. It rises within a second, and falls with the time constant stealMemory.
 	StolenShare float64
 	// LostShare is the part of Cores that the allocator does not count.
@@ -128,7 +130,8 @@ func (n *Node) Observe(now time.Time, heartbeat *cluster.Heartbeat) {
 		n.CompletionRate = completionRate
 	}
 	n.ReportedAt = now
-	n.HasQueue = requests.GetRefusedCount() > 0 || queueDelay >= saturatedQueueDelay
+	n.IsRefusing = requests.GetRefusedCount() > 0
+	n.HasQueue = n.IsRefusing || queueDelay >= saturatedQueueDelay
 	decay.UpdateAverage(&n.recentStolenShare, float64(heartbeat.StolenShare), interval, SlowTimeConstant/2)
 	decay.UpdateAverage(&n.StolenShare, n.recentStolenShare, interval, stealMemory)
 	n.StolenShare = max(n.StolenShare, n.recentStolenShare)
