@@ -89,7 +89,7 @@ type Range struct {
 
 	samples           []sample
 	changedAt, warmAt time.Time
-	previousOwners    [2]uint64
+	previousOwners    [3]uint64
 	// isNewlyHot reports a burst for which isNewHotRange holds.
 	hasBurst, isNewlyHot bool
 	// isHeld reports that a command or a split has just placed the range.

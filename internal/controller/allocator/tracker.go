@@ -64,7 +64,7 @@ type rangeHistory struct {
 	samples          []sample // oldest first
 	// changedAt is when the range was created or moved, and previousOwners the nodes that it last left.
 	changedAt      time.Time
-	previousOwners [2]uint64
+	previousOwners [3]uint64
 	// splitBackoff is how long the range stays as it is after the split that made it. It grows while splits do not help.
 	splitBackoff time.Duration
 	parentLoad   float64
@@ -298,7 +298,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		history.isBurstChild = reshape.Reason == ReasonBurst
 		history.commandedAt = parent.commandedAt
 		if output.Owner != intent.Source {
-			history.previousOwners = [2]uint64{intent.Source, history.previousOwners[0]}
+			history.previousOwners = [3]uint64{intent.Source, history.previousOwners[0], history.previousOwners[1]}
 			t.recordTransfer(now, intent.Source)
 			t.recordTransfer(now, output.Owner)
 		}
