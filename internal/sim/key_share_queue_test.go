@@ -10,10 +10,10 @@ import (
 const (
 	shareCounterKey = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
 	resetCounter    = "UPDATE counters SET total = 0 WHERE id = 1"
+	deleteCounter   = "DELETE FROM counters WHERE id = 1"
 )
 
-// FOR KEY SHARE never queues, so a series of such transactions starves the older update.
-func TestKnownBugKeyShareHolderOvertakesOlderUpdate(t *testing.T) {
+func TestKeyShareHolderQueuesBehindOlderUpdate(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder, older := s.openSession("BEGIN", resetCounter), s.openSession("BEGIN")
 		olderUpdate := older.startScript(resetCounter)
@@ -21,7 +21,9 @@ func TestKnownBugKeyShareHolderOvertakesOlderUpdate(t *testing.T) {
 		youngerUpdate := s.openSession("BEGIN", shareCounterKey).startScript(resetCounter)
 		youngerUpdate.requireBlocked(t)
 		holder.requireRows("COMMIT")
-		olderUpdate.requireBlocked(t)
+		require.NoError(t, olderUpdate.wait(t))
+		youngerUpdate.requireBlocked(t)
+		older.requireRows("COMMIT")
 		require.NoError(t, youngerUpdate.wait(t))
 	})
 }
@@ -54,15 +56,52 @@ func TestKeyShareHolderPrecedesDeletionThatWaitsForIt(t *testing.T) {
 	}
 }
 
-// See journal/bug-waiting-delete-deadlocks-key-share-holder.md.
-func TestKnownBugUpdateOfKeyShareHolderDeadlocksWithWaitingDeletion(t *testing.T) {
+func TestKeyShareHolderUpdatesRowWhileDeletionWaits(t *testing.T) {
+	for _, coordinatorID := range []string{"0", "1"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			deleter := s.openSession("BEGIN", "SELECT FROM counters WHERE id = "+coordinatorID)
+			sharer := s.openSession("BEGIN", shareCounterKey)
+			deletion := deleter.startScript(deleteCounter)
+			deletion.requireBlocked(t)
+			sharer.requireRows(resetCounter)
+			sharer.requireRows("COMMIT")
+			require.NoError(t, deletion.wait(t))
+		})
+	}
+}
+
+func TestKeyShareOvertakesDeletionOnlyWhileItsFirstHoldersRemain(t *testing.T) {
+	for _, excluder := range []string{deleteCounter, "SELECT FROM counters WHERE id = 1 FOR UPDATE"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			first := s.openSession("BEGIN", shareCounterKey)
+			exclusion := s.openSession().startScript(excluder)
+			exclusion.requireBlocked(t)
+			second := s.openSession("BEGIN", shareCounterKey)
+			first.requireRows("COMMIT")
+			exclusion.requireBlocked(t)
+			third := s.openSession("BEGIN").startScript(shareCounterKey)
+			third.requireBlocked(t)
+			second.requireRows("COMMIT")
+			require.NoError(t, exclusion.wait(t))
+			require.NoError(t, third.wait(t))
+		})
+	}
+}
+
+// Each victim retries on a new connection, which knows nothing of its conflicts.
+func TestReconnectingVictimsDoNotStarveOldestTransaction(t *testing.T) {
+	const update = "UPDATE counters SET total = total * 2 WHERE id = 2"
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		deleter := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")
-		sharer := s.openSession("BEGIN", shareCounterKey)
-		deletion := deleter.startScript("DELETE FROM counters WHERE id = 1")
+		oldest, victim := s.openSession("BEGIN", update), s.openSession("BEGIN", shareCounterKey)
+		deletion := oldest.startScript(deleteCounter + "; COMMIT")
 		deletion.requireBlocked(t)
-		sharer.requireSQLState("40001", resetCounter)
-		sharer.requireRows("ROLLBACK")
+		second := s.openSession("BEGIN", shareCounterKey)
+		victim.requireSQLState("40001", update)
+		deletion.requireBlocked(t)
+		third := s.openSession("BEGIN").startScript(shareCounterKey)
+		third.requireBlocked(t)
+		second.requireSQLState("40001", update)
 		require.NoError(t, deletion.wait(t))
+		require.NoError(t, third.wait(t))
 	})
 }

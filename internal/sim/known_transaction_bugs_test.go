@@ -102,40 +102,6 @@ func TestKnownBugSomeListsConflictWithEveryRow(t *testing.T) {
 	})
 }
 
-// See journal/bug-key-share-stream-starves-delete.md.
-func TestKnownBugKeyShareOvertakesWaitingDelete(t *testing.T) {
-	const lock = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		olderHolder := s.openSession("BEGIN", lock)
-		deletion := s.openSession().startScript("DELETE FROM counters WHERE id = 1")
-		deletion.requireBlocked(t)
-		youngerHolder := s.openSession("SET lock_timeout = '1s'", "BEGIN", lock)
-		olderHolder.requireRows("COMMIT")
-		deletion.requireBlocked(t)
-		youngerHolder.requireRows("COMMIT")
-		require.NoError(t, deletion.wait(t))
-	})
-}
-
-// See journal/bug-reconnecting-victims-starve-oldest-transaction.md.
-func TestKnownBugReconnectingVictimsStarveOldestTransaction(t *testing.T) {
-	const lock, update = "SELECT id FROM counters WHERE id = 1 FOR KEY SHARE", "UPDATE counters SET total = total * 2 WHERE id = 2"
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		oldest := s.openSession("BEGIN", update)
-		victim := s.openSession("BEGIN", lock)
-		deletion := oldest.startScript("DELETE FROM counters WHERE id = 1; COMMIT")
-		for range 8 {
-			deletion.requireBlocked(t)
-			successor := s.openSession("SET lock_timeout = '1s'", "BEGIN", lock)
-			victim.requireSQLState("40001", update)
-			victim.requireRows("ROLLBACK")
-			victim = successor
-		}
-		victim.requireRows("ROLLBACK")
-		require.NoError(t, deletion.wait(t))
-	})
-}
-
 // See journal/bug-retry-lock-deadlocks-queue-worker.md. The abort keeps the waiter from starving.
 func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
 	const toleratedCount = 32

@@ -199,7 +199,7 @@ func (m *modificationBinder) bindElementAssignment(s *scope, target *catalog.Col
 }
 
 // bindSelection binds the FROM or USING clause and WHERE, as a query that locks the target's rows.
-func (m *modificationBinder) bindSelection(s *scope, from []*ast.Node, where *ast.Node) {
+func (m *modificationBinder) bindSelection(s *scope, from []*ast.Node, where *ast.Node, strength tree.LockStrength) {
 	if where.GetCurrentOfExpr() != nil {
 		panic(failure.NewUnsupported("WHERE CURRENT OF"))
 	}
@@ -209,14 +209,14 @@ func (m *modificationBinder) bindSelection(s *scope, from []*ast.Node, where *as
 	s.bindWhere(selection.From, where)
 	m.Selection, s.Queries = selection, append(s.Queries, selection)
 	m.LockedTables = append(m.LockedTables, m.Before.Table)
-	selection.Locks = []*tree.RowLock{{Source: m.Before, Strength: tree.UpdateLock, IsForWrite: true}}
+	selection.Locks = []*tree.RowLock{{Source: m.Before, Strength: strength, IsForWrite: true}}
 	selection.DeriveEffects()
 }
 
 func (s *scope) bindUpdate(statement *ast.UpdateStmt) *tree.Query {
 	return s.bindQuery(statement, func(s *scope, q *tree.Query) {
 		m := s.newModification("UPDATE", statement.Relation)
-		m.bindSelection(s, statement.FromClause, statement.WhereClause)
+		m.bindSelection(s, statement.FromClause, statement.WhereClause, tree.NoKeyUpdateLock)
 		m.bindAssignments(s, statement.TargetList)
 		m.omitChecksOfCopies(nil)
 		m.finish(s, q, statement.ReturningClause, m.After, s.relations[1:])
@@ -226,7 +226,7 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *tree.Query {
 func (s *scope) bindDelete(statement *ast.DeleteStmt) *tree.Query {
 	return s.bindQuery(statement, func(s *scope, q *tree.Query) {
 		m := s.newModification("DELETE", statement.Relation)
-		m.bindSelection(s, statement.UsingClause, statement.WhereClause)
+		m.bindSelection(s, statement.UsingClause, statement.WhereClause, tree.UpdateLock)
 		m.finish(s, q, statement.ReturningClause, m.Before, s.relations[1:])
 	})
 }

@@ -39,7 +39,7 @@ func getLockOptions(l *tree.RowLock, decoder *table.Decoder) kv.ReadOptions {
 	case tree.ShareLock:
 		return kv.ReadOptions{Mode: kv.Shared, Wait: l.Wait, Scope: kv.ExistingRow}
 	}
-	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.Wait, Scope: kv.ExistingRow, GuardsKeys: l.Strength == tree.UpdateLock && !l.IsForWrite}
+	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.Wait, Scope: kv.ExistingRow, GuardsKeys: l.Strength == tree.UpdateLock}
 }
 
 // listRechecks returns the conditions of node that a locked row must still satisfy.

@@ -17,9 +17,14 @@ const maxLockedRows = 128
 // lockedRows holds rows that the transaction has locked on other nodes since its last Confirm, so that the UPDATE after a
 // SELECT ... FOR UPDATE needs no call. They are valid until the transaction writes their index.
 type lockedRows struct {
-	entries []kv.Entry
+	entries []lockedRow
 	// reusedKeys holds the keys for which entries has answered a read, of which their owners do not know.
 	reusedKeys map[string]bool
+}
+
+type lockedRow struct {
+	kv.Entry
+	guardsKeys bool
 }
 
 // canUseLockedRows is limited to speculation, because a lost lock is noticed only at the next Confirm or Commit.
@@ -36,19 +41,19 @@ func (r *lockedRows) recordReply(c *Chain, _ uint64, op *wire.Request, result *w
 	}
 	for index, value := range result.Values {
 		if value != nil { // otherwise it may have been skipped
-			r.entries = append(r.entries, kv.Entry{Key: bytes.Clone(op.Keys[index]), Value: value})
+			r.entries = append(r.entries, lockedRow{kv.Entry{Key: bytes.Clone(op.Keys[index]), Value: value}, op.GuardsKeys})
 		}
 	}
 }
 
 func (r *lockedRows) interceptOperation(_ context.Context, c *Chain, _ uint64, op *wire.Request, result *wire.Result) (bool, error) {
 	entries := r.entries
-	if len(entries) == 0 || op.GuardsKeys || !c.canUseLockedRows(op) {
+	if len(entries) == 0 || !c.canUseLockedRows(op) {
 		return false, nil
 	}
 	values := result.Values
 	for _, key := range op.Keys {
-		index := slices.IndexFunc(entries, func(entry kv.Entry) bool { return bytes.Equal(entry.Key, key) })
+		index := slices.IndexFunc(entries, func(entry lockedRow) bool { return bytes.Equal(entry.Key, key) && (entry.guardsKeys || !op.GuardsKeys) })
 		if index < 0 {
 			return false, nil
 		}
@@ -67,6 +72,6 @@ func (r *lockedRows) prepareUnlock(key []byte) bool {
 	if r.reusedKeys[string(key)] {
 		return false
 	}
-	r.entries = slices.DeleteFunc(r.entries, func(entry kv.Entry) bool { return bytes.Equal(entry.Key, key) })
+	r.entries = slices.DeleteFunc(r.entries, func(entry lockedRow) bool { return bytes.Equal(entry.Key, key) })
 	return true
 }

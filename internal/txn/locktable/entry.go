@@ -196,13 +196,11 @@ func (e *Entry) HasConflict(owner *Owner, request Request) (hasConflict bool) {
 }
 
 // IsBlocked reports whether request of owner must wait.
-func (e *Entry) IsBlocked(owner *Owner, request Request) (isBlocked bool) {
-	if e == nil {
-		return false
-	}
-	if e.isBehindWaiter(owner, request) {
-		return true
-	}
+func (e *Entry) IsBlocked(owner *Owner, request Request) bool {
+	return e != nil && (e.isBehindWaiter(owner, request) || e.hasBlockingLock(owner, request))
+}
+
+func (e *Entry) hasBlockingLock(owner *Owner, request Request) (isBlocked bool) {
 	e.VisitConflicts(owner, request, func(other *Owner) bool {
 		isBlocked = !other.CanPrecede(request.RankLimit) || e.exclusive != nil && e.exclusive.owner == other
 		return !isBlocked

@@ -6,40 +6,55 @@ import (
 	"spate/internal/kv/row"
 )
 
-// The queue rule: a request yields to the conflicting waiters that precede it. A waiter precedes if it is older, so the oldest
-// transaction finishes (I14), and a retry keeps its position. In the queue of a key, its holders come first, because the others
-// wait for them anyway.
+// The queue rule: a request yields to the conflicting waiters that precede it. Of two requests for a key, one precedes if only the
+// other waits for a lock of its owner. Otherwise the older precedes, so the oldest transaction finishes (I14), and a retry keeps
+// its position. Some requests may overtake a waiter, but only until that has used Table.SetOvertakingRefused.
 
 // IsOlderThan is the order of every queue: those of keys, those of ranges, and that of prepares against pending writes.
 func (o *Owner) IsOlderThan(other *Owner) bool { return o.Priority < other.Priority }
 
-// precedesWaiter reports whether a new request of owner belongs before waiter in the queue of e. System keys keep arrival order,
-// because old transactions can take and release an advisory lock without end.
-func (e *Entry) precedesWaiter(owner *Owner, hasLock bool, waiter *Owner, isHolder func(*Owner) bool) bool {
-	isOlder := e.isOlderRequest(owner, waiter)
-	if hasLock {
-		return isOlder || !isHolder(waiter)
+// precedesWaiter reports whether request of owner, whose lock on e is own or nil, belongs before waiter.
+func (e *Entry) precedesWaiter(owner *Owner, own *Lock, request Request, waiter *Owner, waiterLock *Lock) bool {
+	if isAwaited := own.isAwaitedBy(waiter.request); isAwaited != waiterLock.isAwaitedBy(request) {
+		return isAwaited
 	}
-	return isOlder && !isHolder(waiter)
+	return e.isOlderRequest(owner, waiter)
 }
 
+// isAwaitedBy reports whether request, or the write after it, may wait for l, which may be nil.
+func (l *Lock) isAwaitedBy(request Request) bool {
+	return l != nil && (request.excludesKeys() || l.isExclusive || l.HasReservations() || l.undone != nil ||
+		l.blockingColumns != 0 || l.sharedColumns&^(l.keyColumns|row.Existence) != 0)
+}
+
+// isOlderRequest is false for system keys, which keep arrival order, because old transactions can take and release an advisory
+// lock without end.
 func (e *Entry) isOlderRequest(owner, other *Owner) bool {
 	return owner.IsOlderThan(other) && e.isUserKey()
 }
 
-// isBehindWaiter reports whether granting request could starve the first waiter. Requests of the waiter's own kind may
-// overtake it, because what admits them also wakes it, unless it has used Table.SetOvertakingRefused.
+// isBehindWaiter reports whether request must yield to a waiter. It may overtake one of its own kind, because what admits it also
+// wakes that one. As in PostgreSQL, a lock on a row's existence or keys may overtake any.
 func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
-	if len(e.waiters) == 0 || request.IsForExistence() || request.Preempts && e.isUserKey() || owner.FindLock(e) != nil {
+	if len(e.waiters) == 0 || request.IsForExistence() && !request.GuardsKeys || request.Preempts && e.isUserKey() {
+		return false
+	}
+	own := owner.FindLock(e)
+	if own != nil && slices.ContainsFunc(e.waiters, func(waiter *Owner) bool { return own.isAwaitedBy(waiter.request) }) {
 		return false
 	}
 	for _, waiter := range e.waiters {
 		ahead := waiter.request
 		switch {
-		case waiter == owner, owner.waitingAt != e && e.precedesWaiter(owner, false, waiter, e.hasLockOf):
+		case waiter == owner, owner.waitingAt != e && e.precedesWaiter(owner, own, request, waiter, e.findLockOf(waiter)):
 			return false
+		case request.IsForExistence():
+			if ahead.excludesKeys() && waiter.refusesOvertaking {
+				return true
+			}
 		case request.Mode == Exclusive:
-			return ahead.Mode != Exclusive || ahead.RankLimit == 0 && request.RankLimit != 0
+			return ahead.Mode != Exclusive || ahead.RankLimit == 0 && request.RankLimit != 0 ||
+				waiter.refusesOvertaking && !e.hasBlockingLock(waiter, ahead)
 		case ahead.Mode == Exclusive, (ahead.Mode != request.Mode || waiter.refusesOvertaking) && ahead.Columns&request.Columns != 0:
 			return true
 		}
@@ -130,10 +145,16 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 }
 
 func (e *Entry) insertWaiter(owner *Owner) {
-	isHolder := func(other *Owner) bool { return other.FindLock(e) != nil }
-	index, hasLock := len(e.waiters), isHolder(owner)
-	for index > 0 && e.precedesWaiter(owner, hasLock, e.waiters[index-1], isHolder) {
-		index--
+	own, index := owner.FindLock(e), len(e.waiters)
+	precedes := func(waiter *Owner) bool {
+		return e.precedesWaiter(owner, own, owner.request, waiter, waiter.FindLock(e))
+	}
+	if own == nil {
+		for index > 0 && precedes(e.waiters[index-1]) {
+			index--
+		}
+	} else if first := slices.IndexFunc(e.waiters, precedes); first >= 0 { // the later waiters wait for that one
+		index = first
 	}
 	e.waiters = slices.Insert(e.waiters, index, owner)
 	if index < len(e.waiters)-1 && !e.IsBlocked(owner, owner.request) {
@@ -141,13 +162,15 @@ func (e *Entry) insertWaiter(owner *Owner) {
 	}
 }
 
-// hasLockOf differs from Owner.FindLock in that the latch of e suffices for any owner.
-func (e *Entry) hasLockOf(owner *Owner) bool {
-	return slices.ContainsFunc(e.locks, func(lock *Lock) bool { return lock.owner == owner })
+// findLockOf differs from Owner.FindLock in that the latch of e suffices for any owner.
+func (e *Entry) findLockOf(owner *Owner) *Lock {
+	if index := slices.IndexFunc(e.locks, func(lock *Lock) bool { return lock.owner == owner }); index >= 0 {
+		return e.locks[index]
+	}
+	return nil
 }
 
-// SetOvertakingRefused says whether later requests for the same mode and columns must wait behind owner, which is in
-// the queue of an entry.
+// SetOvertakingRefused says whether the requests that may overtake owner, which is in the queue of an entry, must wait behind it.
 func (t *Table) SetOvertakingRefused(owner *Owner, isRefused bool) {
 	if owner.refusesOvertaking == isRefused {
 		return

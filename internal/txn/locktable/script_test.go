@@ -60,7 +60,7 @@ func (s *script) parseKey(text string) []byte {
 	return keys.AppendInteger(keys.AppendPrefix(nil, keys.FirstUserID, keys.FirstUserID), s.parseInteger(text))
 }
 
-// parseRequest reads the options "interactive", "rank=N" and "existence".
+// parseRequest reads the options "interactive", "rank=N", "existence" and "keys".
 func (s *script) parseRequest(mode Mode, options []string) Request {
 	request := Request{Mode: mode, Columns: row.GetMask(valueColumn), RankLimit: hlc.Max, Origin: Explicit}
 	for _, option := range options {
@@ -70,6 +70,8 @@ func (s *script) parseRequest(mode Mode, options []string) Request {
 			request.RankLimit = 0
 		} else if option == "existence" {
 			request.Columns = row.Existence
+		} else if option == "keys" {
+			request.GuardsKeys = true
 		}
 	}
 	return request
@@ -164,6 +166,9 @@ func (s *script) runCommand(owner *Owner, command string, arguments []string) st
 		return result
 	case "add":
 		return s.addDelta(owner, key, s.parseInteger(arguments[1]), s.parseRequest(Escrow, arguments))
+	case "refuse-overtaking":
+		s.table.SetOvertakingRefused(owner, true)
+		return "ok"
 	case "latest":
 		return strconv.FormatInt(row.FindField(s.shard.Find(key).ApplyPrepared(s.getStored(key), row.AllColumns), valueColumn).Integer, 10)
 	case "writer-through":

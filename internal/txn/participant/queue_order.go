@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/collect"
 	"spate/internal/engine/vote"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/locktable"
@@ -94,8 +95,23 @@ func (p *participant) mustYieldToSpill() bool {
 	})
 }
 
-// maxOvertakingDuration is how long other deltas may overtake one that cannot be decided.
+// maxOvertakingDuration is how long a waiter lets others overtake it in any case.
 const maxOvertakingDuration = 100 * time.Millisecond
+
+// refuseOvertakingOnceStarved makes later requests queue behind the exclusive one of p, once the holders that blocked it after
+// maxOvertakingDuration are gone. An idle holder of FOR KEY SHARE thus delays no other such lock.
+func (p *participant) refuseOvertakingOnceStarved(wait *waitState) {
+	if time.Since(wait.startedAt) < maxOvertakingDuration {
+		return
+	}
+	holders := collect.Map(p.listBlockers(), func(holder *participant) vote.TransactionID { return holder.id })
+	if wait.holdersListedAt.After(wait.startedAt) {
+		wait.firstHolders = slices.DeleteFunc(wait.firstHolders, func(id vote.TransactionID) bool { return !slices.Contains(holders, id) })
+	} else {
+		wait.firstHolders, wait.holdersListedAt = holders, time.Now()
+	}
+	p.engine.locks.SetOvertakingRefused(&p.owner, len(wait.firstHolders) == 0)
+}
 
 // overtakingState belongs to the wait of one undecided delta.
 type overtakingState struct {

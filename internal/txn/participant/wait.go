@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/base/wakeup"
+	"spate/internal/engine/vote"
 	"spate/internal/kv"
 	"spate/internal/objstore"
 	"spate/internal/txn/locktable"
@@ -76,6 +77,9 @@ type waitState struct {
 	doneCount        uint32
 	missingFileCount int
 	overtaking       overtakingState
+	// firstHolders are the remaining blockers of those that an exclusive request had at holdersListedAt.
+	firstHolders    []vote.TransactionID
+	holdersListedAt time.Time
 }
 
 // Wake implements locktable.Transaction.
@@ -181,6 +185,8 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	}
 	if next.request.Mode == locktable.Escrow {
 		p.limitOvertaking(wait)
+	} else if next.request.Mode == locktable.Exclusive {
+		p.refuseOvertakingOnceStarved(wait)
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
