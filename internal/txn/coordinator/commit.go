@@ -45,7 +45,7 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 		}
 	}
 	op := t.newRequest(wire.Operation_CONFIRM)
-	op.ProvesLocks = t.mayHaveLostLocks || (isLast || t.hasPinnedLocks) && !t.isRollbackOnly
+	op.ProvesLocks = t.mayHaveLostLocks || (isLast || t.hasPinnedLocks && !isProvisional) && !t.isRollbackOnly
 	op.ReleasesLocks = isLast
 	op.IsProvisional = isProvisional
 	op.IsWriter, op.HasReadUnderLock = t.statistics.HasWrites || t.catalog.NeedsLatest, t.hasReadCatalogUnderLock()

@@ -1,6 +1,7 @@
 package locktable
 
 import (
+	"cmp"
 	"slices"
 
 	"spate/internal/kv/row"
@@ -116,6 +117,19 @@ func (e *Entry) FindOlderKeyExcluder(owner *Owner) *Owner {
 		}
 	}
 	return nil
+}
+
+// GetOldestKeySharerPriority returns the lowest priority among the other holders of keys for which owner waits, or 0.
+func (t *Table) GetOldestKeySharerPriority(owner *Owner) (oldest uint64) {
+	if owner.waitingAt == nil || !owner.request.excludesKeys() {
+		return 0
+	}
+	t.latchShards(owner.waitingAt.shardSet)
+	owner.waitingAt.visitKeySharers(owner, func(sharer *Owner) bool {
+		oldest = min(cmp.Or(oldest, sharer.Priority), sharer.Priority)
+		return true
+	})
+	return oldest
 }
 
 // IsFirstWaiter reports whether o is at the head of the queue of an entry.

@@ -143,9 +143,9 @@ type participant struct {
 	hasLearnedLocks      bool
 	idleSince            time.Time
 	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
-	rankLimit                                                   hlc.Timestamp
-	hasLocksElsewhere, readsLatest, isProvisional, isOneRequest bool
-	isContended                                                 bool
+	rankLimit                                                                hlc.Timestamp
+	hasLocksElsewhere, readsLatest, isProvisional, defersProof, isOneRequest bool
+	isContended                                                              bool
 	// isChild and awaited are set through kv.DB.
 	isChild bool
 	awaited *wire.WaitDeclaration
@@ -263,6 +263,9 @@ func (p *participant) getBarrier() wal.Barrier {
 	if p.isProvisional {
 		barrier.Stamp = 0
 	}
+	if p.defersProof {
+		barrier.Arrival = 0
+	}
 	return barrier
 }
 
@@ -295,6 +298,7 @@ func (p *participant) beginOperation(op *request) {
 	p.hasLocksElsewhere = op.HasLocks
 	p.readsLatest = op.ReadsLatest
 	p.isProvisional = op.IsProvisional
+	p.defersProof = op.IsProvisional && op.HasLocks && !op.ProvesLocks // others would wait for it too, and the commit has its own
 	p.enterLockEpoch(op)
 	if op.ObservedTimestamp != 0 {
 		p.observedTimestamp = min(p.observedTimestamp, op.ObservedTimestamp)

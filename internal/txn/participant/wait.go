@@ -72,6 +72,8 @@ type waitState struct {
 	startedAt, probedAt time.Time
 	// timeoutStartedAt is startedAt, or the later end of the oldest awaited reader: as in PostgreSQL, the lock timeout applies to each.
 	timeoutStartedAt time.Time
+	// keySharerPriority is the last result of locktable.Table.GetOldestKeySharerPriority.
+	keySharerPriority uint64
 	// request and doneCount identify the key whose wait began at startedAt.
 	request          *request
 	doneCount        uint32
@@ -148,6 +150,15 @@ func (p *participant) hasOldestReaderEnded(next blocker) bool {
 	return !next.awaitsReaders || !slices.ContainsFunc(p.listBlockingReaders(), func(other *participant) bool { return other.id.Start < reader.id.Start })
 }
 
+// restartTimeoutAfterKeySharer does for the holders of FOR KEY SHARE what hasOldestReaderEnded does for the readers of a write.
+func (p *participant) restartTimeoutAfterKeySharer(wait *waitState) {
+	priority := p.engine.locks.GetOldestKeySharerPriority(&p.owner)
+	if wait.keySharerPriority != 0 && (priority == 0 || priority > wait.keySharerPriority) {
+		wait.timeoutStartedAt = time.Now()
+	}
+	wait.keySharerPriority = priority
+}
+
 // waitFor releases the central mutex until next may have changed.
 func (p *participant) waitFor(ctx context.Context, next blocker, op *request, result *wire.Result, wait *waitState) error {
 	e := p.engine
@@ -159,7 +170,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		// A wait for one key continues while its blockers change, or they could postpone the timeout and invalidate every probe.
 		if !p.blocker.isTransactionWait() || !next.isTransactionWait() || wait.request != op || wait.doneCount != result.DoneCount {
 			wait.startedAt, wait.request, wait.doneCount = time.Now(), op, result.DoneCount
-			wait.timeoutStartedAt = wait.startedAt
+			wait.timeoutStartedAt, wait.keySharerPriority = wait.startedAt, 0
 			p.waitNumber++
 		} else if op.LockTimeoutNanos != 0 && p.hasOldestReaderEnded(next) {
 			wait.timeoutStartedAt = time.Now()
@@ -214,6 +225,9 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		err = context.Cause(ctx)
 	}
 	e.mu.LockCentral()
+	if hasTimeout {
+		p.restartTimeoutAfterKeySharer(wait)
+	}
 	hasTimedOut := hasTimeout && time.Since(wait.timeoutStartedAt) >= time.Duration(op.LockTimeoutNanos)
 	switch {
 	case err != nil:
