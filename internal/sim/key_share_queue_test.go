@@ -105,3 +105,30 @@ func TestReconnectingVictimsDoNotStarveOldestTransaction(t *testing.T) {
 		require.NoError(t, third.wait(t))
 	})
 }
+
+func TestKnownBugKeyShareWithNowaitStarvesDeletion(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", shareCounterKey)
+		deletion := s.openSession().startScript(deleteCounter)
+		for range 3 {
+			deletion.requireBlocked(t)
+			successor := s.openSession("BEGIN", shareCounterKey+" NOWAIT")
+			holder.requireRows("COMMIT")
+			holder = successor
+		}
+		holder.requireRows("COMMIT")
+		require.NoError(t, deletion.wait(t))
+	})
+}
+
+// See journal/queue-rule.md.
+func TestKnownBugUpdateOfKeyShareHolderDeadlocksWithWaitingKeyChange(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		changer := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")
+		sharer := s.openSession("BEGIN", shareCounterKey)
+		change := changer.startScript("UPDATE counters SET id = 99 WHERE id = 1")
+		change.requireBlocked(t)
+		sharer.requireSQLState("40001", resetCounter)
+		require.NoError(t, change.wait(t))
+	})
+}

@@ -62,13 +62,14 @@ func TestCounterUpdateBesideQueuedWriterIsProbed(t *testing.T) {
 func TestLockTimeoutAppliesToEachKeyShareHolder(t *testing.T) {
 	const lock = "BEGIN; SELECT id FROM counters WHERE id = 1 FOR KEY SHARE"
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		holder, nextHolder := s.openSession(lock), s.openSession()
+		var holders []sqlSession
+		for range 11 {
+			holders = append(holders, s.openSession(lock))
+		}
 		deletion := s.openSession("SET lock_timeout = '1s'").startScript("DELETE FROM counters WHERE id = 1")
-		for range 10 {
+		for _, holder := range holders[:10] {
 			time.Sleep(200 * time.Millisecond)
-			nextHolder.requireRows(lock)
 			holder.requireRows("COMMIT")
-			holder, nextHolder = nextHolder, holder
 		}
 		time.Sleep(800 * time.Millisecond)
 		require.Empty(t, deletion, "no holder has delayed the DELETE for the lock_timeout")
