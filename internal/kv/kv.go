@@ -65,7 +65,8 @@ type Options struct {
 	YieldsToRowHolders bool
 	// UpdateIndexes holds the indexes that earlier attempts changed, or tried to.
 	UpdateIndexes IndexSet
-	// ReadsProvisionally lets Confirm succeed before what was read is committed and durable. Commit still waits for that.
+	// ReadsProvisionally lets Confirm succeed before what was read is committed and durable, and under locks before a
+	// freshness proof. Commit still waits for those.
 	ReadsProvisionally bool
 	// Priority is Txn.GetPriority of the first attempt, or 0 for the first attempt itself.
 	// The youngest transaction of a deadlock aborts, so a retry that keeps its priority cannot starve.

@@ -64,13 +64,14 @@ func (s *script) parseKey(text string) []byte {
 func (s *script) parseRequest(mode Mode, options []string) Request {
 	request := Request{Mode: mode, Columns: row.GetMask(valueColumn), RankLimit: hlc.Max, Origin: Explicit}
 	for _, option := range options {
-		if rank, hasRank := strings.CutPrefix(option, "rank="); hasRank {
+		switch rank, hasRank := strings.CutPrefix(option, "rank="); {
+		case hasRank:
 			request.RankLimit = hlc.Timestamp(s.parseInteger(rank))
-		} else if option == "interactive" {
+		case option == "interactive":
 			request.RankLimit = 0
-		} else if option == "existence" {
+		case option == "existence":
 			request.Columns = row.Existence
-		} else if option == "keys" {
+		case option == "keys":
 			request.GuardsKeys = true
 		}
 	}

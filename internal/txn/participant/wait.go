@@ -194,10 +194,12 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		op.ImplicitLock = wire.Operation_NO_LOCK
 		return nil
 	}
-	if next.request.Mode == locktable.Escrow {
+	switch next.request.Mode {
+	case locktable.Escrow:
 		p.limitOvertaking(wait)
-	} else if next.request.Mode == locktable.Exclusive {
+	case locktable.Exclusive:
 		p.refuseOvertakingOnceStarved(wait)
+	case locktable.Shared:
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)
