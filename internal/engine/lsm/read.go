@@ -176,12 +176,15 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 		return keyAbsent
 	}
 	blockIndex := tail.search(key)
-	if blockIndex == tail.getBlockCount() || tail.isOlderThan(blockIndex, lowestCommit) || lowestCommit > 0 && t.reference.NewestCommit < lowestCommit {
+	if blockIndex == tail.getBlockCount() || lowestCommit > 0 && (tail.isOlderThan(blockIndex, lowestCommit) || t.reference.NewestCommit < lowestCommit) {
 		return keyAbsent
 	}
-	filter := read.findFilter(t, tail, blockIndex)
-	if len(filter) > 0 && probe.getUnsetBits(filter) != 0 || len(filter) == 0 && !tail.mayHoldKey(key) {
-		return keyAbsent
+	filter := tail.filter
+	if len(filter) == 0 {
+		filter = read.findFilter(t, tail, blockIndex)
+		if len(filter) > 0 && probe.getUnsetBits(filter) != 0 || len(filter) == 0 && !tail.mayHoldKey(key) {
+			return keyAbsent
+		}
 	}
 	source, foundLeaf, ok := read.findData(t, tail, blockIndex)
 	switch {
