@@ -5,6 +5,14 @@ import (
 	"encoding/binary"
 )
 
+// A table of up to flatPageCount times limits.pageBytes, before compression, has no leaves.
+const flatPageCount = 8
+
+// isFlat reports whether the table is so small that its tail can index every block, which saves each read a step.
+func (w *writer) isFlat() bool {
+	return max(w.runBytes, int64(w.tableBytes)) <= flatPageCount*int64(w.store.limits.pageBytes)
+}
+
 // storeBlock adds the completed w.block to the current page, or to a new one.
 func (w *writer) storeBlock(isOnlyBlock, wasCached bool) {
 	stored, isPacked := w.block, byte(0)
@@ -14,11 +22,13 @@ func (w *writer) storeBlock(isOnlyBlock, wasCached bool) {
 		}
 	}
 	p := &w.page
-	if max(len(p.blocks)+len(stored), len(p.keySuffixes)) > w.store.limits.pageBytes || p.getBlockCount() == maxPageBlocks {
+	needsLeaf := isPacked == 0 || bytes.IndexByte(p.isPacked, 0) >= 0
+	if needsLeaf && w.isFlat() || max(len(p.blocks)+len(stored), len(p.keySuffixes)) > w.store.limits.pageBytes || p.getBlockCount() == maxPageBlocks {
 		w.finishPage(false)
 		w.divideFilter()
 	}
 	if len(stored) > maxBlockBytes { // It fills a page, and is not copied twice.
+		w.tail.startPage()
 		w.tail.addBlock(w.lastKey, w.blockCommit)
 		w.appendPage(stored, typeData, wasCached)
 		return
@@ -29,7 +39,7 @@ func (w *writer) storeBlock(isOnlyBlock, wasCached bool) {
 	w.pageCommit, w.wasPageCached = max(w.pageCommit, w.blockCommit), w.wasPageCached || wasCached
 }
 
-// finishPage stores the current page as a leaf, unless it is one block that is not packed, or the table's only page and all packed.
+// finishPage stores the current page as a leaf, unless it is one block that is not packed, or all packed in a flat or one-page table.
 func (w *writer) finishPage(isLast bool) {
 	p, t := &w.page, &w.tail
 	count, isOnlyPage := p.getBlockCount(), isLast && t.getPageCount() == 0
@@ -41,15 +51,18 @@ func (w *writer) finishPage(isLast bool) {
 		p.blocks = binary.LittleEndian.AppendUint16(append(p.blocks, w.pageOffsets...), uint16(count))
 	}
 	payload, kind, inlineSection := p.blocks, typeData, &t.inlineBlock
-	if isOnlyPage && isAllPacked {
-		t.keyIndex, p.keyIndex = p.keyIndex, t.keyIndex
-		t.firstBlocks, kind, inlineSection = binary.LittleEndian.AppendUint32(t.firstBlocks, 0), typePage, &t.inlinePage
+	t.startPage()
+	if isAllPacked && (isOnlyPage || w.isFlat()) {
+		for position := range count {
+			t.addBlock(p.getKeySuffix(position), binary.LittleEndian.Uint64(p.commits[8*position:]))
+		}
+		kind, inlineSection, w.hasPackedPage = typePage, &t.inlinePage, true
 	} else {
 		t.addBlock(p.getKeySuffix(count-1), w.pageCommit)
 		if count > 1 || isAllPacked {
 			p.compress()
 			w.encoded = p.appendEncoded(w.encoded[:0])
-			payload, kind = w.encoded, typeLeaf
+			payload, kind, w.hasLeaf = w.encoded, typeLeaf, true
 		}
 	}
 	if isOnlyPage && kind != typeLeaf && len(payload) <= w.store.limits.inlineBytes {
@@ -61,6 +74,11 @@ func (w *writer) finishPage(isLast bool) {
 		*section = (*section)[:0]
 	}
 	p.blocks, w.pageOffsets, w.pageCommit, w.wasPageCached = p.blocks[:0], w.pageOffsets[:0], 0, false
+}
+
+// startPage must precede addBlock for the blocks of a page.
+func (t *tableTail) startPage() {
+	t.firstBlocks = binary.LittleEndian.AppendUint32(t.firstBlocks, uint32(t.getBlockCount()))
 }
 
 func (w *writer) appendPage(payload []byte, kind blockType, wasCached bool) {

@@ -33,6 +33,8 @@ type tableState struct {
 	keyCount   int
 	statistics []indexStatistics
 	sampler    sampler
+	// These are set once the table has a page of typePage or typeLeaf.
+	hasPackedPage, hasLeaf bool
 
 	// The current part of the filter. filterHashes has the keys and prefixes of its finished blocks, and filterStart is the offset of its
 	// first page. hasCachedPage is set if one of its pages was added to the cache.
@@ -153,7 +155,13 @@ func (w *writer) finishBlock(isLast bool) {
 func (w *writer) encodeTail() []byte {
 	t := &w.tail
 	t.compress()
-	t.samples = w.sampler.finishTable(t.samples, w.lastKey, t.getBlockCount())
+	evenEntryCount := t.getBlockCount()
+	if !w.hasPackedPage {
+		t.firstBlocks = t.firstBlocks[:0]
+	} else if w.hasLeaf {
+		evenEntryCount = 0 // Blocks and leaves differ too much in size for their keys to serve as samples.
+	}
+	t.samples = w.sampler.finishTable(t.samples, w.lastKey, evenEntryCount)
 	for index := range w.statistics {
 		for _, field := range w.statistics[index].listFields() {
 			t.statistics = binary.AppendUvarint(t.statistics, uint64(*field))
@@ -198,4 +206,5 @@ func (w *writer) finishTable() {
 		*section = (*section)[:0]
 	}
 	w.reference, w.statistics, w.tableBytes, w.keyCount = nil, w.statistics[:0], 0, 0
+	w.hasPackedPage, w.hasLeaf = false, false
 }
