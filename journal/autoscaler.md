@@ -95,7 +95,7 @@ its heartbeat, averages are divided by their coverage, and a node that reports l
 
 ## Stalls, short ramps and missing nodes
 
-**Reverted;** [ramp-moves](ramp-moves.md) says why.
+The first row was reverted, and the next section replaces it. An independent tester (a model) found that it delayed a ramp after a dip by up to 1.2 s, and reached 49 of 54 nodes with a dip each second.
 
 | Fault | Change | Before | After |
 |---|---|---|---|
@@ -106,3 +106,34 @@ its heartbeat, averages are divided by their coverage, and a node that reports l
 Of 600 ramps, 598 request nodes within 0.5 s. A ramp soon after a stall was first up to 1.5 s late, until the limit ended with the backlog's peak; it then took at most 0.35 s on our traces, but up to 2.5 s on a tester's.
 
 Unchanged: with starts of 60 s the overload lasts 63 s. A rise of 8 s keeps 20 nodes for 9. When new nodes release full client pools, the rise is still extrapolated: 197 nodes for 112.
+
+## Stalls, second attempt
+
+A rise counts as a backlog only until the arrivals since the stall have made up for it, or the rate has been at its old level for 0.3 s. The slope is never scaled, and the longest window always counts.
+
+| Trace | Before | After |
+|---|---|---|
+| Starts in 40 random stalls, after a step from 600, 5,000 or 6,000 to 6,000 requests/s | 34, 36, 19 | At most 1 each |
+| First request for nodes in `short-dip`, `deep-dip`, `long-dip`, `periodic-dips`; mean of 20 seeds | 0.51, 0.91, 1.25, 0.66 s | 0.52, 0.97, 1.32, 0.66 s |
+
+Those traces follow the tester's description; its own were not kept. Without the rule for a settled rate, and with a margin of three deviations, the delays were 0.1 to 0.4 s longer. The normal rate after a backlog was
+first taken for another stall, which delayed one ramp of 40 by 2 s.
+
+The loss of a zone is no stall, and its backlog was extrapolated to 1,065,000 requests/s at a steady 400,000. A rise below 1.75 times the usual rate is now ignored for 13 s after an outage that interrupted no ramp. That has only a unit test.
+
+## Full client pools
+
+Pools hide demand only once they are full. While they fill, arrivals show all of it, so the peak at the onset of a saturation stands for the demand until it ends, and bounds the backlog afterwards. That applies only to a fourfold step:
+in a ramp the peak would be out of date, and would hide the trend. Queue delay was rejected as a measure, because any lasting overload fills the queue.
+
+| `policysim -nodes 112 -partitions 512`, three seeds | Overloaded, without / with | Starts |
+|---|---|---|
+| `full-pools` | 22 to 27 s / 16 s | 580 to 1,389 / 100 to 113 |
+| `sudden-full-pools` | 23 to 27 s / 17 s | 491 to 844 / 100 to 108 |
+
+Of those 16 s, 10 are the start, about 2.5 the detection, and the rest the clients' backlog of 5 s.
+
+## One node under 900 pgbench clients
+
+Staying on one one-core node was right. With `select-only@9` and `simple-update@1` at scale 10, it served 17,900 transactions/s at a load of 0.32. Three pinned nodes, of which the allocator used two, served 16,800.
+A read took 42 to 43 ms in both, so latency limits those clients. One run of 15 s each, on a busy machine.

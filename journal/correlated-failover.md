@@ -78,3 +78,9 @@ probably because a late timer makes a lossy node count as overloaded.
 | A zone's agents return | Starts waited for their backoff, 23 s in the test. They now begin at once. |
 | Ten times the capacity, pool wait limited to 250 ms | Goodput is 89% of the nominal capacity, beside four other clients; normal within 2 s afterwards |
 | The same, with one timeout of 1 s for the pool wait and the request | No goodput while it lasts, because each request leaves the pool with no time left. It ends within 3 s after the overload. See the limits in [admission.md](admission.md). |
+
+## Successors of busy nodes
+
+After a zone was cut off at 400,000 requests/s, goodput stayed near 55% for 12 s while machines were half idle. A few successors had 3 to 5 cores of load, and overload plans came 2 to 4 s apart. By reading, the
+outage lowers the survivors' loads, so size decides, and nodes with a few hot ranges look empty. A node with over a third of the target load now gives its hot ranges to the least loaded survivors, and the rest to all by their cores.
+A saturated node that refuses requests no longer waits for the raised threshold of the [overload test](overload-test.md). Neither gain is measured.

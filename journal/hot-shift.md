@@ -142,8 +142,6 @@ first reached 48 requests, and reset the counts of the others, so the controller
 
 ## One split for an early report
 
-**Reverted;** [ramp-moves](ramp-moves.md) says why.
-
 At 400,000/s a shift took up to 14 plans, and its first split had ten pieces. The simulator's `early-bursts` trace reports each burst as 48 requests in 8 ms. It showed
 that children stayed on the source, because their moves gained nothing at the reported rate. Ten shifts, 112 nodes, 1,024 partitions, seeds 11 to 13:
 
@@ -163,3 +161,18 @@ Three further changes have unit tests. Children avoid nodes with a backlog, whic
 spreading it took 3 s; its second report now counts. A cluster of 120 nodes at 1,000 requests/s is no longer idle, which shortened its step from 0.4 to 0.2 s.
 
 The first version also split widely on a cluster's first reports. The `steady` trace then made about 100 moves, minutes later.
+
+## A larger sample
+
+A node now collects 12 routes for each node of the cluster before it signals, for at most 30 ms, and a periodic report no longer cuts that short. `early-bursts` with 1,024 partitions, ten shifts, seeds 11 to 13:
+
+| Cumulative changes | Burst plans, 112 nodes | Moves | Requests on busy nodes, of 50 |
+|---|---|---|---|
+| None | 26 | 6,479 | |
+| Those of the previous section, with 48 routes | 20 | 2,160 | 13% |
+| 180 routes, which is 30 ms at the lowest early rate | 11 | 1,646 | 13% |
+| Other moves wait for 0.5 s | 11 | 1,646 | 13% |
+| A new hot range is always sized for 16 times its rate | 11 | 1,646 | 5% |
+
+In the next spike on separate machines, shifts cost little except where pieces went to [slow nodes](slow-node.md), which bursts now avoid. So a split by the owner, overlapping release and acquire, and
+detection at proxies were not built or measured. [Spreading in advance](announced-sale.md) exists for named keys only.

@@ -1,12 +1,5 @@
 # Fewer moves in a ramp
 
-**Reverted,** together with the wide burst splits, the relief of slow nodes and the autoscaler's stall rule. `53235787` to `3a50ac50`, and `500376c1`, have the code.
-
-- `sim.TestSaturatedNodeIsNotSealedAndShedsItsRanges` failed in 48 of 48 runs with these changes, and in none without. A new node got a third of a saturated node's ranges after 3.25 s, against a bound of 0.5 s.
-  Which change causes that was not isolated.
-- An independent tester (a model) found that a ramp after a dip starts its nodes later: after 1.55, 1.60 and 2.50 s instead of 0.60, 0.95 and 1.30 s on three traces. With a dip of 100 ms each second, it reached 49 nodes of the 54 needed.
-- The real spike had half the moves, but the same worst window, so the changes did not pay for these regressions.
-
 ## Problem
 
 On separate machines, the ramp to 400,000 requests/s made 17,000 to 20,000 moves for 8,192 partitions. The policy simulator gives the same count. Nodes join in
@@ -56,3 +49,26 @@ All policy changes are measured together. The first run of each version exceeded
 ## Wrong guess
 
 Not levelling nodes that shed again soon was expected to save the most. Nodes arrive only 3 s before they are needed, so there is little spare capacity for an imbalance.
+
+## Reverted once
+
+The first version (`53235787` to `3a50ac50`) failed `sim.TestSaturatedNodeIsNotSealedAndShedsItsRanges` in 48 of 48 runs, and came with an [autoscaler rule](autoscaler.md) that delayed ramps. The figures above are that version's.
+
+| Version | A new node owns a third of 600 equally used ranges after |
+|---|---|
+| The first, with or without the relief of slow nodes | 2.9 to 3.3 s |
+| Without hottest first, or without the least cost of a move | 55 to 75 ms |
+| **Ranges with under nine requests in their average count with their mean** | 55 to 75 ms |
+
+Each range had under one request a second, so its load was noise. The ranges that seemed hottest moved first and seemed to take half of the load, and the others seemed not worth a move.
+
+With that change and seeds 11 to 13, `on-sale` makes 10,307 moves instead of 18,000, and `uniform-on-sale` 13,021 instead of 17,205. The latter is still 1.6 moves per partition.
+The last node of a batch could get a quarter of its share, because the others had each taken a little too much. The old nodes now go a fifth below the mean for it.
+
+## Filling a new node in stages
+
+In a spike on separate machines without a slow host, the worst seconds (p99 of 200 to 400 ms) were those in which a new node got its share. Most of the waiting was for those nodes' credits, also on
+one with few cache misses. We infer the cost of a new process: plans, connections to peers and heap growth. With at least eight older nodes, it now takes 45% of the target load at once, and the rest
+from 0.7 to 1.7 s. **The gain is not measured,** because the simulator has no cold start; an earlier version cost 1% more moves there.
+
+A limit in the cost function failed: it refused some children of a split, and separated a tenant's tables.
