@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"spate/internal/base/cpu"
+	"spate/internal/base/diskcache"
 	"spate/internal/base/wakeup"
 	"spate/internal/compute"
 	"spate/internal/objstore"
@@ -35,11 +37,15 @@ const (
 type capacityFlags struct {
 	cores       int
 	memoryLimit byteSize
+	// diskCache saves most GETs once narrow rows exceed the memory of the nodes. It is off by default, because the temporary directory
+	// may be memory, a slow volume or limited by a quota. Turn it on for nodes with a local SSD. See journal/disk-cache.md.
+	diskCache byteSize
 }
 
 func (f *capacityFlags) register(command *cobra.Command, coresDefault, memoryDefault string) {
 	command.Flags().IntVar(&f.cores, "node-cores", 0, "greatest GOMAXPROCS and assumed capacity of a compute node (default: "+coresDefault+")")
 	command.Flags().Var(&f.memoryLimit, "memory-limit", "memory of a compute node, caches included (default: "+memoryDefault+")")
+	command.Flags().Var(&f.diskCache, "disk-cache", "size of a compute node's second cache tier, a file in TMPDIR (default: none)")
 }
 
 // resolve fills in the defaults for a node that has a machine to itself.
@@ -57,7 +63,22 @@ func (f *capacityFlags) resolve() error {
 }
 
 func (f *capacityFlags) getArguments() []string {
-	return []string{"--node-cores", strconv.Itoa(f.cores), "--memory-limit", f.memoryLimit.String()}
+	arguments := []string{"--node-cores", strconv.Itoa(f.cores), "--memory-limit", f.memoryLimit.String()}
+	if f.diskCache > 0 {
+		arguments = append(arguments, "--disk-cache", f.diskCache.String())
+	}
+	return arguments
+}
+
+// createDiskCache returns a file that ends with the process, or nil.
+func createDiskCache() diskcache.File {
+	file, err := os.CreateTemp("", "spate-cache-")
+	if err != nil {
+		slog.Warn("the node runs without --disk-cache", "error", err)
+		return nil
+	}
+	_ = os.Remove(file.Name()) // A file that remains is only garbage.
+	return file
 }
 
 func newComputeCommand() *cobra.Command {
@@ -78,6 +99,9 @@ func newComputeCommand() *cobra.Command {
 			types.SetMemoryLimit(int64(capacity.memoryLimit))
 			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit)-fixedMemoryBytes, os.Getpid()
 			config.FixedMemoryBytes, config.Zone = fixedMemoryBytes, node.zone
+			if capacity.diskCache > 0 {
+				config.DiskCache, config.DiskCacheBytes = createDiskCache(), int64(capacity.diskCache)
+			}
 			return node.runNode(func(lifetime context.Context) error { return runCompute(lifetime, command.Context(), &node, config) })
 		},
 	}

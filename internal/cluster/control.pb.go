@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type StorageHealth_Condition int32
@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type Empty struct {
@@ -347,6 +347,7 @@ type Heartbeat struct {
 	HasProxy bool `protobuf:"varint,22,opt,name=has_proxy,json=hasProxy,proto3" json:"has_proxy,omitempty"`
 	// A sample of the transactions that the node coordinated.
 	Transactions  []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Cache         *CacheLoad           `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +571,76 @@ func (x *Heartbeat) GetTransactions() []*TransactionSample {
 	return nil
 }
 
+func (x *Heartbeat) GetCache() *CacheLoad {
+	if x != nil {
+		return x.Cache
+	}
+	return nil
+}
+
+type CacheLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the cache while requests leave it its whole share of memory.
+	CapacityBytes int64 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// The memory that the tails of all the node's tables need.
+	IndexBytes int64 `protobuf:"varint,2,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
+	// The increase of lsm.Counters.CapacityMisses.
+	CapacityMissCount int64 `protobuf:"varint,3,opt,name=capacity_miss_count,json=capacityMissCount,proto3" json:"capacity_miss_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CacheLoad) Reset() {
+	*x = CacheLoad{}
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheLoad) ProtoMessage() {}
+
+func (x *CacheLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheLoad.ProtoReflect.Descriptor instead.
+func (*CacheLoad) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CacheLoad) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *CacheLoad) GetIndexBytes() int64 {
+	if x != nil {
+		return x.IndexBytes
+	}
+	return 0
+}
+
+func (x *CacheLoad) GetCapacityMissCount() int64 {
+	if x != nil {
+		return x.CapacityMissCount
+	}
+	return 0
+}
+
 // Any controller to a node.
 type PollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +651,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +663,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[4]
+	mi := &file_internal_cluster_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +676,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PollRequest) GetTerm() uint64 {
@@ -625,7 +696,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +708,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[5]
+	mi := &file_internal_cluster_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +721,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PollResponse) GetDurableSlot() uint64 {
@@ -672,7 +743,7 @@ type IsolationReport struct {
 
 func (x *IsolationReport) Reset() {
 	*x = IsolationReport{}
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +755,7 @@ func (x *IsolationReport) String() string {
 func (*IsolationReport) ProtoMessage() {}
 
 func (x *IsolationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[6]
+	mi := &file_internal_cluster_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +768,7 @@ func (x *IsolationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IsolationReport.ProtoReflect.Descriptor instead.
 func (*IsolationReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IsolationReport) GetNode() uint64 {
@@ -734,7 +805,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +817,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[7]
+	mi := &file_internal_cluster_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +830,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Usage) GetSingleNodeCommits() uint64 {
@@ -821,7 +892,7 @@ type RequestLoad struct {
 
 func (x *RequestLoad) Reset() {
 	*x = RequestLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +904,7 @@ func (x *RequestLoad) String() string {
 func (*RequestLoad) ProtoMessage() {}
 
 func (x *RequestLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[8]
+	mi := &file_internal_cluster_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +917,7 @@ func (x *RequestLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestLoad.ProtoReflect.Descriptor instead.
 func (*RequestLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestLoad) GetCompletedCount() uint64 {
@@ -898,7 +969,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +981,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +994,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionLoad) GetId() uint64 {
@@ -964,7 +1035,7 @@ type DemandHistory struct {
 
 func (x *DemandHistory) Reset() {
 	*x = DemandHistory{}
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1047,7 @@ func (x *DemandHistory) String() string {
 func (*DemandHistory) ProtoMessage() {}
 
 func (x *DemandHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1060,7 @@ func (x *DemandHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandHistory.ProtoReflect.Descriptor instead.
 func (*DemandHistory) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DemandHistory) GetObservations() []*DemandHistory_Observation {
@@ -1013,7 +1084,7 @@ type Burst struct {
 
 func (x *Burst) Reset() {
 	*x = Burst{}
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1096,7 @@ func (x *Burst) String() string {
 func (*Burst) ProtoMessage() {}
 
 func (x *Burst) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1109,7 @@ func (x *Burst) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Burst.ProtoReflect.Descriptor instead.
 func (*Burst) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Burst) GetRangeId() uint64 {
@@ -1074,7 +1145,7 @@ type TransactionSample struct {
 
 func (x *TransactionSample) Reset() {
 	*x = TransactionSample{}
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1157,7 @@ func (x *TransactionSample) String() string {
 func (*TransactionSample) ProtoMessage() {}
 
 func (x *TransactionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1170,7 @@ func (x *TransactionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionSample.ProtoReflect.Descriptor instead.
 func (*TransactionSample) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransactionSample) GetUses() []*RouteUse {
@@ -1126,7 +1197,7 @@ type RouteUse struct {
 
 func (x *RouteUse) Reset() {
 	*x = RouteUse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1209,7 @@ func (x *RouteUse) String() string {
 func (*RouteUse) ProtoMessage() {}
 
 func (x *RouteUse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1222,7 @@ func (x *RouteUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteUse.ProtoReflect.Descriptor instead.
 func (*RouteUse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RouteUse) GetRoute() []byte {
@@ -1180,7 +1251,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1263,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1276,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Access) GetLow() []byte {
@@ -1246,7 +1317,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1329,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1342,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatResponse) GetClock() uint64 {
@@ -1347,7 +1418,7 @@ type ReshapeRequest struct {
 
 func (x *ReshapeRequest) Reset() {
 	*x = ReshapeRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1430,7 @@ func (x *ReshapeRequest) String() string {
 func (*ReshapeRequest) ProtoMessage() {}
 
 func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1443,7 @@ func (x *ReshapeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeRequest.ProtoReflect.Descriptor instead.
 func (*ReshapeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReshapeRequest) GetIntent() *Intent {
@@ -1394,7 +1465,7 @@ type ReshapeBatch struct {
 
 func (x *ReshapeBatch) Reset() {
 	*x = ReshapeBatch{}
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1477,7 @@ func (x *ReshapeBatch) String() string {
 func (*ReshapeBatch) ProtoMessage() {}
 
 func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1490,7 @@ func (x *ReshapeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeBatch.ProtoReflect.Descriptor instead.
 func (*ReshapeBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReshapeBatch) GetIntents() []*Intent {
@@ -1445,7 +1516,7 @@ type ReshapeResults struct {
 
 func (x *ReshapeResults) Reset() {
 	*x = ReshapeResults{}
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1528,7 @@ func (x *ReshapeResults) String() string {
 func (*ReshapeResults) ProtoMessage() {}
 
 func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1541,7 @@ func (x *ReshapeResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResults.ProtoReflect.Descriptor instead.
 func (*ReshapeResults) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReshapeResults) GetResults() []*ReshapeResult {
@@ -1495,7 +1566,7 @@ type ReshapeResult struct {
 
 func (x *ReshapeResult) Reset() {
 	*x = ReshapeResult{}
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1578,7 @@ func (x *ReshapeResult) String() string {
 func (*ReshapeResult) ProtoMessage() {}
 
 func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1591,7 @@ func (x *ReshapeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshapeResult.ProtoReflect.Descriptor instead.
 func (*ReshapeResult) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReshapeResult) GetIntentId() uint64 {
@@ -1566,7 +1637,7 @@ type Handoff struct {
 
 func (x *Handoff) Reset() {
 	*x = Handoff{}
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1649,7 @@ func (x *Handoff) String() string {
 func (*Handoff) ProtoMessage() {}
 
 func (x *Handoff) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1662,7 @@ func (x *Handoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handoff.ProtoReflect.Descriptor instead.
 func (*Handoff) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Handoff) GetRange() *Range {
@@ -1625,7 +1696,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1708,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1721,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcquireRequest) GetHandoffs() []*Handoff {
@@ -1671,7 +1742,7 @@ type GetHandoffsRequest struct {
 
 func (x *GetHandoffsRequest) Reset() {
 	*x = GetHandoffsRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1754,7 @@ func (x *GetHandoffsRequest) String() string {
 func (*GetHandoffsRequest) ProtoMessage() {}
 
 func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1767,7 @@ func (x *GetHandoffsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoffsRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoffsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetHandoffsRequest) GetRanges() []*Range {
@@ -1718,7 +1789,7 @@ type SuggestSplitRequest struct {
 
 func (x *SuggestSplitRequest) Reset() {
 	*x = SuggestSplitRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1801,7 @@ func (x *SuggestSplitRequest) String() string {
 func (*SuggestSplitRequest) ProtoMessage() {}
 
 func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[23]
+	mi := &file_internal_cluster_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1814,7 @@ func (x *SuggestSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestSplitRequest.ProtoReflect.Descriptor instead.
 func (*SuggestSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SuggestSplitRequest) GetRangeId() uint64 {
@@ -1770,7 +1841,7 @@ type Boundaries struct {
 
 func (x *Boundaries) Reset() {
 	*x = Boundaries{}
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1853,7 @@ func (x *Boundaries) String() string {
 func (*Boundaries) ProtoMessage() {}
 
 func (x *Boundaries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[24]
+	mi := &file_internal_cluster_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1866,7 @@ func (x *Boundaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Boundaries.ProtoReflect.Descriptor instead.
 func (*Boundaries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Boundaries) GetRoutes() [][]byte {
@@ -1820,7 +1891,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1903,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[25]
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1916,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1879,7 +1950,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1962,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1975,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -1924,7 +1995,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2007,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2020,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -1973,7 +2044,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2056,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2069,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -2048,7 +2119,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2131,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2144,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -2165,7 +2236,7 @@ type SlowTime struct {
 
 func (x *SlowTime) Reset() {
 	*x = SlowTime{}
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2248,7 @@ func (x *SlowTime) String() string {
 func (*SlowTime) ProtoMessage() {}
 
 func (x *SlowTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2261,7 @@ func (x *SlowTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowTime.ProtoReflect.Descriptor instead.
 func (*SlowTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SlowTime) GetNode() uint64 {
@@ -2226,7 +2297,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2309,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2322,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -2280,7 +2351,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2363,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2376,7 @@ func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandHistory_Observation.ProtoReflect.Descriptor instead.
 func (*DemandHistory_Observation) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *DemandHistory_Observation) GetAgeNanos() int64 {
@@ -2347,7 +2418,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2430,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2443,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -2405,7 +2476,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	" \x01(\tR\bhostName\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xde\b\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\x8e\t\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2440,7 +2511,13 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12,\n" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12\x1b\n" +
 	"\thas_proxy\x18\x16 \x01(\bR\bhasProxy\x12D\n" +
-	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\"!\n" +
+	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\x12.\n" +
+	"\x05cache\x18\x1e \x01(\v2\x18.spate.cluster.CacheLoadR\x05cache\"\x83\x01\n" +
+	"\tCacheLoad\x12%\n" +
+	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1f\n" +
+	"\vindex_bytes\x18\x02 \x01(\x03R\n" +
+	"indexBytes\x12.\n" +
+	"\x13capacity_miss_count\x18\x03 \x01(\x03R\x11capacityMissCount\"!\n" +
 	"\vPollRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"1\n" +
 	"\fPollResponse\x12!\n" +
@@ -2590,7 +2667,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2598,70 +2675,72 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*RegisterRequest)(nil),           // 3: spate.cluster.RegisterRequest
 	(*RegisterResponse)(nil),          // 4: spate.cluster.RegisterResponse
 	(*Heartbeat)(nil),                 // 5: spate.cluster.Heartbeat
-	(*PollRequest)(nil),               // 6: spate.cluster.PollRequest
-	(*PollResponse)(nil),              // 7: spate.cluster.PollResponse
-	(*IsolationReport)(nil),           // 8: spate.cluster.IsolationReport
-	(*Usage)(nil),                     // 9: spate.cluster.Usage
-	(*RequestLoad)(nil),               // 10: spate.cluster.RequestLoad
-	(*PartitionLoad)(nil),             // 11: spate.cluster.PartitionLoad
-	(*DemandHistory)(nil),             // 12: spate.cluster.DemandHistory
-	(*Burst)(nil),                     // 13: spate.cluster.Burst
-	(*TransactionSample)(nil),         // 14: spate.cluster.TransactionSample
-	(*RouteUse)(nil),                  // 15: spate.cluster.RouteUse
-	(*Access)(nil),                    // 16: spate.cluster.Access
-	(*HeartbeatResponse)(nil),         // 17: spate.cluster.HeartbeatResponse
-	(*ReshapeRequest)(nil),            // 18: spate.cluster.ReshapeRequest
-	(*ReshapeBatch)(nil),              // 19: spate.cluster.ReshapeBatch
-	(*ReshapeResults)(nil),            // 20: spate.cluster.ReshapeResults
-	(*ReshapeResult)(nil),             // 21: spate.cluster.ReshapeResult
-	(*Handoff)(nil),                   // 22: spate.cluster.Handoff
-	(*AcquireRequest)(nil),            // 23: spate.cluster.AcquireRequest
-	(*GetHandoffsRequest)(nil),        // 24: spate.cluster.GetHandoffsRequest
-	(*SuggestSplitRequest)(nil),       // 25: spate.cluster.SuggestSplitRequest
-	(*Boundaries)(nil),                // 26: spate.cluster.Boundaries
-	(*LookupRequest)(nil),             // 27: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),            // 28: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),              // 29: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),             // 30: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),            // 31: spate.cluster.ProxyHeartbeat
-	(*SlowTime)(nil),                  // 32: spate.cluster.SlowTime
-	(*StorageHealth)(nil),             // 33: spate.cluster.StorageHealth
-	(*DemandHistory_Observation)(nil), // 34: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 35: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),       // 36: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 37: spate.cluster.Intent
-	(*Range)(nil),                     // 38: spate.cluster.Range
-	(*Delta)(nil),                     // 39: spate.cluster.Delta
-	(*State)(nil),                     // 40: spate.cluster.State
+	(*CacheLoad)(nil),                 // 6: spate.cluster.CacheLoad
+	(*PollRequest)(nil),               // 7: spate.cluster.PollRequest
+	(*PollResponse)(nil),              // 8: spate.cluster.PollResponse
+	(*IsolationReport)(nil),           // 9: spate.cluster.IsolationReport
+	(*Usage)(nil),                     // 10: spate.cluster.Usage
+	(*RequestLoad)(nil),               // 11: spate.cluster.RequestLoad
+	(*PartitionLoad)(nil),             // 12: spate.cluster.PartitionLoad
+	(*DemandHistory)(nil),             // 13: spate.cluster.DemandHistory
+	(*Burst)(nil),                     // 14: spate.cluster.Burst
+	(*TransactionSample)(nil),         // 15: spate.cluster.TransactionSample
+	(*RouteUse)(nil),                  // 16: spate.cluster.RouteUse
+	(*Access)(nil),                    // 17: spate.cluster.Access
+	(*HeartbeatResponse)(nil),         // 18: spate.cluster.HeartbeatResponse
+	(*ReshapeRequest)(nil),            // 19: spate.cluster.ReshapeRequest
+	(*ReshapeBatch)(nil),              // 20: spate.cluster.ReshapeBatch
+	(*ReshapeResults)(nil),            // 21: spate.cluster.ReshapeResults
+	(*ReshapeResult)(nil),             // 22: spate.cluster.ReshapeResult
+	(*Handoff)(nil),                   // 23: spate.cluster.Handoff
+	(*AcquireRequest)(nil),            // 24: spate.cluster.AcquireRequest
+	(*GetHandoffsRequest)(nil),        // 25: spate.cluster.GetHandoffsRequest
+	(*SuggestSplitRequest)(nil),       // 26: spate.cluster.SuggestSplitRequest
+	(*Boundaries)(nil),                // 27: spate.cluster.Boundaries
+	(*LookupRequest)(nil),             // 28: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),            // 29: spate.cluster.LookupResponse
+	(*WatchRequest)(nil),              // 30: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),             // 31: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),            // 32: spate.cluster.ProxyHeartbeat
+	(*SlowTime)(nil),                  // 33: spate.cluster.SlowTime
+	(*StorageHealth)(nil),             // 34: spate.cluster.StorageHealth
+	(*DemandHistory_Observation)(nil), // 35: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 36: spate.cluster.LookupResponse.Outcome
+	(*CheckpointReference)(nil),       // 37: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 38: spate.cluster.Intent
+	(*Range)(nil),                     // 39: spate.cluster.Range
+	(*Delta)(nil),                     // 40: spate.cluster.Delta
+	(*State)(nil),                     // 41: spate.cluster.State
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	36, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
-	10, // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
-	11, // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
-	9,  // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
-	13, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
-	14, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
-	16, // 6: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	34, // 7: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
-	15, // 8: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	37, // 9: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	37, // 10: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	21, // 11: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	38, // 12: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	22, // 13: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	38, // 14: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	35, // 15: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	39, // 16: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	40, // 17: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
-	9,  // 18: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	32, // 19: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
-	1,  // 20: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
-	0,  // 21: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	37, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	11, // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
+	12, // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
+	10, // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
+	14, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
+	15, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
+	6,  // 6: spate.cluster.Heartbeat.cache:type_name -> spate.cluster.CacheLoad
+	17, // 7: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	35, // 8: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	16, // 9: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	38, // 10: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	38, // 11: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	22, // 12: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	39, // 13: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	23, // 14: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	39, // 15: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	36, // 16: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	40, // 17: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	41, // 18: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
+	10, // 19: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	33, // 20: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
+	1,  // 21: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
+	0,  // 22: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -2676,7 +2755,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/base/ctxtime"
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
@@ -18,7 +17,6 @@ const (
 	defaultCheckpointInterval = 3 * time.Second
 	// maxEmptyReplaySlots is how many slots without a record, written for reads, call for a checkpoint.
 	maxEmptyReplaySlots = 256
-	compactionInterval  = 500 * time.Millisecond
 	// queueingDuration spans two alarms of a queue that stands.
 	queueingDuration = 120 * time.Millisecond
 )
@@ -90,19 +88,13 @@ func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlu
 }
 
 func (n *Node) runCompactions() {
-	for {
-		hasCompacted, err := n.Engine.Compact(n.ctx)
-		if hasCompacted {
+	n.Engine.RunCompactions(n.ctx, func(err error) {
+		if err == nil {
 			n.checkpoints.isOutdated.Store(true)
-			continue
-		}
-		if err != nil && n.ctx.Err() == nil {
+		} else if n.ctx.Err() == nil {
 			n.logger.Warn("compaction failed", "error", err)
 		}
-		if !ctxtime.Sleep(n.ctx, compactionInterval) {
-			return
-		}
-	}
+	})
 }
 
 // isQueueing reports whether requests have just had to wait for the CPU.

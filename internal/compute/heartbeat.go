@@ -39,6 +39,7 @@ type reporter struct {
 	cpuTime            time.Duration
 	// stolenShare is measured only once a second on an idle node.
 	stolenShare float32
+	missCount   int64
 	// needsAllSizes is set by a response, and cleared by the next report.
 	needsAllSizes atomic.Bool
 }
@@ -64,6 +65,11 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 		r.stolenShare = float32(n.config.TakeStolenShare())
 	}
 	report.StolenShare = r.stolenShare
+	missCount := n.Engine.Files.Counters.CapacityMisses.Load()
+	report.Cache = &cluster.CacheLoad{
+		CapacityBytes: n.config.MemoryBytes / cacheDivisor, IndexBytes: n.Engine.Files.GetIndexBytes(), CapacityMissCount: missCount - r.missCount,
+	}
+	r.missCount = missCount
 	if n.IsDraining() {
 		report.OpenTransactionCount = uint32(n.sessions.GetTransactionCount())
 	}

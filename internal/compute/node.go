@@ -17,6 +17,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/base/cpu"
+	"spate/internal/base/diskcache"
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/cluster/activity"
@@ -75,6 +76,9 @@ type Config struct {
 	MemoryBytes, FixedMemoryBytes int64
 	// SpillDirectories is that of sql.Options.
 	SpillDirectories []string
+	// DiskCache, if not nil, holds DiskCacheBytes of the blocks that the cache has evicted.
+	DiskCache      diskcache.File
+	DiskCacheBytes int64
 	// SlotInterval defaults to 5 to 20 ms by the load and the size of the cluster, CheckpointInterval to 3 s.
 	SlotInterval, CheckpointInterval time.Duration
 	// WaitForIdle and SimulateWork are those of admission.Config.
@@ -179,6 +183,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		ObserveCommit: config.ObserveCommit,
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing
+	if config.DiskCache != nil {
+		n.Engine.Files.EnableDiskTier(n.ctx, config.DiskCache, config.DiskCacheBytes)
+	}
 	n.checkpoints.lock = make(chan struct{}, 1)
 	n.transfers = newTransfers()
 	n.bursts.ranges = map[uint64]*arrivals{}

@@ -19,9 +19,10 @@ const (
 	// time, or if that for one target, whose log has to store it, exceeds maxTargetRemainderBytes.
 	maxRemainderBytes       = 2 << 20
 	maxTargetRemainderBytes = 16 << 20
-	// A target may load rangePrefetchBytes for each range of a batch, or if there is time, batchPrefetchBytes for all.
-	rangePrefetchBytes = 256 << 10
-	batchPrefetchBytes = 4 << 20
+	// A target loads up to batchPrefetchBytes for a batch of any length, hottest blocks first, or urgentBatchPrefetchBytes from an
+	// overloaded source. At 60 MB/s, three batches take less than half of the source's timeout.
+	batchPrefetchBytes       = 16 << 20
+	urgentBatchPrefetchBytes = 8 << 20
 	// copiedBytes of a range's tails and hottest blocks go with the request to prefetch. They cost the source as much as
 	// one transaction, and save the target and storage a GET each. maxBatchCopiedBytes bounds the source's work, and the delay
 	// of transactions on the same connection. See journal/mass-handoff.md.
@@ -103,17 +104,12 @@ func (n *Node) warmTargets(shares map[uint64]*targetShare, isUrgent bool) <-chan
 }
 
 func (n *Node) buildPrefetchRequest(share *targetShare, isUrgent bool) *PrefetchRequest {
-	rangeCount, rangeBytes := int64(len(share.descriptors)), int64(rangePrefetchBytes)
-	if !isUrgent {
-		rangeBytes = max(rangeBytes, batchPrefetchBytes/rangeCount)
+	request := &PrefetchRequest{Descriptors: share.descriptors, BudgetBytes: batchPrefetchBytes, IsHot: share.isHot}
+	if isUrgent {
+		request.BudgetBytes = urgentBatchPrefetchBytes
 	}
-	request := &PrefetchRequest{Descriptors: share.descriptors, BudgetBytes: rangeBytes * rangeCount, IsHot: share.isHot}
-	if share.isHot {
-		return request
-	}
-	for index := range share.descriptors {
-		blocks := n.Engine.Files.ListHotBlocks(share.descriptors[index:index+1], rangeBytes, min(copiedBytes, maxBatchCopiedBytes/rangeCount))
-		request.HotBlocks = append(request.HotBlocks, blocks...)
+	if !share.isHot {
+		request.HotBlocks = n.Engine.Files.ListHotBlocks(share.descriptors, request.BudgetBytes, min(copiedBytes*int64(len(share.descriptors)), maxBatchCopiedBytes))
 	}
 	return request
 }

@@ -338,6 +338,8 @@ type Status struct {
 	IsTermNew bool `protobuf:"varint,16,opt,name=is_term_new,json=isTermNew,proto3" json:"is_term_new,omitempty"`
 	// Nodes whose logs stall while storage also fails the controller's requests for their entries.
 	EntryOutageNodes []uint64 `protobuf:"varint,41,rep,packed,name=entry_outage_nodes,json=entryOutageNodes,proto3" json:"entry_outage_nodes,omitempty"`
+	// Why the caches of the compute nodes are too small, if they are.
+	CacheShortage string `protobuf:"bytes,43,opt,name=cache_shortage,json=cacheShortage,proto3" json:"cache_shortage,omitempty"`
 	// The sum over the processes that the active controller and its predecessors have heard from, ended ones included.
 	Usage         *cluster.Usage       `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	NodeFloors    []*cluster.NodeFloor `protobuf:"bytes,40,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
@@ -493,6 +495,13 @@ func (x *Status) GetEntryOutageNodes() []uint64 {
 		return x.EntryOutageNodes
 	}
 	return nil
+}
+
+func (x *Status) GetCacheShortage() string {
+	if x != nil {
+		return x.CacheShortage
+	}
+	return ""
 }
 
 func (x *Status) GetUsage() *cluster.Usage {
@@ -1459,7 +1468,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12\x1b\n" +
-	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xb2\a\n" +
+	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xd9\a\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1478,7 +1487,8 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x128\n" +
 	"\x18unserved_partition_count\x18\x0f \x01(\rR\x16unservedPartitionCount\x12\x1e\n" +
 	"\vis_term_new\x18\x10 \x01(\bR\tisTermNew\x12,\n" +
-	"\x12entry_outage_nodes\x18) \x03(\x04R\x10entryOutageNodes\x12*\n" +
+	"\x12entry_outage_nodes\x18) \x03(\x04R\x10entryOutageNodes\x12%\n" +
+	"\x0ecache_shortage\x18+ \x01(\tR\rcacheShortage\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
 	"nodeFloors\x129\n" +

@@ -125,6 +125,7 @@ func (m *Status) CloneVT() *Status {
 	r.StartingNodeCount = m.StartingNodeCount
 	r.UnservedPartitionCount = m.UnservedPartitionCount
 	r.IsTermNew = m.IsTermNew
+	r.CacheShortage = m.CacheShortage
 	r.Usage = m.Usage.CloneVT()
 	r.History = m.History.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
@@ -777,6 +778,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if len(m.CacheShortage) > 0 {
+		i -= len(m.CacheShortage)
+		copy(dAtA[i:], m.CacheShortage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CacheShortage)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
 	}
 	if len(m.EntryOutageNodes) > 0 {
 		var pksize2 int
@@ -1929,6 +1939,10 @@ func (m *Status) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.CacheShortage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.History != nil {
 		l = m.History.SizeVT()
@@ -3526,6 +3540,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EntryOutageNodes", wireType)
 			}
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheShortage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CacheShortage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)

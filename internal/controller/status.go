@@ -13,6 +13,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/controller/gc"
 	"spate/internal/controller/liveness"
+	"spate/internal/controller/load"
 )
 
 const (
@@ -62,6 +63,25 @@ func (l *leader) getOfferedLoad(node *cluster.Node) float64 {
 	l.trackerMu.Lock()
 	defer l.trackerMu.Unlock()
 	return l.tracker.GetLoad(node).Offered
+}
+
+// describeCacheShortage returns Status.CacheShortage.
+func (l *leader) describeCacheShortage(view *cluster.View) string {
+	l.trackerMu.Lock()
+	defer l.trackerMu.Unlock()
+	var total load.Cache
+	for _, node := range view.Nodes {
+		if node.IsLive() {
+			total.Add(l.tracker.GetLoad(node).Cache)
+		}
+	}
+	switch {
+	case total.IsThrashing():
+		return fmt.Sprintf("a request misses the full caches %.1f times", total.GetMissesPerRequest())
+	case total.GetIndexShare() > 2*load.MaxIndexShare:
+		return fmt.Sprintf("the indexes of the data files need %.0f%% of the caches", 100*total.GetIndexShare())
+	}
+	return ""
 }
 
 func (l *leader) describeNode(node *cluster.Node) *NodeStatus {
@@ -163,6 +183,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		MinNodes:    uint32(l.Policy.MinNodes), MaxNodes: uint32(l.Policy.MaxNodes), PinnedNodeCount: view.PinnedNodeCount,
 		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.usage.getTotal(), IsTermNew: time.Since(l.electedAt) < processTimeout,
 	}
+	status.CacheShortage = l.describeCacheShortage(view)
 	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
 	status.History = l.describeHistory()
 	for _, node := range view.Nodes {

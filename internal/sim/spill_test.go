@@ -13,6 +13,7 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
@@ -351,7 +352,9 @@ func TestIdleTransactionRetainsBoundedStorageAcrossIngests(t *testing.T) {
 }
 
 func TestPrefetchOfWideRowsIsBounded(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
+	options := getScenarioOptions()
+	options.Switches = tuning.NewSwitches(tuning.Disable(tuning.Blobs)) // A prefetch loads no blobs.
+	runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
 		const rowCount = 300 // twice the cache
 		padding := make([]byte, 200_000)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(padding)

@@ -49,6 +49,7 @@ type Autoscaler struct {
 	config    Config
 	recent    History
 	pools     poolTracker
+	caches    cacheScaler
 	startedAt time.Time
 	// peaks holds the loads within the scale-in delay that no later one exceeded, highest first.
 	peaks []observation
@@ -111,6 +112,12 @@ type decision struct {
 func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	d := decision{Autoscaler: a, Demand: demand, horizon: demand.StartTime + batchInterval}
 	d.present = a.recordDemand(now, demand)
+	if count, reason := a.caches.getFloor(now, demand); count > max(demand.MinCount, a.config.MinNodes) {
+		d.MinCount = count
+		if count >= a.floor {
+			d.FloorReason = reason
+		}
+	}
 	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon)
 	if a.isOutageBacklog(demand, d.present) {
 		addedRate = 0

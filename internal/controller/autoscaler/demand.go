@@ -26,6 +26,7 @@ type Demand struct {
 	PinnedCount, MinCount int
 	// StartTime is how long a new node takes to become ready.
 	StartTime time.Duration
+	Cache     load.Cache
 }
 
 // MeasureDemand returns the load, the rates and the node size of nodes.
@@ -36,6 +37,7 @@ func MeasureDemand(nodes []*load.Node) (demand Demand) {
 		demand.RequestRate += node.ArrivalRate
 		demand.CompletionRate += node.CompletionRate
 		demand.CoresPerNode += node.Cores
+		demand.Cache.Add(node.Cache)
 		waiting += node.Waiting
 		lostCores += node.Cores * node.LostShare
 		if node.IsSaturated {

@@ -77,6 +77,7 @@ type Node struct {
 	StolenShare float64
 	// LostShare is the part of Cores that the allocator does not count.
 	LostShare float64
+	Cache     Cache
 
 	operationCost, arrivalCost unitCost
 	// queuedShare and usedCores are fast averages of the time with a queue and of the CPU time.
@@ -132,6 +133,7 @@ func (n *Node) Observe(now time.Time, heartbeat *cluster.Heartbeat) {
 	n.ReportedAt = now
 	n.IsRefusing = requests.GetRefusedCount() > 0
 	n.HasQueue = n.IsRefusing || queueDelay >= saturatedQueueDelay
+	n.Cache.observe(heartbeat.Cache, completionRate, interval)
 	decay.UpdateAverage(&n.recentStolenShare, float64(heartbeat.StolenShare), interval, SlowTimeConstant/2)
 	decay.UpdateAverage(&n.StolenShare, n.recentStolenShare, interval, stealMemory)
 	n.StolenShare = max(n.StolenShare, n.recentStolenShare)

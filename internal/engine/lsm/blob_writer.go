@@ -78,7 +78,7 @@ func (w *writer) storeBlob(payload []byte, kind blockType, wasCached bool) block
 	}
 	w.startFile(&w.blobFile)
 	w.unyieldedBytes += len(payload)
-	return w.appendBlock(&w.blobFile, payload, kind, wasCached || w.store.cache.hasFreeCapacity())
+	return w.appendBlock(&w.blobFile, payload, kind, wasCached || w.store.cache.hasFreeCapacity(originWideRows))
 }
 
 func (w *writer) finishBlobFile() {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"spate/internal/base/diskcache"
 )
 
 const (
@@ -19,6 +21,10 @@ const (
 	metadataPercent     = 66
 	usedMetadataPercent = 95
 	unpackedPercent     = 25
+	// If misses replace more than 1/frequentMissDivisor of the cache in one generation, the shares of unpacked blocks and of wide rows are
+	// divided by shortageDivisor.
+	frequentMissDivisor = 64
+	shortageDivisor     = 8
 )
 
 // block is a verified block in memory. Its payload is immutable and never reused. A full cache has about 100,000, which
@@ -34,17 +40,21 @@ type block struct {
 	tail  *tableTail
 	entry int32
 	// uses counts recent reads up to maxUses; each pass of the eviction hand takes one away.
-	uses atomic.Int32
-	kind blockType
+	uses   atomic.Int32
+	kind   blockType
+	origin blockOrigin
+	// The cache's mutex guards class.
+	class blockClass
 }
 
 // blockClass selects one of the cache's lists. It is also the index of that list's sentinel.
-type blockClass = int32
+type blockClass uint8
 
 const (
 	classStored blockClass = iota
 	classUnpacked
 	classMetadata
+	classProbation
 	classCount
 )
 
@@ -82,16 +92,6 @@ func (b *block) getMemoryBytes() int64 {
 	return int64(size)
 }
 
-func (b *block) getClass() blockClass {
-	switch {
-	case b.tail != nil || b.kind == typeFilter:
-		return classMetadata
-	case b.address.length == 0:
-		return classUnpacked
-	}
-	return classStored
-}
-
 func (b *block) recordUse() {
 	if uses := b.uses.Load(); uses < maxUses {
 		b.uses.Store(uses + 1)
@@ -108,11 +108,15 @@ type cache struct {
 	loadingBytes atomic.Int64
 	// unpackCount counts the blocks that reads have unpacked.
 	unpackCount atomic.Int64
+	// disk is nil without a disk tier.
+	disk *diskcache.Cache[blockAddress]
 
 	mutex      sync.Mutex
 	capacity   int64
 	classBytes [classCount]int64
-	loads      map[blockAddress]*load
+	// isIncomplete is set for a class that has lost or refused a block for lack of capacity.
+	isIncomplete [classCount]bool
+	loads        map[blockAddress]*load
 	// indexes locates each cached block that has an address in entries.
 	indexes map[blockAddress]int32
 	// entries[class] is the sentinel of a circular list, whose next is the next candidate for eviction.
@@ -120,11 +124,14 @@ type cache struct {
 	freeIndexes []int32
 	// moreCachedPointers holds the cached pointers of a block other than block.cachedPointer.
 	moreCachedPointers map[blockAddress][]*atomic.Pointer[block]
-	// liveFiles holds the files of the node's partitions, and generation counts its replacements.
-	liveFiles  map[FileID]bool
-	generation int32
+	// liveFiles counts the tables of the node's partitions in each file, and generation its updates.
+	liveFiles         map[FileID]int
+	generation        int32
+	hasFrequentMisses bool
 	// regionsRefilledAt is when the budget of regions will be full again.
 	regionsRefilledAt time.Time
+	ghosts            ghostTable
+	skipsProbation    bool
 }
 
 type cacheEntry struct {
@@ -137,10 +144,10 @@ type cacheEntry struct {
 func newCache(capacity int64) *cache {
 	c := &cache{
 		capacity: capacity, loads: map[blockAddress]*load{}, indexes: map[blockAddress]int32{},
-		moreCachedPointers: map[blockAddress][]*atomic.Pointer[block]{},
+		moreCachedPointers: map[blockAddress][]*atomic.Pointer[block]{}, liveFiles: map[FileID]int{},
 	}
 	for class := range classCount {
-		c.entries = append(c.entries, cacheEntry{previous: class, next: class})
+		c.entries = append(c.entries, cacheEntry{previous: int32(class), next: int32(class)})
 	}
 	return c
 }
@@ -149,7 +156,7 @@ func newCache(capacity int64) *cache {
 func (c *cache) getLocked(address blockAddress) *block { return c.entries[c.indexes[address]].block }
 
 func (c *cache) getUsedBytesLocked() int64 {
-	return c.classBytes[classStored] + c.classBytes[classUnpacked] + c.classBytes[classMetadata]
+	return c.classBytes[classStored] + c.classBytes[classUnpacked] + c.classBytes[classMetadata] + c.classBytes[classProbation]
 }
 
 func (c *cache) getUsedBytes() int64 {
@@ -162,10 +169,22 @@ func (c *cache) getUsedBytes() int64 {
 func (c *cache) getFreeBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.getFreeBytesLocked()
+}
+
+func (c *cache) getFreeBytesLocked() int64 {
 	return (c.capacity-c.classBytes[classMetadata])*(100-unpackedPercent)/100 - c.classBytes[classStored] - c.capacity/16
 }
 
-func (c *cache) hasFreeCapacity() bool { return c.getFreeBytes() > 0 }
+// hasFreeCapacity reports whether a block of origin that nobody has asked for should be added.
+func (c *cache) hasFreeCapacity(origin blockOrigin) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if origin == originNarrowRows {
+		return c.getFreeBytesLocked() > 0
+	}
+	return c.getFreeBytesLocked() > c.classBytes[classProbation]
+}
 
 func (c *cache) getCapacity() int64 {
 	c.mutex.Lock()
@@ -180,11 +199,23 @@ func (c *cache) setCapacity(capacity int64) {
 	c.evictDownTo(capacity, true)
 }
 
-func (c *cache) setLiveFiles(files map[FileID]bool) {
+func (c *cache) getClassBytes(class blockClass) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.liveFiles = files
+	return c.classBytes[class]
+}
+
+func (c *cache) startGeneration(tableCountChanges map[FileID]int, missedBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for file, change := range tableCountChanges {
+		c.liveFiles[file] += change
+		if c.liveFiles[file] == 0 {
+			delete(c.liveFiles, file)
+		}
+	}
 	c.generation++
+	c.hasFrequentMisses = missedBytes > c.capacity/frequentMissDivisor
 }
 
 // find returns the cached block at address, or nil. It sets cachedPointer, if not nil, until eviction.
@@ -252,7 +283,8 @@ func (c *cache) insertUnpacked(data dataBlock, cachedPointer *atomic.Pointer[blo
 // addLocked returns false for a page or an unpacked block that does not fit beside the metadata in use.
 func (c *cache) addLocked(b *block) bool {
 	size := b.getMemoryBytes()
-	if !c.evictDownTo(c.capacity-size, b.getClass() == classMetadata) {
+	b.class = c.chooseClass(b)
+	if !c.evictDownTo(c.capacity-size, b.class == classMetadata) {
 		return false
 	}
 	b.entry = int32(len(c.entries))
@@ -262,7 +294,7 @@ func (c *cache) addLocked(b *block) bool {
 		c.entries = append(c.entries, cacheEntry{})
 	}
 	c.entries[b.entry] = cacheEntry{block: b, generation: c.generation}
-	c.classBytes[b.getClass()] += size
+	c.classBytes[b.class] += size
 	c.link(b)
 	return true
 }
@@ -276,6 +308,10 @@ func (c *cache) evictDownTo(byteCount int64, mayEvictUsedMetadata bool) bool {
 	for chances := (maxUses + 1) * len(c.entries); c.getUsedBytesLocked() > byteCount; chances-- {
 		class := c.chooseVictimClass()
 		candidate := c.getCandidate(class)
+		if class == classProbation {
+			c.endProbation(candidate)
+			continue
+		}
 		if class == classMetadata && !mayEvictUsedMetadata && candidate.uses.Load() > 0 && !c.hasExcessUsedMetadata() {
 			c.sweepMetadata()
 			return false
@@ -287,6 +323,8 @@ func (c *cache) evictDownTo(byteCount int64, mayEvictUsedMetadata bool) bool {
 			continue
 		}
 		c.removeLocked(candidate)
+		c.isIncomplete[class] = true
+		c.writeToDisk(candidate)
 		if class != classMetadata {
 			c.sweepMetadata()
 		}
@@ -296,11 +334,19 @@ func (c *cache) evictDownTo(byteCount int64, mayEvictUsedMetadata bool) bool {
 
 func (c *cache) chooseVictimClass() blockClass {
 	stored, unpacked, metadata := c.classBytes[classStored], c.classBytes[classUnpacked], c.classBytes[classMetadata]
+	maxUnpacked := (c.capacity - metadata) * unpackedPercent / 100
+	if c.hasFrequentMisses {
+		maxUnpacked /= shortageDivisor
+	}
 	switch {
+	case c.hasExcessProbation(), stored+unpacked == 0 && c.classBytes[classProbation] > 0:
+		return classProbation
 	case c.hasExcessUsedMetadata() || stored+unpacked == 0,
 		c.hasExcessMetadata() && c.getCandidate(classMetadata).uses.Load() == 0:
 		return classMetadata
-	case unpacked > (c.capacity-metadata)*unpackedPercent/100 || stored == 0:
+	case unpacked > maxUnpacked || stored == 0:
+		return classUnpacked
+	case c.classBytes[classProbation] > 0 && unpacked > 0 && c.getFreeBytesLocked() >= 0:
 		return classUnpacked
 	}
 	return classStored
@@ -322,7 +368,7 @@ func (c *cache) sweepMetadata() {
 	if b == nil {
 		return
 	}
-	if entry := &c.entries[b.entry]; c.generation-entry.generation > graceGenerations && !c.liveFiles[b.address.file] {
+	if entry := &c.entries[b.entry]; c.generation-entry.generation > graceGenerations && c.liveFiles[b.address.file] == 0 {
 		if b.uses.Load() == 0 {
 			c.removeLocked(b)
 			return
@@ -358,7 +404,7 @@ func (c *cache) removeLocked(b *block) {
 		b.cachedPointer.Store(nil)
 		b.cachedPointer = nil
 	}
-	if b.getClass() != classUnpacked {
+	if b.class != classUnpacked {
 		for _, cachedPointer := range c.moreCachedPointers[b.address] {
 			cachedPointer.Store(nil)
 		}
@@ -367,12 +413,12 @@ func (c *cache) removeLocked(b *block) {
 	}
 	c.unlink(b)
 	c.entries[b.entry].block, c.freeIndexes = nil, append(c.freeIndexes, b.entry)
-	c.classBytes[b.getClass()] -= b.getMemoryBytes()
+	c.classBytes[b.class] -= b.getMemoryBytes()
 	b.entry = 0
 }
 
 func (c *cache) link(b *block) {
-	sentinel := b.getClass()
+	sentinel := int32(b.class)
 	last := c.entries[sentinel].previous
 	c.entries[b.entry].previous, c.entries[b.entry].next = last, sentinel
 	c.entries[last].next, c.entries[sentinel].previous = b.entry, b.entry

@@ -15,7 +15,7 @@ func (h *harness) reclaim(p *Partition, retention Retention) (count int) {
 	for ; ; count++ {
 		require.Less(h.t, count, 10)
 		time.Sleep(reclaimInterval)
-		planned := h.store.PlanCompaction([]*View{p.GetView()}, retention)
+		planned := h.store.PlanCompaction([]*View{p.GetView()}, retention, nil)
 		if planned == nil {
 			return count
 		}

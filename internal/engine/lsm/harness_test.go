@@ -163,7 +163,7 @@ func (h *harness) planCompaction(horizon hlc.Timestamp, partitions ...*Partition
 	for _, p := range partitions {
 		views = append(views, p.GetView())
 	}
-	return h.store.PlanCompaction(views, Retention{Horizon: horizon})
+	return h.store.PlanCompaction(views, Retention{Horizon: horizon}, nil)
 }
 
 // compact runs the planned compaction and reports whether there was one.

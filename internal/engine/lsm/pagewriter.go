@@ -82,7 +82,7 @@ func (t *tableTail) startPage() {
 }
 
 func (w *writer) appendPage(payload []byte, kind blockType, wasCached bool) {
-	shouldCache := wasCached || w.store.cache.hasFreeCapacity()
+	shouldCache := wasCached || w.store.cache.hasFreeCapacity(w.getOrigin())
 	w.tail.pageExtents = appendExtent(w.tail.pageExtents, w.appendBlock(&w.file, payload, kind, shouldCache))
 	w.hasCachedPage = w.hasCachedPage || shouldCache
 }

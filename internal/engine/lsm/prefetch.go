@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,15 +21,15 @@ const (
 	preloadDivisor = 4
 )
 
-// Prefetch caches the blocks of hot that have a payload. It then loads the tails of descriptors, the other
-// blocks of hot and the remaining narrow rows, until budgetBytes of blocks or the size of the cache is reached.
+// Prefetch caches the blocks of hot that have a payload. It then loads the other blocks of hot, the tails
+// of descriptors and the remaining narrow rows, until budgetBytes of blocks or the size of the cache is reached.
 func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*BlockReference, budgetBytes int64) error {
 	for _, reference := range hot {
 		if len(reference.Payload) > 0 && reference.Type != 0 {
 			s.cache.insert(newBlock(reference.getAddress(), blockType(reference.Type), reference.Payload))
 		}
 	}
-	var tails, blocks []blockAddress
+	var blocks []blockAddress
 	budgetBytes = min(budgetBytes, s.cache.getCapacity())
 	seen := map[blockAddress]bool{}
 	admit := func(addresses []blockAddress, address blockAddress) []blockAddress {
@@ -41,15 +40,15 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 		budgetBytes -= int64(address.length)
 		return append(addresses, address)
 	}
-	for _, descriptor := range descriptors {
-		for _, reference := range descriptor.GetFiles() {
-			tails = admit(tails, reference.getTailAddress())
-		}
-	}
 	for _, reference := range hot {
 		blocks = admit(blocks, reference.getAddress())
 	}
-	if err := s.prefetchBlocks(ctx, tails, blocks); err != nil {
+	for _, descriptor := range descriptors {
+		for _, reference := range descriptor.GetFiles() {
+			blocks = admit(blocks, reference.getTailAddress())
+		}
+	}
+	if err := s.prefetchBlocks(ctx, blocks); err != nil {
 		return err
 	}
 	var pages []blockAddress
@@ -66,22 +65,18 @@ func (s *Store) Prefetch(ctx context.Context, descriptors []*Descriptor, hot []*
 	return s.prefetchBlocks(ctx, pages)
 }
 
-// prefetchBlocks loads lists in their order, within the window of background GETs.
-func (s *Store) prefetchBlocks(ctx context.Context, lists ...[]blockAddress) error {
-	var ranges [][]blockAddress
-	for _, addresses := range lists {
-		ranges = append(ranges, coalesceRanges(addresses)...)
-	}
+// prefetchBlocks loads blocks within the window of background GETs.
+func (s *Store) prefetchBlocks(ctx context.Context, blocks []blockAddress) error {
 	group, groupContext := errgroup.WithContext(priority.WithClass(ctx, priority.Background))
-	var requestCount atomic.Int64
-	for _, addresses := range ranges {
+	request := &loadRequest{shouldCache: true}
+	for _, addresses := range coalesceRanges(blocks) {
 		weight := min(max(getRangeBytes(addresses), minPrefetchBytes), prefetchWindowBytes)
 		if err := s.prefetchWindow.Acquire(groupContext, weight); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() error {
 			defer s.prefetchWindow.Release(weight)
-			_, err := s.loadRange(groupContext, addresses, true, &requestCount)
+			_, err := s.loadRange(groupContext, addresses, request)
 			return err
 		})
 	}
@@ -133,22 +128,27 @@ func (r *BlockReference) getAddress() blockAddress {
 	return blockAddress{FileID{r.Node, r.Sequence}, r.Offset, r.Length}
 }
 
-// ListHotBlocks returns the cached tails of descriptors, and then the pages within their bounds that reads
-// have recently found in the cache, most used first, up to budgetBytes in all. The first that fit into
-// copiedBytes include their payload.
+// ListHotBlocks returns the tails, filters and pages within descriptors that reads have recently found in the cache, most used first, and
+// then the other cached tails, up to budgetBytes in all. The first that fit into copiedBytes include their payload.
 func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes, copiedBytes int64) []*BlockReference {
-	var tails []*block
+	var usedTails, unusedTails []*block
 	var byUses [maxUses + 1][]*block
 	seen := map[*block]bool{}
 	for _, descriptor := range descriptors {
 		for _, reference := range descriptor.GetFiles() {
 			found := s.cache.find(reference.getTailAddress(), nil)
-			if found == nil {
+			switch {
+			case found == nil:
 				continue
-			} else if !seen[found] {
-				seen[found], tails = true, append(tails, found)
+			case seen[found]:
+			case found.uses.Load() > 0:
+				usedTails = append(usedTails, found)
+			default:
+				unusedTails = append(unusedTails, found)
 			}
-			for address := range found.tail.listPages(reference, keys.Span{Start: descriptor.Start, End: descriptor.End}, matchAnyIndex) {
+			seen[found] = true
+			pages := slices.Collect(found.tail.listPages(reference, keys.Span{Start: descriptor.Start, End: descriptor.End}, matchAnyIndex))
+			for _, address := range found.tail.appendFilters(pages, pages) {
 				if cached := s.cache.find(address, nil); cached != nil && !seen[cached] {
 					seen[cached] = true
 					rank := maxUses - max(cached.uses.Load(), found.tail.getUnpackedUses(address))
@@ -158,7 +158,7 @@ func (s *Store) ListHotBlocks(descriptors []*Descriptor, budgetBytes, copiedByte
 		}
 	}
 	var hot []*BlockReference
-	for _, cached := range append(tails, slices.Concat(byUses[:maxUses]...)...) {
+	for _, cached := range slices.Concat(usedTails, slices.Concat(byUses[:maxUses]...), unusedTails) {
 		address, length := cached.address, int64(cached.address.length)
 		if length > budgetBytes {
 			continue

@@ -38,6 +38,8 @@ type Read struct {
 	countedBytes  int
 	// isBackground keeps the read from changing what the cache holds.
 	isBackground bool
+	// missOrigin is the origin of all blocks in missing.
+	missOrigin blockOrigin
 	// hasMissedBlob tells ReadAhead that a scan needs blobs.
 	hasMissedBlob bool
 	// blobReadAhead, if not nil, gets the blobs that the read needs, and the read continues without them.

@@ -10,6 +10,8 @@ const (
 	// A scan reads ahead maxReadAheadBytes at a time, or 1/readAheadDivisor of the cache if that is less.
 	maxReadAheadBytes = 8 << 20
 	readAheadDivisor  = 16
+	// The blocks of a scan have originScan while it has more than longScanBytes of pages ahead, besides one in each table.
+	longScanBytes = 128 << 10
 	// minTableCostBytes bounds the number of requests that small tables cause.
 	minTableCostBytes = 64 << 10
 )
@@ -33,8 +35,9 @@ func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Parti
 			}
 			blobs.remainingBytes -= minTableCostBytes
 		}
+		read.missOrigin = originScan
 	}
-	for _, pass := range []readAheadPass{{read, window, true}, {read, 2 * window, false}} {
+	for _, pass := range []readAheadPass{{read: read, remainingBytes: window, includesData: true}, {read: read, remainingBytes: 2 * window}} {
 		for p := range partitions {
 			if pass.remainingBytes <= 0 || w.clipSpan(span, keys.Span{Start: p.Span().Start, End: keys.GetRoute(span.End)}).IsEmpty() {
 				break
@@ -45,6 +48,9 @@ func (s *Store) ReadAhead(read *Read, span keys.Span, partitions iter.Seq[*Parti
 				}
 			}
 		}
+		if pass.includesData && pass.pageBytes > longScanBytes {
+			read.missOrigin = originScan
+		}
 	}
 }
 
@@ -52,6 +58,8 @@ type readAheadPass struct {
 	read           *Read
 	remainingBytes int64
 	includesData   bool
+	// pageBytes counts the span's pages in the tables passed, except the last of each.
+	pageBytes int64
 }
 
 // addSegment divides the remaining bytes among layers by their size, because a scan consumes them in that ratio.
@@ -84,6 +92,7 @@ func (r *readAheadPass) addRun(l *layer, span keys.Span, limitBytes int64) (pass
 		if pageIndex == end {
 			continue
 		}
+		r.pageBytes += int64(tail.getPageAddress(t.tail.file, end-1).offset - tail.getPageAddress(t.tail.file, pageIndex).offset)
 		var tableBytes int64
 		for ; pageIndex < end && passedBytes+tableBytes < limitBytes; pageIndex++ {
 			tableBytes += int64(tail.getPageAddress(t.tail.file, pageIndex).length)

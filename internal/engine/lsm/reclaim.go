@@ -15,6 +15,8 @@ const (
 	// reclaimDelay keeps reclamation out of a spike: after a move, the shared files look sparse to both nodes.
 	reclaimDelay    = 5 * time.Minute
 	reclaimInterval = 5 * time.Second
+	// A pass visits every table. After one that finds nothing, reclaimIntervalPerTable bounds their share of the CPU time.
+	reclaimIntervalPerTable = 500 * time.Microsecond
 )
 
 // reclaimer holds the state of the compactions that no flush calls for.
@@ -29,35 +31,40 @@ type reclaimer struct {
 	dividedSince map[string]time.Time
 }
 
-// planReclamation returns a compaction, possibly without jobs, that frees storage or shortens reads.
-func (s *Store) planReclamation(views []*View, retention Retention, now time.Time) *Compaction {
-	r, planned, dividedSince := &s.reclaimer, &Compaction{}, map[string]time.Time{}
-	r.nextPass = now.Add(reclaimInterval)
-	r.findSparseFiles(views, now)
+// planReclamation adds the jobs that free storage or shorten reads.
+func (p *planner) planReclamation(views []*View, now time.Time) {
+	r, dividedSince := &p.reclaimer, map[string]time.Time{}
+	tableCount := r.findSparseFiles(views, now)
 	for _, view := range views {
 		for remaining := view.segments; len(remaining) > 0; {
 			group := cutSegmentGroup(&remaining)
-			if start := string(group[0].routes.Start); s.limits.canUnite(group, retention.Horizon) {
+			if start := string(group[0].routes.Start); p.limits.canUnite(group, p.retention.Horizon) {
 				dividedSince[start] = cmp.Or(r.dividedSince[start], now)
 				if now.Sub(dividedSince[start]) >= reclaimDelay {
-					planned.addJob(view.planUnion(group))
+					union := view.planUnion(group)
+					p.addJob(union, union.inputBytes)
 					continue
 				}
 			}
 			for index := range group {
 				current := &group[index]
-				if next := cmp.Or(s.planGarbage(view, current, retention), r.planSparseTables(view, current, now)); next != nil {
+				if next := cmp.Or(p.planGarbage(view, current, p.retention), r.planSparseTables(view, current, now)); next != nil {
 					next.sparseFiles = r.sparseFiles
-					planned.addJob(next)
+					p.addJob(next, next.inputBytes)
 				}
 			}
 		}
 	}
 	r.dividedSince = dividedSince
-	return planned
+	switch {
+	case p.getResult() == nil && p.running == nil:
+		r.nextPass = now.Add(max(reclaimInterval, time.Duration(tableCount)*reclaimIntervalPerTable))
+	case len(p.large.jobs) == 0 || len(p.small.jobs) == 0: // Otherwise the next call plans the small jobs again.
+		r.nextPass = now.Add(reclaimInterval)
+	}
 }
 
-func (r *reclaimer) findSparseFiles(views []*View, now time.Time) {
+func (r *reclaimer) findSparseFiles(views []*View, now time.Time) (tableCount int) {
 	// deficits holds the bytes that each file lacks to be dense enough.
 	deficits, sharedSince := map[FileID]int64{}, map[blockAddress]time.Time{}
 	addUse := func(file FileID, fileBytes, usedBytes int64) {
@@ -73,6 +80,7 @@ func (r *reclaimer) findSparseFiles(views []*View, now time.Time) {
 	for _, view := range views {
 		for _, current := range view.segments {
 			for _, l := range current.listRuns() {
+				tableCount += len(l.tables)
 				getShare := l.estimateShares(current.routes)
 				for index := range l.tables {
 					t := &l.tables[index]
@@ -95,6 +103,7 @@ func (r *reclaimer) findSparseFiles(views []*View, now time.Time) {
 		}
 	}
 	r.sparseSince, r.sparseFiles, r.sharedSince = sparseSince, sparseFiles, sharedSince
+	return tableCount
 }
 
 // mayRetainBlobs reports whether the table may refer to enough blobs outside routes to pay for its rewrite, which drops them.

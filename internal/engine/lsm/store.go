@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 )
 
@@ -30,6 +31,8 @@ type Counters struct {
 	AppliedBytes, WrittenBytes atomic.Int64
 	// FlushedHistoryBytes counts the versions that a later one in the same flush has superseded, and that a snapshot needed.
 	FlushedHistoryBytes atomic.Int64
+	// CapacityMisses counts the GETs of tails, filters and narrow rows that reads have waited for while the cache was full. Long scans do not count.
+	CapacityMisses atomic.Int64
 	// ScannedVersions counts the versions that scans have visited, tombstones included.
 	ScannedVersions StripedCounter
 }
@@ -40,12 +43,13 @@ type Store struct {
 	IsOverloaded func() bool
 	Counters     Counters
 
-	objects objstore.Store
-	node    uint64
-	limits  limits
-	cache   *cache
-	// These count the bytes of all GETs in flight, and of those in the background.
-	fetchWindow, prefetchWindow *semaphore.Weighted
+	objects  objstore.Store
+	node     uint64
+	limits   limits
+	switches tuning.Switches
+	cache    *cache
+	// These count the bytes of the GETs in flight: for misses, with priority.Background, and for prefetchBlocks.
+	fetchWindow, backgroundWindow, prefetchWindow *semaphore.Weighted
 	// fetchingBytes counts the blocks that calls of Fetch are waiting for.
 	fetchingBytes atomic.Int64
 
@@ -55,9 +59,9 @@ type Store struct {
 	// pending holds the files of Bulk.MarkPending.
 	pending map[uint64]struct{}
 
-	// Only PlanCompaction uses reclaimer, and only WarmCache warmedTables.
-	reclaimer    reclaimer
-	warmedTables map[blockAddress]warmStage
+	// Only PlanCompaction uses reclaimer, and only WarmCache warmer.
+	reclaimer reclaimer
+	warmer    warmer
 }
 
 // limits holds the sizes that shape files and reads. Tests shrink them.
@@ -82,7 +86,7 @@ type limits struct {
 	emptyRangeSteps  int   // least work for which an empty range is remembered
 	pinnedBytes      int   // per Read, before blocks that it no longer uses are released
 	preloadBytes     int64 // of the small jobs of a compaction whose blocks are read together
-	fetchWindowBytes int64 // of the node's GETs in flight
+	fetchWindowBytes int64 // of the node's GETs in flight for misses
 }
 
 var defaultLimits = limits{
@@ -118,19 +122,24 @@ func (l limits) fitCache(cacheBytes int64) limits {
 	return l
 }
 
+func (l *limits) getBackgroundWindowBytes() int64 {
+	return min(l.fetchWindowBytes/2, maxBackgroundWindowBytes)
+}
+
 // NewStore returns the Store of node. objects must retry transient failures itself.
 func NewStore(objects objstore.Store, node uint64, cacheBytes int64) *Store {
 	limits := defaultLimits.fitCache(cacheBytes)
 	return &Store{
-		objects:        objects,
-		node:           node,
-		limits:         limits,
-		cache:          newCache(cacheBytes),
-		fetchWindow:    semaphore.NewWeighted(limits.fetchWindowBytes),
-		prefetchWindow: semaphore.NewWeighted(prefetchWindowBytes),
-		warmedTables:   map[blockAddress]warmStage{},
-		unfinished:     map[uint64]struct{}{},
-		pending:        map[uint64]struct{}{},
+		objects:          objects,
+		node:             node,
+		limits:           limits,
+		cache:            newCache(cacheBytes),
+		fetchWindow:      semaphore.NewWeighted(limits.fetchWindowBytes),
+		backgroundWindow: semaphore.NewWeighted(limits.getBackgroundWindowBytes()),
+		prefetchWindow:   semaphore.NewWeighted(prefetchWindowBytes),
+		warmer:           warmer{descriptors: map[*Descriptor]int{}, tables: map[blockAddress]warmTable{}},
+		unfinished:       map[uint64]struct{}{},
+		pending:          map[uint64]struct{}{},
 	}
 }
 

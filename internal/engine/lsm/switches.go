@@ -6,8 +6,9 @@ import (
 	"spate/internal/kv/tuning"
 )
 
-// ApplySwitches changes the files that s writes. It must precede all other calls.
+// ApplySwitches changes the files that s writes, its compactions and its cache. It must precede all other calls.
 func (s *Store) ApplySwitches(switches tuning.Switches) {
+	s.switches, s.cache.skipsProbation = switches, !switches.IsEnabled(tuning.CacheProbation)
 	l := &s.limits
 	l.blobBytes = switches.GetThreshold(tuning.BlobBytes, l.blobBytes)
 	if !switches.IsEnabled(tuning.Blobs) {

@@ -114,7 +114,7 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 	}
 	// Reading the latest version of a hot row, or its neighbours, should not load a long history.
 	if len(older) > w.store.limits.historyBytes {
-		address := w.appendBlock(&w.file, older, typeHistory, wasCached && w.store.cache.hasFreeCapacity())
+		address := w.appendBlock(&w.file, older, typeHistory, wasCached && w.store.cache.hasFreeCapacity(w.getOrigin()))
 		records = appendExtent(append(bytes.Clone(records[:len(records)-len(older)]), flagOverflow), address)
 		records = binary.LittleEndian.AppendUint64(records, findLowestProposal(older))
 		w.tableBytes += len(older)

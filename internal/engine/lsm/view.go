@@ -18,6 +18,8 @@ type View struct {
 	memoryBytes    int64
 	sizeBytes      int64
 	descriptor     atomic.Pointer[Descriptor]
+	// needsNoMerge is set once PlanCompaction has found no runs to merge at any horizon.
+	needsNoMerge atomic.Bool
 }
 
 // segment is a route range with one stack of layers, newest first. A layer may hold keys outside

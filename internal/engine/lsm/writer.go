@@ -157,9 +157,19 @@ func (w *writer) appendBlock(file *outputFile, payload []byte, kind blockType, s
 		if kind != typeTail {
 			payload = bytes.Clone(payload)
 		}
-		w.store.cache.insert(newBlock(address, kind, payload))
+		added := newBlock(address, kind, payload)
+		added.origin = w.getOrigin()
+		w.store.cache.insert(added)
 	}
 	return address
+}
+
+// getOrigin returns the origin of the pages of the current index.
+func (w *writer) getOrigin() blockOrigin {
+	if len(w.statistics) == 0 {
+		return originNarrowRows
+	}
+	return w.statistics[len(w.statistics)-1].getOrigin()
 }
 
 // startFile does nothing if file has been started.

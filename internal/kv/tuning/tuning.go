@@ -30,6 +30,8 @@ const (
 	FixedSnapshots
 	DelegatedReplay
 	Blobs
+	ConcurrentCompactions
+	CacheProbation
 
 	SubqueryMerging
 	WithInlining
@@ -84,6 +86,7 @@ const (
 	BlobBytes
 	BlobExtentBytes
 	PageBytes
+	SmallJobBytes
 	RedundantRecordRate
 	thresholdCount
 )
@@ -97,7 +100,7 @@ var optimizationNames = [optimizationCount]string{
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	PartialSorts:     "PartialSorts",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
-	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs",
+	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
 }
 
@@ -112,7 +115,7 @@ var thresholds = [thresholdCount]struct {
 	IndexedReads: {"IndexedReads", 2}, LockedRows: {"LockedRows", 2}, SpeculativeOperations: {"SpeculativeOperations", 2},
 	PredictionWaiters: {"PredictionWaiters", 1}, LoggedBytes: {"LoggedBytes", 300}, BulkInsertBytes: {"BulkInsertBytes", 800},
 	BulkInsertInterval: {"BulkInsertInterval", 2}, HeldBytes: {"HeldBytes", 2400}, LargeTransactionBytes: {"LargeTransactionBytes", 1500},
-	BlobBytes: {"BlobBytes", 3}, BlobExtentBytes: {"BlobExtentBytes", 40}, PageBytes: {"PageBytes", 512},
+	BlobBytes: {"BlobBytes", 3}, BlobExtentBytes: {"BlobExtentBytes", 40}, PageBytes: {"PageBytes", 512}, SmallJobBytes: {"SmallJobBytes", 2000},
 	RedundantRecordRate: {"RedundantRecordRate", 20},
 }
 

@@ -120,6 +120,9 @@ func (o observation) getHealth() Health {
 		status := convertStatus(o.source)
 		health.addCausesOf(status)
 		health.addStoreZoneCauses(o.storeLayout, status.Nodes)
+		if shortage := o.source.CacheShortage; shortage != "" {
+			health.addCause(HealthDegraded, "%s: add compute nodes, or raise --memory-limit", shortage)
+		}
 		if nodes := o.source.EntryOutageNodes; len(nodes) > 0 {
 			health.addCause(HealthDegraded, "storage fails requests for the logs of compute nodes %v, so their commits wait", nodes)
 		}

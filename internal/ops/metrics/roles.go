@@ -77,6 +77,13 @@ func (p *Process) WatchCompute(node *compute.Node) {
 		sink.AddCounter("partition_scanned_versions", "Row versions and tombstones that scans visited.", files.ScannedVersions.Load())
 		sink.AddCounter("partition_unpacked_blocks", "Blocks that reads decompressed.", node.Engine.Files.GetUnpackCount())
 		sink.AddGauge("partition_cache_bytes", "Memory of the cache of sorted files.", float64(node.Engine.Files.GetCacheBytes()))
+		sink.AddGauge("partition_cache_capacity_bytes", "Memory that the cache may use now.", float64(node.Engine.Files.GetCacheCapacity()))
+		sink.AddGauge("partition_index_bytes", "Memory that the indexes of the node's sorted files need.", float64(node.Engine.Files.GetIndexBytes()))
+		sink.AddCounter("partition_capacity_misses", "Storage reads of indexes and narrow rows while the cache was full.", files.CapacityMisses.Load())
+		disk := node.Engine.Files.GetDiskCounters()
+		sink.AddCounter("disk_cache_hits", "Blocks that were read from the disk cache.", disk.Hits.Load())
+		sink.AddCounter("disk_cache_failures", "Reads and writes of the disk cache that failed, timed out or returned damaged data.", disk.Failures.Load())
+		sink.AddCounter("disk_cache_written_bytes", "Blocks that were written to the disk cache.", disk.WrittenBytes.Load())
 		sink.AddCounter("log_slots", "Durable slots of the node's log.", int64(node.GetDurableSlot()))
 		slots := &node.Engine.Log.Latency
 		sink.AddHistogram("log_slot_wait_seconds", "Time from the first request for a slot to the start of its PUTs.", &slots.Wait)

@@ -3,8 +3,11 @@ package participant
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/hlc"
 	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
@@ -18,6 +21,8 @@ import (
 
 // versionRetention is how old a snapshot may be when it first reaches a node without having to advance.
 const versionRetention = hlc.Timestamp(time.Second)
+
+const compactionInterval = 500 * time.Millisecond
 
 // addUnflushed requires the central mutex or a latch.
 func (e *Engine) addUnflushed(byteCount int64) {
@@ -173,31 +178,59 @@ func (e *Engine) installRewrite(rewrite *lsm.Rewrite) {
 	rewrite.Finish()
 }
 
-// Compact runs one compaction, and reports whether it changed any partition. The next checkpoint publishes it.
-func (e *Engine) Compact(ctx context.Context) (bool, error) {
-	e.mu.Lock()
-	retention, views := e.getRetention(), e.listViews()
-	e.mu.Unlock()
-	if slices.ContainsFunc(views, func(view *lsm.View) bool { return view.HasDroppedTables(retention) }) {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		for _, owned := range e.state.Partitions {
-			owned.RemoveDroppedTables(retention)
-		}
-		return true, nil
-	}
-	compaction := e.Files.PlanCompaction(views, retention)
-	if compaction == nil {
-		return false, nil
-	}
-	rewrite, err := e.Files.Compact(ctx, compaction, retention)
-	if err != nil {
-		return false, err
+// removeDroppedTables reports whether it has removed a table that holds only dropped indexes.
+func (e *Engine) removeDroppedTables(views []*lsm.View, retention lsm.Retention) bool {
+	if !slices.ContainsFunc(views, func(view *lsm.View) bool { return view.HasDroppedTables(retention) }) {
+		return false
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.installRewrite(rewrite)
-	return true, nil
+	for _, owned := range e.state.Partitions {
+		owned.RemoveDroppedTables(retention)
+	}
+	return true
+}
+
+// RunCompactions compacts until ctx ends, with at most one small and one large compaction at a time. It calls onResult after each,
+// also concurrently. The next checkpoint publishes the change.
+func (e *Engine) RunCompactions(ctx context.Context, onResult func(error)) {
+	var large atomic.Pointer[lsm.Compaction]
+	var background sync.WaitGroup
+	defer background.Wait()
+	compact := func(planned *lsm.Compaction, retention lsm.Retention) {
+		rewrite, err := e.Files.Compact(ctx, planned, retention)
+		if err == nil {
+			e.mu.Lock()
+			e.installRewrite(rewrite)
+			e.mu.Unlock()
+		}
+		onResult(err)
+		if err != nil {
+			ctxtime.Sleep(ctx, compactionInterval)
+		}
+	}
+	for ctx.Err() == nil {
+		running := large.Load() // If it ends after this, views may still have its inputs.
+		e.mu.Lock()
+		retention, views := e.getRetention(), e.listViews()
+		e.mu.Unlock()
+		if e.removeDroppedTables(views, retention) {
+			onResult(nil)
+			continue
+		}
+		switch planned := e.Files.PlanCompaction(views, retention, running); {
+		case planned == nil:
+			ctxtime.Sleep(ctx, compactionInterval)
+		case planned.IsLarge:
+			large.Store(planned)
+			background.Go(func() {
+				compact(planned, retention)
+				large.Store(nil)
+			})
+		default:
+			compact(planned, retention)
+		}
+	}
 }
 
 // listViews requires the exclusive level.
