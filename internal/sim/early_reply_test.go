@@ -40,6 +40,7 @@ func TestRemoteInsertIsAcknowledgedBeforeItsOutcomeArrives(t *testing.T) {
 		"SKIP LOCKED by key":    {"SELECT number FROM jobs WHERE id = 1 AND number = 1 FOR UPDATE SKIP LOCKED", "[1]"},
 		"SKIP LOCKED scan":      {"SELECT number FROM jobs WHERE id = 1 ORDER BY number LIMIT 1 FOR UPDATE SKIP LOCKED", "[1]"},
 		"SKIP LOCKED on parent": {"SELECT id FROM counters WHERE id = 1 FOR UPDATE SKIP LOCKED", "[1]"},
+		"SKIP LOCKED cursor":    {"DECLARE c CURSOR FOR SELECT number FROM jobs WHERE id = 1 ORDER BY number FOR UPDATE SKIP LOCKED; FETCH c", "[1]"},
 		"lock timeout":          {"UPDATE jobs SET state = 2 WHERE id = 1 AND number = 1 RETURNING state", "[2]"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -68,7 +68,8 @@ func (c *Cluster) readSnapshot() (snapshot snapshotRows) {
 		return nil
 	}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
-		if err := runOnce(c.ctx, c.PickNode().Engine, kv.Options{FixesSnapshot: true}, read); err == nil || c.ctx.Err() != nil {
+		node := c.PickNode() // the storage requests of a killed node are retried until their context ends
+		if err := runOnce(node.Process.Context(), node.Engine, kv.Options{FixesSnapshot: true}, read); err == nil || c.ctx.Err() != nil {
 			return snapshot
 		} else if time.Now().After(deadline) {
 			panic("sim: no snapshot could be read within two minutes: " + err.Error())
