@@ -73,7 +73,7 @@ The median fell in every pair. The short runs settle nothing about the p99. PUTs
 
 ## What is left
 
-- Garbage collection. From second 88 to 110, a node had a backlog of credits in 19 seconds. A collection ended in 16 of them or in the second before, against about a quarter of all seconds. Marking takes about 65 ms of CPU time, and sweeping 55,
+- Garbage collection. From second 88 to 110, a node had a backlog of credits in 21 cases of one second. A collection ended in 18 of them or in the second before, against about a fifth of all seconds. By a profile of another run, marking takes about 65 ms of CPU time, and sweeping 55,
   on nodes that used 1.1 to 1.8 of two cores. Fewer allocations or more headroom would help.
 - Uploads of 25 to 40 MB in one second, mostly on nodes that had just started, coincided with several large backlogs of the ramp.
 - A saturated Go process polls its sockets only every 10 ms, which delays votes and PUT responses. This was not measured.

@@ -109,7 +109,7 @@ func newComputeCommand() *cobra.Command {
 	node.registerPeerAddress(command, "127.0.0.1:0")
 	capacity.register(command, "all", "2GiB")
 	command.Flags().StringVar(&config.Instance, "instance", "", "name under which a provisioner started this node")
-	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default: 5ms to 20ms by the load and the size of the cluster)")
+	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default: 5ms to 50ms by the load and the size of the cluster)")
 	return command
 }
 
