@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -52,10 +53,15 @@ func parseInstant(text string) (hlc.Timestamp, error) {
 	if text == "now" {
 		return history.Latest, nil
 	}
-	instant, err := time.Parse(time.RFC3339, text)
+	// A timestamptz is printed with a space, and without the minutes of a whole-hour offset.
+	normalized := strings.Replace(text, " ", "T", 1)
+	instant, err := time.Parse(time.RFC3339, normalized)
+	if err != nil {
+		instant, err = time.Parse("2006-01-02T15:04:05Z07", normalized)
+	}
 	switch {
 	case err != nil:
-		return 0, fmt.Errorf("--at is %q: expected an RFC 3339 time such as 2027-03-01T09:59:30Z or 2027-03-01T10:59:30.5+01:00", text)
+		return 0, fmt.Errorf("--at is %q: expected an RFC 3339 time such as 2027-03-01T09:59:30Z, or a timestamptz such as '2027-03-01 10:59:30.5+01'", text)
 	case instant.After(time.Now()):
 		return 0, fmt.Errorf("--at %s is in the future; it is now %s", text, time.Now().Format(time.RFC3339))
 	case instant.Before(time.Unix(0, 0)):
@@ -84,7 +90,7 @@ func newBranchCreateCommand() *cobra.Command {
 		Example: "  spate branch create undo --at 2027-03-01T09:59:30Z --output-dir undo-data\n  spate dev --data-dir undo-data --port 5434 --admin-port 8434",
 	}
 	registerDataDirectory(command, &directory)
-	at := command.Flags().String("at", "now", "RFC 3339 time within the history that 'spate status' shows")
+	at := command.Flags().String("at", "now", "RFC 3339 time or timestamptz within the history that 'spate status' shows")
 	output := command.Flags().String("output-dir", "", "new data directory for the branch's credentials and settings")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if *output == "" {
