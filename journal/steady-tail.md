@@ -30,7 +30,7 @@ the gain where a compute node's own host causes the tail.
 The wrong guesses were that spare writes should buy a shorter interval, and that aligned slots would help. A prepare that just misses the aligned slot still waits a whole interval, and those are the tail.
 
 The third PUT is a hedge without delay, which `spec/ring.pml` allows already. It costs a fourth copy of each log byte, the segment's included, instead of three. A lightly loaded or throttled log keeps two entries,
-and so does a slot whose third server is being avoided. Above 87 nodes the longer interval would raise the median.
+and so does a slot whose third server is being avoided. Above 64 nodes the longer interval would raise the median.
 
 By itself, in virtual time with 1% of requests up to 300 ms slower (`TestThirdEntryHidesSlowPutsAtTheSamePutRate`), a record's p50/p99 fell from 30.3/53.9 to 29.2/44.0 ms, with 5,040 and 5,054 PUTs.
 
@@ -62,6 +62,21 @@ Four two-core nodes at 22,000 requests/s on uniform shows. Each pair ran at the 
 | 25 s, 1% slow storage requests | 40.0/111, 44.6/113 | 37.6/167, 40.8/81 |
 
 The median fell in every pair. The short runs settle nothing about the p99. PUTs rose by 5 to 13%, probably because a timer's lateness weighs less in a longer interval. CPU time per request stayed within 2%.
+
+## Both, on separate machines
+
+A later run had slower hosts and 62 nodes, so it does not compare with the first: 19% of its requests took over 100 ms, against 3.5%. `release` was gone. Slots left every 30 ms, and `log` took 49 ms of a fast request.
+Of single log requests, 11.1% took over 54 ms, and of slots 8.6%, where independent PUTs would give 3.4%. The assumption of independence was therefore wrong.
+
+The two histograms bound the slower of two PUTs. The model then gives these p50/p99 for a commit on two nodes, at equal write rates:
+
+| Nodes | Three entries | Two, at best | Two, at worst |
+|---|---|---|---|
+| 38 | 60/102 | 62/124 | 65/127 |
+| 62 | 67/107 | 64/124 | 68/126 |
+| 87 | 75/116 | 69/126 | 72/128 |
+
+It favors three entries in two ways: it omits the hedges of two, and assumes that the fourth copy slows no PUT. The limit was lowered from 87 nodes to 64, where the medians meet.
 
 ## Not kept
 
