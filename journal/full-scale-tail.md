@@ -50,3 +50,5 @@ The allocator now balances by the cores that a node really gets, and spreads orp
 1. Does it remove the slow node's tail on real hosts, and what is the worst window then?
 2. Does the controller keep up with copying all logs into the history, which is new and on by default? From 3,000 requests/s that extrapolates to 29 MB/s on one machine.
 3. Does goodput return sooner after a zone's loss?
+
+Its first run used half as much CPU again per request, and every PUT was slower. That raised a fourth question, which only the old build on the same machines answers: is that the code or the hosts?
