@@ -52,3 +52,21 @@ The allocator now balances by the cores that a node really gets, and spreads orp
 3. Does goodput return sooner after a zone's loss?
 
 Its first run used half as much CPU again per request, and every PUT was slower. That raised a fourth question, which only the old build on the same machines answers: is that the code or the hosts?
+
+## Second cluster
+
+One run of each build, each on a new load with the same seed. Neither was checked. **They do not compare as results:** in the first, one of the 12 generators missed its start, because 30 s were too few for its logins, so the peak was 367,000/s.
+In the second, two generators' own machines saturated.
+
+| | `53ba87f9`, 367,000/s | `cfa8600e`, 400,000/s | `cfa8600e` on the first cluster |
+|---|---|---|---|
+| Compute CPU per offered request, µs | 172 | 173 | 103 |
+| Nodes | 62 | 65 | 34 |
+| Slots whose PUTs take over 54 ms | 10% | 49% (a twelfth of the nodes) | 3 to 5% |
+| Completed | 100% | 97.0%; 99.9% on the ten other generators | 100% |
+| Worst window, ms | 1,255 to 1,873 by generator, at a hot shift | Infinite | 5,017 |
+
+So it was the hosts: the same build needs 1.7 times the CPU time on them. A figure from one cluster says little about another.
+The active controller kept up with the history, on 1.6 cores for both controllers against 0.9 without it.
+
+In the first cluster's samples, 18 of 21 backlogs near the peak coincided with a garbage collection of a node that already used 1.4 to 1.8 of its 2 cores. Nothing was changed for that.
