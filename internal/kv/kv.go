@@ -236,7 +236,7 @@ type Mutation struct {
 // Interval is a closed interval of integers.
 type Interval struct{ Min, Max int64 }
 
-// Delta adds Amount to an integer column.
+// Delta adds Amount to an integer column, or assigns Field.
 type Delta struct {
 	Column row.ColumnID
 	Amount int64
@@ -244,6 +244,44 @@ type Delta struct {
 	Condition Interval
 	// Bounds holds the new values that the column's type and CHECK constraints allow.
 	Bounds Interval
+	// Field, unless it is nil, is the encoded field of Column, and the members above are unused. The last commit wins.
+	Field []byte
+}
+
+// Term is the old value of an integer column times Factor.
+type Term struct {
+	Column row.ColumnID
+	Factor int64
+}
+
+// ConstraintKind says what Add returns if a Constraint is false.
+type ConstraintKind uint8
+
+// The kinds, in the order of their evaluation.
+const (
+	// Precondition gives NeedsLock: the statement's WHERE clause may fail.
+	Precondition ConstraintKind = iota
+	// Condition gives NotMatched, like Delta.Condition.
+	Condition
+	// Bound gives NeedsLock, like Delta.Bounds.
+	Bound
+)
+
+// Constraint is true if the sum of Terms lies in Sum.
+type Constraint struct {
+	Kind  ConstraintKind
+	Terms []Term
+	Sum   Interval
+}
+
+// GetConstraintColumns returns the columns that constraints read.
+func GetConstraintColumns(constraints []Constraint) (columns row.Mask) {
+	for index := range constraints {
+		for _, term := range constraints[index].Terms {
+			columns |= row.GetMask(term.Column)
+		}
+	}
+	return columns
 }
 
 // AddResult is the outcome of Add.

@@ -52,7 +52,7 @@ type Writer interface {
 	Write(ctx context.Context, mutations []Mutation) error
 	// Add applies all of deltas (ascending by column) to the row at key, or none, without excluding
 	// other transactions' deltas on that row.
-	Add(ctx context.Context, key []byte, deltas []Delta) (AddResult, error)
+	Add(ctx context.Context, key []byte, deltas []Delta, constraints ...Constraint) (AddResult, error)
 }
 
 // Claimer runs the reads of SKIP LOCKED queries.

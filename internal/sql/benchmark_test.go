@@ -109,11 +109,11 @@ func (r *recordingTxn) Write(ctx context.Context, mutations []kv.Mutation) error
 	return r.Txn.Write(ctx, mutations)
 }
 
-func (r *recordingTxn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
+func (r *recordingTxn) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraints ...kv.Constraint) (kv.AddResult, error) {
 	if r.isReplaying {
 		return r.replay().result, nil
 	}
-	result, err := r.Txn.Add(ctx, key, deltas)
+	result, err := r.Txn.Add(ctx, key, deltas, constraints...)
 	r.calls = append(r.calls, recordedCall{name: "Add", result: result})
 	return result, err
 }

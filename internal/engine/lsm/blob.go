@@ -71,7 +71,7 @@ func appendNarrowFields(buffer, value []byte, blobBytes int) (_ []byte, wideColu
 		switch {
 		case field.Column <= previous || field.Column >= pointerColumn:
 			return buffer[:start], 0
-		case len(field.Bytes)*wideFieldDivisor >= blobBytes:
+		case len(field.Bytes)*wideFieldDivisor >= blobBytes && field.Column != row.OrderColumn:
 			wideColumns |= row.GetMask(field.Column)
 		default:
 			buffer = append(buffer, remaining[:len(remaining)-len(rest)]...)

@@ -143,6 +143,7 @@ func (m *memtable) apply(key []byte, version *Version) {
 	case Delete:
 		value = nil
 	case Delta:
+		value = row.CommitAssignments(value, version.Commit)
 		stored.sum = m.addSum(stored, value)
 	}
 	if version.Commit > m.newestCommit.Load() {

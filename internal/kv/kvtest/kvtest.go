@@ -377,18 +377,32 @@ func (t *transaction) Write(ctx context.Context, mutations []kv.Mutation) error 
 	return nil
 }
 
-func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
+func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraints ...kv.Constraint) (kv.AddResult, error) {
 	value, err := t.Get(ctx, key, kv.ReadOptions{Mode: kv.Exclusive})
 	if value == nil {
 		return kv.NotMatched, err
 	}
-	var amounts []byte
+	var amounts, orders []byte
 	result := kv.Applied
+	for _, kind := range []kv.ConstraintKind{kv.Precondition, kv.Condition, kv.Bound} {
+		switch isTrue, isKnown := evaluateConstraints(value, kind, constraints); {
+		case !isKnown, !isTrue && kind == kv.Precondition:
+			return kv.NeedsLock, nil
+		case !isTrue && kind == kv.Condition:
+			return kv.NotMatched, nil
+		case !isTrue:
+			result = kv.NeedsLock
+		}
+	}
 	for _, delta := range deltas {
+		if delta.Field != nil {
+			amounts, orders = append(amounts, delta.Field...), row.AppendOrder(orders, delta.Column, 0, 0)
+			continue
+		}
 		field := row.FindField(value, delta.Column)
 		sum := field.Integer + delta.Amount
 		switch {
-		case field.Kind != row.Integer:
+		case field.Kind != row.Integer, field.Integer > 1<<60, field.Integer < -1<<60:
 			return kv.NeedsLock, nil
 		case field.Integer < delta.Condition.Min || field.Integer > delta.Condition.Max:
 			return kv.NotMatched, nil
@@ -400,7 +414,28 @@ func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta) (k
 	if result != kv.Applied {
 		return result, nil
 	}
+	if orders != nil {
+		amounts = row.AppendBytes(amounts, row.OrderColumn, orders)
+	}
 	return result, t.Write(ctx, []kv.Mutation{{Key: key, Value: row.AppendSum([]byte{}, value, amounts)}})
+}
+
+// evaluateConstraints evaluates those of kind on the row value. isKnown is false if a term is no integer below 2^56.
+func evaluateConstraints(value []byte, kind kv.ConstraintKind, constraints []kv.Constraint) (isTrue, isKnown bool) {
+	for _, constraint := range constraints {
+		var sum int64
+		for _, term := range constraint.Terms {
+			field := row.FindField(value, term.Column)
+			if product := float64(field.Integer) * float64(term.Factor); field.Kind != row.Integer || max(product, -product) >= 1<<56 {
+				return false, false
+			}
+			sum += field.Integer * term.Factor
+		}
+		if constraint.Kind == kind && (sum < constraint.Sum.Min || sum > constraint.Sum.Max) {
+			return false, true
+		}
+	}
+	return true, true
 }
 
 func (t *transaction) CreateSavepoint() kv.Savepoint {

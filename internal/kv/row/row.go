@@ -117,26 +117,3 @@ func (f *Field) AdvanceTo(encoded []byte, column ColumnID) (rest []byte) {
 	}
 	return encoded
 }
-
-// AppendSum appends base plus delta. delta is a row of integer fields; a column that base lacks
-// counts as zero, so AppendSum also combines two deltas.
-func AppendSum(buffer, base, delta []byte) []byte {
-	for len(delta) > 0 {
-		var addend Field
-		addend, delta = DecodeField(delta)
-		for len(base) > 0 {
-			field, rest := DecodeField(base)
-			if field.Column > addend.Column {
-				break
-			}
-			if field.Column == addend.Column {
-				addend.Integer += field.Integer
-			} else {
-				buffer = append(buffer, base[:len(base)-len(rest)]...)
-			}
-			base = rest
-		}
-		buffer = AppendInteger(buffer, addend.Column, addend.Integer)
-	}
-	return append(buffer, base...)
-}

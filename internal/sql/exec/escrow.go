@@ -1,13 +1,14 @@
 package exec
 
 import (
-	"math"
+	"cmp"
+	"slices"
 
 	"spate/internal/kv"
-	"spate/internal/sql/builtin"
+	"spate/internal/kv/row"
 	"spate/internal/sql/plan"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/tree"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -61,7 +62,6 @@ func (e *escrowAdder) link(next, fallback Step) Step {
 		case result == kv.NeedsLock:
 			return fallback(f)
 		}
-		copy(f.GetRange(e.After.Slots), f.GetRange(e.Before.Slots))
 		return next(f)
 	})
 	if e.Read == nil {
@@ -73,7 +73,11 @@ func (e *escrowAdder) link(next, fallback Step) Step {
 // addOnce adds to the current row, unless the statement has changed it.
 func (e *escrowAdder) addOnce(f *Frame) (result kv.AddResult, err error) {
 	state := e.state.get(f)
-	state.key, err = e.keyScanner.appendSingleKey(f, state.key[:0])
+	if e.keyScanner == nil {
+		state.key = table.AppendPrimaryKey(state.key[:0], e.writer.Table, f.GetRange(e.Before.Slots))
+	} else {
+		state.key, err = e.keyScanner.appendSingleKey(f, state.key[:0])
+	}
 	if err != nil || len(state.key) == 0 {
 		return kv.NotMatched, err
 	} else if e.addedRows == nil {
@@ -92,20 +96,26 @@ func (e *escrowAdder) addOnce(f *Frame) (result kv.AddResult, err error) {
 }
 
 func (e *escrowAdder) add(f *Frame, state *escrowState) (kv.AddResult, error) {
-	state.deltas = state.deltas[:0]
+	copy(f.GetRange(e.After.Slots), f.GetRange(e.Before.Slots))
+	b := &state.builder
+	b.reset()
 	for _, c := range e.Counters {
-		delta, isValid, err := evaluateDelta(c, f)
-		// The locked update meets an error of the values again if a row matches. Subqueries and WITH queries keep theirs.
-		if err != nil && !sqlerr.IsCausedByValues(err) {
-			return kv.NotMatched, err
-		}
-		if !isValid {
-			return kv.NeedsLock, nil
-		}
-		state.deltas = append(state.deltas, delta)
+		b.addCounter(f, c)
 	}
+	b.addComparisons(f, kv.Condition, e.Conditions)
+	b.addComparisons(f, kv.Bound, e.Checks)
+	if !b.needsLock && len(e.Escrow.Assignments) > 0 {
+		b.needsLock, b.err = e.addAssignments(f, b)
+	}
+	// The locked update meets an error of the values again if a row matches. Subqueries and WITH queries keep theirs.
+	if b.err != nil && !sqlerr.IsCausedByValues(b.err) {
+		return kv.NotMatched, b.err
+	} else if b.needsLock {
+		return kv.NeedsLock, nil
+	}
+	slices.SortFunc(b.deltas, func(left, right kv.Delta) int { return cmp.Compare(left.Column, right.Column) })
 	r := f.Execution
-	result, err := r.Txn.Add(r.Context, state.key, state.deltas)
+	result, err := r.Txn.Add(r.Context, state.key, b.deltas, b.constraints...)
 	if err == nil && result == kv.Applied {
 		err = r.Host.RecordKeyChange(e.writer.Table, state.key, f.Before)
 	}
@@ -113,48 +123,54 @@ func (e *escrowAdder) add(f *Frame, state *escrowState) (kv.AddResult, error) {
 }
 
 type escrowState struct {
-	key    []byte
-	deltas []kv.Delta
+	key     []byte
+	builder deltaBuilder
 }
 
-// narrowInterval intersects interval with restrictions. isValid is false if a value is NULL or is no multiple of the
-// column's unit, or if the result is empty.
-func narrowInterval(c *plan.Counter, f *Frame, interval kv.Interval, restrictions []tree.Restriction) (_ kv.Interval, isValid bool, _ error) {
-	for _, r := range restrictions {
-		value, err := f.Evaluate(r.Value)
-		bound, isExact := c.Column.Type.CountUnits(value)
-		if err != nil || !isExact || bound == math.MinInt64 || bound == math.MaxInt64 {
-			return interval, false, err
+// maxAssignedBytes bounds the assigned fields of a delta, which the storage layers copy into each sum.
+const maxAssignedBytes = 512
+
+// addAssignments evaluates the assignments into e.After, and adds their deltas to b. The locked update reports a violated constraint.
+func (e *escrowAdder) addAssignments(f *Frame, b *deltaBuilder) (needsLock bool, _ error) {
+	assignedBytes := 0
+	for _, a := range e.Escrow.Assignments {
+		column := e.writer.Table.Columns[a.Slot-e.After.Slots[0]]
+		value, err := f.Evaluate(a.Value)
+		if err != nil || value.IsNull() && column.NotNull {
+			return true, err
 		}
-		margin := int64(1)
-		if r.Accepted&builtin.Equal != 0 {
-			margin = 0
+		field := column.Type.AppendRowField(nil, column.ID, value)
+		if value.IsNull() {
+			field = row.AppendNull(nil, column.ID)
 		}
-		if r.Accepted&builtin.Less == 0 {
-			interval.Min = max(interval.Min, bound+margin)
+		if assignedBytes += len(field); assignedBytes > maxAssignedBytes {
+			return true, nil
 		}
-		if r.Accepted&builtin.Greater == 0 {
-			interval.Max = min(interval.Max, bound-margin)
+		// The checks are bound to e.Before, where nothing else reads the column.
+		f.slots[a.Slot], f.slots[e.Before.Slots[column.Position]] = value, value
+		b.deltas = append(b.deltas, kv.Delta{Column: column.ID, Field: field})
+	}
+	for _, check := range e.AssignmentChecks {
+		if result, err := f.Evaluate(check); err != nil || !result.IsNull() && !result.Bool() {
+			return true, err
 		}
 	}
-	return interval, interval.Min <= interval.Max, nil
+	return false, nil
 }
 
-// evaluateDelta leaves every unusual case to the locked update by returning false.
-func evaluateDelta(c *plan.Counter, f *Frame) (delta kv.Delta, isValid bool, _ error) {
-	amount, err := f.Evaluate(c.Amount)
-	unitCount, isExact := c.Column.Type.CountUnits(amount)
-	if err != nil || !isExact || unitCount == math.MinInt64 {
-		return delta, false, err
+// newEscrowUpserter returns the step that adds to the row with which the candidate conflicts, and calls next. It inserts the candidate
+// if there is no such row, and calls upsert if Add cannot decide.
+func (n *insertionBuilder) newEscrowUpserter(update *plan.Escrow, next, upsert Step) Step {
+	e := &escrowAdder{changeBuilder: n.changeBuilder, Escrow: update, state: newState[escrowState](n.Builder)}
+	add, insert := e.link(next, upsert), n.newCandidateInserter(next)
+	return func(f *Frame) error {
+		existing, err := f.Batch.FindUnlockedConflict(n.writer, f.GetRange(n.Candidate.Slots), n.Arbiters)
+		if err != nil {
+			return err
+		} else if existing == nil {
+			return insert(f)
+		}
+		copy(f.GetRange(n.Before.Slots), existing)
+		return add(f)
 	}
-	delta.Column, delta.Amount = c.Column.ID, unitCount
-	if c.IsSubtraction {
-		delta.Amount = -delta.Amount
-	}
-	if delta.Condition, isValid, err = narrowInterval(c, f, kv.Interval{Min: math.MinInt64, Max: math.MaxInt64}, c.Conditions); !isValid {
-		return delta, false, err
-	}
-	delta.Bounds.Min, delta.Bounds.Max = c.Column.Type.GetUnitRange()
-	delta.Bounds, isValid, err = narrowInterval(c, f, delta.Bounds, c.Checks)
-	return delta, isValid, err
 }

@@ -21,6 +21,9 @@ func (b *Builder) linkInsert(o *plan.InsertOperator, next Step) Step {
 	if !n.HasConflictClause {
 		return n.Build(o.Input, n.withBeforeTriggers(catalog.OnInsert, n.Candidate, n.newInserter(next)))
 	}
+	if o.Update != nil {
+		return n.Build(o.Input, n.newEscrowUpserter(o.Update, next, n.newUpserter(next)))
+	}
 	if n.Source == nil && len(n.Rows) == 1 || n.IsVolatileAfterSource || n.CallsVolatileRoutine || len(n.TargetTables) > 1 {
 		return n.withArbiterInference(n.Build(o.Input, n.withBeforeTriggers(catalog.OnInsert, n.Candidate, n.newUpserter(next))))
 	}
@@ -95,8 +98,8 @@ func (n *insertionBuilder) newUpserter(next Step) Step {
 			resolve = newRoutineChangeFilter([]*tree.RowLock{{Source: n.Before}}, rejectSecondChange, resolve)
 		}
 	}
-	writer, getArbiters, insert := n.writer, n.newArbiterGetter(), n.newInserter(next)
-	before, candidate, after := n.Before.Slots, n.Candidate.Slots, n.After.Slots
+	writer, getArbiters, insert := n.writer, n.newArbiterGetter(), n.newCandidateInserter(next)
+	before, candidate := n.Before.Slots, n.Candidate.Slots
 	return func(f *Frame) error {
 		existing, err := f.Batch.FindConflict(writer, f.GetRange(candidate), n.newConflictTarget(getArbiters(f)))
 		switch {
@@ -106,8 +109,16 @@ func (n *insertionBuilder) newUpserter(next Step) Step {
 			copy(f.GetRange(before), existing)
 			return resolve(f)
 		}
-		f.clearSlots(before)
-		copy(f.GetRange(after), f.GetRange(candidate))
+		return insert(f)
+	}
+}
+
+// newCandidateInserter returns the step that inserts a candidate without a conflict.
+func (n *insertionBuilder) newCandidateInserter(next Step) Step {
+	insert := n.newInserter(next)
+	return func(f *Frame) error {
+		f.clearSlots(n.Before.Slots)
+		copy(f.GetRange(n.After.Slots), f.GetRange(n.Candidate.Slots))
 		return insert(f)
 	}
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"spate/internal/base/collect"
@@ -9,27 +8,30 @@ import (
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/tree"
-	"spate/internal/sql/types"
 )
 
-// Escrow runs an UPDATE that only adds to counters of one row as kv.Txn.Add, which does not exclude
-// other transactions' additions. The statement never learns a counter's value.
+// Escrow runs an update that adds to counters of one row as kv.Txn.Add, which does not exclude
+// other transactions' additions. The statement never learns the old value of a column that it changes.
 type Escrow struct {
 	Target ChangeTarget
-	// Key yields the primary key. read, which may be nil, reads the other columns that the statement uses.
+	// Key yields the primary key. Read, which may be nil, reads the other columns that the statement uses. ON CONFLICT has neither.
 	Key, Read *TableScan
 	Counters  []*Counter
+	// Assignments holds those that read no changed column, and AssignmentChecks the conjuncts of CHECK constraints on their targets.
+	Assignments      []tree.Assignment
+	AssignmentChecks []*tree.Expression
+	// Conditions holds the restrictions of WHERE on the old counters, and Checks those of CHECK on the new ones.
+	Conditions, Checks []LinearComparison
 	// Filter holds the conjuncts that read no counter.
 	Filter []*tree.Expression
+	// inputs holds the slots that the coordinator reads.
+	inputs tree.SlotSet
 }
 
-// Counter is one assignment column = column ± amount.
+// Counter is an assignment whose Value is linear in its Column.
 type Counter struct {
-	Column        *catalog.Column
-	Amount        *tree.Expression
-	IsSubtraction bool
-	// Conditions holds the restrictions of WHERE on the old value, and checks those of CHECK on the new one.
-	Conditions, Checks []tree.Restriction
+	Column *catalog.Column
+	Value  *Linear
 }
 
 // Each row of an escrow UPDATE ... FROM takes a call, whereas locks are taken in batches. So the planner must expect at most
@@ -62,101 +64,129 @@ func (m *modificationPlanner) planEscrow(locked *Node, needed tree.SlotSet) *Nod
 
 // newEscrow returns nil unless conjuncts give one row, and the statement qualifies. needed holds the slots that RETURNING reads.
 func (m *modificationPlanner) newEscrow(conjuncts []*tree.Expression, needed tree.SlotSet) *Escrow {
-	e, source := &Escrow{Target: m.getTarget()}, m.Before
-	var counterSlots tree.SlotSet
-	for _, a := range m.Assignments {
-		added := m.findCounter(a)
-		if added == nil || needed.Contains(a.Slot) {
-			return nil
-		}
-		e.Counters, counterSlots = append(e.Counters, added), counterSlots.Union(tree.SlotSet{source.Slots[added.Column.Position]})
-	}
-	slices.SortFunc(e.Counters, func(a, b *Counter) int { return cmp.Compare(a.Column.ID, b.Column.ID) })
-	e.Key = m.newTableScan(source, planRequest{conjuncts: conjuncts})
-	if !e.Key.Path.IsSingleKey() || !e.Key.Path.Index.IsPrimary() {
+	if !slices.ContainsFunc(m.Assignments, func(a tree.Assignment) bool { return m.findCounter(a) != nil }) {
 		return nil
 	}
-	conditions, filter := tree.SplitByInputs(e.Key.Path.residual, counterSlots)
-	checks, isValid := m.listChecks(counterSlots)
-	if !isValid || slices.ContainsFunc(filter, (*tree.Expression).IsVolatile) ||
-		!e.addRestrictions(conditions, counterSlots, func(c *Counter) *[]tree.Restriction { return &c.Conditions }) ||
-		!e.addRestrictions(checks, counterSlots, func(c *Counter) *[]tree.Restriction { return &c.Checks }) {
+	key := m.newTableScan(m.Before, planRequest{conjuncts: conjuncts})
+	if !key.Path.IsSingleKey() || !key.Path.Index.IsPrimary() {
 		return nil
 	}
-	// RETURNING reads m.after, which is a copy of m.before.
-	inputs := tree.GetInputs(filter...).Union(needed, collect.Map(m.After.GetPositions(needed), func(position int) int { return source.Slots[position] }))
-	for _, c := range e.Counters {
-		inputs = inputs.Union(c.Amount.Inputs)
-		for _, r := range slices.Concat(c.Conditions, c.Checks) {
-			inputs = inputs.Union(r.Value.Inputs)
-		}
-	}
-	if inputs.Overlaps(counterSlots) {
+	e := m.analyzeEscrow(key.Path.residual, needed)
+	if e == nil {
 		return nil
 	}
-	if inputs.Overlaps(source.Slots) {
-		keyConjuncts := collect.Filter(conjuncts, func(conjunct *tree.Expression) bool { return !slices.Contains(e.Key.Path.residual, conjunct) })
-		e.Read = m.newTableScan(source, planRequest{conjuncts: keyConjuncts, needed: inputs})
+	e.Key = key
+	if e.inputs.Overlaps(m.Before.Slots) {
+		keyConjuncts := collect.Filter(conjuncts, func(conjunct *tree.Expression) bool { return !slices.Contains(key.Path.residual, conjunct) })
+		e.Read = m.newTableScan(m.Before, planRequest{conjuncts: keyConjuncts, needed: e.inputs})
 		e.Read.Options.IsForUpdate = false // An update lock would exclude the other additions.
 	}
-	e.Filter = filter
 	return e
+}
+
+// planEscrow returns the escrow form of ON CONFLICT DO UPDATE for a single row, or nil. Of the existing row, it knows only the primary key.
+func (n *insertionPlanner) planEscrow(needed tree.SlotSet) *Escrow {
+	if !n.isEnabled(tuning.Escrow) || !n.isEnabled(tuning.EscrowUpserts) || n.Candidate == n.After || len(n.Arbiters) != 1 ||
+		!n.writer.AllowsUnlockedConflict(n.Arbiters[0]) || n.Source != nil || len(n.Rows) != 1 || n.LocksAfterChange ||
+		n.mayChangeEarlier(&tree.RowLock{Source: n.Before}) {
+		return nil
+	}
+	keySlots := collect.Map(n.writer.Table.Primary.Keys, func(key *catalog.IndexKey) int { return n.Before.Slots[key.Position] })
+	e := n.analyzeEscrow(tree.SplitConjuncts(n.Condition), needed)
+	if e == nil || slices.ContainsFunc(e.inputs.Intersect(n.Before.Slots), func(slot int) bool {
+		return !slices.Contains(keySlots, slot) || !n.writer.Table.Columns[slot-n.Before.Slots[0]].Type.IsKeyDecodable()
+	}) {
+		return nil
+	}
+	return e
+}
+
+// analyzeEscrow returns nil unless the assignments qualify, with the conjuncts on their row.
+func (m *modificationPlanner) analyzeEscrow(conjuncts []*tree.Expression, needed tree.SlotSet) *Escrow {
+	e, z := &Escrow{Target: m.getTarget()}, &linearizer{source: m.Before}
+	var assignedSlots tree.SlotSet
+	for _, a := range m.Assignments {
+		column := m.findDeltaColumn(a)
+		switch counter := m.findCounter(a); {
+		case counter != nil && !needed.Contains(a.Slot):
+			e.Counters, z.counters = append(e.Counters, counter), z.counters.Union(tree.SlotSet{m.Before.Slots[column.Position]})
+		case counter == nil && column != nil && m.isEnabled(tuning.EscrowAssignments) && !a.Value.HasVolatilePart():
+			e.Assignments, assignedSlots = append(e.Assignments, a), assignedSlots.Union(tree.SlotSet{m.Before.Slots[column.Position]})
+			needed = needed.Subtract(tree.SlotSet{a.Slot})
+		default:
+			return nil
+		}
+	}
+	z.variables = z.counters.Union(m.listVariables().Subtract(assignedSlots))
+	conditions, filter := tree.SplitByInputs(conjuncts, z.counters)
+	if e.Counters == nil || slices.ContainsFunc(filter, (*tree.Expression).IsVolatile) || !z.addComparisons(&e.Conditions, conditions) || !m.addChecks(e, z, assignedSlots) {
+		return nil
+	}
+	// RETURNING reads m.After, which is a copy of m.Before.
+	returned := collect.Map(m.After.GetPositions(needed), func(position int) int { return m.Before.Slots[position] })
+	e.Filter, e.inputs = filter, tree.GetInputs(filter...).Union(needed, returned, tree.GetAssignmentInputs(e.Assignments))
+	for _, c := range e.Counters {
+		e.inputs = e.inputs.Union(c.Value.getInputs())
+	}
+	for _, c := range slices.Concat(e.Conditions, e.Checks) {
+		e.inputs = e.inputs.Union(c.Difference.getInputs())
+	}
+	if e.inputs.Overlaps(z.counters) || e.inputs.Overlaps(assignedSlots) {
+		return nil
+	}
+	return e
+}
+
+// listVariables returns the slots of the columns that the owner of the row can use as a kv.Term.
+func (m *modificationPlanner) listVariables() (slots tree.SlotSet) {
+	for _, column := range m.writer.Table.Columns {
+		if m.isEnabled(tuning.EscrowSums) && column.Type.IsFixedPoint() && m.writer.AllowsDelta(column) {
+			slots = append(slots, m.Before.Slots[column.Position])
+		}
+	}
+	return slots
+}
+
+// findDeltaColumn returns the target of a if a kv.Delta may change it, or nil.
+func (m *modificationPlanner) findDeltaColumn(a tree.Assignment) *catalog.Column {
+	if m.After.Slots.Contains(a.Slot) {
+		if column := m.writer.Table.Columns[a.Slot-m.After.Slots[0]]; m.writer.AllowsDelta(column) {
+			return column
+		}
+	}
+	return nil
 }
 
 // findCounter returns a as a counter, or nil.
 func (m *modificationPlanner) findCounter(a tree.Assignment) *Counter {
-	if !m.After.Slots.Contains(a.Slot) {
+	column, sum := m.findDeltaColumn(a), a.Value
+	if column == nil || !column.Type.IsFixedPoint() || !sum.Inputs.Contains(m.Before.Slots[column.Position]) {
 		return nil
 	}
-	column, sum := m.writer.Table.Columns[a.Slot-m.After.Slots[0]], a.Value
 	if sum.Kind == tree.CastKind && sum.Name == column.Type.String() { // The bounds of the delta do the range check of this cast.
 		sum = sum.Arguments[0]
 	}
-	if !m.writer.AllowsDelta(column) || sum.Kind != tree.CallKind || sum.Name != "+" && sum.Name != "-" || len(sum.Arguments) != 2 ||
-		!isExactNumber(sum) || sum.IsVolatile() {
+	slots := tree.SlotSet{m.Before.Slots[column.Position]}
+	value := (&linearizer{source: m.Before, counters: slots, variables: slots}).linearize(sum)
+	// Without an addition it is no counter: applications use SET c = c to lock a row.
+	if !slices.ContainsFunc(value.listNodes(), func(node *Linear) bool { return node.Operation == LinearSum || node.Operation == LinearDifference }) {
 		return nil
 	}
-	operand, amount := sum.Arguments[0], sum.Arguments[1]
-	if sum.Name == "+" && m.Before.GetColumn(amount) == column {
-		operand, amount = amount, operand
-	}
-	if m.Before.GetColumn(operand) != column || !isExactNumber(amount) {
-		return nil
-	}
-	return &Counter{Column: column, Amount: amount, IsSubtraction: sum.Name == "-"}
+	return &Counter{Column: column, Value: value}
 }
 
-func isExactNumber(e *tree.Expression) bool {
-	return e.ValueType.IsInteger() || e.ValueType.Kind == types.KindNumeric
-}
-
-// listChecks returns the conjuncts of CHECK constraints that read counterSlots. The others held before
-// the update and still do, which isValid confirms.
-func (m *modificationPlanner) listChecks(counterSlots tree.SlotSet) (conjuncts []*tree.Expression, isValid bool) {
+// addChecks adds to e the conjuncts of CHECK constraints that read a changed column, and reports whether they qualify. The others
+// held before the update and still do. A conjunct on assignedSlots must read nothing else, because other columns change concurrently.
+func (m *modificationPlanner) addChecks(e *Escrow, z *linearizer, assignedSlots tree.SlotSet) bool {
 	for _, check := range m.writer.Table.Checks {
 		bound := m.Definitions.BindStored(m.Before, &check.Expression)
-		if check.NotValid || bound.Volatility != builtin.Immutable {
-			return nil, false
-		}
-		reading, _ := tree.SplitByInputs(tree.SplitConjuncts(bound), counterSlots)
-		conjuncts = append(conjuncts, reading...)
-	}
-	return conjuncts, true
-}
-
-// addRestrictions adds each of conjuncts to a list of its counter. It fails unless each is an interval.
-func (e *Escrow) addRestrictions(conjuncts []*tree.Expression, counterSlots tree.SlotSet, getList func(c *Counter) *[]tree.Restriction) bool {
-	for _, conjunct := range conjuncts {
-		r, found := tree.FindRestriction(conjunct, counterSlots)
-		if !found || r.Accepted == builtin.Less|builtin.Greater || !isExactNumber(r.Value) {
+		onAssigned, others := tree.SplitByInputs(tree.SplitConjuncts(bound), assignedSlots)
+		onCounters, _ := tree.SplitByInputs(others, z.counters)
+		if check.NotValid || bound.Volatility != builtin.Immutable || len(tree.GetInputs(onAssigned...).Subtract(assignedSlots)) > 0 ||
+			!z.addComparisons(&e.Checks, onCounters) {
 			return false
 		}
-		index := slices.IndexFunc(e.Counters, func(c *Counter) bool { return c.Column == e.Target.Change.Before.GetColumn(r.Operand) })
-		if index < 0 {
-			return false
-		}
-		list := getList(e.Counters[index])
-		*list = append(*list, r)
+		e.AssignmentChecks = append(e.AssignmentChecks, onAssigned...)
 	}
 	return true
 }

@@ -26,14 +26,18 @@ func (n *insertionPlanner) planValues() *Node {
 	return n.planAssignments(planValues(rows, slots), assignments)
 }
 
-func (n *insertionPlanner) plan() *Node {
+func (n *insertionPlanner) plan(needed tree.SlotSet) *Node {
 	input := n.planValues()
 	if n.Source != nil {
 		source := n.planQuery(n.Source, tree.GetInputs(n.Rows[0]...), nil)
 		input = newPlan("", nil, &NestedLoopOperator{Left: source, Right: input}, source)
 	}
 	input = n.withSequenceDemand(input)
-	return newPlan("Insert on "+n.writer.Table.Name, n.Before.Slots.Union(n.After.Slots), &InsertOperator{Input: input, Target: n.getTarget()}, input)
+	label, update := "Insert on ", n.planEscrow(needed)
+	if update != nil {
+		label = "Escrow Insert on "
+	}
+	return newPlan(label+n.writer.Table.Name, n.Before.Slots.Union(n.After.Slots), &InsertOperator{Input: input, Target: n.getTarget(), Update: update}, input)
 }
 
 // withSequenceDemand lets a VALUES list take all its values of a sequence in one call.

@@ -25,7 +25,7 @@ func (p *planner) planModification(change *tree.Modification, needed tree.SlotSe
 	m := p.newModificationPlanner(change)
 	switch change.Command {
 	case "INSERT":
-		return (&insertionPlanner{m, change.Insertion}).plan()
+		return (&insertionPlanner{m, change.Insertion}).plan(needed)
 	case "UPDATE":
 		return m.planEscrow(m.planChange(needed.Union(tree.GetAssignmentInputs(m.Assignments)), "Update"), needed)
 	case "DELETE":

@@ -62,6 +62,8 @@ type ChangeOperator struct {
 type InsertOperator struct {
 	Input  *Node
 	Target ChangeTarget
+	// Update, which may be nil, is the escrow form of ON CONFLICT DO UPDATE.
+	Update *Escrow
 }
 
 // SequenceDemandOperator announces that its input takes counts times RepeatCount values of the sequences of columns.

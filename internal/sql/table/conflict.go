@@ -177,6 +177,33 @@ func (b *Batch) FindConflict(w *Writer, values []types.Value, target ConflictTar
 	return nil, nil
 }
 
+// AllowsUnlockedConflict reports whether FindUnlockedConflict supports arbiter, and whether FindConflict may repeat its checks.
+func (w *Writer) AllowsUnlockedConflict(arbiter *catalog.Index) bool {
+	return !w.HasTriggers() && !w.HasVolatileAccess && !arbiter.WriteOnly && !arbiter.RejectsNewDuplicates && !arbiter.IsEnforcedByScan() &&
+		!w.schema.MayHaveStaleEntries(arbiter)
+}
+
+// FindUnlockedConflict is FindConflict for one arbiter that does not lock the existing row. Only its primary key is valid.
+func (b *Batch) FindUnlockedConflict(w *Writer, values []types.Value, arbiters []*catalog.Index) ([]types.Value, error) {
+	existing, err := b.FindConflict(w, values, ConflictTarget{Arbiters: arbiters})
+	if existing == nil || err != nil || arbiters[0].IsPrimary() {
+		return existing, err
+	}
+	// FindConflict has validated only that the entry exists, not the row that it leads to.
+	index := w.indexes[slices.IndexFunc(w.indexes, func(index *indexEncoder) bool { return index.Index == arbiters[0] })]
+	key, _, err := index.appendKey(b.host, nil, values)
+	if err != nil {
+		return nil, err
+	}
+	value, err := b.host.GetTransaction().Get(b.host.GetContext(), key, kv.ReadOptions{})
+	if err != nil {
+		return nil, err
+	} else if value == nil {
+		return b.lockRow(w, ConflictTarget{IsUpdate: true}, index, key)
+	}
+	return w.decodeEntry(index, key, value)
+}
+
 // checkEntryIsCurrent returns a unique violation if key is a stale entry of the row existing in index. ON CONFLICT would otherwise
 // act on a row with another key.
 func (b *Batch) checkEntryIsCurrent(w *Writer, index *indexEncoder, key []byte, existing []types.Value) error {

@@ -191,7 +191,7 @@ func (w *Writer) AllowsDelta(column *catalog.Column) bool {
 	for _, parent := range w.parents {
 		used |= parent.childMask
 	}
-	return column.Type.IsFixedPoint() && !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
+	return !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
 }
 
 // WithoutDomainCheck returns a copy of w for a statement that stores in column only values that have its domain already.

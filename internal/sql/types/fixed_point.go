@@ -28,6 +28,9 @@ func (t *Type) getUnitScale() (scale int) {
 	return scale
 }
 
+// GetUnitsPerOne returns the number of units of a fixed-point type in the value 1.
+func (t *Type) GetUnitsPerOne() int64 { return powersOfTen[t.getUnitScale()] }
+
 // GetUnitRange returns the least and the greatest number of units of a fixed-point type, as far as an int64 holds them.
 func (t *Type) GetUnitRange() (minimum, maximum int64) {
 	if t.Kind != KindNumeric {

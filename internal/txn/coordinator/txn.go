@@ -330,7 +330,7 @@ func collectEntries(scan *kv.ScanRequest, result *wire.Result, entries []kv.Entr
 }
 
 // Add implements kv.Txn.
-func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddResult, error) {
+func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraints ...kv.Constraint) (kv.AddResult, error) {
 	t.recordAnchor(keys.GetRoute(key), true)
 	t.sampleEscrow()
 	for _, delta := range deltas {
@@ -338,7 +338,7 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta) (kv.AddRes
 	}
 	op := t.newRequest(wire.Operation_ADD)
 	op.Keys = append(t.keyBuffer[:0], key)
-	op.ColumnDeltas = deltas
+	op.ColumnDeltas, op.SumConstraints = deltas, constraints
 	result, err := t.runAtOwner(ctx, keys.GetRoute(key), op)
 	if err != nil {
 		return 0, err

@@ -22,7 +22,7 @@ const (
 // Decision is the result of Row.Decide.
 type Decision uint8
 
-// Decisions.
+// Decisions. Of Applied, Undecided and Unsupported, the greatest stands for a combination.
 const (
 	// Applied means that every condition and bound holds.
 	Applied Decision = iota
@@ -42,6 +42,8 @@ type Reservation struct {
 	// guard must contain the committed value plus any outcome of the other transactions' deltas, for
 	// the conditions that the transaction evaluated to keep their results.
 	guard kv.Interval
+	// isAssignment is set if the transaction replaces the value. Only other assignments may then be pending in the column.
+	isAssignment bool
 }
 
 // getLimit returns the interval in which the committed value plus the changes of all reservations must lie. A
@@ -72,6 +74,7 @@ func (h *Holder) Clone() Holder { return Holder{slices.Clone(h.reservations)} }
 func (h *Holder) Merge(other *Holder) {
 	for _, added := range other.reservations {
 		if existing := h.findReservation(added.column); existing != nil {
+			existing.isAssignment = existing.isAssignment && added.isAssignment
 			existing.guard = intersectIntervals(existing.guard, added.guard)
 			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
 		} else {
@@ -91,7 +94,11 @@ func (h *Holder) findReservation(column row.ColumnID) *Reservation {
 }
 
 // Row sums the reservations of the holders that it includes, so that the cost of a decision does not grow with their number.
-type Row struct{ totals []columnTotal }
+type Row struct {
+	totals []columnTotal
+	// counters holds the columns that any request has added to, and linkedColumns those of any request with constraints.
+	counters, linkedColumns row.Mask
+}
 
 type columnTotal struct {
 	column row.ColumnID
@@ -99,10 +106,32 @@ type columnTotal struct {
 	change kv.Interval
 	// limit lies within the limit of each. It may still reflect reservations that have been excluded.
 	limit kv.Interval
+	// reservationCount includes assignmentCount.
+	reservationCount, assignmentCount int
+}
+
+func (t *columnTotal) countReservation(reservation *Reservation, increment int) {
+	t.reservationCount += increment
+	if reservation.isAssignment {
+		t.assignmentCount += increment
+	}
+}
+
+// isAssigned reports whether an assignment of column is pending. Like isCounted, it accepts a nil r.
+func (r *Row) isAssigned(column row.ColumnID) bool { return r != nil && r.getTotal(column).assignmentCount > 0 }
+
+// HasAssignments reports whether any assignment is pending.
+func (r *Row) HasAssignments() bool {
+	return slices.ContainsFunc(r.totals, func(total columnTotal) bool { return total.assignmentCount > 0 })
+}
+
+// isCounted reports whether column has a reservation other than an assignment.
+func (r *Row) isCounted(column row.ColumnID) bool {
+	return r != nil && r.getTotal(column).reservationCount > r.getTotal(column).assignmentCount
 }
 
 // Reset prepares r, which must include no holder, for another row.
-func (r *Row) Reset() { r.totals = r.totals[:0] }
+func (r *Row) Reset() { *r = Row{totals: r.totals[:0]} }
 
 func (r *Row) getTotal(column row.ColumnID) *columnTotal {
 	for index := range r.totals {
@@ -120,6 +149,10 @@ func (r *Row) Include(holder *Holder) {
 		reservation := &holder.reservations[index]
 		total := r.getTotal(reservation.column)
 		total.change = addIntervals(total.change, reservation.change)
+		total.countReservation(reservation, 1)
+		if reservation.change != (kv.Interval{}) {
+			r.counters |= row.GetMask(reservation.column)
+		}
 		total.limit = intersectIntervals(total.limit, reservation.getLimit())
 	}
 }
@@ -129,6 +162,7 @@ func (r *Row) Exclude(holder *Holder) {
 	for _, reservation := range holder.reservations {
 		total := r.getTotal(reservation.column)
 		total.change = subtractIntervals(total.change, reservation.change)
+		total.countReservation(&reservation, -1)
 	}
 }
 
@@ -142,6 +176,7 @@ func (r *Row) Reserve(holder *Holder, reservations []Reservation) {
 // Request is a conditional change of one transaction.
 type Request struct {
 	Deltas []kv.Delta
+	Constraints []kv.Constraint
 	// Base is the row without any pending delta.
 	Base []byte
 	// Holder, which may be nil, holds the transaction's earlier reservations, and OwnDeltas the sum of its earlier deltas.
@@ -152,11 +187,27 @@ type Request struct {
 // Decide evaluates request, and appends to buffer the reservations that keep the decision true. holders yields the
 // holders that r includes. A nil r includes none.
 func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reservation) (Decision, []Reservation) {
-	decision := Applied
+	counters := r.recordColumns(&request)
+	decision, buffer := r.decideConstraints(&request, kv.Precondition, counters, buffer)
+	if decision != Applied {
+		return decision, nil
+	}
+	preconditionCount := len(buffer)
+	if decision, buffer = r.decideConstraints(&request, kv.Condition, counters, buffer); decision == NotMatched {
+		return NotMatched, buffer
+	}
+	boundDecision, buffer := r.decideConstraints(&request, kv.Bound, counters, buffer)
+	decision = max(decision, boundDecision)
 	for _, delta := range request.Deltas {
+		if delta.Field != nil {
+			if r.isCounted(delta.Column) {
+				decision = Unsupported
+			}
+			buffer = append(buffer, Reservation{column: delta.Column, guard: newUnboundedInterval(), isAssignment: true})
+			continue
+		}
 		field := row.FindField(request.Base, delta.Column)
-		if field.Kind != row.Integer || field.Integer > maxValue || field.Integer < -maxValue ||
-			delta.Amount > maxAmount || delta.Amount < -maxAmount {
+		if !isSmallInteger(field) || delta.Amount > maxAmount || delta.Amount < -maxAmount || r.isAssigned(delta.Column) {
 			return Unsupported, nil
 		}
 		possible := r.getPossibleValues(delta.Column, field.Integer, request.Holder)
@@ -166,7 +217,7 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 		guard := intersectIntervals(condition, bounds)
 		switch {
 		case isEmpty(intersectIntervals(condition, possible)):
-			return NotMatched, append(buffer[:0], Reservation{column: delta.Column, guard: getMismatchGuard(condition, possible)})
+			return NotMatched, append(buffer[:preconditionCount], Reservation{column: delta.Column, guard: getMismatchGuard(condition, possible)})
 		case isEmpty(intersectIntervals(bounds, possible)):
 			decision = Unsupported
 		case decision != Applied:
@@ -175,12 +226,16 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 		case !r.keepsGuards(delta.Column, shiftInterval(possible, netAmount), request.Holder, holders):
 			decision = Undecided
 		}
-		buffer = append(buffer, Reservation{delta.Column, kv.Interval{Min: min(netAmount, 0), Max: max(netAmount, 0)}, guard})
+		buffer = append(buffer, Reservation{column: delta.Column, change: kv.Interval{Min: min(netAmount, 0), Max: max(netAmount, 0)}, guard: guard})
 	}
 	if decision != Applied {
 		return decision, nil
 	}
 	return Applied, buffer
+}
+
+func isSmallInteger(field row.Field) bool {
+	return field.Kind == row.Integer && field.Integer <= maxValue && field.Integer >= -maxValue
 }
 
 // getPossibleValues spans base plus every outcome of the deltas of the holders other than own.
@@ -199,7 +254,10 @@ func (r *Row) getPossibleValues(column row.ColumnID, base int64, own *Holder) kv
 // SatisfiesGuards reports whether the guards of guarded hold for the row base plus every outcome of the holders other than own.
 func (r *Row) SatisfiesGuards(guarded, own *Holder, base []byte) bool {
 	return !slices.ContainsFunc(guarded.reservations, func(reservation Reservation) bool {
-		return !containsInterval(reservation.guard, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
+		if reservation.isAssignment {
+			return false
+		}
+		return r.isAssigned(reservation.column) || !containsInterval(reservation.guard, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
 	})
 }
 

@@ -34,7 +34,8 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 	if next := p.findSpilledLock(key); !next.isZero() {
 		return next
 	}
-	stored, ok := p.readRow(owned, p.startRead(lockRequest.Columns|row.Existence), key)
+	usedColumns := lockRequest.Columns | kv.GetConstraintColumns(op.SumConstraints)
+	stored, ok := p.readRow(owned, p.startRead(usedColumns|row.Existence), key)
 	if !ok {
 		return blocker{isMiss: true}
 	}
@@ -43,13 +44,14 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 		p.acceptLatestRead(owned, result)
 		return finishAdd(result, kv.NotMatched)
 	}
-	var buffer [4]escrow.Reservation
-	decision, reservations := entry.DecideDeltas(&p.owner, stored, op.ColumnDeltas, buffer[:0])
+	var buffer [8]escrow.Reservation
+	decision, reservations := entry.DecideDeltas(&p.owner, stored, op.ColumnDeltas, buffer[:0], op.SumConstraints...)
 	write := locktable.Write{Columns: lockRequest.Columns, Position: op.Position, Kind: lsm.Delta}
 	switch {
 	case decision == escrow.Unsupported, decision == escrow.Undecided && p.mustNotWaitForOutcomes():
 		return finishAdd(result, kv.NeedsLock)
 	case decision == escrow.Undecided:
+		lockRequest.Columns = usedColumns | entry.GetLinkedColumns(usedColumns)
 		return blocker{entry: entry, request: lockRequest}
 	case decision == escrow.Applied:
 		if next := p.findBlockingReader(entry, key, &write); !next.isZero() {
@@ -71,8 +73,16 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 func (p *participant) encodeDeltas(deltas []kv.Delta, previous *locktable.Write) []byte {
 	var buffer [32]byte
 	encoded := buffer[:0]
+	var orders []byte
 	for _, delta := range deltas {
-		encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
+		if delta.Field == nil {
+			encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
+		} else {
+			encoded, orders = append(encoded, delta.Field...), row.AppendOrder(orders, delta.Column, p.id.Start, p.id.Coordinator)
+		}
+	}
+	if orders != nil {
+		encoded = row.AppendBytes(encoded, row.OrderColumn, orders)
 	}
 	if previous != nil {
 		encoded = row.AppendSum(nil, previous.Value, encoded)

@@ -18,6 +18,7 @@ type Request struct {
 	RowConditions     []row.Condition
 	ElementConditions []kv.KeyCondition
 	ColumnDeltas      []kv.Delta
+	SumConstraints []kv.Constraint
 	OrderBound        kv.OrderBound
 	// ExpectedCount is the number of keys or writes of a GET or WRITE that may be buffered.
 	ExpectedCount int
@@ -39,6 +40,7 @@ func (op *Request) Encode() {
 	op.Conditions = nil
 	op.KeyConditions = nil
 	op.Deltas = nil
+	op.Constraints = nil
 	op.OrderTerms = nil
 	for _, condition := range op.ElementConditions {
 		op.KeyConditions = append(op.KeyConditions, encodeKeyCondition(condition))
@@ -52,8 +54,15 @@ func (op *Request) Encode() {
 	for _, delta := range op.ColumnDeltas {
 		op.Deltas = append(op.Deltas, &Delta{
 			Column: delta.Column, Amount: delta.Amount, ConditionMin: delta.Condition.Min, ConditionMax: delta.Condition.Max,
-			BoundsMin: delta.Bounds.Min, BoundsMax: delta.Bounds.Max,
+			BoundsMin: delta.Bounds.Min, BoundsMax: delta.Bounds.Max, Field: bytes.Clone(delta.Field),
 		})
+	}
+	for _, constraint := range op.SumConstraints {
+		encoded := &Constraint{Kind: uint32(constraint.Kind), SumMin: constraint.Sum.Min, SumMax: constraint.Sum.Max}
+		for _, term := range constraint.Terms {
+			encoded.Columns, encoded.Factors = append(encoded.Columns, term.Column), append(encoded.Factors, term.Factor)
+		}
+		op.Constraints = append(op.Constraints, encoded)
 	}
 }
 
@@ -70,9 +79,16 @@ func (op *Request) Decode() {
 	}
 	for _, delta := range op.Deltas {
 		op.ColumnDeltas = append(op.ColumnDeltas, kv.Delta{
-			Column: delta.Column, Amount: delta.Amount,
+			Column: delta.Column, Amount: delta.Amount, Field: delta.Field,
 			Condition: kv.Interval{Min: delta.ConditionMin, Max: delta.ConditionMax}, Bounds: kv.Interval{Min: delta.BoundsMin, Max: delta.BoundsMax},
 		})
+	}
+	for _, encoded := range op.Constraints {
+		constraint := kv.Constraint{Kind: kv.ConstraintKind(encoded.Kind), Sum: kv.Interval{Min: encoded.SumMin, Max: encoded.SumMax}}
+		for index, column := range encoded.Columns {
+			constraint.Terms = append(constraint.Terms, kv.Term{Column: column, Factor: encoded.Factors[index]})
+		}
+		op.SumConstraints = append(op.SumConstraints, constraint)
 	}
 }
 
@@ -83,7 +99,7 @@ func (op *Request) CloneForBuffer() *Operation {
 	clone := &Operation{
 		Kind: op.Kind, Mode: op.Mode, Wait: op.Wait, Columns: op.GetReadColumns(), Before: op.Before, Scope: op.Scope,
 		GuardsKeys: op.GuardsKeys, UnlockedColumns: op.UnlockedColumns, IsPinned: op.IsPinned, InheritsLock: op.InheritsLock,
-		IsTrackingOnly: op.IsTrackingOnly, Writes: op.Writes, Deltas: op.Deltas,
+		IsTrackingOnly: op.IsTrackingOnly, Writes: op.Writes, Deltas: op.Deltas, Constraints: op.Constraints,
 	}
 	if op.Kind == Operation_SCAN { // a GET may ignore its conditions
 		clone.SpanStart, clone.SpanEnd, clone.FurtherBounds, clone.IsReverse = op.SpanStart, op.SpanEnd, op.FurtherBounds, op.IsReverse
