@@ -118,7 +118,9 @@ func (t *columnTotal) countReservation(reservation *Reservation, increment int) 
 }
 
 // isAssigned reports whether an assignment of column is pending. Like isCounted, it accepts a nil r.
-func (r *Row) isAssigned(column row.ColumnID) bool { return r != nil && r.getTotal(column).assignmentCount > 0 }
+func (r *Row) isAssigned(column row.ColumnID) bool {
+	return r != nil && r.getTotal(column).assignmentCount > 0
+}
 
 // HasAssignments reports whether any assignment is pending.
 func (r *Row) HasAssignments() bool {
@@ -175,7 +177,7 @@ func (r *Row) Reserve(holder *Holder, reservations []Reservation) {
 
 // Request is a conditional change of one transaction.
 type Request struct {
-	Deltas []kv.Delta
+	Deltas      []kv.Delta
 	Constraints []kv.Constraint
 	// Base is the row without any pending delta.
 	Base []byte

@@ -41,7 +41,9 @@ func (l *Lock) Reserve(stored []byte, reservations []escrow.Reservation) {
 }
 
 // GetLinkedColumns is escrow.Row.GetLinkedColumns. e must not be nil.
-func (e *Entry) GetLinkedColumns(columns row.Mask) row.Mask { return e.counters.GetLinkedColumns(columns) }
+func (e *Entry) GetLinkedColumns(columns row.Mask) row.Mask {
+	return e.counters.GetLinkedColumns(columns)
+}
 
 // markViolatedGuards calls isViolated for the other locks on the key of l that have undone reservations.
 func (l *Lock) markViolatedGuards(isViolated func(other *Lock) bool) {

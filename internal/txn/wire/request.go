@@ -18,7 +18,7 @@ type Request struct {
 	RowConditions     []row.Condition
 	ElementConditions []kv.KeyCondition
 	ColumnDeltas      []kv.Delta
-	SumConstraints []kv.Constraint
+	SumConstraints    []kv.Constraint
 	OrderBound        kv.OrderBound
 	// ExpectedCount is the number of keys or writes of a GET or WRITE that may be buffered.
 	ExpectedCount int
