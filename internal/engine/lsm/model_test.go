@@ -36,7 +36,7 @@ func (r modelRow) resolve(read *Read) (value []byte) {
 		case version.Kind != Delta:
 			value, commit, proposal = version.Value, 0, 0
 		case value != nil:
-			value = row.AppendSum([]byte{}, value, version.Value)
+			value = row.AppendSum([]byte{}, value, row.CommitAssignments(version.Value, version.Commit))
 		}
 		commit, proposal = max(commit, version.Commit), max(proposal, version.Proposal)
 	}
@@ -144,7 +144,12 @@ func (m *machine) applyDeltas(t *rapid.T) {
 			commit = rapid.Uint64Range(lowest, commit).Draw(t, "commit")
 		}
 		delta := row.AppendInteger(nil, column, rapid.Int64Range(-500, 500).Draw(t, "amount"))
-		m.apply(t, key, Version{Commit: commit, Kind: Delta, Columns: row.GetMask(column), Value: delta})
+		columns := row.GetMask(column)
+		if length := rapid.IntRange(-20, 20).Draw(t, "assignedLength"); length >= 0 {
+			delta = row.AppendBytes(row.AppendBytes(delta, 3, make([]byte, length)), row.OrderColumn, row.AppendOrder(nil, 3, m.clock, 1))
+			columns |= row.GetMask(3)
+		}
+		m.apply(t, key, Version{Commit: commit, Kind: Delta, Columns: columns, Value: delta})
 	}
 }
 

@@ -1,6 +1,7 @@
 package sqlgen
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -17,6 +18,12 @@ type commitAttempt struct {
 	// proposal is the highest stamp of its COMMIT and PREPARE records, and outcome the commit timestamp that a node has logged.
 	proposal, outcome hlc.Timestamp
 	dependencies      []*commitAttempt
+	id                vote.TransactionID
+}
+
+// compareOrder orders equal commit timestamps as the assignments of deltas do.
+func (a *commitAttempt) compareOrder(b *commitAttempt) int {
+	return cmp.Or(cmp.Compare(a.getTimestamp(), b.getTimestamp()), cmp.Compare(a.id.Start, b.id.Start), cmp.Compare(a.id.Coordinator, b.id.Coordinator))
 }
 
 // getTimestamp returns the commit timestamp. If only recovery has decided the transaction, it follows from the votes.
@@ -78,9 +85,9 @@ func (o *commitObserver) observeRecord(instance string, stamp hlc.Timestamp, rec
 	}
 	switch record.Kind {
 	case nodestate.Record_COMMIT:
-		attempt.proposal = stamp
+		attempt.proposal, attempt.id = stamp, id
 	case nodestate.Record_PREPARE:
-		o.byTransaction[id], attempt.proposal = attempt, max(attempt.proposal, stamp)
+		o.byTransaction[id], attempt.proposal, attempt.id = attempt, max(attempt.proposal, stamp), id
 		for _, dependency := range record.Dependencies {
 			attempt.dependencies = append(attempt.dependencies, o.byTransaction[vote.TransactionID{Coordinator: dependency.Coordinator, Start: dependency.Start}])
 		}
