@@ -61,7 +61,7 @@ func (g *counterGenerator) generateUpdate() string {
 		change += g.generateAmount()
 	}
 	if other := g.pickColumn(); other != g.counter && g.isOneIn(2) {
-		change += ", " + other + " = " + g.pickText("c."+other+" - ", "c."+other+" + ", "") + g.generateAmount()
+		change += ", " + other + " = " + g.pickText("c."+other+" - ", "c."+other+" + ", "c.id + ") + g.generateAmount()
 	}
 	change += g.pickText("", "", ", note = "+g.pickText("'a'", "'b'", "NULL", "'invalid'", "repeat('x', 600)", "c.note || 'x'", "c.total::text", "DEFAULT"),
 		", changed_on = "+g.pickText("'2030-01-01'", "'infinity'", "NULL"))
@@ -69,7 +69,7 @@ func (g *counterGenerator) generateUpdate() string {
 	if !isUpsert {
 		tests = append(tests, fmt.Sprint("id = ", g.IntN(6)))
 	}
-	for range g.IntN(3) {
+	if !g.isOneIn(4) { // With two tests, the order of evaluation would decide between false and an overflow.
 		tests = append(tests, g.generateTest())
 	}
 	if tests != nil {

@@ -202,15 +202,15 @@ func (e *Entry) IsBlocked(owner *Owner, request Request) bool {
 
 func (e *Entry) hasBlockingLock(owner *Owner, request Request) (isBlocked bool) {
 	e.VisitConflicts(owner, request, func(other *Owner) bool {
-		isBlocked = !other.CanPrecede(request.RankLimit) || e.exclusive != nil && e.exclusive.owner == other
+		isBlocked = !e.CanFollow(other, request.RankLimit) || e.exclusive != nil && e.exclusive.owner == other
 		return !isBlocked
 	})
 	return isBlocked
 }
 
 // DecideDeltas evaluates deltas of owner on the row whose committed version is stored.
-func (e *Entry) DecideDeltas(owner *Owner, stored []byte, deltas []kv.Delta, buffer []escrow.Reservation) (escrow.Decision, []escrow.Reservation) {
-	request := escrow.Request{Deltas: deltas, Base: e.ApplyBase(stored)}
+func (e *Entry) DecideDeltas(owner *Owner, stored []byte, deltas []kv.Delta, buffer []escrow.Reservation, constraints ...kv.Constraint) (escrow.Decision, []escrow.Reservation) {
+	request := escrow.Request{Deltas: deltas, Constraints: constraints, Base: e.ApplyBase(stored)}
 	if e == nil {
 		return (*escrow.Row)(nil).Decide(request, nil, buffer)
 	}

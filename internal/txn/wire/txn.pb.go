@@ -239,7 +239,7 @@ func (x Result_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Status.Descriptor instead.
 func (Result_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Operation is a coordinator's request to one participant, which runs one at a time.
@@ -276,7 +276,8 @@ type Operation struct {
 	IsCountOnly bool         `protobuf:"varint,20,opt,name=is_count_only,json=isCountOnly,proto3" json:"is_count_only,omitempty"`
 	Conditions  []*Condition `protobuf:"bytes,21,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// ADD
-	Deltas []*Delta `protobuf:"bytes,22,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	Deltas      []*Delta      `protobuf:"bytes,22,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	Constraints []*Constraint `protobuf:"bytes,150,rep,name=constraints,proto3" json:"constraints,omitempty"`
 	// VALIDATE
 	Target uint64 `protobuf:"varint,23,opt,name=target,proto3" json:"target,omitempty"`
 	// ROLLBACK_TO
@@ -561,6 +562,13 @@ func (x *Operation) GetConditions() []*Condition {
 func (x *Operation) GetDeltas() []*Delta {
 	if x != nil {
 		return x.Deltas
+	}
+	return nil
+}
+
+func (x *Operation) GetConstraints() []*Constraint {
+	if x != nil {
+		return x.Constraints
 	}
 	return nil
 }
@@ -1072,6 +1080,7 @@ type Delta struct {
 	ConditionMax  int64                  `protobuf:"zigzag64,4,opt,name=condition_max,json=conditionMax,proto3" json:"condition_max,omitempty"`
 	BoundsMin     int64                  `protobuf:"zigzag64,5,opt,name=bounds_min,json=boundsMin,proto3" json:"bounds_min,omitempty"`
 	BoundsMax     int64                  `protobuf:"zigzag64,6,opt,name=bounds_max,json=boundsMax,proto3" json:"bounds_max,omitempty"`
+	Field         []byte                 `protobuf:"bytes,7,opt,name=field,proto3" json:"field,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1148,6 +1157,90 @@ func (x *Delta) GetBoundsMax() int64 {
 	return 0
 }
 
+func (x *Delta) GetField() []byte {
+	if x != nil {
+		return x.Field
+	}
+	return nil
+}
+
+// A kv.Constraint, with one element of columns and factors for each term.
+type Constraint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Columns       []uint32               `protobuf:"varint,2,rep,packed,name=columns,proto3" json:"columns,omitempty"`
+	Factors       []int64                `protobuf:"zigzag64,3,rep,packed,name=factors,proto3" json:"factors,omitempty"`
+	SumMin        int64                  `protobuf:"zigzag64,4,opt,name=sum_min,json=sumMin,proto3" json:"sum_min,omitempty"`
+	SumMax        int64                  `protobuf:"zigzag64,5,opt,name=sum_max,json=sumMax,proto3" json:"sum_max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Constraint) Reset() {
+	*x = Constraint{}
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Constraint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Constraint) ProtoMessage() {}
+
+func (x *Constraint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Constraint.ProtoReflect.Descriptor instead.
+func (*Constraint) Descriptor() ([]byte, []int) {
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Constraint) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Constraint) GetColumns() []uint32 {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Constraint) GetFactors() []int64 {
+	if x != nil {
+		return x.Factors
+	}
+	return nil
+}
+
+func (x *Constraint) GetSumMin() int64 {
+	if x != nil {
+		return x.SumMin
+	}
+	return 0
+}
+
+func (x *Constraint) GetSumMax() int64 {
+	if x != nil {
+		return x.SumMax
+	}
+	return 0
+}
+
 type CatalogChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An object ID, or droppedIndexBase plus an index ID.
@@ -1174,7 +1267,7 @@ type CatalogChange struct {
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1279,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1292,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogChange) GetEntry() uint64 {
@@ -1333,7 +1426,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1438,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1451,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Result) GetStatus() Result_Status {
@@ -1619,7 +1712,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1724,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1737,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Outcome) GetCoordinator() uint64 {
@@ -1679,7 +1772,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1784,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1797,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cancellation) GetCoordinator() uint64 {
@@ -1741,7 +1834,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1846,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1859,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetInitiatorCoordinator() uint64 {
@@ -1837,7 +1930,7 @@ type IdleReport struct {
 
 func (x *IdleReport) Reset() {
 	*x = IdleReport{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1942,7 @@ func (x *IdleReport) String() string {
 func (*IdleReport) ProtoMessage() {}
 
 func (x *IdleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1955,7 @@ func (x *IdleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleReport.ProtoReflect.Descriptor instead.
 func (*IdleReport) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdleReport) GetCoordinator() uint64 {
@@ -1896,7 +1989,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2001,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2014,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Prefetch) GetKeys() [][]byte {
@@ -1942,7 +2035,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2047,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2060,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClockReading) GetTimestamp() uint64 {
@@ -1995,7 +2088,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2100,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2113,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Retention) GetCoordinator() uint64 {
@@ -2048,7 +2141,7 @@ type RetainedSnapshot struct {
 
 func (x *RetainedSnapshot) Reset() {
 	*x = RetainedSnapshot{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2153,7 @@ func (x *RetainedSnapshot) String() string {
 func (*RetainedSnapshot) ProtoMessage() {}
 
 func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2166,7 @@ func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshot.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainedSnapshot) GetSnapshot() uint64 {
@@ -2103,7 +2196,7 @@ type ReadLeaseRequest struct {
 
 func (x *ReadLeaseRequest) Reset() {
 	*x = ReadLeaseRequest{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2208,7 @@ func (x *ReadLeaseRequest) String() string {
 func (*ReadLeaseRequest) ProtoMessage() {}
 
 func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2221,7 @@ func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadLeaseRequest) GetHolder() uint64 {
@@ -2171,7 +2264,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2276,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2289,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -2231,7 +2324,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2336,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2349,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{16}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProcedureCall) GetIndex() uint32 {
@@ -2277,7 +2370,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x83\x16\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xbd\x16\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2307,7 +2400,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x15 \x03(\v2\x14.spate.txn.ConditionR\n" +
 	"conditions\x12(\n" +
-	"\x06deltas\x18\x16 \x03(\v2\x10.spate.txn.DeltaR\x06deltas\x12\x16\n" +
+	"\x06deltas\x18\x16 \x03(\v2\x10.spate.txn.DeltaR\x06deltas\x128\n" +
+	"\vconstraints\x18\x96\x01 \x03(\v2\x15.spate.txn.ConstraintR\vconstraints\x12\x16\n" +
 	"\x06target\x18\x17 \x01(\x04R\x06target\x12%\n" +
 	"\x0ediscards_reads\x18\x18 \x01(\bR\rdiscardsReads\x12\x14\n" +
 	"\x05scope\x18/ \x01(\rR\x05scope\x12\x1f\n" +
@@ -2402,7 +2496,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\tOrderTerm\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12&\n" +
 	"\x03key\x18\x02 \x01(\v2\x14.spate.txn.ConditionR\x03key\x12*\n" +
-	"\x05field\x18\x03 \x01(\v2\x14.spate.txn.ConditionR\x05field\"\xbf\x01\n" +
+	"\x05field\x18\x03 \x01(\v2\x14.spate.txn.ConditionR\x05field\"\xd5\x01\n" +
 	"\x05Delta\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12#\n" +
@@ -2411,7 +2505,15 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"bounds_min\x18\x05 \x01(\x12R\tboundsMin\x12\x1d\n" +
 	"\n" +
-	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\xc8\x02\n" +
+	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\x12\x14\n" +
+	"\x05field\x18\a \x01(\fR\x05field\"\x86\x01\n" +
+	"\n" +
+	"Constraint\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\rR\acolumns\x12\x18\n" +
+	"\afactors\x18\x03 \x03(\x12R\afactors\x12\x17\n" +
+	"\asum_min\x18\x04 \x01(\x12R\x06sumMin\x12\x17\n" +
+	"\asum_max\x18\x05 \x01(\x12R\x06sumMax\"\xc8\x02\n" +
 	"\rCatalogChange\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -2545,7 +2647,7 @@ func file_internal_txn_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_txn_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_txn_wire_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
@@ -2554,41 +2656,43 @@ var file_internal_txn_wire_txn_proto_goTypes = []any{
 	(*Condition)(nil),           // 4: spate.txn.Condition
 	(*OrderTerm)(nil),           // 5: spate.txn.OrderTerm
 	(*Delta)(nil),               // 6: spate.txn.Delta
-	(*CatalogChange)(nil),       // 7: spate.txn.CatalogChange
-	(*Result)(nil),              // 8: spate.txn.Result
-	(*Outcome)(nil),             // 9: spate.txn.Outcome
-	(*Cancellation)(nil),        // 10: spate.txn.Cancellation
-	(*Probe)(nil),               // 11: spate.txn.Probe
-	(*IdleReport)(nil),          // 12: spate.txn.IdleReport
-	(*Prefetch)(nil),            // 13: spate.txn.Prefetch
-	(*ClockReading)(nil),        // 14: spate.txn.ClockReading
-	(*Retention)(nil),           // 15: spate.txn.Retention
-	(*RetainedSnapshot)(nil),    // 16: spate.txn.RetainedSnapshot
-	(*ReadLeaseRequest)(nil),    // 17: spate.txn.ReadLeaseRequest
-	(*Grant)(nil),               // 18: spate.txn.Grant
-	(*ProcedureCall)(nil),       // 19: spate.txn.ProcedureCall
-	(*cluster.Range)(nil),       // 20: spate.cluster.Range
+	(*Constraint)(nil),          // 7: spate.txn.Constraint
+	(*CatalogChange)(nil),       // 8: spate.txn.CatalogChange
+	(*Result)(nil),              // 9: spate.txn.Result
+	(*Outcome)(nil),             // 10: spate.txn.Outcome
+	(*Cancellation)(nil),        // 11: spate.txn.Cancellation
+	(*Probe)(nil),               // 12: spate.txn.Probe
+	(*IdleReport)(nil),          // 13: spate.txn.IdleReport
+	(*Prefetch)(nil),            // 14: spate.txn.Prefetch
+	(*ClockReading)(nil),        // 15: spate.txn.ClockReading
+	(*Retention)(nil),           // 16: spate.txn.Retention
+	(*RetainedSnapshot)(nil),    // 17: spate.txn.RetainedSnapshot
+	(*ReadLeaseRequest)(nil),    // 18: spate.txn.ReadLeaseRequest
+	(*Grant)(nil),               // 19: spate.txn.Grant
+	(*ProcedureCall)(nil),       // 20: spate.txn.ProcedureCall
+	(*cluster.Range)(nil),       // 21: spate.cluster.Range
 }
 var file_internal_txn_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
 	4,  // 1: spate.txn.Operation.conditions:type_name -> spate.txn.Condition
 	6,  // 2: spate.txn.Operation.deltas:type_name -> spate.txn.Delta
-	5,  // 3: spate.txn.Operation.order_terms:type_name -> spate.txn.OrderTerm
-	7,  // 4: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
-	3,  // 5: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
-	4,  // 6: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
-	1,  // 7: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
-	4,  // 8: spate.txn.OrderTerm.key:type_name -> spate.txn.Condition
-	4,  // 9: spate.txn.OrderTerm.field:type_name -> spate.txn.Condition
-	2,  // 10: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	20, // 11: spate.txn.Result.hint:type_name -> spate.cluster.Range
-	8,  // 12: spate.txn.Result.further:type_name -> spate.txn.Result
-	16, // 13: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 3: spate.txn.Operation.constraints:type_name -> spate.txn.Constraint
+	5,  // 4: spate.txn.Operation.order_terms:type_name -> spate.txn.OrderTerm
+	8,  // 5: spate.txn.Operation.catalog_changes:type_name -> spate.txn.CatalogChange
+	3,  // 6: spate.txn.Operation.preceding:type_name -> spate.txn.Operation
+	4,  // 7: spate.txn.Operation.key_conditions:type_name -> spate.txn.Condition
+	1,  // 8: spate.txn.Operation.implicit_lock:type_name -> spate.txn.Operation.ImplicitLock
+	4,  // 9: spate.txn.OrderTerm.key:type_name -> spate.txn.Condition
+	4,  // 10: spate.txn.OrderTerm.field:type_name -> spate.txn.Condition
+	2,  // 11: spate.txn.Result.status:type_name -> spate.txn.Result.Status
+	21, // 12: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	9,  // 13: spate.txn.Result.further:type_name -> spate.txn.Result
+	17, // 14: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_wire_txn_proto_init() }
@@ -2602,7 +2706,7 @@ func file_internal_txn_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_wire_txn_proto_rawDesc), len(file_internal_txn_wire_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
