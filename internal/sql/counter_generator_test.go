@@ -40,7 +40,7 @@ func (g *counterGenerator) generateSum(depth int) string {
 		operand = "c." + g.pickColumn()
 	}
 	return strings.NewReplacer("$1", g.generateSum(depth-1), "$2", operand).Replace(g.pickText(
-		"($1 + $2)", "($1 - $2)", "($2 + $1)", "($1 + $2)", "($1 - $2)", "($2 - $1)", "(-$1)", "($1 * $2)", "($2 * $1)", "coalesce($1, $2)", "coalesce($2, $1)",
+		"($1 + $2)", "($1 - $2)", "($2 + $1)", "($1 + $2)", "($1 - $2)", "($2 - $1)", "(-$1)", "($1 * $2)", "($2 * $1)", "coalesce($1, $2)", "coalesce(c.total, $1)",
 		"greatest($1, $2)", "least($2, $1)", "$1::"+g.pickText("smallint", "int", "bigint", "numeric", "numeric(4, 1)")))
 }
 

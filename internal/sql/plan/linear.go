@@ -103,11 +103,14 @@ func (z *linearizer) convertOperation(e *tree.Expression) *Linear {
 	if column := z.source.GetColumn(e); column != nil {
 		return &Linear{Operation: LinearColumn, Column: column}
 	}
-	operation, arguments := LinearValue, e.Arguments
+	operation, arguments, resultType := LinearValue, e.Arguments, e.ValueType
+	if e.Function != nil {
+		resultType = e.Function.Result // A widening cast changes only e.ValueType.
+	}
 	switch isOperator := e.Kind == tree.CallKind && e.Function.Definition == nil; {
 	case e.Kind == tree.CoalesceKind:
 		return z.convertNode(arguments[0])
-	case e.Kind == tree.CastKind && !mayRound(arguments[0].ValueType, e.ValueType):
+	case e.Kind == tree.CastKind && !mayRound(arguments[0].ValueType, resultType):
 		operation = LinearCast
 	case isOperator && e.Name == "-" && len(arguments) == 1:
 		operation = LinearNegation
@@ -122,7 +125,7 @@ func (z *linearizer) convertOperation(e *tree.Expression) *Linear {
 	if operation == LinearValue {
 		return nil
 	}
-	l := &Linear{Operation: operation, Type: e.ValueType}
+	l := &Linear{Operation: operation, Type: resultType}
 	if operation >= LinearProduct {
 		operand, value := arguments[0], arguments[1]
 		if value.Inputs.Overlaps(z.counters) {

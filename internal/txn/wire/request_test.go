@@ -38,7 +38,8 @@ func setNonzeroValue(message protoreflect.Message, field protoreflect.FieldDescr
 }
 
 func TestEveryOperationFieldIsBufferedOrOmitted(t *testing.T) {
-	op := &Request{Operation: &Operation{}, RowConditions: make([]row.Condition, 1), ElementConditions: make([]kv.KeyCondition, 1), ColumnDeltas: make([]kv.Delta, 1)}
+	op := &Request{Operation: &Operation{}, RowConditions: make([]row.Condition, 1), ElementConditions: make([]kv.KeyCondition, 1),
+		ColumnDeltas: make([]kv.Delta, 1), SumConstraints: make([]kv.Constraint, 1)}
 	fields := op.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		setNonzeroValue(op.ProtoReflect(), fields.Get(index))
