@@ -72,3 +72,29 @@ func TestCounterUpdateWaitsIfItCouldChangeAnOpenResult(t *testing.T) {
 		}
 	})
 }
+
+func TestCounterUpdateLocksWhileItsTransactionsReadTheRow(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, createTiers)
+		c.mustRun(t, "INSERT INTO tiers VALUES (1, 'a', 100, 0, 0, 0)")
+		const update = "UPDATE tiers SET sold = sold + 1, note = 'a' WHERE id = 1"
+		// runPurchase reports whether update has blocked that of another transaction.
+		runPurchase := func(followingText string) (isBlocking bool) {
+			first, firstResult := beginUpdate(t, c, update)
+			defer first.Rollback()
+			second, secondResult := beginUpdate(t, c, update)
+			second.Rollback()
+			require.Nil(t, firstResult.err)
+			require.Nil(t, c.runIn(first, followingText).err)
+			require.NoError(t, first.Commit(t.Context(), kv.RequestRecord{}))
+			return secondResult.err != nil
+		}
+		for _, use := range []string{"SELECT * FROM tiers WHERE id = 1", "UPDATE tiers SET buyer = 1 WHERE id = 1"} {
+			assert.False(t, runPurchase(use), use)
+			assert.True(t, runPurchase(use), use)
+			assert.True(t, runPurchase("SELECT total FROM tiers WHERE id = 1"), use)
+			assert.True(t, runPurchase("SELECT 1"), use)
+		}
+		assert.False(t, runPurchase("SELECT 1"))
+	})
+}

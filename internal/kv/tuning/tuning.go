@@ -39,6 +39,10 @@ const (
 	OwnerFilters
 	PartialAggregation
 	JoinedEscrow
+	EscrowSums
+	EscrowAssignments
+	EscrowUpserts
+	LearnedCounterLocks
 	SemiJoins
 	AdaptiveScans
 	IndexUnions
@@ -97,6 +101,7 @@ var optimizationNames = [optimizationCount]string{
 	LockYielding: "LockYielding", LatchOnlySteps: "LatchOnlySteps", UnlatchedReads: "UnlatchedReads", DeferredCommit: "DeferredCommit",
 	FixedSnapshots: "FixedSnapshots", SubqueryMerging: "SubqueryMerging", WithInlining: "WithInlining", PredicatePushdown: "PredicatePushdown",
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
+	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", LearnedCounterLocks: "LearnedCounterLocks",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	PartialSorts:     "PartialSorts",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",

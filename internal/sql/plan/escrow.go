@@ -86,7 +86,7 @@ func (m *modificationPlanner) newEscrow(conjuncts []*tree.Expression, needed tre
 
 // planEscrow returns the escrow form of ON CONFLICT DO UPDATE for a single row, or nil. Of the existing row, it knows only the primary key.
 func (n *insertionPlanner) planEscrow(needed tree.SlotSet) *Escrow {
-	if !n.isEnabled(tuning.Escrow) || n.Candidate == n.After || len(n.Arbiters) != 1 ||
+	if !n.isEnabled(tuning.Escrow) || !n.isEnabled(tuning.EscrowUpserts) || n.Candidate == n.After || len(n.Arbiters) != 1 ||
 		!n.writer.AllowsUnlockedConflict(n.Arbiters[0]) || n.Source != nil || len(n.Rows) != 1 || n.LocksAfterChange ||
 		n.mayChangeEarlier(&tree.RowLock{Source: n.Before}) {
 		return nil
@@ -110,7 +110,7 @@ func (m *modificationPlanner) analyzeEscrow(conjuncts []*tree.Expression, needed
 		switch counter := m.findCounter(a); {
 		case counter != nil && !needed.Contains(a.Slot):
 			e.Counters, z.counters = append(e.Counters, counter), z.counters.Union(tree.SlotSet{m.Before.Slots[column.Position]})
-		case counter == nil && column != nil && !a.Value.HasVolatilePart():
+		case counter == nil && column != nil && m.isEnabled(tuning.EscrowAssignments) && !a.Value.HasVolatilePart():
 			e.Assignments, assignedSlots = append(e.Assignments, a), assignedSlots.Union(tree.SlotSet{m.Before.Slots[column.Position]})
 			needed = needed.Subtract(tree.SlotSet{a.Slot})
 		default:
@@ -140,7 +140,7 @@ func (m *modificationPlanner) analyzeEscrow(conjuncts []*tree.Expression, needed
 // listVariables returns the slots of the columns that the owner of the row can use as a kv.Term.
 func (m *modificationPlanner) listVariables() (slots tree.SlotSet) {
 	for _, column := range m.writer.Table.Columns {
-		if column.Type.IsFixedPoint() && m.writer.AllowsDelta(column) {
+		if m.isEnabled(tuning.EscrowSums) && column.Type.IsFixedPoint() && m.writer.AllowsDelta(column) {
 			slots = append(slots, m.Before.Slots[column.Position])
 		}
 	}

@@ -332,10 +332,15 @@ func collectEntries(scan *kv.ScanRequest, result *wire.Result, entries []kv.Entr
 // Add implements kv.Txn.
 func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraints ...kv.Constraint) (kv.AddResult, error) {
 	t.recordAnchor(keys.GetRoute(key), true)
-	t.sampleEscrow()
-	for _, delta := range deltas {
-		t.recordWrite(&nodestate.Write{Key: key, Columns: row.GetMask(delta.Column), Kind: lsm.Delta})
+	var columns row.Mask
+	for index := range deltas {
+		columns |= row.GetMask(deltas[index].Column)
 	}
+	if t.interceptors.PrepareAdd(key, columns) {
+		return kv.NeedsLock, nil
+	}
+	t.sampleEscrow()
+	t.recordWrite(&nodestate.Write{Key: key, Columns: columns, Kind: lsm.Delta})
 	op := t.newRequest(wire.Operation_ADD)
 	op.Keys = append(t.keyBuffer[:0], key)
 	op.ColumnDeltas, op.SumConstraints = deltas, constraints
@@ -345,6 +350,7 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraint
 	}
 	outcome := kv.AddResult(result.Count)
 	if outcome == kv.Applied {
+		t.interceptors.RecordAppliedAdd(key)
 		t.statistics.HasWrites = true
 		t.writtenBytes += len(key) + participant.LockOverheadBytes
 	}

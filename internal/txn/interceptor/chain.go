@@ -42,6 +42,7 @@ type Shared struct {
 	*host.Host
 	sites       siteTable
 	counters    counterTable
+	useScores   useScoreTable
 	predictions predictionCache
 }
 
@@ -67,6 +68,7 @@ type Chain struct {
 	speculation  speculation
 	predictions  predictionUse
 	learnedLocks learnedLocks
+	counterUses  counterUses
 }
 
 // cacheCount is the number of leading interceptors that only read caches.
@@ -128,6 +130,7 @@ func (c *Chain) PrepareUnlock(batch [][]byte) [][]byte {
 
 // RecordRead must precede every read on any node. span.End is nil for a batch whose first key is span.Start.
 func (c *Chain) RecordRead(op *wire.Request, span keys.Span) {
+	c.counterUses.recordRead(span, op.GetReadColumns())
 	if op.ImplicitLock != wire.Operation_NO_LOCK {
 		c.RecordSiteLock(kv.ReadSite(op.Site), span, op.GetReadColumns())
 	}
@@ -141,6 +144,7 @@ func (c *Chain) RecordWrite(write *nodestate.Write) {
 	c.writtenIndexes.Add(keys.GetIndex(write.Key))
 	c.learnedLocks.recordWrite(write)
 	if write.Kind != lsm.Delta {
+		c.counterUses.setWritten(write.Key, true)
 		c.lockedIndexes.Add(keys.GetIndex(write.Key))
 		c.predictions.recordWrite(&c.shared.predictions, write)
 	}

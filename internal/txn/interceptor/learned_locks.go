@@ -111,6 +111,7 @@ func (l *learnedLocks) recordWrite(write *nodestate.Write) {
 
 // ScoreSiteLocks must follow the last operation of a transaction. It scores each site once, as used if one of its locks was.
 func (c *Chain) ScoreSiteLocks(isContended bool) {
+	c.counterUses.scoreUnusedUpdates()
 	l := &c.learnedLocks
 	for len(l.siteLocks) > 0 {
 		site, isWritten := l.siteLocks[0].site, false
