@@ -104,7 +104,7 @@ func (e *escrowAdder) add(f *Frame, state *escrowState) (kv.AddResult, error) {
 	}
 	b.addComparisons(f, kv.Condition, e.Conditions)
 	b.addComparisons(f, kv.Bound, e.Checks)
-	if !b.needsLock && len(e.Escrow.Assignments) > 0 {
+	if !b.needsLock && len(e.BlindAssignments) > 0 {
 		b.needsLock, b.err = e.addAssignments(f, b)
 	}
 	// The locked update meets an error of the values again if a row matches. Subqueries and WITH queries keep theirs.
@@ -133,7 +133,7 @@ const maxAssignedBytes = 512
 // addAssignments evaluates the assignments into e.After, and adds their deltas to b. The locked update reports a violated constraint.
 func (e *escrowAdder) addAssignments(f *Frame, b *deltaBuilder) (needsLock bool, _ error) {
 	assignedBytes := 0
-	for _, a := range e.Escrow.Assignments {
+	for _, a := range e.BlindAssignments {
 		column := e.writer.Table.Columns[a.Slot-e.After.Slots[0]]
 		value, err := f.Evaluate(a.Value)
 		if err != nil || value.IsNull() && column.NotNull {

@@ -17,8 +17,8 @@ type Escrow struct {
 	// Key yields the primary key. Read, which may be nil, reads the other columns that the statement uses. ON CONFLICT has neither.
 	Key, Read *TableScan
 	Counters  []*Counter
-	// Assignments holds those that read no changed column, and AssignmentChecks the conjuncts of CHECK constraints on their targets.
-	Assignments      []tree.Assignment
+	// BlindAssignments holds those that read no changed column, and AssignmentChecks the conjuncts of CHECK constraints on their targets.
+	BlindAssignments []tree.Assignment
 	AssignmentChecks []*tree.Expression
 	// Conditions holds the restrictions of WHERE on the old counters, and Checks those of CHECK on the new ones.
 	Conditions, Checks []LinearComparison
@@ -111,7 +111,7 @@ func (m *modificationPlanner) analyzeEscrow(conjuncts []*tree.Expression, needed
 		case counter != nil && !needed.Contains(a.Slot):
 			e.Counters, z.counters = append(e.Counters, counter), z.counters.Union(tree.SlotSet{m.Before.Slots[column.Position]})
 		case counter == nil && column != nil && m.isEnabled(tuning.EscrowAssignments) && !a.Value.HasVolatilePart():
-			e.Assignments, assignedSlots = append(e.Assignments, a), assignedSlots.Union(tree.SlotSet{m.Before.Slots[column.Position]})
+			e.BlindAssignments, assignedSlots = append(e.BlindAssignments, a), assignedSlots.Union(tree.SlotSet{m.Before.Slots[column.Position]})
 			needed = needed.Subtract(tree.SlotSet{a.Slot})
 		default:
 			return nil
@@ -124,7 +124,7 @@ func (m *modificationPlanner) analyzeEscrow(conjuncts []*tree.Expression, needed
 	}
 	// RETURNING reads m.After, which is a copy of m.Before.
 	returned := collect.Map(m.After.GetPositions(needed), func(position int) int { return m.Before.Slots[position] })
-	e.Filter, e.inputs = filter, tree.GetInputs(filter...).Union(needed, returned, tree.GetAssignmentInputs(e.Assignments))
+	e.Filter, e.inputs = filter, tree.GetInputs(filter...).Union(needed, returned, tree.GetAssignmentInputs(e.BlindAssignments))
 	for _, c := range e.Counters {
 		e.inputs = e.inputs.Union(c.Value.getInputs())
 	}
