@@ -32,7 +32,8 @@ addition to one column exclude each other.
 
 **Transactions that use the row afterwards.** The first version made them worse. With `updated_at`, followed by `SELECT *` or a second update, they had
 queued for the lock; now they aborted each other. Each coordinator therefore scores the forms of updates, and locks for those that are mostly followed
-by such a use. Starting with locks would avoid the first failures too, but a node that joins at a peak would put all its clients into one queue.
+by such a use. Only reads by key count: a scan that excluded the row made later updates wait.
+Starting with locks would avoid the first failures too, but a node that joins at a peak would put all its clients into one queue.
 
 | 16 clients, 4 s, no retries | Commits, failures without scores | With scores |
 |---|---|---|

@@ -44,6 +44,10 @@ type counterUpdate struct {
 	isWritten, isScored bool
 }
 
+func (u *counterUpdate) hasKey(key []byte) bool {
+	return u.index == keys.GetIndex(key) && u.keyHash == xxhash.Sum64(key)
+}
+
 // addScore may lose a concurrent change. At a bound it writes nothing, so the cores share the cache line of a busy counter.
 func (u *counterUpdate) addScore(change int32) {
 	if !u.isWritten || u.isScored {
@@ -72,17 +76,17 @@ func (c *Chain) RecordAppliedAdd(key []byte) { c.counterUses.setWritten(key, tru
 
 func (u *counterUses) setWritten(key []byte, isWritten bool) {
 	for position := range u.count {
-		if update := &u.updates[position]; update.index == keys.GetIndex(key) && update.keyHash == xxhash.Sum64(key) {
+		if update := &u.updates[position]; update.hasKey(key) {
 			update.isWritten = isWritten
 		}
 	}
 }
 
-// recordRead counts any scan of an index as a read of its rows.
+// recordRead ignores scans, whose conditions may exclude the row.
 func (u *counterUses) recordRead(span keys.Span, columns row.Mask) {
 	for position := range u.count {
 		update := &u.updates[position]
-		if update.columns&columns != 0 && update.index == keys.GetIndex(span.Start) && (span.End != nil || update.keyHash == xxhash.Sum64(span.Start)) {
+		if update.columns&columns != 0 && span.End == nil && update.hasKey(span.Start) {
 			update.addScore(1)
 		}
 	}
