@@ -49,6 +49,10 @@ func (p *participant) validateReads(through hlc.Timestamp, result *wire.Result) 
 		tracked := &p.reads[index]
 		if lastChange > p.snapshot && !p.validateRead(tracked, max(p.snapshot, tracked.lastRecord), through, result) {
 			isMiss = true
+			// The attempt after a fetch starts from the first read again, so it needs all blocks in memory at once.
+			if p.read.CountRequiredBytes() > totalMemoryFactor*e.MaxTransactionBytes {
+				failOperation(result, wire.ErrValidationLimit)
+			}
 		}
 		if result.Status != wire.Result_OK {
 			break

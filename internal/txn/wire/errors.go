@@ -17,6 +17,7 @@ var (
 	ErrConflict         = &kv.RetryError{Cause: kv.Conflict, Detail: "a concurrent transaction changed data that this one read"}
 	ErrPrepareConflict  = &kv.RetryError{Cause: kv.Conflict, Detail: "a concurrent transaction is committing on the same data"}
 	ErrSnapshotTooOld   = &kv.RetryError{Cause: kv.Conflict, Detail: "the versions that the transaction read are no longer retained"}
+	ErrValidationLimit  = &kv.RetryError{Cause: kv.Conflict, Detail: "the concurrent writes to the ranges that the transaction read exceed the memory for its validation"}
 	ErrDeadlock         = &kv.RetryError{Cause: kv.Deadlock, Detail: "the transaction was the youngest in a cycle of lock waits"}
 	ErrMoved            = &kv.RetryError{Cause: kv.Move, Detail: "a partition that the transaction used has moved", Reason: kv.NewOwner}
 	ErrNodeLost         = &kv.RetryError{Cause: kv.Move, Detail: "the connection to a node that the transaction used was lost"}
