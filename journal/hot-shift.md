@@ -176,3 +176,12 @@ A node now collects 12 routes for each node of the cluster before it signals, fo
 
 In the next spike on separate machines, shifts cost little except where pieces went to [slow nodes](slow-node.md), which bursts now avoid. So a split by the owner, overlapping release and acquire, and
 detection at proxies were not built or measured. [Spreading in advance](announced-sale.md) exists for named keys only.
+
+## A hot range that the burst's plan missed
+
+At 367,000/s on separate machines, two shifts left their source saturated with a queue delay of 0.8 s. Each had a burst plan for one range, whereas the other shifts had plans for two. An overload plan took another 3.6 and
+5.2 cores from the same node 1.1 and 1.4 s later. A child of the burst would have been split as a burst, so we infer that a second range was hot. The logs do not show whether its burst was not reported, discarded or
+found indivisible. It then had to wait, because the overload test ignores a node for 1 s after a transfer.
+
+For 2 s after a burst's plan, a range with a quarter of the saturated source's operations now counts as a burst too. In `TestRangeThatSaturatesSourceOfBurstIsSplitWithinCooldown` it is split after 0.3 s, against 1.1 s.
+That has not run on separate machines.

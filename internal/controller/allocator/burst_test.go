@@ -119,3 +119,31 @@ func TestFirstRequestsOnIdleClusterAreNoBurst(t *testing.T) {
 	c.tracker.Observe(c.now, c.state.Nodes[0], &cluster.Heartbeat{IntervalNanos: int64(cluster.HeartbeatInterval), Bursts: []*cluster.Burst{burst}})
 	require.Empty(t, c.applyPlan())
 }
+
+// A show lies in two ranges of one node, which reports the burst of only the first.
+func TestRangeThatSaturatesSourceOfBurstIsSplitWithinCooldown(t *testing.T) {
+	c := newUniformCluster(t, 16, 1)
+	c.reportQueues(50, 0, 0)
+	hotRange := c.state.Ranges[1]
+	c.reportEarlyBurst(0)
+	require.Len(t, c.applyPlan(), 1)
+	for range 5 {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		partition := &cluster.PartitionLoad{Id: hotRange.Id, OperationCount: 8000}
+		for range 16 {
+			route := getGroupRoute(keys.GetGroup(hotRange.Start), 7, c.random.IntN(1000))
+			partition.Samples = append(partition.Samples, &cluster.Access{Low: route, High: route})
+		}
+		c.tracker.Observe(c.now, c.state.Nodes[0], &cluster.Heartbeat{
+			IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(cluster.HeartbeatInterval), Partitions: []*cluster.PartitionLoad{partition},
+			Requests: &cluster.RequestLoad{ArrivalCount: 3000, CompletedCount: 600, QueueDelayNanos: int64(200 * time.Millisecond)},
+		})
+		for _, reshape := range c.applyPlan() {
+			if reshape.Inputs[0].Id == hotRange.Id {
+				require.GreaterOrEqual(t, len(reshape.Pieces), 10)
+				return
+			}
+		}
+	}
+	t.Fatalf("range %d was not split within 5 heartbeats", hotRange.Id)
+}

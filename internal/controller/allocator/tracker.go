@@ -90,6 +90,8 @@ type nodeHistory struct {
 	// transferredAt is when a plan last took a range from the node or gave it one.
 	joinedAt, transferredAt time.Time
 	roundTrip               time.Duration
+	// burstPlannedAt is when a plan last split or moved a range of the node for a burst.
+	burstPlannedAt time.Time
 	// unattributedLoad is the average of the unserved load that no range accounts for.
 	unattributedLoad float64
 	// excessSeconds is the cumulative sum of overloadDetector.
@@ -213,7 +215,9 @@ func (t *Tracker) observeRanges(now time.Time, node *nodeHistory, heartbeat *clu
 		tracked.load = average{tracked.load.getValue(now.Add(-interval)), now}
 		if node.IsSaturated && 4*partition.OperationCount > totalCount {
 			decay.UpdateAverage(&tracked.load.value, reported*coverage, interval, load.FastTimeConstant)
-			if tracked.isBurstChild && now.Sub(tracked.changedAt) < tracked.splitBackoff+load.SlowTimeConstant {
+			// A burst's plan may have left one child too large, or missed a range that became hot with it.
+			isRecentChild := tracked.isBurstChild && now.Sub(tracked.changedAt) < tracked.splitBackoff+load.SlowTimeConstant
+			if isRecentChild || now.Sub(node.burstPlannedAt) < load.SlowTimeConstant {
 				tracked.burstAt = now
 			}
 		} else {
@@ -275,6 +279,9 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 	parent.burstAt = time.Time{}
 	if reshape.Reason == ReasonManual {
 		parent.commandedAt = now
+	}
+	if source := t.nodes[intent.Source]; source != nil && reshape.Reason == ReasonBurst {
+		source.burstPlannedAt = now
 	}
 	var splitBackoff time.Duration
 	if len(reshape.Shares) > 1 {
