@@ -137,3 +137,20 @@ Of those 16 s, 10 are the start, about 2.5 the detection, and the rest the clien
 
 Staying on one one-core node was right. With `select-only@9` and `simple-update@1` at scale 10, it served 17,900 transactions/s at a load of 0.32. Three pinned nodes, of which the allocator used two, served 16,800.
 A read took 42 to 43 ms in both, so latency limits those clients. One run of 15 s each, on a busy machine.
+
+## A step before the ramp
+
+One of three spikes on separate machines requested its first node after 2.9 s, and had requested 8 after 4.4 s. Its load had started 10 s before the ramp. The bound on the slope of a long ramp took that step for
+the ramp's first part: the logged forecast of 28,394/s at 10,881/s is the bound of (10,881 − 3,000) / 6.4 s over 14 s. The bound begins about 0.6 s into the ramp, or earlier by noise, so only a later detection
+meets it. The log does not show why this one was late. The bound is now skipped for the first scale-out after a step.
+
+| `TestEarlierStepDoesNotBoundSlopeOfRamp`: longest time until 10 nodes are requested, of 20 seeds | Before | After |
+|---|---|---|
+| Random arrivals | 3.9 s, also without the rules for stalls | 0.5 s |
+| An outage 5 s before the ramp | 3.9 s | 0.6 s |
+| The count is pinned for the ramp's first 0.9 s | 4.0 s | 0.9 s |
+
+Skipping it for later scale-outs too started 34 nodes on the recorded spike, against 21: one noisy slope of a short window is enough. A ramp without an earlier step has no such bound in its first seconds.
+
+Unchanged: the same run forecast 726,000 and 871,000/s at a steady 367,000, each about 1.5 s after a hot shift had saturated one node. The 15 and 22 starts were cancelled within 2.4 s, before any served. Treating one
+saturated node as an outage was rejected, because it would hide slow ramps for 13 s each time.

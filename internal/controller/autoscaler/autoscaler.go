@@ -118,7 +118,9 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 			d.FloorReason = reason
 		}
 	}
-	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon)
+	// A scale-out takes several decisions, because the first slopes of a ramp are too low.
+	isFirstScaleOut := a.beforeScaleOut == nil || now.Sub(a.beforeScaleOut.at) < minTrendWindow
+	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon, isFirstScaleOut)
 	if a.isOutageBacklog(demand, d.present) {
 		addedRate = 0
 	} else if addedRate > 0 {

@@ -3,6 +3,7 @@ package autoscaler
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,42 @@ func TestStandbyContinuesForecastOfItsPredecessor(t *testing.T) {
 	bounds := New(takeover, defaultConfig, inherited).Decide(takeover, newDemand(0, cost)) // no node has reported yet
 	require.InDelta(t, growth, bounds.ExpectedGrowth, 0.01)
 	require.Greater(t, bounds.Floor, 8)
+}
+
+// Clients start on an idle cluster, and their ramp begins 10 s later. Noise, an outage or a pinned count can prevent a start at the ramp's onset.
+func TestEarlierStepDoesNotBoundSlopeOfRamp(t *testing.T) {
+	const stepTime, rampTime = 10 * time.Second, 20 * time.Second
+	for name, editDemand := range map[string]func(*Demand, time.Duration){
+		"none":   func(*Demand, time.Duration) {},
+		"outage": func(demand *Demand, elapsed time.Duration) { demand.HasOutage = elapsed == stepTime+5*time.Second },
+		"pinned": func(demand *Demand, elapsed time.Duration) {
+			if elapsed < rampTime+900*time.Millisecond {
+				demand.PinnedCount = 4
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var delays []time.Duration
+			for seed := range uint64(20) {
+				random, start := rand.New(rand.NewPCG(seed, 0)), time.Unix(0, 0)
+				autoscaler, count := New(start, defaultConfig, nil), 4
+				var elapsed time.Duration
+				for count < 10 && elapsed < 2*rampTime {
+					elapsed += DecisionInterval
+					var rate float64
+					if elapsed >= stepTime {
+						rate = getRampRate(elapsed - rampTime + rampStart)
+					}
+					demand := newDemand(rate+math.Sqrt(10*rate)*random.NormFloat64(), 75*time.Microsecond)
+					demand.NodeCount, demand.StartingCount = count, count-4
+					editDemand(&demand, elapsed)
+					count = autoscaler.Decide(start.Add(elapsed), demand).Floor
+				}
+				delays = append(delays, elapsed-rampTime)
+			}
+			t.Logf("10 nodes were requested after %s to %s", slices.Min(delays), slices.Max(delays))
+			require.Positive(t, slices.Min(delays))
+			require.Less(t, slices.Max(delays), 1500*time.Millisecond)
+		})
+	}
 }

@@ -62,8 +62,8 @@ func (h History) hasBacklog() bool {
 }
 
 // estimateAddedRate returns the arrivals per second that the trend adds within horizon. A trend is extrapolated no further
-// than it has been observed, or than minHorizon.
-func (h History) estimateAddedRate(minHorizon, horizon time.Duration) float64 {
+// than it has been observed, or than minHorizon. isFirstScaleOut reports that no earlier scale-out provides for the trend.
+func (h History) estimateAddedRate(minHorizon, horizon time.Duration, isFirstScaleOut bool) float64 {
 	if !h.hasBaseline() || h.hasBacklog() {
 		return 0
 	}
@@ -77,7 +77,10 @@ func (h History) estimateAddedRate(minHorizon, horizon time.Duration) float64 {
 		}
 	}
 	horizon = min(horizon, max(minHorizon, observedTime))
-	return min(min(slope, h.getMaxSlope())*horizon.Seconds(), maxRateGrowth*baselineRate)
+	if !isFirstScaleOut || !h.hasEarlierStep() {
+		slope = min(slope, h.getMaxSlope())
+	}
+	return min(slope*horizon.Seconds(), maxRateGrowth*baselineRate)
 }
 
 // isExplainedByStall reports whether a rise within window may be a backlog. A stall much shorter than a bucket changes no
@@ -132,4 +135,12 @@ func (h History) getMaxSlope() float64 {
 		slope = max(slope, (newer-older)/trendWindow.Seconds())
 	}
 	return slope
+}
+
+// hasEarlierStep reports whether the rate rose in only one half of the previous trend window. getMaxSlope takes that for a ramp.
+func (h History) hasEarlierStep() bool {
+	getRate := func(age time.Duration) float64 { return h.getMedian(age, age+levelWindow, observation.getRequestRate) }
+	middleRate := getRate(3 * trendWindow / 2)
+	firstRise, secondRise := middleRate-getRate(2*trendWindow), getRate(trendWindow)-middleRate
+	return minStepRatio*min(firstRise, secondRise) < max(firstRise, secondRise)
 }

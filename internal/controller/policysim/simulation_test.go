@@ -17,7 +17,9 @@ func TestPolicyOnEveryTrace(t *testing.T) {
 			outcome, err := simulate(setup{peakNodeCount: 12, partitionCount: 128, startDelay: 10 * time.Second, seed: 1}, source)
 			require.NoError(t, err)
 			require.LessOrEqual(t, 100*outcome.returnCount, int(outcome.counters.Moves))
-			if source.maxNodeRatio == 0 && source.poolTime == 0 { // a step overloads the first nodes
+			if source.poolTime > 0 { // a step overloads the first nodes until one scale-out has arrived
+				require.Less(t, outcome.overloadTime, 20*time.Second)
+			} else if source.maxNodeRatio == 0 {
 				require.Less(t, outcome.delayedShare, 0.01)
 			}
 			if source.machineShare == 0 {
