@@ -119,8 +119,17 @@ func TestHistoryOfAHotRowIsMergedOnlyOnceItCanBeFolded(t *testing.T) {
 }
 
 func TestLargeCompactionStreamsIntoSeveralFilesAndDropsIndexes(t *testing.T) {
+	t.Run("blobs", func(t *testing.T) { checkLargeCompaction(t, true) })
+	t.Run("no_blobs", func(t *testing.T) { checkLargeCompaction(t, false) })
+}
+
+func checkLargeCompaction(t *testing.T, hasBlobs bool) {
 	h := newHarness(t, 1<<20)
-	h.store.limits.fileBytes, h.store.limits.blobBytes = 1<<20, 1<<20
+	h.store.limits.fileBytes = 1 << 20
+	expectedFileCount := 2 // the table and the compressed blobs
+	if !hasBlobs {
+		h.store.limits.blobBytes, expectedFileCount = 1<<20, 9
+	}
 	p := h.openEmpty(0, 3000)
 	for round := range 3 {
 		for number := round; number < 3000; number += 3 {
@@ -132,7 +141,7 @@ func TestLargeCompactionStreamsIntoSeveralFilesAndDropsIndexes(t *testing.T) {
 	h.compactFully(Retention{Horizon: 15, IsDropped: func(index keys.IndexID) bool { return index == 2 }}, p)
 	require.EqualValues(t, 15, p.OldestSnapshot(), "no snapshot from before the drop may read the index")
 	require.Len(t, p.GetView().segments[0].layers, 1)
-	require.Len(t, p.GetDescriptor().ListFiles(), 9)
+	require.Len(t, p.GetDescriptor().ListFiles(), expectedFileCount)
 	require.Equal(t, 3000, h.countRows(p, makeSpan(1, 0, 3000)))
 	require.Zero(t, h.countRows(p, makeSpan(2, 0, 3000)))
 }

@@ -57,8 +57,17 @@ func (h *harness) loadRows(t *testing.T, p *Partition, index keys.IndexID, rowCo
 }
 
 func TestWarmCacheLoadsNarrowRowsAndOnlyTheIndexOfWideOnes(t *testing.T) {
+	t.Run("blobs", func(t *testing.T) { checkWarmingOfWideRows(t, true) })
+	t.Run("no_blobs", func(t *testing.T) { checkWarmingOfWideRows(t, false) })
+}
+
+func checkWarmingOfWideRows(t *testing.T, hasBlobs bool) {
 	const narrowCount, wideCount, wideBytes = 200_000, 8000, 4000
 	source := newHarness(t, 0)
+	pointerBytes, maxGetCount := 20, 2 // The page with a blob's pointer is cached, and can be evicted.
+	if !hasBlobs {
+		source.store.limits.blobBytes, pointerBytes, maxGetCount = 1<<20, 0, 1
+	}
 	loaded := source.openEmpty(0, narrowCount)
 	source.loadRows(t, loaded, 1, narrowCount, func(int) []byte { return []byte{} })
 	source.loadRows(t, loaded, 2, wideCount, func(number int) []byte { return makeRandomRow(number, wideBytes) })
@@ -69,7 +78,7 @@ func TestWarmCacheLoadsNarrowRowsAndOnlyTheIndexOfWideOnes(t *testing.T) {
 	p := h.open(loaded.Export())
 	_, err := h.store.WarmCache(t.Context(), []*Descriptor{p.GetDescriptor()})
 	require.NoError(t, err)
-	require.Less(t, h.store.GetCacheBytes(), int64(narrowCount+20*wideCount))
+	require.Less(t, h.store.GetCacheBytes(), int64(narrowCount+pointerBytes*wideCount))
 	for number := 0; number < narrowCount; number += 101 {
 		require.NotNil(t, h.get(p, &Read{Snapshot: 10}, makeKey(1, number)))
 	}
@@ -85,7 +94,7 @@ func TestWarmCacheLoadsNarrowRowsAndOnlyTheIndexOfWideOnes(t *testing.T) {
 	}
 	requireGets(0, 1)
 	h.store.SetCacheCapacity(1 << 18)
-	requireGets(1, 2) // The page with the blob's pointer may have been evicted.
+	requireGets(1, maxGetCount)
 	getCount := h.countRequests(objstore.OpGetRange)
 	_, err = h.store.WarmCache(t.Context(), []*Descriptor{p.GetDescriptor()})
 	require.NoError(t, err)
