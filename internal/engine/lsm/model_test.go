@@ -317,9 +317,12 @@ func (m *machine) collectFiles(t *rapid.T) {
 	}
 }
 
-// selectColumns returns value without its wide field, that of column 3, unless columns has it.
-func selectColumns(value []byte, columns row.Mask) []byte {
-	for rest := value; len(rest) > 0 && columns&row.GetMask(3) == 0; {
+// selectColumns returns value without its wide field, that of column 3, unless columns has it or value is too small for a blob.
+func (m *machine) selectColumns(value []byte, columns row.Mask) []byte {
+	if columns&row.GetMask(3) != 0 || len(value) < m.store.limits.blobBytes {
+		return value
+	}
+	for rest := value; len(rest) > 0; {
 		field, following := row.DecodeField(rest)
 		if field.Column == 3 {
 			return value[:len(value)-len(rest)]
@@ -354,12 +357,12 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 		key := makeKey(index, route)
 		versions, expected, actual := rows[string(key)], parameters, parameters
 		value := versions.resolve(&expected)
-		if actualValue := m.get(p, &actual, key); !bytes.Equal(selectColumns(value, actual.Columns), selectColumns(actualValue, actual.Columns)) || (value == nil) != (actualValue == nil) {
+		if actualValue := m.get(p, &actual, key); !bytes.Equal(m.selectColumns(value, actual.Columns), m.selectColumns(actualValue, actual.Columns)) || (value == nil) != (actualValue == nil) {
 			t.Fatalf("key %x at snapshot %d: got %#v, expected %#v", key, snapshot, actualValue, value)
 		}
 		checkResults(&expected, &actual)
 		if versions.resolve(&expectedScan) != nil {
-			expectedEntries = append(expectedEntries, entry{key, selectColumns(value, actual.Columns)})
+			expectedEntries = append(expectedEntries, entry{key, m.selectColumns(value, actual.Columns)})
 		}
 		isChanged := slices.ContainsFunc(versions, isChange)
 		require.Equal(t, isChanged, m.hasChanged(p, &actual, keys.Span{Start: key}, snapshot, through))
@@ -375,7 +378,7 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 		slices.Reverse(entries)
 	}
 	for position := range entries {
-		entries[position].value = selectColumns(entries[position].value, actual.Columns)
+		entries[position].value = m.selectColumns(entries[position].value, actual.Columns)
 	}
 	require.Equal(t, expectedEntries, entries)
 	checkResults(&expectedScan, &actual)
