@@ -70,3 +70,8 @@ So it was the hosts: the same build needs 1.7 times the CPU time on them. A figu
 The active controller kept up with the history, on 1.6 cores for both controllers against 0.9 without it.
 
 In the first cluster's samples, 18 of 21 backlogs near the peak coincided with a garbage collection of a node that already used 1.4 to 1.8 of its 2 cores. Nothing was changed for that.
+
+## Questions for a third cluster
+
+Questions 1 and 3 of the second cluster are still open, and no history at this scale has been checked since blobs, the new cache policy and early replies were added.
+One spike answers each. It has 14 client machines, since 12 saturated on slow hosts.
