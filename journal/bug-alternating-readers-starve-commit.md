@@ -1,4 +1,4 @@
-# Readers of two keys starved the oldest commit
+# Readers of two keys starved the oldest commit (open)
 
 **Found by** an independent tester (a model), in one of 2,000 seeds of `TestGeneratedSQL` (820180, no faults). It was not reproduced on real processes.
 
@@ -7,7 +7,10 @@
 **Cause.** A commit needs all its keys without readers at once, but it was queued only for the key at which it waited last.
 While it waited for the reader of one key, the retry of the other victim locked its range again.
 
-**Fix.** A writer stays queued for each key at which it has waited, until its operation ends. A reader that blocks any of them is exempt from all,
+**Fix, not applied.** `d95d556d` has it, and was reverted only because the whole suite has not run with it. A writer stays queued for each key at which it has waited, until its operation ends. A reader that blocks any of them is exempt from all,
 because its wait would be a deadlock. The seed passes, and `locktable/testdata/ranges.txt` fails without the fix.
 
 **Limit.** At 64 keys the earlier requests are dropped.
+
+**Possibly the same.** `TEST=TestGeneratedSQL scripts/simulate 920179 1 -features counters` fails its progress check, and passes with retry locks on.
+`TestGeneratedSequences`, which includes counters, failed once in 64 runs among deadlocks; the name of the failed check was lost.

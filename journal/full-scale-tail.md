@@ -75,3 +75,33 @@ In the first cluster's samples, 18 of 21 backlogs near the peak coincided with a
 
 Questions 1 and 3 of the second cluster are still open, and no history at this scale has been checked since blobs, the new cache policy and early replies were added.
 One spike answers each. It has 14 client machines, since 12 saturated on slow hosts.
+
+## Third cluster, `d8a62b28`
+
+Both runs shared one load. The check of their 114 million requests passed after every compute node was killed. [docs/full-scale.md](../docs/full-scale.md) has the figures.
+
+One of the first four nodes again lost up to half of its machine. It was relieved before the ramp, and the worst window was 515 ms in place of 5,017. These are single runs on different hosts.
+Moves rose from 11,146 to 16,044, where the policy simulator had predicted fewer; they now continue at the peak, 25 a second. The windows above 350 ms had three causes:
+
+| Seconds | Worst window, ms | Cause |
+|---|---|---|
+| 20 to 21 | 494 | The first four nodes saturate at 50,000/s, just as the new ones arrive |
+| 97; 120 | 370; 389 | New nodes queue while cold; cache misses after a hot shift |
+| 148 to 150, 180, 216 | 515, 440, 349 | Requests wait for the credit of the same three or four nodes (99, 62, 84, 95) for over a minute, with no move in the worst seconds. Why they were not relieved is unknown. |
+
+**The zone cut was worse than on the first cluster.** It removed 14 of 42 nodes, which were recovered after 3.5 s, and no healthy node was sealed. But from 4 to 40 s after the cut no request completed within 1 s.
+Four survivors (141, 129, 135, 116) had most of the waiting time for 12 s, while their machines were half idle, so spreading the orphans did not level the load. By inference, their requests filled every client's pool.
+The backlog reached 20 s, and the 57 nodes then drained it at about 0.7 s per second. Whether the new placement, the new cache policy or the hosts made the difference was not isolated.
+
+Next: refuse a saturated node's requests early enough that they cannot hold the pools; add headroom for the first nodes; find why a node with recurring credit waits keeps its load.
+
+## One machine
+
+`scripts/run-spike --lead 5s --duration 30s --tail 1s`, in turn on 32 idle cores; every run was checked. The host withheld 67, 5 and 89 s of CPU time from the first build, and 20, 3 and 39 s from the second.
+
+| | `eecebab2` | `309e2b24` |
+|---|---|---|
+| Worst window, ms | 174, 145, 156 | 95, 81, 108 |
+| Moves | 1,243, 1,058, 1,210 | 744, 706, 809 |
+| CPU per request, µs | 177, 163, 177 | 172, 168, 172 |
+| PUT/s at the peak | 3,679, 3,553, 3,679 | 4,420, 4,317, 4,450 |
