@@ -192,7 +192,7 @@ func (r *indexRanges) findOlderWaiter(owner *Owner, request *Range) (youngest *O
 		if waiter.owner.state != Open || !waiter.excludes(request) {
 			return false
 		} else if waiter.Mode == WriteRequest {
-			return !waiter.isBlockedBy(owner)
+			return !slices.ContainsFunc(waiter.owner.rangeRequests, func(queued *queuedRange) bool { return queued.isBlockedBy(owner) })
 		}
 		return !hasRangeLock
 	}
@@ -216,35 +216,50 @@ func (r *indexRanges) searchQueue(owner *Owner) int {
 	return sort.Search(len(r.queue), func(index int) bool { return !r.queue[index].owner.IsOlderThan(owner) })
 }
 
-// EnqueueRange keeps younger owners from taking range locks that conflict with request, until DequeueRange. It replaces
-// an earlier request of owner.
+// maxWriteRequests bounds Owner.rangeRequests.
+const maxWriteRequests = 64
+
+// EnqueueRange keeps younger owners from taking range locks that conflict with request, until DequeueRange. It replaces the
+// earlier requests of owner, except that a WriteRequest keeps those for other keys: a commit needs all its keys without readers at once.
 func (t *Table) EnqueueRange(owner *Owner, request Range) {
-	t.DequeueRange(owner)
+	isFull := len(owner.rangeRequests) == maxWriteRequests
+	t.removeRangeRequests(owner, func(earlier *queuedRange) bool {
+		return isFull || request.Mode != WriteRequest || earlier.Mode != WriteRequest || bytes.Equal(earlier.Span.Start, request.Span.Start)
+	})
 	request.Span = keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}
 	ranges := t.ensureRanges(request.Span.Start)
-	owner.rangeRequest = &queuedRange{Range: request, owner: owner, ranges: ranges}
+	queued := &queuedRange{Range: request, owner: owner, ranges: ranges}
+	owner.rangeRequests = append(owner.rangeRequests, queued)
 	span := request.Span
 	if span.End == nil { // the tree finds a stored span only by its end
 		span.End = keys.Next(span.Start)
 	}
-	ranges.queueBySpan.insert(&owner.rangeRequest.node, span, owner.rangeRequest)
-	ranges.queue = slices.Insert(ranges.queue, ranges.searchQueue(owner), owner.rangeRequest)
+	ranges.queueBySpan.insert(&queued.node, span, queued)
+	ranges.queue = slices.Insert(ranges.queue, ranges.searchQueue(owner), queued)
 }
 
-// DequeueRange withdraws the request of EnqueueRange, and reports whether there was one.
+// DequeueRange withdraws the requests of EnqueueRange, and reports whether there were any.
 func (t *Table) DequeueRange(owner *Owner) bool {
-	request := owner.rangeRequest
-	if request == nil {
+	if len(owner.rangeRequests) == 0 {
 		return false
 	}
-	ranges := request.ranges
-	index := ranges.searchQueue(owner)
-	index += slices.Index(ranges.queue[index:], request)
-	ranges.queue = slices.Delete(ranges.queue, index, index+1)
-	ranges.queueBySpan.remove(&request.node)
-	owner.rangeRequest = nil
-	t.deleteIfUnused(ranges)
+	t.removeRangeRequests(owner, func(*queuedRange) bool { return true })
 	return true
+}
+
+func (t *Table) removeRangeRequests(owner *Owner, matches func(*queuedRange) bool) {
+	owner.rangeRequests = slices.DeleteFunc(owner.rangeRequests, func(request *queuedRange) bool {
+		if !matches(request) {
+			return false
+		}
+		ranges := request.ranges
+		index := ranges.searchQueue(owner)
+		index += slices.Index(ranges.queue[index:], request)
+		ranges.queue = slices.Delete(ranges.queue, index, index+1)
+		ranges.queueBySpan.remove(&request.node)
+		t.deleteIfUnused(ranges)
+		return true
+	})
 }
 
 // VisitReaders calls visit for the other owners whose read locks write to key conflicts with, until it returns false.

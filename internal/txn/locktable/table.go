@@ -72,8 +72,8 @@ type Owner struct {
 	waitingAt         *Entry
 	request           Request
 	refusesOvertaking bool
-	// rangeRequest is the owner's element of a queue of range requests, or nil.
-	rangeRequest *queuedRange
+	// rangeRequests holds the owner's elements of the queues of range requests.
+	rangeRequests []*queuedRange
 }
 
 // Preparation describes the vote of an owner.
@@ -157,7 +157,7 @@ func (t *Table) End(owner *Owner) {
 
 // CanEndWithoutTable reports whether the end of open o concerns only its own shards, whose latches it requires.
 func (o *Owner) CanEndWithoutTable() bool {
-	return len(o.rangeLocks) == 0 && o.rangeRequest == nil &&
+	return len(o.rangeLocks) == 0 && len(o.rangeRequests) == 0 &&
 		!slices.ContainsFunc(o.locks, func(lock *Lock) bool { return len(lock.entry.waiters) > 0 })
 }
 
