@@ -1,4 +1,4 @@
-# Readers of two keys starved the oldest commit (open)
+# Readers of two keys starved the oldest commit
 
 **Found by** an independent tester (a model), in one of 2,000 seeds of `TestGeneratedSQL` (820180, no faults). It was not reproduced on real processes.
 
@@ -7,7 +7,7 @@
 **Cause.** A commit needs all its keys without readers at once, but it was queued only for the key at which it waited last.
 While it waited for the reader of one key, the retry of the other victim locked its range again.
 
-**Fix, not applied.** `d95d556d` has it, and was reverted only because the whole suite has not run with it. A writer stays queued for each key at which it has waited, until its operation ends. A reader that blocks any of them is exempt from all,
+**Fix.** A writer stays queued for each key at which it has waited, until its operation ends. A reader that blocks any of them is exempt from all,
 because its wait would be a deadlock. The seed passes, and `locktable/testdata/ranges.txt` fails without the fix.
 
 **Limit.** At 64 keys the earlier requests are dropped.

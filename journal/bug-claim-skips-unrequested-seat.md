@@ -1,9 +1,11 @@
-# A claim skipped a seat that no client had asked to lock (open)
+# The checker of claims ignored the requests of disconnected clients
 
-**Found by** `TestGeneratedClaims`, in about one of eight runs. To reproduce it, repeat seed 17 of the feature `claims`, without faults or switches; the seed does not fix the schedule.
+**Found by** `TestGeneratedClaims`, in about one of eight runs: `claim-scans` reported a claim that omitted a free seat which no client had asked to lock.
 
-**Symptom.** The check `claim-scans` fails. In the three reports that were read, the claim was `... ORDER BY holder NULLS FIRST, rank DESC, id LIMIT 24 FOR NO KEY UPDATE SKIP LOCKED`.
-In two of them it omitted a free seat that the next claim got, and the history has no request to lock that seat meanwhile.
+**Cause.** The checker ended a transaction when its client closed the connection. As in PostgreSQL, the request that was already sent keeps running, and its locks are requested ones.
+In both full histories that were read, such a client had sent a claim of one seat in that section and disconnected 14 to 16 ms before the reported claim, which omitted exactly the lowest free seat.
+The report had hidden those transactions, because it used the same end.
 
-**Cause.** Unknown; it can be the product or the checker. Two untested guesses: the owners' selection of rows in unindexed order (`8dfb7380`), or a claim with a subquery that locks a row which it then rejects (`aebfe38b`).
-The test was left as it is, so it fails now and then.
+**Fix.** The proxy reports when it has sent the rollback of a closed session, and the checker counts the locks until then. Seed 17 failed in 2 of 300 runs before, and in 0 of 1,440 afterwards.
+
+**Wrong guesses.** The owners' selection of rows in unindexed order, and a subquery that locks a row which it then rejects. The failing claim was always the unindexed one only because its `LIMIT 24` makes every omission visible.

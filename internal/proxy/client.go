@@ -190,6 +190,9 @@ func (c *client) close(value any) {
 	c.releaseMemory()
 	c.portals.removeFunc(func(*portal) bool { return true })
 	c.releaseLocks()
+	if c.proxy.ObserveSessionEnd != nil {
+		c.proxy.ObserveSessionEnd(c.processID)
+	}
 	c.dropTemporarySchema()
 	if c.isCounted {
 		c.releaseConnectionSlot()

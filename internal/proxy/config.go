@@ -47,6 +47,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Counters, if not nil, is updated while the proxy runs.
 	Counters *Counters
+	// ObserveSessionEnd, if not nil, is called once the rollback of a closed connection has been sent. It serves tests.
+	ObserveSessionEnd func(sessionPID uint32)
 }
 
 // Counters holds the metrics of a proxy. All but OpenConnections, LinkedNodes and Storage only rise.

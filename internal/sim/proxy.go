@@ -44,7 +44,7 @@ func (c *Cluster) StartProxy() *Proxy {
 	c.proxies = append(c.proxies, p)
 	config := proxy.Config{
 		Listener: listener, Store: objstore.NewReliable(p.Store), Network: p.Process, Verifier: getVerifier(),
-		Logger: c.logger.With("process", p.Name), Counters: &p.Counters,
+		Logger: c.logger.With("process", p.Name), Counters: &p.Counters, ObserveSessionEnd: c.options.ObserveSessionEnd,
 	}
 	c.tasks.Go(func() { _ = proxy.Run(p.ctx, config) }) // fails only on an invalid verifier
 	return p

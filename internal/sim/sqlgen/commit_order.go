@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
@@ -60,12 +61,27 @@ type commitObserver struct {
 	bySession     map[uint32]*commitAttempt
 	byRequest     map[requestKey]*commitAttempt
 	byTransaction map[vote.TransactionID]*commitAttempt
+	sessionEnds   map[uint32]time.Time
 }
 
 func newCommitObserver() *commitObserver {
 	return &commitObserver{
 		bySession: map[uint32]*commitAttempt{}, byRequest: map[requestKey]*commitAttempt{}, byTransaction: map[vote.TransactionID]*commitAttempt{},
+		sessionEnds: map[uint32]time.Time{},
 	}
+}
+
+func (o *commitObserver) observeSessionEnd(sessionPID uint32) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.sessionEnds[sessionPID] = time.Now()
+}
+
+// getSessionEnd returns the current time for a session that is still open.
+func (o *commitObserver) getSessionEnd(sessionPID uint32) time.Time {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return cmp.Or(o.sessionEnds[sessionPID], time.Now())
 }
 
 func (o *commitObserver) configureNode(config *compute.Config) {

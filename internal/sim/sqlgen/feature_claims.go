@@ -226,7 +226,7 @@ func (c seatClaim) listRequestedLocks(h *history, e *execution, start, end time.
 			if result.SentAt > end || index >= len(other.results)+other.BatchSize && other.Mode.isInteractive() {
 				break
 			}
-			isRunning := result.ReceivedAt >= start
+			isRunning := result.ReceivedAt >= start || result == &other.end
 			switch lock := statement.annotation.(type) {
 			case seatLock:
 				for id := lock.firstID; id <= lock.lastID && lock.section == c.section && (isRunning || !lock.endsWithStatement); id++ {

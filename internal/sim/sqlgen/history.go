@@ -18,6 +18,8 @@ type execution struct {
 	results []Result
 	// end is the reply to the last request, or the error that ended the transaction.
 	end Result
+	// sessionEndedAt is set if the outcome is unknown. As in PostgreSQL, a request can run and lock rows after its client has disconnected.
+	sessionEndedAt time.Duration
 	// commit is nil unless the transaction has, or may have, committed writes.
 	commit *commitAttempt
 	// occupiedSeats holds the seats that were occupied before the replay of the statement with a result.
@@ -31,8 +33,10 @@ func (e *execution) hasUnknownOutcome() bool {
 }
 
 func (e *execution) overlaps(start, end time.Duration) bool {
-	return e.startedAt <= end && e.end.ReceivedAt >= start
+	return e.startedAt <= end && e.getEndTime() >= start
 }
+
+func (e *execution) getEndTime() time.Duration { return max(e.end.ReceivedAt, e.sessionEndedAt) }
 
 func (e *execution) getName() string {
 	return fmt.Sprintf("client %d at %.4f", e.client, e.startedAt.Seconds())
@@ -62,6 +66,9 @@ func (e *execution) String() string {
 		}
 	}
 	addLine(cmp.Or(e.End, "-- end of request"), &e.end)
+	if e.sessionEndedAt != 0 {
+		fmt.Fprintf(&text, "\n  -- the session ended at %.4f", e.sessionEndedAt.Seconds())
+	}
 	if e.Cleanup != "" {
 		fmt.Fprintf(&text, "\n  %s;", e.Cleanup)
 	}

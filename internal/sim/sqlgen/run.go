@@ -47,6 +47,7 @@ func (r *Runner) incrementCounter(name string) {
 func (r *Runner) RunScript(t *testing.T, script *Script) (failure *Failure) {
 	h, observer, options := &history{script: script}, newCommitObserver(), script.Cluster
 	options.ConfigureNode, options.IsPlacementManual = observer.configureNode, script.Faults == NoFaults
+	options.ObserveSessionEnd = observer.observeSessionEnd
 	sim.Run(t, options, func(_ *testing.T, c *sim.Cluster) {
 		observer.cluster = c
 		run := &concurrentRun{history: h, cluster: c, observer: observer}
@@ -152,6 +153,7 @@ func (r *concurrentRun) recordHistory() *Failure {
 func (r *concurrentRun) resolveCommits() {
 	for sessionPID, e := range r.unresolved {
 		e.commit = r.observer.takeFinalAttempt(sessionPID)
+		e.sessionEndedAt = r.observer.getSessionEnd(sessionPID).Sub(r.origin)
 	}
 	r.observer.mu.Lock()
 	defer r.observer.mu.Unlock()
