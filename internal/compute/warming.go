@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
@@ -51,12 +52,32 @@ func (n *Node) prepareHandoffs(intents []*cluster.Intent, isUrgent bool) (map[ui
 	if needsFlush {
 		flushed := make(chan error, 1)
 		go func() { _ = n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func(err error) { flushed <- err }) }() // the next one reports a failure
-		if err := <-flushed; err != nil {
+		if err := n.waitForFlush(flushed, intents); err != nil {
 			return nil, fmt.Errorf("flush before the handoff: %w", err)
 		}
 		shares, _ = n.describeShares(intents, isUrgent)
 	}
 	return shares, nil
+}
+
+// waitForFlush returns early if the node becomes overloaded and the handoffs fit into the logs without the flush. A flush yields
+// to requests, so it would delay the moves that end the overload.
+func (n *Node) waitForFlush(flushed <-chan error, intents []*cluster.Intent) error {
+	ticker := time.NewTicker(minHeartbeatGap)
+	defer ticker.Stop()
+	for {
+		select {
+		case err := <-flushed:
+			return err
+		case <-ticker.C:
+		}
+		if n.isOverloaded() {
+			if _, needsFlush := n.describeShares(intents, true); !needsFlush {
+				return nil
+			}
+			return <-flushed
+		}
+	}
 }
 
 func (n *Node) describeShares(intents []*cluster.Intent, isUrgent bool) (shares map[uint64]*targetShare, needsFlush bool) {

@@ -52,3 +52,36 @@ func TestBurstAvoidsNodesWithStolenCores(t *testing.T) {
 		require.NotEqualValues(t, 2, piece.Owner)
 	}
 }
+
+// reportRoundTrips gives the first affectedCount nodes roundTrip. The others report none.
+func (c *testCluster) reportRoundTrips(reportCount, affectedCount int, roundTrip time.Duration) []Reshape {
+	return c.reportOwnedRanges(reportCount, affectedCount, cluster.HeartbeatInterval, func(heartbeat *cluster.Heartbeat) {
+		heartbeat.RoundTripNanos = int64(roundTrip)
+	})
+}
+
+func TestNodeWhoseRoundTripsGrowShedsLoad(t *testing.T) {
+	c := newWarmCluster(t, 4)
+	require.Empty(t, c.reportRoundTrips(50, 1, 20*time.Millisecond), "the node is only distant")
+	require.Empty(t, c.reportRoundTrips(1, 1, 400*time.Millisecond), "one retransmission")
+	reshapes := c.reportRoundTrips(50, 1, 40*time.Millisecond)
+	require.Greater(t, len(reshapes), 60)
+	for _, reshape := range reshapes {
+		require.EqualValues(t, 1, reshape.Inputs[0].Owner)
+	}
+}
+
+func TestGrowingRoundTripsOfAllNodesMoveNothing(t *testing.T) {
+	c := newWarmCluster(t, 4)
+	c.reportRoundTrips(10, 4, time.Millisecond)
+	require.Empty(t, c.reportRoundTrips(50, 4, 30*time.Millisecond))
+}
+
+func TestRecurringQueueShedsLoadUnlessOtherNodesShareIt(t *testing.T) {
+	for affectedCount, shouldShed := range map[int]bool{1: true, 4: false} {
+		c := newWarmCluster(t, 8)
+		require.Empty(t, c.reportSteal(3, affectedCount, 0, 50*time.Millisecond))
+		require.Empty(t, c.reportSteal(50, 0, 0, 0))
+		require.Equal(t, shouldShed, len(c.reportSteal(3, affectedCount, 0, 50*time.Millisecond)) > 0)
+	}
+}

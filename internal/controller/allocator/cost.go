@@ -98,7 +98,7 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 	if isReturn || moved.isHeld || p.reason == ReasonNewNode && !node.isNew {
 		return false
 	}
-	if p.isStaged(moved.node) && node.Load >= p.getLoadLimit(node) {
+	if p.mustWaitForStage(moved.node, node, 0) {
 		return false
 	}
 	// The load of a backlogged node is only a lower bound.

@@ -8,11 +8,15 @@ import (
 // A new process has no compiled plans, connections to its peers or cached rows, so its first requests cost several times as much.
 // It takes firstStageShare of the target load at once, and after firstStageTime the rest over rampTime. See journal/ramp-moves.md.
 const (
-	firstStageShare = 0.45
+	firstStageShare = 0.4
 	firstStageTime  = 700 * time.Millisecond
-	rampTime        = time.Second
-	// A cluster with fewer than minSettledCount older nodes needs the new ones at once.
-	minSettledCount = 8
+	rampTime        = 1500 * time.Millisecond
+	// A cluster with fewer than minOldCount older nodes needs the new ones at once.
+	minOldCount = 3
+	// Above busyRatio times the target load, a node has no CPU time to spare for handoffs.
+	busyRatio = 1.2
+	// The first nodes of a batch wait up to gatherTime for the others. A hot range would otherwise be divided among too few.
+	gatherTime = 150 * time.Millisecond
 )
 
 // getLoadLimit returns the load up to which a plan fills the new node.
@@ -21,22 +25,60 @@ func (s *Snapshot) getLoadLimit(node *Node) float64 {
 	return (firstStageShare + (1-firstStageShare)*progress) * max(s.config.TargetUtilization, s.meanLoad) * node.nominalCores
 }
 
-// isStaged reports whether getLoadLimit applies to a move from source. A queue there cannot wait.
-func (p *planner) isStaged(source *Node) bool {
-	return p.usesStages && p.reason == ReasonNewNode && !source.isBacklogged
+// needsReliefNow reports whether source was just busy, and the plan still leaves it above the target load.
+func (s *Snapshot) needsReliefNow(source *Node) bool {
+	return source.wasBusy && source.Load > s.config.TargetUtilization*source.Cores
 }
 
-// exceedsFirstStage reports whether candidate must wait. In later stages, the last move may pass the limit.
-func (p *planner) exceedsFirstStage(source *Node, candidate move) bool {
-	target := candidate.target
-	return p.isStaged(source) && target.age < firstStageTime && target.Load+sumUsage(candidate.segments).Load > (1+handoffCost/2)*p.getLoadLimit(target)
+// isWaitingForRelief reports whether the plan has given source the relief that it needs now. Further moves would take CPU time
+// from it before that relief has had its effect.
+func (p *planner) isWaitingForRelief(source *Node) bool {
+	return p.reason == ReasonNewNode && source.wasBusy && !p.needsReliefNow(source)
 }
 
-// prepareStages keeps a node new while getLoadLimit may have kept it from taking its share.
-func (s *Snapshot) prepareStages() {
-	young := slices.DeleteFunc(slices.Clone(s.Nodes), func(node *Node) bool { return node.age >= firstStageTime+rampTime+cooldown/2 })
-	s.usesStages = len(s.Nodes)-len(young) >= minSettledCount && s.meanLoad > firstStageShare*s.config.TargetUtilization
-	for _, node := range young {
+// hasReachedStage reports whether target has as much load as its age allows.
+func (p *planner) hasReachedStage(target *Node) bool {
+	return p.usesStages && target.isNew && target.Load >= p.getLoadLimit(target)
+}
+
+// mustWaitForStage reports whether a move of addedLoad from source is too much for target. In later stages, the last move may
+// pass the limit.
+func (p *planner) mustWaitForStage(source, target *Node, addedLoad float64) bool {
+	exceedsFirstStage := p.usesStages && target.isNew && target.age < firstStageTime && target.Load+addedLoad > (1+handoffCost/2)*p.getLoadLimit(target)
+	isUrgent := p.needsReliefNow(source) && (p.reason != ReasonNewNode || p.hasOnlyNewTargets())
+	return (exceedsFirstStage || p.hasReachedStage(target)) && !isUrgent
+}
+
+// hasOnlyNewTargets reports whether the older nodes together are busy, so that they cannot relieve each other.
+func (s *Snapshot) hasOnlyNewTargets() bool {
+	return s.oldUtilization > busyRatio*s.config.TargetUtilization
+}
+
+// prepareStages keeps a node new while stages or busy sources may have kept it from taking its share.
+func (t *Tracker) prepareStages(s *Snapshot, joiningCount int) {
+	var gatheredCount int
+	var oldLoad, oldCores float64
+	var oldestAge time.Duration
+	isOld := func(node *Node) bool { return node.age >= firstStageTime+rampTime+cooldown/2 }
+	oldCount := len(s.Nodes) - len(slices.DeleteFunc(slices.Clone(s.Nodes), isOld))
+	s.usesStages = oldCount >= minOldCount && s.meanLoad > firstStageShare*s.config.TargetUtilization/2
+	for _, node := range s.Nodes {
+		history := t.nodes[node.ID]
+		if node.Load > busyRatio*s.config.TargetUtilization*node.Cores && !node.isNew {
+			history.busyAt = s.now
+		}
+		node.wasBusy = history.busyAt.Equal(s.now) || node.transferCount > 0 && s.now.Sub(history.busyAt) < reliefInterval
+		if isOld(node) {
+			oldLoad += node.Load
+			oldCores += node.Cores
+			continue
+		}
 		node.isNew = node.isNew || s.usesStages && s.getPrice(node) < 1-handoffCost/2
+		if node.isNew {
+			gatheredCount++
+			oldestAge = max(oldestAge, node.age)
+		}
 	}
+	s.oldUtilization = oldLoad / max(oldCores, 1)
+	s.isGathering = gatheredCount > 0 && gatheredCount < joiningCount && oldestAge < gatherTime
 }

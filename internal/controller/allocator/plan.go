@@ -75,7 +75,7 @@ func (s *Snapshot) Plan() []Reshape {
 	}
 	if len(p.changed) == 0 && !s.isBurstInTransit { // nothing may delay the intents of a burst
 		p.drainNodes()
-		if !s.config.IsPlacementManual {
+		if !s.config.IsPlacementManual && !s.isGathering {
 			p.relieveSlowNodes()
 			p.relieveLimitedNodes()
 			p.mergeColdRanges()
@@ -267,7 +267,8 @@ func (p *planner) splitLargeRanges(source *Node) {
 	sampled := slices.DeleteFunc(slices.Clone(source.ranges), func(candidate *Range) bool { return len(candidate.samples) == 0 })
 	slices.SortStableFunc(sampled, func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
 	for _, candidate := range sampled {
-		if !p.isRelieved(source) && candidate.canBeSeed() && p.isLarge(candidate) {
+		canWait := p.isWaitingForRelief(source) || p.reason == ReasonNewNode && p.mustWaitForStage(source, p.getCheapest(), candidate.Load/2)
+		if !p.isRelieved(source) && !canWait && candidate.canBeSeed() && p.isLarge(candidate) {
 			p.splitByLoad(candidate)
 		}
 	}
@@ -302,20 +303,20 @@ func (p *planner) relieveNode(source *Node) {
 	})
 	var target *Node
 	for _, candidate := range slices.Concat(small, large) {
-		if p.getPrice(source) <= p.getMinSourcePrice() {
+		if p.getPrice(source) <= p.getMinSourcePrice() || p.isWaitingForRelief(source) {
 			return
 		} else if !candidate.canBeSeed() {
 			continue
 		}
 		// The target changes only when it is full, which keeps neighbours together.
 		var best move
-		if target != nil && p.getWeight(target.usage)+p.getWeight(candidate.usage) <= p.meanWeight*target.Cores {
+		if target != nil && !p.hasReachedStage(target) && p.getWeight(target.usage)+p.getWeight(candidate.usage) <= p.meanWeight*target.Cores {
 			best = p.evaluateMove(candidate.getWhole(), target)
 		}
 		if best.gain <= 0 {
 			best = p.evaluateMove(candidate.getWhole(), p.findTarget(candidate))
 		}
-		if best.gain > 0 && !p.exceedsFirstStage(source, best) {
+		if best.gain > 0 && !p.mustWaitForStage(source, best.target, sumUsage(best.segments).Load) {
 			target = best.target
 			p.moveSegments(best.segments, target)
 		}

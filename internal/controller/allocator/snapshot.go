@@ -68,6 +68,8 @@ type Node struct {
 	isSlow bool
 	// isNew reports that the node has just joined, and takes its share from all others.
 	isNew bool
+	// wasBusy reports a load above busyRatio times the target, now or before the transfers in progress.
+	wasBusy bool
 	// transferCount counts the ranges on their way to or from the node.
 	transferCount int
 	// ranges holds those that could take an intent when the snapshot was taken, in route order.
@@ -132,6 +134,10 @@ type Snapshot struct {
 	hasJoiningNodes bool
 	// usesStages reports that new nodes take their share gradually.
 	usesStages bool
+	// oldUtilization is the load per core of the nodes that are past their stages.
+	oldUtilization float64
+	// isGathering reports that most nodes of a batch are about to join.
+	isGathering bool
 	// isBurstInTransit reports that a new hot range has just been split. Other moves, also those to new nodes, wait.
 	isBurstInTransit bool
 }
@@ -200,7 +206,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
 	snapshot.computeMeans(joiningCount)
-	snapshot.prepareStages()
+	t.prepareStages(snapshot, joiningCount)
 	if snapshot.isBackgroundDue && 2*snapshot.meanLoad > t.config.TargetUtilization {
 		for _, node := range snapshot.Nodes { // its share may have been in transit when it joined
 			node.isNew = node.isNew || now.Sub(t.nodes[node.ID].joinedAt) < returnDelay && 3*snapshot.getPrice(node) < 1

@@ -26,6 +26,9 @@ func (s *simulation) startHandoffs(intents []*cluster.Intent) {
 	intentCounts := map[uint64]int{}
 	for _, intent := range intents {
 		intentCounts[intent.Source]++
+		if s.workload.hasHandoffCosts {
+			s.nodes[intent.Source].backlog += intentCost.Seconds() / requestSeconds
+		}
 	}
 	for _, intent := range intents {
 		duration := handoffTime

@@ -35,6 +35,11 @@ const (
 	compactionLoad     = 0.25
 	// Above busyUtilization, a real node needs hundreds of milliseconds to work off the queue of a flush.
 	busyUtilization = 0.75
+	// With trace.hasHandoffCosts, an intent costs its source intentCost, and a request costs a new node coldCostRatio times its
+	// usual cost on top. That excess decays over coldRequestCount requests.
+	intentCost       = 300 * time.Microsecond
+	coldCostRatio    = 4
+	coldRequestCount = 1500
 	// See trace.stolenShare.
 	stealInterval = 20 * time.Second
 	stealTime     = 8 * time.Second
@@ -48,6 +53,8 @@ type node struct {
 	// slowdown is the logarithm of the factor by which requests cost more on this node now.
 	slowdown float64
 	hasShare bool
+	// servedCount counts all requests so far.
+	servedCount float64
 	// The remaining fields describe the current tick.
 	arrivalCount, remoteCount float64
 	isBusy                    bool
@@ -75,6 +82,7 @@ func (n *node) serveArrivals(now time.Time, cost, coreShare float64, areRefusals
 	served := min(n.backlog+offered, capacity)
 	refused := max(0, n.backlog+offered-served-maxQueueDelay.Seconds()/cost)
 	n.backlog += offered - served
+	n.servedCount += served
 	if !areRefusalsRetried {
 		n.backlog -= refused
 	}

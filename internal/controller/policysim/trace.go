@@ -37,6 +37,10 @@ type trace struct {
 	stolenShare float64
 	// hasRecordedSteal runs the nodes on the machines of recordedSteal.
 	hasRecordedSteal bool
+	// hasHandoffCosts charges the source of a move for it, and a new node for its cold start.
+	hasHandoffCosts bool
+	// hasCongestedMachine slows some nodes without stolen time. See applyCongestion.
+	hasCongestedMachine bool
 	// poolTime, if not 0, limits the requests in the cluster to those that arrive in that time at the peak.
 	poolTime time.Duration
 }
@@ -100,6 +104,12 @@ func newStealTrace() trace {
 	return source
 }
 
+func newColdNodeTrace() trace {
+	source := newOnSaleTrace("cold-nodes", false)
+	source.hasHandoffCosts, source.maxNodeRatio = true, 2
+	return source
+}
+
 // newFullPoolTrace returns a step that takes riseSeconds, from clients whose pools suffice for the peak at 120 ms per request.
 func newFullPoolTrace(name string, baseRate, riseSeconds float64) trace {
 	return trace{
@@ -138,6 +148,8 @@ func listTraces() []trace {
 		newOnSaleTrace("on-sale", false),
 		newOnSaleTrace("uniform-on-sale", true),
 		newStealTrace(),
+		newColdNodeTrace(),
+		{name: "congested-machine", duration: 2 * time.Minute, getRate: steady, startsAtPeak: true, maxNodeRatio: 1, hasCongestedMachine: true},
 		{
 			name: "early-bursts", duration: 3 * time.Minute, getRate: steady, startsAtPeak: true,
 			hotShowCount: 1, hotShare: 0.3, shiftInterval: 15 * time.Second, hasEarlyBursts: true, warmingTime: time.Second,

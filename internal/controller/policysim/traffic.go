@@ -61,6 +61,10 @@ func (s *simulation) serveRequests(meanCount float64) (offeredCount, delayedCoun
 		if s.workload.machineShare > 0 {
 			cost *= max(1, float64(len(s.state.Nodes))/(s.workload.machineShare*float64(s.peakNodeCount)))
 		}
+		if s.workload.hasHandoffCosts && n.registeredAt.After(s.start) {
+			cost *= 1 + coldCostRatio*math.Exp(-n.servedCount/coldRequestCount)
+		}
+		cost *= s.applyCongestion(live.Id)
 		if random.Float64() < tick.Seconds()/compactionInterval.Seconds() {
 			n.compactingUntil = s.now.Add(compactionTime)
 		}

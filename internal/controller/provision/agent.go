@@ -29,9 +29,10 @@ const (
 	changeTimeout = 5 * time.Second
 	// faultMemory is how long the fault of an instance counts against its agent.
 	faultMemory = 5 * time.Minute
-	// For slownessMemory, a slow agent counts as running slowInstanceCount more instances.
+	// For slownessMemory, a slow agent counts as running slowInstanceCount more instances. At 1 or more, other machines would get
+	// so many that they become slow too. See journal/slow-machine.md.
 	slownessMemory    = 30 * time.Second
-	slowInstanceCount = 2
+	slowInstanceCount = 0.5
 )
 
 var instanceName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)

@@ -132,9 +132,9 @@ func TestSlowAgentIsChosenOnlyWhenOthersRunMoreInstances(t *testing.T) {
 	require.NoError(t, err)
 	slow, fast := agents.agents[0], agents.agents[1]
 	slow.state, fast.state = &AgentState{Capacity: 8}, &AgentState{Capacity: 8}
-	slow.listedCount, fast.listedCount, slow.seenAt["first"] = 1, 2, time.Now()
+	slow.listedCount, fast.listedCount, slow.seenAt["first"] = 1, 1, time.Now()
 	agents.RecordSlowness("first")
 	require.Same(t, fast, agents.chooseAgent())
-	fast.listedCount = 4
+	fast.listedCount = 2
 	require.Same(t, slow, agents.chooseAgent())
 }
