@@ -32,6 +32,9 @@ const (
 	Blobs
 	ConcurrentCompactions
 	CacheProbation
+	ElementRanges
+	MissCompactions
+	RelatedReads
 
 	SubqueryMerging
 	WithInlining
@@ -107,6 +110,7 @@ var optimizationNames = [optimizationCount]string{
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
+	ElementRanges: "ElementRanges", MissCompactions: "MissCompactions", RelatedReads: "RelatedReads",
 }
 
 var thresholds = [thresholdCount]struct {
