@@ -32,6 +32,10 @@ const (
 	Blobs
 	ConcurrentCompactions
 	CacheProbation
+	ProofsFromVotes
+	LockClocks
+	PrepareNotices
+	LearnedReadLocks
 	ElementRanges
 	MissCompactions
 	RelatedReads
@@ -60,6 +64,7 @@ const (
 	HavingPushdown
 	OuterJoinReduction
 	SequenceSurplus
+	WholeTableJoins
 	optimizationCount
 )
 
@@ -106,6 +111,7 @@ var optimizationNames = [optimizationCount]string{
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
 	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", LearnedCounterLocks: "LearnedCounterLocks",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
+	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", LearnedReadLocks: "LearnedReadLocks", WholeTableJoins: "WholeTableJoins",
 	PartialSorts:     "PartialSorts",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",

@@ -21,4 +21,5 @@ const (
 	MethodCallInTenure                                            // TenureCall, TenureReply
 	MethodAnnounceTenure                                          // TenureAnnouncement
 	MethodUpdateGuard                                             // GuardUpdate, GuardUpdate
+	MethodNotifyPrepare                                           // PrepareNotice
 )

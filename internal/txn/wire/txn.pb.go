@@ -288,6 +288,12 @@ type Operation struct {
 	IsInternal bool `protobuf:"varint,49,opt,name=is_internal,json=isInternal,proto3" json:"is_internal,omitempty"`
 	// Rises with each statement that follows a lock request. The participant then renews its observed timestamp.
 	LockEpoch uint32 `protobuf:"varint,50,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
+	// If not 0, no earlier holder of the transaction's locks has committed above it.
+	LockClock uint64 `protobuf:"varint,160,opt,name=lock_clock,json=lockClock,proto3" json:"lock_clock,omitempty"`
+	// With is_first: if not 0, this node's clock reached it after the transaction began.
+	ProofStart uint64 `protobuf:"varint,161,opt,name=proof_start,json=proofStart,proto3" json:"proof_start,omitempty"`
+	// PREPARE: the participant sends a PrepareNotice to the coordinator.
+	ReportsPrepare bool `protobuf:"varint,162,opt,name=reports_prepare,json=reportsPrepare,proto3" json:"reports_prepare,omitempty"`
 	// The number of the SKIP LOCKED query that is running, or 0. With locks_skipping_scan, its reads take implicit locks.
 	SkippingScan      uint32 `protobuf:"varint,51,opt,name=skipping_scan,json=skippingScan,proto3" json:"skipping_scan,omitempty"`
 	LocksSkippingScan bool   `protobuf:"varint,52,opt,name=locks_skipping_scan,json=locksSkippingScan,proto3" json:"locks_skipping_scan,omitempty"`
@@ -346,7 +352,8 @@ type Operation struct {
 	ChainId uint64 `protobuf:"varint,42,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
 	// WAIT_FOR_DEPENDENCIES and CONFIRM: the transaction will not write, so its locks are released before the wait.
 	ReleasesLocks bool `protobuf:"varint,43,opt,name=releases_locks,json=releasesLocks,proto3" json:"releases_locks,omitempty"`
-	// CONFIRM: does not wait until the versions that were read are durable.
+	// CONFIRM: does not wait until the versions that were read are durable. WAIT_FOR_DEPENDENCIES: waits only until each is
+	// prepared on all its nodes. VALIDATE: checks against every commit and prepare so far.
 	IsProvisional bool `protobuf:"varint,44,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// The transaction can wait for its client although may_take_over is set.
 	IsInteractive bool `protobuf:"varint,45,opt,name=is_interactive,json=isInteractive,proto3" json:"is_interactive,omitempty"`
@@ -606,6 +613,27 @@ func (x *Operation) GetLockEpoch() uint32 {
 		return x.LockEpoch
 	}
 	return 0
+}
+
+func (x *Operation) GetLockClock() uint64 {
+	if x != nil {
+		return x.LockClock
+	}
+	return 0
+}
+
+func (x *Operation) GetProofStart() uint64 {
+	if x != nil {
+		return x.ProofStart
+	}
+	return 0
+}
+
+func (x *Operation) GetReportsPrepare() bool {
+	if x != nil {
+		return x.ReportsPrepare
+	}
+	return false
 }
 
 func (x *Operation) GetSkippingScan() uint32 {
@@ -1403,6 +1431,10 @@ type Result struct {
 	ConflictColumns uint64 `protobuf:"varint,20,opt,name=conflict_columns,json=conflictColumns,proto3" json:"conflict_columns,omitempty"`
 	// RETRY: the site of the read that conflicted, if the transaction has since locked what it read for a write.
 	UpgradedSite uint32 `protobuf:"varint,21,opt,name=upgraded_site,json=upgradedSite,proto3" json:"upgraded_site,omitempty"`
+	// RETRY: the site of the read that conflicted.
+	ConflictSite uint32 `protobuf:"varint,50,opt,name=conflict_site,json=conflictSite,proto3" json:"conflict_site,omitempty"`
+	// A remote participant depends on a transaction that is not known to be prepared on all its nodes.
+	HasPartialDependency bool `protobuf:"varint,51,opt,name=has_partial_dependency,json=hasPartialDependency,proto3" json:"has_partial_dependency,omitempty"`
 	// The participant has waited for a lock, or follows a prepared transaction.
 	IsContended bool `protobuf:"varint,22,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// The operation used a partition that this node acquired after the transaction began.
@@ -1615,6 +1647,20 @@ func (x *Result) GetUpgradedSite() uint32 {
 	return 0
 }
 
+func (x *Result) GetConflictSite() uint32 {
+	if x != nil {
+		return x.ConflictSite
+	}
+	return 0
+}
+
+func (x *Result) GetHasPartialDependency() bool {
+	if x != nil {
+		return x.HasPartialDependency
+	}
+	return false
+}
+
 func (x *Result) GetIsContended() bool {
 	if x != nil {
 		return x.IsContended
@@ -1761,6 +1807,59 @@ func (x *Outcome) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+// PrepareNotice tells a coordinator that one participant is prepared, or a participant that all are. It has no reply.
+type PrepareNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareNotice) Reset() {
+	*x = PrepareNotice{}
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareNotice) ProtoMessage() {}
+
+func (x *PrepareNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareNotice.ProtoReflect.Descriptor instead.
+func (*PrepareNotice) Descriptor() ([]byte, []int) {
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PrepareNotice) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *PrepareNotice) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // Cancellation ends the waits of the operation that a participant is running. It has no reply.
 type Cancellation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1772,7 +1871,7 @@ type Cancellation struct {
 
 func (x *Cancellation) Reset() {
 	*x = Cancellation{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1883,7 @@ func (x *Cancellation) String() string {
 func (*Cancellation) ProtoMessage() {}
 
 func (x *Cancellation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1896,7 @@ func (x *Cancellation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
 func (*Cancellation) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancellation) GetCoordinator() uint64 {
@@ -1834,7 +1933,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1945,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1958,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Probe) GetInitiatorCoordinator() uint64 {
@@ -1930,7 +2029,7 @@ type IdleReport struct {
 
 func (x *IdleReport) Reset() {
 	*x = IdleReport{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2041,7 @@ func (x *IdleReport) String() string {
 func (*IdleReport) ProtoMessage() {}
 
 func (x *IdleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2054,7 @@ func (x *IdleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdleReport.ProtoReflect.Descriptor instead.
 func (*IdleReport) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdleReport) GetCoordinator() uint64 {
@@ -1989,7 +2088,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2100,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2113,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Prefetch) GetKeys() [][]byte {
@@ -2035,7 +2134,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2146,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2159,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClockReading) GetTimestamp() uint64 {
@@ -2088,7 +2187,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2199,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2212,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retention) GetCoordinator() uint64 {
@@ -2141,7 +2240,7 @@ type RetainedSnapshot struct {
 
 func (x *RetainedSnapshot) Reset() {
 	*x = RetainedSnapshot{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2252,7 @@ func (x *RetainedSnapshot) String() string {
 func (*RetainedSnapshot) ProtoMessage() {}
 
 func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2265,7 @@ func (x *RetainedSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedSnapshot.ProtoReflect.Descriptor instead.
 func (*RetainedSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetainedSnapshot) GetSnapshot() uint64 {
@@ -2196,7 +2295,7 @@ type ReadLeaseRequest struct {
 
 func (x *ReadLeaseRequest) Reset() {
 	*x = ReadLeaseRequest{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2307,7 @@ func (x *ReadLeaseRequest) String() string {
 func (*ReadLeaseRequest) ProtoMessage() {}
 
 func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[15]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2320,7 @@ func (x *ReadLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLeaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadLeaseRequest) GetHolder() uint64 {
@@ -2264,7 +2363,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2375,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[16]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2388,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{16}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grant) GetIsGranted() bool {
@@ -2324,7 +2423,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[17]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2435,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_txn_wire_txn_proto_msgTypes[17]
+	mi := &file_internal_txn_wire_txn_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2448,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{17}
+	return file_internal_txn_wire_txn_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProcedureCall) GetIndex() uint32 {
@@ -2370,7 +2469,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xbd\x16\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xa9\x17\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2408,7 +2507,12 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\vis_internal\x181 \x01(\bR\n" +
 	"isInternal\x12\x1d\n" +
 	"\n" +
-	"lock_epoch\x182 \x01(\rR\tlockEpoch\x12#\n" +
+	"lock_epoch\x182 \x01(\rR\tlockEpoch\x12\x1e\n" +
+	"\n" +
+	"lock_clock\x18\xa0\x01 \x01(\x04R\tlockClock\x12 \n" +
+	"\vproof_start\x18\xa1\x01 \x01(\x04R\n" +
+	"proofStart\x12(\n" +
+	"\x0freports_prepare\x18\xa2\x01 \x01(\bR\x0ereportsPrepare\x12#\n" +
 	"\rskipping_scan\x183 \x01(\rR\fskippingScan\x12.\n" +
 	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x125\n" +
 	"\vorder_terms\x185 \x03(\v2\x14.spate.txn.OrderTermR\n" +
@@ -2529,7 +2633,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\xa1\n" +
+	" \x01(\bR\fisAnnotation\"\xfc\n" +
 	"\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
@@ -2557,7 +2661,9 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\thas_locks\x18\x12 \x01(\bR\bhasLocks\x12!\n" +
 	"\fconflict_key\x18\x13 \x01(\fR\vconflictKey\x12)\n" +
 	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
-	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12!\n" +
+	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12#\n" +
+	"\rconflict_site\x182 \x01(\rR\fconflictSite\x124\n" +
+	"\x16has_partial_dependency\x183 \x01(\bR\x14hasPartialDependency\x12!\n" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
 	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\x12&\n" +
 	"\x0fhas_skipped_row\x18\x19 \x01(\bR\rhasSkippedRow\x12,\n" +
@@ -2588,7 +2694,10 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\aOutcome\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"F\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"G\n" +
+	"\rPrepareNotice\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\"F\n" +
 	"\fCancellation\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\x9d\x02\n" +
@@ -2647,7 +2756,7 @@ func file_internal_txn_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_txn_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_txn_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_txn_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_txn_wire_txn_proto_goTypes = []any{
 	(Operation_Kind)(0),         // 0: spate.txn.Operation.Kind
 	(Operation_ImplicitLock)(0), // 1: spate.txn.Operation.ImplicitLock
@@ -2660,17 +2769,18 @@ var file_internal_txn_wire_txn_proto_goTypes = []any{
 	(*CatalogChange)(nil),       // 8: spate.txn.CatalogChange
 	(*Result)(nil),              // 9: spate.txn.Result
 	(*Outcome)(nil),             // 10: spate.txn.Outcome
-	(*Cancellation)(nil),        // 11: spate.txn.Cancellation
-	(*Probe)(nil),               // 12: spate.txn.Probe
-	(*IdleReport)(nil),          // 13: spate.txn.IdleReport
-	(*Prefetch)(nil),            // 14: spate.txn.Prefetch
-	(*ClockReading)(nil),        // 15: spate.txn.ClockReading
-	(*Retention)(nil),           // 16: spate.txn.Retention
-	(*RetainedSnapshot)(nil),    // 17: spate.txn.RetainedSnapshot
-	(*ReadLeaseRequest)(nil),    // 18: spate.txn.ReadLeaseRequest
-	(*Grant)(nil),               // 19: spate.txn.Grant
-	(*ProcedureCall)(nil),       // 20: spate.txn.ProcedureCall
-	(*cluster.Range)(nil),       // 21: spate.cluster.Range
+	(*PrepareNotice)(nil),       // 11: spate.txn.PrepareNotice
+	(*Cancellation)(nil),        // 12: spate.txn.Cancellation
+	(*Probe)(nil),               // 13: spate.txn.Probe
+	(*IdleReport)(nil),          // 14: spate.txn.IdleReport
+	(*Prefetch)(nil),            // 15: spate.txn.Prefetch
+	(*ClockReading)(nil),        // 16: spate.txn.ClockReading
+	(*Retention)(nil),           // 17: spate.txn.Retention
+	(*RetainedSnapshot)(nil),    // 18: spate.txn.RetainedSnapshot
+	(*ReadLeaseRequest)(nil),    // 19: spate.txn.ReadLeaseRequest
+	(*Grant)(nil),               // 20: spate.txn.Grant
+	(*ProcedureCall)(nil),       // 21: spate.txn.ProcedureCall
+	(*cluster.Range)(nil),       // 22: spate.cluster.Range
 }
 var file_internal_txn_wire_txn_proto_depIdxs = []int32{
 	0,  // 0: spate.txn.Operation.kind:type_name -> spate.txn.Operation.Kind
@@ -2685,9 +2795,9 @@ var file_internal_txn_wire_txn_proto_depIdxs = []int32{
 	4,  // 9: spate.txn.OrderTerm.key:type_name -> spate.txn.Condition
 	4,  // 10: spate.txn.OrderTerm.field:type_name -> spate.txn.Condition
 	2,  // 11: spate.txn.Result.status:type_name -> spate.txn.Result.Status
-	21, // 12: spate.txn.Result.hint:type_name -> spate.cluster.Range
+	22, // 12: spate.txn.Result.hint:type_name -> spate.cluster.Range
 	9,  // 13: spate.txn.Result.further:type_name -> spate.txn.Result
-	17, // 14: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
+	18, // 14: spate.txn.Retention.snapshots:type_name -> spate.txn.RetainedSnapshot
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -2706,7 +2816,7 @@ func file_internal_txn_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_wire_txn_proto_rawDesc), len(file_internal_txn_wire_txn_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
