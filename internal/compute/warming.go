@@ -9,7 +9,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
-	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 )
 
@@ -97,9 +96,8 @@ func (n *Node) describeShares(intents []*cluster.Intent, isUrgent bool) (shares 
 			share.unflushedBytes += inputs.UnflushedBytes / int64(len(outputs))
 			needsFlush = needsFlush || share.unflushedBytes > maxTargetRemainderBytes || inputs.UnflushedBytes > maxRemainderBytes && !isUrgent
 			for _, descriptor := range inputs.Descriptors {
-				common := output.Span().Intersect(keys.Span{Start: descriptor.Start, End: descriptor.End})
-				if !common.IsEmpty() && len(descriptor.Files) > 0 {
-					share.descriptors = append(share.descriptors, &lsm.Descriptor{Start: common.Start, End: common.End, Files: descriptor.Files})
+				if clipped := descriptor.ClipForLoading(output.Span()); clipped != nil {
+					share.descriptors = append(share.descriptors, clipped)
 				}
 			}
 		}

@@ -23,6 +23,17 @@ func (d *Descriptor) ListFiles() []FileID {
 	return slices.Compact(files)
 }
 
+// ClipForLoading returns the part of d within routes, with only the tables that may overlap it, or nil if there is none. The result
+// lacks the order of layers, so it is valid only for Prefetch, Preload and ListHotBlocks.
+func (d *Descriptor) ClipForLoading(routes keys.Span) *Descriptor {
+	common := routes.Intersect(keys.Span{Start: d.Start, End: d.End})
+	files := slices.DeleteFunc(slices.Clone(d.Files), func(reference *FileReference) bool { return !reference.mayOverlap(common) })
+	if common.IsEmpty() || len(files) == 0 {
+		return nil
+	}
+	return &Descriptor{Start: common.Start, End: common.End, Files: files}
+}
+
 func (r *FileReference) getTailAddress() blockAddress {
 	return blockAddress{FileID{r.Node, r.Sequence}, r.TailOffset, r.TailLength}
 }
