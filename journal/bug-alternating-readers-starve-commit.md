@@ -12,5 +12,10 @@ because its wait would be a deadlock. The seed passes, and `locktable/testdata/r
 
 **Limit.** At 64 keys the earlier requests are dropped.
 
-**Possibly the same.** `TEST=TestGeneratedSQL scripts/simulate 920179 1 -features counters` fails its progress check, and passes with retry locks on.
-`TestGeneratedSequences`, which includes counters, failed once in 64 runs among deadlocks; the name of the failed check was lost.
+## A second cause: the remote prepare
+
+`TestGeneratedSequences` still failed its progress check in seed 1, in about 3 of 100 runs. A trace of all retries showed the oldest transaction losing up to 120 times with "a concurrent transaction is committing".
+Nothing was committing. Its prepare on another node, which must not wait, met a lock of a younger transaction that was itself waiting for a row. The prepare overrode only implicit locks, and this one replaced a preempted counter reservation.
+The younger one then lost a deadlock, and took the lock again before the next prepare arrived.
+
+Such a prepare of a retry now aborts a younger reader that runs again unnoticed, or that waits. First attempts still refuse, so a passing conflict aborts no bystander. Seed 1 then passed 365 runs.

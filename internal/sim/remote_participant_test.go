@@ -177,3 +177,18 @@ func TestKeyShareLockWaitsForPreparedDeltaOfItsColumn(t *testing.T) {
 		require.NoError(t, commit.wait(t))
 	})
 }
+
+// A remote prepare cannot wait, so younger readers that keep retrying would fail it every time.
+func TestRemotePrepareOfRetryAbortsYoungerRerunnableReader(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		older := s.beginWith(s.nodes[0], kv.Options{LockReads: true}).put(0, 1).put(1, 1)
+		time.Sleep(10 * time.Millisecond)
+		younger := s.beginWith(s.nodes[1], kv.Options{IsRerunnable: true})
+		span := getIndexSpan(accountIndex)
+		span.Start = getAccountKey(1)
+		_, err := scanAll(s.ctx, younger, kv.ScanRequest{Span: span, ReadOptions: kv.ReadOptions{Mode: kv.Shared, Columns: row.GetMask(1)}})
+		require.NoError(t, err)
+		require.NoError(t, older.commit())
+		requireRetryable(t, kv.Conflict, younger.commit())
+	})
+}

@@ -27,7 +27,7 @@ func (p *participant) logWrites(op *request, result *wire.Result) blocker {
 	next := p.validateReads(hlc.Max, result)
 	var preparedReaders []*participant
 	if next.isZero() && result.Status == wire.Result_OK && !p.isLatchOnly {
-		preparedReaders, next = p.findReaders()
+		preparedReaders, next = p.findReaders(op)
 	}
 	switch {
 	case result.Status != wire.Result_OK:
@@ -132,10 +132,10 @@ func (p *participant) mayHaveReaders() bool {
 }
 
 // findReaders returns the prepared transactions that have read what p writes, or else a reader that p must wait for.
-func (p *participant) findReaders() (preparedReaders []*participant, next blocker) {
+func (p *participant) findReaders(op *request) (preparedReaders []*participant, next blocker) {
 	rankLimit := cmp.Or(p.rank, hlc.Max)
 	var blockingReader *participant
-	var youngerReaders []*participant
+	var youngerReaders, abortedReaders []*participant
 	visit := func(owner *locktable.Owner) bool {
 		switch reader := getParticipant(owner); {
 		case owner.CanPrecede(rankLimit):
@@ -143,6 +143,8 @@ func (p *participant) findReaders() (preparedReaders []*participant, next blocke
 		case p.mayOvertake(reader):
 		case p.local == nil && reader.isOpen() && p.owner.IsOlderThan(owner) && reader.hasImplicitLocks():
 			youngerReaders = append(youngerReaders, reader)
+		case p.local == nil && op.LocksReads && p.canAbortReader(reader):
+			abortedReaders = append(abortedReaders, reader)
 		default:
 			blockingReader = reader
 		}
@@ -162,14 +164,24 @@ func (p *participant) findReaders() (preparedReaders []*participant, next blocke
 	if blockingReader != nil {
 		return nil, blocker{other: blockingReader}
 	}
-	// A prepare that cannot wait overrides the implicit locks of younger transactions, so the oldest one finishes (I14).
-	if len(youngerReaders) > 0 {
+	// A prepare that cannot wait overrides the implicit locks of younger transactions, and that of a retry their other locks too,
+	// so the oldest one finishes (I14).
+	if len(youngerReaders)+len(abortedReaders) > 0 {
+		for _, reader := range abortedReaders {
+			reader.end(wire.ErrPrepareConflict)
+		}
 		for _, reader := range youngerReaders {
 			reader.releaseImplicitLocks()
 		}
-		return p.findReaders()
+		return p.findReaders(op)
 	}
 	return preparedReaders, blocker{}
+}
+
+// canAbortReader reports whether reader is younger than p, and either runs again unnoticed or waits for a transaction itself.
+func (p *participant) canAbortReader(reader *participant) bool {
+	reader.excludeLatchOnlySteps()
+	return reader.isOpen() && p.owner.IsOlderThan(&reader.owner) && !reader.owner.IsInternal && (reader.isRerunnable || reader.blocker.isTransactionWait())
 }
 
 // listLoggedWrites yields the writes that go into the log record rather than into files.
