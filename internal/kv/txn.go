@@ -190,6 +190,8 @@ type Reporter interface {
 	// GetAnchorRoute returns the route of the first key locked or written, else of the first key read,
 	// else nil. Its owner is the best coordinator for transactions like this one.
 	GetAnchorRoute() []byte
+	// ReadClock returns a timestamp above every one that this node has received, as in the reply to a read.
+	ReadClock() uint64
 	// GetStatistics returns the counts so far.
 	GetStatistics() Statistics
 }

@@ -39,6 +39,14 @@ const (
 	MethodRetainSnapshot // SnapshotRetention, cluster.Empty
 )
 
+// Methods with which a proxy reads notifications.
+const (
+	// MethodFindNotificationEnd returns the first position without a notification that was acknowledged before the call.
+	MethodFindNotificationEnd rpc.Method = 118 + iota // cluster.Empty, NotificationPosition
+	// MethodAwaitNotifications is answered within about a second, possibly without a batch.
+	MethodAwaitNotifications // NotificationPosition, NotificationBatches
+)
+
 // MethodUpdateRoutes, which a node calls, tells a proxy the outputs of a released intent.
 const MethodUpdateRoutes rpc.Method = 127 // cluster.Intent, no reply
 

@@ -69,6 +69,9 @@ type client struct {
 	initialSettings, committedSettings, reportedSettings *settings.Settings
 	sequences                                            *protocol.Sequences
 	locks                                                advisoryLocks
+	// listener is nil until the first LISTEN.
+	listener *listener
+	channels channelSet
 
 	statements map[string]*preparedStatement
 	// recentStatements caches entries of statements by the hash of their name.
@@ -190,6 +193,7 @@ func (c *client) close(value any) {
 	c.releaseMemory()
 	c.portals.removeFunc(func(*portal) bool { return true })
 	c.releaseLocks()
+	c.setChannels(nil)
 	if c.proxy.ObserveSessionEnd != nil {
 		c.proxy.ObserveSessionEnd(c.processID)
 	}
@@ -226,18 +230,14 @@ func (c *client) getIdleTimeout() time.Duration {
 // waitForMessage returns the header of the next message, or sets fatalErr.
 func (c *client) waitForMessage() (messageType byte, size int, err error) {
 	var timeout time.Duration
+	isListening := c.isIdle && c.isListening()
 	if c.isIdle {
 		c.isIdle = false
 		c.input.releaseBuffer()
 		timeout = c.getIdleTimeout()
 	}
-	if timeout > 0 {
-		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-		err = cmp.Or(c.proxy.stopping.Err(), c.checkTermination())
-		if err == nil {
-			err = c.input.fill(1)
-		}
-		_ = c.socket.SetReadDeadline(time.Time{})
+	if timeout > 0 || isListening {
+		err = c.waitForInput(timeout, isListening)
 		switch {
 		case c.proxy.stopping.Err() != nil:
 			err = c.proxy.stopping.Err()
@@ -254,6 +254,25 @@ func (c *client) waitForMessage() (messageType byte, size int, err error) {
 	}
 	c.fatalErr = err
 	return messageType, size, err
+}
+
+// waitForInput waits for a byte, at most for timeout unless that is 0. With isListening it delivers notifications meanwhile.
+func (c *client) waitForInput(timeout time.Duration, isListening bool) (err error) {
+	var deadline time.Time
+	if timeout > 0 {
+		deadline = time.Now().Add(timeout)
+	}
+	for isInterrupted := true; isInterrupted; {
+		if _ = c.socket.SetReadDeadline(deadline); isListening {
+			c.deliverNotifications()
+		}
+		if err = cmp.Or(c.proxy.stopping.Err(), c.checkTermination()); err == nil {
+			err = c.input.fill(1)
+		}
+		isInterrupted = isListening && c.proxy.notifications.stopWaiting(c.listener) && errors.Is(err, os.ErrDeadlineExceeded) && c.fatalErr == nil
+	}
+	_ = c.socket.SetReadDeadline(time.Time{})
+	return err
 }
 
 // readMessage returns the next message, or sets fatalErr.
@@ -329,7 +348,7 @@ func (c *client) flushOutputIfFull() {
 
 // endSeries calls finishRequest, or sends the batch and leaves that call to handleMessages.
 func (c *client) endSeries(err error) {
-	if err != nil || c.isSkipping || !c.sendAhead() {
+	if err != nil || c.isSkipping || len(c.transaction.channelChanges) > 0 || !c.sendAhead() {
 		c.finishRequest(err)
 	}
 }

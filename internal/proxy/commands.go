@@ -24,7 +24,7 @@ func isCommand(node *ast.Node) bool {
 		return !parser.IsSetRole(node.GetVariableSetStmt())
 	case *ast.Node_DiscardStmt:
 		return node.GetDiscardStmt().Target != ast.DiscardMode_DISCARD_TEMP
-	case *ast.Node_TransactionStmt, *ast.Node_VariableShowStmt, *ast.Node_UnlistenStmt,
+	case *ast.Node_TransactionStmt, *ast.Node_VariableShowStmt, *ast.Node_ListenStmt, *ast.Node_UnlistenStmt,
 		*ast.Node_PrepareStmt, *ast.Node_ExecuteStmt, *ast.Node_DeallocateStmt,
 		*ast.Node_DeclareCursorStmt, *ast.Node_FetchStmt, *ast.Node_ClosePortalStmt:
 		return true
@@ -56,7 +56,9 @@ func (c *client) runCommand(p *portal) error {
 		tag = "SHOW"
 		err = c.runShow(p, command.VariableShowStmt)
 	case *ast.Node_UnlistenStmt:
-		tag = "UNLISTEN" // without LISTEN, a session has no channels
+		tag, err = "UNLISTEN", c.addChannelChange(channelChange{name: command.UnlistenStmt.Conditionname})
+	case *ast.Node_ListenStmt:
+		tag, err = "LISTEN", c.addChannelChange(channelChange{name: command.ListenStmt.Conditionname, isListen: true})
 	case *ast.Node_PrepareStmt:
 		tag = "PREPARE"
 		err = c.runPrepare(command.PrepareStmt)
@@ -246,6 +248,7 @@ func (c *client) runDiscard(target ast.DiscardMode) (tag string, err error) {
 		}
 		c.removeNamedStatements()
 		c.releaseLocks()
+		c.setChannels(nil)
 		c.dropTemporarySchema()
 		c.portals.removeFunc(func(*portal) bool { return true })
 		c.restoreSessionSettings(c.initialSettings)

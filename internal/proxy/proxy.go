@@ -39,6 +39,7 @@ type proxy struct {
 	isShutdownOverdue atomic.Bool
 	queries           *queryCache
 	router            *router
+	notifications     notificationFeed
 	// poller is nil if clients wait for their messages in Read.
 	poller *epoll.Poller
 	pacer  pacer
@@ -87,6 +88,7 @@ func Run(ctx context.Context, config Config) error {
 
 	routerCtx, stopRouter := context.WithCancel(context.WithoutCancel(ctx))
 	p.router = newRouter(routerCtx, config)
+	p.notifications.router = p.router
 	p.router.proxyID, p.router.serveLink = p.id, p.serveSessionCommands
 	var background sync.WaitGroup
 	background.Go(p.router.run)

@@ -175,7 +175,7 @@ func skipComments(text string) string {
 
 var commandKeywords = []string{
 	"", "abort", "begin", "close", "commit", "deallocate", "declare", "discard", "end", "execute", "fetch",
-	"move", "prepare", "release", "reset", "rollback", "savepoint", "set", "show", "start", "unlisten",
+	"listen", "move", "prepare", "release", "reset", "rollback", "savepoint", "set", "show", "start", "unlisten",
 }
 
 func mayBeCommand(keyword string) bool { return isOneOf(keyword, commandKeywords...) }

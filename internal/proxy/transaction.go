@@ -49,6 +49,8 @@ type transaction struct {
 	// snapshot is protocol.Reply.Snapshot of the last request, if that has ended.
 	snapshot *protocol.Snapshot
 
+	channelChanges []channelChange
+
 	savepoints []savepoint
 	// keptSavepoints is the number of leading savepoints that the node has. restoresSavepoint asks it to
 	// roll back to the last of them.
@@ -61,7 +63,8 @@ type savepoint struct {
 	settings       settings.State
 	portalSequence uint64
 	// settingsBytes is the size of the distinct settings of this savepoint and the earlier ones.
-	settingsBytes int
+	settingsBytes      int
+	channelChangeCount int
 }
 
 func (t *transaction) getLossError() error {
@@ -119,7 +122,9 @@ func (c *client) commitTransaction() error {
 	if !c.transaction.isLost {
 		err = c.materializeHeldCursors()
 	}
-	if err == nil {
+	if err == nil && len(c.transaction.channelChanges) > 0 {
+		err = c.commitWithChannelChanges()
+	} else if err == nil {
 		err = c.runBatch(true)
 	}
 	if err != nil && c.transaction.endsWithQuery && !c.transaction.hasSkippedSteps {
@@ -282,7 +287,7 @@ func (c *client) createSavepoint(name string) error {
 	if settingsBytes > maxSavepointSettingsBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters of savepoints exceed the limit of %d bytes", maxSavepointSettingsBytes)
 	}
-	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence, settingsBytes})
+	t.savepoints = append(t.savepoints, savepoint{name, c.settings, c.portals.lastSequence, settingsBytes, len(t.channelChanges)})
 	return nil
 }
 
@@ -325,7 +330,7 @@ func (c *client) rollBackTo(name string) error {
 	c.portals.removeFunc(func(p *portal) bool { return p.sequence > target.portalSequence })
 	// That statement follows every savepoint, so its error is rolled back with it.
 	t.deferLoss(c.finishSideEffects())
-	t.savepoints = t.savepoints[:index+1]
+	t.savepoints, t.channelChanges = t.savepoints[:index+1], t.channelChanges[:target.channelChangeCount]
 	t.isFailed = false
 	c.settings.Restore(target.settings)
 	// If the node lacks the savepoint, nothing has run since its creation.

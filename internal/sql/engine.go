@@ -17,6 +17,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	sqlcopy "spate/internal/sql/copy"
+	"spate/internal/sql/notify"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/query"
@@ -57,7 +58,7 @@ type Options struct {
 	Split func(ctx context.Context, routes [][]byte) error
 	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
 	Activity pgcatalog.Activity
-	// Context ends the background sampling of tables. Without it, plans use no statistics.
+	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
 	Context context.Context
 	// Switches is for tests.
 	Switches tuning.Switches
@@ -76,11 +77,15 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
 	e.queries.Activity, e.queries.SpillDirectories, e.queries.Switches = options.Activity, options.SpillDirectories, options.Switches
+	e.queries.Notifications = notify.NewQueue(options.Context, db)
 	if options.Context != nil {
 		e.queries.Statistics = statistics.NewCache(options.Context, db)
 	}
 	return e
 }
+
+// GetNotifications returns the queue to which transactions publish.
+func (e *Engine) GetNotifications() *notify.Queue { return e.queries.Notifications }
 
 // Statement is an immutable prepared statement, shared by sessions.
 type Statement struct {
@@ -268,7 +273,7 @@ func (e *Engine) GetEnvironment(session *Session, statement *Statement) types.En
 	return statement.program.GetEnvironment(session)
 }
 
-// PrepareCommit runs the deferred constraint checks of txn, and verifies the session's advisory locks. Call it
+// PrepareCommit runs the deferred constraint checks of txn, publishes its notifications, and verifies the session's advisory locks. Call it
 // before every kv.Txn.Commit, with the Session that ran the statements, and roll back if it fails. It costs
 // nothing if there are none.
 func (e *Engine) PrepareCommit(ctx context.Context, txn kv.Txn, session *Session) (err error) {

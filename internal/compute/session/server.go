@@ -90,6 +90,8 @@ func (s *Server) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, protocol.MethodOpen, s.openLink)
 	rpc.Handle(handlers, protocol.MethodFindLogin, s.findLogin)
 	rpc.Handle(handlers, protocol.MethodDropTemporarySchema, s.dropTemporarySchema)
+	rpc.Handle(handlers, protocol.MethodFindNotificationEnd, s.findNotificationEnd)
+	rpc.Handle(handlers, protocol.MethodAwaitNotifications, s.awaitNotifications)
 	rpc.Handle(handlers, protocol.MethodFence, s.fenceLink)
 	rpc.HandleInline(handlers, protocol.MethodPing, bindToLink(s, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) }))
 	rpc.HandleEncoded(handlers, protocol.MethodRun, bindToLink(s, (*link).receiveRequest))

@@ -38,6 +38,10 @@ const (
 	SharedHoldersIndex IndexID = 6
 	// SequenceAllocatorIndex holds no rows. The owner of its lowest key hands out the values of ordered sequences.
 	SequenceAllocatorIndex IndexID = 7
+	// TableLockIndex holds no rows. LOCK TABLE locks the key of its table there.
+	TableLockIndex IndexID = 8
+	// NotificationIndex holds the rows of package notify.
+	NotificationIndex IndexID = 10
 	// FirstLivenessIndex starts a range of indexes that no table reaches. The holder of a session-level advisory lock locks a key in one of them.
 	FirstLivenessIndex IndexID = 1 << 31
 )

@@ -575,6 +575,8 @@ func (*transaction) NotifyDeferred(func(error))      { panic("NotifyDeferred wit
 
 func (t *transaction) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
 
+func (t *transaction) ReadClock() uint64 { return uint64(time.Now().UnixNano()) }
+
 func (t *transaction) GetPriority() uint64 { return max(t.options.Priority, 1) }
 
 func (t *transaction) GetAnchorRoute() []byte { return t.anchorRoute }

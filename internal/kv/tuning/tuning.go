@@ -65,6 +65,7 @@ const (
 	OuterJoinReduction
 	SequenceSurplus
 	WholeTableJoins
+	InvertedScans
 	optimizationCount
 )
 
@@ -112,7 +113,7 @@ var optimizationNames = [optimizationCount]string{
 	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", LearnedCounterLocks: "LearnedCounterLocks",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", LearnedReadLocks: "LearnedReadLocks", WholeTableJoins: "WholeTableJoins",
-	PartialSorts:     "PartialSorts",
+	PartialSorts: "PartialSorts", InvertedScans: "InvertedScans",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",

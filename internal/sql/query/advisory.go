@@ -14,18 +14,19 @@ import (
 	"spate/internal/sql/types"
 )
 
-var advisoryLockFunctions = slices.Concat(
+// sessionFunctions lists the functions that need the Runtime.
+var sessionFunctions = slices.Concat(
 	newAdvisoryFunctions("pg_advisory_xact_lock", kv.Block, (*Runtime).lockForTransaction),
 	newAdvisoryFunctions("pg_try_advisory_xact_lock", kv.NoWait, (*Runtime).lockForTransaction),
 	newAdvisoryFunctions("pg_advisory_lock", kv.Block, (*Runtime).lockForSession),
 	newAdvisoryFunctions("pg_try_advisory_lock", kv.NoWait, (*Runtime).lockForSession),
 	newAdvisoryFunctions("pg_advisory_unlock", kv.NoWait, (*Runtime).unlockForSession),
-	[]*builtin.Function{{Name: "pg_advisory_unlock_all", Result: types.Void, Volatility: builtin.Volatile, Call: unlockAllForSession}},
+	[]*builtin.Function{{Name: "pg_advisory_unlock_all", Result: types.Void, Volatility: builtin.Volatile, Call: unlockAllForSession}, notifyFunction},
 )
 
 // FindSystemFunctions implements bind.Host.
 func (*Runtime) FindSystemFunctions(schema, name string) []*builtin.Function {
-	matches := collect.Filter(advisoryLockFunctions, func(f *builtin.Function) bool { return f.Name == name && bind.IsSystemSchema(schema) })
+	matches := collect.Filter(sessionFunctions, func(f *builtin.Function) bool { return f.Name == name && bind.IsSystemSchema(schema) })
 	return append(matches, pgcatalog.FindFunctions(schema, name)...)
 }
 

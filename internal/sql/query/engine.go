@@ -18,6 +18,7 @@ import (
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
+	"spate/internal/sql/notify"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/statistics"
@@ -32,6 +33,7 @@ type Engine struct {
 	SpillDirectories []string
 	Activity         pgcatalog.Activity
 	Statistics       *statistics.Cache
+	Notifications    *notify.Queue
 
 	db             kv.DB
 	memoryLimit    int64
@@ -177,7 +179,7 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	return command, rowCount, err
 }
 
-// RunDeferredChecks checks the constraints that txn has deferred until its commit, and runs ON COMMIT actions.
+// RunDeferredChecks checks the constraints that txn has deferred until its commit, runs ON COMMIT actions and publishes notifications.
 func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
 	if session.transaction == nil && session.GetTemporarySchema() == "" {
 		return nil
@@ -187,6 +189,9 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 	if r.GetDeferredChecks().Reset(); err == nil && session.GetTemporarySchema() != "" {
 		r.getTransactionState().cursors = openCursors{}
 		err = ddl.RunCommitActions(r)
+	}
+	if err == nil {
+		err = e.Notifications.Publish(ctx, txn, &r.getTransactionState().notifications)
 	}
 	session.transaction = nil
 	e.releaseRuntime(r)

@@ -7,6 +7,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/advisory"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/notify"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -88,16 +89,18 @@ type transactionState struct {
 	// advisoryTuples holds the transaction-level advisory locks, each with the latest savepoint before it.
 	advisoryTuples map[string]kv.Savepoint
 	cursors        openCursors
+	notifications  notify.Pending
 	txn            kv.Txn
 	startTime      time.Time
 }
 
-// RollBackTo undoes the SET CONSTRAINTS statements, the advisory locks and the updates without effect since savepoint.
+// RollBackTo undoes the SET CONSTRAINTS statements, the advisory locks, the notifications and the updates without effect since savepoint.
 // Call it with kv.Txn.RollbackTo and RestartFrom.
 func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 	if s.transaction != nil {
 		s.transaction.deferred.RollBackTo(savepoint)
 		s.transaction.cursors.rollBackTo(savepoint)
+		s.transaction.notifications.RollBackTo(savepoint)
 		maps.DeleteFunc(s.transaction.advisoryTuples, func(_ string, position kv.Savepoint) bool { return position >= savepoint })
 	}
 }

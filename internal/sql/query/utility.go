@@ -29,6 +29,8 @@ func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
 		c.compileCopy(p, node.GetCopyStmt())
 	case parser.IsSetRole(node.GetVariableSetStmt()):
 		compileSetRole(p, node.GetVariableSetStmt())
+	case node.GetNotifyStmt() != nil:
+		c.compileNotify(p, node.GetNotifyStmt())
 	case node.GetDoStmt() != nil:
 		compileDo(p, node.GetDoStmt())
 	case node.GetCallStmt() != nil:

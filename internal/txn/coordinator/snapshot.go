@@ -171,3 +171,6 @@ func (t *Txn) resolveUncertainty(ctx context.Context, node uint64, target hlc.Ti
 func (t *Txn) hasNothingToValidate() bool {
 	return !t.isFinished && t.local.HasNothingToValidate() && !slices.ContainsFunc(t.remotes, hasReads)
 }
+
+// ReadClock implements kv.Txn.
+func (t *Txn) ReadClock() uint64 { return t.db.Clock.Now() }

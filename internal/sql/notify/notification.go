@@ -1,0 +1,147 @@
+// Package notify carries the notifications of NOTIFY from their transactions to the proxies.
+//
+// A transaction writes its notifications to the outbox when it commits, so they are durable exactly if it is. A dispatch is another
+// transaction, which moves rows of the outbox into the next numbered batch of a ring. A proxy reads the batches by number, through any
+// node, and so receives each once or learns that it has lost one. See journal/listen-notify.md.
+package notify
+
+import (
+	"context"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"spate/internal/base/collect"
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
+	"spate/internal/sql/sqlerr"
+)
+
+const (
+	maxChannelBytes = 63
+	maxPayloadBytes = 7999
+	// maxTransactionBytes bounds the notifications of a transaction, each with entryBytes.
+	maxTransactionBytes = 16 << 20
+	entryBytes          = 32
+	// chunkBytes is the size at which a row of the outbox ends.
+	chunkBytes = 32 << 10
+)
+
+// The first element of a key says what it holds.
+const (
+	headKind = iota
+	ringKind
+	outboxKind
+)
+
+// Columns of the stored rows.
+const (
+	positionColumn row.ColumnID = 1 + iota
+	contentsColumn
+)
+
+func getKey(elements ...int64) []byte {
+	key := keys.AppendPrefix(nil, keys.NotificationIndex, keys.SystemGroup)
+	key = keys.AppendBytes(key, []byte("notifications")) // apart from the routes of other system indexes
+	for _, element := range elements {
+		key = keys.AppendInteger(key, element)
+	}
+	return key
+}
+
+// GetRoute returns the route whose owner serves a Queue with the least messages.
+func GetRoute() []byte { return keys.GetRoute(getKey(headKind)) }
+
+// Channel identifies the receivers of a notification.
+type Channel struct {
+	Database uint32
+	Name     string
+}
+
+// Notification is the result of one NOTIFY.
+type Notification struct {
+	Channel
+	ProcessID uint32
+	Payload   string
+}
+
+func (n *Notification) appendEncoded(buffer []byte) []byte {
+	buffer = row.AppendInteger(buffer, contentsColumn, int64(n.Database)<<32|int64(n.ProcessID))
+	return row.AppendBytes(row.AppendBytes(buffer, contentsColumn, []byte(n.Name)), contentsColumn, []byte(n.Payload))
+}
+
+// DecodeBatch yields the notifications of batch in order.
+func DecodeBatch(batch []byte) iter.Seq[Notification] {
+	return func(yield func(Notification) bool) {
+		for rest := batch; len(rest) > 0; {
+			var sender, name, payload row.Field
+			rest = payload.Decode(name.Decode(sender.Decode(rest)))
+			if !yield(Notification{Channel{uint32(sender.Integer >> 32), string(name.Bytes)}, uint32(sender.Integer), string(payload.Bytes)}) {
+				return
+			}
+		}
+	}
+}
+
+// Pending holds the distinct notifications of an open transaction. The zero value is empty.
+type Pending struct {
+	entries   []pendingEntry
+	isPending map[Notification]bool
+	byteCount int
+}
+
+type pendingEntry struct {
+	Notification
+	position kv.Savepoint
+}
+
+func (n *Notification) getSize() int { return entryBytes + len(n.Name) + len(n.Payload) }
+
+// Add records n, whose strings it copies. position is the latest savepoint.
+func (p *Pending) Add(n Notification, position kv.Savepoint) error {
+	switch {
+	case n.Name == "":
+		return sqlerr.New(sqlerr.InvalidParameterValue, "channel name cannot be empty")
+	case len(n.Name) > maxChannelBytes:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "channel name too long")
+	case len(n.Payload) > maxPayloadBytes:
+		return sqlerr.New(sqlerr.InvalidParameterValue, "payload string too long")
+	case p.isPending[n]:
+		return nil
+	case p.byteCount+n.getSize() > maxTransactionBytes:
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "notifications of the transaction exceed the limit of %d bytes", maxTransactionBytes)
+	}
+	n.Name, n.Payload = strings.Clone(n.Name), strings.Clone(n.Payload)
+	collect.SetEntry(&p.isPending, n, true)
+	p.entries, p.byteCount = append(p.entries, pendingEntry{n, position}), p.byteCount+n.getSize()
+	return nil
+}
+
+// RollBackTo removes the notifications since savepoint.
+func (p *Pending) RollBackTo(savepoint kv.Savepoint) {
+	for last := len(p.entries) - 1; last >= 0 && p.entries[last].position >= savepoint; last-- {
+		delete(p.isPending, p.entries[last].Notification)
+		p.byteCount, p.entries = p.byteCount-p.entries[last].getSize(), slices.Delete(p.entries, last, last+1)
+	}
+}
+
+// writeToOutbox writes rows that conflict with nothing. Their keys start with a timestamp above the clock of the outbox's owner, and so
+// follow those of every transaction whose commit was acknowledged, or whose locks txn has taken over.
+func (p *Pending) writeToOutbox(ctx context.Context, txn kv.Txn) error {
+	if _, err := txn.Get(ctx, getKey(outboxKind, math.MaxInt64), kv.ReadOptions{Mode: kv.Unlocked, Scope: kv.Unvalidated}); err != nil {
+		return err
+	}
+	timestamp, transactionID := int64(txn.ReadClock()), rand.Int64()
+	var mutations []kv.Mutation
+	var chunk []byte
+	for index := range p.entries {
+		if chunk = p.entries[index].appendEncoded(chunk); len(chunk) >= chunkBytes || index == len(p.entries)-1 {
+			mutations = append(mutations, kv.Mutation{Key: getKey(outboxKind, timestamp, transactionID, int64(index)), Value: row.AppendBytes(nil, contentsColumn, chunk)})
+			chunk = chunk[:0]
+		}
+	}
+	return txn.Write(ctx, mutations)
+}
