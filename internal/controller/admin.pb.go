@@ -108,8 +108,11 @@ type StandbyResponse struct {
 	Usage      *UsageSnapshot `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	// How long the active controller has been waiting for storage.
 	StorageStallNanos int64 `protobuf:"varint,4,opt,name=storage_stall_nanos,json=storageStallNanos,proto3" json:"storage_stall_nanos,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The load in cores of each range that has any.
+	RangeIds      []uint64  `protobuf:"varint,5,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
+	RangeLoads    []float32 `protobuf:"fixed32,6,rep,packed,name=range_loads,json=rangeLoads,proto3" json:"range_loads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyResponse) Reset() {
@@ -168,6 +171,20 @@ func (x *StandbyResponse) GetStorageStallNanos() int64 {
 		return x.StorageStallNanos
 	}
 	return 0
+}
+
+func (x *StandbyResponse) GetRangeIds() []uint64 {
+	if x != nil {
+		return x.RangeIds
+	}
+	return nil
+}
+
+func (x *StandbyResponse) GetRangeLoads() []float32 {
+	if x != nil {
+		return x.RangeLoads
+	}
+	return nil
 }
 
 // UsageSnapshot lets a successor continue the usage totals.
@@ -1452,13 +1469,16 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12*\n" +
 	"\x05usage\x18\x03 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x120\n" +
 	"\awitness\x18\x04 \x01(\v2\x16.spate.cluster.WitnessR\awitness\x12\x12\n" +
-	"\x04zone\x18\x05 \x01(\tR\x04zone\"\xde\x01\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"\x9c\x02\n" +
 	"\x0fStandbyResponse\x12C\n" +
 	"\x0edemand_history\x18\x01 \x01(\v2\x1c.spate.cluster.DemandHistoryR\rdemandHistory\x12\x1f\n" +
 	"\vis_isolated\x18\x02 \x01(\bR\n" +
 	"isIsolated\x125\n" +
 	"\x05usage\x18\x03 \x01(\v2\x1f.spate.controller.UsageSnapshotR\x05usage\x12.\n" +
-	"\x13storage_stall_nanos\x18\x04 \x01(\x03R\x11storageStallNanos\"t\n" +
+	"\x13storage_stall_nanos\x18\x04 \x01(\x03R\x11storageStallNanos\x12\x1b\n" +
+	"\trange_ids\x18\x05 \x03(\x04R\brangeIds\x12\x1f\n" +
+	"\vrange_loads\x18\x06 \x03(\x02R\n" +
+	"rangeLoads\"t\n" +
 	"\rUsageSnapshot\x12*\n" +
 	"\x05total\x18\x01 \x01(\v2\x14.spate.cluster.UsageR\x05total\x127\n" +
 	"\asamples\x18\x02 \x03(\v2\x1d.spate.controller.UsageSampleR\asamples\"\xaa\x01\n" +

@@ -19,6 +19,7 @@ import (
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
 	"spate/internal/cluster/witness"
+	"spate/internal/controller/allocator"
 	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/provision"
 	"spate/internal/objstore"
@@ -85,6 +86,8 @@ type process struct {
 	witness  *witness.Server // nil without a WitnessListener
 	// demandHistory is that of the active controller. A standby copies it, so that it can take over in a ramp.
 	demandHistory atomic.Pointer[autoscaler.History]
+	// rangeLoads is a standby's latest copy of those of the active controller, or nil.
+	rangeLoads atomic.Pointer[allocator.RangeLoads]
 	// usage is that of the active controller too.
 	usage usageTotals
 }

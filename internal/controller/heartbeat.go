@@ -84,11 +84,20 @@ func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyH
 	l.standbyWitness.observe(heartbeat.Witness, heartbeat.Zone != l.Zone)
 	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
 	response := &StandbyResponse{DemandHistory: l.demandHistory.Load().Encode(time.Now()), Usage: l.usage.takeSnapshot()}
+	if loads := l.sharedLoads.Load(); loads != nil {
+		response.RangeIds, response.RangeLoads = loads.IDs, loads.Loads
+	}
 	response.StorageStallNanos = int64(l.getStorageStall())
 	l.monitor.updateDetector(func(detector *liveness.Detector) {
 		response.IsIsolated = detector.IsIsolated() || detector.HasLostProxies()
 	})
 	request.Reply(response)
+}
+
+func (l *leader) shareRangeLoads() {
+	l.trackerMu.Lock()
+	defer l.trackerMu.Unlock()
+	l.sharedLoads.Store(new(l.tracker.GetRangeLoads(time.Now())))
 }
 
 // detectFailures never blocks, because a late tick counts as a pause of the controller.

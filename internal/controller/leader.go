@@ -56,6 +56,9 @@ type leader struct {
 	// orphans holds the final checkpoints of the nodes whose ranges the next update regrants. Only runCommits and its edits use it.
 	orphans map[uint64]draft.Final
 
+	// sharedLoads is a recent result of tracker.GetRangeLoads, or nil. A reply to a standby must not wait for trackerMu.
+	sharedLoads atomic.Pointer[allocator.RangeLoads]
+
 	trackerMu sync.Mutex
 	tracker   *allocator.Tracker
 }
@@ -91,6 +94,9 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		loadReports: make(chan loadReport, loadReportQueueLength),
 		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
 	}
+	if loads := p.rangeLoads.Swap(nil); loads != nil {
+		l.tracker.InheritRangeLoads(time.Now(), *loads)
+	}
 	l.recovery = recovery.NewService(p.Store, p.pool, p.client, l.listDelegates)
 	l.sealStore = newSealStore(p.Store)
 	l.confirmedAt.Store(&start)
@@ -109,6 +115,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		func() { runPeriodically(ctx, tickInterval, l.detectFailures) },
 		func() { runPeriodically(ctx, time.Second, scaler.recordScaledCount) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
+		func() { runPeriodically(ctx, time.Second, l.shareRangeLoads) },
 		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
 		l.runLoadReports, l.runChallengeResponses, l.runWitnessKeeper, l.runExitedInstanceDeletion,

@@ -14,6 +14,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
+	"spate/internal/controller/allocator"
 	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/liveness"
 	"spate/internal/objstore"
@@ -183,6 +184,7 @@ func (s *standby) waitForIsolation(ctx context.Context) (term uint64) {
 		response := &StandbyResponse{}
 		if err := s.client.CallController(ctx, methodStandbyHeartbeat, heartbeat, response); err == nil { // it fails only when ctx ends
 			s.demandHistory.Store(new(autoscaler.DecodeHistory(time.Now(), response.DemandHistory)))
+			s.rangeLoads.Store(&allocator.RangeLoads{IDs: response.RangeIds, Loads: response.RangeLoads})
 			s.activeStallNanos.Store(response.StorageStallNanos)
 			s.usage.restoreSnapshot(response.Usage)
 		}

@@ -71,44 +71,61 @@ func (s *Snapshot) placeRanges(ranges []*Range, candidates []*Node) []*Node {
 	return assignRuns(amounts, fillEvenly(candidates, min(maxSuccessorCount, len(ranges)), totalAmount, getWeight))
 }
 
-// needsAllCandidates reports whether ranges have much load, and no empty node waits for them.
+// needsAllCandidates reports whether ranges or the other nodes have much load, and no empty node waits for them. A new
+// controller may not know the load of ranges.
 func (s *Snapshot) needsAllCandidates(ranges []*Range, candidates []*Node) bool {
-	var totalLoad float64
-	for _, placed := range ranges {
-		totalLoad += placed.Load
-	}
-	return len(candidates) > 0 && 3*totalLoad > s.config.TargetUtilization*candidates[0].nominalCores &&
+	return len(candidates) > 0 && 3*max(sumLoads(ranges)/candidates[0].nominalCores, s.meanLoad) > s.config.TargetUtilization &&
 		!slices.ContainsFunc(candidates, func(node *Node) bool { return node.RangeCount == 0 && node.Load == 0 })
 }
 
-// spreadRanges returns a new owner for each of ranges, and adds the range to it. Hot ranges go to the least loaded nodes. The
-// others are divided by cores, because an outage distorts the measured loads. See journal/correlated-failover.md.
+func sumLoads(ranges []*Range) (totalLoad float64) {
+	for _, current := range ranges {
+		totalLoad += current.Load
+	}
+	return totalLoad
+}
+
+// getShares returns the part of totalLoad that each of candidates takes. Half is divided so that it evens out their loads, and half by
+// their cores, because an outage distorts the measured loads and each range costs its successor the loading of its cache.
+func getShares(candidates []*Node, totalLoad float64) map[*Node]float64 {
+	shares := map[*Node]float64{}
+	for _, allocated := range fillEvenly(candidates, len(candidates), 1, func(*Node) float64 { return 0 }) {
+		shares[allocated.node] = allocated.amount
+	}
+	if totalLoad > 0 {
+		for _, allocated := range fillEvenly(candidates, len(candidates), totalLoad, func(node *Node) float64 { return node.Load }) {
+			shares[allocated.node] += allocated.amount / totalLoad
+		}
+	}
+	return shares
+}
+
+// spreadRanges returns a new owner for each of ranges, and adds the range to it. Hot ranges go to the least loaded nodes. The others go
+// to all nodes in turn, because neighbours tend to become hot together. See journal/pool-exhaustion.md.
 func (s *Snapshot) spreadRanges(ranges []*Range, candidates []*Node) []*Node {
-	isHot := func(placed *Range) bool { return 4*placed.Load > s.config.getMinChildLoad(candidates[0].nominalCores) }
-	amounts := make([]float64, len(ranges))
-	var totalAmount float64
-	var hotIndexes []int
+	sorted := slices.SortedStableFunc(slices.Values(ranges), func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
+	owners := map[*Range]*Node{}
+	assignRange := func(placed *Range, getLevel func(*Node) float64) *Node {
+		owner := slices.MinFunc(candidates, func(a, b *Node) int { return cmp.Compare(getLevel(a), getLevel(b)) })
+		owner.add(placed.usage, 1)
+		owner.RangeCount++
+		owners[placed] = owner
+		return owner
+	}
+	for ; len(sorted) > 0 && 4*sorted[0].Load > s.config.getMinChildLoad(candidates[0].nominalCores); sorted = sorted[1:] {
+		assignRange(sorted[0], func(node *Node) float64 { return (node.Load + sorted[0].Load) / node.Cores })
+	}
+	coldLoad := sumLoads(sorted)
+	shares, weights := getShares(candidates, coldLoad), map[*Node]float64{}
+	for _, placed := range sorted {
+		weight := placed.Load + coldLoad/float64(len(sorted)) + minPlacedWeight
+		weights[assignRange(placed, func(node *Node) float64 { return (weights[node] + weight) / shares[node] })] += weight
+	}
+	nodes := make([]*Node, len(ranges))
 	for index, placed := range ranges {
-		if isHot(placed) {
-			hotIndexes = append(hotIndexes, index)
-		} else {
-			amounts[index] = s.getWeight(placed.usage) + minPlacedWeight
-			totalAmount += amounts[index]
-		}
+		nodes[index] = owners[placed]
 	}
-	owners := assignRuns(amounts, fillEvenly(candidates, len(candidates), totalAmount, func(*Node) float64 { return 0 }))
-	slices.SortStableFunc(hotIndexes, func(a, b int) int { return cmp.Compare(ranges[b].Load, ranges[a].Load) })
-	for _, index := range hotIndexes {
-		getUtilization := func(node *Node) float64 { return (node.Load + ranges[index].Load) / node.Cores }
-		owners[index] = slices.MinFunc(candidates, func(a, b *Node) int { return cmp.Compare(getUtilization(a), getUtilization(b)) })
-		owners[index].add(ranges[index].usage, 1)
-	}
-	for index, placed := range ranges {
-		if !isHot(placed) {
-			owners[index].add(placed.usage, 1)
-		}
-	}
-	return owners
+	return nodes
 }
 
 func getIDs(nodes []*Node) (ids []uint64) {

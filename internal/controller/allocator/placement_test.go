@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -50,4 +51,34 @@ func TestNewNodeOfBusyClusterGetsItsShareInStages(t *testing.T) {
 	require.Empty(t, c.applyPlan())
 	c.now = c.now.Add(firstStageTime + rampTime)
 	require.Greater(t, movedCount+len(c.applyPlan()), fullShare*3/4)
+}
+
+// The failed nodes never report to the new controller.
+func TestNewControllerSpreadsOrphansOverAllSurvivors(t *testing.T) {
+	const nodeCount, survivorCount = 18, 12
+	for _, inheritsLoads := range []bool{false, true} {
+		c := newUniformCluster(t, nodeCount, nodeCount)
+		c.reportBusyNodes(30, nodeCount, 1700)
+		loads := c.tracker.GetRangeLoads(c.now)
+		c.tracker = NewTracker(testConfig)
+		if inheritsLoads {
+			c.tracker.InheritRangeLoads(c.now, loads)
+		}
+		c.reportBusyNodes(5, survivorCount, 1700)
+		snapshot := c.tracker.TakeSnapshot(c.now, c.state.State, func(id uint64) bool { return id <= survivorCount })
+		orphanCounts, hotSuccessors := map[uint64]int{}, map[uint64]bool{}
+		for index := survivorCount; index < nodeCount; index++ {
+			successors := snapshot.ChooseSuccessors(c.state.Ranges[400*index:][:400])
+			hotSuccessors[successors[0]] = true
+			require.NotEqual(t, successors[1], successors[2], "neighbours")
+			for _, successor := range successors {
+				orphanCounts[successor]++
+			}
+		}
+		require.Len(t, orphanCounts, survivorCount)
+		require.Less(t, slices.Max(slices.Collect(maps.Values(orphanCounts))), 2*400*(nodeCount-survivorCount)/survivorCount)
+		if inheritsLoads {
+			require.Len(t, hotSuccessors, nodeCount-survivorCount)
+		}
+	}
 }
