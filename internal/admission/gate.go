@@ -17,10 +17,23 @@ const (
 	// maxRefusalsPerCredit bounds the CPU time that clients cause which retry at once. Further requests wait.
 	maxRefusalsPerCredit = 3
 	// Requests that were refused before go first, which gives a burst the least worst latency. Once a gate has refused
-	// requests for lastingOverload, that order would make every request late, so they get one credit in retryShareDivisor.
+	// requests for lastingOverload, or sheds them, that order would make every request late, so they get one credit in retryShareDivisor.
 	lastingOverload   = 8 * time.Second
 	retryShareDivisor = 16
 	maxReportedRoutes = 256
+	// shedDelay replaces MaxDelay for the requests that a Shedding names. It holds a connection about as long as a commit does,
+	// and paces a client that retries at once.
+	shedDelay = 50 * time.Millisecond
+)
+
+// Shedding names the held requests that a sender refuses early, because they occupy its clients' connections.
+type Shedding uint8
+
+// The values of Shedding. Retries are the requests with a FirstArrival.
+const (
+	ShedNone Shedding = iota
+	ShedRetries
+	ShedAll
 )
 
 // Waiter is a request at a Gate.
@@ -80,7 +93,9 @@ type Gate struct {
 	retries []*Waiter
 	// firstExpiryAt and lastExpiryAt bound the current series of expiries.
 	firstExpiryAt, lastExpiryAt time.Time
-	popCount                    int
+	// hasShed reports an early refusal in that series.
+	hasShed  bool
+	popCount int
 
 	// creditCount is the unspent part of grantedCount.
 	grantedCount, creditCount  int
@@ -119,7 +134,7 @@ func (g *Gate) isEmpty() bool { return g.waiters.Len() == 0 && len(g.retries) ==
 // popWaiter requires a gate that is not empty.
 func (g *Gate) popWaiter() *Waiter {
 	g.popCount++
-	isLasting := g.lastExpiryAt.Sub(g.firstExpiryAt) >= lastingOverload
+	isLasting := g.hasShed || g.lastExpiryAt.Sub(g.firstExpiryAt) >= lastingOverload
 	if len(g.retries) == 0 || isLasting && g.waiters.Len() > 0 && g.popCount%retryShareDivisor != 0 {
 		return g.waiters.Pop()
 	}
@@ -158,11 +173,14 @@ func (g *Gate) ApplyGrant(grant Grant, now time.Time) (admitted []*Waiter, isCon
 	return admitted, !g.isEmpty() || grant.Delay >= grantDuration
 }
 
-// TakeExpired removes the waiters that have been held for MaxDelay.
-func (g *Gate) TakeExpired(now time.Time) (expired []*Waiter) {
-	hasExpired := func(w *Waiter) bool { return now.Sub(w.arrival) >= MaxDelay }
-	expired = g.takeRetries(hasExpired)
-	for g.waiters.Len() > 0 && hasExpired(g.waiters.Peek()) {
+// TakeExpired removes the waiters that have been held for MaxDelay, or for shedDelay if shedding names them. It sets their HeldDelay.
+func (g *Gate) TakeExpired(now time.Time, shedding Shedding) (expired []*Waiter) {
+	hasExpired := func(w *Waiter, minShedding Shedding) bool {
+		delay := now.Sub(w.arrival)
+		return delay >= MaxDelay || delay >= shedDelay && shedding >= minShedding
+	}
+	expired = g.takeRetries(func(w *Waiter) bool { return hasExpired(w, ShedRetries) })
+	for g.waiters.Len() > 0 && hasExpired(g.waiters.Peek(), ShedAll) {
 		w := g.waiters.Pop()
 		if w.isHeld {
 			w.isHeld = false
@@ -170,13 +188,14 @@ func (g *Gate) TakeExpired(now time.Time) (expired []*Waiter) {
 		}
 	}
 	for _, w := range expired {
+		w.HeldDelay = now.Sub(w.arrival)
 		g.countRefusal(w)
 	}
 	if len(expired) > 0 {
 		if now.Sub(g.lastExpiryAt) > 2*MaxDelay {
-			g.firstExpiryAt = now
+			g.firstExpiryAt, g.hasShed = now, false
 		}
-		g.lastExpiryAt = now
+		g.lastExpiryAt, g.hasShed = now, g.hasShed || shedding != ShedNone
 	}
 	return expired
 }

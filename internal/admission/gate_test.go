@@ -93,7 +93,7 @@ func (f *flowScenario) addArrivals(gate *Gate, elapsed int, send func(*Waiter)) 
 		}
 	}
 	if gate != nil {
-		gate.TakeExpired(time.Now())
+		gate.TakeExpired(time.Now(), ShedNone)
 	}
 }
 
@@ -137,7 +137,7 @@ func TestLastingOverloadFavorsFirstAttemptsAndStarvesNoRetry(t *testing.T) {
 	}
 	runFor := func(duration time.Duration) (timelyShare float64, maxLatency time.Duration) {
 		for end := now.Add(duration); now.Before(end); now = now.Add(10 * time.Millisecond) {
-			for _, w := range gate.TakeExpired(now) {
+			for _, w := range gate.TakeExpired(now, ShedNone) {
 				gate.Admit(&Waiter{FirstArrival: cmp.Or(w.FirstArrival, w.arrival)}, now)
 			}
 			admitted, _ := gate.ApplyGrant(Grant{CreditCount: 10}, now)

@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
+	"time"
 
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
@@ -54,11 +56,17 @@ func (c *client) sendWithCredit() {
 	if len(w.Route) > 0 {
 		w.Key = r.cluster.Locate(w.Route).Id
 	}
+	heldCount := r.held.getCounter(w)
+	heldCount.Add(1)
 	w.Done = func(err error) {
+		heldCount.Add(-1)
 		e.request.IsRetry = e.request.IsRetry || w.IsReported
 		switch {
 		case errors.Is(err, credit.ErrOverloaded):
 			err = protocol.ErrOverloaded
+			if w.HeldDelay >= admission.MaxDelay {
+				r.held.allowShedding(time.Now())
+			}
 		case errors.Is(err, rpc.ErrClosed):
 			err = errNodeLost
 		case err == nil && l.isOutdated(r, w):
@@ -92,6 +100,13 @@ func (c *client) sendAdmitted(l *link, w *admission.Waiter) {
 	c.sendOnLink(l)
 	if e.isCancelled.Load() {
 		l.conn.Send(protocol.MethodCancel, &protocol.TransactionID{Transaction: e.transaction})
+	}
+}
+
+// recordRefusal lets the proxy recognize a retry of the current request, whose present attempt began at start.
+func (c *client) recordRefusal(start time.Time) {
+	if c.batch.firstExecute > 0 {
+		c.proxy.router.refusals.addRefusal(c.hashFirstStatement(), cmp.Or(c.exchange.firstStart, start), time.Now())
 	}
 }
 

@@ -59,8 +59,6 @@ type exchange struct {
 	hasDelivered bool
 	// retryState passes from a transaction that had a conflict to the client's next one.
 	retryState *protocol.RetryState
-	// refusedHash is hashFirstStatement of the previous transaction if that got no credit, and otherwise 0.
-	refusedHash uint64
 	// lostSilence is link.silenceNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
 	lostSilence    time.Duration
 	isReplayOfLoss bool
@@ -147,11 +145,12 @@ func (c *client) buildRequest(isLast bool) {
 		e.request.SavepointCount = 0
 		e.request.Placement = protocol.Placement_ANY_NODE
 	default:
-		e.request.IsRetry = e.refusedHash != 0 && e.refusedHash == c.hashFirstStatement()
-		e.refusedHash = 0
-		if !e.request.IsRetry {
-			e.firstStart = time.Time{}
+		e.firstStart = time.Time{}
+		if refusals := &c.proxy.router.refusals; refusals.isUsed.Load() {
+			e.firstStart = refusals.takeRefusal(c.hashFirstStatement(), e.start)
 		}
+		e.request.IsRetry = !e.firstStart.IsZero()
+		e.request.IsReported = e.request.IsRetry // a backlog is no burst
 		e.request.RetryState = e.retryState
 		if t.isExplicit {
 			e.request.TransactionAgeNanos = int64(e.start.Sub(t.beganAt))

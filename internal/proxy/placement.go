@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -87,8 +86,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			}
 			continue
 		} else if errors.Is(err, protocol.ErrOverloaded) {
-			c.exchange.refusedHash = c.hashFirstStatement()
-			c.exchange.firstStart = cmp.Or(c.exchange.firstStart, start)
+			c.recordRefusal(start)
 		}
 		request.IsRetry = true
 		request.Credit, request.HeldNanos, request.IsReported = 0, 0, false
@@ -163,6 +161,7 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 		changed := r.getChanged()
 		if l := r.findLink(&e.request); l != nil {
 			e.request.WaitedNanos = int64(time.Since(start))
+			e.request.IsReported = true // the successor must not take the backlog for a burst
 			return l, nil
 		}
 		select {
@@ -180,5 +179,7 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 		}
 	}
 	c.proxy.Counters.UnavailableErrors.Add(1)
+	c.recordRefusal(start)
+	r.held.allowShedding(time.Now())
 	return nil, c.proxy.getUnavailableError()
 }

@@ -32,6 +32,8 @@ type router struct {
 	tasks         sync.WaitGroup
 	senders       credit.Senders
 	outages       outageSet
+	refusals      refusalSet
+	held          heldRequests
 	// store and counters are the source of the usage in heartbeats.
 	store    objstore.Store
 	counters *Counters
@@ -73,6 +75,7 @@ func newRouter(ctx context.Context, config Config) *router {
 		ctx: ctx, address: config.Listener.Addr().String(), zone: config.Zone, logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
 		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1), outages: outageSet{byNode: map[uint64]outage{}},
 	}
+	r.senders.GetShedding = r.getShedding
 	r.registerHandlers(handlers)
 	r.nodes.Store(new([]*node))
 	r.changed.Store(new(make(chan struct{})))

@@ -17,7 +17,11 @@ var ErrOverloaded = errors.New("the node granted no credit in time")
 const expiryInterval = 25 * time.Millisecond
 
 // Senders holds the Sender of each connection of a pool. The zero value is empty.
-type Senders struct{ byConn sync.Map }
+type Senders struct {
+	// GetShedding, if set, names the held requests that are refused early. It must not block.
+	GetShedding func() admission.Shedding
+	byConn      sync.Map
+}
 
 // Register makes handlers, which must be those of the pool, accept throttling by nodes.
 func (s *Senders) Register(handlers *rpc.Handlers) {
@@ -34,7 +38,7 @@ func (s *Senders) GetSender(conn *rpc.Conn) *Sender {
 	if existing, found := s.byConn.Load(conn); found {
 		return existing.(*Sender)
 	}
-	value, found := s.byConn.LoadOrStore(conn, &Sender{conn: conn, gates: map[admission.Key]*admission.Gate{}})
+	value, found := s.byConn.LoadOrStore(conn, &Sender{conn: conn, getShedding: s.GetShedding, gates: map[admission.Key]*admission.Gate{}})
 	sender := value.(*Sender)
 	if !found {
 		context.AfterFunc(conn.Context(), func() {
@@ -47,8 +51,9 @@ func (s *Senders) GetSender(conn *rpc.Conn) *Sender {
 
 // Sender holds the requests that wait for credits on one connection.
 type Sender struct {
-	conn      *rpc.Conn
-	gateCount atomic.Int32
+	conn        *rpc.Conn
+	gateCount   atomic.Int32
+	getShedding func() admission.Shedding
 
 	mu           sync.Mutex
 	gates        map[admission.Key]*admission.Gate
@@ -166,9 +171,13 @@ func (s *Sender) applyGrant(key admission.Key, grant admission.Grant) {
 
 func (s *Sender) refuseExpired() {
 	var expired []*admission.Waiter
+	shedding := admission.ShedNone
+	if s.getShedding != nil {
+		shedding = s.getShedding()
+	}
 	s.mu.Lock()
 	for _, gate := range s.gates {
-		expired = append(expired, gate.TakeExpired(time.Now())...)
+		expired = append(expired, gate.TakeExpired(time.Now(), shedding)...)
 	}
 	s.isTimerArmed = len(s.gates) > 0 && s.conn.Context().Err() == nil
 	if s.isTimerArmed {
