@@ -16,12 +16,14 @@ import (
 
 	"spate/internal/cluster"
 	"spate/internal/kv/keys"
+	"spate/internal/sql/sqlerr"
 )
 
 const (
 	zoneCount = 3
 	// goodLatency bounds the latency of a request that counts as goodput.
-	goodLatency = time.Second
+	goodLatency  = time.Second
+	retryBackoff = 100 * time.Millisecond
 )
 
 // zoneLoad is an open loop of increments through one connection pool.
@@ -32,6 +34,10 @@ type zoneLoad struct {
 	twoRowPercent int
 	// A request waits up to poolTimeout for a connection, which it closes after a further clientTimeout. 0 selects statementTimeout.
 	poolTimeout, clientTimeout time.Duration
+	// retryTimeout is how long a request that gets 40001 returns to the pool and runs again.
+	retryTimeout time.Duration
+	// hotPercent is the share of requests whose first row is drawn from those of the first node.
+	hotPercent int
 }
 
 // zoneRequest is one finished request of a zoneLoad.
@@ -117,6 +123,9 @@ func (c *zonedCluster) startLoad(load zoneLoad, rowCount int64) {
 	clients.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(time.Second / time.Duration(c.requestRate.Load())) {
 			rows := []int64{random.Int64N(rowCount)}
+			if nodeCount := int64(len(c.nodes)); load.hotPercent > 0 && random.IntN(100) < load.hotPercent {
+				rows[0] -= rows[0] % nodeCount
+			}
 			if random.IntN(100) < load.twoRowPercent {
 				rows = append(rows, (rows[0]+1+random.Int64N(rowCount-1))%rowCount)
 			}
@@ -148,6 +157,10 @@ func (load zoneLoad) sendIncrement(pool *pgxpool.Pool, rows []int64) error {
 func (c *zonedCluster) incrementRows(pool *pgxpool.Pool, rows []int64, load zoneLoad) {
 	request := zoneRequest{rows: rows, start: time.Now()}
 	request.err = load.sendIncrement(pool, rows)
+	for getSQLState(request.err) == sqlerr.SerializationFailure && time.Since(request.start) < load.retryTimeout {
+		time.Sleep(retryBackoff)
+		request.err = load.sendIncrement(pool, rows)
+	}
 	request.end = time.Now()
 	c.requestsMu.Lock()
 	defer c.requestsMu.Unlock()
