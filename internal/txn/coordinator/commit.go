@@ -11,6 +11,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/host"
 	"spate/internal/txn/wire"
 )
@@ -55,8 +56,9 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	}
 	op.ObservedTimestamp = 0 // it was that of this node
 	var confirmations chan confirmation
-	expected := 0
+	expected, isProvisionalHolder := 0, t.options.ReadsProvisionally && t.hasLocks
 	for _, r := range t.remotes {
+		r.needsConfirm = r.needsConfirm || isLast && isProvisionalHolder && r.hasServed
 		if r.needsConfirm || (op.ProvesLocks || isLast) && r.hasLocks {
 			expected++
 			if confirmations == nil {
@@ -93,7 +95,7 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	}
 	for _, r := range t.remotes {
 		r.hasEnded = (r.needsConfirm || r.hasLocks) && isLast
-		r.needsConfirm = r.needsConfirm && isProvisional
+		r.needsConfirm = r.needsConfirm && isProvisional && !isProvisionalHolder
 	}
 	t.mayHaveLostLocks = false
 	return nil
@@ -215,6 +217,7 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	}
 	op := t.newRequest(wire.Operation_COMMIT)
 	op.RequestRecord = requestRecord
+	op.ReportsPrepare = t.options.ReadsProvisionally && t.isContended && db.Switches.IsEnabled(tuning.PrepareNotices)
 	if len(t.remotes) > 0 {
 		op.Kind = wire.Operation_PREPARE
 		op.KeepsLocks = t.mustSendPreparesFirst()
@@ -266,6 +269,9 @@ func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.T
 		r.send(op, result, func(err error) {
 			if err == nil {
 				db.interceptors.ScoreConflict(result)
+			}
+			if err == nil && result.Status == wire.Result_OK {
+				db.votes.recordVote(r.Node, proposal, result.Timestamp)
 			}
 			votes.AddReply(result, err)
 		})

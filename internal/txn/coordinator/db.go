@@ -29,6 +29,7 @@ type DB struct {
 	senders      credit.Senders
 	interceptors interceptor.Shared
 	sharedRows   sharedRowTable
+	votes        voteTable
 	// undeliveredRequests holds the request IDs of IsDeliveringOutcome.
 	undeliveredRequests sync.Map
 	lastHashedCatalog   atomic.Pointer[hashedCatalog]

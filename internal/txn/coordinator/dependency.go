@@ -37,14 +37,34 @@ func (t *Txn) recordReadNode(node uint64, op *wire.Request) {
 }
 
 // validateProvisionalReads checks that the reads include all or none of the writes of each other transaction. One that is
-// prepared on one node may not have reached another yet, so only its outcome can show that for reads on several nodes.
+// prepared on one node may not have reached another yet, so reads on several nodes wait for that first.
 func (t *Txn) validateProvisionalReads(ctx context.Context) error {
 	switch {
 	case !t.hasDependencies:
 		return t.advanceSnapshot(ctx, t.requiredSnapshot)
-	case t.hasReadSeveralNodes || t.local.HasReadCopies():
-		defer func() { t.options.MayTakeOverLocks = true }()
-		return t.resolveDependencies(ctx, false)
+	case !t.hasReadSeveralNodes && !t.local.HasReadCopies():
+		return t.validateReads(ctx, t.db.Clock.Now())
+	case !t.hasUnvalidatedReads:
+		return nil
 	}
-	return t.validateReads(ctx, t.db.Clock.Now())
+	nodes := t.listNodes(func(r *remote) bool { return r.hasServed && t.hasPartialDependency })
+	_, err := t.runOnNodes(ctx, nodes, &wire.Operation{Kind: wire.Operation_WAIT_FOR_DEPENDENCIES, IsProvisional: true})
+	t.hasPartialDependency = err != nil
+	if err == nil {
+		err = t.replaceRevokedCopies(ctx)
+	}
+	if err == nil {
+		err = t.validateLatestReads(ctx)
+	}
+	return err
+}
+
+// validateLatestReads checks the reads against all that is committed or prepared.
+func (t *Txn) validateLatestReads(ctx context.Context) error {
+	if t.hasLostReads {
+		return wire.ErrSnapshotTooOld
+	}
+	_, err := t.runOnNodes(ctx, t.listNodes(hasReads), &wire.Operation{Kind: wire.Operation_VALIDATE, IsProvisional: true})
+	t.hasUnvalidatedReads = err != nil
+	return err
 }

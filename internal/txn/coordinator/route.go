@@ -12,6 +12,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
 	"spate/internal/base/delay"
+	"spate/internal/base/hlc"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/participant"
@@ -23,6 +24,8 @@ type remote struct {
 	participant.Peer
 	// credit is set if the transaction had to pass a gate.
 	credit *admission.Waiter
+	// proofStart is wire.Operation.ProofStart.
+	proofStart hlc.Timestamp
 	// runTime is admission.GetRunTime at the first contact.
 	runTime time.Duration
 	// isContacted is set once a request has been sent, which creates the participant.
@@ -62,7 +65,7 @@ func (t *Txn) fillHeader(op *wire.Request) {
 	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites && !t.hasConfirmed
 	op.HasLocks = t.hasLocks
 	op.IsInternal = t.options.IsInternal
-	op.LockEpoch = t.lockEpoch.number
+	op.LockEpoch, op.LockClock = t.lockEpoch.number, t.lockEpoch.clock
 	if scans := &t.skippingScans; scans.openCount > 0 {
 		op.SkippingScan, op.LocksSkippingScan = scans.number, t.options.LockReads || scans.conflictCount >= lockingConflictCount
 	}
@@ -79,7 +82,7 @@ func (t *Txn) fillHeader(op *wire.Request) {
 	op.Position = t.position
 	op.LockTimeoutNanos = int64(t.lockTimeout)
 	op.IsDeferrable = t.isSnapshotGlobal
-	op.MayTakeOver = t.options.MayTakeOverLocks && t.lockTimeout == 0
+	op.MayTakeOver = t.options.MayTakeOverLocks && (t.lockTimeout == 0 || t.options.ReadsProvisionally)
 }
 
 // callParticipant runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
@@ -119,6 +122,7 @@ func recordLocalDelays(ctx context.Context, result *wire.Result) {
 // recordResult must follow every operation, local or remote.
 func (t *Txn) recordResult(result *wire.Result) {
 	t.hasDependencies = t.hasDependencies || result.HasDependencies
+	t.hasPartialDependency = t.hasPartialDependency || result.HasPartialDependency
 	t.mayHaveLostLocks = t.mayHaveLostLocks || result.HasMovedPartition
 	t.hasLocks = t.hasLocks || result.HasLocks
 	t.isContended = t.isContended || result.IsContended
@@ -143,7 +147,7 @@ func (t *Txn) findRemote(ctx context.Context, node uint64) *remote {
 	if err != nil || conn.Context().Err() != nil {
 		return nil
 	}
-	added := &remote{Peer: participant.Peer{Node: node, Conn: conn}}
+	added := &remote{Peer: participant.Peer{Node: node, Conn: conn}, proofStart: t.findProofStart(node)}
 	db.WatchConnection(node, conn)
 	t.local.AddPeer(&added.Peer)
 	t.remotes = append(t.remotes, added)
@@ -219,6 +223,7 @@ func (t *Txn) convertStatus(result *wire.Result) error {
 	case wire.Result_OK:
 		return nil
 	case wire.Result_KEY_EXISTS:
+		t.hasUnvalidatedReads = true
 		return &kv.KeyExistsError{Index: int(result.DoneCount)}
 	case wire.Result_LOCK_UNAVAILABLE:
 		return kv.ErrLockUnavailable
@@ -478,7 +483,7 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 
 // markContacted fills in the fields of op that depend on whether it is the first operation at r.
 func (r *remote) markContacted(op *wire.Request) {
-	op.IsFirst = !r.isContacted
+	op.IsFirst, op.ProofStart = !r.isContacted, r.proofStart
 	r.isContacted = true
 	r.lockEpoch, r.skippingScan = op.LockEpoch, op.SkippingScan
 	r.IsCalled.Store(true)

@@ -73,7 +73,11 @@ type Txn struct {
 	needsLogWrite bool
 	requiredStamp hlc.Timestamp
 	// hasDependencies is set if Confirm must first call resolveDependencies.
-	hasDependencies     bool
+	hasDependencies bool
+	// hasPartialDependency is set once a result has had HasPartialDependency, until the next wait for those.
+	hasPartialDependency bool
+	// hasUnvalidatedReads is set if a result since the last validateLatestReads may show the writes of others.
+	hasUnvalidatedReads bool
 	firstReadNode       uint64
 	hasReadSeveralNodes bool
 	// conflict is the error that RestartFrom can clear; failure is final.
@@ -193,6 +197,7 @@ func (t *Txn) newRequest(kind wire.Operation_Kind) *wire.Request {
 // newReadRequest returns a request that reads span, or a batch whose first key is span.Start if span.End is nil.
 func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, span keys.Span, conditions []row.Condition) *wire.Request {
 	op := t.newRequest(kind)
+	t.hasUnvalidatedReads = true
 	op.Mode = uint32(options.Mode)
 	op.Wait = uint32(options.Wait)
 	op.Columns = options.Columns
@@ -340,6 +345,7 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraint
 		return kv.NeedsLock, nil
 	}
 	t.sampleEscrow()
+	t.hasUnvalidatedReads = true
 	t.recordWrite(&nodestate.Write{Key: key, Columns: columns, Kind: lsm.Delta})
 	op := t.newRequest(wire.Operation_ADD)
 	op.Keys = append(t.keyBuffer[:0], key)

@@ -200,6 +200,7 @@ func (p *participant) releaseDependents() {
 		other.dependencies[edge.index] = nil
 		other.dependencyCommit = max(other.dependencyCommit, p.commit)
 		other.pendingCount--
+		other.sendDueNotice()
 		switch {
 		case other.pendingCount > 0:
 		case other.postponedCommit != 0:
@@ -212,7 +213,9 @@ func (p *participant) releaseDependents() {
 }
 
 func (p *participant) waitForDependencies(op *request, result *wire.Result) blocker {
-	if op.ReleasesLocks {
+	if op.IsProvisional {
+		return blocker{other: p.findPartialDependency()}
+	} else if op.ReleasesLocks {
 		p.startLockProof()
 		p.replaceLocksByReads()
 	}

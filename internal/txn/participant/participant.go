@@ -65,6 +65,8 @@ type participant struct {
 	lockEpoch, provedLockEpoch uint32
 	// proofStart is the time after which the node must prove that it was unfenced (I5).
 	proofStart hlc.Timestamp
+	// lockClock is the highest wire.Operation.LockClock.
+	lockClock hlc.Timestamp
 	// observedStamp is at or above the stamp of every record that the transaction has observed.
 	observedStamp hlc.Timestamp
 
@@ -110,6 +112,7 @@ type participant struct {
 	mayBeReferenced, isUnreferenced bool
 
 	commitOrder
+	prepareNotices
 	// outcomeCallbacks run under the central mutex once a prepared participant has ended.
 	outcomeCallbacks []func()
 	// pendingQueries holds the vote queries that wait for the running operation.
@@ -259,7 +262,7 @@ func (p *participant) release(failure *kv.RetryError) {
 }
 
 func (p *participant) getBarrier() wal.Barrier {
-	barrier := wal.Barrier{Stamp: p.observedStamp, Snapshot: p.snapshot, Arrival: p.proofStart}
+	barrier := wal.Barrier{Stamp: p.observedStamp, Snapshot: max(p.snapshot, p.lockClock), Arrival: p.proofStart}
 	if p.isProvisional {
 		barrier.Stamp = 0
 	}
@@ -298,7 +301,10 @@ func (p *participant) beginOperation(op *request) {
 	p.hasLocksElsewhere = op.HasLocks
 	p.readsLatest = op.ReadsLatest
 	p.isProvisional = op.IsProvisional
-	p.defersProof = op.IsProvisional && op.HasLocks && !op.ProvesLocks // others would wait for it too, and the commit has its own
+	if op.Kind != wire.Operation_CONFIRM { // a lock holder's commit confirms all participants again
+		p.isProvisional = op.IsInteractive && op.HasLocks && !op.ConfirmsResult && p.local == nil
+	}
+	p.defersProof = p.isProvisional && op.HasLocks && !op.ProvesLocks // others would wait for it too, and the commit has its own
 	p.enterLockEpoch(op)
 	if op.ObservedTimestamp != 0 {
 		p.observedTimestamp = min(p.observedTimestamp, op.ObservedTimestamp)
@@ -328,6 +334,7 @@ func (p *participant) finishOperation(result *wire.Result) {
 	result.IsContended = p.isContended
 	result.HasReads = p.hadReads
 	result.HasDependencies = p.pendingCount > 0 || p.dependencyCommit > p.snapshot
+	result.HasPartialDependency = p.local == nil && p.pendingCount > 0 && p.isOpen() && p.findPartialDependency() != nil
 }
 
 // runOperation repeats step until the operation is complete. next is the result of its latch-only steps. It releases the central
@@ -392,6 +399,9 @@ func (p *participant) runStep(op *request, result *wire.Result) blocker {
 	case wire.Operation_ADD:
 		return p.addDelta(op, result)
 	case wire.Operation_VALIDATE:
+		if op.IsProvisional {
+			return p.validateReads(hlc.Max-1, result) // hlc.Max would also wait for open schema changes
+		}
 		p.engine.Clock.Observe(op.Target)
 		return p.validateReads(op.Target, result)
 	case wire.Operation_ROLLBACK_TO:
@@ -413,7 +423,11 @@ func (p *participant) runStep(op *request, result *wire.Result) blocker {
 	case wire.Operation_READ_CATALOG:
 		return p.readCatalog(op, result)
 	case wire.Operation_PREPARE, wire.Operation_COMMIT:
-		return p.logWrites(op, result)
+		next := p.logWrites(op, result)
+		if op.ReportsPrepare && p.isPrepared() {
+			p.startPrepareNotices()
+		}
+		return next
 	}
 	return blocker{}
 }

@@ -16,6 +16,7 @@ import (
 func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, wire.MethodOperate, e.handleOperation)
 	rpc.HandleInline(handlers, wire.MethodOutcome, e.handleOutcome)
+	rpc.HandleInline(handlers, wire.MethodNotifyPrepare, e.handlePrepareNotice)
 	rpc.HandleInline(handlers, wire.MethodCancel, e.handleCancellation)
 	rpc.HandleInline(handlers, wire.MethodProbe, e.handleProbe)
 	rpc.HandleInline(handlers, wire.MethodDeclareWaiters, e.handleWaitDeclaration)
@@ -74,6 +75,9 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 		e.distributed[id] = p
 		e.Clock.Observe(op.Snapshot)
 		p.start()
+		if op.ProofStart != 0 {
+			p.proofStart = min(p.proofStart, op.ProofStart)
+		}
 	}
 	switch {
 	case p == nil:
