@@ -28,9 +28,11 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/recovery"
 	"spate/internal/engine/wal"
+	"spate/internal/history"
 	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/protocol"
+	"spate/internal/replication"
 	"spate/internal/rpc"
 	"spate/internal/sql"
 	"spate/internal/sql/types"
@@ -177,6 +179,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{
 		StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
 		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx, SpillDirectories: config.SpillDirectories, Switches: config.Switches,
+		ReplicationSlots: replication.Slots{Store: n.Store},
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
@@ -198,6 +201,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter.FindStatements = n.sessions.FindStatements
 	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)
+	history.RegisterLog(handlers, log, clock)
 	backup.Register(handlers, n.Engine, sqlEngine, reporter)
 	n.recoveredLookups = &recovery.RecoveredLookups{Store: n.Store, Cluster: n.cluster, MaxParallelSlots: maxRecoveredLookupSlots}
 	if config.Switches.IsEnabled(tuning.DelegatedReplay) {

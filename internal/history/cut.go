@@ -83,26 +83,45 @@ func (r *cutReader) findBase(ctx context.Context) (*cluster.State, error) {
 		}
 		return view.State, nil
 	}
+	base, _, err := readBase(ctx, r.store, r.instant)
+	return base, err
+}
+
+// readBase returns the latest base that can open instant, and the earliest instant that it can open.
+func readBase(ctx context.Context, store objstore.Store, instant hlc.Timestamp) (*cluster.State, hlc.Timestamp, error) {
+	entry, err := findBaseEntry(ctx, store, instant)
+	base := &Base{}
+	if err == nil {
+		_, err = readObject(ctx, store, getBaseName(entry.Version), base)
+	}
+	return base.State, entry.GetTimestamp(), err
+}
+
+func findBaseEntry(ctx context.Context, store objstore.Store, instant hlc.Timestamp) (*BaseEntry, error) {
 	index := &Index{}
-	if _, err := readObject(ctx, r.store, indexName, index); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+	if _, err := readObject(ctx, store, indexName, index); err != nil && !errors.Is(err, objstore.ErrNotFound) {
 		return nil, err
 	} else if len(index.Bases) == 0 {
 		return nil, fmt.Errorf("%w: the cluster keeps none, because its --history is 0, storage lacks space, or no controller has run", ErrOutsideHistory)
 	}
 	start := max(index.Bases[0].Timestamp, hlc.Timestamp(max(time.Now().UnixNano()-index.PeriodNanos, 0)))
-	if r.instant < start {
+	if instant < start {
 		return nil, fmt.Errorf("%w, which starts at %s with a period of %v", ErrOutsideHistory, getTime(start).Format(time.RFC3339Nano), time.Duration(index.PeriodNanos))
 	}
-	earlier := slices.DeleteFunc(index.Bases, func(entry *BaseEntry) bool { return entry.Timestamp > r.instant })
-	base := &Base{}
-	_, err := readObject(ctx, r.store, getBaseName(earlier[len(earlier)-1].Version), base)
-	return base.State, err
+	earlier := slices.DeleteFunc(index.Bases, func(entry *BaseEntry) bool { return entry.Timestamp > instant })
+	return earlier[len(earlier)-1], nil
 }
 
 func (r *cutReader) addLog(node uint64) *logReader {
 	log := &logReader{store: r.store, node: node, routes: r.routes, instant: r.instant, prepared: map[vote.TransactionID]*nodestate.Prepared{}}
 	r.logs = append(r.logs, log)
 	return log
+}
+
+func (r *cutReader) addNewLogs(view *cluster.View) {
+	for ; r.nextNodeID < view.NextNodeId; r.nextNodeID++ {
+		r.addLog(r.nextNodeID)
+	}
 }
 
 // readCheckpoints returns one checkpoint, or nil, for each node of base.
@@ -168,9 +187,7 @@ func (r *cutReader) readRound(ctx context.Context, shouldReadPacks bool) error {
 	if err != nil {
 		return err
 	}
-	for ; r.nextNodeID < view.NextNodeId; r.nextNodeID++ {
-		r.addLog(r.nextNodeID)
-	}
+	r.addNewLogs(view)
 	var packs map[uint64][]packID
 	if shouldReadPacks {
 		if err := r.skipEmptyLogs(ctx, view); err != nil {

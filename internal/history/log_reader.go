@@ -41,6 +41,9 @@ type logReader struct {
 	// newestClock is the highest clock of such slots.
 	newestClock hlc.Timestamp
 
+	// A read ends once readBytes, the size of the writes that it has visited, reaches maxReadBytes, unless that is 0.
+	readBytes, maxReadBytes int
+
 	commits []nodestate.Changes
 	// ownershipEntries holds the ACQUIRE and RESHAPE records.
 	ownershipEntries []*Entry
@@ -49,7 +52,7 @@ type logReader struct {
 func (r *logReader) isDecided() bool { return len(r.prepared) == 0 && !r.hasUndecidedSlot }
 
 func (r *logReader) isComplete() bool {
-	return r.nextSlot == logEnd || r.clock >= r.instant && r.isDecided()
+	return r.nextSlot == logEnd || r.clock >= r.instant && r.isDecided() || r.maxReadBytes > 0 && r.readBytes >= r.maxReadBytes
 }
 
 // isNeeded takes a COMMIT or PREPARE record.
@@ -86,7 +89,7 @@ func (r *logReader) addEntries(entries []*Entry) error {
 		if entry.Stamp <= r.clock {
 			continue
 		}
-		r.clock = entry.Stamp
+		r.clock, r.readBytes = entry.Stamp, r.readBytes+len(entry.Record.Writes)
 		switch record := entry.Record; record.Kind {
 		case nodestate.Record_COMMIT:
 			if r.isNeeded(entry.Stamp, record) {

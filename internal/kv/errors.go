@@ -11,6 +11,8 @@ import (
 var (
 	// ErrLockUnavailable reports a conflicting lock under NoWait, or an expired lock timeout.
 	ErrLockUnavailable = errors.New("lock is not available")
+	// ErrUnknownSnapshot reports an imported snapshot that no transaction can have exported.
+	ErrUnknownSnapshot = errors.New("the snapshot does not exist")
 	// ErrInDoubt reports that this node cannot learn the outcome of a commit, because it is fenced or
 	// stopping. The outcome must be looked up; the transaction must never be rerun blindly.
 	ErrInDoubt = errors.New("transaction outcome is unknown")

@@ -164,6 +164,9 @@ type SnapshotFixer interface {
 	FixSnapshot(ctx context.Context) error
 	// GetFixedSnapshot returns the value for Options.Resumes, if the snapshot is fixed and the transaction has no locks.
 	GetFixedSnapshot() (snapshot FixedSnapshot, ok bool)
+	// ExportSnapshot returns a global snapshot for Options.Resumes of other transactions, whose versions stay while this one is open.
+	// The transaction must not have locked or written, and has a conflict wherever its snapshot would advance later.
+	ExportSnapshot(ctx context.Context) (FixedSnapshot, error)
 }
 
 // Hints tells a transaction what its caller can retry or wait for.

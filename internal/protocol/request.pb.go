@@ -2102,8 +2102,10 @@ type Snapshot struct {
 	CatalogHash          uint64                 `protobuf:"varint,2,opt,name=catalog_hash,json=catalogHash,proto3" json:"catalog_hash,omitempty"`
 	IsGlobal             bool                   `protobuf:"varint,3,opt,name=is_global,json=isGlobal,proto3" json:"is_global,omitempty"`
 	TransactionUnixNanos int64                  `protobuf:"varint,4,opt,name=transaction_unix_nanos,json=transactionUnixNanos,proto3" json:"transaction_unix_nanos,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The snapshot is from SET TRANSACTION SNAPSHOT, and has no transaction_unix_nanos.
+	IsImported    bool `protobuf:"varint,5,opt,name=is_imported,json=isImported,proto3" json:"is_imported,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -2162,6 +2164,13 @@ func (x *Snapshot) GetTransactionUnixNanos() int64 {
 		return x.TransactionUnixNanos
 	}
 	return 0
+}
+
+func (x *Snapshot) GetIsImported() bool {
+	if x != nil {
+		return x.IsImported
+	}
+	return false
 }
 
 // SnapshotRetention covers the READ ONLY transactions of a proxy that have lost their node.
@@ -2411,12 +2420,14 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"holdsLocks\x122\n" +
 	"\x15transaction_age_nanos\x18\x04 \x01(\x03R\x13transactionAgeNanos\"6\n" +
 	"\x11ReservationResult\x12!\n" +
-	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted\"\x9e\x01\n" +
+	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted\"\xbf\x01\n" +
 	"\bSnapshot\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fcatalog_hash\x18\x02 \x01(\x04R\vcatalogHash\x12\x1b\n" +
 	"\tis_global\x18\x03 \x01(\bR\bisGlobal\x124\n" +
-	"\x16transaction_unix_nanos\x18\x04 \x01(\x03R\x14transactionUnixNanos\"o\n" +
+	"\x16transaction_unix_nanos\x18\x04 \x01(\x03R\x14transactionUnixNanos\x12\x1f\n" +
+	"\vis_imported\x18\x05 \x01(\bR\n" +
+	"isImported\"o\n" +
 	"\x11SnapshotRetention\x12\x19\n" +
 	"\bproxy_id\x18\x01 \x01(\x06R\aproxyId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12!\n" +

@@ -72,6 +72,8 @@ type client struct {
 	// listener is nil until the first LISTEN.
 	listener *listener
 	channels channelSet
+	// replication is nil for an ordinary connection.
+	replication *replicationSession
 
 	statements map[string]*preparedStatement
 	// recentStatements caches entries of statements by the hash of their name.
@@ -288,6 +290,7 @@ func (c *client) readMessage() (messageType byte, body []byte, err error) {
 }
 
 func (c *client) handleMessage(messageType byte, body []byte) {
+	c.endSnapshotExport()
 	c.logMessage(messageType, body)
 	c.transaction.isSameMessage = false
 	c.queueBindingCheck(messageType, body)
@@ -321,7 +324,11 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 			c.finishRequest(sqlerr.NewUnsupported("the function call protocol"))
 		} else {
 			c.transaction.isSameMessage = false
-			queryErr := c.handleQuery(body)
+			handleQuery := (*client).handleQuery
+			if c.replication != nil {
+				handleQuery = (*client).handleReplicationQuery
+			}
+			queryErr := handleQuery(c, body)
 			c.transaction.endsWithQuery = !c.transaction.isExplicit
 			c.endSeries(queryErr)
 		}
@@ -424,7 +431,7 @@ func (c *client) sendReady() {
 	status := byte('I')
 	if c.transaction.isFailed {
 		status = 'E'
-	} else if c.transaction.isExplicit {
+	} else if c.transaction.isExplicit && !c.isExportingSnapshot() {
 		status = 'T'
 	}
 	c.output = append(c.output, pgwire.ReadyForQuery, 0, 0, 0, 5, status)

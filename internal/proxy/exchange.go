@@ -133,6 +133,9 @@ func (c *client) buildRequest(isLast bool) {
 		LockOwner: c.locks.owner.ID, LockGeneration: uint32(c.locks.owner.Generation),
 		IsSameMessage: t.isSameMessage,
 	}
+	if e.request.IsFirst {
+		e.request.Snapshot = t.importedSnapshot
+	}
 	t.isSameMessage = t.isSameMessage || c.batch.firstExecute > 0
 	e.request.ClosedCursors = c.portals.closedCursors
 	c.portals.closedCursors, t.restoresSavepoint = nil, false

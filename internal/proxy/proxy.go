@@ -16,6 +16,7 @@ import (
 	"spate/internal/base/epoll"
 	"spate/internal/base/quota"
 	"spate/internal/base/scramverifier"
+	"spate/internal/objstore"
 )
 
 const (
@@ -40,6 +41,8 @@ type proxy struct {
 	queries           *queryCache
 	router            *router
 	notifications     notificationFeed
+	// reliableStore is Store with retries.
+	reliableStore *objstore.Reliable
 	// poller is nil if clients wait for their messages in Read.
 	poller *epoll.Poller
 	pacer  pacer
@@ -77,6 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		config.GetMemoryUsage = func() float64 { return 0 }
 	}
 	p := &proxy{Config: config, stopping: ctx, budget: newMemoryBudget(config.MemoryBytes), tasks: newTaskQueue(), clients: map[uint32]*client{}}
+	p.reliableStore = objstore.NewReliable(config.Store)
 	p.setConnectionLimits()
 	p.logins = newLoginQueue(getLoginSlotCount())
 	p.queries = newQueryCache(p.budget.cacheBytes)

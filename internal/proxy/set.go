@@ -46,6 +46,8 @@ func (c *client) runSet(statement *ast.VariableSetStmt) (tag string, err error) 
 	switch name {
 	case "transaction":
 		return "SET", c.setTransactionModes("", statement.Args)
+	case "transaction snapshot":
+		return "SET", c.importSnapshot(statement.Args[0].GetAConst().GetSval().GetSval())
 	case "session characteristics":
 		return "SET", c.setTransactionModes("default_", statement.Args)
 	}

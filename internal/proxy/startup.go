@@ -66,6 +66,9 @@ func (c *client) logIn() error {
 	if err := c.authenticate(login, user, database); err != nil {
 		return err
 	}
+	if c.replication, err = newReplicationSession(parameters["replication"]); err != nil {
+		return err
+	}
 	c.initialSettings = settings.New(user, database).WithLogin(login.RoleId, login.IsSuperuser).WithDatabaseID(login.DatabaseId)
 	for _, source := range []map[string]string{login.Settings, parameters} {
 		c.initialSettings, err = applyStartupParameters(c.initialSettings, source)
@@ -188,11 +191,7 @@ func applyStartupParameters(result *settings.Settings, parameters map[string]str
 	maps.Copy(values, parameters)
 	for name, value := range values {
 		switch {
-		case name == "user" || name == "database" || name == "options" || settings.IsTransactionMode(name):
-		case name == "replication":
-			if value != "false" && value != "off" && value != "0" {
-				return nil, sqlerr.NewUnsupported("replication")
-			}
+		case name == "user" || name == "database" || name == "options" || name == "replication" || settings.IsTransactionMode(name):
 		default:
 			result, err = result.With(name, value)
 			if err != nil {

@@ -48,6 +48,8 @@ type transaction struct {
 	id   uint64
 	// snapshot is protocol.Reply.Snapshot of the last request, if that has ended.
 	snapshot *protocol.Snapshot
+	// importedSnapshot is that of SET TRANSACTION SNAPSHOT.
+	importedSnapshot *protocol.Snapshot
 
 	channelChanges []channelChange
 

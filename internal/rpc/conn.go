@@ -28,7 +28,7 @@ type Message interface {
 }
 
 // Method identifies a request type. Packages cluster, controller and compute use 1 to 63, vote and txn 64 to 95,
-// protocol 96 to 127. Provision, admin, backup, activity and witness have 16 each, in that order from 128;
+// protocol 96 to 127. Provision, admin, backup, activity, witness and history have 16 each, in that order from 128;
 // credit has 224 to 239.
 type Method uint8
 

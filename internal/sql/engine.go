@@ -59,6 +59,9 @@ type Options struct {
 	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
 	Activity pgcatalog.Activity
 	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
+	// ReplicationSlots may be nil.
+	ReplicationSlots pgcatalog.ReplicationSlots
+	// Context ends the background sampling of tables. Without it, plans use no statistics.
 	Context context.Context
 	// Switches is for tests.
 	Switches tuning.Switches
@@ -76,6 +79,7 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
+	e.queries.ReplicationSlots = options.ReplicationSlots
 	e.queries.Activity, e.queries.SpillDirectories, e.queries.Switches = options.Activity, options.SpillDirectories, options.Switches
 	e.queries.Notifications = notify.NewQueue(options.Context, db)
 	if options.Context != nil {

@@ -66,6 +66,7 @@ type archiveState struct {
 
 type pendingSegment struct {
 	prefix    logPrefix
+	slots     []encodedSlot
 	startedAt time.Time
 	isStored  bool
 }
@@ -73,15 +74,15 @@ type pendingSegment struct {
 // archiveSlot takes each stored slot in order, so that clones of the writer create equal segments. It requires l.mu.
 func (l *Log) archiveSlot(ctx context.Context, slot encodedSlot) {
 	if l.unarchived = append(l.unarchived, slot); len(l.unarchived) == SlotsPerSegment {
-		segment := &pendingSegment{prefix: slot.getPrefix(), startedAt: time.Now()}
-		go l.storeSegment(ctx, segment, l.unarchived)
+		segment := &pendingSegment{prefix: slot.getPrefix(), slots: l.unarchived, startedAt: time.Now()}
+		go l.storeSegment(ctx, segment)
 		l.segments, l.unarchived = append(l.segments, segment), nil
 	}
 }
 
-func (l *Log) storeSegment(ctx context.Context, segment *pendingSegment, slots []encodedSlot) {
-	name := layout.Segment.Name(l.node, slots[0].getIndex()/SlotsPerSegment)
-	if err := l.createObject(ctx, name, encodeSegment(name, slots)); err != nil {
+func (l *Log) storeSegment(ctx context.Context, segment *pendingSegment) {
+	name := layout.Segment.Name(l.node, segment.slots[0].getIndex()/SlotsPerSegment)
+	if err := l.createObject(ctx, name, encodeSegment(name, segment.slots)); err != nil {
 		l.fail(err)
 		return
 	}

@@ -653,5 +653,10 @@ func (t *transaction) Rollback() {
 	}
 }
 
+// ExportSnapshot fails, because there is no timestamp.
+func (t *transaction) ExportSnapshot(context.Context) (kv.FixedSnapshot, error) {
+	return kv.FixedSnapshot{}, kv.ErrUnknownSnapshot
+}
+
 // GetFixedSnapshot reports false, because there is no other node.
 func (t *transaction) GetFixedSnapshot() (kv.FixedSnapshot, bool) { return kv.FixedSnapshot{}, false }

@@ -75,9 +75,12 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 	return node, sequence, nodeErr == nil && sequenceErr == nil && k.Name(node, sequence) == name
 }
 
+// ReplicationDirectory holds one object for each replication slot.
+const ReplicationDirectory = "_replication/"
+
 // MayStartName reports whether the name of an object that a cluster needs can start with prefix.
 func MayStartName(prefix string) bool {
-	directories := append([]string{"cluster/", HistoryDirectory, BranchDirectory}, placement.SpareDirectories[:]...)
+	directories := append([]string{"cluster/", HistoryDirectory, BranchDirectory, ReplicationDirectory}, placement.SpareDirectories[:]...)
 	for _, kind := range []Kind{Slot, Segment, Body, Head, File, Checkpoint} {
 		directories = append(directories, kind.ListPrefixes()...)
 	}

@@ -156,6 +156,8 @@ var definitions = map[string]definition{
 	"server_encoding":           {"UTF8", nil},
 	"server_version":            {"18.0", nil},
 	"server_version_num":        {"180000", nil},
+	"wal_level":                 {"logical", nil},
+	"data_directory_mode":       {"0700", nil},
 	databaseName:                {"", nil},
 	databaseIDName:              {"", nil},
 	userIDName:                  {"", nil},

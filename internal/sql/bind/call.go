@@ -118,6 +118,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) tree.Call {
 	}))
 	lookupName := name
 	switch isPositional := !hasNamedArguments(names) && !syntax.FuncVariadic; {
+	case syntax.FuncVariadic && name == "pg_get_publication_tables" && IsSystemSchema(schema): // An overload takes the array.
 	case !isPositional && len(s.findFunctions(schema, name)) == 0 && IsSystemSchema(schema) && ddl.IsSystemFunctionName(name):
 		panic(failure.NewUnsupported("named or VARIADIC notation for function %s", name))
 	case !isPositional || !IsSystemSchema(schema):

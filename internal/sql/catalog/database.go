@@ -43,6 +43,9 @@ func (c *Catalog) IsSelected(database types.OID) bool {
 
 // GetContainingDatabase returns the database of object, or 0 if every database has it.
 func (c *Catalog) GetContainingDatabase(object Object) types.OID {
+	if publication, isPublication := object.(*Publication); isPublication {
+		return publication.Database
+	}
 	header := object.GetHeader()
 	schema, isInSchema := c.objects[cmp.Or(header.Schema, header.OID)].(*Schema)
 	if !isInSchema || schema.OID == SystemSchemaOID || schema.OID == InformationSchemaOID {

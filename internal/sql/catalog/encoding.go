@@ -46,6 +46,7 @@ type envelope struct {
 	Function    *Function    `json:",omitempty"`
 	Role        *Role        `json:",omitempty"`
 	Database    *Database    `json:",omitempty"`
+	Publication *Publication `json:",omitempty"`
 }
 
 // Encode returns the stored form of an object that the caller owns, or of *Allocations.
@@ -74,6 +75,8 @@ func Encode(object any) ([]byte, error) {
 		stored.Role = object
 	case *Database:
 		stored.Database = object
+	case *Publication:
+		stored.Publication = object
 	default:
 		return nil, sqlerr.New(sqlerr.InternalError, "%T is not a stored catalog object", object)
 	}
@@ -121,6 +124,8 @@ func (e *envelope) getObject() Object {
 		return e.Role
 	case e.Database != nil:
 		return e.Database
+	case e.Publication != nil:
+		return e.Publication
 	}
 	return nil
 }

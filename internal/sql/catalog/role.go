@@ -20,7 +20,7 @@ const PublicRoleOID types.OID = 0
 // Role is a user or a group.
 type Role struct {
 	Header
-	IsSuperuser, CanLogin, Inherits, CanCreateRole, CanCreateDatabase bool `json:",omitempty"`
+	IsSuperuser, CanLogin, Inherits, CanCreateRole, CanCreateDatabase, CanReplicate bool `json:",omitempty"`
 	// Verifier is a result of scramverifier.New, or empty if the role has no password.
 	Verifier string `json:",omitempty"`
 	// ValidUntil is the timestamptz at which the password expires.

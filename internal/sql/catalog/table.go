@@ -37,6 +37,10 @@ type Table struct {
 	OnCommit            CommitAction `json:",omitempty"`
 	// IsUnlogged records the declaration. Every table is durable.
 	IsUnlogged bool `json:",omitempty"`
+	// HasFullIdentity is set by REPLICA IDENTITY FULL and USING INDEX.
+	HasFullIdentity bool `json:",omitempty"`
+	// TruncationCount lets a replication stream tell TRUNCATE from a rewrite.
+	TruncationCount int `json:",omitempty"`
 	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.
 	RowType *types.Type `json:"-"`
 }

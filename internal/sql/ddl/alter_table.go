@@ -120,10 +120,12 @@ func (e *editor) runCommand(command *ast.AlterTableCmd) error {
 	case ast.AlterTableType_AT_DisableTrig, ast.AlterTableType_AT_DisableTrigUser:
 		return e.setTriggersDisabled(command.Name, true)
 	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged:
-		e.table.IsUnlogged = command.Subtype == ast.AlterTableType_AT_SetUnLogged
+		return e.setLogged(command.Subtype == ast.AlterTableType_AT_SetLogged)
+	case ast.AlterTableType_AT_ReplicaIdentity:
+		identity := command.Def.GetReplicaIdentityStmt().IdentityType
+		e.table.HasFullIdentity = identity == "f" || identity == "i"
 		return nil
-	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_ReplicaIdentity,
-		ast.AlterTableType_AT_DisableRowSecurity:
+	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DisableRowSecurity:
 		return nil // None affects a result.
 	}
 	run := columnCommands[command.Subtype]

@@ -163,6 +163,10 @@ func findHandler(statement *ast.Node) *handler {
 		return newHandler("COMMENT", node.CommentStmt, (*change).setComment)
 	case *ast.Node_CreateExtensionStmt:
 		return newHandler("CREATE EXTENSION", node.CreateExtensionStmt, (*change).createExtension)
+	case *ast.Node_CreatePublicationStmt:
+		return newHandler("CREATE PUBLICATION", node.CreatePublicationStmt, (*change).createPublication)
+	case *ast.Node_AlterPublicationStmt:
+		return newHandler("ALTER PUBLICATION", node.AlterPublicationStmt, (*change).alterPublication)
 	case *ast.Node_ConstraintsSetStmt:
 		return newHandler("SET CONSTRAINTS", node.ConstraintsSetStmt, (*change).setConstraints).withoutLock()
 	case *ast.Node_VacuumStmt:

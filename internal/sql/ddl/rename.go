@@ -138,6 +138,8 @@ func (c *change) checkNewName(object catalog.Object, schema types.OID, name stri
 	switch object := object.(type) {
 	case *catalog.Schema:
 		return c.checkSchemaName(name)
+	case *catalog.Publication:
+		return c.checkPublicationName(name)
 	case *catalog.Extension:
 		return sqlerr.NewUnsupported("ALTER EXTENSION")
 	case *catalog.Enum, *catalog.Domain:

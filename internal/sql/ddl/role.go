@@ -140,10 +140,15 @@ func (c *change) setRoleAttributes(role *catalog.Role, options map[string]*ast.D
 			if getOptionText(option) != "-1" {
 				err = sqlerr.NewUnsupported("CONNECTION LIMIT")
 			}
-		case "isreplication", "bypassrls":
-			// A dump of roles gives both to each superuser, for which they change nothing.
+		case "isreplication":
+			if isOn != role.CanReplicate && !c.access.IsSuperuser() && !c.access.Role.CanReplicate {
+				err = newDenial("permission denied to set the REPLICATION attribute")
+			}
+			role.CanReplicate = isOn
+		case "bypassrls":
+			// A dump of roles gives it to each superuser, for which it changes nothing.
 			if isOn && (options["superuser"] == nil || getOptionText(options["superuser"]) != "true") {
-				err = sqlerr.NewUnsupported("role attribute %s", strings.ToUpper(strings.TrimPrefix(name, "is")))
+				err = sqlerr.NewUnsupported("role attribute BYPASSRLS")
 			}
 		case "addroleto", "rolemembers", "adminmembers":
 		default:

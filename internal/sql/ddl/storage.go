@@ -204,6 +204,7 @@ func (e *editor) truncateTable(restartsSequences bool) error {
 		return err
 	}
 	e.allocateStorage()
+	e.table.TruncationCount++
 	if !restartsSequences {
 		return nil
 	}

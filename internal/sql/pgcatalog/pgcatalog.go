@@ -41,6 +41,10 @@ type Host interface {
 	GetSessionRole() types.OID
 	// GetActivity returns nil if the engine is not part of a cluster.
 	GetActivity() Activity
+	// GetReplicationSlots returns nil if the engine is not part of a cluster.
+	GetReplicationSlots() ReplicationSlots
+	// ReadLatestTimestamp returns a timestamp at or above every acknowledged commit, and below those that start later.
+	ReadLatestTimestamp() (uint64, error)
 	GetSequences() *table.Sequences
 	// QualifyNames returns the text of definition in a form whose names resolve with the search path.
 	QualifyNames(schema *catalog.Catalog, definition catalog.Definition) string
@@ -117,7 +121,8 @@ type rowsKey struct {
 
 // IsVolatile reports whether the rows of t depend on more than the catalog, the role, the search path and IntervalStyle.
 func (t *Table) IsVolatile() bool {
-	return t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" || strings.HasPrefix(t.Name, "spate_")
+	return t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" ||
+		t.Name == "pg_replication_slots" || strings.HasPrefix(t.Name, "spate_")
 }
 
 // FormatComparable returns a text that is not empty, and equal for identical values of type t.

@@ -17,8 +17,8 @@ func (b *builder) fillClasses() {
 		case *catalog.Table:
 			details = columns{
 				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
-				"relhastriggers": b.hasTriggers(object), "relreplident": "d", "reloptions": listPortableOptions(object), "relnatts": object.NextColumnID - 1,
-				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"),
+				"relhastriggers": b.hasTriggers(object), "reloptions": listPortableOptions(object), "relnatts": object.NextColumnID - 1,
+				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"), "relreplident": chooseValue(object.HasFullIdentity, "f", "d"),
 			}
 		case *catalog.View:
 			details = columns{"reltype": object.RowType.OID, "relhasrules": true, "relfilenode": 0}

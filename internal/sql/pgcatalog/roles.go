@@ -66,7 +66,7 @@ func (b *builder) fillRoles() {
 		b.addRow(columns{
 			"oid": role.OID, "rolname": role.Name, "rolsuper": role.IsSuperuser, "rolinherit": role.Inherits, "rolcanlogin": role.CanLogin,
 			"rolcreaterole": role.CanCreateRole, "rolcreatedb": role.CanCreateDatabase, "rolconnlimit": -1, "rolpassword": hiddenPassword,
-			"rolvaliduntil": validUntil, "rolconfig": config,
+			"rolreplication": role.CanReplicate, "rolvaliduntil": validUntil, "rolconfig": config,
 		})
 	}
 }
@@ -84,7 +84,7 @@ func (b *builder) fillUsers() {
 		if validUntil, config := getRoleDetails(role); role.CanLogin {
 			b.addRow(columns{
 				"usename": role.Name, "usesysid": role.OID, "usesuper": role.IsSuperuser, "usecreatedb": role.CanCreateDatabase,
-				"passwd": hiddenPassword, "valuntil": validUntil, "useconfig": config,
+				"userepl": role.CanReplicate, "passwd": hiddenPassword, "valuntil": validUntil, "useconfig": config,
 			})
 		}
 	}

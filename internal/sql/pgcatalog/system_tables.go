@@ -23,7 +23,10 @@ var catalogFillers = map[string]func(*builder){
 			b.addRow(columns{"oid": schema.OID, "nspname": schema.Name}, b.getAccessColumns("nsp", schema))
 		}
 	},
-	"pg_rewrite": (*builder).fillRules,
+	"pg_publication": (*builder).fillPublications, "pg_publication_tables": (*builder).fillPublicationTables,
+	"pg_publication_rel": (*builder).fillPublicationMembers, "pg_publication_namespace": (*builder).fillPublicationMembers,
+	"pg_replication_slots": (*builder).fillReplicationSlots,
+	"pg_rewrite":           (*builder).fillRules,
 	"pg_init_privs": func(b *builder) {
 		system := b.Catalog.GetObject(catalog.SystemSchemaOID)
 		b.addRow(columns{
@@ -164,7 +167,7 @@ func (b *builder) fillFunctions() {
 var settingNames = strings.Fields(`application_name client_encoding client_min_messages DateStyle default_transaction_isolation
 	default_transaction_read_only extra_float_digits idle_in_transaction_session_timeout integer_datetimes IntervalStyle lock_timeout
 	max_connections max_identifier_length search_path server_encoding server_version server_version_num standard_conforming_strings
-	statement_timeout TimeZone transaction_isolation transaction_read_only`)
+	statement_timeout TimeZone transaction_isolation transaction_read_only wal_level`)
 
 func (b *builder) fillSettings() {
 	b.addRow(columns{"name": "max_index_keys", "setting": strconv.Itoa(catalog.MaxIndexColumnCount)})

@@ -32,6 +32,7 @@ type Engine struct {
 	Switches         tuning.Switches
 	SpillDirectories []string
 	Activity         pgcatalog.Activity
+	ReplicationSlots pgcatalog.ReplicationSlots
 	Statistics       *statistics.Cache
 	Notifications    *notify.Queue
 

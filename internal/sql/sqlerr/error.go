@@ -118,6 +118,8 @@ func classifyError(err error) *Error {
 	case errors.Is(err, kv.ErrInDoubt):
 		return New(StatementCompletionUnknown, "%s", kv.ErrInDoubt).
 			WithHint("Check whether the transaction committed before running it again.")
+	case errors.Is(err, kv.ErrUnknownSnapshot):
+		return New(UndefinedObject, "%s", err)
 	case errors.Is(err, kv.ErrLockUnavailable):
 		return New(LockNotAvailable, "could not obtain lock on row")
 	case errors.Is(err, quota.ErrExhausted):

@@ -56,6 +56,9 @@ func NewState() State {
 	return State{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, ChangedAt: map[uint64]hlc.Timestamp{}, lastCommit: &catalogCommit{}}
 }
 
+// GetCurrent returns the latest version.
+func (c *State) GetCurrent() *kv.Catalog { return c.current }
+
 func applyCatalogChanges(base *kv.Catalog, changes []*wire.CatalogChange) *kv.Catalog {
 	objects := maps.Clone(base.Objects)
 	for _, change := range changes {

@@ -86,7 +86,9 @@ func (t *Txn) GetFixedSnapshot() (kv.FixedSnapshot, bool) {
 // resumeSnapshot moves a transaction that has read nothing back to snapshot, which can then never advance.
 func (t *Txn) resumeSnapshot(snapshot *kv.FixedSnapshot) error {
 	db := t.db
-	if db.hashCatalog(t.catalog.Committed) != snapshot.CatalogHash {
+	if snapshot.IsImported && snapshot.Timestamp > t.snapshot {
+		return kv.ErrUnknownSnapshot
+	} else if db.hashCatalog(t.catalog.Committed) != snapshot.CatalogHash {
 		return wire.ErrSchemaChanged
 	}
 	db.Clock.Observe(snapshot.Timestamp)

@@ -1,0 +1,13 @@
+package cluster
+
+import (
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// ReadSystemID returns the cluster's ID as a number, which stands for PostgreSQL's system identifier.
+func (c *Client) ReadSystemID(ctx context.Context) (int64, error) {
+	root, _, err := readRoot(ctx, c.store)
+	return int64(xxhash.Sum64String(root.GetIdentity().GetId()) >> 1), err
+}

@@ -1,0 +1,28 @@
+package proxy
+
+import (
+	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+)
+
+// isUnstarted reports whether the transaction can still get another snapshot.
+func (t *transaction) isUnstarted() bool {
+	return t.link == nil && len(t.savepoints) == 0 && t.importedSnapshot == nil && !t.isLost
+}
+
+// importSnapshot runs SET TRANSACTION SNAPSHOT, which also makes the transaction READ ONLY.
+func (c *client) importSnapshot(id string) error {
+	if t := &c.transaction; !t.isExplicit && !t.isImplicitBlock {
+		return newBlockRequiredError("SET TRANSACTION SNAPSHOT")
+	} else if !t.isUnstarted() {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called before any query")
+	}
+	snapshot, err := pgcatalog.ParseSnapshotID(id)
+	if err != nil {
+		return err
+	}
+	c.transaction.importedSnapshot = &protocol.Snapshot{Timestamp: snapshot.Timestamp, CatalogHash: snapshot.CatalogHash, IsGlobal: true, IsImported: true}
+	return c.settings.Set(settings.TransactionReadOnly, "on", true)
+}

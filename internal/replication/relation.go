@@ -1,0 +1,61 @@
+package replication
+
+import (
+	"slices"
+
+	"spate/internal/kv/row"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// relation is one version of a published table.
+type relation struct {
+	table      *catalog.Table
+	operations catalog.Operations
+	decoder    *table.Decoder
+	// columns lists those that are sent, and identityColumns those that identify an old row.
+	columns, identityColumns []*catalog.Column
+	uniqueKeys               []uniqueKey
+	// description holds the Type messages and the Relation message.
+	description [][]byte
+	isDescribed bool
+}
+
+// uniqueKey is a unique secondary index.
+type uniqueKey struct {
+	*catalog.Index
+	// inputs lists the columns on which an entry depends.
+	inputs []*catalog.Column
+}
+
+func newRelation(schema *catalog.Catalog, published *catalog.Table, operations catalog.Operations) *relation {
+	r := &relation{table: published, operations: operations, decoder: table.NewFullDecoder(published.Primary), columns: published.ListPublishedColumns()}
+	if r.identityColumns = r.columns; !published.IsIdentifiedByAllColumns() {
+		r.identityColumns = selectColumns(published, published.Primary.GetKeyColumns())
+	}
+	for _, index := range published.Indexes {
+		inputs := index.GetKeyColumns()
+		for _, expression := range index.ListExpressions() {
+			inputs = append(inputs, expression.Columns...)
+		}
+		if index.IsDeclaredUnique() {
+			r.uniqueKeys = append(r.uniqueKeys, uniqueKey{index, selectColumns(published, inputs)})
+		}
+	}
+	r.description = encodeDescription(schema, r)
+	return r
+}
+
+func selectColumns(owner *catalog.Table, ids []row.ColumnID) []*catalog.Column {
+	return slices.DeleteFunc(slices.Clone(owner.Columns), func(column *catalog.Column) bool { return !slices.Contains(ids, column.ID) })
+}
+
+// decodeRow returns nil if value is nil.
+func (r *relation) decodeRow(key, value []byte) ([]types.Value, error) {
+	if value == nil {
+		return nil, nil
+	}
+	values := make([]types.Value, len(r.table.Columns))
+	return values, r.decoder.Decode(key, value, values)
+}

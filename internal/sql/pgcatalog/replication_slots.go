@@ -1,0 +1,191 @@
+package pgcatalog
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"spate/internal/kv"
+	"spate/internal/sql/builtin"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// OutputPlugin is the only format of a replication stream.
+const OutputPlugin = "pgoutput"
+
+// LSN is a position in a replication stream. It follows the transactions with a lower commit timestamp.
+type LSN uint64
+
+// String has a fixed length, so that texts compare as positions do.
+func (l LSN) String() string { return fmt.Sprintf("%08X/%08X", uint64(l)>>32, uint32(l)) }
+
+// ParseLSN reverses String, and accepts shorter halves.
+func ParseLSN(text string) (LSN, error) {
+	highText, lowText, _ := strings.Cut(text, "/")
+	high, highErr := strconv.ParseUint(highText, 16, 32)
+	low, lowErr := strconv.ParseUint(lowText, 16, 32)
+	if highErr != nil || lowErr != nil {
+		return 0, sqlerr.New(sqlerr.InvalidTextRepresentation, `invalid input syntax for type pg_lsn: "%s"`, text)
+	}
+	return LSN(high<<32 | low), nil
+}
+
+// ReplicationSlot is a row of pg_replication_slots.
+type ReplicationSlot struct {
+	Name      string
+	Database  types.OID
+	Confirmed LSN
+	// ProcessID is that of the session that streams from the slot, or 0.
+	ProcessID uint32
+	// IsLost is set if the history no longer covers Confirmed.
+	IsLost bool
+}
+
+// ReplicationSlots holds the slots of a cluster. Its changes are not transactional.
+type ReplicationSlots interface {
+	ListSlots(ctx context.Context) ([]ReplicationSlot, error)
+	// CreateSlot calls takeSnapshot once the cluster keeps a history. The slot starts after that timestamp.
+	CreateSlot(ctx context.Context, name string, database types.OID, takeSnapshot func() (uint64, error)) (LSN, error)
+	DropSlot(ctx context.Context, name string) error
+}
+
+// CheckOutputPlugin refuses any name but OutputPlugin.
+func CheckOutputPlugin(name string) error {
+	if name != OutputPlugin {
+		return sqlerr.NewUnsupported(`output plugin "%s"`, name).WithHint(`Use "` + OutputPlugin + `".`)
+	}
+	return nil
+}
+
+// NewReplicationDenial returns the error for a role that may not use slots.
+func NewReplicationDenial() error {
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to use replication slots").
+		WithDetail("Only superusers and roles with the REPLICATION attribute may use replication slots.")
+}
+
+// FormatSnapshotID returns the argument of SET TRANSACTION SNAPSHOT for a global snapshot.
+func FormatSnapshotID(snapshot kv.FixedSnapshot) string {
+	return fmt.Sprintf("%016X-%016X", snapshot.Timestamp, snapshot.CatalogHash)
+}
+
+// ParseSnapshotID reverses FormatSnapshotID.
+func ParseSnapshotID(id string) (snapshot kv.FixedSnapshot, err error) {
+	snapshot.IsGlobal = true
+	if _, err := fmt.Sscanf(id, "%X-%X", &snapshot.Timestamp, &snapshot.CatalogHash); err != nil || FormatSnapshotID(snapshot) != id {
+		return snapshot, sqlerr.New(sqlerr.InvalidParameterValue, `invalid snapshot identifier: "%s"`, id)
+	}
+	return snapshot, nil
+}
+
+func (b *builder) fillReplicationSlots() {
+	if b.host.GetReplicationSlots() == nil {
+		return
+	}
+	var slots []ReplicationSlot
+	slots, b.err = b.host.GetReplicationSlots().ListSlots(b.host.GetContext())
+	for _, slot := range slots {
+		details := columns{"active_pid": chooseValue(slot.ProcessID != 0, slot.ProcessID, nil), "restart_lsn": slot.Confirmed.String(), "wal_status": "reserved"}
+		if database := b.Catalog.GetObject(slot.Database); database != nil {
+			details["database"] = database.GetHeader().Name
+		}
+		if slot.IsLost {
+			details["restart_lsn"], details["wal_status"], details["invalidation_reason"] = nil, "lost", "wal_removed"
+		}
+		b.addRow(details, columns{
+			"slot_name": slot.Name, "plugin": OutputPlugin, "slot_type": "logical", "datoid": slot.Database, "active": slot.ProcessID != 0,
+			"confirmed_flush_lsn": slot.Confirmed.String(), "safe_wal_size": nil,
+		})
+	}
+}
+
+// authorizeSlotChange returns the slots if the current role may change them.
+func authorizeSlotChange(host Host) (ReplicationSlots, error) {
+	if access := host.GetAccess(); access == catalog.NoAccess || !access.IsSuperuser() && !access.Role.CanReplicate {
+		return nil, NewReplicationDenial()
+	} else if host.GetReplicationSlots() == nil {
+		return nil, sqlerr.NewUnsupported("a replication slot outside a cluster")
+	}
+	requireLatestRole(host)
+	// No rollback undoes the change, so the operations that the transaction has speculated must succeed first.
+	return host.GetReplicationSlots(), host.GetTransaction().Confirm(host.GetContext())
+}
+
+func createReplicationSlot(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {
+	host := session.(Host)
+	for _, option := range arguments[2:] {
+		if option.Bool() {
+			return sqlerr.NewUnsupported("a temporary, two-phase or failover slot in pg_create_logical_replication_slot")
+		}
+	}
+	if err := CheckOutputPlugin(arguments[1].Text()); err != nil {
+		return err
+	}
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	slots, err := authorizeSlotChange(host)
+	if err != nil {
+		return err
+	}
+	position, err := slots.CreateSlot(host.GetContext(), arguments[0].Text(), schema.GetDatabase().OID, host.ReadLatestTimestamp)
+	if err != nil {
+		return err
+	}
+	return emit([]types.Value{arguments[0], types.NewText(position.String())})
+}
+
+func (c call) dropReplicationSlot() any {
+	slots, err := authorizeSlotChange(c.host)
+	if err == nil {
+		err = slots.DropSlot(c.host.GetContext(), c.arguments[0].Text())
+	}
+	return chooseValue(err != nil, err, types.NewText(""))
+}
+
+func (c call) exportSnapshot() any {
+	if c.host.GetTransaction().GetStatistics().HoldsLocks() {
+		return sqlerr.NewUnsupported("pg_export_snapshot in a transaction that has written or locked rows")
+	}
+	snapshot, err := c.host.GetTransaction().ExportSnapshot(c.host.GetContext())
+	return chooseValue(err != nil, err, FormatSnapshotID(snapshot))
+}
+
+func (c call) getCurrentLSN() any {
+	timestamp, err := c.host.ReadLatestTimestamp()
+	return chooseValue(err != nil, err, LSN(timestamp+1).String())
+}
+
+func (c call) subtractLSNs() any {
+	var positions [2]LSN
+	for index := range positions {
+		var err error
+		if positions[index], err = ParseLSN(c.arguments[index].Text()); err != nil {
+			return err
+		}
+	}
+	return int64(positions[0] - positions[1])
+}
+
+func (r registry) defineReplicationFunctions() {
+	const createName = "pg_create_logical_replication_slot"
+	fields := []types.Field{{Name: "slot_name", Type: types.Name}, {Name: "lsn", Type: types.Text}}
+	arguments := []*types.Type{types.Name, types.Name, types.Bool, types.Bool, types.Bool}
+	for count := 2; count <= len(arguments); count++ {
+		r[createName] = append(r[createName], &builtin.Function{
+			Name: createName, Arguments: arguments[:count], Result: types.NewRecordType(fields), Columns: fields, Strict: true,
+			Volatility: builtin.Volatile, CallSet: createReplicationSlot,
+		})
+	}
+	r.defineUnrepeatable("pg_drop_replication_slot", types.Void, call.dropReplicationSlot, "name")
+	r.defineUnrepeatable("pg_export_snapshot", types.Text, call.exportSnapshot, "")
+	r.defineUnrepeatable("pg_current_wal_lsn", types.Text, call.getCurrentLSN, "")
+	r.define("pg_last_wal_receive_lsn", types.Text, returnConstant(nil), "")
+	r.define("pg_wal_lsn_diff", types.Int8, call.subtractLSNs, "text text")
+	for _, name := range []string{"pg_drop_replication_slot", "pg_export_snapshot", "pg_current_wal_lsn"} {
+		r[name][0].Volatility = builtin.Volatile
+	}
+}
