@@ -47,7 +47,7 @@ func TestLogin(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		for parameters, code := range map[string]string{
 			"password=wrong": "28P01", "user=other": "28P01", "no_such_parameter=1": "42704",
-			"replication=database": "0A000", "client_encoding=LATIN1": "0A000",
+			"replication=true": "0A000", "client_encoding=LATIN1": "0A000",
 		} {
 			_, err := pgx.ConnectConfig(t.Context(), p.newConfig(t, parameters))
 			requireCode(t, code, err)
