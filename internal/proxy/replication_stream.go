@@ -147,7 +147,7 @@ func (s *streamSender) appendKeepalive(needsReply bool) {
 // checkConsumer reads the consumer's messages, if that is due.
 func (s *streamSender) checkConsumer() error {
 	if time.Since(s.polledAt) < feedbackInterval/2 || s.fatalErr != nil {
-		return nil
+		return s.fatalErr
 	}
 	for s.hasInput() {
 		if err := s.readFeedback(); err != nil {

@@ -59,7 +59,7 @@ func (t *tokens) accept(keyword string) bool {
 
 // readValue returns the next name, number or string, or "" if there is none.
 func (t *tokens) readValue() string {
-	if len(*t) == 0 || len((*t)[0]) == 1 && strings.Contains(`"'(),;`, (*t)[0]) {
+	if len(*t) == 0 || len((*t)[0]) == 1 && strings.ContainsAny((*t)[0], `"'(),;`) {
 		return ""
 	}
 	token := (*t)[0]

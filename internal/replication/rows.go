@@ -69,7 +69,8 @@ func (s *rowStore) scanPartition(ctx context.Context, partition *lsm.Partition, 
 		var entries []kv.Entry
 		read, byteCount := &lsm.Read{Snapshot: snapshot}, 0
 		hasRoom := func() bool { return len(entries) < maxBatchRows && byteCount < maxBatchBytes }
-		for ok := true; hasRoom() && !span.IsEmpty(); {
+		for hasRoom() && !span.IsEmpty() {
+			var ok bool
 			span, ok = partition.ScanWithDeleted(read, span, func(key, value []byte) bool {
 				entries, byteCount = append(entries, kv.Entry{Key: key, Value: value}), byteCount+len(value)
 				return hasRoom()
