@@ -110,7 +110,9 @@ func TestRandomStream(t *testing.T) {
 		if options.HistoryPeriod = history.DefaultPeriod; seed%2 == 0 {
 			options.Switches = tuning.NewSwitches(tuning.Lower(tuning.LoggedBytes), tuning.Lower(tuning.BulkInsertBytes), tuning.Lower(tuning.BlobBytes))
 		}
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { Run(t, options, func(t *testing.T, c *Cluster) { runRandomStream(t, c, counters) }) })
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			Run(t, options, func(t *testing.T, c *Cluster) { runRandomStream(t, c, counters) })
+		})
 	}
 	printCounters(counters)
 }
@@ -146,7 +148,9 @@ func runRandomStream(t *testing.T, c *Cluster, counters Counters) {
 	isDone := func() bool { return end.Load() != 0 && follower.Position >= end.Load() }
 	var following sync.WaitGroup
 	following.Go(func() {
-		runAttempts(ctx, t, c, random, func(ctx context.Context, target *Proxy) error { return follower.copyTables(ctx, target, newStreamedTables()) })
+		runAttempts(ctx, t, c, random, func(ctx context.Context, target *Proxy) error {
+			return follower.copyTables(ctx, target, newStreamedTables())
+		})
 		for !isDone() && !t.Failed() { // The pauses let logs be collected and nodes be removed.
 			time.Sleep(pickRandom(random, []time.Duration{0, 0, time.Second, 15 * time.Second}))
 			pauseAt := time.Now().Add(time.Duration(random.Int64N(int64(faultDuration))))

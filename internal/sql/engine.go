@@ -58,10 +58,9 @@ type Options struct {
 	Split func(ctx context.Context, routes [][]byte) error
 	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
 	Activity pgcatalog.Activity
-	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
 	// ReplicationSlots may be nil.
 	ReplicationSlots pgcatalog.ReplicationSlots
-	// Context ends the background sampling of tables. Without it, plans use no statistics.
+	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
 	Context context.Context
 	// Switches is for tests.
 	Switches tuning.Switches

@@ -133,11 +133,12 @@ func (r *Replica) applyChange(message pgoutput.Message) error {
 		return nil
 	}
 	table, oldRow, newRow := r.Tables[message.Relation.Name], DecodeRow(message.Relation, message.Old), DecodeRow(message.Relation, message.New)
-	if table == nil {
+	switch {
+	case table == nil:
 		return fmt.Errorf("table %s is not published", message.Relation.Name)
-	} else if message.Kind == pgoutput.Insert {
+	case message.Kind == pgoutput.Insert:
 		return table.Insert(newRow)
-	} else if oldRow == nil {
+	case oldRow == nil:
 		oldRow = newRow
 	}
 	if err := table.remove(oldRow, message.Relation.HasFullIdentity); err != nil || newRow == nil {

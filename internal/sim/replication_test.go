@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/history"
+	"spate/internal/protocol/pgoutput"
+	"spate/internal/protocol/pgoutput/pgoutputtest"
+)
+
+// streamFixture has the tables of streamedSchema, and a consumer that has copied them.
+type streamFixture struct {
+	*testing.T
+	*consumer
+	cluster *Cluster
+	admin   *sqlClient
+}
+
+func runWithStream(t *testing.T, options Options, test func(*streamFixture)) {
+	markParallel(t)
+	Run(t, options, func(t *testing.T, c *Cluster) {
+		f := &streamFixture{T: t, cluster: c, admin: startSQLClient(t, c), consumer: &consumer{process: c.NewProcess("consumer")}}
+		f.admin.mustRunScript(streamedSchema)
+		require.NoError(t, f.copyTables(t.Context(), f.admin.proxy, newStreamedTables()))
+		test(f)
+	})
+}
+
+// readChanges runs script, and returns one line for each transaction that the stream then has.
+func (f *streamFixture) readChanges(script string) (transactions []string) {
+	f.checkTransaction = func(messages []pgoutput.Message) error {
+		var changes []string
+		for _, message := range messages {
+			for _, relation := range message.Truncated {
+				changes = append(changes, "T "+relation.Name)
+			}
+			if message.Old == nil && message.New == nil {
+				continue
+			}
+			change := string(message.Kind) + " " + message.Relation.Name
+			for _, values := range [][]pgoutput.Value{message.Old, message.New} {
+				if values != nil {
+					change += " (" + pgoutputtest.DecodeRow(message.Relation, values).Format() + ")"
+				}
+			}
+			changes = append(changes, change)
+		}
+		transactions = append(transactions, strings.Join(changes, ", "))
+		return nil
+	}
+	f.admin.mustRunScript(script)
+	require.NoError(f, f.catchUp(f.T, f.admin, true))
+	return transactions
+}
+
+func (f *streamFixture) connect(parameters string) *pgconn.PgConn {
+	conn, err := f.process.connectAs(f.Context(), f.admin.proxy, parameters)
+	require.NoError(f, err)
+	return conn
+}
+
+func (f *streamFixture) requireState(conn *pgconn.PgConn, statement, expected string) {
+	_, err := conn.Exec(f.Context(), statement).ReadAll()
+	require.Equal(f, expected, getSQLState(err), "%s: %v", statement, err)
+}
+
+// Each step starts from the position that the slot has stored.
+func TestStreamHasTheNetChangesOfEachTransaction(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 3, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		for _, step := range [][2]string{
+			{"UPDATE items SET amount = amount + 5 WHERE id = 1", "U items (amount=5 id=1 label=1)"},
+			{"UPDATE accounts SET balance = balance - 2 WHERE id = 1", "U accounts (balance=0 id=1) (balance=-2 id=1)"},
+			{"UPDATE items SET id = 50 WHERE id = 2", "D items (id=2), I items (amount=0 id=50 label=2)"},
+			{"UPDATE items SET label = label + 100 WHERE id IN (3, 4)", "U items (amount=0 id=3 label=103), U items (amount=0 id=4 label=104)"},
+			{
+				"UPDATE items SET label = 200 WHERE id = 6; UPDATE items SET label = 6 WHERE id = 5",
+				"D items (id=5), U items (amount=0 id=6 label=200), I items (amount=0 id=5 label=6)",
+			},
+			{"INSERT INTO loads VALUES (1, 1); DELETE FROM loads; INSERT INTO unpublished VALUES (1)", ""},
+			{"INSERT INTO events VALUES (1, NULL); INSERT INTO loads VALUES (1, 1)", "I loads (amount=1 id=1), I events (account=1)"},
+			{"TRUNCATE loads, events; INSERT INTO loads VALUES (2, 2), (3, 3)", "T loads, T events, I loads (amount=2 id=2), I loads (amount=3 id=3)"},
+			{"ALTER TABLE loads ALTER id TYPE bigint, ALTER amount TYPE numeric", ""},
+			{"ALTER TABLE loads ALTER amount TYPE int; UPDATE loads SET amount = 9 WHERE id = 3", "U loads (amount=9 id=3)"},
+			{"ALTER TABLE loads ADD twice int GENERATED ALWAYS AS (2 * amount) STORED", ""},
+			{"ALTER TABLE loads ADD note text DEFAULT 'old'; UPDATE loads SET amount = 4 WHERE id = 2", "U loads (amount=4 id=2 note=old)"},
+			{"DELETE FROM loads WHERE id = 2; ALTER PUBLICATION changes DROP TABLE loads", "D loads (id=2)"},
+			{"DELETE FROM loads", ""},
+			{"ALTER PUBLICATION changes SET (publish = 'delete')", ""},
+			{"UPDATE items SET amount = 1; DELETE FROM items WHERE id = 7", "D items (id=7)"},
+		} {
+			require.Equal(f, step[1], strings.Join(f.readChanges(step[0]), "; "), step[0])
+		}
+	})
+}
+
+func TestStreamHasTheRowsOfACommitByReference(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.admin.mustRunScript("INSERT INTO accounts SELECT id, 0, repeat('x', 1000) FROM generate_series(100, 6000) id")
+		require.Len(f, f.readChanges("DELETE FROM accounts WHERE id % 9 = 0; UPDATE accounts SET note = note || 'y'"), 2)
+		f.requireEqualTables(f.T, f.admin)
+	})
+}
+
+func TestSlotIsLostPastTheHistory(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: 8 * time.Second}, func(f *streamFixture) {
+		const statusQuery = "SELECT wal_status FROM pg_replication_slots"
+		require.Equal(f, "reserved\n", queryText(f.admin, statusQuery))
+		f.admin.mustRunScript("DELETE FROM items")
+		time.Sleep(10 * time.Second)
+		require.Equal(f, "lost\n", queryText(f.admin, statusQuery))
+		require.ErrorContains(f, f.catchUp(f.T, f.admin, true), "the replication slot is lost")
+	})
+}
+
+func TestSlotNeedsAHistory(t *testing.T) {
+	markParallel(t)
+	Run(t, Options{NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		admin := startSQLClient(t, c)
+		admin.mustRunScript("SELECT 1")
+		_, err := admin.conn.Exec(t.Context(), "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").ReadAll()
+		require.Equal(t, "55000", getSQLState(err))
+	})
+}
+
+func TestSlotHasOneConsumerThroughAnyProxy(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		first := f.cluster.StartProxy()
+		stalled, err := f.process.connectAs(f.Context(), first, "replication=database")
+		require.NoError(f, err)
+		require.NoError(f, startStream(f.Context(), stalled, 0))
+		f.admin.mustRunScript("DELETE FROM items WHERE id = 1")
+		require.Equal(f, "55006", getSQLState(f.catchUp(f.T, f.admin, true)))
+		f.requireState(f.connect(""), "SELECT pg_drop_replication_slot('consumer')", "55006")
+
+		first.Kill(true)
+		WaitUntil(f.T, "the slot is inactive", func() bool { return queryText(f.admin, "SELECT active FROM pg_replication_slots") == "f\n" })
+		require.Equal(f, []string{"D items (id=1)"}, f.readChanges("SELECT 1"))
+	})
+}
+
+func TestReplicationRefusesInvalidRequests(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		const start = "START_REPLICATION SLOT consumer LOGICAL 0/0 (proto_version '1', publication_names 'changes')"
+		f.admin.mustRunScript("CREATE ROLE app LOGIN CREATEROLE PASSWORD 'simulated'; CREATE ROLE reader LOGIN REPLICATION PASSWORD 'simulated'; GRANT CREATE ON DATABASE spate TO app")
+		app := f.connect("replication=database user=app dbname=spate")
+		for _, statement := range []string{
+			"IDENTIFY_SYSTEM", start, "CREATE_REPLICATION_SLOT other LOGICAL pgoutput", "DROP_REPLICATION_SLOT consumer",
+			"SELECT pg_drop_replication_slot('consumer')", "SELECT pg_create_logical_replication_slot('other', 'pgoutput')", "CREATE ROLE other REPLICATION",
+			"CREATE PUBLICATION other FOR ALL TABLES", "CREATE PUBLICATION other FOR TABLE items", "CREATE PUBLICATION other FOR TABLES IN SCHEMA public",
+			"ALTER PUBLICATION changes DROP TABLE items", "DROP PUBLICATION changes",
+		} {
+			f.requireState(app, statement, "42501")
+		}
+		reader := f.connect("replication=database user=reader dbname=spate")
+		for _, step := range [][2]string{
+			{"IDENTIFY_SYSTEM;", ""},
+			{"CREATE_REPLICATION_SLOT consumer LOGICAL pgoutput", "42710"},
+			{`CREATE_REPLICATION_SLOT "../x" LOGICAL pgoutput`, "42602"},
+			{"CREATE_REPLICATION_SLOT other LOGICAL wal2json", "0A000"},
+			{"CREATE_REPLICATION_SLOT other PHYSICAL", "0A000"},
+			{"CREATE_REPLICATION_SLOT other LOGICAL pgoutput (TWO_PHASE)", "0A000"},
+			{"CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'use')", "25000"},
+			{"CREATE_REPLICATION_SLOT other LOGICAL pgoutput (SNAPSHOT 'export'", "42601"},
+			{`CREATE_REPLICATION_SLOT "other" TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT`, ""},
+			{"DROP_REPLICATION_SLOT other", ""},
+			{"DROP_REPLICATION_SLOT other", "42704"},
+			{"BASE_BACKUP", "0A000"},
+			{strings.Replace(start, "changes", `changes, "Missing"`, 1), "42704"},
+			{strings.Replace(start, "0/0", "7FFFFFFF/0", 1), "22023"},
+			{strings.Replace(start, "'1'", "'5'", 1), "0A000"},
+			{"START_REPLICATION SLOT consumer LOGICAL 0/0", "22023"},
+		} {
+			f.requireState(reader, step[0], step[1])
+			require.EqualValues(f, 'I', reader.TxStatus(), step[0])
+		}
+		other := f.connect("replication=database dbname=postgres")
+		f.requireState(other, start, "42704")
+		f.requireState(other, "CREATE PUBLICATION changes", "")
+		f.requireState(other, start, "55000")
+		require.Equal(f, "1\n", queryText(f.admin, "SELECT count(*) FROM pg_publication"))
+		f.requireState(f.admin.conn, "CREATE PUBLICATION other FOR TABLE items WHERE (id > 0)", "0A000")
+		f.requireState(f.admin.conn, "ALTER TABLE items SET UNLOGGED", "55000")
+	})
+}
+
+func TestImportedSnapshotHasTheRowsOfItsExporter(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 3, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		exporter, importer := f.connect(""), f.connect("")
+		f.requireState(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ", "")
+		id, err := queryColumn(f.Context(), exporter, "SELECT pg_export_snapshot()", 0)
+		require.NoError(f, err)
+		for range 10 {
+			f.admin.mustRunScript("UPDATE items SET amount = amount + 1")
+			time.Sleep(time.Second)
+		}
+		begin := "BEGIN; SET TRANSACTION SNAPSHOT '" + id + "'; "
+		f.requireState(importer, begin, "")
+		for _, conn := range []*pgconn.PgConn{exporter, importer} {
+			sum, err := queryColumn(f.Context(), conn, "SELECT sum(amount) FROM items", 0)
+			require.NoError(f, err)
+			require.Equal(f, "0", sum)
+		}
+		for _, step := range [][2]string{
+			{"DELETE FROM items", "25006"},
+			{"BEGIN; SELECT 1; SET TRANSACTION SNAPSHOT '" + id + "'", "25001"},
+			{"BEGIN; SET TRANSACTION SNAPSHOT 'x'", "22023"},
+			{"BEGIN; SET TRANSACTION SNAPSHOT '7" + id[1:] + "'; SELECT 1", "42704"},
+			{"TRUNCATE items", ""},
+			{begin + "SELECT * FROM items", "40001"},
+		} {
+			if step[1] == "" {
+				f.requireState(exporter, "COMMIT", "")
+			}
+			f.requireState(importer, step[0], step[1])
+			f.requireState(importer, "ROLLBACK", "")
+		}
+	})
+}
