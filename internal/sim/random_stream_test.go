@@ -164,6 +164,7 @@ func runRandomStream(t *testing.T, c *Cluster, counters Counters) {
 	})
 	tasks.Wait()
 	c.KillNodes()
+	admin = startSQLClient(t, c)
 	// A transaction whose client has lost its proxy may still commit, but not after this one.
 	admin.mustRunScript("UPDATE accounts SET note = 'last'; UPDATE items SET amount = amount + 1; INSERT INTO loads VALUES (-1, 0); INSERT INTO events VALUES (-1, 0)")
 	end.Store(readCurrentPosition(t, admin))
