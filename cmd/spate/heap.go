@@ -16,9 +16,14 @@ const (
 	// the top of the heap, where Go releases first, has small pages. maxHugePageBytes bounds the runtime's metadata at the start.
 	hugePagePercent  = 70
 	maxHugePageBytes = 8 << 30
+	// From this memory limit on, the margin above the collector's target covers an executable that is resident as a whole.
+	minCollapseMemoryBytes = 512 << 20
 )
 
 func configureHeap(memoryLimit int64) {
+	if memoryLimit >= minCollapseMemoryBytes {
+		go collapseExecutable()
+	}
 	adviseHugePages(min((memoryLimit-fixedMemoryBytes)*hugePagePercent/100, maxHugePageBytes))
 	debug.SetMemoryLimit((memoryLimit - executableBytes) * heapLimitPercent / 100)
 	if os.Getenv("GOGC") == "" {

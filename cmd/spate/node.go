@@ -87,6 +87,7 @@ func (f *nodeFlags) runUntilSignal(command *cobra.Command, run func(context.Cont
 		ctx, cancel := context.WithCancel(lifetime)
 		defer cancel()
 		defer context.AfterFunc(command.Context(), cancel)()
+		go collapseExecutable()
 		go cpu.RunGovernor(ctx, cpu.Limits{MinCount: 1, MaxCount: cpu.CoreCount, MaxUtilization: 0.9}, nil)
 		if err := run(ctx); ctx.Err() == nil {
 			return err
