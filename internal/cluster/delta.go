@@ -75,7 +75,7 @@ func (v *View) applyDeltas(deltas []*Delta) (*View, error) {
 		if next.Ranges, ok = v.replaceRanges(delta.Changes.Ranges); !ok {
 			return nil, fmt.Errorf("ranges of cluster state version %d overlap or leave a gap", version)
 		}
-		v = &View{State: next}
+		v = v.newSuccessor(next)
 	}
 	return v, nil
 }

@@ -13,9 +13,19 @@ type Abbreviation struct {
 
 // Abbreviate returns the abbreviation of key.
 func Abbreviate(key []byte, index uint32) Abbreviation {
-	var padded [20]byte
-	copy(padded[:], key)
-	return Abbreviation{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:]), binary.BigEndian.Uint32(padded[16:]), index}
+	return Abbreviation{loadPadded(key, 0), loadPadded(key, 8), uint32(loadPadded(key, 16) >> 32), index}
+}
+
+// loadPadded returns the 8 bytes of key at offset, padded with zeros. A load from a padded copy would wait for its stores.
+func loadPadded(key []byte, offset int) (word uint64) {
+	if len(key) >= 8 {
+		last := min(offset, len(key)-8)
+		return binary.BigEndian.Uint64(key[last:]) << (8 * uint(offset-last))
+	}
+	for index := offset; index < len(key); index++ {
+		word |= uint64(key[index]) << (56 - 8*uint(index))
+	}
+	return word
 }
 
 // IsBelow reports whether the key of a is below that of b. If isKnown is false, only the whole keys can tell.
