@@ -68,10 +68,10 @@ func (w *worker) recordDeferral(err error) error {
 func (w *worker) deferReply(reply *protocol.Reply) {
 	t := w.transaction
 	deferred := deferredReply{
-		encoded: appendReply(make([]byte, 0, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == protocol.Reply_OPEN, isPending: true,
+		encoded: appendReply(slices.Grow(t.spareReply, reply.SizeVT()+maxStatusBytes), reply), isOpen: reply.State == protocol.Reply_OPEN, isPending: true,
 		resumeToken: t.request.ResumeToken, wait: t.delays.StartSpan(),
 	}
-	t.request = nil
+	t.request, t.spareReply = nil, nil
 	deferred.isInterruptible = reply.State != protocol.Reply_COMMITTED || !t.txn.GetStatistics().HasWrites
 	t.call = w.output.call
 	if deferred.isOpen {
@@ -88,7 +88,7 @@ func (w *worker) deferReply(reply *protocol.Reply) {
 		t.interruptDeferred()
 	}
 	t.link.mu.Unlock()
-	t.txn.NotifyDeferred(t.sendDeferred)
+	t.txn.NotifyDeferred(t.completeDeferred)
 }
 
 // sendDeferred ends the request with the result of its deferred wait.
@@ -117,8 +117,12 @@ func (t *transaction) sendDeferred(err error) {
 	default:
 		// Concatenated messages decode as one. The proxy sends no request that changes t before it has the reply.
 		deferred.encoded = appendReply(deferred.encoded, server.addStatus(t.addDelays(&protocol.Reply{})))
-		t.endRequest(deferred.isOpen, true)
+		isOpen := deferred.isOpen
+		t.endRequest(isOpen, true)
 		t.call.Reply(deferred)
+		if !isOpen {
+			t.link.recycleTransaction(t)
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/admission"
 	"spate/internal/base/delay"
 	"spate/internal/base/fifo"
 	"spate/internal/base/quota"
@@ -57,6 +56,8 @@ type link struct {
 	mu           sync.Mutex
 	isClosed     bool
 	transactions fifo.Map[*transaction]
+	// spareTransactions holds the results of recycleTransaction.
+	spareTransactions []*transaction
 }
 
 // transaction is a client's transaction and its current request.
@@ -96,14 +97,16 @@ type transaction struct {
 	statements     []*statement // one per step
 	arrival        time.Time
 	queuedAt       time.Time
-	task           admission.Task
 	timeout        statementTimer
+	*taskContext
 
 	firstStatements [2]*statement
 	progress        progress
 	outcome         requestOutcome
-	delays          delay.Recorder
 	encodedDelays   [delay.TypicalEncodedBytes]byte
+	// completeDeferred is sendDeferred. It and spareReply, an empty buffer for deferredReply.encoded, outlast recycleTransaction.
+	completeDeferred func(error)
+	spareReply       []byte
 }
 
 type continuation struct {
@@ -319,9 +322,7 @@ func (l *link) startRequest(request *protocol.Request) *transaction {
 	case l.isClosed || request.Transaction == 0 || request.IsFirst != (t == nil):
 		return nil
 	case t == nil:
-		t = &transaction{link: l, id: request.Transaction}
-		t.delays.Context = context.Background()
-		t.task.Initialize(&t.delays, l.server.config.Scheduler, t)
+		t = l.newTransaction(request.Transaction)
 		l.transactions.Add(t.id, t)
 	case t.isRunning || t.isAborted:
 		return nil

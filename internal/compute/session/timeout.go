@@ -51,11 +51,11 @@ func (w *worker) resumeTimer() {
 		s.usedDurations = make([]time.Duration, len(w.request.Steps)+1)
 		s.usedDurations[0] = time.Duration(max(0, w.request.WaitedNanos-w.request.RedirectedNanos))
 	}
-	t, ctx := w.transaction, w.ctx
+	t, l, ctx := w.transaction, w.link, w.ctx
 	s.startedAt = time.Now()
 	s.timer = time.AfterFunc(timeout-s.usedDurations[s.index], func() {
-		t.link.mu.Lock()
-		defer t.link.mu.Unlock()
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		if t.ctx == ctx {
 			t.interrupt(context.DeadlineExceeded)
 		}
