@@ -59,8 +59,8 @@ func (r *remoteTask) Run() {
 	}
 	start := time.Now()
 	r.result.Node, r.result.AdmissionNanos = p.engine.Node, int64(start.Sub(r.arrival))
-	next := p.stepAndLock(r.op, r.result)
-	if err := p.runOperation(&r.task, r.op, r.result, next); err != nil {
+	next := p.stepAndLock(&r.op.request, r.result)
+	if err := p.runOperation(&r.task, &r.op.request, r.result, next); err != nil {
 		r.result.Status = wire.Result_FAILED
 		r.result.Detail = err.Error()
 	}

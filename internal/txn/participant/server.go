@@ -14,7 +14,7 @@ import (
 
 // Register adds the handlers through which other nodes reach this node's participants. Config.Pool must use them too.
 func (e *Engine) Register(handlers *rpc.Handlers) {
-	rpc.HandleInline(handlers, wire.MethodOperate, e.handleOperation)
+	rpc.HandleEncoded(handlers, wire.MethodOperate, e.handleOperation)
 	rpc.HandleInline(handlers, wire.MethodOutcome, e.handleOutcome)
 	rpc.HandleInline(handlers, wire.MethodNotifyPrepare, e.handlePrepareNotice)
 	rpc.HandleInline(handlers, wire.MethodCancel, e.handleCancellation)
@@ -37,14 +37,14 @@ type abortedParticipant struct {
 // remoteOperation is an operation from a coordinator on another node.
 type remoteOperation struct {
 	call    rpc.Request
-	op      *request
+	op      *decodedRequest
 	result  *wire.Result
 	arrival time.Time
 }
 
 // handleOperation runs on the connection's reader, so outcomes and vote queries wait only for operations that need no admission.
-func (e *Engine) handleOperation(call rpc.Request, operation *wire.Operation) {
-	op, err := decodeRequest(operation, e.Node)
+func (e *Engine) handleOperation(call rpc.Request, payload []byte) {
+	op, err := decodeRequest(payload, e.Node)
 	if err != nil {
 		call.Fail(err)
 		return
@@ -56,8 +56,9 @@ func (e *Engine) handleOperation(call rpc.Request, operation *wire.Operation) {
 }
 
 // startOperation runs op, on a new goroutine if it must wait, or returns the task that will.
-func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
-	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, op, &wire.Result{Node: e.Node}, call.Conn.GetReadTime()}
+func (e *Engine) startOperation(call rpc.Request, decoded *decodedRequest) *remoteTask {
+	op := &decoded.request
+	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, decoded, &wire.Result{Node: e.Node}, call.Conn.GetReadTime()}
 	var added *participant
 	if op.IsFirst {
 		added = &participant{engine: e, id: id, conn: call.Conn}
@@ -113,14 +114,14 @@ func (e *Engine) startOperation(call rpc.Request, op *request) *remoteTask {
 // completeOperation runs the rest of an operation that must wait.
 func (p *participant) completeOperation(current remoteOperation, isMiss bool) {
 	p.engine.mu.LockCentral()
-	if err := p.runOperation(current.call.Conn.Context(), current.op, current.result, blocker{isMiss: isMiss, needsCentral: !isMiss}); err != nil {
+	if err := p.runOperation(current.call.Conn.Context(), &current.op.request, current.result, blocker{isMiss: isMiss, needsCentral: !isMiss}); err != nil {
 		current.result.Status = wire.Result_FAILED
 		current.result.Detail = err.Error()
 	}
 	p.replyAndUnlock(current)
 }
 
-// replyAndUnlock ends an operation and releases the central mutex. Rows are encoded outside it.
+// replyAndUnlock ends an operation, and releases the central mutex and finished.op. Rows are encoded outside the mutex.
 func (p *participant) replyAndUnlock(finished remoteOperation) {
 	e, isPrepare := p.engine, finished.op.Kind == wire.Operation_PREPARE
 	p.finishOperation(finished.result)
@@ -133,6 +134,7 @@ func (p *participant) replyAndUnlock(finished remoteOperation) {
 	if !isPrepare {
 		e.sendResult(finished, barrier)
 	}
+	finished.op.release()
 }
 
 func (p *participant) replyToPrepare(finished remoteOperation) {
@@ -197,22 +199,6 @@ func (e *Engine) handleOutcome(call rpc.Request, outcome *wire.Outcome) {
 	}
 	delete(e.aborted, id)
 	call.Reply(nil)
-}
-
-func decodeRequest(op *wire.Operation, node uint64) (*request, error) {
-	if !wire.IsValidOperation(op, node) {
-		return nil, wire.ErrInvalidOperation
-	}
-	decoded := &request{Request: wire.Request{Operation: op}, preceding: make([]precedingOperation, len(op.Preceding))}
-	for index, buffered := range op.Preceding {
-		if !wire.IsAccess(buffered.Kind) || !wire.IsValidOperation(buffered, node) || buffered.MayTakeOver {
-			return nil, wire.ErrInvalidOperation
-		}
-		decoded.preceding[index].Operation = buffered
-		decoded.preceding[index].Decode()
-	}
-	decoded.Decode()
-	return decoded, nil
 }
 
 func (e *Engine) handleCancellation(call rpc.Request, cancellation *wire.Cancellation) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -92,11 +93,22 @@ func (op *Request) Decode() {
 	}
 }
 
+var bufferedPool = sync.Pool{New: func() any { return new(Operation) }}
+
+// ReleaseBuffered ends the validity of results of CloneForBuffer, but not of the slices in their fields.
+func ReleaseBuffered(operations []*Operation) {
+	for _, op := range operations {
+		*op = Operation{}
+		bufferedPool.Put(op)
+	}
+}
+
 // CloneForBuffer returns the access op as an element of Operation.Preceding. It shares only Writes, which never changes.
 // TestEveryOperationFieldIsBufferedOrOmitted lists the fields that it omits.
 func (op *Request) CloneForBuffer() *Operation {
 	op.Encode()
-	clone := &Operation{
+	clone := bufferedPool.Get().(*Operation)
+	*clone = Operation{
 		Kind: op.Kind, Mode: op.Mode, Wait: op.Wait, Columns: op.GetReadColumns(), Before: op.Before, Scope: op.Scope,
 		GuardsKeys: op.GuardsKeys, UnlockedColumns: op.UnlockedColumns, IsPinned: op.IsPinned, InheritsLock: op.InheritsLock,
 		IsTrackingOnly: op.IsTrackingOnly, Writes: op.Writes, Deltas: op.Deltas, Constraints: op.Constraints,

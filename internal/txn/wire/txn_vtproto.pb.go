@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	cluster "spate/internal/cluster"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -25,7 +26,7 @@ func (m *Operation) CloneVT() *Operation {
 	if m == nil {
 		return (*Operation)(nil)
 	}
-	r := new(Operation)
+	r := OperationFromVTPool()
 	r.Kind = m.Kind
 	r.Coordinator = m.Coordinator
 	r.Start = m.Start
@@ -2822,6 +2823,81 @@ func (m *ProcedureCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Operation = sync.Pool{
+	New: func() interface{} {
+		return &Operation{}
+	},
+}
+
+func (m *Operation) ResetVT() {
+	if m != nil {
+		f0 := m.Keys[:0]
+		f1 := m.Writes[:0]
+		f2 := m.SpanStart[:0]
+		f3 := m.SpanEnd[:0]
+		for _, mm := range m.Conditions {
+			mm.Reset()
+		}
+		f4 := m.Conditions[:0]
+		for _, mm := range m.Deltas {
+			mm.Reset()
+		}
+		f5 := m.Deltas[:0]
+		for _, mm := range m.CatalogChanges {
+			mm.Reset()
+		}
+		f6 := m.CatalogChanges[:0]
+		f7 := m.Participants[:0]
+		for _, mm := range m.Preceding {
+			mm.ResetVT()
+		}
+		f8 := m.Preceding[:0]
+		f9 := m.Reduction[:0]
+		f10 := m.ReadAheadEnd[:0]
+		for _, mm := range m.KeyConditions {
+			mm.Reset()
+		}
+		f11 := m.KeyConditions[:0]
+		for _, mm := range m.OrderTerms {
+			mm.Reset()
+		}
+		f12 := m.OrderTerms[:0]
+		f13 := m.FurtherBounds[:0]
+		f14 := m.ExpectedResult[:0]
+		f15 := m.HighColumns[:0]
+		for _, mm := range m.Constraints {
+			mm.Reset()
+		}
+		f16 := m.Constraints[:0]
+		m.Reset()
+		m.Keys = f0
+		m.Writes = f1
+		m.SpanStart = f2
+		m.SpanEnd = f3
+		m.Conditions = f4
+		m.Deltas = f5
+		m.CatalogChanges = f6
+		m.Participants = f7
+		m.Preceding = f8
+		m.Reduction = f9
+		m.ReadAheadEnd = f10
+		m.KeyConditions = f11
+		m.OrderTerms = f12
+		m.FurtherBounds = f13
+		m.ExpectedResult = f14
+		m.HighColumns = f15
+		m.Constraints = f16
+	}
+}
+func (m *Operation) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Operation.Put(m)
+	}
+}
+func OperationFromVTPool() *Operation {
+	return vtprotoPool_Operation.Get().(*Operation)
+}
 func (m *Operation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4136,7 +4212,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Conditions = append(m.Conditions, &Condition{})
+			if len(m.Conditions) == cap(m.Conditions) {
+				m.Conditions = append(m.Conditions, &Condition{})
+			} else {
+				m.Conditions = m.Conditions[:len(m.Conditions)+1]
+				if m.Conditions[len(m.Conditions)-1] == nil {
+					m.Conditions[len(m.Conditions)-1] = &Condition{}
+				}
+			}
 			if err := m.Conditions[len(m.Conditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4170,7 +4253,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Deltas = append(m.Deltas, &Delta{})
+			if len(m.Deltas) == cap(m.Deltas) {
+				m.Deltas = append(m.Deltas, &Delta{})
+			} else {
+				m.Deltas = m.Deltas[:len(m.Deltas)+1]
+				if m.Deltas[len(m.Deltas)-1] == nil {
+					m.Deltas[len(m.Deltas)-1] = &Delta{}
+				}
+			}
 			if err := m.Deltas[len(m.Deltas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4243,7 +4333,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CatalogChanges = append(m.CatalogChanges, &CatalogChange{})
+			if len(m.CatalogChanges) == cap(m.CatalogChanges) {
+				m.CatalogChanges = append(m.CatalogChanges, &CatalogChange{})
+			} else {
+				m.CatalogChanges = m.CatalogChanges[:len(m.CatalogChanges)+1]
+				if m.CatalogChanges[len(m.CatalogChanges)-1] == nil {
+					m.CatalogChanges[len(m.CatalogChanges)-1] = &CatalogChange{}
+				}
+			}
 			if err := m.CatalogChanges[len(m.CatalogChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4300,7 +4397,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4353,7 +4450,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Preceding = append(m.Preceding, &Operation{})
+			if len(m.Preceding) == cap(m.Preceding) {
+				m.Preceding = append(m.Preceding, &Operation{})
+			} else {
+				m.Preceding = m.Preceding[:len(m.Preceding)+1]
+				if m.Preceding[len(m.Preceding)-1] == nil {
+					m.Preceding[len(m.Preceding)-1] = &Operation{}
+				}
+			}
 			if err := m.Preceding[len(m.Preceding)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4555,7 +4659,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.KeyConditions = append(m.KeyConditions, &Condition{})
+			if len(m.KeyConditions) == cap(m.KeyConditions) {
+				m.KeyConditions = append(m.KeyConditions, &Condition{})
+			} else {
+				m.KeyConditions = m.KeyConditions[:len(m.KeyConditions)+1]
+				if m.KeyConditions[len(m.KeyConditions)-1] == nil {
+					m.KeyConditions[len(m.KeyConditions)-1] = &Condition{}
+				}
+			}
 			if err := m.KeyConditions[len(m.KeyConditions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4921,7 +5032,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OrderTerms = append(m.OrderTerms, &OrderTerm{})
+			if len(m.OrderTerms) == cap(m.OrderTerms) {
+				m.OrderTerms = append(m.OrderTerms, &OrderTerm{})
+			} else {
+				m.OrderTerms = m.OrderTerms[:len(m.OrderTerms)+1]
+				if m.OrderTerms[len(m.OrderTerms)-1] == nil {
+					m.OrderTerms[len(m.OrderTerms)-1] = &OrderTerm{}
+				}
+			}
 			if err := m.OrderTerms[len(m.OrderTerms)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5279,7 +5397,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.HighColumns) == 0 {
+				if elementCount != 0 && len(m.HighColumns) == 0 && cap(m.HighColumns) < elementCount {
 					m.HighColumns = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -5391,7 +5509,14 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Constraints = append(m.Constraints, &Constraint{})
+			if len(m.Constraints) == cap(m.Constraints) {
+				m.Constraints = append(m.Constraints, &Constraint{})
+			} else {
+				m.Constraints = m.Constraints[:len(m.Constraints)+1]
+				if m.Constraints[len(m.Constraints)-1] == nil {
+					m.Constraints[len(m.Constraints)-1] = &Constraint{}
+				}
+			}
 			if err := m.Constraints[len(m.Constraints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9419,7 +9544,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Conditions = append(m.Conditions, &Condition{})
+			if len(m.Conditions) == cap(m.Conditions) {
+				m.Conditions = append(m.Conditions, &Condition{})
+			} else {
+				m.Conditions = m.Conditions[:len(m.Conditions)+1]
+				if m.Conditions[len(m.Conditions)-1] == nil {
+					m.Conditions[len(m.Conditions)-1] = &Condition{}
+				}
+			}
 			if err := m.Conditions[len(m.Conditions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9453,7 +9585,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Deltas = append(m.Deltas, &Delta{})
+			if len(m.Deltas) == cap(m.Deltas) {
+				m.Deltas = append(m.Deltas, &Delta{})
+			} else {
+				m.Deltas = m.Deltas[:len(m.Deltas)+1]
+				if m.Deltas[len(m.Deltas)-1] == nil {
+					m.Deltas[len(m.Deltas)-1] = &Delta{}
+				}
+			}
 			if err := m.Deltas[len(m.Deltas)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9526,7 +9665,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CatalogChanges = append(m.CatalogChanges, &CatalogChange{})
+			if len(m.CatalogChanges) == cap(m.CatalogChanges) {
+				m.CatalogChanges = append(m.CatalogChanges, &CatalogChange{})
+			} else {
+				m.CatalogChanges = m.CatalogChanges[:len(m.CatalogChanges)+1]
+				if m.CatalogChanges[len(m.CatalogChanges)-1] == nil {
+					m.CatalogChanges[len(m.CatalogChanges)-1] = &CatalogChange{}
+				}
+			}
 			if err := m.CatalogChanges[len(m.CatalogChanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9583,7 +9729,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -9636,7 +9782,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Preceding = append(m.Preceding, &Operation{})
+			if len(m.Preceding) == cap(m.Preceding) {
+				m.Preceding = append(m.Preceding, &Operation{})
+			} else {
+				m.Preceding = m.Preceding[:len(m.Preceding)+1]
+				if m.Preceding[len(m.Preceding)-1] == nil {
+					m.Preceding[len(m.Preceding)-1] = &Operation{}
+				}
+			}
 			if err := m.Preceding[len(m.Preceding)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9832,7 +9985,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.KeyConditions = append(m.KeyConditions, &Condition{})
+			if len(m.KeyConditions) == cap(m.KeyConditions) {
+				m.KeyConditions = append(m.KeyConditions, &Condition{})
+			} else {
+				m.KeyConditions = m.KeyConditions[:len(m.KeyConditions)+1]
+				if m.KeyConditions[len(m.KeyConditions)-1] == nil {
+					m.KeyConditions[len(m.KeyConditions)-1] = &Condition{}
+				}
+			}
 			if err := m.KeyConditions[len(m.KeyConditions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10198,7 +10358,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OrderTerms = append(m.OrderTerms, &OrderTerm{})
+			if len(m.OrderTerms) == cap(m.OrderTerms) {
+				m.OrderTerms = append(m.OrderTerms, &OrderTerm{})
+			} else {
+				m.OrderTerms = m.OrderTerms[:len(m.OrderTerms)+1]
+				if m.OrderTerms[len(m.OrderTerms)-1] == nil {
+					m.OrderTerms[len(m.OrderTerms)-1] = &OrderTerm{}
+				}
+			}
 			if err := m.OrderTerms[len(m.OrderTerms)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10552,7 +10719,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.HighColumns) == 0 {
+				if elementCount != 0 && len(m.HighColumns) == 0 && cap(m.HighColumns) < elementCount {
 					m.HighColumns = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -10664,7 +10831,14 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Constraints = append(m.Constraints, &Constraint{})
+			if len(m.Constraints) == cap(m.Constraints) {
+				m.Constraints = append(m.Constraints, &Constraint{})
+			} else {
+				m.Constraints = m.Constraints[:len(m.Constraints)+1]
+				if m.Constraints[len(m.Constraints)-1] == nil {
+					m.Constraints[len(m.Constraints)-1] = &Constraint{}
+				}
+			}
 			if err := m.Constraints[len(m.Constraints)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
