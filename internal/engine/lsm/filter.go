@@ -203,6 +203,8 @@ func findSpanPrefix(span keys.Span) (found filterProbe) {
 func (r *Read) excludesPrefix(t *table, tail *tableTail, prefix *filterProbe, start []byte) bool {
 	if prefix.depth == 0 || tail.prefixDepth < prefix.depth {
 		return false
+	} else if tail.excludesElements(start, int(prefix.depth)) {
+		return true
 	}
 	blockIndex := 0
 	if len(tail.filterStarts) > 0 {

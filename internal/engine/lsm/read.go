@@ -174,7 +174,7 @@ func (w *workspace) openKey(read *Read, l *layer, key []byte, probe *filterProbe
 		return presenceUnknown
 	}
 	tail.prefetchIndex()
-	if len(tail.filter) > 0 && probe.getUnsetBits(tail.filter) != 0 {
+	if len(tail.filter) > 0 && probe.getUnsetBits(tail.filter) != 0 || len(tail.filter) == 0 && tail.excludesElements(key, 1+rangedElementCount) {
 		return keyAbsent
 	}
 	blockIndex := tail.search(key)

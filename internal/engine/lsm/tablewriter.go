@@ -33,6 +33,9 @@ type tableState struct {
 	keyCount   int
 	statistics []indexStatistics
 	sampler    sampler
+	// elementRanges describes the current index, if hasElementRanges.
+	elementRanges    elementRanges
+	hasElementRanges bool
 	// These are set once the table has a page of typePage or typeLeaf.
 	hasPackedPage, hasLeaf bool
 
@@ -81,6 +84,7 @@ func isWorthCompressing(compressedBytes, originalBytes int) bool {
 func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wasCached bool) {
 	route := keys.GetRoute(key)
 	if w.keyCount == 0 || keys.GetIndex(key) != keys.GetIndex(w.lastKey) {
+		w.finishIndex()
 		w.tail.indexes, w.statistics = append(w.tail.indexes, key[:keys.IndexLength]...), append(w.statistics, indexStatistics{})
 		clear(w.extentIndexes)
 		if w.keyCount == 0 || bytes.Compare(route, w.tail.lowestRoute) < 0 {
@@ -120,6 +124,9 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 		w.tableBytes += len(older)
 	}
 
+	if w.hasElementRanges {
+		w.elementRanges.addKey(key)
+	}
 	for prefix := range listPrefixes(key) {
 		if len(prefix) < len(key) && (w.keyCount == 0 || !bytes.HasPrefix(w.lastKey, prefix)) {
 			w.prefixHashes = append(w.prefixHashes, hashKey(prefix))
@@ -132,6 +139,12 @@ func (w *writer) appendEntry(key, records []byte, newestCommit hlc.Timestamp, wa
 	w.blockCommit = max(w.blockCommit, newestCommit)
 	if wasCached {
 		w.cachedCount++
+	}
+}
+
+func (w *writer) finishIndex() {
+	if w.hasElementRanges && w.keyCount > 0 {
+		w.tail.elementRanges = w.elementRanges.finishIndex(w.tail.elementRanges)
 	}
 }
 
@@ -155,6 +168,7 @@ func (w *writer) finishBlock(isLast bool) {
 func (w *writer) encodeTail() []byte {
 	t := &w.tail
 	t.compress()
+	w.finishIndex()
 	evenEntryCount := t.getBlockCount()
 	if !w.hasPackedPage {
 		t.firstBlocks = t.firstBlocks[:0]

@@ -46,6 +46,8 @@ type tableTail struct {
 	blobBytes []byte
 	// samples is empty, or what a sampler has selected.
 	samples []byte
+	// elementRanges is empty, or has the encoded elementRanges of each index.
+	elementRanges []byte
 
 	// These point to what the cache holds. The first is nil if no block is packed, and the second if the blocks are wide.
 	unpackedBlocks, pages []atomic.Pointer[block]
@@ -73,10 +75,11 @@ func (s *indexStatistics) listFields() [4]*int64 {
 	return [...]*int64{&s.keyCount, &s.tombstoneCount, &s.bytes, &s.obsoleteBytes}
 }
 
-func (t *tableTail) listSections() [18]*[]byte {
+func (t *tableTail) listSections() [19]*[]byte {
 	return [...]*[]byte{
 		&t.filter, &t.filterExtents, &t.indexes, &t.keyPrefix, &t.keyEnds, &t.keySuffixes, &t.commits, &t.inlineBlock, &t.inlinePage,
 		&t.pageExtents, &t.firstBlocks, &t.statistics, &t.lowestRoute, &t.highestRoute, &t.filterDepth, &t.filterStarts, &t.blobBytes, &t.samples,
+		&t.elementRanges,
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 )
@@ -184,6 +185,7 @@ func (w *writer) startTable(firstKey []byte) {
 	w.startFile(&w.file)
 	w.reference, w.tableStart = &FileReference{Node: w.file.id.Node, Sequence: w.file.id.Sequence}, len(w.file.data)
 	w.filterStart = w.tableStart
+	w.hasElementRanges = !w.isFlat() && w.store.switches.IsEnabled(tuning.ElementRanges)
 	if w.hasKeyBounds {
 		w.reference.FirstKey = bytes.Clone(firstKey)
 	} else if len(w.run) > 0 || w.continuesRun {
