@@ -59,9 +59,10 @@ type Store struct {
 	// pending holds the files of Bulk.MarkPending.
 	pending map[uint64]struct{}
 
-	// Only PlanCompaction uses reclaimer, and only WarmCache warmer.
-	reclaimer reclaimer
-	warmer    warmer
+	// Only PlanCompaction uses reclaimer and plannedMissCount, and only WarmCache warmer.
+	reclaimer        reclaimer
+	plannedMissCount int64
+	warmer           warmer
 }
 
 // limits holds the sizes that shape files and reads. Tests shrink them.

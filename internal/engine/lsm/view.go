@@ -46,6 +46,8 @@ type table struct {
 	cachedPointer atomic.Pointer[block] // to the cached tail
 	tail          blockAddress
 	reference     *FileReference
+	// missCount counts the pages that reads have missed.
+	missCount atomic.Uint32
 	// These save most reads of reference and its keys, which are rarely in the processor's cache.
 	hasKeyBounds                bool
 	lowerKey, firstKey, lastKey keys.Abbreviation

@@ -55,6 +55,9 @@ func (p *participant) stepPreceding(op *request, result *wire.Result) blocker {
 	for ; len(op.preceding) > 0 && result.Status == wire.Result_OK; op.preceding = op.preceding[1:] {
 		current := &op.preceding[0]
 		next := p.runStep(&current.request, &current.result)
+		if next.isMiss {
+			p.collectBufferedMisses(op, result)
+		}
 		if !next.isZero() && (op.Kind != wire.Operation_PREPARE || p.isLatchOnly || next.isMiss || next.isSpill) {
 			return next
 		}

@@ -3,8 +3,10 @@ package participant
 import (
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
+	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/rpc"
 	"spate/internal/txn/wire"
 )
@@ -16,6 +18,28 @@ func (e *Engine) handlePrefetch(_ rpc.Request, prefetch *wire.Prefetch) {
 	e.PrefetchKeys(prefetch.Keys)
 }
 
+// collectBufferedMisses adds to p.read the blocks that op and the operations that it carries lack, so that one fetch serves all.
+func (p *participant) collectBufferedMisses(op *request, result *wire.Result) {
+	if !p.engine.Switches.IsEnabled(tuning.RelatedReads) {
+		return
+	}
+	read, directory := p.startRead(row.Existence), p.engine.directory.Load()
+	visitUnreadKeys(op, result, func(key []byte) { p.engine.collectKeyMisses(directory, read, key) })
+}
+
+// collectKeyMisses reports whether it has added blocks of key to read. It needs no lock.
+func (e *Engine) collectKeyMisses(directory *nodestate.Directory, read *lsm.Read, key []byte) bool {
+	if len(key) < keys.PrefixLength || e.Files.IsFetchFull(read) {
+		return false
+	}
+	owned := directory.Find(keys.GetRoute(key))
+	if owned == nil {
+		return false
+	}
+	_, ok := owned.Get(read, key)
+	return !ok
+}
+
 // PrefetchKeys starts to load the first missing blocks of those keys that this node owns. It needs no lock.
 func (e *Engine) PrefetchKeys(batch [][]byte) {
 	if e.prefetchCount.Load() >= maxPrefetchCount || e.Files.GetFetchingBytes() > e.MaxTransactionBytes {
@@ -24,13 +48,7 @@ func (e *Engine) PrefetchKeys(batch [][]byte) {
 	read, isCached := &lsm.Read{Snapshot: hlc.Max, Columns: row.Existence}, true
 	directory := e.directory.Load()
 	for _, key := range batch {
-		if len(key) < keys.PrefixLength || e.Files.IsFetchFull(read) {
-			continue
-		}
-		if owned := directory.Find(keys.GetRoute(key)); owned != nil {
-			_, ok := owned.Get(read, key)
-			isCached = isCached && ok
-		}
+		isCached = !e.collectKeyMisses(directory, read, key) && isCached
 	}
 	if isCached {
 		return

@@ -55,24 +55,25 @@ func readEarly(owned *nodestate.Owned, target *shard, op *request, result *wire.
 	early := earlyReadPool.Get().(*earlyRead)
 	early.owned = owned
 	early.changeCount = target.changeCount.Load()
-	for index := range op.preceding {
-		early.addOperation(&op.preceding[index].request, &op.preceding[index].result)
-	}
-	early.addOperation(op, result)
+	visitUnreadKeys(op, result, early.addRow)
 	return early
 }
 
-func (r *earlyRead) addOperation(op *request, result *wire.Result) {
+// visitUnreadKeys visits the first keys whose rows op, and each operation that it carries, has yet to read.
+func visitUnreadKeys(op *request, result *wire.Result, visit func(key []byte)) {
+	for index := range op.preceding {
+		visitUnreadKeys(&op.preceding[index].request, &op.preceding[index].result, visit)
+	}
 	unread := op.Keys[min(int(result.DoneCount), len(op.Keys)):]
 	for _, key := range unread[:min(len(unread), maxEarlyRows)] {
-		r.addRow(key)
+		visit(key)
 	}
 	var write nodestate.Write
 	var err error
 	for rest, count := op.Writes, 0; len(rest) > 0 && count < maxEarlyRows; count++ {
 		rest, err = nodestate.DecodeWrite(rest, &write)
 		if err == nil && write.MustNotExist {
-			r.addRow(write.Key)
+			visit(write.Key)
 		}
 	}
 }
