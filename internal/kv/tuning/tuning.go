@@ -39,6 +39,7 @@ const (
 	ElementRanges
 	MissCompactions
 	RelatedReads
+	PipelinedBackfill
 
 	SubqueryMerging
 	WithInlining
@@ -100,6 +101,7 @@ const (
 	BlobExtentBytes
 	PageBytes
 	SmallJobBytes
+	BackfillRows
 	RedundantRecordRate
 	thresholdCount
 )
@@ -117,7 +119,7 @@ var optimizationNames = [optimizationCount]string{
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
-	ElementRanges: "ElementRanges", MissCompactions: "MissCompactions", RelatedReads: "RelatedReads",
+	ElementRanges: "ElementRanges", MissCompactions: "MissCompactions", RelatedReads: "RelatedReads", PipelinedBackfill: "PipelinedBackfill",
 }
 
 var thresholds = [thresholdCount]struct {
@@ -132,6 +134,7 @@ var thresholds = [thresholdCount]struct {
 	PredictionWaiters: {"PredictionWaiters", 1}, LoggedBytes: {"LoggedBytes", 300}, BulkInsertBytes: {"BulkInsertBytes", 800},
 	BulkInsertInterval: {"BulkInsertInterval", 2}, HeldBytes: {"HeldBytes", 2400}, LargeTransactionBytes: {"LargeTransactionBytes", 1500},
 	BlobBytes: {"BlobBytes", 3}, BlobExtentBytes: {"BlobExtentBytes", 40}, PageBytes: {"PageBytes", 512}, SmallJobBytes: {"SmallJobBytes", 2000},
+	BackfillRows:        {"BackfillRows", 2},
 	RedundantRecordRate: {"RedundantRecordRate", 20},
 }
 

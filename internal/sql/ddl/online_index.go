@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 
@@ -16,12 +15,14 @@ import (
 	"spate/internal/sql/types"
 )
 
-// backfillRowCount bounds the rows that one transaction of CREATE INDEX CONCURRENTLY locks.
-const backfillRowCount = 2048
-
-// RunTransaction runs step with a Host on a new transaction, and commits that atomically with resumeToken. It repeats
-// step after a retryable error.
-type RunTransaction func(step func(host Host) (resumeToken []byte, err error)) error
+// Transactions runs the steps of a statement that has several transactions.
+type Transactions interface {
+	// RunTransaction runs step with a Host on a new transaction, and commits that atomically with resumeToken. It repeats
+	// step after a retryable error.
+	RunTransaction(step func(host Host) (resumeToken []byte, err error)) error
+	// StartTransaction runs step once, which must wait for no lock, and starts its commit. waitForCommit returns the first error of both.
+	StartTransaction(step func(host Host) error) (waitForCommit func() error)
+}
 
 // buildState is the resume token of CREATE INDEX CONCURRENTLY. OID is 0 while no index exists.
 type buildState struct {
@@ -32,14 +33,14 @@ type buildState struct {
 }
 
 type indexBuild struct {
-	runTransaction RunTransaction
-	committed      buildState
+	transactions Transactions
+	committed    buildState
 }
 
 // CreateIndexConcurrently publishes a write-only index, which every later writer maintains, adds the existing rows in short
 // transactions, and then lets queries read it. resumeToken is the last one that an earlier run has committed, or empty.
-func CreateIndexConcurrently(runTransaction RunTransaction, statement *ast.IndexStmt, resumeToken []byte) error {
-	b := &indexBuild{runTransaction: runTransaction}
+func CreateIndexConcurrently(transactions Transactions, statement *ast.IndexStmt, resumeToken []byte) error {
+	b := &indexBuild{transactions: transactions}
 	var err error
 	if len(resumeToken) > 0 {
 		err = json.Unmarshal(resumeToken, &b.committed)
@@ -83,7 +84,7 @@ func DropUnfinishedIndex(host Host, oid types.OID) error {
 // commitStep commits one transaction in which step modifies a copy of the state.
 func (b *indexBuild) commitStep(step func(*buildState, Host) error) error {
 	var next buildState
-	err := b.runTransaction(func(host Host) ([]byte, error) {
+	err := b.transactions.RunTransaction(func(host Host) ([]byte, error) {
 		next = b.committed
 		if err := step(&next, host); err != nil || next.OID == 0 {
 			return nil, err
@@ -134,52 +135,6 @@ func (s *buildState) waitForEarlierWriters(host Host) error {
 	return host.GetTransaction().WaitForEarlierWriters(host.GetContext(), index.Table.GetObjectID())
 }
 
-// errReadOnlyStep ends a transaction without committing a resume token, so that its reads need no validation.
-var errReadOnlyStep = errors.New("the step has nothing to commit")
-
-// backfillNextRows covers the start of the remaining span. The writer of a row that is inserted after a listing adds its entry.
-func (b *indexBuild) backfillNextRows() error {
-	var rest keys.Span
-	rowKeys, err := b.readRowKeys(func(host Host) (listed [][]byte, err error) {
-		listed, rest, err = table.ListRowKeys(host, b.committed.Remaining, backfillRowCount)
-		return listed, err
-	})
-	for err == nil {
-		var skipped [][]byte
-		err = b.commitStep(func(state *buildState, host Host) (err error) {
-			if skipped, err = state.backfillRows(host, rowKeys); len(skipped) == 0 {
-				state.Remaining = rest
-			}
-			return err
-		})
-		if err != nil || len(skipped) == 0 {
-			break
-		}
-		// Each deleted row would otherwise take a transaction of its own.
-		rowKeys, err = b.readRowKeys(func(host Host) ([][]byte, error) { return table.FilterRowKeys(host, skipped) })
-	}
-	return err
-}
-
-// readRowKeys runs read in a transaction that commits nothing. It returns no key if the index needs no backfill any more.
-func (b *indexBuild) readRowKeys(read func(Host) ([][]byte, error)) (rowKeys [][]byte, err error) {
-	err = b.runTransaction(func(host Host) ([]byte, error) {
-		_, index, err := b.committed.findIndex(host)
-		if rowKeys = nil; index == nil {
-			return nil, cmp.Or(err, errReadOnlyStep)
-		}
-		host.GetTransaction().UseCatalog([]kv.ObjectID{index.Table.GetObjectID()})
-		if rowKeys, err = read(host); err != nil {
-			return nil, err
-		}
-		return nil, cmp.Or(host.GetTransaction().Confirm(host.GetContext()), errReadOnlyStep)
-	})
-	if errors.Is(err, errReadOnlyStep) {
-		return rowKeys, nil
-	}
-	return nil, err
-}
-
 // findIndex returns no index if it needs no backfill any more. TRUNCATE and every rewrite of the table give it a new ID, and leave
 // it complete.
 func (s *buildState) findIndex(host Host) (*catalog.Catalog, *catalog.Index, error) {
@@ -191,22 +146,6 @@ func (s *buildState) findIndex(host Host) (*catalog.Catalog, *catalog.Index, err
 		return schema, index, nil
 	}
 	return schema, nil, nil
-}
-
-func (s *buildState) backfillRows(host Host, rowKeys [][]byte) (skipped [][]byte, err error) {
-	schema, index, err := s.findIndex(host)
-	if index == nil || len(rowKeys) == 0 {
-		return nil, err
-	}
-	writer, err := table.GetWriter(host, schema, index.Table)
-	if err != nil {
-		return nil, err
-	}
-	err = runMaintenance(host, index.Table, func() (err error) {
-		skipped, err = table.BackfillIndex(host, writer, s.OID, rowKeys)
-		return err
-	})
-	return skipped, err
 }
 
 func (s *buildState) markValid(c *change) error {

@@ -1,14 +1,8 @@
 package query
 
 import (
-	"errors"
-	"math/rand/v2"
-	"time"
-
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/base/ctxtime"
-	"spate/internal/kv"
 	sqlcopy "spate/internal/sql/copy"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/exec"
@@ -58,7 +52,7 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		var result ddl.Result
 		if node.GetIndexStmt().GetConcurrent() {
 			result.Command = "CREATE INDEX"
-			err = ddl.CreateIndexConcurrently(r.runTransaction, node.GetIndexStmt(), r.request.ResumeToken)
+			err = ddl.CreateIndexConcurrently(r, node.GetIndexStmt(), r.request.ResumeToken)
 		} else {
 			result, err = r.executeSchemaChange(node)
 		}
@@ -68,60 +62,6 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		}
 		return r.analyzeTables(node.GetVacuumStmt())
 	}
-}
-
-// runTransaction implements ddl.RunTransaction. It pauses before a retry: a deadlock victim that took its range lock
-// again before the waiting writer had run would repeat the deadlock without end.
-func (r *Runtime) runTransaction(step func(host ddl.Host) (resumeToken []byte, err error)) error {
-	const maxRetryDelay = 64 * time.Millisecond
-	// A deadlock through a session-level lock recurs in every attempt.
-	const maxDeadlockCount = 8
-	options, deadlockCount := kv.Options{Priority: r.Txn.GetPriority(), HolderAttempt: 1, IsInternal: true}, 0
-	lockTimeout := r.session.Locks.Timeout
-	var firstDeadlockAt time.Time
-	for delay := time.Millisecond; ; delay = min(2*delay, maxRetryDelay) {
-		txn, err := r.engine.db.Begin(r.Context, options)
-		if err != nil {
-			return err
-		}
-		r.engine.db.DeclareChild(txn)
-		txn.SetLockTimeout(lockTimeout)
-		options.LockReads = true
-		err = r.commitStep(txn, step)
-		retry, isRetryable := errors.AsType[*kv.RetryError](err)
-		if isRetryable && retry.Cause == kv.Deadlock && len(r.session.Locks.Held) > 0 {
-			deadlockCount++
-		}
-		if !isRetryable || deadlockCount == maxDeadlockCount {
-			return err
-		}
-		switch {
-		case retry.Reason == kv.CatalogHeld:
-			options.HolderAttempt++
-		case retry.Cause != kv.Deadlock:
-		case firstDeadlockAt.IsZero():
-			firstDeadlockAt = time.Now()
-		case lockTimeout > 0 && time.Since(firstDeadlockAt) >= lockTimeout: // A backfill waits for a unique key through retries.
-			return kv.ErrLockUnavailable
-		}
-		if !ctxtime.Sleep(r.Context, delay+rand.N(delay)) {
-			return r.Context.Err()
-		}
-	}
-}
-
-func (r *Runtime) commitStep(txn kv.Txn, step func(host ddl.Host) (resumeToken []byte, err error)) error {
-	defer txn.Rollback()
-	inner := r.engine.acquireRuntime(r.Context, txn, r.session)
-	defer r.engine.releaseRuntime(inner)
-	resumeToken, err := step(inner)
-	if err != nil {
-		return err
-	}
-	if r.request.CommitProgress != nil {
-		return r.request.CommitProgress(txn, resumeToken)
-	}
-	return txn.Commit(r.Context, kv.RequestRecord{})
 }
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {

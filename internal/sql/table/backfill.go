@@ -68,13 +68,18 @@ func ConvertBuildError(err error) error {
 // ListRowKeys returns the keys of up to limit rows from the start of span, which holds keys of a primary index, and the rest of span.
 // It takes no lock.
 func ListRowKeys(host Host, span keys.Span, limit int) (rowKeys [][]byte, rest keys.Span, err error) {
-	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Columns: row.Existence}, Span: span, Limit: limit}
-	entries, err := host.GetTransaction().Scan(host.GetContext(), &request, nil)
-	if err != nil {
-		return nil, span, err
-	}
-	for _, entry := range entries {
-		rowKeys = append(rowKeys, bytes.Clone(entry.Key))
+	const maxKeyBytes, maxListingCalls = 4 << 20, 64
+	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Columns: row.Existence}, Span: span}
+	var entries []kv.Entry
+	// The bound on calls keeps the transaction short where few rows exist.
+	for callCount, keyBytes := 0, 0; len(rowKeys) < limit && keyBytes < maxKeyBytes && callCount < maxListingCalls && !request.Span.IsEmpty(); callCount++ {
+		request.Limit = limit - len(rowKeys)
+		if entries, err = host.GetTransaction().Scan(host.GetContext(), &request, entries[:0]); err != nil {
+			return nil, span, err
+		}
+		for _, entry := range entries {
+			rowKeys, keyBytes = append(rowKeys, bytes.Clone(entry.Key)), keyBytes+len(entry.Key)
+		}
 	}
 	return rowKeys, keys.Span{Start: bytes.Clone(request.Span.Start), End: bytes.Clone(request.Span.End)}, nil
 }
@@ -91,14 +96,15 @@ func FilterRowKeys(host Host, rowKeys [][]byte) (existing [][]byte, err error) {
 }
 
 // BackfillIndex writes the entries of a write-only index for the rows at rowKeys. Concurrent writers maintain the index, so an entry
-// may exist already. It never waits while it holds a lock, so it is part of no deadlock: it waits only for the first row, and
-// returns the keys of the others that were locked or absent.
-func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte) (skipped [][]byte, err error) {
+// may exist already. It never waits while it holds a lock, so it is part of no deadlock: firstWait applies to the first row only. It
+// returns the keys of the rows that it has skipped as locked or absent.
+func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, err error) {
 	var batch Batch
 	batch.Start(host)
 	batch.useWriter(w)
 	transaction, index := host.GetTransaction(), w.findEncoder(oid)
 	decoder, options := w.newInputReader(index)
+	options.Wait = firstWait
 	first, err := transaction.Get(host.GetContext(), rowKeys[0], options)
 	if err != nil {
 		return nil, err
@@ -114,6 +120,8 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte) (skipp
 		if err := addEntry(rowKeys[0], first); err != nil {
 			return nil, err
 		}
+	} else if firstWait == kv.Skip {
+		skipped = append(skipped, rowKeys[0])
 	}
 	others := rowKeys[1:]
 	options.Wait = kv.Skip

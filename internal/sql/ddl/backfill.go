@@ -1,0 +1,127 @@
+package ddl
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"spate/internal/kv"
+	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
+	"spate/internal/sql/table"
+)
+
+const (
+	// backfillRowCount bounds the rows that one transaction of CREATE INDEX CONCURRENTLY locks.
+	backfillRowCount = 2048
+	// One listing and one resume token serve up to listedBatchCount such transactions, of which maxCommitCount wait for storage at a time.
+	listedBatchCount = 32
+	maxCommitCount   = 8
+)
+
+// backfillNextRows covers the start of the remaining span. The writer of a row that is inserted after a listing adds its entry.
+func (b *indexBuild) backfillNextRows() error {
+	var rest keys.Span
+	var batchSize int
+	rowKeys, err := b.readRowKeys(func(host Host) (listed [][]byte, err error) {
+		batchSize = host.GetSwitches().GetThreshold(tuning.BackfillRows, backfillRowCount)
+		limit := batchSize
+		if host.GetSwitches().IsEnabled(tuning.PipelinedBackfill) {
+			limit *= listedBatchCount
+		}
+		listed, rest, err = table.ListRowKeys(host, b.committed.Remaining, limit)
+		return listed, err
+	})
+	// The last batch commits with the resume token, which a transaction without writes would not store.
+	if count := len(rowKeys) - batchSize; err == nil && count > 0 {
+		rowKeys = append(b.backfillUnlockedRows(rowKeys[:count], batchSize), rowKeys[count:]...)
+	}
+	for err == nil {
+		var skipped [][]byte
+		count := min(len(rowKeys), batchSize)
+		batch, later := rowKeys[:count], rowKeys[count:]
+		err = b.commitStep(func(state *buildState, host Host) (err error) {
+			if skipped, err = state.backfillRows(host, batch, kv.Block); len(skipped)+len(later) == 0 {
+				state.Remaining = rest
+			}
+			return err
+		})
+		if err != nil || len(skipped)+len(later) == 0 {
+			break
+		} else if len(skipped) > 0 { // Each deleted row would otherwise take a transaction of its own.
+			skipped, err = b.readRowKeys(func(host Host) ([][]byte, error) { return table.FilterRowKeys(host, skipped) })
+		}
+		rowKeys = append(skipped, later...)
+	}
+	return err
+}
+
+// backfillUnlockedRows gives each batch of rowKeys one attempt, without waiting for the commit of the previous one. It returns the keys of
+// the rows that were locked or absent, and those of failed batches: their next attempt reports a lasting error.
+func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (remaining [][]byte) {
+	var pending []func()
+	hasFailed := false
+	for batch := range slices.Chunk(rowKeys, batchSize) {
+		if len(pending) == maxCommitCount {
+			pending[0]()
+			pending = pending[1:]
+		}
+		if hasFailed {
+			remaining = append(remaining, batch...)
+			continue
+		}
+		var skipped [][]byte
+		waitForCommit := b.transactions.StartTransaction(func(host Host) (err error) {
+			skipped, err = b.committed.backfillRows(host, batch, kv.Skip)
+			return err
+		})
+		pending = append(pending, func() {
+			if err := waitForCommit(); err != nil {
+				skipped, hasFailed = batch, hasFailed || !errors.As(err, new(*kv.RetryError))
+			}
+			remaining = append(remaining, skipped...)
+		})
+	}
+	for _, finishBatch := range pending {
+		finishBatch()
+	}
+	return remaining
+}
+
+// errReadOnlyStep ends a transaction without committing a resume token, so that its reads need no validation.
+var errReadOnlyStep = errors.New("the step has nothing to commit")
+
+// readRowKeys runs read in a transaction that commits nothing. It returns no key if the index needs no backfill any more.
+func (b *indexBuild) readRowKeys(read func(Host) ([][]byte, error)) (rowKeys [][]byte, err error) {
+	err = b.transactions.RunTransaction(func(host Host) ([]byte, error) {
+		_, index, err := b.committed.findIndex(host)
+		if rowKeys = nil; index == nil {
+			return nil, cmp.Or(err, errReadOnlyStep)
+		}
+		host.GetTransaction().UseCatalog([]kv.ObjectID{index.Table.GetObjectID()})
+		if rowKeys, err = read(host); err != nil {
+			return nil, err
+		}
+		return nil, cmp.Or(host.GetTransaction().Confirm(host.GetContext()), errReadOnlyStep)
+	})
+	if errors.Is(err, errReadOnlyStep) {
+		return rowKeys, nil
+	}
+	return nil, err
+}
+
+func (s *buildState) backfillRows(host Host, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, err error) {
+	schema, index, err := s.findIndex(host)
+	if index == nil || len(rowKeys) == 0 {
+		return nil, err
+	}
+	writer, err := table.GetWriter(host, schema, index.Table)
+	if err != nil {
+		return nil, err
+	}
+	err = runMaintenance(host, index.Table, func() (err error) {
+		skipped, err = table.BackfillIndex(host, writer, s.OID, rowKeys, firstWait)
+		return err
+	})
+	return skipped, err
+}
