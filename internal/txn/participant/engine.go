@@ -100,6 +100,8 @@ type Engine struct {
 	stalled []*participant
 	// prefetchCount counts the fetches that Txn.Prefetch has started and that still run.
 	prefetchCount atomic.Int32
+	// The central mutex guards relatedReads.
+	relatedReads map[missSource]*relatedRead
 }
 
 // NewEngine returns an engine that owns nothing.

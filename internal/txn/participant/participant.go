@@ -150,10 +150,11 @@ type participant struct {
 	hasLocksElsewhere, readsLatest, isProvisional, defersProof, isOneRequest bool
 	isContended                                                              bool
 	// isChild and awaited are set through kv.DB.
-	isChild bool
-	awaited *wire.WaitDeclaration
-	read    lsm.Read
-	blocker blocker
+	isChild   bool
+	awaited   *wire.WaitDeclaration
+	read      lsm.Read
+	firstMiss *firstMiss
+	blocker   blocker
 	// blockedWrite is the argument of the last enqueueWrite.
 	blockedWrite *keyWrite
 	// yieldsLocks is Operation.YieldsLocks. overtakenReaders holds the transactions that overtakeReaders has chosen.

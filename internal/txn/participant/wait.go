@@ -273,6 +273,7 @@ func (p *participant) waitForStorage(ctx context.Context, op *request, result *w
 	defer cancel()
 	defer context.AfterFunc(p.engine.Context, cancel)()
 	if p.blocker.isMiss {
+		p.collectRelatedMisses(op)
 		p.cancelFetch = cancel
 		err = p.fetchBlocks(ctx, result, wait)
 		p.cancelFetch = nil
