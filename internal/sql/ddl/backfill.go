@@ -51,7 +51,7 @@ func (b *indexBuild) backfillNextRows() error {
 		} else if len(skipped) > 0 { // Each deleted row would otherwise take a transaction of its own.
 			skipped, err = b.readRowKeys(func(host Host) ([][]byte, error) { return table.FilterRowKeys(host, skipped) })
 		}
-		rowKeys = append(skipped, later...)
+		rowKeys = slices.Concat(skipped, later)
 	}
 	return err
 }
