@@ -5,27 +5,34 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
-	"spate/internal/compute/backup"
+	"spate/internal/history/backup"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/ops/datadir"
 )
 
-const backupLocationHelp = `URL is s3://bucket/prefix. By default it is on the servers of the cluster's own store. The command runs on a
-machine that has the data directory and reaches the compute nodes.`
+const (
+	backupLocationHelp = "URL is s3://bucket/prefix. By default it is on the servers of the cluster's own store."
+	// minBackupInterval leaves the collector time between two snapshots, each of which suspends it briefly.
+	minBackupInterval = 5 * time.Second
+)
 
 // backupFlags locates a cluster and a backup.
 type backupFlags struct {
 	node      nodeFlags
 	endpoints []string
 	directory datadir.Directory
+	// openedEndpoints are those of the cluster at the last snapshot.
+	openedEndpoints []string
 }
 
 func (f *backupFlags) register(command *cobra.Command) {
@@ -96,68 +103,94 @@ func overlapsClusterObjects(url, clusterURL string) bool {
 		isNested && (layout.MayStartName(relativePrefix) || strings.HasPrefix(relativePrefix, objstore.ProbePrefix)))
 }
 
-// newBackupTool completes a command that copies a backup with run, and prints its progress every second.
-func newBackupTool(command *cobra.Command, flags *backupFlags, verb string, formatProgress func(backup.Progress) string,
-	run func(*backup.Client, context.Context) (*backup.Manifest, error),
-) *cobra.Command {
-	flags.register(command)
-	command.Args = cobra.ExactArgs(1)
-	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		ctx, url, start := command.Context(), arguments[0], time.Now()
-		var reportedAt time.Time
-		client := &backup.Client{
-			ReportProgress: func(progress backup.Progress) {
-				if time.Since(reportedAt) >= time.Second {
-					reportedAt = time.Now()
-					fmt.Fprintf(command.ErrOrStderr(), "%4.0f s  %s\n", time.Since(start).Seconds(), formatProgress(progress))
-				}
-			},
-			ReportRestart: func(cause error) {
-				fmt.Fprintf(command.ErrOrStderr(), "Starting again with a new snapshot: %v\n", cause)
-			},
-		}
-		if client.ClusterStore, client.Network, err = flags.node.connect(ctx); err != nil {
-			return err
-		}
-		if client.Store, err = flags.openStore(ctx, url); err != nil {
-			return err
-		}
-		manifest, err := run(client, ctx)
-		if err != nil {
-			return fmt.Errorf("%s %s: %w", command.Name(), url, err)
-		}
-		fmt.Fprintf(command.OutOrStdout(), "%s the snapshot of %s in %.1f s: %d rows and index entries, %s.\n", verb,
-			time.Unix(0, manifest.UnixNanos).UTC().Format("2006-01-02T15:04:05.000Z"), time.Since(start).Seconds(), manifest.EntryCount, humanize.IBytes(manifest.EntryBytes))
-		return nil
+// newBackupClient returns a client that prints its progress every second.
+func newBackupClient(command *cobra.Command, progressFormat string) *backup.Client {
+	reportedAt := time.Now()
+	return &backup.Client{
+		ReportProgress: func(progress backup.Progress) {
+			if time.Since(reportedAt) >= time.Second {
+				reportedAt = time.Now()
+				fmt.Fprintf(command.ErrOrStderr(), progressFormat, progress.Done, progress.Total)
+			}
+		},
+		ReportRestart: func(cause error) {
+			fmt.Fprintf(command.ErrOrStderr(), "Starting again with a new snapshot: %v\n", cause)
+		},
 	}
-	return command
+}
+
+// createSnapshot locates both stores anew, because those of `spate dev` change their ports at each start.
+func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Client, url string) error {
+	ctx, start := command.Context(), time.Now()
+	location, err := f.node.directory.ResolveStore(f.node.store.Store)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(location.Endpoints, f.openedEndpoints) || client.Store == nil {
+		if client.ClusterStore, err = f.node.directory.OpenOwnStore(ctx, location); err != nil {
+			client.Store = nil
+			return err
+		}
+		if client.Store, err = f.openStore(ctx, url); err != nil {
+			return err
+		}
+		f.openedEndpoints = location.Endpoints
+	}
+	snapshot, err := client.Create(ctx)
+	if err != nil {
+		client.Store = nil
+		return fmt.Errorf("backup %s: %w", url, err)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Stored the snapshot of %s in %.1f s: %s, of which %s were copied.\n",
+		snapshot.FormatTime(), time.Since(start).Seconds(), humanize.IBytes(snapshot.SizeBytes), humanize.IBytes(snapshot.CopiedBytes))
+	return nil
+}
+
+// repeatSnapshots outlasts the failures of storage. It ends with the command's context, or when no later snapshot can succeed.
+func (f *backupFlags) repeatSnapshots(command *cobra.Command, client *backup.Client, url string, interval time.Duration) error {
+	for start := time.Now(); ctxtime.Sleep(command.Context(), interval-time.Since(start)); {
+		start = time.Now()
+		if err := f.createSnapshot(command, client, url); errors.Is(err, backup.ErrIncompatible) || errors.Is(err, cluster.ErrForeignState) {
+			return err
+		} else if err != nil && command.Context().Err() == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "This snapshot failed: %v\n", err)
+		}
+	}
+	return nil
 }
 
 func newBackupCommand() *cobra.Command {
-	var flags backupFlags
-	return newBackupTool(&cobra.Command{
-		Use:     "backup URL",
-		Short:   "Copy a consistent snapshot of a running cluster",
-		Long:    "Copy a consistent snapshot of a running cluster to an unused prefix. Transactions continue meanwhile.\n\n" + backupLocationHelp,
-		Example: "  spate backup s3://backups/monday",
-		PreRunE: func(command *cobra.Command, arguments []string) error {
-			return flags.checkTarget(command.Context(), arguments[0])
-		},
-	}, &flags, "Stored", func(progress backup.Progress) string {
-		return fmt.Sprintf("%s read, %d of %d indexes complete", humanize.IBytes(progress.EntryBytes), progress.Done, progress.Total)
-	}, (*backup.Client).Create)
-}
-
-func newRestoreCommand() *cobra.Command {
-	return newBackupTool(&cobra.Command{
-		Use:   "restore URL",
-		Short: "Load a backup into a new, running cluster",
-		Long: `Load a backup into a running cluster that has never had a table. All tables appear at once, at the end.
-If the command is interrupted, run it again.
+	command := &cobra.Command{
+		Use:   "backup URL",
+		Short: "Copy a consistent snapshot of a cluster",
+		Long: `Copy the files of a consistent snapshot to an unused prefix, or add a snapshot to an earlier backup by copying
+only the new files. It needs only the cluster's storage, and transactions continue meanwhile. If the command is
+interrupted, run it again.
 
 ` + backupLocationHelp,
-		Example: "  spate restore s3://backups/monday --data-dir new-data --backup-data-dir spate-data",
-	}, &backupFlags{}, "Restored", func(progress backup.Progress) string {
-		return fmt.Sprintf("%d of %d chunks written", progress.Done, progress.Total)
-	}, (*backup.Client).Restore)
+		Example: "  spate backup s3://backups/monday\n  spate backup s3://backups/tickets --every 1m --keep 168h",
+		Args:    cobra.ExactArgs(1),
+	}
+	var flags backupFlags
+	flags.register(command)
+	client := newBackupClient(command, "%d of %d files copied\n")
+	command.Flags().BoolVar(&client.IsIncremental, "incremental", false, "add a snapshot if URL holds a backup of this cluster")
+	interval := command.Flags().Duration("every", 0, "keep running, and add a snapshot at this interval; implies --incremental")
+	command.Flags().DurationVar(&client.Retention, "keep", 0, "delete the snapshots that are older than this, and their files (default: keep all)")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		switch client.IsIncremental = client.IsIncremental || *interval != 0; {
+		case command.Flags().Changed("every") && *interval < minBackupInterval:
+			return fmt.Errorf("--every is %v: expected at least %v", *interval, minBackupInterval)
+		case client.Retention < 0 || client.Retention > 0 && !client.IsIncremental:
+			return errors.New("--keep needs a positive duration, and --incremental or --every")
+		}
+		if err := flags.checkTarget(command.Context(), arguments[0]); err != nil {
+			return err
+		}
+		if err := flags.createSnapshot(command, client, arguments[0]); err != nil || *interval == 0 {
+			return err
+		}
+		return flags.repeatSnapshots(command, client, arguments[0], *interval)
+	}
+	return command
 }

@@ -88,6 +88,12 @@ func readRoot(ctx context.Context, store objstore.Store) (root *Root, etag strin
 	return root, etag, err
 }
 
+// ReadRoot returns the object RootName, whichever cluster or build has written it.
+func ReadRoot(ctx context.Context, store objstore.Store) (*Root, error) {
+	root, _, err := readRoot(ctx, store)
+	return root, err
+}
+
 func (r *Root) getVersion() uint64 { return r.Deltas[len(r.Deltas)-1].GetChanges().GetVersion() }
 
 // storedState is the root object and the state that it describes.

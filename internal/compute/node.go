@@ -22,7 +22,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/cluster/activity"
 	"spate/internal/cluster/witness"
-	"spate/internal/compute/backup"
+	"spate/internal/compute/restore"
 	"spate/internal/compute/session"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
@@ -202,7 +202,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	reporter.Register(handlers)
 	n.registerTransferHandlers(handlers)
 	history.RegisterLog(handlers, log, clock)
-	backup.Register(handlers, n.Engine, sqlEngine, reporter)
+	restore.Register(handlers, n.Engine, sqlEngine, reporter)
 	n.recoveredLookups = &recovery.RecoveredLookups{Store: n.Store, Cluster: n.cluster, MaxParallelSlots: maxRecoveredLookupSlots}
 	if config.Switches.IsEnabled(tuning.DelegatedReplay) {
 		(&recovery.Delegate{Store: n.Store, HasFreeMemory: types.HasFreeMemory}).Register(handlers)

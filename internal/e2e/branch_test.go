@@ -25,14 +25,11 @@ func countBranchRows(t *testing.T, c *Cluster, table string) (count int) {
 // runManualSection runs the commands of a section of docs/branches.md in directory. It replaces `spate dev` by a cluster on free ports,
 // and calls beforeDeletion with that cluster before it stops it for `spate branch delete`.
 func runManualSection(t *testing.T, directory, heading string, replacer *strings.Replacer, beforeDeletion func(*Cluster)) {
-	page, err := os.ReadFile("../../docs/branches.md")
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
-	section, _, _ = strings.Cut(strings.ReplaceAll(section, "|\n", "|"), "\n## ")
-	require.Contains(t, section, "spate branch delete")
+	lines := readManualCommands(t, "branches.md", heading)
+	require.Contains(t, strings.Join(lines, "\n"), "spate branch delete")
 	created := NewCluster(t, smallClusterArguments...)
-	for _, match := range regexp.MustCompile(`(?m)^    (\S.*)$`).FindAllStringSubmatch(section, -1) {
-		line := replacer.Replace(match[1])
+	for _, line := range lines {
+		line = replacer.Replace(line)
 		if arguments, isDev := strings.CutPrefix(line, "spate dev --data-dir "); isDev {
 			created.Directory = datadir.Directory(filepath.Join(directory, strings.Fields(arguments)[0]))
 			created.Start()
@@ -41,11 +38,28 @@ func runManualSection(t *testing.T, directory, heading string, replacer *strings
 			beforeDeletion(created)
 			require.Zero(t, created.Stop())
 		}
-		command := exec.CommandContext(t.Context(), "bash", "-o", "pipefail", "-c", `spate() { "$0" "$@"; }; `+line, executable)
-		command.Dir = directory
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s\n%s", line, output)
+		runManualCommand(t, directory, line)
 	}
+}
+
+// readManualCommands returns the indented lines in a section of a page in docs.
+func readManualCommands(t *testing.T, pageName, heading string) (lines []string) {
+	page, err := os.ReadFile("../../docs/" + pageName)
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(strings.ReplaceAll(section, "|\n", "|"), "\n## ")
+	for _, match := range regexp.MustCompile(`(?m)^    (\S.*)$`).FindAllStringSubmatch(section, -1) {
+		lines = append(lines, match[1])
+	}
+	require.NotEmpty(t, lines)
+	return lines
+}
+
+func runManualCommand(t *testing.T, directory, line string) {
+	command := exec.CommandContext(t.Context(), "bash", "-o", "pipefail", "-c", `spate() { "$0" "$@"; }; `+line, executable)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s\n%s", line, output)
 }
 
 func startManualCluster(t *testing.T) (parent *Cluster, directory string) {

@@ -4,7 +4,6 @@
 package history
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -81,13 +80,7 @@ func writeObject(ctx context.Context, store objstore.Store, name string, message
 // swapObject replaces the object that has etag, or creates it if etag is empty. message must be unique, so that an attempt that
 // meets its own duplicate succeeds. It returns the new ETag.
 func swapObject(ctx context.Context, store objstore.Store, name, etag string, message rpc.Message) (string, error) {
-	data := encodeObject(name, message)
-	etag, err := store.Put(ctx, name, data, objstore.Condition{IfAbsent: etag == "", IfMatch: etag, DiscardsReplaced: true})
-	if errors.Is(err, objstore.ErrPreconditionFailed) {
-		if stored, storedETag, _ := store.Get(ctx, name); bytes.Equal(stored, data) {
-			return storedETag, nil
-		}
-	}
+	etag, err := objstore.Swap(ctx, store, name, encodeObject(name, message), objstore.Condition{IfAbsent: etag == "", IfMatch: etag, DiscardsReplaced: true})
 	if err != nil {
 		return "", fmt.Errorf("update %s: %w", name, err)
 	}

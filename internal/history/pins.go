@@ -42,6 +42,7 @@ type pins struct {
 	ingestedFiles map[objectID]bool
 	// inheritedFiles is keyed by the IDs of the READY branches.
 	inheritedFiles map[string]map[objectID]bool
+	branchCount    int
 	// IsSuspended is set while a branch is being created, which may read any file, checkpoint or pack.
 	IsSuspended bool
 	// ReleaseCount rises with each pin that ends.
@@ -67,7 +68,7 @@ func (p *pins) GetPin(kind layout.Kind, node, sequence uint64) Pin {
 }
 
 // GetBranchCount returns the number of READY branches.
-func (p *pins) GetBranchCount() int { return len(p.inheritedFiles) }
+func (p *pins) GetBranchCount() int { return p.branchCount }
 
 func (p *pins) pinBase(base *Base) {
 	pinObject := func(id objectID) { p.lastBases[id] = max(p.lastBases[id], base.State.Version) }

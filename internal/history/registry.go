@@ -17,7 +17,8 @@ import (
 
 const (
 	registryName = "cluster/branches"
-	// CreationTimeout is the time after which a collector deletes a branch that is still being created.
+	// CreationTimeout is the time after which a collector deletes a branch that is still being created, or the entry of a backup that
+	// has not been renewed.
 	CreationTimeout = 5 * time.Minute
 	// deletionDuration is the least time for which a collector deletes what the processes of a deleted branch still write.
 	deletionDuration = 10 * time.Minute
@@ -78,6 +79,9 @@ func (r *Registry) FindBranch(id string) *Branch {
 	return nil
 }
 
+// IsBackup reports whether the entry only pins the files that a backup is copying.
+func (b *Branch) IsBackup() bool { return b.Name == "" }
+
 // SetState also records the time.
 func (b *Branch) SetState(state Branch_State) {
 	b.State, b.ChangedUnixNanos = state, time.Now().UnixNano()
@@ -111,36 +115,42 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	inherited, isSuspended := map[string]map[objectID]bool{}, false
+	inherited, isSuspended, branchCount := map[string]map[objectID]bool{}, false, 0
 	for _, branch := range branches {
-		if branch.State != Branch_READY {
+		if branch.State != Branch_READY || branch.IsBackup() && branch.getStateAge().Abs() >= CreationTimeout {
 			isSuspended = isSuspended || branch.State == Branch_CREATING
 			if err := k.Store.RunUnlessFull(ctx, func(ctx context.Context) error { return k.cleanUpBranch(ctx, branch) }); err != nil && ctx.Err() == nil {
 				k.Logger.Warn("the deletion of a branch is postponed", "branch", branch.Name, "error", err)
 			}
 		} else if inherited[branch.Id] = k.inheritedFiles[branch.Id]; inherited[branch.Id] == nil {
 			list := &InheritedFiles{}
-			if _, err := readObject(ctx, k.Store, getInheritedFilesName(branch.Id), list); err != nil {
+			if _, err := readObject(ctx, k.Store, getInheritedFilesName(branch.Id), list); isLost(err) && branch.IsBackup() {
+				delete(inherited, branch.Id) // The backup has ended, or starts again if it misses a file.
+				continue
+			} else if err != nil {
 				return fmt.Errorf("%w; if that object is lost, run `spate branch delete %s`", err, branch.Name)
 			}
 			inherited[branch.Id] = newFileSet(list.Files)
+		}
+		if inherited[branch.Id] != nil && !branch.IsBackup() {
+			branchCount++
 		}
 	}
 	if k.IsSuspended && !isSuspended {
 		k.ReleaseCount++
 	}
-	k.IsSuspended = isSuspended
+	k.IsSuspended, k.branchCount = isSuspended, branchCount
 	k.setInheritedFiles(inherited)
 	return nil
 }
 
 func (k *Keeper) cleanUpBranch(ctx context.Context, branch *Branch) error {
-	if branch.State == Branch_CREATING {
+	if branch.State != Branch_DELETED {
 		if branch.getStateAge().Abs() < CreationTimeout {
 			return nil
 		}
 		return UpdateRegistry(ctx, k.Store, func(registry *Registry) error {
-			if current := registry.FindBranch(branch.Id); current != nil && current.State == Branch_CREATING {
+			if current := registry.FindBranch(branch.Id); current != nil && current.State == branch.State {
 				current.SetState(Branch_DELETED)
 			}
 			return nil

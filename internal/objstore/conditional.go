@@ -38,3 +38,14 @@ func createAndReadBack(ctx context.Context, store Store, data []byte, putIfAbsen
 		}
 	}
 }
+
+// Swap is a conditional PUT that succeeds if it meets its own duplicate. data must therefore be unique.
+func Swap(ctx context.Context, store Store, name string, data []byte, condition Condition) (etag string, err error) {
+	etag, err = store.Put(ctx, name, data, condition)
+	if errors.Is(err, ErrPreconditionFailed) {
+		if stored, storedETag, _ := store.Get(ctx, name); bytes.Equal(stored, data) {
+			return storedETag, nil
+		}
+	}
+	return etag, err
+}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/compute/backup"
+	"spate/internal/history/backup"
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
@@ -56,22 +56,21 @@ func runWithTransfers(t *testing.T, seed uint64, test func(*testing.T, *Cluster)
 				}
 			})
 		}
-		time.Sleep(time.Second)
+		time.Sleep(3 * time.Second) // for a flush of the ledger
 		test(t, c)
 	})
 }
 
-// backUpLedger calls disturb after the first chunk of a backup. It returns the backup and the number of restarts.
+// backUpLedger calls disturb after the first file of a backup. It returns the backup and the number of restarts.
 func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map[string][]byte, restartCount int) {
 	runWithTransfers(t, 1, func(t *testing.T, c *Cluster) {
 		store := memstore.New(StoreOptions)
 		creator, disturbOnce := newBackupClient(c, store), sync.OnceFunc(func() { disturb(t, c) })
 		creator.ReportProgress = func(backup.Progress) { disturbOnce() }
 		creator.ReportRestart = func(cause error) { restartCount++; t.Log(cause) }
-		manifest, err := creator.Create(t.Context())
+		_, err := creator.Create(t.Context())
 		require.NoError(t, err)
 		objects = readObjects(t, store)
-		require.Equal(t, 1+int(manifest.ChunkCount), len(objects), "an abandoned snapshot left chunks")
 		_, err = creator.Create(t.Context())
 		require.ErrorIs(t, err, backup.ErrExists)
 	})
@@ -106,7 +105,7 @@ func TestBackupKeepsItsSnapshotWhileTheClusterGrows(t *testing.T) {
 				require.NoError(t, c.Admin.MovePartition(t.Context(), moved.Id, target))
 			}
 		}
-		time.Sleep(8 * time.Second) // for flushes, which discard the versions that no transaction needs
+		time.Sleep(8 * time.Second) // for compactions, which replace the files of the snapshot
 	})
 	require.Zero(t, restartCount)
 	runWithBackup(t, objects, requireRestoredLedger)
@@ -114,7 +113,7 @@ func TestBackupKeepsItsSnapshotWhileTheClusterGrows(t *testing.T) {
 
 func TestBackupAndRestoreSurviveTheDeathOfEveryNode(t *testing.T) {
 	objects, restartCount := backUpLedger(t, func(_ *testing.T, c *Cluster) { c.KillNodes() })
-	require.Positive(t, restartCount)
+	require.Zero(t, restartCount)
 	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
 		killOnce := sync.OnceFunc(c.KillNodes)
 		restorer.ReportProgress = func(backup.Progress) { killOnce() }
@@ -139,11 +138,9 @@ func TestBackupsUnderRandomFaultsAreConsistent(t *testing.T) {
 				store := memstore.New(StoreOptions)
 				creator := newBackupClient(c, store)
 				creator.ReportProgress = func(backup.Progress) { time.Sleep(500 * time.Millisecond) }
-				if _, err := creator.Create(t.Context()); err != nil {
-					require.ErrorContains(t, err, "could not serve", "seed %d", seed)
-				} else {
-					backups = append(backups, readObjects(t, store))
-				}
+				_, err := creator.Create(t.Context())
+				require.NoError(t, err, "seed %d", seed)
+				backups = append(backups, readObjects(t, store))
 			}
 		})
 		for _, objects := range backups {
@@ -167,13 +164,17 @@ func TestRestoreShowsNothingUntilItIsComplete(t *testing.T) {
 		otherStore := memstore.New(StoreOptions)
 		requireRestoreError(otherStore, "no complete backup")
 		putObjects(t, otherStore, other)
+		var largestName string
 		for name, data := range objects {
-			if strings.HasSuffix(name, "/2") {
-				corrupt := slices.Clone(data)
-				corrupt[len(corrupt)/2] ^= 1
-				putObjects(t, restorer.Store, map[string][]byte{name: corrupt})
+			if strings.HasPrefix(name, "files/") && len(data) > len(objects[largestName]) {
+				largestName = name
 			}
 		}
+		require.NoError(t, restorer.Store.Delete(t.Context(), []string{largestName}))
+		requireRestoreError(restorer.Store, "missing or corrupt object: "+largestName)
+		corrupt := slices.Clone(objects[largestName])
+		corrupt[len(corrupt)/2] ^= 1
+		putObjects(t, restorer.Store, map[string][]byte{largestName: corrupt})
 		requireRestoreError(restorer.Store, "checksum mismatch")
 		require.Equal(t, "0\n", queryText(startSQLClient(t, c), "SELECT count(*) FROM pg_class WHERE relname = 'ledger'"))
 		requireRestoreError(otherStore, "not new")

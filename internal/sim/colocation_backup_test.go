@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/compute/backup"
+	"spate/internal/history/backup"
 	"spate/internal/objstore/memstore"
 )
 

@@ -21,6 +21,7 @@ import (
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
 )
 
 // comparedIndexCount covers the tables of the random workloads, and not the index that they drop, whose rows any compaction may discard.
@@ -85,8 +86,8 @@ type branchableWorkload interface {
 	captureHistory() func(*Cluster) workload
 }
 
-// startRandomBranches creates two branches at random times of the faults: one as of then, and one of an earlier snapshot. The result
-// checks them.
+// startRandomBranches creates two branches at random times of the faults: one as of then, which may be a restored backup, and one of an
+// earlier snapshot. The result checks them.
 func startRandomBranches(t *testing.T, c *Cluster, w branchableWorkload, counters Counters) (checkBranches func()) {
 	var creations sync.WaitGroup
 	var checks [2]func()
@@ -99,14 +100,23 @@ func startRandomBranches(t *testing.T, c *Cluster, w branchableWorkload, counter
 				snapshot = c.readSnapshot()
 				time.Sleep(time.Duration(random.Int64N(int64(faultDuration))))
 			}
-			prefix, err := c.createBranch(c.NewProcess("operator"), name, snapshot.instant)
+			var prefix string
+			var err error
+			runCopy := func(test func(*testing.T, *Cluster)) { c.runBranch(t, prefix, test) }
+			if name == "Latest" && random.IntN(2) == 0 {
+				store := memstore.New(StoreOptions)
+				_, err = newBackupClient(c, store).Create(c.ctx)
+				runCopy = func(test func(*testing.T, *Cluster)) { c.runRestoredCluster(t, store, time.Time{}, test) }
+			} else {
+				prefix, err = c.createBranch(c.NewProcess("operator"), name, snapshot.instant)
+			}
 			age := time.Since(capturedAt)
 			checks[index] = func() {
 				if errors.Is(err, history.ErrOutsideHistory) && age > c.options.HistoryPeriod {
 					return
 				}
 				require.NoError(t, err)
-				c.runBranch(t, prefix, func(t *testing.T, created *Cluster) {
+				runCopy(func(t *testing.T, created *Cluster) {
 					if snapshot.rows != nil {
 						require.Equal(t, snapshot.rows, created.readSnapshot().rows)
 					}

@@ -10,7 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/compute/backup"
+	"spate/internal/history/backup"
 	"spate/internal/objstore/memstore"
 )
 

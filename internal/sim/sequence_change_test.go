@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/cluster"
-	"spate/internal/compute/backup"
+	"spate/internal/history/backup"
 	"spate/internal/objstore/memstore"
 )
 
@@ -110,10 +111,10 @@ func TestBackupCoversSequenceValuesAllocatedAboveItsSnapshot(t *testing.T) {
 	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
 		s, client, store := &scenario{Cluster: c, t: t}, startSQLClient(t, c), memstore.New(StoreOptions)
 		client.mustRunScript("CREATE SEQUENCE numbers MAXVALUE 1000; SELECT nextval('numbers')")
-		node := c.ListNodes()[0].Process
-		var readCount atomic.Int32 // the first read of the cluster state verifies the snapshot of the rows
+		var readCount atomic.Int32 // The second read of the node's checkpoint follows the cut of the rows.
+		time.Sleep(3 * time.Second)
 		verification := s.holdRequests(func(p *Process, request memstore.Request) bool {
-			return p == node && request.Name == cluster.RootName && request.Phase == memstore.BeforeEffect && readCount.Add(1) == 2
+			return p.Name == "backup" && strings.Contains(request.Name, "/checkpoint/") && request.Phase == memstore.BeforeEffect && readCount.Add(1) == 2
 		})
 		backup := startCall(func() error {
 			_, err := newBackupClient(c, store).Create(t.Context())

@@ -86,8 +86,9 @@ func completeBranch(ctx context.Context, parent objstore.Store, request Request)
 	return cluster.InitializeWithState(ctx, request.Store, state, request.Identity)
 }
 
-func removeDeleted(branches []*history.Branch) []*history.Branch {
-	return slices.DeleteFunc(slices.Clone(branches), func(entry *history.Branch) bool { return entry.State == history.Branch_DELETED })
+// selectBranches omits deleted branches and the entries of backups.
+func selectBranches(branches []*history.Branch) []*history.Branch {
+	return slices.DeleteFunc(slices.Clone(branches), func(entry *history.Branch) bool { return entry.State == history.Branch_DELETED || entry.IsBackup() })
 }
 
 func registerBranch(ctx context.Context, parent objstore.Store, request Request) error {
@@ -96,7 +97,7 @@ func registerBranch(ctx context.Context, parent objstore.Store, request Request)
 		added.InstantUnixNanos = added.ChangedUnixNanos
 	}
 	return history.UpdateRegistry(ctx, parent, func(registry *history.Registry) error {
-		switch existing := removeDeleted(registry.Branches); {
+		switch existing := selectBranches(registry.Branches); {
 		case registry.FindBranch(request.ID) != nil:
 		case slices.ContainsFunc(existing, func(entry *history.Branch) bool { return entry.Name == request.Name }):
 			return fmt.Errorf("branch %q already exists; choose another name, or run `spate branch delete %[1]s`", request.Name)
@@ -118,7 +119,7 @@ func Delete(ctx context.Context, parent objstore.Store, name string) error {
 	if err != nil {
 		return err
 	}
-	for _, entry := range removeDeleted(branches) {
+	for _, entry := range selectBranches(branches) {
 		if entry.Name == name {
 			return deleteStopped(ctx, objstore.NewReliable(parent), entry)
 		}
@@ -187,7 +188,7 @@ func List(ctx context.Context, parent objstore.Store) ([]Description, error) {
 		return nil, err
 	}
 	descriptions := []Description{}
-	for _, entry := range removeDeleted(branches) {
+	for _, entry := range selectBranches(branches) {
 		description := Description{entry.Name, "ready", time.Unix(0, entry.InstantUnixNanos).UTC(), time.Unix(0, entry.ChangedUnixNanos).UTC(), layout.GetBranchPrefix(entry.Id)}
 		if _, err := parent.Head(ctx, description.Prefix+cluster.RootName); errors.Is(err, objstore.ErrNotFound) {
 			description.State = "incomplete"

@@ -17,6 +17,7 @@ import (
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
+	"spate/internal/sql/catalog"
 )
 
 const (
@@ -27,41 +28,18 @@ const (
 	cacheBytes       = 512 << 20
 )
 
-// writeObjects stores a branch as the final checkpoints of nodes that never ran, from which its first controller grants the
-// ranges as in a failover. It returns the first cluster state.
+// writeObjects stores all objects of a branch but its first cluster state, which it returns.
 func writeObjects(ctx context.Context, parent objstore.Store, request Request) (*cluster.State, error) {
 	files := lsm.NewStore(request.Store, layout.FirstBranchNode, cacheBytes)
-	cut, err := history.OpenCut(ctx, parent, files, request.Instant, keys.AllRoutes())
+	cut, floor, err := OpenCut(ctx, parent, files, request.Instant)
+	if err == nil {
+		err = editSystemRows(ctx, files, cut, cut, keys.CatalogIndex, floor, catalog.RemovePassword)
+	}
 	if err != nil {
 		return nil, err
 	}
-	floor, err := adjustSystemRows(ctx, parent, files, cut)
+	state, inherited, err := WriteCheckpoints(ctx, request.Store, files, layout.FirstBranchNode, cut, floor)
 	if err != nil {
-		return nil, err
-	}
-	state := &cluster.State{Version: 1, NextNodeId: layout.FirstBranchNode, NextEpoch: 1, Counters: &cluster.Counters{}}
-	var mu sync.Mutex
-	inherited := map[lsm.FileID]bool{}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(batchConcurrency)
-	for _, batch := range splitIntoBatches(cut.Partitions) {
-		node := addRecoveredNode(state, batch, floor)
-		group.Go(func() error {
-			checkpoint, err := newCheckpoint(groupCtx, files, batch, floor)
-			if err != nil {
-				return err
-			}
-			mu.Lock()
-			for _, file := range checkpoint.ListFiles() {
-				if file.Node < layout.FirstBranchNode {
-					inherited[file] = true
-				}
-			}
-			mu.Unlock()
-			return nodestate.WriteCheckpoint(groupCtx, request.Store, node.Id, node.Checkpoint.Sequence, checkpoint)
-		})
-	}
-	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	if err := checkFilesExist(ctx, parent, inherited); err != nil {
@@ -70,10 +48,41 @@ func writeObjects(ctx context.Context, parent objstore.Store, request Request) (
 	return state, history.WriteInheritedFiles(ctx, parent, request.ID, maps.Keys(inherited))
 }
 
-func splitIntoBatches(partitions []*history.Partition) (batches [][]*history.Partition) {
+// WriteCheckpoints stores cut as the final checkpoints of nodes that never ran, from which the first controller grants the ranges as in
+// a failover. Their IDs start at firstNode, which is that of files. It returns the first cluster state, and the files of lower IDs.
+func WriteCheckpoints(
+	ctx context.Context, store objstore.Store, files *lsm.Store, firstNode uint64, cut *history.Cut, floor hlc.Timestamp,
+) (*cluster.State, map[lsm.FileID]bool, error) {
+	state := &cluster.State{Version: 1, NextNodeId: firstNode, NextEpoch: 1, Counters: &cluster.Counters{}}
+	var mu sync.Mutex
+	inherited := map[lsm.FileID]bool{}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(batchConcurrency)
+	for _, batch := range SplitIntoBatches(cut.Partitions) {
+		node := addRecoveredNode(state, batch, floor)
+		group.Go(func() error {
+			checkpoint, err := newCheckpoint(groupCtx, files, batch, floor)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			for _, file := range checkpoint.ListFiles() {
+				if file.Node < firstNode {
+					inherited[file] = true
+				}
+			}
+			mu.Unlock()
+			return nodestate.WriteCheckpoint(groupCtx, store, node.Id, node.Checkpoint.Sequence, checkpoint)
+		})
+	}
+	return state, inherited, group.Wait()
+}
+
+// SplitIntoBatches returns the partitions of each checkpoint.
+func SplitIntoBatches(partitions []*history.Partition) (batches [][]*history.Partition) {
 	first, byteCount := 0, 0
 	for index, p := range partitions {
-		if byteCount += p.GetCommitBytes(); byteCount >= maxBatchBytes || index+1-first == maxBatchLength || index+1 == len(partitions) {
+		if byteCount += p.GetCommitBytes() + int(p.MemoryBytes()); byteCount >= maxBatchBytes || index+1-first == maxBatchLength || index+1 == len(partitions) {
 			batches, first, byteCount = append(batches, partitions[first:index+1]), index+1, 0
 		}
 	}

@@ -198,9 +198,36 @@ func (d Directory) readClusterID(ctx context.Context, store Store, timeout time.
 func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	client, err := d.OpenStore(ctx, store)
+	reliable, err := d.prepareStore(ctx, store)
 	if err != nil {
 		return err
+	}
+	return d.createCluster(ctx, reliable, store.URL)
+}
+
+// InitializeStoreWith is InitializeStore for a cluster that create writes. It then records store.
+func (d Directory) InitializeStoreWith(ctx context.Context, store Store, create func(objstore.Store, *cluster.Identity) error) error {
+	checkCtx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	reliable, err := d.prepareStore(checkCtx, store)
+	if err != nil {
+		return err
+	}
+	m, err := d.newMembership(reliable, store.URL)
+	if err != nil {
+		return err
+	}
+	if err := create(reliable, m.expected); err != nil {
+		return err
+	}
+	return d.WriteStore(store)
+}
+
+// prepareStore makes the checks of InitializeStore.
+func (d Directory) prepareStore(ctx context.Context, store Store) (*objstore.Reliable, error) {
+	client, err := d.OpenStore(ctx, store)
+	if err != nil {
+		return nil, err
 	}
 	reliable := objstore.NewReliable(client)
 	if err = objstore.Probe(ctx, reliable); errors.Is(err, objstore.ErrRejected) {
@@ -211,16 +238,16 @@ func (d Directory) InitializeStore(ctx context.Context, store Store) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("use %s at %v: %w; check the address and the credentials", store.URL, store.Endpoints, err)
+		return nil, fmt.Errorf("use %s at %v: %w; check the address and the credentials", store.URL, store.Endpoints, err)
 	}
 	if err := d.CheckSingleStore(ctx, store); err != nil {
-		return err
+		return nil, err
 	}
 	// An existing cluster must be able to change its endpoints whatever its bucket keeps.
 	if _, err := reliable.Head(ctx, cluster.RootName); errors.Is(err, objstore.ErrNotFound) {
 		if err := errors.Join(client.CheckVersionCleanup(ctx), objstore.CheckKeyRate(ctx, client)); err != nil {
-			return fmt.Errorf("use %s at %v: %w", store.URL, store.Endpoints, err)
+			return nil, fmt.Errorf("use %s at %v: %w", store.URL, store.Endpoints, err)
 		}
 	}
-	return d.createCluster(ctx, reliable, store.URL)
+	return reliable, nil
 }

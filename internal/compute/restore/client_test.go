@@ -1,4 +1,4 @@
-package backup
+package restore
 
 import (
 	"io"
@@ -11,7 +11,7 @@ import (
 func TestWideRowsAreImportedOneAtATime(t *testing.T) {
 	for _, rowBytes := range []int64{4 << 20, 2 * maxImportBytes} {
 		byteLimit := semaphore.NewWeighted(maxImportBytes)
-		chunk := encodeChunk(&Chunk{Keys: [][]byte{{1}}, Values: [][]byte{make([]byte, rowBytes)}})
+		chunk := &Chunk{Keys: [][]byte{{1}}, Values: [][]byte{make([]byte, rowBytes)}}
 		err := importChunk(t.Context(), chunk, byteLimit, func([]byte) error {
 			require.False(t, byteLimit.TryAcquire(4<<20))
 			return io.ErrClosedPipe

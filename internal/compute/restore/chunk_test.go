@@ -1,4 +1,4 @@
-package backup
+package restore
 
 import (
 	"encoding/binary"
@@ -13,10 +13,8 @@ func TestChunkOfSmallEntriesIsSplitIntoSmallTransactions(t *testing.T) {
 		chunk.Keys = append(chunk.Keys, binary.BigEndian.AppendUint32(nil, index))
 		chunk.Values = append(chunk.Values, []byte{byte(index)})
 	}
-	parts, err := splitChunk(encodeChunk(chunk))
-	require.NoError(t, err)
-	for _, encoded := range parts {
-		part, err := decodeChunk(encoded)
+	for _, encoded := range splitChunk(chunk) {
+		part, err := DecodeChunk(encoded)
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(part.Keys), 4096)
 		joined.Keys, joined.Values = append(joined.Keys, part.Keys...), append(joined.Values, part.Values...)

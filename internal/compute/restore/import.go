@@ -1,4 +1,4 @@
-package backup
+package restore
 
 import (
 	"bytes"
@@ -23,12 +23,13 @@ import (
 // catalog, which makes all rows visible at once. Every step can be repeated. A marker row names the backup,
 // so that an interrupted import resumes only with the same one, and a late copy of a chunk changes nothing.
 const (
-	importIndex     = keys.IndexID(keys.FirstUserID - 1)
+	// MarkerIndex holds the marker, which is not copied from a backup.
+	MarkerIndex     = keys.IndexID(keys.FirstUserID - 1)
 	writeBatchCount = 1024
 )
 
 var (
-	markerKey   = keys.AppendInteger(keys.AppendPrefix(nil, importIndex, keys.SystemGroup), 0)
+	markerKey   = keys.AppendInteger(keys.AppendPrefix(nil, MarkerIndex, keys.SystemGroup), 0)
 	errNotEmpty = errors.New("the cluster is not new: it has or had tables, or holds part of another backup; restore into a new cluster")
 
 	errAlreadyRestored = errors.New("the cluster is not new: an earlier restore of this backup into it is complete, and needs no further step")
@@ -97,7 +98,7 @@ func (s *server) checkSessions(ctx context.Context, endOID uint32) error {
 
 // dropSessionObjects removes the temporary schemas of the original cluster's sessions, and the indexes that they had not finished.
 func (s *server) dropSessionObjects(ctx context.Context, request *Request) error {
-	source, err := catalog.Decode(convertCatalog(request.Catalog), nil)
+	source, err := catalog.Decode(ConvertCatalog(request.Catalog), nil)
 	if err != nil {
 		return err
 	}
@@ -133,7 +134,7 @@ func (s *server) beginImport(ctx context.Context, request *Request) (*Response, 
 		case marker != nil:
 			return errNotEmpty
 		}
-		merge, err := newCatalogMerge(convertCatalog(request.Catalog), transaction.GetCatalog())
+		merge, err := newCatalogMerge(ConvertCatalog(request.Catalog), transaction.GetCatalog())
 		if err != nil {
 			return err
 		}
@@ -153,7 +154,7 @@ func (s *server) beginImport(ctx context.Context, request *Request) (*Response, 
 }
 
 func (s *server) writeChunk(ctx context.Context, request *Request) (*Response, error) {
-	chunk, err := decodeChunk(request.Chunk)
+	chunk, err := DecodeChunk(request.Chunk)
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +191,7 @@ func (s *server) finishImport(ctx context.Context, request *Request) (*Response,
 		} else if !bytes.Equal(marker, encodeMarker(request.Id, false)) {
 			return errNotEmpty
 		}
-		merge, err := newCatalogMerge(convertCatalog(request.Catalog), transaction.GetCatalog())
+		merge, err := newCatalogMerge(ConvertCatalog(request.Catalog), transaction.GetCatalog())
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package backup
+package restore
 
 import (
 	"fmt"
@@ -17,7 +17,8 @@ type catalogMerge struct {
 	sourceObjects, targetObjects map[kv.ObjectID][]byte
 }
 
-func convertCatalog(objects map[uint32][]byte) *kv.Catalog {
+// ConvertCatalog converts Source.Catalog.
+func ConvertCatalog(objects map[uint32][]byte) *kv.Catalog {
 	converted := &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}
 	for id, data := range objects {
 		converted.Objects[kv.ObjectID(id)] = data

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"spate/internal/cluster"
+	"spate/internal/engine/lsm"
+	"spate/internal/history/branch"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+)
+
+// restoreMarkerName holds the ID of the snapshot whose objects are under a cluster's prefix.
+const restoreMarkerName = "cluster/restore"
+
+const rowRestoreRemedy = "start a new cluster, and restore into it with --data-dir in place of --output-dir"
+
+func (c *Client) chooseSnapshot(manifest *Manifest) (*Snapshot, error) {
+	snapshots := manifest.Snapshots
+	if len(snapshots) == 0 {
+		snapshots = []*Snapshot{{Id: manifest.Id, UnixNanos: manifest.UnixNanos, SizeBytes: manifest.EntryBytes}}
+	}
+	for _, snapshot := range slices.Backward(snapshots) {
+		if c.At.IsZero() || !time.Unix(0, snapshot.UnixNanos).Truncate(time.Millisecond).After(c.At) {
+			return snapshot, nil
+		}
+	}
+	return nil, fmt.Errorf("no snapshot is that old: the backup has %d, from %s to %s", len(snapshots), snapshots[0].FormatTime(), snapshots[len(snapshots)-1].FormatTime())
+}
+
+// RestoreFiles creates a cluster with identity in ClusterStore, which must be empty, from the files of a snapshot. After a
+// failure the store has no cluster state, and another call continues.
+func (c *Client) RestoreFiles(ctx context.Context, identity *cluster.Identity) (*Snapshot, error) {
+	manifest, _, err := c.readManifest(ctx)
+	if err != nil {
+		return nil, err
+	} else if len(manifest.Snapshots) == 0 {
+		return nil, errors.New("the backup is of an earlier release, and holds rows in place of files; " + rowRestoreRemedy)
+	}
+	existing, err := listSizes(ctx, c.ClusterStore, "")
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := c.findRestoredSnapshot(ctx, manifest, existing)
+	if err != nil {
+		return nil, err
+	}
+	state, err := c.writeCluster(ctx, snapshot, existing)
+	if err != nil {
+		return nil, explainLoss(err)
+	}
+	return snapshot, cluster.InitializeWithState(ctx, c.ClusterStore, state, identity)
+}
+
+// findRestoredSnapshot returns the snapshot to restore, which must be that of any objects in existing.
+func (c *Client) findRestoredSnapshot(ctx context.Context, manifest *Manifest, existing map[string]uint64) (*Snapshot, error) {
+	maps.DeleteFunc(existing, func(name string, _ uint64) bool { return strings.HasPrefix(name, objstore.ProbePrefix) })
+	chosen, err := c.chooseSnapshot(manifest)
+	if err != nil || len(existing) == 0 {
+		return chosen, err
+	}
+	if existing[cluster.RootName] > 0 || existing[restoreMarkerName] == 0 {
+		return nil, errors.New("the store of the new cluster holds a cluster or other objects; use an empty prefix")
+	}
+	id, _, err := c.ClusterStore.Get(ctx, restoreMarkerName)
+	for _, snapshot := range manifest.Snapshots {
+		if snapshot.Id == string(id) && (c.At.IsZero() || snapshot == chosen) {
+			return snapshot, nil
+		}
+	}
+	return nil, errors.Join(errors.New("the store of the new cluster holds part of another snapshot; use an empty prefix"), err)
+}
+
+// writeCluster stores all objects but the cluster state, which it returns.
+func (c *Client) writeCluster(ctx context.Context, snapshot *Snapshot, existing map[string]uint64) (*cluster.State, error) {
+	list := &FileList{}
+	if err := c.readMessage(ctx, snapshot.getFileListName(), list); err != nil {
+		return nil, err
+	}
+	// The nodes of the new cluster follow those of the files, and those of an interrupted call.
+	lastNode := uint64(0)
+	for _, file := range list.Files {
+		lastNode = max(lastNode, file.Node)
+	}
+	if lastNode >= layout.FirstBranchNode {
+		return nil, errors.New("the backup is of a branch, whose files no other cluster can open; " + rowRestoreRemedy)
+	}
+	for name := range existing {
+		for _, kind := range []layout.Kind{layout.File, layout.Checkpoint} {
+			if node, _, ok := kind.ParseName(name); ok {
+				lastNode = max(lastNode, node)
+			}
+		}
+	}
+	files := lsm.NewStore(c.ClusterStore, lastNode+1, cacheBytes)
+	cut, err := c.openSnapshot(ctx, snapshot, files)
+	if err != nil {
+		return nil, err
+	}
+	if other, err := objstore.Create(ctx, c.ClusterStore, restoreMarkerName, []byte(snapshot.Id)); err != nil {
+		return nil, err
+	} else if other != nil {
+		return nil, errors.New("another restore has begun to use the store of the new cluster")
+	}
+	missing := slices.DeleteFunc(list.Files, func(file *File) bool { return existing[file.getOriginalName()] == file.SizeBytes })
+	if err := c.copyFiles(ctx, missing, c.copyToCluster); err != nil {
+		return nil, err
+	}
+	state, _, err := branch.WriteCheckpoints(ctx, c.ClusterStore, files, lastNode+1, cut, snapshot.Floor)
+	return state, err
+}
+
+func (c *Client) copyToCluster(ctx context.Context, file *File) error {
+	data, _, err := readPayload(ctx, c.Store, file.getName())
+	if err != nil {
+		return err
+	}
+	if _, err = c.ClusterStore.Put(ctx, file.getOriginalName(), data, objstore.Condition{}); err != nil {
+		return fmt.Errorf("write %s of the new cluster: %w", file.getOriginalName(), err)
+	}
+	return nil
+}

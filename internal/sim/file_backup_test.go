@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/history"
+	"spate/internal/history/backup"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
+)
+
+// newRestorer returns a client that restores from store into target.
+func newRestorer(store, target objstore.Store) *backup.Client {
+	return &backup.Client{Store: store, ClusterStore: target, ReportProgress: func(backup.Progress) {}}
+}
+
+// runRestoredCluster restores the files of the last snapshot up to at into a store of their own, and runs that cluster.
+func (c *Cluster) runRestoredCluster(t *testing.T, store objstore.Store, at time.Time, test func(*testing.T, *Cluster)) {
+	target, options := memstore.New(StoreOptions), c.options
+	restorer := newRestorer(store, target)
+	restorer.At, options.NodeCount = at, 2
+	_, err := restorer.RestoreFiles(t.Context(), nil)
+	require.NoError(t, err)
+	runCluster(t, target, "", options, test)
+}
+
+func listFileNames(t *testing.T, store *memstore.Store) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(readObjects(t, store))), func(name string) bool { return !strings.HasPrefix(name, "files/") })
+}
+
+func TestIncrementalBackupCopiesNewFilesAndDeletesExpiredOnes(t *testing.T) {
+	runScenarioWithHistory(t, time.Minute, func(t *testing.T, s *scenario) {
+		store := memstore.New(StoreOptions)
+		creator := newBackupClient(s.Cluster, store)
+		creator.IsIncremental, creator.Retention = true, 25*time.Second
+		putObjects(t, store, map[string][]byte{"files/foreign": {1}})
+		var amounts []int64
+		var times []time.Time
+		var fileNames [][]string
+		for range 4 {
+			amounts = append(amounts, s.writeForDuration(0, 10*time.Second))
+			snapshot, err := creator.Create(t.Context())
+			require.NoError(t, err)
+			times, fileNames = append(times, time.Unix(0, snapshot.UnixNanos)), append(fileNames, listFileNames(t, store))
+		}
+		require.Subset(t, fileNames[2], fileNames[0])
+		require.NotSubset(t, fileNames[3], fileNames[0], "the first snapshot has expired")
+		require.Contains(t, fileNames[3], "files/foreign")
+
+		time.Sleep(10 * time.Second)
+		creator.Retention = 0
+		_, err := creator.Create(t.Context())
+		require.NoError(t, err)
+		creator.ReportProgress = func(backup.Progress) { t.Error("a file was copied twice") }
+		_, err = creator.Create(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, s.listNames(layout.BranchDirectory))
+
+		restorer := newRestorer(store, memstore.New(StoreOptions))
+		restorer.At = times[0]
+		_, err = restorer.RestoreFiles(t.Context(), nil)
+		require.ErrorContains(t, err, "no snapshot is that old")
+		s.runRestoredCluster(t, store, times[1].Add(time.Second), func(t *testing.T, c *Cluster) {
+			restored := &scenario{Cluster: c, t: t}
+			restored.requireAmounts(amounts[1], 0, 0)
+			restored.requireDurableAmounts(amounts[1], restored.writeForDuration(1, 10*time.Second), 0)
+			snapshot := restored.readSnapshot()
+			restored.requireBranchRows(restored.mustCreateBranch("copy", snapshot.instant), snapshot)
+		})
+	})
+}
+
+func TestBackupPinsItsFilesUntilItEndsOrExpires(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		amount, store := s.writeForDuration(0, 3*time.Second), memstore.New(StoreOptions)
+		time.Sleep(3 * time.Second)
+		creator := newBackupClient(s.Cluster, store)
+		creator.ReportRestart = func(cause error) { t.Error(cause) }
+		reads := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p.Name == "backup" && request.Operation == objstore.OpGet && strings.Contains(request.Name, "/file/") && request.Phase == memstore.BeforeEffect
+		})
+		creation := startCall(func() error { _, err := creator.Create(t.Context()); return err })
+		reads.waitForHit(nil)
+		s.writeForDuration(0, 20*time.Second)
+		reads.release()
+		require.NoError(t, creation.wait(t))
+		s.runRestoredCluster(t, store, time.Time{}, func(t *testing.T, c *Cluster) { (&scenario{Cluster: c, t: t}).requireAmounts(amount, 0, 0) })
+
+		killed := newBackupClient(s.Cluster, memstore.New(StoreOptions))
+		process := killed.Network.(*Process)
+		killed.ReportProgress = func(backup.Progress) { process.Kill(true) }
+		_, err := killed.Create(process.Context())
+		require.Error(t, err)
+		require.NotEmpty(t, s.listNames(layout.BranchDirectory))
+		time.Sleep(history.CreationTimeout + time.Minute)
+		require.Empty(t, s.listNames(layout.BranchDirectory))
+	})
+}
+
+func TestOnlyOneOfTwoConcurrentBackupsAddsItsSnapshot(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.writeForDuration(0, 3*time.Second)
+		store := memstore.New(StoreOptions)
+		slow, fast := newBackupClient(s.Cluster, store), newBackupClient(s.Cluster, store)
+		var amount int64
+		overtake := sync.OnceFunc(func() {
+			amount = s.writeForDuration(0, 3*time.Second)
+			_, err := fast.Create(t.Context())
+			require.NoError(t, err)
+		})
+		slow.IsIncremental, slow.ReportProgress = true, func(progress backup.Progress) {
+			if progress.Done == progress.Total {
+				overtake()
+			}
+		}
+		_, err := slow.Create(t.Context())
+		require.ErrorContains(t, err, "another command has added a snapshot")
+		s.runRestoredCluster(t, store, time.Time{}, func(t *testing.T, c *Cluster) { (&scenario{Cluster: c, t: t}).requireAmounts(amount, 0, 0) })
+	})
+}
+
+func TestRestoreOfFilesReportsDamageAndContinuesAfterEachCrash(t *testing.T) {
+	objects, _ := backUpLedger(t, func(*testing.T, *Cluster) {})
+	Run(t, Options{Seed: 2, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		store, target := memstore.New(StoreOptions), memstore.New(StoreOptions)
+		putObjects(t, store, objects)
+		for name, data := range objects {
+			require.NoError(t, store.Delete(t.Context(), []string{name}))
+			_, err := newRestorer(store, memstore.New(StoreOptions)).RestoreFiles(t.Context(), nil)
+			require.Regexp(t, "no complete backup|missing or corrupt object: read "+name, err)
+			putObjects(t, store, map[string][]byte{name: slices.Concat([]byte{^data[0]}, data[1:])})
+			_, err = newRestorer(store, memstore.New(StoreOptions)).RestoreFiles(t.Context(), nil)
+			require.ErrorContains(t, err, "checksum mismatch in "+name)
+			putObjects(t, store, map[string][]byte{name: data})
+		}
+		_, err := newRestorer(store, c.Store).RestoreFiles(t.Context(), nil)
+		require.ErrorContains(t, err, "holds a cluster or other objects")
+
+		// Each round kills the command before one more write.
+		for writeLimit := int32(1); err != nil; writeLimit++ {
+			require.Less(t, writeLimit, int32(100), err)
+			operator := c.NewProcess("operator")
+			var writeCount atomic.Int32
+			client := target.NewClient(func(_ context.Context, request memstore.Request) error {
+				if request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect && writeCount.Add(1) >= writeLimit {
+					operator.Kill(true)
+					return errProcessDead
+				}
+				return nil
+			})
+			_, err = newRestorer(store, client).RestoreFiles(operator.Context(), nil)
+		}
+		runCluster(t, target, "", Options{Seed: 3, NodeCount: 2}, func(t *testing.T, restored *Cluster) {
+			require.Equal(t, ledgerResult, queryText(startSQLClient(t, restored), ledgerQuery))
+		})
+	})
+}
