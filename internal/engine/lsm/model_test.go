@@ -351,6 +351,17 @@ func (m *machine) checkReads(t *rapid.T, p *Partition, rows map[string]modelRow)
 
 	index := drawIndex(t)
 	start, end := drawRange(t, parseRoute(p.Span().Start), parseRoute(p.Span().End))
+	// Reads at another snapshot, and of other columns, fill the recent rows.
+	earlier := Read{Snapshot: rapid.Uint64Range(oldest, m.clock).Draw(t, "earlierSnapshot"), Columns: drawColumns(t), PrecedesGets: true}
+	earlierEnd := min(end, start+RecentRowCount)
+	switch rapid.SampledFrom([]string{"none", "get", "scan"}).Draw(t, "earlierRead") {
+	case "get":
+		for route := start; route < earlierEnd; route++ {
+			m.get(p, &earlier, makeKey(index, route))
+		}
+	case "scan":
+		m.scan(p, &earlier, makeSpan(index, start, earlierEnd), false, 1000)
+	}
 	var expectedEntries []entry
 	expectedScan, isSpanChanged := parameters, false
 	for route := start; route < end; route++ {

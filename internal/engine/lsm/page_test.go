@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 )
 
@@ -172,6 +173,7 @@ func TestPrefixScanReadsOnlyTheRunsThatHaveThePrefix(t *testing.T) {
 func TestOnlyBlocksThatAreReadOftenAreUnpacked(t *testing.T) {
 	const rowCount, stride = 50_000, 100
 	h := newHarness(t, 1<<24)
+	h.store.switches = tuning.NewSwitches(tuning.Disable(tuning.RecentRows))
 	p, w := h.openEmpty(0, rowCount), &workspace{}
 	putRows(p, 0, rowCount, 10)
 	h.flush(10, p)

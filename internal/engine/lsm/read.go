@@ -7,6 +7,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 )
 
 const slabBytes = 8 << 10
@@ -20,6 +21,8 @@ type Read struct {
 	Columns row.Mask
 	// Filter, if not nil, excludes what the reader does not depend on.
 	Filter Filter
+	// PrecedesGets says that the caller will probably Get the last rows of a Scan.
+	PrecedesGets bool
 
 	// Uncertain is raised to the Commit of each version met that changes one of Columns, with
 	// Commit > Snapshot and Proposal <= ObservedTimestamp.
@@ -63,6 +66,7 @@ type workspace struct {
 	stepCount         int
 	cursors           []cursor
 	slab              []byte
+	recent            recentRows
 	recentStreams     [4]recentStream
 	openedStreamCount int
 	// stream unpacks blocks.
@@ -220,6 +224,15 @@ func (p *Partition) Get(read *Read, key []byte) (value []byte, ok bool) {
 func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok bool) {
 	read.cache = p.store.cache
 	state, hash := p.state.Load(), hashKey(key)
+	var versionCount uint64
+	if state.active != nil {
+		versionCount = state.active.versionCount.Load()
+	}
+	w.recent.selectState(state, versionCount)
+	if found := w.recent.findRow(key, hash, read.Snapshot); found != nil {
+		read.observe(found.commit, found.proposal)
+		return found.value, true
+	}
 	layers := state.segments[findSegment(state.segments, keys.GetRoute(key))].layers
 	state.prefetchLayers(layers)
 	w.startKey()
@@ -235,7 +248,11 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 			return nil, false
 		}
 	}
-	return w.finishKey(read)
+	value, ok = w.finishKey(read)
+	if ok && p.store.switches.IsEnabled(tuning.RecentRows) {
+		w.rememberCurrentKey(key, hash, value)
+	}
+	return value, ok
 }
 
 // addLayers adds the versions of key in layers to the current key. It returns false if a block is missing.

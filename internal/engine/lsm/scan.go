@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"spate/internal/kv/keys"
+	"spate/internal/kv/tuning"
 )
 
 // Scan calls visit for each row of span that exists at read.Snapshot, in key order or its reverse.
@@ -23,6 +24,10 @@ func (p *Partition) scan(read *Read, span keys.Span, reverse, visitsDeleted bool
 	s := scan{partition: p, unread: span, remainingSteps: p.store.limits.scanSteps, visitsDeleted: visitsDeleted}
 	s.merger = merger{read: read, workspace: w, reverse: reverse, prefix: findSpanPrefix(span), cursors: w.cursors}
 	s.state, s.versionCount = p.loadStateForScan()
+	if read.PrecedesGets && p.store.switches.IsEnabled(tuning.RecentRows) {
+		s.remembersRows = true
+		w.recent.selectState(s.state, s.versionCount)
+	}
 
 	outcome := segmentDone
 	for outcome == segmentDone && !s.unread.IsEmpty() {
@@ -55,6 +60,7 @@ type scan struct {
 	remainingSteps int
 	visitsDeleted  bool
 	hasMissedBlob  bool
+	remembersRows  bool
 	// lastKey is the last key that was read, if unread does not exclude it yet.
 	lastKey []byte
 
@@ -158,6 +164,9 @@ func (s *scan) visitRows(visit func(key, value []byte) bool) scanOutcome {
 			ok = s.skipTo(rest)
 			continue
 		}
+		if isVisited && s.remembersRows {
+			w.rememberCurrentKey(key, hashKey(key), value)
+		}
 		if isVisited && (!visit(key, value) || !s.reverse && !s.visitPlainRows(visit)) {
 			return scanStopped
 		}
@@ -211,6 +220,9 @@ func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 		}
 		s.read.observe(version.Commit, version.Proposal)
 		s.lastKey, s.remainingSteps = key, s.remainingSteps-1
+		if s.remembersRows {
+			s.workspace.recent.addRow(key, hashKey(key), version.Value, &version)
+		}
 		if !visit(key, version.Value) {
 			return false
 		}

@@ -39,6 +39,7 @@ const (
 	ElementRanges
 	MissCompactions
 	RelatedReads
+	RecentRows
 	PipelinedBackfill
 
 	SubqueryMerging
@@ -119,7 +120,7 @@ var optimizationNames = [optimizationCount]string{
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
-	ElementRanges: "ElementRanges", MissCompactions: "MissCompactions", RelatedReads: "RelatedReads", PipelinedBackfill: "PipelinedBackfill",
+	ElementRanges: "ElementRanges", MissCompactions: "MissCompactions", RelatedReads: "RelatedReads", RecentRows: "RecentRows", PipelinedBackfill: "PipelinedBackfill",
 }
 
 var thresholds = [thresholdCount]struct {

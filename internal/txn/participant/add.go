@@ -35,7 +35,7 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 		return next
 	}
 	usedColumns := lockRequest.Columns | kv.GetConstraintColumns(op.SumConstraints)
-	stored, ok := p.readRow(owned, p.startRead(usedColumns|row.Existence), key)
+	stored, ok := owned.Get(p.startRead(usedColumns|row.Existence), key)
 	if !ok {
 		return blocker{isMiss: true}
 	}

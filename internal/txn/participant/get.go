@@ -18,6 +18,7 @@ func (p *participant) startRead(columns row.Mask) *lsm.Read {
 	read.ObservedTimestamp = 0
 	read.Columns = columns
 	read.Filter = nil
+	read.PrecedesGets = false
 	read.Uncertain = 0
 	read.NewestCommit = 0
 	read.NewestProposal = 0
@@ -184,7 +185,7 @@ func (p *participant) readSnapshot(op *request, target *keyRead, result *wire.Re
 		}
 		return nil, blocker{other: writer}
 	}
-	stored, ok := p.readRow(target.owned, read, target.Span.Start)
+	stored, ok := target.owned.Get(read, target.Span.Start)
 	if ok && p.acceptSnapshotRead(target.owned, result) {
 		p.trackRead(target.owned, p.newTrackedRead(op, target.narrowRead(op, stored), false))
 	}
@@ -204,7 +205,7 @@ func (p *participant) readLatest(op *request, target *keyRead, result *wire.Resu
 	if writer := p.engine.findPreparedSpill(&target.Read, hlc.Max); writer != nil {
 		return nil, blocker{other: writer}
 	}
-	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start)
+	stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start)
 	if !ok {
 		return nil, blocker{isMiss: true}
 	}

@@ -140,7 +140,7 @@ func (p *participant) excludeLatchOnlySteps() {
 func (p *participant) enterLatchOnly(target *shard, op *request, result *wire.Result) {
 	if owned := p.cursor.owned; owned != nil && len(op.Keys)+len(op.Writes)+len(op.preceding) > 0 && target.isContended() &&
 		p.engine.Switches.IsEnabled(tuning.UnlatchedReads) {
-		p.early = readEarly(owned, target, op, result)
+		readEarly(owned, op, result)
 	}
 	p.acquireLatch(target)
 }
@@ -151,10 +151,6 @@ func (p *participant) leaveLatchOnly() {
 	}
 	p.furtherShards = 0
 	p.releaseLatch()
-	if p.early != nil {
-		p.early.release()
-		p.early = nil
-	}
 }
 
 // assertCentral is for the operation of p itself.

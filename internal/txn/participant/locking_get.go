@@ -40,7 +40,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	var stored []byte
 	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts {
 		var ok bool
-		stored, ok = p.readRow(target.owned, p.startRead(target.Columns&^op.UnusedColumns), key)
+		stored, ok = target.owned.Get(p.startRead(target.Columns&^op.UnusedColumns), key)
 		if !ok {
 			return nil, blocker{isMiss: true}
 		}
@@ -96,7 +96,7 @@ func (p *participant) chooseUnrequestedOrigin(isAbsent bool) locktable.Origin {
 func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRequest locktable.Request, next blocker, result *wire.Result) blocker {
 	next.isUnrequested = next.isUnwritten && kv.LockScope(op.Scope) == kv.AbsentKey
 	if kv.LockScope(op.Scope).RequiresRow() && next.other.isOpen() {
-		if stored, ok := p.readRow(target.owned, p.startRead(target.Columns), target.Span.Start); !ok {
+		if stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start); !ok {
 			return blocker{isMiss: true}
 		} else if stored == nil && (lockRequest.Preempts || op.LockTimeoutNanos > 0) {
 			p.acceptRejectedRow(op, target, result)
@@ -165,7 +165,7 @@ func (p *participant) lockIfAbsent(op *request, target *keyRead, lockRequest loc
 	key, entry, existence := target.Span.Start, target.entry, existenceRequest
 	existence.RankLimit = lockRequest.RankLimit
 	spilled := p.findSpilledConflict(key, existence) // it resets p.read, so it must precede the read of the row
-	stored, ok := p.readRow(target.owned, p.startRead(row.AllColumns), key)
+	stored, ok := target.owned.Get(p.startRead(row.AllColumns), key)
 	if !ok || spilled.isMiss {
 		return nil, blocker{isMiss: true}
 	} else if entry.ApplyBase(stored) == nil {

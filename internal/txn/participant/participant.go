@@ -130,9 +130,7 @@ type participant struct {
 	isLatchOnly   bool
 	furtherShards locktable.ShardSet
 	// shard is that of the partition which the current step uses.
-	shard *shard
-	// early is set during latch-only steps in a contended shard.
-	early  *earlyRead
+	shard  *shard
 	cursor partitionCursor
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64

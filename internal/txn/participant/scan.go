@@ -343,6 +343,7 @@ func (p *participant) scanBatch(op *request, result *wire.Result) blocker {
 	if len(op.ElementConditions) > 0 {
 		read.Filter = keyFilter{s.read.Predicate}
 	}
+	read.PrecedesGets = mode == unlockedScan
 	s.openGap(covered)
 	unread, ok := owned.Scan(read, covered, op.IsReverse, s.visitRow)
 	for callCount := 1; ok && s.lastKey == nil && !unread.IsEmpty() && op.Limit == 0 && callCount < p.scaleBatchBound(op, maxScanCalls); callCount++ {

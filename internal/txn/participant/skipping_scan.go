@@ -115,7 +115,7 @@ func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, value []
 func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Result) ([]byte, blocker) {
 	key := target.Span.Start
 	spilled := p.findSpilledLock(key)
-	stored, ok := p.readRow(target.owned, p.startRead(target.Columns), key)
+	stored, ok := target.owned.Get(p.startRead(target.Columns), key)
 	isLocked := spilled.other != nil || target.entry.FindRequestedHolder(&p.owner) != nil
 	var value []byte
 	switch {

@@ -1,13 +1,11 @@
 package participant
 
 import (
-	"bytes"
-	sync "sync"
-
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 	"spate/internal/txn/wire"
@@ -19,7 +17,7 @@ import (
 const (
 	// contentionMemory is the number of acquisitions without a wait after which a latch no longer counts as contended.
 	contentionMemory = 64
-	maxEarlyRows     = 16
+	maxEarlyRows     = lsm.RecentRowCount
 )
 
 func (s *shard) isContended() bool { return s.contention.Load() > 0 }
@@ -35,28 +33,15 @@ func (s *shard) lockAndMeasure() {
 	}
 }
 
-// earlyRead holds the latest versions of some rows of owned while its shard had changeCount.
-type earlyRead struct {
-	owned       *nodestate.Owned
-	changeCount uint64
-	rows        []earlyRow
-	read        lsm.Read
-}
-
-type earlyRow struct {
-	key, value       []byte
-	commit, proposal hlc.Timestamp
-}
-
-var earlyReadPool = sync.Pool{New: func() any { return new(earlyRead) }}
-
-// readEarly reads the first rows that op needs from owned. It needs no lock.
-func readEarly(owned *nodestate.Owned, target *shard, op *request, result *wire.Result) *earlyRead {
-	early := earlyReadPool.Get().(*earlyRead)
-	early.owned = owned
-	early.changeCount = target.changeCount.Load()
-	visitUnreadKeys(op, result, early.addRow)
-	return early
+// readEarly reads the first rows that op needs from owned, which remembers them unless a commit intervenes. It needs no lock.
+func readEarly(owned *nodestate.Owned, op *request, result *wire.Result) {
+	read, count := lsm.Read{Snapshot: hlc.Max, Columns: row.Existence}, 0
+	visitUnreadKeys(op, result, func(key []byte) {
+		if count < maxEarlyRows && owned.Range.Span().Contains(keys.GetRoute(key)) {
+			count++
+			owned.Get(&read, key)
+		}
+	})
 }
 
 // visitUnreadKeys visits the first keys whose rows op, and each operation that it carries, has yet to read.
@@ -76,37 +61,6 @@ func visitUnreadKeys(op *request, result *wire.Result, visit func(key []byte)) {
 			visit(write.Key)
 		}
 	}
-}
-
-func (r *earlyRead) addRow(key []byte) {
-	if len(r.rows) == maxEarlyRows || !r.owned.Range.Span().Contains(keys.GetRoute(key)) {
-		return
-	}
-	r.read = lsm.Read{Snapshot: hlc.Max}
-	value, ok := r.owned.Get(&r.read, key)
-	if ok {
-		r.rows = append(r.rows, earlyRow{key, value, r.read.NewestCommit, r.read.NewestProposal})
-	}
-}
-
-func (r *earlyRead) release() {
-	clear(r.rows)
-	*r = earlyRead{rows: r.rows[:0]}
-	earlyReadPool.Put(r)
-}
-
-// readRow is owned.Get, for which it uses an early read if that is still current. It may run latch-only.
-func (p *participant) readRow(owned *nodestate.Owned, read *lsm.Read, key []byte) (value []byte, ok bool) {
-	if early := p.early; early != nil && early.owned == owned && early.changeCount == p.shard.changeCount.Load() {
-		for index := range early.rows {
-			if row := &early.rows[index]; row.commit <= read.Snapshot && bytes.Equal(row.key, key) {
-				read.NewestCommit = max(read.NewestCommit, row.commit)
-				read.NewestProposal = max(read.NewestProposal, row.proposal)
-				return row.value, true
-			}
-		}
-	}
-	return owned.Get(read, key)
 }
 
 // latchGap is the part of a scan that runs without the latch.

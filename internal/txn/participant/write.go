@@ -73,7 +73,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire
 		if !ok {
 			return blocker{isMiss: true}
 		} else if !own.IsComplete() {
-			existing, ok = p.readRow(owned, p.startRead(row.Existence), write.Key)
+			existing, ok = owned.Get(p.startRead(row.Existence), write.Key)
 			if !ok {
 				return blocker{isMiss: true}
 			}
