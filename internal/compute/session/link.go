@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"spate/internal/base/delay"
 	"spate/internal/base/fifo"
 	"spate/internal/base/quota"
+	"spate/internal/base/slab"
 	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
@@ -48,7 +48,8 @@ type link struct {
 	// rowMemory holds the large rows that are encoded and not yet queued on conn.
 	rowMemory *quota.Pool
 
-	// Only the connection's reader uses the tables.
+	// Only the connection's reader uses this group.
+	payloads     slab.Slab
 	statements   [protocol.StatementSlotCount]*statement
 	settings     [protocol.SettingsSlotCount]*settings.Settings
 	reservations map[uint64]context.CancelFunc
@@ -248,7 +249,7 @@ func newErrorReply(err error) *protocol.Reply {
 }
 
 func (l *link) receiveRequest(call rpc.Request, payload []byte) {
-	encoded := bytes.Clone(payload)
+	encoded := l.payloads.Clone(payload)
 	request, err := decodeRequest(encoded)
 	if err != nil {
 		call.Fail(err)

@@ -14,26 +14,42 @@ import (
 type Directory struct {
 	// Partitions is ascending by range.
 	Partitions []*Owned
-	// ends holds the end of each partition, so that a search follows no pointers.
-	ends []keys.Abbreviation
+	// entries repeats Partitions with their bounds, so that a search follows no pointers.
+	entries []directoryEntry
+}
+
+type directoryEntry struct {
+	start, end keys.Abbreviation
+	owned      *Owned
+}
+
+func newDirectoryEntry(owned *Owned) directoryEntry {
+	return directoryEntry{keys.Abbreviate(owned.Range.Start, 0), keys.Abbreviate(owned.Range.End, 0), owned}
+}
+
+func (e *directoryEntry) startsAbove(route []byte, abbreviated *keys.Abbreviation) bool {
+	isBelow, isKnown := abbreviated.IsBelow(&e.start)
+	return isBelow || !isKnown && bytes.Compare(route, e.owned.Range.Start) < 0
+}
+
+func (e *directoryEntry) endsAbove(route []byte, abbreviated *keys.Abbreviation) bool {
+	isBelow, isKnown := abbreviated.IsBelow(&e.end)
+	return isBelow || !isKnown && bytes.Compare(route, e.owned.Range.End) < 0
 }
 
 // Clone returns a copy that later changes of ownership do not affect. It shares the partitions.
 func (d *Directory) Clone() *Directory {
-	return &Directory{Partitions: slices.Clone(d.Partitions), ends: slices.Clone(d.ends)}
+	return &Directory{Partitions: slices.Clone(d.Partitions), entries: slices.Clone(d.entries)}
 }
 
 // search returns the index of the first partition that ends above route.
 func (d *Directory) search(route []byte) int {
 	abbreviated := keys.Abbreviate(route, 0)
-	low, high := 0, len(d.Partitions)
+	low, high := 0, len(d.entries)
 	for low < high {
 		middle := (low + high) / 2
-		isBelow, isKnown := abbreviated.IsBelow(&d.ends[middle])
-		if !isKnown {
-			isBelow = bytes.Compare(route, d.Partitions[middle].Range.End) < 0
-		}
-		if isBelow {
+		entry := &d.entries[middle]
+		if isBelow, isKnown := abbreviated.IsBelow(&entry.end); isBelow || !isKnown && entry.endsAbove(route, &abbreviated) {
 			high = middle
 		} else {
 			low = middle + 1
@@ -45,12 +61,26 @@ func (d *Directory) search(route []byte) int {
 // ListFrom returns the partitions that end above route.
 func (d *Directory) ListFrom(route []byte) []*Owned { return d.Partitions[d.search(route):] }
 
+// Cursor remembers the position of the last route, whose partition the next one usually shares. Any value is valid for any Directory.
+type Cursor struct{ index int }
+
 // Find returns the partition that contains route, or nil.
-func (d *Directory) Find(route []byte) *Owned {
-	if following := d.ListFrom(route); len(following) > 0 && bytes.Compare(following[0].Range.Start, route) <= 0 {
-		return following[0]
+func (d *Directory) Find(route []byte) *Owned { return d.FindNear(&Cursor{len(d.entries)}, route) }
+
+// FindNear is Find that first tries the partition at cursor, and moves cursor to its result.
+func (d *Directory) FindNear(cursor *Cursor, route []byte) *Owned {
+	abbreviated := keys.Abbreviate(route, 0)
+	if cursor.index < len(d.entries) {
+		if entry := &d.entries[cursor.index]; entry.endsAbove(route, &abbreviated) && !entry.startsAbove(route, &abbreviated) {
+			return entry.owned
+		}
 	}
-	return nil
+	index := d.search(route)
+	if index == len(d.entries) || d.entries[index].startsAbove(route, &abbreviated) {
+		return nil
+	}
+	cursor.index = index
+	return d.entries[index].owned
 }
 
 // FindBefore returns the partition that contains the routes just below end, or nil.
@@ -70,6 +100,8 @@ type Changes struct {
 	Writes           []byte
 	Ingests          []*Ingest
 	Commit, Proposal hlc.Timestamp
+	// Cursor is a hint for the first of Writes.
+	Cursor Cursor
 }
 
 // IsEmpty reports whether c holds no version.
@@ -83,16 +115,14 @@ func (d *Directory) ApplyChanges(changes *Changes) error {
 		}
 	}
 	var write Write
-	var owned *Owned
+	cursor := changes.Cursor
 	var err error
 	for rest := changes.Writes; len(rest) > 0; {
 		rest, err = DecodeWrite(rest, &write)
 		if err != nil {
 			return err
 		}
-		if route := keys.GetRoute(write.Key); owned == nil || !owned.Range.Span().Contains(route) {
-			owned = d.Find(route)
-		}
+		owned := d.FindNear(&cursor, keys.GetRoute(write.Key))
 		if owned == nil {
 			return fmt.Errorf("write to key %x, which the node does not own", write.Key)
 		}

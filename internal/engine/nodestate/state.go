@@ -13,7 +13,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/vote"
-	"spate/internal/kv/keys"
 )
 
 // Owned is a partition that the node owns.
@@ -79,14 +78,14 @@ func (r *Record) GetTransactionID() vote.TransactionID {
 
 // replacePartitions replaces Partitions[first:end] by added.
 func (s *State) replacePartitions(first, end int, added ...*Owned) {
-	ends := make([]keys.Abbreviation, len(added))
+	entries := make([]directoryEntry, len(added))
 	for index, owned := range added {
-		ends[index] = keys.Abbreviate(owned.Range.End, 0)
+		entries[index] = newDirectoryEntry(owned)
 		owned.Sequence = s.nextSequence
 		s.nextSequence++
 	}
 	s.Partitions = slices.Replace(s.Partitions, first, end, added...)
-	s.ends = slices.Replace(s.ends, first, end, ends...)
+	s.entries = slices.Replace(s.entries, first, end, entries...)
 }
 
 // Apply advances the state by one record. It retains the writes and, for PREPARE, record itself.

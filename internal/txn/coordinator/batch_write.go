@@ -58,7 +58,7 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *wire.Requ
 	}
 	t.writtenBytes += size + len(indexes)*participant.LockOverheadBytes
 	op := t.newRequest(wire.Operation_WRITE)
-	op.Writes = make([]byte, 0, size)
+	op.Writes = t.encodedWrites.Allocate(size)
 	op.ExpectedCount = len(indexes)
 	for _, index := range indexes {
 		write := convertMutation(&mutations[index])

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/base/hlc"
+	"spate/internal/base/slab"
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
@@ -119,6 +120,7 @@ type scratch struct {
 	result             wire.Result
 	keyBuffer          [1][]byte
 	indexBuffer        [8]int
+	encodedWrites      slab.Slab
 	participantScratch participant.Scratch
 }
 

@@ -1,11 +1,11 @@
 package participant
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 
+	"spate/internal/base/slab"
 	"spate/internal/txn/wire"
 )
 
@@ -17,6 +17,7 @@ type decodedRequest struct {
 	request
 	operation       wire.Operation
 	precedingBuffer []precedingOperation
+	payloads        slab.Slab
 }
 
 var decodedRequestPool = sync.Pool{New: func() any { return new(decodedRequest) }}
@@ -25,7 +26,7 @@ var decodedRequestPool = sync.Pool{New: func() any { return new(decodedRequest) 
 func decodeRequest(payload []byte, node uint64) (*decodedRequest, error) {
 	decoded := decodedRequestPool.Get().(*decodedRequest)
 	op := &decoded.operation
-	if err := op.UnmarshalVTUnsafe(bytes.Clone(payload)); err != nil {
+	if err := op.UnmarshalVTUnsafe(decoded.payloads.Clone(payload)); err != nil {
 		return nil, fmt.Errorf("decode operation: %w", err)
 	}
 	if !wire.IsValidOperation(op, node) {

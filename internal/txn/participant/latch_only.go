@@ -24,19 +24,9 @@ const (
 	maxSpinQueueLength = 16
 )
 
-// partitionCursor remembers the partition of the last route, which the next one usually shares.
-type partitionCursor struct {
-	directory *nodestate.Directory
-	owned     *nodestate.Owned
-}
-
 // findPartition returns the partition that contains route, or nil. It needs no lock, but only under one is the result current.
 func (p *participant) findPartition(route []byte) *nodestate.Owned {
-	cursor, directory := &p.cursor, p.engine.directory.Load()
-	if cursor.directory != directory || cursor.owned == nil || !cursor.owned.Range.Span().Contains(route) {
-		*cursor = partitionCursor{directory, directory.Find(route)}
-	}
-	return cursor.owned
+	return p.engine.directory.Load().FindNear(&p.cursor, route)
 }
 
 // getNextKey returns a key of the partition that the next step of r probably uses, or nil if that step accesses no rows.
@@ -138,9 +128,9 @@ func (p *participant) excludeLatchOnlySteps() {
 
 // enterLatchOnly takes the latch that findLatchOnlyShard has returned.
 func (p *participant) enterLatchOnly(target *shard, op *request, result *wire.Result) {
-	if owned := p.cursor.owned; owned != nil && len(op.Keys)+len(op.Writes)+len(op.preceding) > 0 && target.isContended() &&
+	if len(op.Keys)+len(op.Writes)+len(op.preceding) > 0 && target.isContended() &&
 		p.engine.Switches.IsEnabled(tuning.UnlatchedReads) {
-		readEarly(owned, op, result)
+		p.readEarly(op, result)
 	}
 	p.acquireLatch(target)
 }

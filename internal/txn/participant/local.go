@@ -62,7 +62,7 @@ type Scratch struct {
 	commitRecord nodestate.Record
 	// These two describe the partition that the previous transaction used last.
 	lastShardIndex int
-	lastCursor     partitionCursor
+	lastCursor     nodestate.Cursor
 }
 
 // SaveHints lets the next transaction with scratch start at the partition that l used last.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"spate/internal/base/hlc"
+	"spate/internal/base/slab"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
@@ -88,7 +89,7 @@ type participant struct {
 	history        historyEstimate
 	catalogChanges []*wire.CatalogChange
 	catalogGate    *catalogGate
-	arena          []byte
+	slab           slab.Slab
 	memoryBytes    int64
 	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
 	countedBytes int64
@@ -131,7 +132,7 @@ type participant struct {
 	furtherShards locktable.ShardSet
 	// shard is that of the partition which the current step uses.
 	shard  *shard
-	cursor partitionCursor
+	cursor nodestate.Cursor
 	// scanNanos is the time that the scans of a remote coordinator have taken.
 	scanNanos atomic.Int64
 	// lastAcquiredAt is the highest AcquiredAt of the partitions that the running operation has used.
@@ -254,7 +255,6 @@ func (p *participant) release(failure *kv.RetryError) {
 	p.reads = nil
 	p.skippingScan = nil
 	p.waiters = nil
-	p.arena = nil
 	p.lastUsed = nil
 	p.firstUsed = nil
 	p.releaseBuffers()
@@ -273,13 +273,8 @@ func (p *participant) getBarrier() wal.Barrier {
 
 // retainBytes returns a copy of data that never changes.
 func (p *participant) retainBytes(data []byte) []byte {
-	if len(data) > cap(p.arena)-len(p.arena) {
-		p.arena = make([]byte, 0, max(len(data), min(2*cap(p.arena), 64<<10), 128))
-	}
-	offset := len(p.arena)
-	p.arena = append(p.arena, data...)
 	p.memoryBytes += int64(len(data))
-	return p.arena[offset:len(p.arena):len(p.arena)]
+	return p.slab.Clone(data)
 }
 
 // beginOperation, step and finishOperation may run latch-only.

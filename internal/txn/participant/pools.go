@@ -3,6 +3,7 @@ package participant
 import (
 	sync "sync"
 
+	"spate/internal/base/slab"
 	"spate/internal/txn/locktable"
 )
 
@@ -15,6 +16,7 @@ var bufferPool = sync.Pool{New: func() any { return new(participantBuffers) }}
 type participantBuffers struct {
 	locks, undo [16]*locktable.Lock
 	reads       [6]trackedRead
+	slab        slab.Slab
 }
 
 func (p *participant) acquireBuffers() {
@@ -22,10 +24,12 @@ func (p *participant) acquireBuffers() {
 	p.owner.SetLockBuffer(p.buffers.locks[:0])
 	p.undo = p.buffers.undo[:0]
 	p.reads = p.buffers.reads[:0]
+	p.slab = p.buffers.slab
 }
 
 func (p *participant) releaseBuffers() {
 	if p.buffers != nil {
+		p.buffers.slab, p.slab = p.slab, slab.Slab{}
 		bufferPool.Put(p.buffers)
 		p.buffers = nil
 	}

@@ -64,7 +64,7 @@ func (p *participant) logWrites(op *request, result *wire.Result) blocker {
 // dependencies into a PREPARE.
 func (p *participant) appendWrites(op *request, size int) hlc.Timestamp {
 	e := p.engine
-	writes := make([]byte, 0, size)
+	writes := p.slab.Allocate(size)
 	for write := range p.listLoggedWrites {
 		writes = nodestate.AppendWrite(writes, &write)
 	}
@@ -108,7 +108,7 @@ func (p *participant) appendCommit(record *nodestate.Record) hlc.Timestamp {
 	}
 	stamp := e.Log.Append(record)
 	e.reportRecord(stamp, record)
-	e.applyChanges(&nodestate.Changes{Writes: record.Writes, Commit: stamp, Proposal: stamp})
+	e.applyChanges(&nodestate.Changes{Writes: record.Writes, Commit: stamp, Proposal: stamp, Cursor: p.cursor})
 	for changed := range e.listShards(p.listWrittenShards()) {
 		changed.changeCount.Add(1)
 	}

@@ -170,7 +170,7 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 	scan.missedWriter = cmp.Or(undecided, scan.missedWriter)
 	scan.hasUntrackedMiss = scan.hasUntrackedMiss || hasUntrackedMiss
 	scan.newestCommit = max(scan.newestCommit, p.read.NewestCommit, owned.OldestSnapshot())
-	scan.addRead(owned, tracked, p.engine.getExactReadBytes())
+	p.addSkippingRead(scan, owned, tracked)
 	for _, key := range scan.lockedKeys {
 		if bytes.Equal(key, read.Span.Start) || read.Span.End != nil && read.Span.Contains(key) { // an abandoned batch can leave others
 			p.addLockedRowRead(op, owned, read, key)
@@ -189,7 +189,7 @@ func (p *participant) addLockedRowRead(op *request, owned *nodestate.Owned, read
 	read.Span, read.Predicate = keys.Span{Start: key}, locktable.NewPhantomPredicate(op.RowConditions, op.ElementConditions)
 	tracked := p.newTrackedRead(op, read, true)
 	scan.lockedRows.missedWriter = cmp.Or(p.rewindBeforePreparedWriters(&read, &tracked), scan.lockedRows.missedWriter)
-	scan.lockedRows.addRead(owned, tracked, p.engine.getExactReadBytes())
+	p.addSkippingRead(scan.lockedRows, owned, tracked)
 }
 
 // rewindBeforePreparedWriters makes the validation of tracked cover the prepared writers of read. It returns one of them, or nil.
@@ -200,16 +200,16 @@ func (p *participant) rewindBeforePreparedWriters(read *locktable.Read, tracked 
 	return first
 }
 
-// addRead copies the span of added, or beyond maxExactBytes summarizes it.
-func (s *skippingScan) addRead(owned *nodestate.Owned, added trackedRead, maxExactBytes int64) {
-	if s.sizeBytes > maxExactBytes {
+// addSkippingRead copies the span of added to s, or summarizes it once s is large.
+func (p *participant) addSkippingRead(s *skippingScan, owned *nodestate.Owned, added trackedRead) {
+	if s.sizeBytes > p.engine.getExactReadBytes() {
 		if s.summaries == nil {
 			s.summaries = map[summaryKey]int{}
 		}
 		s.reads = summarizeRead(s.reads, s.summaries, owned, added)
 		return
 	}
-	added.Span = keys.Span{Start: slices.Clone(added.Span.Start), End: slices.Clone(added.Span.End)}
+	added.Span = keys.Span{Start: p.slab.Clone(added.Span.Start), End: p.slab.Clone(added.Span.End)}
 	s.sizeBytes += int64(readOverheadBytes + len(added.Span.Start) + len(added.Span.End) + added.Predicate.GetSizeBytes())
 	s.reads = append(s.reads, added)
 }

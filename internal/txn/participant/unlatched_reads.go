@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"cmp"
+
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
@@ -33,11 +35,13 @@ func (s *shard) lockAndMeasure() {
 	}
 }
 
-// readEarly reads the first rows that op needs from owned, which remembers them unless a commit intervenes. It needs no lock.
-func readEarly(owned *nodestate.Owned, op *request, result *wire.Result) {
+// readEarly reads the first rows that op needs from one partition, which remembers them unless a commit intervenes. It needs no lock.
+func (p *participant) readEarly(op *request, result *wire.Result) {
 	read, count := lsm.Read{Snapshot: hlc.Max, Columns: row.Existence}, 0
+	var first *nodestate.Owned
 	visitUnreadKeys(op, result, func(key []byte) {
-		if count < maxEarlyRows && owned.Range.Span().Contains(keys.GetRoute(key)) {
+		owned := p.findPartition(keys.GetRoute(key))
+		if first = cmp.Or(first, owned); owned != nil && owned == first && count < maxEarlyRows {
 			count++
 			owned.Get(&read, key)
 		}
