@@ -1,8 +1,14 @@
 package query
 
 import (
+	"context"
+	"time"
+
 	"spate/internal/kv"
 	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/subscription"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
 )
 
 // GetReplicationSlots implements pgcatalog.Host.
@@ -17,4 +23,19 @@ func (r *Runtime) ReadLatestTimestamp() (uint64, error) {
 	defer txn.Rollback()
 	snapshot, err := txn.ExportSnapshot(r.Context)
 	return snapshot.Timestamp, err
+}
+
+// GetConnector implements ddl.Host.
+func (r *Runtime) GetConnector() *subscription.Connector { return r.engine.Connector }
+
+// RunWithHost calls run like one statement of txn in database. It has no role, except within table.Host.RunAsOwner.
+func (e *Engine) RunWithHost(ctx context.Context, txn kv.Txn, database types.OID, run func(table.Host) error) error {
+	if err := e.requireUpgraded(ctx, txn); err != nil {
+		return err
+	}
+	now := time.Now()
+	r := e.acquireRuntime(ctx, txn, &Session{DatabaseOID: database, TransactionTime: now, StatementTime: now})
+	defer r.releaseAccounts() // After a panic the runtime may be inconsistent, so it is not reused.
+	defer e.sequences.ReleaseSurplus(ctx, &r.SequenceUsage)
+	return run(r)
 }

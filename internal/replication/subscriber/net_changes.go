@@ -1,0 +1,171 @@
+package subscriber
+
+import (
+	"slices"
+
+	"spate/internal/base/collect"
+	"spate/internal/kv"
+	"spate/internal/protocol/pgoutput"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
+)
+
+// trackedRow is a row before and after the messages so far. nil is absent.
+type trackedRow struct{ stored, current []types.Value }
+
+// netChanges reduces many messages for one table to one write per row.
+type netChanges struct {
+	*target
+	// identity lists the columns by which the publisher names a row: the primary key if it sends that, and otherwise all that it sends.
+	identity       []*catalog.Column
+	usesPrimaryKey bool
+	rows           []*trackedRow
+	// byIdentity holds the rows that currently exist.
+	byIdentity map[string][]*trackedRow
+}
+
+// applyMessages applies inserts, updates and deletes that have the same Relation.
+func (t *target) applyMessages(messages []pgoutput.Message) error {
+	n := &netChanges{target: t, byIdentity: make(map[string][]*trackedRow, len(messages))}
+	for index, column := range messages[0].Relation.Columns {
+		if column.IsKey && t.columns[index].Generated == nil {
+			n.identity = append(n.identity, t.columns[index])
+		}
+	}
+	n.usesPrimaryKey = !slices.ContainsFunc(t.table.Primary.Keys, func(key *catalog.IndexKey) bool { return !slices.Contains(n.identity, t.table.Columns[key.Position]) })
+	oldIdentities := make([]string, len(messages))
+	row := make([]types.Value, len(t.table.Columns))
+	for index, message := range messages {
+		if message.Kind == pgoutput.Insert {
+			continue
+		}
+		old := message.Old
+		if old == nil {
+			old = message.New
+		}
+		if err := t.setColumns(row, old); err != nil {
+			return err
+		}
+		oldIdentities[index] = n.getIdentity(row)
+	}
+	if err := n.loadRows(oldIdentities); err != nil {
+		return err
+	}
+	for index, message := range messages {
+		if err := n.applyMessage(message, oldIdentities[index]); err != nil {
+			return err
+		}
+	}
+	return n.writeRows()
+}
+
+// getIdentity is not empty.
+func (n *netChanges) getIdentity(row []types.Value) string {
+	if n.usesPrimaryKey {
+		return string(table.AppendPrimaryKey(nil, n.table, row))
+	}
+	encoded := []byte{0}
+	for _, column := range n.identity {
+		if value := row[column.Position]; !value.IsNull() {
+			encoded = column.Type.AppendField(encoded, column.ID, value)
+		}
+	}
+	return string(encoded)
+}
+
+func (n *netChanges) trackRow(identity string, row *trackedRow) {
+	n.rows, n.byIdentity[identity] = append(n.rows, row), append(n.byIdentity[identity], row)
+}
+
+// loadRows locks and tracks the stored rows that identities name. Without the primary key, that scans the table.
+func (n *netChanges) loadRows(identities []string) error {
+	counts := make(map[string]int, len(identities))
+	var batch [][]byte
+	for _, identity := range identities {
+		if counts[identity]++; identity != "" && counts[identity] == 1 {
+			batch = append(batch, []byte(identity))
+		}
+	}
+	if len(batch) > 0 && !n.usesPrimaryKey {
+		return table.Scan(n.host, n.table, kv.Shared, func(values []types.Value) error {
+			if identity := n.getIdentity(values); len(n.byIdentity[identity]) < counts[identity] {
+				stored := collect.Map(values, types.Value.Clone)
+				n.trackRow(identity, &trackedRow{stored, stored})
+			}
+			return nil
+		})
+	}
+	decoder := table.NewFullDecoder(n.table.Primary)
+	return kv.VisitRows(n.host.GetContext(), n.host.GetTransaction(), batch, kv.ReadOptions{Mode: kv.Exclusive}, func(index int, value []byte) error {
+		if value == nil {
+			return nil
+		}
+		stored := make([]types.Value, len(n.table.Columns))
+		n.trackRow(string(batch[index]), &trackedRow{stored, stored})
+		return decoder.Decode(batch[index], value, stored)
+	})
+}
+
+func (n *netChanges) applyMessage(message pgoutput.Message, oldIdentity string) error {
+	if message.Kind == pgoutput.Insert {
+		inserted, err := n.newRow(message.New)
+		if err == nil {
+			n.trackRow(n.getIdentity(inserted), &trackedRow{current: inserted})
+		}
+		return err
+	}
+	matches := n.byIdentity[oldIdentity]
+	switch {
+	case len(matches) == 0 && message.Kind == pgoutput.Delete && n.usesPrimaryKey:
+		return nil
+	case len(matches) == 0 || len(matches) > 1 && n.usesPrimaryKey:
+		old := message.Old
+		if old == nil {
+			old = message.New
+		}
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `table "%s" differs from the publisher's`, n.table.Name).
+			WithDetail("%d rows match the changed row %q.", len(matches), collect.Map(old, func(value pgoutput.Value) []byte { return value.Text }))
+	}
+	row := matches[len(matches)-1]
+	if n.byIdentity[oldIdentity] = matches[:len(matches)-1]; message.Kind == pgoutput.Delete {
+		row.current = nil
+		return nil
+	}
+	row.current = slices.Clone(row.current)
+	if err := n.setColumns(row.current, message.New); err != nil {
+		return err
+	}
+	identity := oldIdentity
+	if message.Old != nil || !n.usesPrimaryKey {
+		identity = n.getIdentity(row.current)
+	}
+	n.byIdentity[identity] = append(n.byIdentity[identity], row)
+	return nil
+}
+
+// writeRows deletes and inserts a row that may take a unique key of another, so that the order of the rows does not matter.
+func (n *netChanges) writeRows() (err error) {
+	hasUniqueIndex := slices.ContainsFunc(n.table.Indexes, (*catalog.Index).IsDeclaredUnique)
+	for _, row := range n.rows {
+		switch {
+		case err != nil:
+			return err
+		case row.stored == nil:
+		case row.current != nil && &row.current[0] == &row.stored[0]:
+			row.current = nil
+		case row.current != nil && !hasUniqueIndex &&
+			slices.Equal(table.AppendPrimaryKey(nil, n.table, row.stored), table.AppendPrimaryKey(nil, n.table, row.current)):
+			err, row.current = n.batch.Update(n.writer, row.stored, row.current), nil
+		default:
+			err = n.batch.Delete(n.writer, row.stored)
+		}
+	}
+	for _, row := range n.rows {
+		if err == nil && row.current != nil {
+			err = n.batch.Insert(n.writer, row.current)
+		}
+	}
+	return err
+}

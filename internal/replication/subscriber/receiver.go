@@ -1,0 +1,168 @@
+package subscriber
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"spate/internal/base/collect"
+	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
+	"spate/internal/protocol/pgoutput"
+	"spate/internal/protocol/pgwire"
+	"spate/internal/sql/pgcatalog"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/subscription"
+	"spate/internal/sql/types"
+)
+
+const (
+	// A batch ends at maxBatchBytes, within a transaction if that is the only one. Each message counts with messageOverheadBytes.
+	maxBatchBytes        = 16 << 20
+	messageOverheadBytes = 256
+	statusInterval       = 500 * time.Millisecond
+	// publisherTimeout ends a silent connection, like PostgreSQL's wal_receiver_timeout.
+	publisherTimeout = time.Minute
+)
+
+// batch is a part of the stream.
+type batch struct {
+	// messages has the changes and each Begin.
+	messages []pgoutput.Message
+	// position is 0 if the batch ends within a transaction. Otherwise it follows the batch, and the publisher was there at microseconds.
+	position     uint64
+	microseconds int64
+	byteCount    int
+}
+
+// receiver reads the stream while the worker commits the previous batch.
+type receiver struct {
+	conn net.Conn
+	// confirmed is the stored position, which the publisher learns.
+	confirmed atomic.Uint64
+	// filled and emptied wake the worker and the reader.
+	filled, emptied chan struct{}
+
+	mu     sync.Mutex
+	queued batch
+}
+
+// startStream fails if the slot has passed position, which would leave a gap.
+func (w *worker) startStream(ctx context.Context, publisher *subscription.Publisher) error {
+	rows, err := publisher.Query(ctx, "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = "+types.QuoteLiteral(w.subscription.SlotName))
+	if err != nil {
+		return err
+	}
+	position := pgcatalog.LSN(w.progress.Position)
+	for _, values := range slices.Concat(rows...) {
+		if confirmed, _ := pgcatalog.ParseLSN(string(values)); position != 0 && confirmed > position {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher's slot "%s" is at %s, but only the changes before %s are applied`,
+				w.subscription.SlotName, confirmed, position).WithDetail("Another consumer has used it, or it was created again. Create the subscription again.")
+		}
+	}
+	names := strings.Join(collect.Map(w.subscription.Publications, func(name string) string { return subscription.QuoteName(name) }), ",")
+	publisher.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')",
+		subscription.QuoteName(w.subscription.SlotName), position, strings.ReplaceAll(names, "'", "''"))})
+	return subscription.ConvertError(publisher.Frontend().Flush())
+}
+
+// sendStatus also asks for a keepalive, which has the publisher's position while that sends no transaction.
+func (r *receiver) sendStatus(ctx context.Context) error {
+	for ctxtime.Sleep(ctx, statusInterval) {
+		body := pgoutput.EncodeStatusUpdate(r.confirmed.Load(), types.NewTimestamp(time.Now()).Int(), true)
+		if _, err := r.conn.Write(pgwire.AppendMessage(nil, pgwire.CopyData, body)); err != nil {
+			return subscription.ConvertError(err)
+		}
+	}
+	return nil
+}
+
+// readMessages calls onStart once the publisher streams.
+func (r *receiver) readMessages(ctx context.Context, frontend *pgproto3.Frontend, onStart func()) error {
+	var decoder pgoutput.Decoder
+	var open batch
+	isInTransaction, committedAt, deadlineSetAt := false, time.Now(), time.Time{}
+	for {
+		if time.Since(deadlineSetAt) > statusInterval {
+			deadlineSetAt = time.Now()
+			_ = r.conn.SetReadDeadline(deadlineSetAt.Add(publisherTimeout))
+		}
+		response, err := frontend.Receive()
+		var message pgoutput.Message
+		switch response := response.(type) {
+		case *pgproto3.CopyBothResponse:
+			onStart()
+		case *pgproto3.CopyData:
+			message, err = decoder.DecodeCopyData(slices.Clone(response.Data))
+			open.byteCount += len(response.Data) + messageOverheadBytes
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(response)
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			err = net.ErrClosed
+		}
+		switch {
+		case err != nil:
+			return subscription.ConvertError(err)
+		case message.Kind == pgoutput.Commit:
+			isInTransaction, committedAt, open.position, open.microseconds = false, time.Now(), message.Position, message.Microseconds
+		case message.Kind == pgoutput.Keepalive && !isInTransaction:
+			// A publisher that sends old transactions has the current time in its keepalives too.
+			if open.position = message.Position; time.Since(committedAt) >= statusInterval {
+				open.microseconds = message.Microseconds
+			}
+		case message.Kind == pgoutput.Begin || message.Old != nil || message.New != nil || message.Truncated != nil:
+			isInTransaction, open.messages = true, append(open.messages, message)
+		}
+		if open.position != 0 || isInTransaction && open.byteCount >= maxBatchBytes {
+			if err := r.addBatch(ctx, open); err != nil {
+				return err
+			}
+			open = batch{messages: open.messages[:0]}
+		}
+	}
+}
+
+// addBatch waits until the queue has room. It copies added.messages.
+func (r *receiver) addBatch(ctx context.Context, added batch) error {
+	for {
+		r.mu.Lock()
+		queued := &r.queued
+		if queued.byteCount == 0 || queued.byteCount+added.byteCount <= maxBatchBytes {
+			queued.messages, queued.byteCount = append(queued.messages, added.messages...), queued.byteCount+added.byteCount
+			queued.position, queued.microseconds = max(queued.position, added.position), max(queued.microseconds, added.microseconds)
+			r.mu.Unlock()
+			wakeup.Send(r.filled)
+			return nil
+		}
+		r.mu.Unlock()
+		select {
+		case <-r.emptied:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// takeBatch waits for a batch that is not empty.
+func (r *receiver) takeBatch(ctx context.Context) (taken batch, err error) {
+	for taken.byteCount == 0 {
+		select {
+		case <-r.filled:
+		case <-ctx.Done():
+			return taken, ctx.Err()
+		}
+		r.mu.Lock()
+		taken, r.queued = r.queued, batch{}
+		r.mu.Unlock()
+	}
+	wakeup.Send(r.emptied)
+	return taken, nil
+}
