@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"spate/internal/admission"
 	"spate/internal/base/cpu"
 	"spate/internal/base/diskcache"
@@ -33,8 +35,10 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/protocol"
 	"spate/internal/replication"
+	"spate/internal/replication/subscriber"
 	"spate/internal/rpc"
 	"spate/internal/sql"
+	"spate/internal/sql/subscription"
 	"spate/internal/sql/types"
 	"spate/internal/txn"
 )
@@ -92,6 +96,8 @@ type Config struct {
 	TakeStolenShare func() float64
 	Seed            uint64
 	Logger          *slog.Logger
+	// ConfigurePublisher is subscription.Connector.Configure.
+	ConfigurePublisher func(*pgconn.Config)
 	// Switches, ObserveRecord and ObserveCommit are for tests. See txn.Config and session.Config.
 	Switches      tuning.Switches
 	ObserveRecord func(hlc.Timestamp, *nodestate.Record)
@@ -176,10 +182,11 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		MaxIdleHistoryBytes: config.MemoryBytes + config.FixedMemoryBytes,
 	})
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
+	connector := &subscription.Connector{Configure: config.ConfigurePublisher, ReadSystemID: n.cluster.ReadSystemID}
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{
 		StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
 		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx, SpillDirectories: config.SpillDirectories, Switches: config.Switches,
-		ReplicationSlots: replication.Slots{Store: n.Store},
+		ReplicationSlots: replication.Slots{Store: n.Store}, Connector: connector,
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
@@ -234,6 +241,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.tasks.Go(n.runCompactions)
 	n.tasks.Go(n.runTailRetention)
 	n.tasks.Go(n.loadCatalog)
+	n.tasks.Go(func() {
+		subscriber.Run(n.ctx, subscriber.Config{Node: n.ID, DB: n.Engine, Engine: sqlEngine, Cluster: n.cluster, Connector: connector, Logger: n.logger})
+	})
 	return n, nil
 }
 

@@ -23,6 +23,7 @@ import (
 	"spate/internal/sql/query"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/statistics"
+	"spate/internal/sql/subscription"
 	"spate/internal/sql/types"
 )
 
@@ -58,8 +59,9 @@ type Options struct {
 	Split func(ctx context.Context, routes [][]byte) error
 	// Activity supplies spate_slow_statements and spate_lock_waits. Without it they are empty.
 	Activity pgcatalog.Activity
-	// ReplicationSlots may be nil.
+	// ReplicationSlots and Connector may be nil.
 	ReplicationSlots pgcatalog.ReplicationSlots
+	Connector        *subscription.Connector
 	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
 	Context context.Context
 	// Switches is for tests.
@@ -78,7 +80,7 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
-	e.queries.ReplicationSlots = options.ReplicationSlots
+	e.queries.ReplicationSlots, e.queries.Connector = options.ReplicationSlots, options.Connector
 	e.queries.Activity, e.queries.SpillDirectories, e.queries.Switches = options.Activity, options.SpillDirectories, options.Switches
 	e.queries.Notifications = notify.NewQueue(options.Context, db)
 	if options.Context != nil {

@@ -97,10 +97,16 @@ func Redact(text string) string {
 	return strings.Clone(text)
 }
 
+// containsPassword is also true for a subscription, whose connection URL has its password without that keyword.
 func containsPassword(text string) bool {
-	const keyword = "password"
+	return containsKeyword(text, "password") || containsKeyword(text, "subscription") && connectionOption.MatchString(text)
+}
+
+var connectionOption = regexp.MustCompile(`(?is)\b(create|alter)\b.*?\bsubscription\b.*?\bconnection\b`)
+
+func containsKeyword(text, keyword string) bool {
 	for index := 0; index+len(keyword) <= len(text); index++ {
-		if text[index]|0x20 == 'p' && strings.EqualFold(text[index:index+len(keyword)], keyword) {
+		if text[index]|0x20 == keyword[0] && strings.EqualFold(text[index:index+len(keyword)], keyword) {
 			return true
 		}
 	}

@@ -42,6 +42,8 @@ const (
 	TableLockIndex IndexID = 8
 	// NotificationIndex holds the rows of package notify.
 	NotificationIndex IndexID = 10
+	// SubscriptionIndex holds the rows of package subscription.
+	SubscriptionIndex IndexID = 11
 	// FirstLivenessIndex starts a range of indexes that no table reaches. The holder of a session-level advisory lock locks a key in one of them.
 	FirstLivenessIndex IndexID = 1 << 31
 )

@@ -64,7 +64,9 @@ func (w *worker) copyTables(ctx context.Context) error {
 	copies := make([]*tableCopy, len(tables))
 	for index, state := range tables {
 		local := schema.GetTable(state.Table)
-		source := slices.IndexFunc(published, func(t *subscription.PublishedTable) bool { return t.Name == local.Name && t.Schema == schema.GetSchemaName(local.Schema) })
+		source := slices.IndexFunc(published, func(t *subscription.PublishedTable) bool {
+			return t.Name == local.Name && t.Schema == schema.GetSchemaName(local.Schema)
+		})
 		if source < 0 {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `table "%s" is no longer published; refresh the subscription`, local.Name)
 		} else if err := w.prepareTable(ctx, state); err != nil {

@@ -36,16 +36,18 @@ type supervisor struct {
 	Config
 	workers map[types.OID]*worker
 	tasks   sync.WaitGroup
+	// hasStartedWorker is set for good, because a row that names this node keeps the others from starting its worker.
+	hasStartedWorker bool
 }
 
-// Run returns when ctx ends. The owner of a subscription's row starts its worker, unless a serving node has one. So a move of that
-// row restarts no copy.
+// Run returns when ctx ends. The owner of the subscriptions' rows starts each worker that no serving node has. So a move of those
+// rows restarts no copy.
 func Run(ctx context.Context, config Config) {
 	s := &supervisor{Config: config, workers: map[types.OID]*worker{}}
 	defer s.tasks.Wait()
 	for ctxtime.Sleep(ctx, checkInterval) {
 		maps.DeleteFunc(s.workers, func(_ types.OID, w *worker) bool { return w.hasEnded.Load() })
-		if len(s.workers) > 0 || s.isRowOwner(0) {
+		if s.hasStartedWorker || s.isRowOwner() {
 			if err := s.updateWorkers(ctx); err != nil {
 				s.Logger.Debug("cannot check the subscriptions", "error", err)
 			}
@@ -53,8 +55,8 @@ func Run(ctx context.Context, config Config) {
 	}
 }
 
-func (s *supervisor) isRowOwner(oid types.OID) bool {
-	return s.Cluster.Locate(keys.GetRoute(subscription.GetKey(oid, 0))).Owner == s.Node
+func (s *supervisor) isRowOwner() bool {
+	return s.Cluster.Locate(keys.GetRoute(subscription.GetKey(0, 0))).Owner == s.Node
 }
 
 func (s *supervisor) isServing(node uint64) bool {
@@ -78,16 +80,16 @@ func (s *supervisor) updateWorkers(ctx context.Context) error {
 		}
 	}
 	for _, defined := range catalog.List[*catalog.Subscription](schema) {
-		if !defined.IsEnabled || s.workers[defined.OID] != nil || !s.isRowOwner(0) || !s.isServing(s.Node) {
+		if !defined.IsEnabled || s.workers[defined.OID] != nil || !s.isServing(s.Node) {
 			continue
 		}
 		progress, err := subscription.ReadProgress(ctx, txn, defined.OID, kv.Snapshot)
 		if err != nil {
 			return err
-		} else if progress.Node == s.Node || progress.Revision != defined.Revision || !s.isServing(progress.Node) {
+		} else if progress.Node == s.Node || s.isRowOwner() && !s.isServing(progress.Node) {
 			w := &worker{Config: s.Config, subscription: defined, progress: progress}
 			workerCtx, stop := context.WithCancel(ctx)
-			w.stop, s.workers[defined.OID] = stop, w
+			w.stop, s.workers[defined.OID], s.hasStartedWorker = stop, w, true
 			s.tasks.Go(func() { w.run(workerCtx) })
 		}
 	}

@@ -72,7 +72,7 @@ func (w *worker) startGeneration(ctx context.Context, lastError string) error {
 		} else if next.Generation != w.progress.Generation && next.Node != w.Node {
 			return errSuperseded
 		}
-		next.Node, next.Revision, next.Generation, next.LastError = w.Node, w.subscription.Revision, next.Generation+1, lastError
+		next.Node, next.Generation, next.LastError = w.Node, next.Generation+1, lastError
 		return subscription.WriteProgress(ctx, host.GetTransaction(), w.subscription.OID, next)
 	})
 	if err == nil {

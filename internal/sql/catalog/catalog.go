@@ -29,7 +29,7 @@ type Catalog struct {
 	typeOwners map[qualifiedName]Object
 	types      map[types.OID]*types.Type
 	references map[types.OID][]*ForeignKey
-	// hasOtherSchemas is set if c holds a schema or a publication of another database.
+	// hasOtherSchemas is set if c holds a schema, publication or subscription of another database.
 	hasOtherSchemas bool
 	derived         sync.Map
 }
@@ -85,6 +85,8 @@ func (c *Catalog) addObject(object Object) {
 	case *Extension:
 		c.extensions[header.Name] = object
 	case *Publication:
+		c.hasOtherSchemas = c.hasOtherSchemas || !c.IsSelected(object.Database)
+	case *Subscription:
 		c.hasOtherSchemas = c.hasOtherSchemas || !c.IsSelected(object.Database)
 	case *Function, *Enum, *Domain:
 	case *Table:

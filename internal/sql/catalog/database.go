@@ -43,8 +43,11 @@ func (c *Catalog) IsSelected(database types.OID) bool {
 
 // GetContainingDatabase returns the database of object, or 0 if every database has it.
 func (c *Catalog) GetContainingDatabase(object Object) types.OID {
-	if publication, isPublication := object.(*Publication); isPublication {
-		return publication.Database
+	switch object := object.(type) {
+	case *Publication:
+		return object.Database
+	case *Subscription:
+		return object.Database
 	}
 	header := object.GetHeader()
 	schema, isInSchema := c.objects[cmp.Or(header.Schema, header.OID)].(*Schema)

@@ -34,19 +34,20 @@ type Allocations struct {
 
 // envelope is the stored form of an object. One field besides Version is set.
 type envelope struct {
-	Version     int
-	Allocations *Allocations `json:",omitempty"`
-	Schema      *Schema      `json:",omitempty"`
-	Enum        *Enum        `json:",omitempty"`
-	Domain      *Domain      `json:",omitempty"`
-	Extension   *Extension   `json:",omitempty"`
-	Table       *Table       `json:",omitempty"`
-	View        *View        `json:",omitempty"`
-	Sequence    *Sequence    `json:",omitempty"`
-	Function    *Function    `json:",omitempty"`
-	Role        *Role        `json:",omitempty"`
-	Database    *Database    `json:",omitempty"`
-	Publication *Publication `json:",omitempty"`
+	Version      int
+	Allocations  *Allocations  `json:",omitempty"`
+	Schema       *Schema       `json:",omitempty"`
+	Enum         *Enum         `json:",omitempty"`
+	Domain       *Domain       `json:",omitempty"`
+	Extension    *Extension    `json:",omitempty"`
+	Table        *Table        `json:",omitempty"`
+	View         *View         `json:",omitempty"`
+	Sequence     *Sequence     `json:",omitempty"`
+	Function     *Function     `json:",omitempty"`
+	Role         *Role         `json:",omitempty"`
+	Database     *Database     `json:",omitempty"`
+	Publication  *Publication  `json:",omitempty"`
+	Subscription *Subscription `json:",omitempty"`
 }
 
 // Encode returns the stored form of an object that the caller owns, or of *Allocations.
@@ -77,6 +78,8 @@ func Encode(object any) ([]byte, error) {
 		stored.Database = object
 	case *Publication:
 		stored.Publication = object
+	case *Subscription:
+		stored.Subscription = object
 	default:
 		return nil, sqlerr.New(sqlerr.InternalError, "%T is not a stored catalog object", object)
 	}
@@ -126,6 +129,8 @@ func (e *envelope) getObject() Object {
 		return e.Database
 	case e.Publication != nil:
 		return e.Publication
+	case e.Subscription != nil:
+		return e.Subscription
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ type Subscription struct {
 	// SlotName is empty for NONE.
 	SlotName  string `json:",omitempty"`
 	IsEnabled bool   `json:",omitempty"`
+	// Revision counts the ALTER statements.
+	Revision int
 	// SystemID identifies the cluster that may use the slot. A branch or a restored backup would take changes away from it.
 	SystemID int64
 }

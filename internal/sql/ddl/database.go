@@ -89,6 +89,9 @@ func (c *change) vacateDatabase(statement *ast.DropdbStmt) (*catalog.Database, e
 
 func (c *change) removeDatabase(database *catalog.Database) error {
 	members, err := c.schema.SelectDatabase(database.OID)
+	if err == nil {
+		err = checkNoSubscription(catalog.List[catalog.Object](members))
+	}
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/subscription"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -17,6 +18,8 @@ import (
 type Host interface {
 	table.Host
 	GetSequences() *table.Sequences
+	// GetConnector returns nil if the engine is not part of a cluster.
+	GetConnector() *subscription.Connector
 	// GetProgress returns the same value for the whole client statement.
 	GetProgress() *Progress
 	// CheckTableUnused fails if a statement that has called this one depends on the layout of target.
@@ -67,7 +70,7 @@ func IsSchemaStatement(statement *ast.Node) bool { return findHandler(statement)
 // IsStandalone reports whether statement cannot run in a transaction block.
 func IsStandalone(statement *ast.Node) bool {
 	return statement.GetIndexStmt().GetConcurrent() || statement.GetDropStmt().GetConcurrent() || statement.GetVacuumStmt().GetIsVacuumcmd() ||
-		statement.GetCreatedbStmt() != nil || statement.GetDropdbStmt() != nil
+		statement.GetCreatedbStmt() != nil || statement.GetDropdbStmt() != nil || mayChangeRemoteSlot(statement)
 }
 
 // Execute runs statement in the transaction of host. It does not modify statement.
@@ -167,6 +170,12 @@ func findHandler(statement *ast.Node) *handler {
 		return newHandler("CREATE PUBLICATION", node.CreatePublicationStmt, (*change).createPublication)
 	case *ast.Node_AlterPublicationStmt:
 		return newHandler("ALTER PUBLICATION", node.AlterPublicationStmt, (*change).alterPublication)
+	case *ast.Node_CreateSubscriptionStmt:
+		return newHandler("CREATE SUBSCRIPTION", node.CreateSubscriptionStmt, (*change).createSubscription)
+	case *ast.Node_AlterSubscriptionStmt:
+		return newHandler("ALTER SUBSCRIPTION", node.AlterSubscriptionStmt, (*change).alterSubscription)
+	case *ast.Node_DropSubscriptionStmt:
+		return newHandler("DROP SUBSCRIPTION", node.DropSubscriptionStmt, (*change).dropSubscription)
 	case *ast.Node_ConstraintsSetStmt:
 		return newHandler("SET CONSTRAINTS", node.ConstraintsSetStmt, (*change).setConstraints).withoutLock()
 	case *ast.Node_VacuumStmt:

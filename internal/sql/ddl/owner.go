@@ -142,6 +142,9 @@ func (c *change) dropOwned(statement *ast.DropOwnedStmt) error {
 		return err
 	}
 	owned = slices.DeleteFunc(owned, func(object catalog.Object) bool { return object.GetKind() == "database" })
+	if err := checkNoSubscription(owned); err != nil {
+		return err
+	}
 	return c.dropObjects(owned, statement.Behavior == ast.DropBehavior_DROP_CASCADE)
 }
 

@@ -140,6 +140,8 @@ func (c *change) checkNewName(object catalog.Object, schema types.OID, name stri
 		return c.checkSchemaName(name)
 	case *catalog.Publication:
 		return c.checkPublicationName(name)
+	case *catalog.Subscription:
+		return sqlerr.NewUnsupported("ALTER SUBSCRIPTION ... RENAME")
 	case *catalog.Extension:
 		return sqlerr.NewUnsupported("ALTER EXTENSION")
 	case *catalog.Enum, *catalog.Domain:

@@ -102,6 +102,8 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 		return c.schema.ResolveDatabase(name.GetString_().GetSval())
 	case ast.ObjectType_OBJECT_PUBLICATION:
 		return c.resolvePublication(name.GetString_().GetSval())
+	case ast.ObjectType_OBJECT_SUBSCRIPTION:
+		return c.resolveSubscription(name.GetString_().GetSval())
 	case ast.ObjectType_OBJECT_EXTENSION:
 		return c.resolveExtension(name.GetString_().GetSval())
 	case ast.ObjectType_OBJECT_FUNCTION, ast.ObjectType_OBJECT_PROCEDURE, ast.ObjectType_OBJECT_ROUTINE:

@@ -20,6 +20,8 @@ var fixedSubscriptionOptions = map[string]string{
 	"two_phase": "false", "disable_on_error": "false", "run_as_owner": "false", "failover": "false", "origin": "any",
 }
 
+var creationOptionNames = []string{"connect", "enabled", "create_slot", "copy_data", "slot_name"}
+
 // subscriptionOptions holds the options of a statement.
 type subscriptionOptions struct {
 	flags map[string]bool
@@ -56,6 +58,15 @@ func parseSubscriptionOptions(nodes []*ast.Node, allowedNames ...string) (result
 		}
 	}
 	return result, err
+}
+
+// mayChangeRemoteSlot reports whether statement can have an effect on a publisher, which no rollback undoes.
+func mayChangeRemoteSlot(statement *ast.Node) bool {
+	if creation := statement.GetCreateSubscriptionStmt(); creation != nil {
+		options, err := parseSubscriptionOptions(creation.Options, creationOptionNames...)
+		return err == nil && options.isOn("connect", true) && options.isOn("create_slot", true)
+	}
+	return statement.GetDropSubscriptionStmt() != nil
 }
 
 // getConnector refuses all but superusers, because a subscription connects from the compute nodes to any host.
@@ -102,7 +113,7 @@ func (c *change) createSubscription(statement *ast.CreateSubscriptionStmt) error
 	} else if c.schema.FindSubscription(statement.Subname) != nil {
 		return sqlerr.New(sqlerr.DuplicateObject, `subscription "%s" already exists`, statement.Subname)
 	}
-	options, err := parseSubscriptionOptions(statement.Options, "connect", "enabled", "create_slot", "copy_data", "slot_name")
+	options, err := parseSubscriptionOptions(statement.Options, creationOptionNames...)
 	connects := options.isOn("connect", true)
 	if err != nil {
 		return err
@@ -166,6 +177,7 @@ func (c *change) refreshTables(target *catalog.Subscription, publisher *subscrip
 	return err
 }
 
+// resolveSubscription returns a copy that the caller may modify.
 func (c *change) resolveSubscription(name string) (*catalog.Subscription, error) {
 	if _, err := c.getConnector(); err != nil {
 		return nil, err
@@ -177,7 +189,6 @@ func (c *change) resolveSubscription(name string) (*catalog.Subscription, error)
 
 // alterSubscription always raises the revision, which restarts the worker.
 func (c *change) alterSubscription(statement *ast.AlterSubscriptionStmt) error {
-	c.isAdditive, c.isAnnotation = true, true
 	target, err := c.resolveSubscription(statement.Subname)
 	if err != nil {
 		return err
@@ -210,7 +221,6 @@ func (c *change) alterSubscription(statement *ast.AlterSubscriptionStmt) error {
 }
 
 func (c *change) dropSubscription(statement *ast.DropSubscriptionStmt) error {
-	c.isAdditive, c.isAnnotation = true, true
 	ctx, txn := c.host.GetContext(), c.host.GetTransaction()
 	target, err := c.resolveSubscription(statement.Subname)
 	if err != nil {

@@ -122,7 +122,7 @@ type rowsKey struct {
 // IsVolatile reports whether the rows of t depend on more than the catalog, the role, the search path and IntervalStyle.
 func (t *Table) IsVolatile() bool {
 	return t.Name == "pg_settings" || t.Name == "pg_sequences" || t.Name == "pg_stat_activity" || t.Name == "pg_cursors" ||
-		t.Name == "pg_replication_slots" || strings.HasPrefix(t.Name, "spate_")
+		t.Name == "pg_replication_slots" || t.Name == "pg_subscription_rel" || strings.HasPrefix(t.Name, "spate_")
 }
 
 // FormatComparable returns a text that is not empty, and equal for identical values of type t.

@@ -36,7 +36,9 @@ func (b *builder) visitSubscriptions(visit func(*catalog.Subscription, subscript
 	}
 }
 
-func formatPosition(position uint64) any { return chooseValue(position != 0, LSN(position).String(), nil) }
+func formatPosition(position uint64) any {
+	return chooseValue(position != 0, LSN(position).String(), nil)
+}
 
 func (b *builder) fillSubscriptionTables() {
 	b.visitSubscriptions(func(defined *catalog.Subscription, _ subscription.Progress, tables []subscription.TableState) {

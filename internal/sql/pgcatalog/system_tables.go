@@ -25,8 +25,9 @@ var catalogFillers = map[string]func(*builder){
 	},
 	"pg_publication": (*builder).fillPublications, "pg_publication_tables": (*builder).fillPublicationTables,
 	"pg_publication_rel": (*builder).fillPublicationMembers, "pg_publication_namespace": (*builder).fillPublicationMembers,
-	"pg_replication_slots": (*builder).fillReplicationSlots,
-	"pg_rewrite":           (*builder).fillRules,
+	"pg_replication_slots": (*builder).fillReplicationSlots, "pg_subscription": (*builder).fillSubscriptions,
+	"pg_subscription_rel": (*builder).fillSubscriptionTables, "spate_subscriptions": (*builder).fillSubscriptionProgress,
+	"pg_rewrite": (*builder).fillRules,
 	"pg_init_privs": func(b *builder) {
 		system := b.Catalog.GetObject(catalog.SystemSchemaOID)
 		b.addRow(columns{

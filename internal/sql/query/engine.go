@@ -22,6 +22,7 @@ import (
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/statistics"
+	"spate/internal/sql/subscription"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -33,6 +34,7 @@ type Engine struct {
 	SpillDirectories []string
 	Activity         pgcatalog.Activity
 	ReplicationSlots pgcatalog.ReplicationSlots
+	Connector        *subscription.Connector
 	Statistics       *statistics.Cache
 	Notifications    *notify.Queue
 
