@@ -81,6 +81,7 @@ func (c *consumer) checkBalances() error {
 // runAttempts calls attempt with a random proxy until it succeeds. Only a wrong stream and the end of ctx are failures.
 func runAttempts(ctx context.Context, t *testing.T, c *Cluster, random *rand.Rand, attempt func(context.Context, *Proxy) error) {
 	for err := errNotConnected; err != nil; time.Sleep(100 * time.Millisecond) {
+		previousErr := err
 		if proxies := c.ListProxies(); len(proxies) > 0 {
 			target := pickRandom(random, proxies)
 			attemptCtx, cancel := context.WithCancel(ctx)
@@ -90,44 +91,43 @@ func runAttempts(ctx context.Context, t *testing.T, c *Cluster, random *rand.Ran
 			cancel()
 		}
 		if errors.Is(err, errWrongStream) || getSQLState(err) == "XX000" || getSQLState(err) == "55000" || err != nil && ctx.Err() != nil {
-			assert.NoError(t, err)
+			assert.NoError(t, err, "the previous attempt: %v", previousErr)
 			return
 		}
 	}
 }
 
-// TestRandomStream copies the tables and follows their stream under random faults. scripts/simulate runs more seeds.
-func TestRandomStream(t *testing.T) {
-	markParallel(t)
-	count, counters := uint64(2), Counters{}
+// listStreamSeeds returns two seeds, unless the flag -seeds is set.
+func listStreamSeeds() (seeds []uint64) {
+	count := uint64(2)
 	flag.Visit(func(set *flag.Flag) {
 		if set.Name == "seeds" {
 			count = *seedCount
 		}
 	})
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		options := drawOptions(seed)
-		if options.HistoryPeriod = history.DefaultPeriod; seed%2 == 0 {
-			options.Switches = tuning.NewSwitches(tuning.Lower(tuning.LoggedBytes), tuning.Lower(tuning.BulkInsertBytes), tuning.Lower(tuning.BlobBytes))
-		}
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			Run(t, options, func(t *testing.T, c *Cluster) { runRandomStream(t, c, counters) })
-		})
+	for index := range count {
+		seeds = append(seeds, *firstSeed+index)
 	}
-	printCounters(counters)
+	return seeds
 }
 
-func runRandomStream(t *testing.T, c *Cluster, counters Counters) {
-	seed := c.options.Seed
-	admin := startSQLClient(t, c)
-	c.StartProxy()
-	admin.mustRunScript(streamedSchema)
-	var tasks sync.WaitGroup
-	deadline := time.Now().Add(faultDuration)
+// drawStreamOptions lets the small transactions of an even seed commit by reference.
+func drawStreamOptions(seed uint64) Options {
+	options := drawOptions(seed)
+	if options.HistoryPeriod = history.DefaultPeriod; seed%2 == 0 {
+		options.Switches = tuning.NewSwitches(tuning.Lower(tuning.LoggedBytes), tuning.Lower(tuning.BulkInsertBytes), tuning.Lower(tuning.BlobBytes))
+	}
+	return options
+}
+
+// runStreamedWorkload changes the tables under random faults, kills all nodes, and changes them again. It returns a live client.
+func runStreamedWorkload(t *testing.T, c *Cluster) *sqlClient {
+	var clients sync.WaitGroup
+	seed, deadline := c.options.Seed, time.Now().Add(faultDuration)
 	for index := range clientCount / 2 {
 		random := rand.New(rand.NewPCG(seed, uint64(16+index)))
 		client := newSQLClient(t, c, random)
-		tasks.Go(func() {
+		clients.Go(func() {
 			for ; time.Now().Before(deadline); time.Sleep(time.Duration(random.IntN(40)) * time.Millisecond) {
 				if _, err := client.runScript(drawStreamedTransaction(random, index == 0)); err != nil {
 					_, _ = client.runScript("ROLLBACK")
@@ -135,7 +135,32 @@ func runRandomStream(t *testing.T, c *Cluster, counters Counters) {
 			}
 		})
 	}
-	follower, random := &consumer{process: c.NewProcess("consumer")}, rand.New(rand.NewPCG(seed, 9))
+	c.InjectFaults(seed, faultDuration, func(random *rand.Rand) []byte {
+		return keys.AppendInteger(keys.AppendGroup(nil, keys.FirstUserID), int64(random.IntN(streamedAccountCount)))
+	})
+	clients.Wait()
+	c.KillNodes()
+	admin := startSQLClient(t, c)
+	admin.mustRunScript("UPDATE accounts SET note = 'last'; UPDATE items SET amount = amount + 1; INSERT INTO loads VALUES (-1, 0); INSERT INTO events VALUES (-1, 0)")
+	return admin
+}
+
+// TestRandomStream copies the tables and follows their stream under random faults. scripts/simulate runs more seeds.
+func TestRandomStream(t *testing.T) {
+	markParallel(t)
+	counters := Counters{}
+	for _, seed := range listStreamSeeds() {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			Run(t, drawStreamOptions(seed), func(t *testing.T, c *Cluster) { runRandomStream(t, c, counters) })
+		})
+	}
+	printCounters(counters)
+}
+
+func runRandomStream(t *testing.T, c *Cluster, counters Counters) {
+	startSQLClient(t, c).mustRunScript(streamedSchema)
+	c.StartProxy()
+	follower, random := &consumer{process: c.NewProcess("consumer")}, rand.New(rand.NewPCG(c.options.Seed, 9))
 	follower.checkTransaction = func(messages []pgoutput.Message) error {
 		for _, message := range messages {
 			counters["stream."+string(message.Kind)]++
@@ -159,14 +184,7 @@ func runRandomStream(t *testing.T, c *Cluster, counters Counters) {
 			})
 		}
 	})
-	c.InjectFaults(seed, faultDuration, func(random *rand.Rand) []byte {
-		return keys.AppendInteger(keys.AppendGroup(nil, keys.FirstUserID), int64(random.IntN(streamedAccountCount)))
-	})
-	tasks.Wait()
-	c.KillNodes()
-	admin = startSQLClient(t, c)
-	// A transaction whose client has lost its proxy may still commit, but not after this one.
-	admin.mustRunScript("UPDATE accounts SET note = 'last'; UPDATE items SET amount = amount + 1; INSERT INTO loads VALUES (-1, 0); INSERT INTO events VALUES (-1, 0)")
+	admin := runStreamedWorkload(t, c)
 	end.Store(readCurrentPosition(t, admin))
 	following.Wait()
 	require.False(t, t.Failed())

@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/base/collect"
 	"spate/internal/protocol/pgoutput"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
 	"spate/internal/sql/pgcatalog"
@@ -37,11 +36,6 @@ type consumer struct {
 	process *Process
 	// checkTransaction may be nil.
 	checkTransaction func([]pgoutput.Message) error
-}
-
-func decodeResultRows(result *pgconn.Result) []pgoutputtest.Row {
-	names := collect.Map(result.FieldDescriptions, func(field pgconn.FieldDescription) string { return field.Name })
-	return collect.Map(result.Rows, func(values [][]byte) pgoutputtest.Row { return pgoutputtest.NewRow(names, values) })
 }
 
 func queryColumn(ctx context.Context, conn *pgconn.PgConn, statement string, column int) (string, error) {
@@ -79,7 +73,7 @@ func (c *consumer) copyTables(ctx context.Context, target *Proxy, tables map[str
 		}
 		result := reader.ExecParams(ctx, "SELECT * FROM "+name, nil, nil, nil, nil).Read()
 		err = result.Err
-		for _, row := range decodeResultRows(result) {
+		for _, row := range pgoutputtest.DecodeResult(result) {
 			err = errors.Join(err, tables[name].Insert(row))
 		}
 	}
@@ -170,7 +164,7 @@ func (c *consumer) catchUp(t *testing.T, admin *sqlClient, usesSlotPosition bool
 
 func (c *consumer) requireEqualTables(t *testing.T, admin *sqlClient) {
 	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
-		expected := decodeResultRows(admin.mustRunScript("SELECT * FROM " + name)[0])
+		expected := pgoutputtest.DecodeResult(admin.mustRunScript("SELECT * FROM " + name)[0])
 		require.Equal(t, pgoutputtest.FormatRows(expected), pgoutputtest.FormatRows(c.Tables[name].ListRows()), "table %s", name)
 	}
 }

@@ -108,11 +108,11 @@ func TestStreamHasTheRowsOfACommitByReference(t *testing.T) {
 
 func TestSlotIsLostPastTheHistory(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: 8 * time.Second}, func(f *streamFixture) {
-		const statusQuery = "SELECT wal_status FROM pg_replication_slots"
-		require.Equal(f, "reserved\n", queryText(f.admin, statusQuery))
+		const slotQuery = "SELECT wal_status FROM pg_replication_slots"
+		require.Equal(f, "reserved\n", queryText(f.admin, slotQuery))
 		f.admin.mustRunScript("DELETE FROM items")
 		time.Sleep(10 * time.Second)
-		require.Equal(f, "lost\n", queryText(f.admin, statusQuery))
+		require.Equal(f, "lost\n", queryText(f.admin, slotQuery))
 		require.ErrorContains(f, f.catchUp(f.T, f.admin, true), "the replication slot is lost")
 	})
 }

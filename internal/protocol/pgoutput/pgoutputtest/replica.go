@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"spate/internal/base/collect"
 	"spate/internal/protocol/pgoutput"
 )
@@ -23,6 +25,12 @@ func NewRow(names []string, values [][]byte) Row {
 		}
 	}
 	return row
+}
+
+// DecodeResult returns the rows of a query.
+func DecodeResult(result *pgconn.Result) []Row {
+	names := collect.Map(result.FieldDescriptions, func(field pgconn.FieldDescription) string { return field.Name })
+	return collect.Map(result.Rows, func(values [][]byte) Row { return NewRow(names, values) })
 }
 
 // Format returns the values of columns, or of all if there are none.

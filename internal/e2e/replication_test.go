@@ -1,0 +1,222 @@
+//go:build faults
+
+package e2e
+
+import (
+	"context"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/collect"
+	"spate/internal/ops/admin"
+	"spate/internal/protocol/pgoutput"
+	"spate/internal/protocol/pgoutput/pgoutputtest"
+	"spate/internal/sql/pgtest"
+	"spate/internal/sql/types"
+)
+
+// server is a database of Spate or PostgreSQL. Each call has its own connection, so it outlives faults.
+type server struct {
+	t   *testing.T
+	dsn string
+}
+
+// createPostgresDatabase skips the test without a reference server. That needs wal_level=logical.
+func createPostgresDatabase(t *testing.T) server {
+	result := pgtest.Connect(t, nil).ExecParams(t.Context(), "SELECT current_database()", nil, nil, nil, nil).Read()
+	require.NoError(t, result.Err)
+	dsn, separator := os.Getenv(pgtest.DSNVariable), "?"
+	if strings.Contains(dsn, "?") {
+		separator = "&"
+	}
+	return server{t, dsn + separator + "dbname=" + string(result.Rows[0][0])}
+}
+
+func (s server) tryQuery(statements string) (rows []pgoutputtest.Row, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	conn, err := pgconn.Connect(ctx, s.dsn)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx)
+	results, err := conn.Exec(ctx, statements).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	return pgoutputtest.DecodeResult(results[len(results)-1]), nil
+}
+
+func (s server) query(statements string) []pgoutputtest.Row {
+	rows, err := s.tryQuery(statements)
+	require.NoError(s.t, err, statements)
+	return rows
+}
+
+func (s server) waitUntil(condition string) {
+	WaitUntil(s.t, 2*time.Minute, condition, func() bool {
+		rows, _ := s.tryQuery("SELECT (" + condition + ") AS holds")
+		return len(rows) > 0 && rows[0]["holds"] == "t"
+	})
+}
+
+func (s server) readPosition() string { return s.query("SELECT pg_current_wal_lsn() AS lsn")[0]["lsn"] }
+
+func (s server) readTables() map[string][]string {
+	tables := map[string][]string{}
+	for _, table := range s.query("SELECT tablename FROM pg_tables WHERE schemaname = 'public'") {
+		tables[table["tablename"]] = pgoutputtest.FormatRows(s.query("SELECT * FROM " + table["tablename"]))
+	}
+	return tables
+}
+
+func requireEqualTables(t *testing.T, expected, actual map[string][]string) {
+	require.ElementsMatch(t, slices.Collect(maps.Keys(expected)), slices.Collect(maps.Keys(actual)))
+	for name, rows := range expected {
+		require.Len(t, actual[name], len(rows), name)
+		for index, row := range rows {
+			require.Equal(t, row, actual[name][index], name)
+		}
+	}
+}
+
+func runProgram(t *testing.T, name string, arguments ...string) string {
+	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s: %s", name, output)
+	return string(output)
+}
+
+func copySchema(t *testing.T, source, target server) {
+	path := filepath.Join(t.TempDir(), "schema")
+	runProgram(t, "pg_dump", "--jobs=2", "--format=directory", "--no-publications", "--file", path, source.dsn)
+	runProgram(t, "pg_restore", "--schema-only", "--no-owner", "--exit-on-error", "--dbname", target.dsn, path)
+}
+
+// replayFile replays the output of pg_recvlogical, which repeats what it has not confirmed after each reconnection.
+func replayFile(t *testing.T, path string, replica *pgoutputtest.Replica) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var decoder pgoutput.Decoder
+	for isRepeated := false; len(data) > 0; data = data[1:] {
+		var message pgoutput.Message
+		message, data, err = decoder.DecodeMessage(data)
+		require.NoError(t, err)
+		if message.Kind == pgoutput.Begin {
+			replica.Reset()
+			isRepeated = message.Position < replica.Position
+		} else if message.Kind == pgoutput.Describe && replica.Tables[message.Relation.Name].KeyColumns == nil {
+			keys := collect.Filter(message.Relation.Columns, func(column pgoutput.Column) bool { return column.IsKey && !message.Relation.HasFullIdentity })
+			replica.Tables[message.Relation.Name].KeyColumns = collect.Map(keys, func(column pgoutput.Column) string { return column.Name })
+		}
+		if !isRepeated {
+			_, err = replica.Apply(message)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestPostgresFollowsTheOnSaleUnderFaults(t *testing.T) {
+	postgres := createPostgresDatabase(t)
+	c := StartCluster(t, "--min-nodes", "3", "--max-nodes", "3")
+	spate := server{t, c.DSN}
+	spate.query("CREATE PUBLICATION sale FOR ALL TABLES")
+	runProgram(t, "pg_recvlogical", "--dbname", spate.dsn, "--slot=file", "--plugin=pgoutput", "--create-slot")
+	path := filepath.Join(t.TempDir(), "stream")
+	receiver := exec.CommandContext(t.Context(), "pg_recvlogical", "--dbname", spate.dsn, "--slot=file", "--start", "--file", path,
+		"--status-interval=1", "--fsync-interval=1", "--option=proto_version=1", "--option=publication_names=sale")
+	require.NoError(t, receiver.Start())
+
+	s := loadSale(t, c, "--rate 500 --duration 20s --partitions 16 --customers 5000")
+	copySchema(t, spate, postgres)
+	s.runDuring(func() {
+		time.Sleep(time.Second)
+		postgres.query("CREATE SUBSCRIPTION follower CONNECTION " + types.QuoteLiteral(spate.dsn) + " PUBLICATION sale")
+		t.Cleanup(func() {
+			postgres.query("ALTER SUBSCRIPTION follower DISABLE; ALTER SUBSCRIPTION follower SET (slot_name = NONE)")
+			postgres.query("DROP SUBSCRIPTION follower")
+		})
+		for _, role := range []string{admin.RoleCompute, admin.RoleProxy, admin.RoleCompute} {
+			time.Sleep(4 * time.Second)
+			WaitUntil(t, time.Minute, "a process of role "+role+" serves", func() bool { return len(c.ListServing(role)) > 0 })
+			c.Signal(syscall.SIGKILL, c.ListServing(role)[0])
+		}
+		time.Sleep(3 * time.Second)
+	})
+	postgres.waitUntil("SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel")
+	spate.waitUntil("SELECT count(*) = 0 FROM pg_stat_activity WHERE state = 'active' AND application_name NOT IN ('follower', 'pg_recvlogical') AND pid <> pg_backend_pid()")
+	spate.waitUntil("SELECT count(*) = 2 FROM pg_replication_slots WHERE slot_name IN ('follower', 'file') AND confirmed_flush_lsn >= '" + spate.readPosition() + "'")
+	require.NoError(t, receiver.Process.Signal(os.Interrupt))
+	require.NoError(t, receiver.Wait())
+
+	expected, replayed := spate.readTables(), map[string][]string{}
+	require.NotEmpty(t, expected["holds"])
+	requireEqualTables(t, expected, postgres.readTables())
+	replica := &pgoutputtest.Replica{Tables: map[string]*pgoutputtest.Table{}}
+	for name := range expected {
+		replica.Tables[name] = &pgoutputtest.Table{}
+	}
+	replayFile(t, path, replica)
+	for name, table := range replica.Tables {
+		replayed[name] = pgoutputtest.FormatRows(table.ListRows())
+	}
+	requireEqualTables(t, expected, replayed)
+}
+
+func killSubscriptionWorker(t *testing.T, c *Cluster) {
+	id := server{t, c.DSN}.query("SELECT node FROM spate_subscriptions")[0]["node"]
+	nodes := collect.Filter(c.ListServing(admin.RoleCompute), func(node admin.Node) bool { return node.ID == id })
+	require.Len(t, nodes, 1)
+	c.Signal(syscall.SIGKILL, nodes...)
+}
+
+// The steps are those of docs/migration.md.
+func TestCutOverFromPostgresAndBack(t *testing.T) {
+	postgres := createPostgresDatabase(t)
+	c := StartCluster(t, "--min-nodes", "3", "--max-nodes", "3")
+	spate := server{t, c.DSN}
+	runProgram(t, "pgbench", "--initialize", "--scale=2", "--foreign-keys", postgres.dsn)
+	postgres.query(`CREATE TABLE documents (id serial PRIMARY KEY, name text UNIQUE, body text); ALTER TABLE documents ALTER body SET STORAGE EXTERNAL;
+		INSERT INTO documents (name, body) VALUES ('a', repeat('a', 20000)), ('b', '')`)
+	copySchema(t, postgres, spate)
+	postgres.query("CREATE PUBLICATION to_spate FOR ALL TABLES")
+
+	load := exec.CommandContext(t.Context(), "pgbench", "--no-vacuum", "--client=4", "--jobs=2", "--time=10", "--rate=4000", postgres.dsn)
+	require.NoError(t, load.Start())
+	slotName := "from_postgres_" + strconv.Itoa(os.Getpid())
+	spate.query("CREATE SUBSCRIPTION from_postgres CONNECTION " + types.QuoteLiteral(postgres.dsn) + " PUBLICATION to_spate WITH (slot_name = " + slotName + ")")
+	spate.waitUntil("SELECT count(*) > 0 FROM pg_subscription_rel WHERE srsubstate <> 'i'")
+	killSubscriptionWorker(t, c)
+	spate.waitUntil("SELECT applied_lsn IS NOT NULL FROM spate_subscriptions")
+	killSubscriptionWorker(t, c)
+	postgres.query(`UPDATE documents SET name = 'c' WHERE id = 1; UPDATE documents SET name = 'a' WHERE id = 2; UPDATE documents SET name = 'b', id = -1 WHERE id = 1;
+		INSERT INTO documents (body) SELECT 'large' FROM generate_series(1, 70000)`)
+	require.NoError(t, load.Wait())
+
+	spate.waitUntil("SELECT pg_wal_lsn_diff(applied_lsn, '" + postgres.readPosition() + "') >= 0 FROM spate_subscriptions")
+	spate.query("DROP SUBSCRIPTION from_postgres")
+	require.Empty(t, postgres.query("SELECT 1 FROM pg_replication_slots WHERE database = current_database() AND NOT temporary"))
+	for _, statement := range postgres.query(`SELECT format('SELECT setval(%L, %s);', format('%I.%I', schemaname, sequencename), last_value) AS text
+			FROM pg_sequences WHERE last_value IS NOT NULL`) {
+		spate.query(statement["text"])
+	}
+	requireEqualTables(t, postgres.readTables(), spate.readTables())
+
+	spate.query("CREATE PUBLICATION to_postgres FOR ALL TABLES")
+	postgres.query("CREATE SUBSCRIPTION from_spate CONNECTION " + types.QuoteLiteral(spate.dsn) + " PUBLICATION to_postgres WITH (copy_data = false)")
+	t.Cleanup(func() { postgres.query("DROP SUBSCRIPTION from_spate") })
+	require.Equal(t, "70003", spate.query("INSERT INTO documents (name) VALUES ('d') RETURNING id")[0]["id"])
+	runProgram(t, "pgbench", "--no-vacuum", "--client=4", "--transactions=10", "--max-tries=100", spate.dsn)
+	spate.waitUntil("SELECT confirmed_flush_lsn >= '" + spate.readPosition() + "' FROM pg_replication_slots")
+	requireEqualTables(t, spate.readTables(), postgres.readTables())
+}

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/compute"
+	"spate/internal/history"
+	"spate/internal/protocol/pgoutput/pgoutputtest"
+)
+
+const (
+	createSubscription = "CREATE SUBSCRIPTION mirror CONNECTION '" + connectionString + "' PUBLICATION changes"
+	statusQuery        = "SELECT coalesce(last_error, 'none') FROM spate_subscriptions"
+)
+
+// mirrorFixture has the tables of streamedSchema in the database spate, and without rows in the database mirror of the same cluster.
+type mirrorFixture struct {
+	*testing.T
+	cluster *Cluster
+	source  *sqlClient
+}
+
+func runWithMirror(t *testing.T, options Options, test func(*mirrorFixture)) {
+	var mu sync.Mutex
+	var listProxies func() []*Proxy
+	options.HistoryPeriod = history.DefaultPeriod
+	options.ConfigureNode = func(node *compute.Config) {
+		process := node.Network.(*Process)
+		node.ConfigurePublisher = func(config *pgconn.Config) {
+			mu.Lock()
+			defer mu.Unlock()
+			if proxies := listProxies(); len(proxies) > 0 {
+				process.configureDialing(config, proxies[len(proxies)-1])
+			} else {
+				process.configureDialing(config, nil)
+				config.DialFunc = func(context.Context, string, string) (net.Conn, error) { return nil, errNotConnected }
+			}
+		}
+	}
+	Run(t, options, func(t *testing.T, c *Cluster) {
+		mu.Lock()
+		listProxies = c.ListProxies
+		mu.Unlock()
+		f := &mirrorFixture{T: t, cluster: c, source: startSQLClient(t, c)}
+		f.source.mustRunScript(streamedSchema)
+		f.source.mustRunScript("CREATE DATABASE mirror")
+		f.mustRun(streamedSchema[:strings.Index(streamedSchema, "ALTER TABLE")])
+		test(f)
+	})
+}
+
+// run runs statements in the database mirror, and repeats them after a conflict.
+func (f *mirrorFixture) run(statements string) (results []*pgconn.Result, err error) {
+	conn, err := f.source.process.connectAs(f.Context(), f.source.proxy, "dbname=mirror")
+	require.NoError(f, err)
+	defer conn.Close(f.Context())
+	WaitUntil(f.T, "there is no conflict", func() bool {
+		results, err = conn.Exec(f.Context(), statements).ReadAll()
+		return getSQLState(err) != "40001"
+	})
+	return results, err
+}
+
+func (f *mirrorFixture) mustRun(statements string) *pgconn.Result {
+	results, err := f.run(statements)
+	require.NoError(f, err, statements)
+	return results[0]
+}
+
+func (f *mirrorFixture) waitForValue(query, expectedPart string) {
+	WaitUntil(f.T, query+" returns "+expectedPart, func() bool {
+		time.Sleep(500 * time.Millisecond)
+		return strings.Contains(string(f.mustRun(query).Rows[0][0]), expectedPart)
+	})
+}
+
+func (f *mirrorFixture) requireEqualTables(names ...string) {
+	end := string(f.source.mustRunScript("SELECT pg_current_wal_lsn()")[0].Rows[0][0])
+	f.waitForValue("SELECT CASE WHEN applied_lsn >= '"+end+"' AND tables_to_copy = 0 THEN 'applied' END FROM spate_subscriptions", "applied")
+	for _, name := range names {
+		query := "SELECT * FROM " + name
+		require.Equal(f, pgoutputtest.FormatRows(pgoutputtest.DecodeResult(f.source.mustRunScript(query)[0])), pgoutputtest.FormatRows(pgoutputtest.DecodeResult(f.mustRun(query))), name)
+	}
+}
+
+// TestRandomSubscription copies and applies under random faults, which reach both ends. scripts/simulate runs more seeds.
+func TestRandomSubscription(t *testing.T) {
+	markParallel(t)
+	counters := Counters{}
+	for _, seed := range listStreamSeeds() {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runWithMirror(t, drawStreamOptions(seed), func(f *mirrorFixture) {
+				for index := range streamedAccountCount {
+					f.mustRun(fmt.Sprintf("ALTER TABLE items ADD added%d int", index))
+					f.source.mustRunScript(fmt.Sprintf("ALTER TABLE items ADD added%d int", index))
+				}
+				f.mustRun(createSubscription)
+				time.Sleep(time.Duration(rand.New(rand.NewPCG(seed, 9)).IntN(1500)) * time.Millisecond)
+				f.source = runStreamedWorkload(f.T, f.cluster)
+				f.requireEqualTables("accounts", "items", "loads", "events")
+				f.cluster.AddCounters(counters)
+			})
+		})
+	}
+	printCounters(counters)
+}
+
+func TestSubscriptionStopsAtAnErrorUntilItsCauseIsGone(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 2}, func(f *mirrorFixture) {
+		f.mustRun("ALTER TABLE loads ADD note text DEFAULT 'local'")
+		f.mustRun(createSubscription)
+		f.requireEqualTables("items")
+		for _, step := range []struct{ cause, change, message, repair string }{
+			{"INSERT INTO loads VALUES (1, 0)", "INSERT INTO loads VALUES (1, 1)", "23505", "DELETE FROM loads"},
+			{"DELETE FROM items WHERE id = 1", "UPDATE items SET amount = 5 WHERE id = 1", "differs from the publisher's", "INSERT INTO items VALUES (1, 1, 0)"},
+			{"SELECT 1", "ALTER TABLE items ADD size int; UPDATE items SET size = 1", `missing replicated column "size"`, "ALTER TABLE items ADD size int"},
+		} {
+			f.mustRun(step.cause)
+			f.source.mustRunScript(step.change)
+			f.waitForValue(statusQuery, step.message)
+			f.mustRun(step.repair)
+			f.requireEqualTables("items")
+			f.waitForValue(statusQuery, "none")
+		}
+		require.Equal(f, "amount=1 id=1 note=local", pgoutputtest.DecodeResult(f.mustRun("TABLE loads"))[0].Format())
+
+		f.mustRun("ALTER SUBSCRIPTION mirror DISABLE")
+		f.source.mustRunScript("ALTER PUBLICATION changes ADD TABLE unpublished; INSERT INTO unpublished VALUES (1); DELETE FROM items")
+		time.Sleep(3 * time.Second)
+		require.NotEmpty(f, f.mustRun("TABLE items").Rows)
+		f.mustRun("ALTER SUBSCRIPTION mirror REFRESH PUBLICATION; ALTER SUBSCRIPTION mirror ENABLE")
+		f.requireEqualTables("items", "unpublished")
+
+		f.mustRun("ALTER SUBSCRIPTION mirror DISABLE")
+		time.Sleep(3 * time.Second)
+		f.source.mustRunScript("SELECT pg_drop_replication_slot('mirror'); SELECT pg_create_logical_replication_slot('mirror', 'pgoutput')")
+		f.mustRun("ALTER SUBSCRIPTION mirror ENABLE")
+		f.waitForValue(statusQuery, "only the changes before")
+		f.mustRun("DROP SUBSCRIPTION mirror")
+		require.Empty(f, f.mustRun("TABLE pg_replication_slots").Rows)
+	})
+}
+
+func TestSubscriptionRefusesInvalidRequests(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		for _, step := range [][2]string{
+			{"CREATE ROLE app; SET ROLE app; " + createSubscription + " WITH (connect = false)", "42501"},
+			{"BEGIN; " + createSubscription, "25001"},
+			{createSubscription + ", missing", "42704"},
+			{createSubscription + " WITH (two_phase)", "0A000"},
+			{createSubscription + " WITH (unknown)", "42601"},
+			{strings.Replace(createSubscription, proxyPassword, "wrong", 1), "08006"},
+			{"CREATE SUBSCRIPTION mirror CONNECTION 'port=x' PUBLICATION changes", "42601"},
+			{"INSERT INTO loads VALUES (1, 1)", ""},
+			{createSubscription, "55000"},
+			{"DROP TABLE loads", ""},
+			{createSubscription, "42P01"},
+			{createSubscription + " WITH (connect = false, slot_name = NONE, streaming = off)", ""},
+			{"ALTER SUBSCRIPTION mirror ENABLE", "55000"},
+			{"ALTER SUBSCRIPTION mirror SET PUBLICATION other", "0A000"},
+		} {
+			_, err := f.run(step[0])
+			require.Equal(f, step[1], getSQLState(err), "%s: %v", step[0], err)
+		}
+		require.Empty(f, f.mustRun("TABLE pg_replication_slots").Rows)
+		results, err := f.run("CREATE ROLE app; SET ROLE app; SELECT subconninfo FROM pg_subscription")
+		require.NoError(f, err)
+		require.NotContains(f, string(results[2].Rows[0][0]), proxyPassword)
+		_, err = f.source.conn.Exec(f.Context(), "DROP DATABASE mirror").ReadAll()
+		require.Equal(f, "55006", getSQLState(err))
+	})
+}
