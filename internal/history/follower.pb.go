@@ -206,6 +206,59 @@ func (x *ReplicationSlot) GetRenewedUnixNanos() int64 {
 	return 0
 }
 
+// SlotRegistry has the random ID of each replication slot by its name. It is updated by compare-and-swap.
+type SlotRegistry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Ids           map[string]uint64      `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotRegistry) Reset() {
+	*x = SlotRegistry{}
+	mi := &file_internal_history_follower_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotRegistry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotRegistry) ProtoMessage() {}
+
+func (x *SlotRegistry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_history_follower_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotRegistry.ProtoReflect.Descriptor instead.
+func (*SlotRegistry) Descriptor() ([]byte, []int) {
+	return file_internal_history_follower_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SlotRegistry) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *SlotRegistry) GetIds() map[string]uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 var File_internal_history_follower_proto protoreflect.FileDescriptor
 
 const file_internal_history_follower_proto_rawDesc = "" +
@@ -224,7 +277,13 @@ const file_internal_history_follower_proto_rawDesc = "" +
 	"\tconfirmed\x18\x03 \x01(\x06R\tconfirmed\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\rR\tprocessId\x12,\n" +
-	"\x12renewed_unix_nanos\x18\x05 \x01(\x10R\x10renewedUnixNanosB\x18Z\x16spate/internal/historyb\x06proto3"
+	"\x12renewed_unix_nanos\x18\x05 \x01(\x10R\x10renewedUnixNanos\"\x94\x01\n" +
+	"\fSlotRegistry\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x126\n" +
+	"\x03ids\x18\x02 \x03(\v2$.spate.history.SlotRegistry.IdsEntryR\x03ids\x1a6\n" +
+	"\bIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x18Z\x16spate/internal/historyb\x06proto3"
 
 var (
 	file_internal_history_follower_proto_rawDescOnce sync.Once
@@ -238,18 +297,21 @@ func file_internal_history_follower_proto_rawDescGZIP() []byte {
 	return file_internal_history_follower_proto_rawDescData
 }
 
-var file_internal_history_follower_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_history_follower_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_history_follower_proto_goTypes = []any{
 	(*TailRequest)(nil),     // 0: spate.history.TailRequest
 	(*Tail)(nil),            // 1: spate.history.Tail
 	(*ReplicationSlot)(nil), // 2: spate.history.ReplicationSlot
+	(*SlotRegistry)(nil),    // 3: spate.history.SlotRegistry
+	nil,                     // 4: spate.history.SlotRegistry.IdsEntry
 }
 var file_internal_history_follower_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: spate.history.SlotRegistry.ids:type_name -> spate.history.SlotRegistry.IdsEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_history_follower_proto_init() }
@@ -263,7 +325,7 @@ func file_internal_history_follower_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_history_follower_proto_rawDesc), len(file_internal_history_follower_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

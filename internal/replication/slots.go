@@ -3,7 +3,10 @@ package replication
 import (
 	"context"
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"regexp"
+	"slices"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -51,9 +54,9 @@ func isActive(slot *history.ReplicationSlot) bool {
 
 // ListSlots implements pgcatalog.ReplicationSlots.
 func (s Slots) ListSlots(ctx context.Context) (slots []pgcatalog.ReplicationSlot, err error) {
-	names, err := history.ListReplicationSlots(ctx, s.Store)
-	for _, name := range names {
-		stored, _, err := history.ReadReplicationSlot(ctx, s.Store, name)
+	ids, err := history.ListReplicationSlots(ctx, s.Store)
+	for _, name := range slices.Sorted(maps.Keys(ids)) {
+		stored, _, err := history.ReadReplicationSlot(ctx, s.Store, ids[name])
 		if err == nil {
 			err = history.CheckInstant(ctx, s.Store, stored.Confirmed-1)
 		}
@@ -91,41 +94,60 @@ func (s Slots) CreateSlot(ctx context.Context, name string, database types.OID, 
 	if err := CheckSlotName(name); err != nil {
 		return 0, err
 	}
-	if names, err := history.ListReplicationSlots(ctx, s.Store); err != nil {
-		return 0, err
-	} else if len(names) >= maxSlotCount {
-		return 0, sqlerr.New(sqlerr.ConfigurationLimitExceeded, "all %d replication slots are in use", maxSlotCount)
-	}
 	start, err := s.FindStart(ctx, takeSnapshot)
-	if err == nil {
-		_, err = history.SwapReplicationSlot(ctx, s.Store, name, "", &history.ReplicationSlot{Database: database, Confirmed: uint64(start)})
+	if err != nil {
+		return 0, err
 	}
-	if errors.Is(err, objstore.ErrPreconditionFailed) {
-		err = NewDuplicateSlotError(name)
+	id := rand.Uint64() | 1
+	if _, err := history.SwapReplicationSlot(ctx, s.Store, id, "", &history.ReplicationSlot{Database: database, Confirmed: uint64(start)}); err != nil {
+		return 0, err
+	}
+	var refusal error
+	err = history.UpdateReplicationSlots(ctx, s.Store, func(ids map[string]uint64) error {
+		switch {
+		case ids[name] != 0 && ids[name] != id:
+			refusal = NewDuplicateSlotError(name)
+		case ids[name] == 0 && len(ids) >= maxSlotCount:
+			refusal = sqlerr.New(sqlerr.ConfigurationLimitExceeded, "all %d replication slots are in use", maxSlotCount)
+		}
+		ids[name] = id
+		return refusal
+	})
+	if refusal != nil {
+		_ = history.DeleteReplicationSlot(ctx, s.Store, id) // No name refers to it.
 	}
 	return start, err
 }
 
 // readInactive fails with SQLSTATE 55006 if a session holds the slot.
-func (s Slots) readInactive(ctx context.Context, name string) (slot *history.ReplicationSlot, etag string, err error) {
-	err = objstore.ErrNotFound
-	if CheckSlotName(name) == nil {
-		slot, etag, err = history.ReadReplicationSlot(ctx, s.Store, name)
+func (s Slots) readInactive(ctx context.Context, name string) (*HeldSlot, error) {
+	ids, err := history.ListReplicationSlots(ctx, s.Store)
+	slot := &HeldSlot{store: s.Store, name: name, id: ids[name]}
+	if err == nil {
+		slot.stored, slot.etag, err = history.ReadReplicationSlot(ctx, s.Store, slot.id)
 	}
 	if errors.Is(err, objstore.ErrNotFound) {
 		err = sqlerr.New(sqlerr.UndefinedObject, `replication slot "%s" does not exist`, name)
-	} else if err == nil && isActive(slot) {
-		err = sqlerr.New(sqlerr.ObjectInUse, `replication slot "%s" is active for PID %d`, name, slot.ProcessId)
+	} else if err == nil && isActive(slot.stored) {
+		err = sqlerr.New(sqlerr.ObjectInUse, `replication slot "%s" is active for PID %d`, name, slot.stored.ProcessId)
 	}
-	return slot, etag, err
+	return slot, err
 }
 
 // DropSlot implements pgcatalog.ReplicationSlots.
 func (s Slots) DropSlot(ctx context.Context, name string) error {
-	if _, _, err := s.readInactive(ctx, name); err != nil {
+	slot, err := s.readInactive(ctx, name)
+	if slot.id == 0 || err != nil && sqlerr.GetCode(err) != sqlerr.UndefinedObject { // Storage may have lost the slot's object.
 		return err
 	}
-	return history.DeleteReplicationSlot(ctx, s.Store, name)
+	err = history.UpdateReplicationSlots(ctx, s.Store, func(ids map[string]uint64) error {
+		maps.DeleteFunc(ids, func(_ string, id uint64) bool { return id == slot.id })
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return history.DeleteReplicationSlot(ctx, s.Store, slot.id)
 }
 
 // WaitAndDropSlot is DropSlot that waits until no session holds the slot.
@@ -142,20 +164,20 @@ func (s Slots) WaitAndDropSlot(ctx context.Context, name string) error {
 // HeldSlot is a slot from which a session streams. No clock is trusted: of two holders, the earlier fails at its next update.
 type HeldSlot struct {
 	store      objstore.Store
+	id         uint64
 	name, etag string
 	stored     *history.ReplicationSlot
 }
 
 // AcquireSlot makes the session with processID, in database, the holder of a slot.
 func (s Slots) AcquireSlot(ctx context.Context, name string, database types.OID, processID uint32) (*HeldSlot, error) {
-	stored, etag, err := s.readInactive(ctx, name)
+	held, err := s.readInactive(ctx, name)
 	if err != nil {
 		return nil, err
-	} else if stored.Database != database {
+	} else if held.stored.Database != database {
 		return nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `replication slot "%s" was not created in this database`, name)
 	}
-	stored.ProcessId = processID
-	held := &HeldSlot{store: s.Store, name: name, etag: etag, stored: stored}
+	held.stored.ProcessId = processID
 	return held, held.Renew(ctx, 0)
 }
 
@@ -165,7 +187,7 @@ func (h *HeldSlot) GetConfirmed() LSN { return LSN(h.stored.Confirmed) }
 // Renew keeps the slot, and raises its position to confirmed.
 func (h *HeldSlot) Renew(ctx context.Context, confirmed LSN) error {
 	h.stored.Confirmed, h.stored.RenewedUnixNanos = max(h.stored.Confirmed, uint64(confirmed)), time.Now().UnixNano()
-	etag, err := history.SwapReplicationSlot(ctx, h.store, h.name, h.etag, h.stored)
+	etag, err := history.SwapReplicationSlot(ctx, h.store, h.id, h.etag, h.stored)
 	if err == nil {
 		h.etag = etag
 	} else if errors.Is(err, objstore.ErrPreconditionFailed) {

@@ -75,7 +75,7 @@ func (k Kind) ParseName(name string) (node, sequence uint64, ok bool) {
 	return node, sequence, nodeErr == nil && sequenceErr == nil && k.Name(node, sequence) == name
 }
 
-// ReplicationDirectory holds one object for each replication slot.
+// ReplicationDirectory holds the replication slots.
 const ReplicationDirectory = "_replication/"
 
 // MayStartName reports whether the name of an object that a cluster needs can start with prefix.
