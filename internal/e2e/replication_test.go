@@ -71,7 +71,9 @@ func (s database) waitUntil(condition string) {
 	})
 }
 
-func (s database) readPosition() string { return s.query("SELECT pg_current_wal_lsn() AS lsn")[0]["lsn"] }
+func (s database) readPosition() string {
+	return s.query("SELECT pg_current_wal_lsn() AS lsn")[0]["lsn"]
+}
 
 func (s database) readTables() map[string][]string {
 	tables := map[string][]string{}
@@ -138,9 +140,9 @@ func TestPostgresFollowsTheOnSaleUnderFaults(t *testing.T) {
 	require.NoError(t, receiver.Start())
 
 	s := loadSale(t, c, "--rate 500 --duration 20s --partitions 16 --customers 5000")
-	copySchema(t, spate, postgres)
 	s.runDuring(func() {
 		time.Sleep(time.Second)
+		copySchema(t, spate, postgres)
 		postgres.query("CREATE SUBSCRIPTION follower CONNECTION " + types.QuoteLiteral(spate.dsn) + " PUBLICATION sale")
 		t.Cleanup(func() {
 			postgres.query("ALTER SUBSCRIPTION follower DISABLE; ALTER SUBSCRIPTION follower SET (slot_name = NONE)")

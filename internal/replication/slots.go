@@ -150,6 +150,17 @@ func (s Slots) DropSlot(ctx context.Context, name string) error {
 	return history.DeleteReplicationSlot(ctx, s.Store, slot.id)
 }
 
+// AdvanceSlot implements pgcatalog.ReplicationSlots.
+func (s Slots) AdvanceSlot(ctx context.Context, name string, position LSN) error {
+	slot, err := s.readInactive(ctx, name)
+	if err != nil {
+		return err
+	} else if position < slot.GetConfirmed() {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cannot advance replication slot to %s, minimum is %s", position, slot.GetConfirmed())
+	}
+	return slot.Release(ctx, position)
+}
+
 // WaitAndDropSlot is DropSlot that waits until no session holds the slot.
 func (s Slots) WaitAndDropSlot(ctx context.Context, name string) error {
 	for {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +9,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/collect"
 	"spate/internal/history"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/protocol/pgoutput"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
 )
@@ -90,6 +94,7 @@ func TestStreamHasTheNetChangesOfEachTransaction(t *testing.T) {
 			{"ALTER TABLE loads ADD note text DEFAULT 'old'; UPDATE loads SET amount = 4 WHERE id = 2", "U loads (amount=4 id=2 note=old)"},
 			{"DELETE FROM loads WHERE id = 2; ALTER PUBLICATION changes DROP TABLE loads", "D loads (id=2)"},
 			{"DELETE FROM loads", ""},
+			{"INSERT INTO events VALUES (2, 2); COMMIT; SELECT pg_replication_slot_advance('consumer', pg_current_wal_lsn())", ""},
 			{"ALTER PUBLICATION changes SET (publish = 'delete')", ""},
 			{"UPDATE items SET amount = 1; DELETE FROM items WHERE id = 7", "D items (id=7)"},
 		} {
@@ -124,6 +129,24 @@ func TestSlotNeedsAHistory(t *testing.T) {
 		admin.mustRunScript("SELECT 1")
 		_, err := admin.conn.Exec(t.Context(), "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").ReadAll()
 		require.Equal(t, "55000", getSQLState(err))
+	})
+}
+
+func TestRepeatedDeleteSparesALaterSlotOfTheSameName(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		listNames := func() []string {
+			objects, err := f.process.Store.List(f.Context(), layout.ReplicationDirectory)
+			require.NoError(f, err)
+			return collect.Map(objects, func(object objstore.Object) string { return object.Name })
+		}
+		before := listNames()
+		f.admin.mustRunScript("SELECT pg_drop_replication_slot('consumer')")
+		after := listNames()
+		deleted := slices.DeleteFunc(before, func(name string) bool { return slices.Contains(after, name) })
+		require.NotEmpty(f, deleted)
+		f.admin.mustRunScript("SELECT pg_create_logical_replication_slot('consumer', 'pgoutput')")
+		require.NoError(f, f.process.Store.Delete(f.Context(), deleted))
+		require.Equal(f, []string{"D items (id=1)"}, f.readChanges("DELETE FROM items WHERE id = 1"))
 	})
 }
 
@@ -170,6 +193,7 @@ func TestReplicationRefusesInvalidRequests(t *testing.T) {
 			{"DROP_REPLICATION_SLOT other", ""},
 			{"DROP_REPLICATION_SLOT other", "42704"},
 			{"BASE_BACKUP", "0A000"},
+			{"SELECT pg_replication_slot_advance('consumer', '0/1')", "55000"},
 			{strings.Replace(start, "changes", `changes, "Missing"`, 1), "42704"},
 			{strings.Replace(start, "0/0", "7FFFFFFF/0", 1), "22023"},
 			{strings.Replace(start, "'1'", "'5'", 1), "0A000"},

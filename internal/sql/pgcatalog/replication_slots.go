@@ -50,6 +50,8 @@ type ReplicationSlots interface {
 	// CreateSlot calls takeSnapshot once the cluster keeps a history. The slot starts after that timestamp.
 	CreateSlot(ctx context.Context, name string, database types.OID, takeSnapshot func() (uint64, error)) (LSN, error)
 	DropSlot(ctx context.Context, name string) error
+	// AdvanceSlot confirms position, which must not be below that of the slot.
+	AdvanceSlot(ctx context.Context, name string, position LSN) error
 }
 
 // CheckOutputPlugin refuses any name but OutputPlugin.
@@ -138,6 +140,26 @@ func createReplicationSlot(session builtin.Session, arguments []types.Value, emi
 	return emit([]types.Value{arguments[0], types.NewText(position.String())})
 }
 
+func advanceReplicationSlot(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {
+	host := session.(Host)
+	position, err := ParseLSN(arguments[1].Text())
+	if err != nil {
+		return err
+	}
+	slots, err := authorizeSlotChange(host)
+	if err != nil {
+		return err
+	}
+	timestamp, err := host.ReadLatestTimestamp()
+	if position = min(position, LSN(timestamp+1)); err == nil {
+		err = slots.AdvanceSlot(host.GetContext(), arguments[0].Text(), position)
+	}
+	if err != nil {
+		return err
+	}
+	return emit([]types.Value{arguments[0], types.NewText(position.String())})
+}
+
 func (c call) dropReplicationSlot() any {
 	slots, err := authorizeSlotChange(c.host)
 	if err == nil {
@@ -171,15 +193,17 @@ func (c call) subtractLSNs() any {
 }
 
 func (r registry) defineReplicationFunctions() {
-	const createName = "pg_create_logical_replication_slot"
-	fields := []types.Field{{Name: "slot_name", Type: types.Name}, {Name: "lsn", Type: types.Text}}
-	arguments := []*types.Type{types.Name, types.Name, types.Bool, types.Bool, types.Bool}
-	for count := 2; count <= len(arguments); count++ {
-		r[createName] = append(r[createName], &builtin.Function{
-			Name: createName, Arguments: arguments[:count], Result: types.NewRecordType(fields), Columns: fields, Strict: true,
-			Volatility: builtin.Volatile, CallSet: createReplicationSlot,
+	defineSlotFunction := func(name, positionName string, implement builtin.SetFunction, arguments ...*types.Type) {
+		fields := []types.Field{{Name: "slot_name", Type: types.Name}, {Name: positionName, Type: types.Text}}
+		r[name] = append(r[name], &builtin.Function{
+			Name: name, Arguments: arguments, Result: types.NewRecordType(fields), Columns: fields, Strict: true, Volatility: builtin.Volatile, CallSet: implement,
 		})
 	}
+	arguments := []*types.Type{types.Name, types.Name, types.Bool, types.Bool, types.Bool}
+	for count := 2; count <= len(arguments); count++ {
+		defineSlotFunction("pg_create_logical_replication_slot", "lsn", createReplicationSlot, arguments[:count]...)
+	}
+	defineSlotFunction("pg_replication_slot_advance", "end_lsn", advanceReplicationSlot, types.Name, types.Text)
 	r.defineUnrepeatable("pg_drop_replication_slot", types.Void, call.dropReplicationSlot, "name")
 	r.defineUnrepeatable("pg_export_snapshot", types.Text, call.exportSnapshot, "")
 	r.defineUnrepeatable("pg_current_wal_lsn", types.Text, call.getCurrentLSN, "")
