@@ -29,8 +29,10 @@ type tableChanges struct {
 	// isReplaced is set if the table has a new primary index. Its rows are then compared with those of rewritten, or are new if that is nil.
 	isReplaced, isTruncated bool
 	rewritten               *relation
-	// cached holds all changes, if they are few and have been read.
-	cached []rowChange
+	// With isCached, cached holds all changes. readBytes is the size of the rows that have been read for it.
+	cached    []rowChange
+	isCached  bool
+	readBytes int
 }
 
 // visitChanges may be called repeatedly, and has the same order each time. Its memory does not depend on the number of rows.
@@ -40,12 +42,8 @@ func (c *tableChanges) visitChanges(ctx context.Context, visit func(rowChange) e
 		return c.visitReplacedRows(ctx, visit)
 	case len(c.ingestedFiles) > 0 || len(c.loggedKeys) > maxBatchRows:
 		return c.visitBulk(ctx, visit)
-	case c.cached == nil:
-		slices.SortFunc(c.loggedKeys, bytes.Compare)
-		err = c.visitKeys(ctx, slices.CompactFunc(c.loggedKeys, bytes.Equal), func(change rowChange) error {
-			c.cached = append(c.cached, change)
-			return nil
-		})
+	case !c.isCached:
+		return c.visitLoggedKeys(ctx, visit)
 	}
 	for index := 0; err == nil && index < len(c.cached); index++ {
 		err = visit(c.cached[index])
@@ -53,22 +51,41 @@ func (c *tableChanges) visitChanges(ctx context.Context, visit func(rowChange) e
 	return err
 }
 
+func (c *tableChanges) visitLoggedKeys(ctx context.Context, visit func(rowChange) error) error {
+	slices.SortFunc(c.loggedKeys, bytes.Compare)
+	c.loggedKeys, c.cached, c.readBytes = slices.CompactFunc(c.loggedKeys, bytes.Equal), nil, 0
+	err := c.visitKeys(ctx, c.loggedKeys, func(change rowChange) error {
+		if c.readBytes <= maxBatchBytes {
+			c.cached = append(c.cached, change)
+		}
+		return visit(change)
+	})
+	c.isCached = c.readBytes <= maxBatchBytes
+	return err
+}
+
 func (c *tableChanges) visitKeys(ctx context.Context, batch [][]byte, visit func(rowChange) error) error {
-	oldValues, err := c.rows.getRows(ctx, batch, c.commit-1)
-	if err != nil {
-		return err
-	}
-	newValues, err := c.rows.getRows(ctx, batch, c.commit)
-	for index := 0; err == nil && index < len(batch); index++ {
-		var change rowChange
-		if change.oldRow, err = c.decodeRow(batch[index], oldValues[index]); err != nil {
+	for len(batch) > 0 {
+		oldValues, err := c.rows.getRows(ctx, batch, c.commit-1)
+		if err != nil {
 			return err
 		}
-		if change.newRow, err = c.decodeRow(batch[index], newValues[index]); err == nil && (change.oldRow != nil || change.newRow != nil) {
-			err = visit(change)
+		err = c.rows.visitRows(ctx, batch[:len(oldValues)], c.commit, func(index int, newValue []byte) (err error) {
+			var change rowChange
+			c.readBytes += len(oldValues[index]) + len(newValue)
+			if change.oldRow, err = c.decodeRow(batch[index], oldValues[index]); err != nil {
+				return err
+			} else if change.newRow, err = c.decodeRow(batch[index], newValue); err != nil || change.oldRow == nil && change.newRow == nil {
+				return err
+			}
+			return visit(change)
+		})
+		if err != nil {
+			return err
 		}
+		batch = batch[len(oldValues):]
 	}
-	return err
+	return nil
 }
 
 // visitBulk merges the written keys in a partition of their own.
@@ -118,19 +135,24 @@ func (c *tableChanges) joinRows(ctx context.Context, left *relation, leftSnapsho
 	visit func(leftRow, rightRow []types.Value) error,
 ) error {
 	return c.rows.scanRows(ctx, table.GetSpan(left.table.Primary), leftSnapshot, func(entries []kv.Entry) (err error) {
-		var rightKeys, rightValues [][]byte
+		var rightKeys [][]byte
+		visitPair := func(index int, rightValue []byte) error {
+			var rightRow []types.Value
+			leftRow, err := left.decodeRow(entries[index].Key, entries[index].Value)
+			if err == nil && right != nil {
+				rightRow, err = right.decodeRow(rightKeys[index], rightValue)
+			}
+			if err != nil {
+				return err
+			}
+			return visit(leftRow, rightRow)
+		}
 		if right != nil {
 			rightKeys = collect.Map(entries, func(entry kv.Entry) []byte { return keys.Join(right.table.Primary.ID, keys.GetRoute(entry.Key)) })
-			rightValues, err = c.rows.getRows(ctx, rightKeys, rightSnapshot)
+			return c.rows.visitRows(ctx, rightKeys, rightSnapshot, visitPair)
 		}
 		for index := 0; err == nil && index < len(entries); index++ {
-			var leftRow, rightRow []types.Value
-			if leftRow, err = left.decodeRow(entries[index].Key, entries[index].Value); err == nil && right != nil {
-				rightRow, err = right.decodeRow(rightKeys[index], rightValues[index])
-			}
-			if err == nil {
-				err = visit(leftRow, rightRow)
-			}
+			err = visitPair(index, nil)
 		}
 		return err
 	})

@@ -156,7 +156,7 @@ func (e *encoder) appendTuple(kind byte, c *tableChanges, values []types.Value) 
 		case e.isBinary:
 			buffer = valueType.AppendBinary(append(buffer, 'b', 0, 0, 0, 0), value)
 		default:
-			buffer = valueType.AppendText(append(buffer, 't', 0, 0, 0, 0), value, nil)
+			buffer = valueType.AppendText(append(buffer, 't', 0, 0, 0, 0), value, c.environment)
 		}
 		bigEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
 	}

@@ -2,18 +2,21 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
 // relation is one version of a published table.
 type relation struct {
-	table      *catalog.Table
-	operations catalog.Operations
-	decoder    *table.Decoder
+	table       *catalog.Table
+	operations  catalog.Operations
+	decoder     *table.Decoder
+	environment types.Environment
 	// columns lists those that are sent, and identityColumns those that identify an old row.
 	columns, identityColumns []*catalog.Column
 	uniqueKeys               []uniqueKey
@@ -21,6 +24,12 @@ type relation struct {
 	description [][]byte
 	isDescribed bool
 }
+
+// environment prints times in UTC, and a regclass or the like as a qualified name.
+type environment struct{ pgcatalog.Resolver }
+
+func (environment) GetTimeZone() *time.Location   { return time.UTC }
+func (environment) GetTransactionTime() time.Time { return time.Now() }
 
 // uniqueKey is a unique secondary index.
 type uniqueKey struct {
@@ -31,6 +40,7 @@ type uniqueKey struct {
 
 func newRelation(schema *catalog.Catalog, published *catalog.Table, operations catalog.Operations) *relation {
 	r := &relation{table: published, operations: operations, decoder: table.NewFullDecoder(published.Primary), columns: published.ListPublishedColumns()}
+	r.environment = environment{pgcatalog.Resolver{Catalog: schema, Access: schema.GetAccess(catalog.BootstrapRoleOID)}}
 	if r.identityColumns = r.columns; !published.IsIdentifiedByAllColumns() {
 		r.identityColumns = selectColumns(published, published.Primary.GetKeyColumns())
 	}

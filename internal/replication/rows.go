@@ -28,26 +28,41 @@ func (s *rowStore) findPartition(key []byte) *lsm.Partition {
 	return s.cut.FindPartition(keys.GetRoute(key)).Partition
 }
 
-// getRows returns the row of each key at snapshot, or nil. Its storage reads are parallel.
+// getRows returns the row at snapshot, or nil, of the first keys of batch: at least one, and as many as fit in memory. Its storage
+// reads are parallel.
 func (s *rowStore) getRows(ctx context.Context, batch [][]byte, snapshot hlc.Timestamp) ([][]byte, error) {
-	values, read := make([][]byte, len(batch)), &lsm.Read{Snapshot: snapshot}
-	var missing []int
-	for index, key := range batch {
-		var ok bool
-		if values[index], ok = s.findPartition(key).Get(read, key); !ok {
-			missing = append(missing, index)
+	values, isRead, read := make([][]byte, len(batch)), make([]bool, len(batch)), &lsm.Read{Snapshot: snapshot}
+	for {
+		isComplete, byteCount := true, 0
+		for index := 0; index < len(values); index++ {
+			if !isRead[index] {
+				values[index], isRead[index] = s.findPartition(batch[index]).Get(read, batch[index])
+			}
+			isComplete, byteCount = isComplete && isRead[index], byteCount+len(values[index])
+			if byteCount >= maxBatchBytes || !isRead[index] && s.files.IsFetchFull(read) {
+				values = values[:index+1]
+			}
 		}
-	}
-	for len(missing) > 0 {
-		if _, err := s.files.Fetch(ctx, read); err != nil {
+		if isComplete {
+			return values, nil
+		} else if _, err := s.files.Fetch(ctx, read); err != nil {
 			return nil, err
 		}
-		missing = slices.DeleteFunc(missing, func(index int) (ok bool) {
-			values[index], ok = s.findPartition(batch[index]).Get(read, batch[index])
-			return ok
-		})
 	}
-	return values, nil
+}
+
+// visitRows calls visit with the index and the row of each key of batch.
+func (s *rowStore) visitRows(ctx context.Context, batch [][]byte, snapshot hlc.Timestamp, visit func(index int, value []byte) error) error {
+	for index := 0; index < len(batch); {
+		values, err := s.getRows(ctx, batch[index:], snapshot)
+		for ; err == nil && len(values) > 0; index, values = index+1, values[1:] {
+			err = visit(index, values[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // scanRows passes the rows of span at snapshot to visit, in ascending batches.

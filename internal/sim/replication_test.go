@@ -92,6 +92,7 @@ func TestStreamHasTheNetChangesOfEachTransaction(t *testing.T) {
 			{"ALTER TABLE loads ALTER amount TYPE int; UPDATE loads SET amount = 9 WHERE id = 3", "U loads (amount=9 id=3)"},
 			{"ALTER TABLE loads ADD twice int GENERATED ALWAYS AS (2 * amount) STORED", ""},
 			{"ALTER TABLE loads ADD note text DEFAULT 'old'; UPDATE loads SET amount = 4 WHERE id = 2", "U loads (amount=4 id=2 note=old)"},
+			{"ALTER TABLE loads ADD source regclass; UPDATE loads SET source = 'items' WHERE id = 3", "U loads (amount=9 id=3 note=old source=public.items)"},
 			{"DELETE FROM loads WHERE id = 2; ALTER PUBLICATION changes DROP TABLE loads", "D loads (id=2)"},
 			{"DELETE FROM loads", ""},
 			{"INSERT INTO events VALUES (2, 2); COMMIT; SELECT pg_replication_slot_advance('consumer', pg_current_wal_lsn())", ""},
@@ -107,6 +108,11 @@ func TestStreamHasTheRowsOfACommitByReference(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.admin.mustRunScript("INSERT INTO accounts SELECT id, 0, repeat('x', 1000) FROM generate_series(100, 6000) id")
 		require.Len(f, f.readChanges("DELETE FROM accounts WHERE id % 9 = 0; UPDATE accounts SET note = note || 'y'"), 2)
+		f.requireEqualTables(f.T, f.admin)
+
+		// The old rows of this small record exceed one batch.
+		f.admin.mustRunScript("UPDATE accounts SET note = repeat('z', 1000000) WHERE id < 8")
+		require.Len(f, f.readChanges("DELETE FROM accounts WHERE id < 24"), 2)
 		f.requireEqualTables(f.T, f.admin)
 	})
 }

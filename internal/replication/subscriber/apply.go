@@ -38,7 +38,7 @@ func (w *worker) applyStream(ctx context.Context) error {
 		return err
 	}
 	defer publisher.Disconnect()
-	if err := w.startStream(ctx, publisher); err != nil {
+	if err := w.startStream(ctx, publisher, tables); err != nil {
 		return err
 	}
 	r := &receiver{conn: publisher.Conn(), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}

@@ -55,22 +55,22 @@ type receiver struct {
 	queued batch
 }
 
-// startStream fails if the slot has passed position, which would leave a gap.
-func (w *worker) startStream(ctx context.Context, publisher *subscription.Publisher) error {
+// startStream fails if the slot has passed a change that one of tables lacks.
+func (w *worker) startStream(ctx context.Context, publisher *subscription.Publisher, tables []subscription.TableState) error {
 	rows, err := publisher.Query(ctx, "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = "+types.QuoteLiteral(w.subscription.SlotName))
 	if err != nil {
 		return err
 	}
-	position := pgcatalog.LSN(w.progress.Position)
-	for _, values := range slices.Concat(rows...) {
-		if confirmed, _ := pgcatalog.ParseLSN(string(values)); position != 0 && confirmed > position {
+	confirmed, _ := pgcatalog.ParseLSN(string(slices.Concat(slices.Concat(rows...)...))) // START_REPLICATION reports a missing slot.
+	for _, state := range tables {
+		if position := pgcatalog.LSN(max(w.progress.Position, state.Start)); position != 0 && confirmed > position {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher's slot "%s" is at %s, but only the changes before %s are applied`,
 				w.subscription.SlotName, confirmed, position).WithDetail("Another consumer has used it, or it was created again. Create the subscription again.")
 		}
 	}
 	names := strings.Join(collect.Map(w.subscription.Publications, func(name string) string { return subscription.QuoteName(name) }), ",")
 	publisher.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')",
-		subscription.QuoteName(w.subscription.SlotName), position, strings.ReplaceAll(names, "'", "''"))})
+		subscription.QuoteName(w.subscription.SlotName), pgcatalog.LSN(w.progress.Position), strings.ReplaceAll(names, "'", "''"))})
 	return subscription.ConvertError(publisher.Frontend().Flush())
 }
 
