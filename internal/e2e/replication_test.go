@@ -93,10 +93,9 @@ func requireEqualTables(t *testing.T, expected, actual map[string][]string) {
 	}
 }
 
-func runProgram(t *testing.T, name string, arguments ...string) string {
+func runProgram(t *testing.T, name string, arguments ...string) {
 	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s: %s", name, output)
-	return string(output)
 }
 
 func copySchema(t *testing.T, source, target database) {
@@ -182,6 +181,17 @@ func killSubscriptionWorker(t *testing.T, c *Cluster) {
 	c.Signal(syscall.SIGKILL, nodes...)
 }
 
+func requireBranchLeavesSlot(t *testing.T, parent *Cluster) {
+	created := NewCluster(t, smallClusterArguments...)
+	parent.Run("branch", "create", "copy", "--output-dir", string(created.Directory))
+	created.Start()
+	defer created.Stop()
+	branch := database{t, created.DSN}
+	branch.waitUntil("SELECT last_error LIKE '%belongs to the cluster%' FROM spate_subscriptions")
+	_, err := branch.tryQuery("DROP SUBSCRIPTION from_postgres")
+	require.ErrorContains(t, err, "55000")
+}
+
 // The steps are those of docs/migration.md.
 func TestCutOverFromPostgresAndBack(t *testing.T) {
 	postgres := createPostgresDatabase(t)
@@ -206,6 +216,7 @@ func TestCutOverFromPostgresAndBack(t *testing.T) {
 	require.NoError(t, load.Wait())
 
 	spate.waitUntil("SELECT pg_wal_lsn_diff(applied_lsn, '" + postgres.readPosition() + "') >= 0 FROM spate_subscriptions")
+	requireBranchLeavesSlot(t, c)
 	spate.query("DROP SUBSCRIPTION from_postgres")
 	require.Empty(t, postgres.query("SELECT 1 FROM pg_replication_slots WHERE database = current_database() AND NOT temporary"))
 	for _, statement := range postgres.query(`SELECT format('SELECT setval(%L, %s);', format('%I.%I', schemaname, sequencename), last_value) AS text

@@ -54,7 +54,8 @@ func runWithMirror(t *testing.T, options Options, test func(*mirrorFixture)) {
 		f := &mirrorFixture{T: t, cluster: c, source: startSQLClient(t, c)}
 		f.source.mustRunScript(streamedSchema)
 		f.source.mustRunScript("CREATE DATABASE mirror")
-		f.mustRun(streamedSchema[:strings.Index(streamedSchema, "ALTER TABLE")])
+		tables, _, _ := strings.Cut(streamedSchema, "ALTER TABLE")
+		f.mustRun(tables)
 		test(f)
 	})
 }
