@@ -109,11 +109,11 @@ func NewGate(key Key, now time.Time) *Gate { return &Gate{key: key, createdAt: n
 // Admit decides about a new request.
 func (g *Gate) Admit(w *Waiter, now time.Time) Decision {
 	w.arrival = now
-	switch length := g.waiters.Len() + len(g.retries); {
+	switch {
 	case g.isEmpty() && g.creditCount > 0:
 		g.spendCredit(w, now)
 		return Admitted
-	case g.refusalBudget > 0 && length >= max(minBatchLength, shedGrantCount*g.grantedCount):
+	case g.refusalBudget > 0 && g.Len() >= max(minBatchLength, shedGrantCount*g.grantedCount):
 		g.refusalBudget--
 		g.countRefusal(w)
 		return Refused
@@ -129,7 +129,10 @@ func (g *Gate) Admit(w *Waiter, now time.Time) Decision {
 	return Held
 }
 
-func (g *Gate) isEmpty() bool { return g.waiters.Len() == 0 && len(g.retries) == 0 }
+// Len counts the held requests, and some that were cancelled.
+func (g *Gate) Len() int { return g.waiters.Len() + len(g.retries) }
+
+func (g *Gate) isEmpty() bool { return g.Len() == 0 }
 
 // popWaiter requires a gate that is not empty.
 func (g *Gate) popWaiter() *Waiter {
@@ -152,10 +155,22 @@ func (g *Gate) spendCredit(w *Waiter, now time.Time) {
 	}
 }
 
+// getCreditCount keeps a distant node busy. Its grant covers only the time in its queue, which then runs empty during the transit. So the
+// previous count is scaled toward a wait of grantDuration instead, if that gives more.
+func (g *Gate) getCreditCount(grant Grant) int {
+	if grant.TransitDelay < grantDuration/2 || grant.CreditCount == 0 {
+		return grant.CreditCount
+	}
+	spentCount := time.Duration(g.grantedCount - max(g.creditCount, 0))
+	scaledCount := int(spentCount * (grantDuration + grant.TransitDelay) / (grant.Delay + grant.TransitDelay))
+	return max(grant.CreditCount, min(scaledCount, maxCreditCount))
+}
+
 // ApplyGrant returns the waiters that may now be sent. isCongested is false if the gate is no longer needed; otherwise the
 // next probe must precede them.
 func (g *Gate) ApplyGrant(grant Grant, now time.Time) (admitted []*Waiter, isCongested bool) {
-	g.grantedCount, g.creditCount = grant.CreditCount, grant.CreditCount
+	g.grantedCount = g.getCreditCount(grant)
+	g.creditCount = g.grantedCount
 	for !g.isEmpty() && g.creditCount > 0 {
 		w := g.popWaiter()
 		if w.isHeld {

@@ -12,6 +12,8 @@ import (
 type flowScenario struct {
 	key      Key
 	capacity int
+	// distance, if not 0, replaces the 2 ms, and senderCount the four.
+	distance, senderCount int
 	// getArrivalCount returns the requests of each sender in one millisecond.
 	getArrivalCount func(elapsed int) int
 
@@ -24,8 +26,11 @@ const flowDuration = 5000
 
 func (f *flowScenario) run(t *testing.T) {
 	runScript(t, func(_ *testing.T, s script) {
-		gates, events, elapsed := make([]*Gate, 4), map[int][]func(){}, 0
-		transmit := func(receive func()) { events[elapsed+2] = append(events[elapsed+2], receive) }
+		gates, events, elapsed := make([]*Gate, cmp.Or(f.senderCount, 4)), map[int][]func(){}, 0
+		transmit := func(receive func()) {
+			arrival := elapsed + cmp.Or(f.distance, 2)
+			events[arrival] = append(events[arrival], receive)
+		}
 		var sendProbe func(sender int)
 		send := func(sender int, w *Waiter) {
 			transmit(func() {
@@ -42,6 +47,7 @@ func (f *flowScenario) run(t *testing.T) {
 			})
 		}
 		receiveGrant := func(sender int, grant Grant) {
+			grant.TransitDelay = 2 * time.Duration(cmp.Or(f.distance, 2)) * time.Millisecond
 			admitted, isCongested := gates[sender].ApplyGrant(grant, time.Now())
 			if isCongested {
 				sendProbe(sender)
@@ -108,6 +114,31 @@ func TestCreditsKeepAnOverloadedNodeBusyAndItsQueueShort(t *testing.T) {
 			assert.InEpsilon(t, f.arrivalCount, f.reportedCount, 0.01, "the node sees the whole demand")
 		}
 	}
+}
+
+func TestCreditsKeepADistantNodeBusy(t *testing.T) {
+	for _, key := range []Key{1, NodeKey} {
+		f := flowScenario{key: key, capacity: 20, distance: 12, senderCount: 14, getArrivalCount: func(int) int { return 2 }}
+		f.run(t)
+		assert.Greater(t, f.startCount, f.capacity*flowDuration*97/100)
+		assert.LessOrEqual(t, f.queueDelay, 2*TargetDelay)
+	}
+}
+
+func TestSheddingRefusesRetriesBeforeFirstAttempts(t *testing.T) {
+	start := time.Unix(1, 0)
+	gate, first, retry := NewGate(NodeKey, start), &Waiter{}, &Waiter{FirstArrival: start}
+	gate.Admit(first, start)
+	gate.Admit(retry, start)
+	assert.Empty(t, gate.TakeExpired(start.Add(shedDelay/2), ShedAll))
+	now := start.Add(shedDelay)
+	assert.Empty(t, gate.TakeExpired(now, ShedNone))
+	assert.Equal(t, []*Waiter{retry}, gate.TakeExpired(now, ShedRetries))
+	gate.Admit(retry, now)
+	admitted, _ := gate.ApplyGrant(Grant{CreditCount: 1}, now)
+	assert.Equal(t, []*Waiter{first}, admitted)
+	gate.Admit(first, now)
+	assert.Len(t, gate.TakeExpired(now.Add(shedDelay), ShedAll), 2)
 }
 
 func TestStandingQueueOfOneRangeIsCutShort(t *testing.T) {

@@ -9,6 +9,8 @@ const (
 	// A probe that waits for less than minProbeDelay measures no rate.
 	minProbeDelay  = grantDuration / 4
 	maxCreditCount = 4096
+	// A queue that is still long after a probe has waited for slowQueueDelay has few starts because they are slow.
+	slowQueueDelay = 5 * TargetDelay
 )
 
 // Grant answers a probe.
@@ -17,6 +19,8 @@ type Grant struct {
 	// Delay is how long the probe has waited. Meanwhile, StartCount tasks of its key started, of NodeStartCount in all.
 	Delay                      time.Duration
 	StartCount, NodeStartCount int
+	// TransitDelay is the rest of the probe's round trip. The sender sets it.
+	TransitDelay time.Duration
 }
 
 // probe is a sender's request for credits. It waits in a queue like a task, so the node keeps no state per sender.
@@ -61,6 +65,7 @@ func (s *Scheduler) measureProbe(p *probe, q *queue, delay time.Duration) {
 	grant.NodeStartCount = s.startCount - grant.NodeStartCount
 	// With few starts, the delay is that of the node's other work, and says nothing about the rate of this queue.
 	isLimited := !s.hasMemory(q) || q.preemptedCount >= backlogCount/2 || q.usedBytes >= s.config.MemoryBytes/2
+	isLimited = isLimited || delay > slowQueueDelay && q.waiting.Len() >= minBatchLength
 	if delay < minProbeDelay || grant.StartCount < minBatchLength && !isLimited {
 		grant.CreditCount = max(minBatchLength, 2*grant.CreditCount)
 	} else {

@@ -27,13 +27,16 @@ func (h *heldRequests) getCounter(w *admission.Waiter) *atomic.Int64 {
 
 func (h *heldRequests) allowShedding(now time.Time) { h.sheddingEnd.Store(new(now.Add(sheddingTime))) }
 
-// getShedding returns the requests that must be refused early so that at most half of the connections wait.
-func (r *router) getShedding() admission.Shedding {
+// getShedding returns what to refuse early of the heldCount requests for one node, so that at most a quarter of the connections wait for
+// credits. Others wait at the nodes.
+func (r *router) getShedding(heldCount int) admission.Shedding {
 	if end := r.held.sheddingEnd.Load(); end == nil || time.Now().After(*end) {
 		return admission.ShedNone
 	}
-	limit, firstAttemptCount := r.counters.OpenConnections.Load()/2, r.held.firstAttemptCount.Load()
+	limit, firstAttemptCount := r.counters.OpenConnections.Load()/4, r.held.firstAttemptCount.Load()
 	switch {
+	case int64(heldCount*len(*r.nodes.Load())) < limit: // the node is within its share
+		return admission.ShedNone
 	case firstAttemptCount > limit:
 		return admission.ShedAll
 	case firstAttemptCount+r.held.retryCount.Load() > limit:

@@ -38,6 +38,8 @@ type zoneLoad struct {
 	retryTimeout time.Duration
 	// hotPercent is the share of requests whose first row is drawn from those of the first node.
 	hotPercent int
+	// preparesOnce keeps the driver from preparing the increment of one row again after each error.
+	preparesOnce bool
 }
 
 // zoneRequest is one finished request of a zoneLoad.
@@ -124,7 +126,7 @@ func (c *zonedCluster) startLoad(load zoneLoad, rowCount int64) {
 		for ; ctx.Err() == nil; time.Sleep(time.Second / time.Duration(c.requestRate.Load())) {
 			rows := []int64{random.Int64N(rowCount)}
 			if nodeCount := int64(len(c.nodes)); load.hotPercent > 0 && random.IntN(100) < load.hotPercent {
-				rows[0] -= rows[0] % nodeCount
+				rows[0] = max(nodeCount, rows[0]-rows[0]%nodeCount) // the range of row 0 has moved with the end of the lists
 			}
 			if random.IntN(100) < load.twoRowPercent {
 				rows = append(rows, (rows[0]+1+random.Int64N(rowCount-1))%rowCount)
@@ -146,8 +148,14 @@ func (load zoneLoad) sendIncrement(pool *pgxpool.Pool, rows []int64) error {
 	defer conn.Release()
 	ctx, cancel = context.WithTimeout(context.Background(), cmp.Or(load.clientTimeout, statementTimeout))
 	defer cancel()
+	const incrementRow = "UPDATE totals SET total = total + 1 WHERE id = $1"
+	if load.preparesOnce {
+		if _, err := conn.Conn().Prepare(ctx, incrementRow, incrementRow); err != nil {
+			return err
+		}
+	}
 	if len(rows) == 1 {
-		_, err = conn.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id = $1", rows[0])
+		_, err = conn.Exec(ctx, incrementRow, rows[0])
 	} else {
 		_, err = conn.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id IN ($1, $2)", rows[0], rows[1])
 	}

@@ -18,8 +18,8 @@ const expiryInterval = 25 * time.Millisecond
 
 // Senders holds the Sender of each connection of a pool. The zero value is empty.
 type Senders struct {
-	// GetShedding, if set, names the held requests that are refused early. It must not block.
-	GetShedding func() admission.Shedding
+	// GetShedding, if set, names the requests that a sender which holds heldCount refuses early. It must not block.
+	GetShedding func(heldCount int) admission.Shedding
 	byConn      sync.Map
 }
 
@@ -53,7 +53,7 @@ func (s *Senders) GetSender(conn *rpc.Conn) *Sender {
 type Sender struct {
 	conn        *rpc.Conn
 	gateCount   atomic.Int32
-	getShedding func() admission.Shedding
+	getShedding func(heldCount int) admission.Shedding
 
 	mu           sync.Mutex
 	gates        map[admission.Key]*admission.Gate
@@ -143,7 +143,7 @@ func (s *Sender) sendProbe(key admission.Key) {
 		Key: key, PreviousCreditCount: uint32(previousCreditCount),
 		ArrivalCount: uint32(demand.ArrivalCount), RefusedCount: uint32(demand.RefusedCount), Routes: demand.Routes,
 	}
-	grant := &Grant{}
+	grant, sentAt := &Grant{}, time.Now()
 	s.conn.Go(methodProbe, probe, grant, func(err error) {
 		if err != nil {
 			s.conn.Close()
@@ -152,6 +152,7 @@ func (s *Sender) sendProbe(key admission.Key) {
 		s.applyGrant(key, admission.Grant{
 			CreditCount: int(grant.CreditCount), Delay: time.Duration(grant.DelayNanos),
 			StartCount: int(grant.StartCount), NodeStartCount: int(grant.NodeStartCount),
+			TransitDelay: time.Since(sentAt) - time.Duration(grant.DelayNanos),
 		})
 	})
 }
@@ -171,11 +172,14 @@ func (s *Sender) applyGrant(key admission.Key, grant admission.Grant) {
 
 func (s *Sender) refuseExpired() {
 	var expired []*admission.Waiter
-	shedding := admission.ShedNone
-	if s.getShedding != nil {
-		shedding = s.getShedding()
-	}
 	s.mu.Lock()
+	shedding, heldCount := admission.ShedNone, 0
+	for _, gate := range s.gates {
+		heldCount += gate.Len()
+	}
+	if s.getShedding != nil {
+		shedding = s.getShedding(heldCount)
+	}
 	for _, gate := range s.gates {
 		expired = append(expired, gate.TakeExpired(time.Now(), shedding)...)
 	}

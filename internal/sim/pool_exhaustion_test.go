@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSaturatedNodeLeavesConnectionsForOtherNodes(t *testing.T) {
+	const nodeCount = 3
+	// The first node gets five sixths of the requests, which is five times its capacity at the peak.
+	load := zoneLoad{requestRate: nodeRequestRate / 2, connectionCount: 400, hotPercent: 75, preparesOnce: true}
+	runZonedCluster(t, Options{NodeCount: nodeCount, RequestCost: expensiveRequestCost, IsPlacementManual: true}, load, func(t *testing.T, c *zonedCluster) {
+		start := time.Now()
+		c.requestRate.Store(6 * nodeRequestRate)
+		time.Sleep(5 * time.Second)
+		end := time.Now()
+		c.requestRate.Store(nodeRequestRate / 2)
+		time.Sleep(3 * time.Second)
+		c.requireNormalService(end.Add(2*time.Second), time.Now())
+		others := c.summarizeRequests(start.Add(2*time.Second), end, func(request zoneRequest) bool { return request.rows[0]%nodeCount != 0 })
+		require.Greater(t, others.goodCount, others.count*8/10)
+	})
+}
+
+func TestZoneLossAtHighLoadRestoresGoodput(t *testing.T) {
+	const nodeCount, peakRate = 6, 3 * nodeRequestRate
+	load := zoneLoad{requestRate: peakRate, connectionCount: 200, retryTimeout: 20 * time.Second}
+	runZonedCluster(t, Options{NodeCount: nodeCount, RequestCost: expensiveRequestCost, IsPlacementManual: true}, load, func(t *testing.T, c *zonedCluster) {
+		require.NoError(t, c.Admin.Scale(c.ctx, nodeCount))
+		start := time.Now()
+		c.setZoneCut(c.getActiveController(), true)
+		c.waitForFailover(c.listZoneNodes())
+		time.Sleep(time.Until(start.Add(12 * time.Second)))
+		require.Zero(t, c.summarizeRequests(start, time.Now(), nil).errorCount)
+		summary := c.summarizeRequests(start.Add(5*time.Second), time.Now(), nil)
+		require.Greater(t, summary.goodCount, summary.count*6/10)
+		c.requireNormalService(start.Add(11*time.Second), time.Now())
+		require.EqualValues(t, len(c.listZoneNodes()), c.getView().Counters.Seals)
+	})
+}
