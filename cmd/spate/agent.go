@@ -15,6 +15,7 @@ import (
 	"spate/internal/cluster/witness"
 	"spate/internal/controller/provision"
 	"spate/internal/ops/metrics"
+	"spate/internal/ops/upgrade"
 	"spate/internal/rpc"
 )
 
@@ -40,7 +41,8 @@ listen on free ports of the --listen host, and outlive the agent.`,
 				if maxNodes = cmp.Or(maxNodes, max(cpu.CoreCount/capacity.cores, 1)); maxNodes < 1 {
 					return fmt.Errorf("--max-nodes is %d: expected at least 1", maxNodes)
 				}
-				_, network, err := node.connect(ctx)
+				node.joinOptions.MayBeStaged = true
+				store, network, err := node.connect(ctx)
 				if err != nil {
 					return err
 				}
@@ -66,8 +68,10 @@ listen on free ports of the --listen host, and outlive the agent.`,
 					}
 				})
 				slog.Info("the agent is listening", "address", address, "max_nodes", maxNodes, "node_logs", host.LogDirectory)
-				rpc.Serve(ctx, listener, 0, handlers)
-				return nil
+				return node.runAsMember(ctx, store, func(ctx context.Context, _ *upgrade.Member) error {
+					rpc.Serve(ctx, listener, 0, handlers)
+					return nil
+				})
 			})
 		},
 	}

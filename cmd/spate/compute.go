@@ -17,6 +17,7 @@ import (
 	"spate/internal/compute"
 	"spate/internal/objstore"
 	"spate/internal/ops/admin"
+	"spate/internal/ops/upgrade"
 	"spate/internal/sql/types"
 )
 
@@ -117,6 +118,7 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
 	stopAtOnce := context.AfterFunc(signalled, cancel)
+	flags.joinOptions.MayBeStaged = true
 	if config.Store, config.Network, err = flags.connect(ctx); err != nil {
 		return err
 	}
@@ -134,16 +136,21 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	surges := make(chan struct{}, 1)
 	config.ReportSurge = func() { wakeup.Send(surges) }
 	go cpu.RunGovernor(ctx, cpu.Limits{MinCount: 1, MaxCount: int(config.Cores), MaxUtilization: maxProcessorUtilization}, surges)
-	node, err := compute.Start(ctx, config)
-	if stopAtOnce(); err != nil {
-		return err
-	}
-	go node.RunCacheLimiter()
-	flags.monitor.WatchCompute(node)
-	admin.RegisterNode(node.Handlers, node.Engine, flags.monitor.RenderMetrics)
-	context.AfterFunc(signalled, func() {
-		node.Leave()
-		time.AfterFunc(leaveTimeout, cancel)
+	return flags.runAsMember(ctx, config.Store, func(ctx context.Context, member *upgrade.Member) error {
+		if err := member.StageCompute(ctx, &config); err != nil {
+			return err
+		}
+		node, err := compute.Start(ctx, config)
+		if stopAtOnce(); err != nil {
+			return err
+		}
+		go node.RunCacheLimiter()
+		flags.monitor.WatchCompute(node)
+		admin.RegisterNode(node.Handlers, node.Engine, flags.monitor.RenderMetrics)
+		context.AfterFunc(signalled, func() {
+			node.Leave()
+			time.AfterFunc(leaveTimeout, cancel)
+		})
+		return node.Wait()
 	})
-	return node.Wait()
 }

@@ -21,6 +21,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/ops/datadir"
 	"spate/internal/ops/dev"
+	"spate/internal/ops/upgrade"
 	"spate/internal/rpc"
 )
 
@@ -148,7 +149,7 @@ func newControllerCommand() *cobra.Command {
 				config.Policy.IsPlacementManual = !isBalancing
 				// A start that takes longer than assumed would get a substitute.
 				config.Policy.NodeStartTime = max(controller.DefaultNodeStartTime, scaling.startDelay)
-				node.joinOptions = datadir.JoinOptions{IsController: true, AgentAddresses: agents}
+				node.joinOptions = datadir.JoinOptions{IsController: true, AgentAddresses: agents, MayBeStaged: true}
 				if config.Store, config.Network, err = node.connect(ctx); err != nil {
 					return err
 				}
@@ -176,7 +177,7 @@ func newControllerCommand() *cobra.Command {
 					return errors.Join(err, config.Listener.Close())
 				}
 				node.monitor.SetReadinessCheck(nil)
-				return controller.Run(ctx, config)
+				return node.runAsMember(ctx, config.Store, func(ctx context.Context, member *upgrade.Member) error { return member.RunController(ctx, config) })
 			})
 		},
 	}

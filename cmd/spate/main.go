@@ -31,7 +31,7 @@ func main() {
 		newDemoCommand(), newDevCommand(), newInitCommand(),
 		newStorageCommand(), newComputeCommand(), newControllerCommand(), newProxyCommand(), newAgentCommand(),
 		newStatusCommand(), newHealthCommand(), newDashboardCommand(), newScaleCommand(), newPartitionsCommand(), newBenchCommand(), newCheckCommand(),
-		newBranchCommand(), newBackupCommand(), newRestoreCommand(), newCheckSchemaCommand(),
+		newBranchCommand(), newBackupCommand(), newRestoreCommand(), newUpgradeCommand(), newCheckSchemaCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/ops/datadir"
+	"spate/internal/ops/dev"
 )
 
 const profileDuration = 10 * time.Second
@@ -21,14 +22,14 @@ func writeProfilesOnSignal(directory datadir.Directory) {
 	signal.Notify(signals, syscall.SIGUSR1)
 	for range signals {
 		write := func(kind string, fill func(*os.File) error) error {
-			file, err := os.Create(directory.Join("profiles", fmt.Sprintf("%d.%s", os.Getpid(), kind)))
+			file, err := os.Create(directory.Join(dev.ProfileDirectory, fmt.Sprintf("%d.%s", os.Getpid(), kind)))
 			if err != nil {
 				return err
 			}
 			return errors.Join(fill(file), file.Close())
 		}
 		err := errors.Join(
-			os.MkdirAll(directory.Join("profiles"), 0o700),
+			os.MkdirAll(directory.Join(dev.ProfileDirectory), 0o700),
 			write("goroutine", func(file *os.File) error { return pprof.Lookup("goroutine").WriteTo(file, 1) }),
 			write("cpu", func(file *os.File) error {
 				if err := pprof.StartCPUProfile(file); err != nil {

@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"math"
 	"net"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -17,6 +15,7 @@ import (
 	"spate/internal/base/scramverifier"
 	"spate/internal/ops/admin"
 	"spate/internal/ops/metrics"
+	"spate/internal/ops/upgrade"
 	"spate/internal/proxy"
 )
 
@@ -60,20 +59,17 @@ func (c *proxyCommand) run(ctx context.Context) error {
 		return err
 	}
 	if config.TLS = nodeTLS.Clone(); c.certificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
-		if err != nil {
-			return fmt.Errorf("--tls-cert: %w", err)
+		config.TLS.Certificates = nil
+		if config.TLS.GetCertificate, err = watchCertificate(ctx, c.certificateFile, c.keyFile); err != nil {
+			return err
 		}
-		config.TLS.Certificates = []tls.Certificate{certificate}
 	}
 	if config.Verifier, err = scramverifier.New(secrets.Password); err != nil {
 		return err
 	}
+	c.node.joinOptions.MayBeStaged = true
 	if config.Store, config.Network, err = c.node.connect(ctx); err != nil {
 		return err
-	}
-	if config.Listener, err = net.Listen("tcp", c.node.listen); err != nil {
-		return fmt.Errorf("--listen: %w", err)
 	}
 	var openFiles syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
@@ -84,17 +80,36 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	config.MemoryBytes, config.GetMemoryUsage = configureProxyHeap()
 	config.Counters = &proxy.Counters{}
 	c.node.monitor.WatchProxy(config.Counters)
+	return c.node.runAsMember(ctx, config.Store, func(ctx context.Context, member *upgrade.Member) error {
+		listenAdmin := func() (net.Listener, error) { return metrics.Listen(c.adminAddress, newAdminTLS(config.TLS, nodeTLS)) }
+		if listen := listenAdmin; member.IsStaged(member.GetUpgrade()) {
+			listenAdmin = func() (net.Listener, error) { return upgrade.ListenWhenFree(ctx, listen) }
+		}
+		return member.RunProxy(ctx, c.listenForClients, func(ctx context.Context, listener net.Listener) error {
+			config.Listener = listener
+			return c.serve(ctx, config, secrets.AdminToken, listenAdmin)
+		})
+	})
+}
+
+func (c *proxyCommand) listenForClients() (net.Listener, error) {
+	listener, err := net.Listen("tcp", c.node.listen)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	return listener, nil
+}
+
+func (c *proxyCommand) serve(ctx context.Context, config proxy.Config, adminToken string, listenAdmin func() (net.Listener, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if c.adminAddress != "" {
-		// A browser gets the first certificate; the commands ask for the node certificate by its name.
-		adminTLS := nodeTLS.Clone()
-		adminTLS.Certificates = slices.Concat(config.TLS.Certificates, nodeTLS.Certificates)
-		listener, err := metrics.Listen(c.adminAddress, adminTLS)
-		if err != nil {
-			return fmt.Errorf("--admin-listen: %w", err)
-		}
-		server := admin.NewServer(ctx, config.Store, config.Network, secrets.AdminToken)
-		group.Go(func() error { return server.Serve(ctx, listener) })
+		group.Go(func() error {
+			listener, err := listenAdmin()
+			if err != nil {
+				return fmt.Errorf("--admin-listen: %w", err)
+			}
+			return admin.NewServer(ctx, config.Store, config.Network, adminToken).Serve(ctx, listener)
+		})
 	}
 	slog.Info("the proxy is listening", "address", config.Listener.Addr(), "admin_address", c.adminAddress)
 	group.Go(func() error { return proxy.Run(ctx, config) })

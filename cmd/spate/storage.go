@@ -25,9 +25,8 @@ func newStorageCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			return node.runUntilSignal(command, func(ctx context.Context) error {
 				key, keyErr := node.directory.ReadStoreKey()
-				peerTLS, tlsErr := node.directory.ReadNodeTLS()
-				serverTLS, serverErr := node.directory.ReadServerTLS()
-				if err := cmp.Or(keyErr, tlsErr, serverErr); err != nil {
+				peerTLS, serverTLS, tlsErr := node.directory.ReadStorageTLS()
+				if err := cmp.Or(keyErr, tlsErr); err != nil {
 					return err
 				}
 				address, err := net.ResolveTCPAddr("tcp", config.S3Address)

@@ -30,7 +30,7 @@ func NewIdentity(storeURL string, authority []byte) *Identity {
 	return &Identity{Id: cryptorand.Text(), Location: strings.TrimRight(storeURL, "/"), Authority: authority}
 }
 
-// readOwnState is readState for a process that must not continue once its store has been adopted.
+// readOwnState is readState for a process that must not continue once its store has been adopted or upgraded.
 func (c *Client) readOwnState(ctx context.Context) (storedState, error) {
 	first := c.identity.Load()
 	stored, err := readState(ctx, c.store, c.GetView())
@@ -39,13 +39,16 @@ func (c *Client) readOwnState(ctx context.Context) (storedState, error) {
 	}
 	if current := stored.root.Identity.GetId(); first != nil && current != first.Id {
 		return storedState{}, fmt.Errorf("%w: its ID changed from %s to %q; restart this process", ErrForeignState, first.Id, current)
+	} else if first != nil && stored.root.Identity.Generation != first.Generation {
+		return storedState{}, fmt.Errorf("%w: an upgrade has replaced the generation of this process", ErrForeignState)
 	}
 	c.identity.CompareAndSwap(nil, stored.root.Identity)
 	return stored, nil
 }
 
 // ReadID returns the ID of the cluster, which must have the location and the authority of expected. It returns
-// ErrNotInitialized only for an empty store. With ErrNotUpgraded it returns the ID too, which is empty in format version 1.
+// ErrNotInitialized only for an empty store. With ErrStaged or ErrNotUpgraded it
+// returns the ID too, which is empty in format version 1.
 func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error) {
 	root, _, err := readRoot(ctx, c.store)
 	if errors.Is(err, ErrNotInitialized) {
@@ -59,17 +62,34 @@ func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error)
 	case stored.Location != expected.Location:
 		return "", fmt.Errorf("%w: %s holds a copy of %s; to make it a separate cluster, %s",
 			ErrForeignState, expected.Location, stored.Location, adoptRemedy)
+	case root.ProtocolVersion > rpc.ProtocolVersion:
+		return "", fmt.Errorf("the cluster has protocol version %d, but this build has %d: upgrade Spate", root.ProtocolVersion, rpc.ProtocolVersion)
+	case stored.Generation != expected.Generation:
+		return stored.Id, c.explainOtherGeneration(ctx, stored, expected)
 	case !bytes.Equal(stored.Authority, expected.Authority):
 		return "", fmt.Errorf("%w: %s was created with certificate authority %.8x, and the data directory has %.8x; "+
 			"pass the original --data-dir, or to replace the credentials, %s",
 			ErrForeignState, expected.Location, stored.Authority, expected.Authority, adoptRemedy)
 	case root.ProtocolVersion < rpc.ProtocolVersion:
 		return stored.Id, ErrNotUpgraded
-	case root.ProtocolVersion > rpc.ProtocolVersion:
-		return "", fmt.Errorf("the cluster has protocol version %d, but this build has %d: upgrade Spate", root.ProtocolVersion, rpc.ProtocolVersion)
 	default:
 		return stored.Id, nil
 	}
+}
+
+// explainOtherGeneration returns ErrStaged if expected is the next generation.
+func (c *Client) explainOtherGeneration(ctx context.Context, stored, expected *Identity) error {
+	switch last, err := ReadUpgrade(ctx, c.store, stored.Id); {
+	case err != nil:
+		return err
+	case last.Phase == Abandoned || last.Phase == "" || last.Generation != expected.Generation || !bytes.Equal(last.Authority, expected.Authority):
+		return fmt.Errorf("%w: %s has generation %q, and the data directory has %q, which an upgrade has replaced or abandoned; "+
+			"pass the --data-dir of the last completed upgrade, or to replace the credentials, %s",
+			ErrForeignState, expected.Location, stored.Generation, expected.Generation, adoptRemedy)
+	case last.ProtocolVersion != rpc.ProtocolVersion:
+		return fmt.Errorf("the data directory is for protocol version %d, but this build has %d; run the build that prepared the upgrade", last.ProtocolVersion, rpc.ProtocolVersion)
+	}
+	return ErrStaged
 }
 
 // explainAbsentState returns ErrStateMissing if the store holds objects, which a new cluster would collect as garbage.
@@ -120,14 +140,16 @@ func (c *Client) Adopt(ctx context.Context, identity *Identity) error {
 	if err != nil {
 		return err
 	}
-	next := view.Copy()
-	next.Term++
-	next.ControllerAddress = ""
-	next.ControllerId = 0
-	next.Witnesses = nil
 	writer.stored.root.Identity = identity
-	_, err = writer.Commit(ctx, next)
+	_, err = writer.Commit(ctx, view.copyWithoutControllers())
 	return err
+}
+
+func (s *State) copyWithoutControllers() *State {
+	next := s.Copy()
+	next.Term++
+	next.ControllerAddress, next.ControllerId, next.Witnesses = "", 0, nil
+	return next
 }
 
 // IsBranch reports whether the cluster started from an instant of another one.

@@ -1112,7 +1112,9 @@ type Identity struct {
 	// s3://bucket/prefix
 	Location string `protobuf:"bytes,2,opt,name=location,proto3" json:"location,omitempty"`
 	// The SHA-256 fingerprint of the certificate authority.
-	Authority     []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	Authority []byte `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	// Random for each upgrade, and empty before the first. Processes connect only within one generation.
+	Generation    string `protobuf:"bytes,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *Identity) GetAuthority() []byte {
 		return x.Authority
 	}
 	return nil
+}
+
+func (x *Identity) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
 }
 
 var File_internal_cluster_state_proto protoreflect.FileDescriptor
@@ -1266,11 +1275,14 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\x06deltas\x18\x02 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12!\n" +
 	"\fwriter_token\x18\x03 \x01(\x04R\vwriterToken\x123\n" +
 	"\bidentity\x18\x04 \x01(\v2\x17.spate.cluster.IdentityR\bidentity\x12)\n" +
-	"\x10protocol_version\x18\x05 \x01(\rR\x0fprotocolVersion\"T\n" +
+	"\x10protocol_version\x18\x05 \x01(\rR\x0fprotocolVersion\"t\n" +
 	"\bIdentity\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\tR\blocation\x12\x1c\n" +
-	"\tauthority\x18\x03 \x01(\fR\tauthority*N\n" +
+	"\tauthority\x18\x03 \x01(\fR\tauthority\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\tR\n" +
+	"generation*N\n" +
 	"\tNodeState\x12\v\n" +
 	"\aSERVING\x10\x00\x12\f\n" +
 	"\bDRAINING\x10\x01\x12\v\n" +

@@ -5,7 +5,6 @@ package compute
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -102,6 +101,9 @@ type Config struct {
 	Switches      tuning.Switches
 	ObserveRecord func(hlc.Timestamp, *nodestate.Record)
 	ObserveCommit func(sessionPID uint32, requestID []byte)
+
+	// stagedFiles is set by Stage.
+	stagedFiles *lsm.Store
 }
 
 // Node is a running compute node.
@@ -176,7 +178,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	n.Engine = txn.NewEngine(n.ctx, txn.Config{
 		Scheduler: scheduler, Store: n.Store, Switches: config.Switches, ObserveRecord: config.ObserveRecord,
 		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
-		Files:               lsm.NewStore(n.Store, n.ID, config.MemoryBytes/cacheDivisor),
+		Files:               n.openFiles(),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 		MaxIdleHistoryBytes: config.MemoryBytes + config.FixedMemoryBytes,
@@ -251,7 +253,7 @@ func (n *Node) registerWithController() error {
 	response := &cluster.RegisterResponse{}
 	err := n.cluster.CallController(n.ctx, cluster.MethodRegister, &cluster.RegisterRequest{
 		Address: cmp.Or(n.config.Address, n.config.Listener.Addr().String()), Instance: n.config.Instance, HostName: n.config.HostName,
-		Zone: n.config.Zone, Pid: int64(n.config.PID), Cores: n.config.Cores, Token: binary.LittleEndian.AppendUint64(nil, n.config.Seed),
+		Zone: n.config.Zone, Pid: int64(n.config.PID), Cores: n.config.Cores, Token: n.config.getToken(),
 	}, response)
 	n.ID = response.Node
 	return err

@@ -3,6 +3,7 @@ package compute
 import (
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/wakeup"
 )
 
@@ -14,6 +15,9 @@ const (
 
 // runTailRetention keeps the index of every table of the node in the cache, and loads narrow rows while it has room.
 func (n *Node) runTailRetention() {
+	if n.config.stagedFiles != nil {
+		ctxtime.Sleep(n.ctx, stagedCacheLifetime)
+	}
 	for {
 		select {
 		case <-n.tailsNeeded:

@@ -70,6 +70,9 @@ type Config struct {
 	// HistoryPeriod and BaseLogBytes are Period and BaseLogBytes of history.Config.
 	HistoryPeriod time.Duration
 	BaseLogBytes  uint64
+	// Takeover is set after an upgrade. IsRetiring may be nil, and reports that one is pending, which needs an empty witness set.
+	Takeover   Takeover
+	IsRetiring func() bool
 	// Seed seeds the choice of instance names and writer tokens. 0 selects a random seed.
 	Seed uint64
 	// Logger may be nil, which selects slog.Default.

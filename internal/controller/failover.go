@@ -42,6 +42,7 @@ func (l *leader) recoverNode(view *cluster.View, key taskKey) error {
 	if err != nil {
 		return err
 	}
+	l.waitForStagedSuccessor(key.id)
 	l.mustUpdate(func(d *draft.Draft) {
 		d.MarkRecovered(key.id, checkpoint, final)
 		l.orphans[key.id] = final
@@ -95,7 +96,12 @@ func (l *leader) regrantRanges(d *draft.Draft) {
 	getSnapshot := sync.OnceValue(func() *allocator.Snapshot { return l.takeSnapshot(d.State) })
 	for _, node := range slices.Sorted(maps.Keys(l.orphans)) {
 		// regrantOrphans reports an error.
-		_ = d.Regrant(node, l.orphans[node], func(orphans []*cluster.Range) []uint64 { return getSnapshot().ChooseSuccessors(orphans) })
+		_ = d.Regrant(node, l.orphans[node], func(orphans []*cluster.Range) []uint64 {
+			if successor := l.findStagedSuccessor(d.State, node); successor != 0 {
+				return slices.Repeat([]uint64{successor}, len(orphans))
+			}
+			return getSnapshot().ChooseSuccessors(orphans)
+		})
 	}
 	clear(l.orphans)
 }

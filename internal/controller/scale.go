@@ -61,6 +61,9 @@ func (s *scaler) recordScaledCount() {
 }
 
 func (s *scaler) updateNodeCount() {
+	if time.Now().Before(s.Takeover.Deadline) {
+		return
+	}
 	if s.Provisioner != nil && time.Since(s.listedAt) >= listInterval {
 		ctx, cancel := context.WithTimeout(s.ctx, provisionTimeout)
 		start := time.Now()

@@ -87,7 +87,7 @@ func (l *leader) runWitnessKeeper() {
 	runPeriodically(l.ctx, witnessInterval, func() {
 		view := l.client.GetView()
 		var members []*cluster.Witness
-		if standby := l.standbyWitness.getIdentity(); standby != nil && l.witness != nil {
+		if standby := l.standbyWitness.getIdentity(); standby != nil && l.witness != nil && (l.IsRetiring == nil || !l.IsRetiring()) {
 			members = []*cluster.Witness{l.witness.GetIdentity(), standby}
 		}
 		switch set := view.Witnesses; {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"spate/internal/ops/dev"
 )
 
 // Process is a running process of a cluster.
@@ -26,9 +28,12 @@ func (c *Cluster) ListProcesses() (processes []Process, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("list processes: %w", err)
 	}
+	isDataDirectory := func(path string) bool {
+		return path == string(c.Directory) || filepath.Dir(path) == string(dev.GetGenerationDirectory(c.Directory, ""))
+	}
 	for line := range strings.Lines(string(output)) {
 		fields := strings.Fields(line)
-		if len(fields) < 5 || filepath.Base(fields[3]) != filepath.Base(executable) || !slices.Contains(fields, string(c.Directory)) {
+		if len(fields) < 5 || filepath.Base(fields[3]) != filepath.Base(executable) || !slices.ContainsFunc(fields, isDataDirectory) {
 			continue
 		}
 		pid, _ := strconv.Atoi(fields[0])

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -31,7 +32,9 @@ var getVerifier = sync.OnceValue(func() string {
 type Proxy struct {
 	*Process
 	Counters proxy.Counters
-	address  string
+	// IsRetiring is set once an upgrade may disconnect the clients.
+	IsRetiring atomic.Bool
+	address    string
 }
 
 // StartProxy starts another proxy.

@@ -89,6 +89,8 @@ func (c *sqlClient) send(description string, request func(context.Context) error
 	case getSQLState(err) == uniqueViolation:
 		assert.Contains(c.t, description, "claim_seats", "no other statement can meet a duplicate key: %v", err)
 	case getOutcome(err) != check.Unknown:
+	case c.proxy.IsRetiring.Load():
+		_ = c.conn.Close(ctx)
 	case getSQLState(err) == "40003":
 		// Results are small, so the only cause that I11 allows is a truncated log.
 		assert.GreaterOrEqual(c.t, time.Since(start), c.cluster.options.LogRetention-maxPositionAge,

@@ -19,18 +19,9 @@ import (
 )
 
 const (
-	// storeAuthorityFile holds the certificate authority of the built-in store in the directory of a branch, whose nodes have another one.
-	storeAuthorityFile = "storage-ca.pem"
 	// firstReadTimeout exceeds an election in the built-in store.
 	firstReadTimeout = 10 * time.Second
 )
-
-func (d Directory) getStoreAuthorityFile() string {
-	if _, err := os.Stat(d.Join(credentialsDirectory, storeAuthorityFile)); errors.Is(err, fs.ErrNotExist) {
-		return authorityFile
-	}
-	return storeAuthorityFile
-}
 
 // OpenOwnStore returns a client of store once it has found the cluster of d there. Unlike a node, it does not wait for storage.
 func (d Directory) OpenOwnStore(ctx context.Context, store Store) (*objstore.Reliable, error) {
@@ -56,7 +47,8 @@ func (d Directory) FollowParent(ctx context.Context, store Store) (Store, error)
 	if parent, err := store.ParentDirectory.ReadStore(); err == nil {
 		store.Endpoints = parent.Endpoints
 	}
-	if _, err := d.OpenOwnStore(ctx, store); err != nil && !errors.Is(err, cluster.ErrNotUpgraded) {
+	// JoinCluster checks the identity, after an interrupted upgrade has been ended.
+	if _, err := d.OpenOwnStore(ctx, store); err != nil && !errors.Is(err, cluster.ErrNotUpgraded) && !errors.Is(err, cluster.ErrForeignState) {
 		return store, fmt.Errorf("this branch uses the storage of `spate dev --data-dir %s`: %w", store.ParentDirectory, err)
 	}
 	return store, nil
@@ -110,14 +102,8 @@ func (d Directory) CreateBranch(ctx context.Context, store Store, name string, i
 
 // shareBuiltInStore copies the store's key and certificate authority to output, and returns its Store.ParentDirectory.
 func (d Directory) shareBuiltInStore(store Store, output Directory) (Directory, error) {
-	for source, target := range map[string]string{storeKeyFile: storeKeyFile, d.getStoreAuthorityFile(): storeAuthorityFile} {
-		data, err := readFile(d.Join(credentialsDirectory, source))
-		if err == nil {
-			err = WriteFile(output.Join(credentialsDirectory, target), data)
-		}
-		if err != nil {
-			return "", err
-		}
+	if err := errors.Join(d.copyCredential(storeKeyFile, output, storeKeyFile), d.copyCredential(d.getStoreAuthorityFile(), output, storeAuthorityFile)); err != nil {
+		return "", err
 	}
 	if slices.ContainsFunc(store.Endpoints, func(endpoint string) bool { return !strings.HasPrefix(endpoint, "http://") }) {
 		return "", nil

@@ -10,6 +10,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 )
@@ -17,6 +19,9 @@ import (
 const (
 	authorityFile = "ca.pem"
 	nodeFile      = "node.pem"
+	// The built-in store has these in place of the two above if the nodes have other ones, as in a branch or after a rotation.
+	storeAuthorityFile = "storage-ca.pem"
+	storeNodeFile      = "storage-node.pem"
 	// nodeName is the name in the certificate that all nodes share. They verify it whatever address they dial.
 	nodeName = "spate-node"
 )
@@ -66,8 +71,10 @@ func (d Directory) readClientTLS(fileName string) (*tls.Config, error) {
 }
 
 // ReadServerTLS returns a configuration that presents the node certificate and asks clients for none.
-func (d Directory) ReadServerTLS() (*tls.Config, error) {
-	path := d.Join(credentialsDirectory, nodeFile)
+func (d Directory) ReadServerTLS() (*tls.Config, error) { return d.readServerTLS(nodeFile) }
+
+func (d Directory) readServerTLS(fileName string) (*tls.Config, error) {
+	path := d.Join(credentialsDirectory, fileName)
 	data, err := readFile(path)
 	if err != nil {
 		return nil, err
@@ -81,11 +88,36 @@ func (d Directory) ReadServerTLS() (*tls.Config, error) {
 
 // ReadNodeTLS returns the configuration for mutual TLS between nodes, in both directions.
 func (d Directory) ReadNodeTLS() (*tls.Config, error) {
-	config, err := d.ReadClientTLS()
+	return d.readMutualTLS(authorityFile, nodeFile)
+}
+
+// ReadStorageTLS is ReadNodeTLS and ReadServerTLS for a node of the built-in store.
+func (d Directory) ReadStorageTLS() (peer, server *tls.Config, err error) {
+	if peer, err = d.readMutualTLS(d.getStoreAuthorityFile(), d.getStoreNodeFile()); err == nil {
+		server, err = d.readServerTLS(d.getStoreNodeFile())
+	}
+	return peer, server, err
+}
+
+func (d Directory) getStoreAuthorityFile() string {
+	return d.chooseCredential(storeAuthorityFile, authorityFile)
+}
+
+func (d Directory) getStoreNodeFile() string { return d.chooseCredential(storeNodeFile, nodeFile) }
+
+func (d Directory) chooseCredential(preferredName, defaultName string) string {
+	if _, err := os.Stat(d.Join(credentialsDirectory, preferredName)); errors.Is(err, fs.ErrNotExist) {
+		return defaultName
+	}
+	return preferredName
+}
+
+func (d Directory) readMutualTLS(authorityName, nodeName string) (*tls.Config, error) {
+	config, err := d.readClientTLS(authorityName)
 	if err != nil {
 		return nil, err
 	}
-	server, err := d.ReadServerTLS()
+	server, err := d.readServerTLS(nodeName)
 	if err != nil {
 		return nil, err
 	}

@@ -28,6 +28,8 @@ type JoinOptions struct {
 	// IsController lets the process upgrade the state of an earlier version. Other roles wait for that.
 	IsController   bool
 	AgentAddresses []string
+	// MayBeStaged lets the process belong to the next generation. It must then wait for the switch, as an upgrade.Member does.
+	MayBeStaged bool
 }
 
 // membership holds a data directory's claim to the cluster in a store.
@@ -49,7 +51,9 @@ func (d Directory) newMembership(store objstore.Store, storeURL string) (*member
 	}
 	certificate, _ := pem.Decode(authority) // ReadNodeTLS has found one
 	fingerprint := sha256.Sum256(certificate.Bytes)
-	return &membership{store, cluster.NewClient(store, nil), nodeTLS, cluster.NewIdentity(storeURL, fingerprint[:])}, nil
+	identity := cluster.NewIdentity(storeURL, fingerprint[:])
+	identity.Generation, err = d.ReadGeneration()
+	return &membership{store, cluster.NewClient(store, nil), nodeTLS, identity}, err
 }
 
 // dialProcesses dials addresses in parallel, and returns each result.
@@ -77,18 +81,19 @@ func (m *membership) openNetwork(ctx context.Context, clusterID string, agentAdd
 	if err != nil {
 		return nil, nil, err
 	}
-	return cluster.NewStoreNetwork(rpc.NewClusterNetwork(m.nodeTLS, clusterID), m.store, append(view.ListAddresses(), agentAddresses...)), view, nil
+	return cluster.NewStoreNetwork(rpc.NewClusterNetwork(m.nodeTLS, clusterID+m.expected.Generation), m.store, append(view.ListAddresses(), agentAddresses...)), view, nil
 }
 
 // joinCluster returns cluster.ErrNotUpgraded if the state has an earlier version and none of its processes answers.
-func (m *membership) joinCluster(ctx context.Context, agentAddresses []string) (rpc.Network, error) {
+func (m *membership) joinCluster(ctx context.Context, options JoinOptions) (rpc.Network, error) {
 	id, versionErr := m.client.ReadID(ctx, m.expected)
-	if versionErr != nil && !errors.Is(versionErr, cluster.ErrNotUpgraded) {
+	isStaged := options.MayBeStaged && errors.Is(versionErr, cluster.ErrStaged)
+	if versionErr != nil && !errors.Is(versionErr, cluster.ErrNotUpgraded) && !isStaged {
 		return nil, versionErr
 	}
-	network, view, err := m.openNetwork(ctx, id, agentAddresses)
-	if err != nil {
-		return nil, err
+	network, view, err := m.openNetwork(ctx, id, options.AgentAddresses)
+	if err != nil || isStaged {
+		return network, err
 	}
 	var addresses []string
 	if versionErr != nil {
@@ -112,7 +117,7 @@ func (d Directory) JoinCluster(ctx context.Context, store objstore.Store, storeU
 		return nil, err
 	}
 	for {
-		network, err := m.joinCluster(ctx, options.AgentAddresses)
+		network, err := m.joinCluster(ctx, options)
 		if !errors.Is(err, cluster.ErrNotUpgraded) || ctx.Err() != nil {
 			return network, err
 		}

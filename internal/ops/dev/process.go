@@ -26,10 +26,10 @@ type process struct {
 	pid atomic.Int64
 }
 
-// supervise restarts the process until ctx ends. It then kills it, which loses nothing.
-func (c *Cluster) supervise(ctx context.Context, p *process) {
-	for {
-		err := c.runOnce(ctx, p)
+// supervise restarts the process until the context of group ends. It then kills it, which loses nothing.
+func (c *Cluster) supervise(group *processGroup, p *process) {
+	for ctx := group.ctx; ; {
+		err := c.runOnce(group, p)
 		if ctx.Err() != nil {
 			return
 		}
@@ -44,19 +44,40 @@ func (c *Cluster) getLogPath(name string) string {
 	return c.config.Directory.Join(LogDirectory, name+".log")
 }
 
-func (c *Cluster) runOnce(ctx context.Context, p *process) error {
-	log, err := os.OpenFile(c.getLogPath(p.name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+// runOnce starts the process unless it has an inherited ID, and waits for its exit.
+func (c *Cluster) runOnce(group *processGroup, p *process) (err error) {
+	var running *os.Process
+	if pid := int(p.pid.Load()); pid != 0 {
+		running, err = os.FindProcess(pid)
+	} else {
+		running, err = c.launchProcess(group, p)
+	}
+	defer p.pid.Store(0)
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(group.ctx, func() { _ = running.Kill() })() // It may have exited.
+	state, err := running.Wait()
+	if err != nil || state.Success() {
+		return err
+	}
+	return &exec.ExitError{ProcessState: state}
+}
+
+func (c *Cluster) launchProcess(group *processGroup, p *process) (*os.Process, error) {
+	c.startMu.Lock()
+	defer c.startMu.Unlock()
+	log, err := os.OpenFile(c.getLogPath(p.name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	defer log.Close()
-	command := exec.CommandContext(ctx, c.config.Executable, slices.Concat([]string{p.role, "--supervised", "--data-dir", string(c.config.Directory)}, p.arguments)...)
+	command := exec.Command(group.executable, slices.Concat([]string{p.role, "--supervised", "--data-dir", string(group.directory)}, p.arguments)...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // a terminal's SIGINT reaches the supervisor alone
 	if err := command.Start(); err != nil {
-		return err
+		return nil, err
 	}
 	p.pid.Store(int64(command.Process.Pid))
-	defer p.pid.Store(0)
-	return command.Wait()
+	return command.Process, nil
 }
