@@ -127,7 +127,10 @@ func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Clie
 		return err
 	}
 	if !slices.Equal(location.Endpoints, f.openedEndpoints) || client.Store == nil {
-		if client.ClusterStore, err = f.node.directory.OpenOwnStore(ctx, location); err != nil {
+		if client.ClusterStore, err = f.node.directory.OpenOwnStore(ctx, location); err == nil && len(f.node.store.Endpoints) > 0 {
+			client.ClusterStore, _, err = f.node.connect(ctx) // which refuses the endpoints of a copy
+		}
+		if err != nil {
 			client.Store = nil
 			return err
 		}
@@ -150,7 +153,8 @@ func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Clie
 func (f *backupFlags) repeatSnapshots(command *cobra.Command, client *backup.Client, url string, interval time.Duration) error {
 	for start := time.Now(); ctxtime.Sleep(command.Context(), interval-time.Since(start)); {
 		start = time.Now()
-		if err := f.createSnapshot(command, client, url); errors.Is(err, backup.ErrIncompatible) || errors.Is(err, cluster.ErrForeignState) {
+		if err := f.createSnapshot(command, client, url); errors.Is(err, backup.ErrIncompatible) || errors.Is(err, cluster.ErrForeignState) ||
+			errors.Is(err, cluster.ErrNewerVersion) {
 			return err
 		} else if err != nil && command.Context().Err() == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "This snapshot failed: %v\n", err)

@@ -23,7 +23,7 @@ func (f *nodeFlags) runAsMember(ctx context.Context, store objstore.Store, run f
 	if err != nil {
 		return err
 	}
-	member, err := upgrade.NewMember(ctx, store, generation)
+	member, err := upgrade.NewMember(ctx, store, generation, slog.Default())
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (f *upgradeFlags) prepareUpgrade(ctx context.Context, store objstore.Store)
 	case !isDev && f.output == "":
 		return fmt.Errorf("no `spate dev` runs on %s, so pass the data directory of the new processes as --output-dir", f.directory)
 	case !isDev:
-		return f.directory.PrepareUpgrade(ctx, store, generation, f.output, f.rotatesCredentials)
+		return f.directory.PrepareUpgrade(ctx, store, generation, f.output, f.rotatesCredentials, func() error { return nil })
 	}
 	executable, err := os.Executable()
 	if err != nil {

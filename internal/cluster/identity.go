@@ -21,6 +21,8 @@ const adoptRemedy = "stop every process that uses this store, then run `spate in
 var (
 	// ErrForeignState reports a cluster state that belongs to another location or to other credentials.
 	ErrForeignState = errors.New("the cluster state belongs to another cluster")
+	// ErrNewerVersion reports a cluster state that a later protocol version has written.
+	ErrNewerVersion = errors.New("upgrade Spate")
 	// ErrNotUpgraded reports a cluster state that only an earlier protocol version has written.
 	ErrNotUpgraded = errors.New("the cluster has an earlier version until a controller of this version has started")
 )
@@ -62,8 +64,8 @@ func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error)
 	case stored.Location != expected.Location:
 		return "", fmt.Errorf("%w: %s holds a copy of %s; to make it a separate cluster, %s",
 			ErrForeignState, expected.Location, stored.Location, adoptRemedy)
-	case root.ProtocolVersion > rpc.ProtocolVersion:
-		return "", fmt.Errorf("the cluster has protocol version %d, but this build has %d: upgrade Spate", root.ProtocolVersion, rpc.ProtocolVersion)
+	case root.CheckProtocolVersion() != nil:
+		return "", root.CheckProtocolVersion()
 	case stored.Generation != expected.Generation:
 		return stored.Id, c.explainOtherGeneration(ctx, stored, expected)
 	case !bytes.Equal(stored.Authority, expected.Authority):
@@ -75,6 +77,14 @@ func (c *Client) ReadID(ctx context.Context, expected *Identity) (string, error)
 	default:
 		return stored.Id, nil
 	}
+}
+
+// CheckProtocolVersion returns ErrNewerVersion if a later build has written r.
+func (r *Root) CheckProtocolVersion() error {
+	if r.ProtocolVersion > rpc.ProtocolVersion {
+		return fmt.Errorf("the cluster has protocol version %d, but this build has %d: %w", r.ProtocolVersion, rpc.ProtocolVersion, ErrNewerVersion)
+	}
+	return nil
 }
 
 // explainOtherGeneration returns ErrStaged if expected is the next generation.

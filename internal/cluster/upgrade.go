@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 
 	"spate/internal/objstore"
-	"spate/internal/rpc"
 )
 
 // UpgradeName is the object that describes the last upgrade. Two builds read it, so it is JSON without a format version.
@@ -106,8 +105,8 @@ func (u *Upgrade) replaceGeneration(ctx context.Context, store objstore.Store, i
 		return ErrForeignState
 	case identity.Generation != u.From:
 		return nil
-	case writer.stored.root.ProtocolVersion > rpc.ProtocolVersion:
-		return fmt.Errorf("the cluster has protocol version %d, but this build has %d: upgrade Spate", writer.stored.root.ProtocolVersion, rpc.ProtocolVersion)
+	case writer.stored.root.CheckProtocolVersion() != nil:
+		return writer.stored.root.CheckProtocolVersion()
 	case view.Witnesses != nil && !isStopped:
 		return ErrHasWitnesses
 	}

@@ -41,7 +41,7 @@ func (g *generation) joinUpgrades(p *Process) *upgrade.Member {
 	g.mu.Lock()
 	g.members = append(g.members, p)
 	g.mu.Unlock()
-	member, err := upgrade.NewMember(p.ctx, p.Store, g.name)
+	member, err := upgrade.NewMember(p.ctx, p.Store, g.name, g.logger)
 	if err != nil {
 		return nil
 	}
@@ -103,7 +103,6 @@ func (g *generation) runController(p *Process, member *upgrade.Member) {
 
 func (g *generation) runProxy(p *Process, member *upgrade.Member) {
 	target := &Proxy{Process: p, address: p.Host + ":sql"}
-	// The clients dial the shared address, and must not end with a process that has never accepted them.
 	_ = member.RunProxy(p.ctx, func() (net.Listener, error) { return p.Listen("sql") }, func(ctx context.Context, listener net.Listener) error {
 		g.clients.mu.Lock()
 		g.clients.proxies = append(g.clients.proxies, target)
@@ -178,7 +177,7 @@ func startWorkload(w *sqlWorkload) (stop func()) {
 
 // completeUpgrade runs the command until it succeeds, again after each death of its process.
 func completeUpgrade(t *testing.T, c *Cluster, command *atomic.Pointer[Process]) {
-	for attempt := 1; ; attempt++ {
+	for {
 		p := c.NewProcess("command")
 		command.Store(p)
 		ctx, cancel := context.WithTimeout(p.ctx, 2*time.Minute)
@@ -247,7 +246,6 @@ func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 func TestAbandonedUpgradeChangesNothing(t *testing.T) {
 	runUpgradableCluster(t, *firstSeed, func(t *testing.T, w *sqlWorkload, first *generation) {
 		c, stopWorkload := w.cluster, startWorkload(w)
-		nextNodeID := first.ListAllNodes()[2].ID
 		require.NoError(t, upgrade.Prepare(c.ctx, c.Store, "second", nil))
 		require.ErrorContains(t, upgrade.Prepare(c.ctx, c.Store, "other", nil), "in progress")
 		pending, err := upgrade.ReadPending(c.ctx, c.Store)
@@ -268,14 +266,14 @@ func TestAbandonedUpgradeChangesNothing(t *testing.T) {
 		WaitUntil(t, "the staged processes have exited", func() bool { return len(next.listMembers()) == 0 })
 		stopWorkload()
 		require.Empty(t, next.ListAllNodes())
-		require.Len(t, first.ListAllNodes(), len(first.ListNodes()), "no node up to %d was fenced", nextNodeID)
+		require.Len(t, first.ListAllNodes(), len(first.ListNodes()), "no node was fenced")
 		require.False(t, c.ListProxies()[0].IsRetiring.Load())
 		w.checkFinalState()
 	})
 }
 
 func TestUpgradeLosesNothingAfterCrashAtEachStep(t *testing.T) {
-	// Each step is a write of the new generation or of the command, which takes effect and is not answered.
+	// Each step is a write of the new generation or of the command, which takes effect just before the fault.
 	steps := []struct {
 		name       string
 		pattern    string

@@ -65,6 +65,9 @@ func (c *Client) addSnapshot(ctx context.Context) (*Snapshot, error) {
 	if err := c.copyInstant(ctx, snapshot, existing); err != nil {
 		return nil, err
 	}
+	if _, err := c.readClusterID(ctx); err != nil { // An upgrade may have preceded the instant.
+		return nil, err
+	}
 	manifest.Snapshots = append(manifest.Snapshots, snapshot)
 	getAge := func(earlier *Snapshot) time.Duration { return time.Duration(snapshot.UnixNanos - earlier.UnixNanos) }
 	hasExpired := c.Retention > 0 && getAge(manifest.Snapshots[0])-c.Retention > c.Retention/retentionSlackDivisor
@@ -82,20 +85,29 @@ func (c *Client) addSnapshot(ctx context.Context) (*Snapshot, error) {
 	return snapshot, nil
 }
 
-// readOwnManifest returns the manifest that the next snapshot extends. etag is empty if that is new.
-func (c *Client) readOwnManifest(ctx context.Context) (manifest *Manifest, etag string, err error) {
+// readClusterID fails if a later build, whose objects this one could misread, has taken the cluster over.
+func (c *Client) readClusterID(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	root, err := cluster.ReadRoot(ctx, c.ClusterStore)
+	if err == nil {
+		err = root.CheckProtocolVersion()
+	}
+	return root.Identity.GetId(), err
+}
+
+// readOwnManifest returns the manifest that the next snapshot extends. etag is empty if that is new.
+func (c *Client) readOwnManifest(ctx context.Context) (manifest *Manifest, etag string, err error) {
+	clusterID, err := c.readClusterID(ctx)
 	if err != nil {
 		return nil, "", err
 	}
 	switch manifest, etag, err = c.readManifest(ctx); {
 	case errors.Is(err, ErrNotFound):
-		return &Manifest{ClusterId: root.Identity.GetId()}, "", nil
+		return &Manifest{ClusterId: clusterID}, "", nil
 	case err == nil && !c.IsIncremental:
 		err = ErrExists
-	case err == nil && (len(manifest.Snapshots) == 0 || manifest.ClusterId != root.Identity.GetId()):
+	case err == nil && (len(manifest.Snapshots) == 0 || manifest.ClusterId != clusterID):
 		err = ErrIncompatible
 	}
 	return manifest, etag, err

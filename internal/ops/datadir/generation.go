@@ -39,8 +39,10 @@ func (d Directory) OpenStoreForUpgrade(ctx context.Context) (*objstore.Reliable,
 }
 
 // PrepareUpgrade makes output, which must be absent or empty, the data directory of generation, and stages that in store. With
-// rotatesCredentials, output shares only the credentials of the built-in store with d.
-func (d Directory) PrepareUpgrade(ctx context.Context, store objstore.Store, generation string, output Directory, rotatesCredentials bool) (err error) {
+// rotatesCredentials, output shares only the credentials of the built-in store with d. addFiles completes output before that.
+func (d Directory) PrepareUpgrade(
+	ctx context.Context, store objstore.Store, generation string, output Directory, rotatesCredentials bool, addFiles func() error,
+) (err error) {
 	if entries, err := os.ReadDir(string(output)); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("--output-dir %s must be an empty or a new directory", output), err)
 	}
@@ -67,7 +69,7 @@ func (d Directory) PrepareUpgrade(ctx context.Context, store objstore.Store, gen
 	if adminURL, readErr := os.ReadFile(d.Join(AdminURLFile)); readErr == nil {
 		err = WriteFile(output.Join(AdminURLFile), adminURL)
 	}
-	if err := errors.Join(err, WriteFile(output.Join(credentialsDirectory, generationFile), []byte(generation+"\n")), output.WriteStore(location)); err != nil {
+	if err := errors.Join(err, WriteFile(output.Join(credentialsDirectory, generationFile), []byte(generation+"\n")), output.WriteStore(location), addFiles()); err != nil {
 		return err
 	}
 	m, err := output.newMembership(store, location.URL)

@@ -70,21 +70,18 @@ func IsRunning(directory datadir.Directory) bool {
 // PrepareUpgrade makes the supervisor of directory stage processes of executable.
 func PrepareUpgrade(ctx context.Context, directory datadir.Directory, store objstore.Store, generation, executable string, rotatesCredentials bool) error {
 	output := GetGenerationDirectory(directory, generation)
-	if err := directory.PrepareUpgrade(ctx, store, generation, output, rotatesCredentials); err != nil {
-		_ = os.Remove(string(output)) // It is not empty if the upgrade may be staged.
-		return err
+	err := directory.PrepareUpgrade(ctx, store, generation, output, rotatesCredentials, func() error {
+		binary, err := os.ReadFile(executable)
+		for _, name := range []string{supervisorLock, memberLock, LogDirectory, ProfileDirectory} {
+			err = errors.Join(err, os.Symlink(filepath.Join("..", "..", name), output.Join(name)))
+		}
+		return errors.Join(err, os.MkdirAll(directory.Join(ProfileDirectory), 0o700),
+			os.WriteFile(output.Join(executableFile), binary, 0o700), os.WriteFile(output.Join(pendingFile), nil, 0o600))
+	})
+	if err != nil && ctx.Err() == nil { // After an interruption, the upgrade may be staged.
+		err = errors.Join(err, os.RemoveAll(string(output)))
 	}
-	binary, err := os.ReadFile(executable)
-	if err == nil {
-		err = errors.Join(os.WriteFile(output.Join(executableFile), binary, 0o700), os.MkdirAll(directory.Join(ProfileDirectory), 0o700))
-	}
-	for _, name := range []string{supervisorLock, memberLock, LogDirectory, ProfileDirectory} {
-		err = errors.Join(err, os.Symlink(filepath.Join("..", "..", name), output.Join(name)))
-	}
-	if err != nil {
-		return errors.Join(err, upgrade.Abandon(ctx, store))
-	}
-	return os.WriteFile(output.Join(pendingFile), nil, 0o600)
+	return err
 }
 
 // WaitForHandover returns once the supervisor of directory runs the build of generation.
@@ -141,14 +138,9 @@ func (c *Cluster) followUpgrades(member *upgrade.Member, current *processGroup) 
 			return
 		}
 		directory := GetGenerationDirectory(c.config.Directory, pending.Generation)
-		hasEnded := func(u *cluster.Upgrade) bool { return !u.IsPending() || u.Generation != pending.Generation }
-		for !isPending(directory) && !hasEnded(member.GetUpgrade()) && ctxtime.Sleep(c.ctx, readyPollDelay) {
-		}
 		staged := c.newProcessGroup(directory.Join(executableFile), directory)
-		if isPending(directory) {
-			c.startNodes(staged)
-		}
-		ended, err := member.WaitUntil(c.ctx, hasEnded)
+		c.startNodes(staged)
+		ended, err := member.WaitUntil(c.ctx, func(u *cluster.Upgrade) bool { return !u.IsPending() || u.Generation != pending.Generation })
 		if err != nil {
 			return
 		}

@@ -31,8 +31,12 @@ func ReadLast(ctx context.Context, store objstore.Store) (*cluster.Upgrade, erro
 // ReadPending returns the upgrade that is staged or switching, or ErrNotPrepared.
 func ReadPending(ctx context.Context, store objstore.Store) (*cluster.Upgrade, error) {
 	current, err := ReadLast(ctx, store)
-	if err == nil && !current.IsPending() {
+	switch {
+	case err != nil || current.IsPending():
+	case current.Phase == "":
 		err = ErrNotPrepared
+	default:
+		err = fmt.Errorf("the last upgrade is %s, and %w", current.Phase, ErrNotPrepared)
 	}
 	return current, err
 }

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"log/slog"
 	"sync/atomic"
 
 	"spate/internal/cluster"
@@ -17,7 +16,7 @@ func (m *Member) StageCompute(ctx context.Context, config *compute.Config) error
 	if !m.IsStaged(m.GetUpgrade()) {
 		return nil
 	}
-	slog.Info("the node is staged, and loads its cache")
+	m.logger.Info("the node is staged, and loads its cache")
 	files, token := config.Stage()
 	warmer, nodes := &cacheWarmer{Member: m, files: files, client: cluster.NewClient(m.store, nil)}, newRoster(m.store, m.generation, stagedCompute)
 	warmer.rank.Store(-1)
@@ -48,7 +47,7 @@ func (w *cacheWarmer) warmCache(ctx context.Context) {
 		}
 	}
 	if err != nil && ctx.Err() == nil && w.GetUpgrade().Phase == cluster.Staged {
-		slog.Warn("the cache is not loaded yet", "error", err) // A compaction can have replaced a file.
+		w.logger.Warn("the cache is not loaded yet", "error", err) // A compaction can have replaced a file.
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -58,7 +57,7 @@ func (m *Member) waitForRetirement(ctx context.Context) {
 
 // stageController returns once the cluster belongs to the generation of m. provisioner may be nil.
 func (m *Member) stageController(ctx context.Context, provisioner provision.Provisioner) (takeover controller.Takeover, err error) {
-	slog.Info("the controller is staged")
+	m.logger.Info("the controller is staged")
 	controllers, nodes, proxies := newRoster(m.store, m.generation, stagedController), newRoster(m.store, m.generation, stagedCompute), newRoster(m.store, m.generation, retiringProxy)
 	readTokens := func(ctx context.Context) {
 		if tokens, err := nodes.readSuccessorTokens(ctx); err == nil {
@@ -72,7 +71,7 @@ func (m *Member) stageController(ctx context.Context, provisioner provision.Prov
 		// The first report of a controller that started at the same time may be late.
 		if provisioner != nil && controllers.sequence > 1 && controllers.getRank(ctx) == 0 {
 			if err := m.startStagedNodes(ctx, provisioner); err != nil && ctx.Err() == nil {
-				slog.Warn("the staged nodes could not be started", "error", err)
+				m.logger.Warn("the staged nodes could not be started", "error", err)
 			}
 		}
 	})
@@ -91,7 +90,7 @@ func (m *Member) stageController(ctx context.Context, provisioner provision.Prov
 		if err = current.Switch(ctx, m.store, false); !errors.Is(err, cluster.ErrHasWitnesses) {
 			break
 		}
-		slog.Warn("the switch waits", "cause", err)
+		m.logger.Warn("the switch waits", "cause", err)
 		if !ctxtime.Sleep(ctx, reportInterval) {
 			return takeover, context.Cause(ctx)
 		}

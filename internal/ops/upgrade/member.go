@@ -31,6 +31,7 @@ var ErrRetired = errors.New("an upgrade has replaced this process, or its own up
 type Member struct {
 	store                 objstore.Store
 	clusterID, generation string
+	logger                *slog.Logger
 
 	mu      sync.Mutex
 	current *cluster.Upgrade
@@ -39,10 +40,10 @@ type Member struct {
 }
 
 // NewMember returns a member of generation.
-func NewMember(ctx context.Context, store objstore.Store, generation string) (*Member, error) {
+func NewMember(ctx context.Context, store objstore.Store, generation string, logger *slog.Logger) (*Member, error) {
 	store = objstore.NewReliable(store)
 	clusterID, current, err := readUpgrade(ctx, store)
-	return &Member{store: store, clusterID: clusterID, generation: generation, current: current, changed: make(chan struct{})}, err
+	return &Member{store: store, logger: logger, clusterID: clusterID, generation: generation, current: current, changed: make(chan struct{})}, err
 }
 
 func readUpgrade(ctx context.Context, store objstore.Store) (clusterID string, _ *cluster.Upgrade, _ error) {
@@ -69,7 +70,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 		next, err := cluster.ReadUpgrade(ctx, m.store, m.clusterID)
 		if err != nil {
-			slog.Debug("the upgrade could not be read", "error", err)
+			m.logger.Debug("the upgrade could not be read", "error", err)
 		} else if next.Phase != current.Phase || next.Generation != current.Generation {
 			m.mu.Lock()
 			close(m.changed)

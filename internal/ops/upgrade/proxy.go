@@ -3,7 +3,6 @@ package upgrade
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"sync"
 	"syscall"
@@ -14,8 +13,9 @@ import (
 )
 
 const (
-	// reconnectionDelay lets a new proxy take the port of an old one before that disconnects its clients.
-	reconnectionDelay = 50 * time.Millisecond
+	// An old proxy disconnects its clients reconnectionDelay after it has stopped listening. By then every other one has too, and a
+	// new one has its port.
+	reconnectionDelay = stagedPollInterval + 100*time.Millisecond
 	bindInterval      = time.Millisecond
 	bindTimeout       = 30 * time.Second
 	// serviceTimeout bounds how long the clients of a new proxy wait in its backlog for the first owners.
@@ -65,9 +65,10 @@ func (m *Member) retireProxy(ctx context.Context, disconnect func()) *roster {
 		stopReports := startSteps(ctx, func(ctx context.Context) { proxies.writeReport(ctx, report{}) })
 		next, err := m.WaitUntil(ctx, func(u *cluster.Upgrade) bool { return u.Phase != cluster.Staged || u.Generation != pending.Generation })
 		if err == nil && next.Phase == cluster.Switching && next.Generation == pending.Generation && ctxtime.Sleep(ctx, retirementDelay) {
-			stopReports() // The last one counts for reportTimeout, and none arrives after its deletion.
-			slog.Info("the proxy disconnects its clients for an upgrade")
+			m.logger.Info("the proxy disconnects its clients for an upgrade")
 			disconnect()
+			<-ctx.Done()
+			stopReports()
 			return proxies
 		}
 		if stopReports(); ctx.Err() != nil {
@@ -82,7 +83,7 @@ func (m *Member) stageProxy(ctx context.Context, listen func() (net.Listener, er
 	} else if !errors.Is(err, syscall.EADDRINUSE) {
 		return nil, err
 	}
-	slog.Info("the proxy is staged")
+	m.logger.Info("the proxy is staged")
 	proxies := newRoster(m.store, m.generation, stagedProxy)
 	if _, err := m.runUntil(ctx, m.hasSwitchBegun, func(ctx context.Context) { proxies.writeReport(ctx, report{}) }); err != nil {
 		return nil, err

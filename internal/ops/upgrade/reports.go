@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -60,13 +59,14 @@ func newRoster(store objstore.Store, generation string, kind role) *roster {
 	return &roster{store: store, prefix: prefix, ownName: fmt.Sprintf("%s%020d-%016x", prefix, time.Now().UnixNano(), rand.Uint64()), seen: map[string]sighting{}}
 }
 
+// writeReport outlasts ctx, because a cancelled PUT could take effect after the deletion of the report.
 func (r *roster) writeReport(ctx context.Context, own report) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportInterval)
+	defer cancel()
 	r.sequence++
 	own.Sequence = r.sequence
-	data, _ := json.Marshal(own) // No field can fail.
-	if _, err := r.store.Put(ctx, r.ownName, data, objstore.Condition{DiscardsReplaced: true}); err != nil && ctx.Err() == nil {
-		slog.Warn("the report for the upgrade was not written", "error", err)
-	}
+	data, _ := json.Marshal(own)                                                         // No field can fail.
+	_, _ = r.store.Put(ctx, r.ownName, data, objstore.Condition{DiscardsReplaced: true}) // The next one replaces it.
 }
 
 // listRunning returns the names of the reports, ascending, except those that r has seen unchanged for reportTimeout.
