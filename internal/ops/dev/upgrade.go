@@ -185,9 +185,10 @@ func (c *Cluster) endInterruptedUpgrade(ctx context.Context, store objstore.Stor
 		return err
 	}
 	generation := GetGenerationDirectory(directory, last.Generation)
-	if last.Phase == cluster.Staged {
+	switch last.Phase {
+	case cluster.Staged:
 		err = upgrade.Abandon(ctx, store)
-	} else if last.Phase == cluster.Switching {
+	case cluster.Switching:
 		err = last.Switch(ctx, store, true)
 	}
 	if err == nil && isPending(generation) && (last.Phase == cluster.Switching || last.Phase == cluster.Done) {
