@@ -44,7 +44,7 @@ func buildNextVersion(t *testing.T) string {
 	return binary
 }
 
-func runProgram(t *testing.T, program string, arguments ...string) {
+func runBuild(t *testing.T, program string, arguments ...string) {
 	output, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
@@ -53,13 +53,13 @@ func TestUpgradeOfDevClusterToAnotherVersion(t *testing.T) {
 	next, c := buildNextVersion(t), StartCluster(t, smallClusterFlags...)
 	s := loadSale(t, c, "--rate 1000 --duration 60s --partitions 16")
 	stopWriters := startWriters(t, c.DSN, 8)
-	runProgram(t, next, "upgrade", "prepare", "--data-dir", string(c.Directory))
+	runBuild(t, next, "upgrade", "prepare", "--data-dir", string(c.Directory))
 	WaitUntil(t, time.Minute, "the new nodes run", func() bool { return countStagedProcesses(t, c) > 3 })
 	time.Sleep(2 * time.Second)
 	c.Run("upgrade", "abandon")
 	s.runDuring(func() {
 		waitForCommits(t, c, 3000)
-		runProgram(t, next, "upgrade", "--data-dir", string(c.Directory))
+		runBuild(t, next, "upgrade", "--data-dir", string(c.Directory))
 		waitForCommits(t, c, 5000)
 	})
 	c.Run(s.getArguments("check")...)
@@ -100,7 +100,7 @@ func TestManualUpgradesAgentsToAnotherVersion(t *testing.T) {
 	for _, line := range readManualCommands(t, "upgrades.md", "Separate roles") {
 		line, _, _ = strings.Cut(line, "#")
 		if arguments := strings.Fields(replacer.Replace(line))[1:]; arguments[0] == "upgrade" {
-			runProgram(t, next, arguments...)
+			runBuild(t, next, arguments...)
 		} else {
 			startProgram(t, next, arguments...)
 		}
