@@ -39,6 +39,9 @@ func (t *Tracker) observeBursts(now time.Time, nodeID uint64, bursts []*cluster.
 		if now.Sub(tracked.spreadAt) < 2*load.SlowTimeConstant { // all nodes get this burst
 			return true
 		}
+		if t.isClusterSaturated(now) && (now.Sub(tracked.inTransitAt) < saturationMemory || !isNewHotRange(tracked.wasSplitByLoad, len(burst.Routes))) {
+			return true
+		}
 		// The backlog of a hot range looks like a burst, at the target of a handoff or after a queue.
 		hasArrived := now.Sub(tracked.inTransitAt) < load.SlowTimeConstant && nodeID != tracked.previousOwners[0]
 		isBacklog := hasArrived && tracked.load.value > minChildLoad/burstRatio ||

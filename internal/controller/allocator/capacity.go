@@ -88,7 +88,7 @@ func (t *Tracker) limitCapacities(now time.Time, nodes []*Node) {
 		excessDelay := history.delay.seconds - medianDelay
 		hasSlowMachine := history.StolenShare >= medianStolenShare+minStolenExcess || excessDelay >= harmlessDelay.Seconds()
 		switch {
-		case !node.isSettled || now.Sub(history.queueLossAt) < load.FastTimeConstant:
+		case !node.isSettled || t.isClusterSaturated(now) || now.Sub(history.queueLossAt) < load.FastTimeConstant:
 		case history.HasLongQueue && hasSlowMachine:
 			history.addQueueLoss(now, queueCapacityRatio)
 		case areQueuesRare && now.Sub(history.recurredAt) < load.FastTimeConstant:

@@ -22,7 +22,11 @@ const (
 // getLoadLimit returns the load up to which a plan fills the new node.
 func (s *Snapshot) getLoadLimit(node *Node) float64 {
 	progress := max(0, (node.age-firstStageTime).Seconds()/rampTime.Seconds())
-	return (firstStageShare + (1-firstStageShare)*progress) * max(s.config.TargetUtilization, s.meanLoad) * node.nominalCores
+	utilization := s.config.TargetUtilization
+	if !s.isClusterSaturated {
+		utilization = max(utilization, s.meanLoad)
+	}
+	return (firstStageShare + (1-firstStageShare)*progress) * utilization * node.nominalCores
 }
 
 // needsReliefNow reports whether source was just busy, and the plan still leaves it above the target load.
@@ -45,7 +49,7 @@ func (p *planner) hasReachedStage(target *Node) bool {
 // pass the limit.
 func (p *planner) mustWaitForStage(source, target *Node, addedLoad float64) bool {
 	exceedsFirstStage := p.usesStages && target.isNew && target.age < firstStageTime && target.Load+addedLoad > (1+handoffCost/2)*p.getLoadLimit(target)
-	isUrgent := p.needsReliefNow(source) && (p.reason != ReasonNewNode || p.hasOnlyNewTargets())
+	isUrgent := !p.isClusterSaturated && p.needsReliefNow(source) && (p.reason != ReasonNewNode || p.hasOnlyNewTargets())
 	return (exceedsFirstStage || p.hasReachedStage(target)) && !isUrgent
 }
 
@@ -59,6 +63,11 @@ func (t *Tracker) prepareStages(s *Snapshot, joiningCount int) {
 	var gatheredCount int
 	var oldLoad, oldCores float64
 	var oldestAge time.Duration
+	if s.isClusterSaturated {
+		for _, node := range s.Nodes {
+			node.age /= saturatedStageFactor
+		}
+	}
 	isOld := func(node *Node) bool { return node.age >= firstStageTime+rampTime+cooldown/2 }
 	oldCount := len(s.Nodes) - len(slices.DeleteFunc(slices.Clone(s.Nodes), isOld))
 	s.usesStages = oldCount >= minOldCount && s.meanLoad > firstStageShare*s.config.TargetUtilization/2

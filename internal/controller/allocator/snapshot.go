@@ -130,8 +130,9 @@ type Snapshot struct {
 	// isBackgroundDue reports that the plan should also even out sizes and bring ranges together.
 	isBackgroundDue bool
 	// hasOrphans reports that a failed node still has ranges. Empty nodes wait for those.
-	hasOrphans      bool
-	hasJoiningNodes bool
+	hasOrphans         bool
+	hasJoiningNodes    bool
+	isClusterSaturated bool
 	// usesStages reports that new nodes take their share gradually.
 	usesStages bool
 	// oldUtilization is the load per core of the nodes that are past their stages.
@@ -195,6 +196,8 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		t.overload.setLimit(now, reportedLoad/cores, snapshot.targetUtilization)
 	}
 	receivers := snapshot.getReceivers()
+	t.observeSaturation(now, receivers)
+	snapshot.isClusterSaturated = t.isClusterSaturated(now)
 	t.markSlowNodes(now, receivers)
 	t.limitCapacities(now, receivers)
 	snapshot.Ranges = t.describeRanges(now, state, nodes)

@@ -125,6 +125,8 @@ type Tracker struct {
 	transactions            transactionWindow
 	overload                overloadDetector
 	firstReportAt, prunedAt time.Time
+	// saturatedAt is when a snapshot last found that many nodes refuse requests.
+	saturatedAt time.Time
 	// idleAt is when a snapshot last found almost no arrivals.
 	idleAt time.Time
 	// burstSplitAt is when the split of a burst last suspended the other moves.

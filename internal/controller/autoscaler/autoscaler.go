@@ -23,6 +23,8 @@ const (
 	maxRateGrowth = 30
 	// Nodes are added above hysteresisRatio times the target utilization, and removed as far as the rest stay as much below it.
 	hysteresisRatio = 1.1
+	// maxOutageGrowth bounds the node count relative to that before an outage, while its backlog and cold caches inflate the load.
+	maxOutageGrowth = 1.25
 )
 
 // Config holds the settings of the autoscaler.
@@ -121,7 +123,8 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	// A scale-out takes several decisions, because the first slopes of a ramp are too low.
 	isFirstScaleOut := a.beforeScaleOut == nil || now.Sub(a.beforeScaleOut.at) < minTrendWindow
 	addedRate := a.recent.estimateAddedRate(2*demand.StartTime, d.horizon, isFirstScaleOut)
-	if a.isOutageBacklog(demand, d.present) {
+	isOutageBacklog := a.isOutageBacklog(demand, d.present)
+	if isOutageBacklog {
 		addedRate = 0
 	} else if addedRate > 0 {
 		a.trendAt = now
@@ -134,6 +137,9 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	}
 	d.nodeLoad = a.config.TargetUtilization * cmp.Or(demand.CoresPerNode, 1)
 	d.forecast = d.present.load + addedRate*d.estimateRequestCost()
+	if isOutageBacklog {
+		d.forecast = min(d.forecast, maxOutageGrowth*d.nodeLoad*float64(max(a.servedCount, a.config.MinNodes)))
+	}
 	d.scaleOut()
 	// Nodes that present load needs are replaced even if an earlier controller started them.
 	a.floor = max(a.floor, d.getNodeCount(0), min(demand.NodeCount, d.getNodeCount(d.present.load)))

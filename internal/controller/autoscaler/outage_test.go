@@ -57,3 +57,14 @@ func TestBacklogOfPartialOutageIsNotExtrapolated(t *testing.T) {
 		require.EqualValues(t, 1, decideRepeatedly(t, autoscaler, &now, 4*DecisionInterval, demand).ExpectedGrowth)
 	}
 }
+
+func TestColdCachesAfterOutageAddAtMostAQuarter(t *testing.T) {
+	now, demand := time.Unix(0, 0), peakDemand
+	autoscaler := New(now, testConfig, nil)
+	decideRepeatedly(t, autoscaler, &now, 20*time.Second, demand)
+	demand.HasOutage, demand.StartingCount = true, 16
+	decideRepeatedly(t, autoscaler, &now, 2*time.Second, demand)
+	demand.HasOutage, demand.IsSaturated, demand.OfferedLoad = false, true, 2*peakDemand.OfferedLoad
+	require.Equal(t, 60, decideRepeatedly(t, autoscaler, &now, 8*time.Second, demand).Floor)
+	require.Greater(t, decideRepeatedly(t, autoscaler, &now, 8*time.Second, demand).Floor, 60, "the load has lasted")
+}

@@ -1,0 +1,58 @@
+package allocator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/cluster"
+)
+
+// newSaturatedCluster returns eight nodes that refuse requests, of which two lose some CPU time, and one that has not reported yet.
+func newSaturatedCluster(t *testing.T) *testCluster {
+	c := newUniformCluster(t, 9, 8)
+	for reportIndex := range 60 {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		for index, node := range c.state.Nodes[:8] {
+			heartbeat := &cluster.Heartbeat{
+				IntervalNanos: int64(cluster.HeartbeatInterval), CpuNanos: int64(95 * time.Millisecond),
+				Requests: &cluster.RequestLoad{ArrivalCount: 1500, CompletedCount: 1000, RefusedCount: 500, QueueDelayNanos: int64(400 * time.Millisecond)},
+			}
+			if index < 2 && reportIndex > 20 {
+				heartbeat.StolenShare = 0.2
+			}
+			for offset := range 400 {
+				heartbeat.Partitions = append(heartbeat.Partitions, &cluster.PartitionLoad{Id: uint64(1 + 400*index + offset), OperationCount: 10})
+			}
+			c.tracker.Observe(c.now, node, heartbeat)
+		}
+		c.tracker.TakeSnapshot(c.now, c.state.State, func(id uint64) bool { return id <= 8 })
+	}
+	return c
+}
+
+func TestQueuesOfSaturatedClusterLimitNoNode(t *testing.T) {
+	c := newSaturatedCluster(t)
+	for _, node := range c.tracker.TakeSnapshot(c.now, c.state.State, func(id uint64) bool { return id <= 8 }).Nodes {
+		require.False(t, node.isLimited())
+	}
+}
+
+func TestNewNodeOfSaturatedClusterGetsOnlyItsFirstStage(t *testing.T) {
+	c := newSaturatedCluster(t)
+	c.observeNode(8, 0, 0, nil)
+	var movedLoad float64
+	for _, reshape := range c.applyPlan() {
+		movedLoad += reshape.Load
+	}
+	require.InEpsilon(t, firstStageShare*testConfig.TargetUtilization, movedLoad, 0.2)
+}
+
+func TestSaturatedClusterSplitsOnlyNewHotRanges(t *testing.T) {
+	c := newSaturatedCluster(t)
+	backlog := &cluster.Burst{RangeId: 2, RequestRate: 6000, Routes: [][]byte{getRoute(7, 1), getRoute(7, 2)}}
+	require.False(t, c.tracker.observeBursts(c.now, c.state.Nodes[0].Id, []*cluster.Burst{backlog}))
+	c.reportEarlyBurst(0)
+	require.Equal(t, c.now, c.tracker.ranges[1].burstAt)
+}
