@@ -111,3 +111,4 @@ Next: refuse a saturated node's requests early enough that they cannot hold the 
 The third cluster's samples show that the unrelieved nodes shared machines: 99, 62, 84 and 95 ran on one. Above five busy cores of eight, a machine added 9 to 19 ms to every round trip, with no stolen time.
 What remains of the tail with one node per machine, the paced first handoff and smaller loads of hot pieces, and where does a node's CPU time go on a real network? One machine has neither tunnels nor that many peers.
 One unchecked spike with profiles answers it, on the same number of cores as before: 48 compute machines of four.
+Its last 55 s have a zone cut, to see whether early refusal and the orphans' true loads keep the clients' pools free.
