@@ -39,3 +39,18 @@ this cost. Its effect on the p99 of a ramp was not measured by itself. Touching 
 
 In a ramp on separate machines, first touches rose from about 2.5% to 6% of the nodes' time. A file's buffer, sized before compression and zeroed at once, took each node 30 to 80 ms in 10 s.
 It now grows in steps; that was not timed.
+
+## Populating ahead of the heap
+
+At 400,000 requests/s on separate machines (`e6c1518d`), single nodes had backlogs of about a second at the peak. All ten that we read coincided with a collection, so we first blamed marking. But marking took 30 to 140 ms of CPU time.
+A heap grows only in the last seconds before a collection, and the samples of all busy nodes separate the two:
+
+| A node's second had | Seconds | Extra cores | Followed by a backlog |
+|---|---|---|---|
+| Neither | 3,019 | 0 | 2% |
+| A collection | 392 | 0.11 | 6% |
+| Over 40 MB of new resident memory | 207 | 0.15 | 11% |
+| Both | 161 | 0.21 | 12% |
+
+A goroutine now populates the pages that the heap will reach within 2 s, up to the collector's goal. The work is the same, but it holds no latch and no processor of Go's. A node whose load ends before its next collection keeps
+up to 2 s of allocations resident (116 MB in one run at 14,000 requests/s). This machine's faults were cheap that day, 0.24 ms for a huge page, so no local run shows a gain; [full-scale-tail.md](full-scale-tail.md) has the next run's.

@@ -18,14 +18,17 @@ const (
 	maxHugePageBytes = 8 << 30
 	// From this memory limit on, the margin above the collector's target covers an executable that is resident as a whole.
 	minCollapseMemoryBytes = 512 << 20
+	heapBlockBytes         = 32 << 20
 )
 
 func configureHeap(memoryLimit int64) {
+	heapLimit := (memoryLimit - executableBytes) * heapLimitPercent / 100
+	blocks := mapHeap(min(heapLimit, maxHugePageBytes), (memoryLimit-fixedMemoryBytes)*hugePagePercent/100)
 	if memoryLimit >= minCollapseMemoryBytes {
 		go collapseExecutable()
+		go populateHeapAhead(blocks)
 	}
-	adviseHugePages(min((memoryLimit-fixedMemoryBytes)*hugePagePercent/100, maxHugePageBytes))
-	debug.SetMemoryLimit((memoryLimit - executableBytes) * heapLimitPercent / 100)
+	debug.SetMemoryLimit(heapLimit)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

@@ -2,26 +2,40 @@ package main
 
 import (
 	"os"
+	"reflect"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// adviseHugePages makes the first heapBytes of the heap use transparent huge pages once they are touched. In a virtual machine,
-// that nearly halves the time of a cache miss. Go never unmaps its heap and allocates at the lowest free address, so
-// the advice on these untouched blocks applies to their successors. See journal/huge-pages.md.
-func adviseHugePages(heapBytes int64) {
-	const blockBytes = 32 << 20
+// mapHeap maps heapBytes of the heap without touching them, and returns the ascending addresses of their blocks. The first hugePageBytes
+// get transparent huge pages, which in a virtual machine nearly halves the time of a cache miss. Go never unmaps its heap and allocates
+// at the lowest free address, so the advice on these blocks applies to their successors. See journal/huge-pages.md.
+func mapHeap(heapBytes, hugePageBytes int64) (addresses []uintptr) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	blocks := make([][]byte, heapBytes/blockBytes)
+	blocks := make([][]byte, heapBytes/heapBlockBytes)
 	for index := range blocks {
-		blocks[index] = make([]byte, blockBytes)
-		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE) // fails if the kernel lacks the feature
+		blocks[index] = make([]byte, heapBlockBytes)
+		addresses = append(addresses, reflect.ValueOf(blocks[index]).Pointer())
+		if int64(index) < hugePageBytes/heapBlockBytes {
+			_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE) // fails if the kernel lacks the feature
+		}
 	}
 	runtime.KeepAlive(blocks)
 	debug.FreeOSMemory()
+	slices.Sort(addresses)
+	return addresses
+}
+
+// populatePages makes memory resident without changing it.
+func populatePages(address uintptr, byteCount int) error {
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, uintptr(byteCount), unix.MADV_POPULATE_WRITE); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // collapseExecutable maps the code and the constants of the executable with huge pages, which its processes share. A request

@@ -2,6 +2,10 @@
 
 package main
 
-func adviseHugePages(int64) {}
+import "errors"
+
+func mapHeap(_, _ int64) []uintptr { return nil }
+
+func populatePages(uintptr, int) error { return errors.ErrUnsupported }
 
 func collapseExecutable() {}
