@@ -112,3 +112,26 @@ The third cluster's samples show that the unrelieved nodes shared machines: 99, 
 What remains of the tail with one node per machine, the paced first handoff and smaller loads of hot pieces, and where does a node's CPU time go on a real network? One machine has neither tunnels nor that many peers.
 One unchecked spike with profiles answers it, on the same number of cores as before: 48 compute machines of four.
 Its last 55 s have a zone cut, to see whether early refusal and the orphans' true loads keep the clients' pools free.
+
+## Fourth cluster, `e6c1518d`
+
+One unchecked spike, with profiles from second 132 and the zone cut from second 191 to 231.
+
+| | Third cluster | Fourth |
+|---|---|---|
+| Nodes at the peak; per machine | 44; up to 4 | 38; 1 |
+| Windows at the peak, ms | 160 to 515 | 136 to 365, mostly about 160 |
+| First handoff, ms | 494 | 288 |
+| Hot shifts, p99 of the first second in ms | 199 to 604 | 141 to 399 |
+| Worst window of the ramp, ms | 494 | 645 |
+| CPU per request, µs | 190 | 180 |
+
+The ramp kept 21 nodes until 245,000 requests/s. Two saturated, new nodes came three at a time, and each was overloaded in its first 2 s. Moves continued at 90 a second through the peak, partly in answer to one-second backlogs
+that [heap growth and collections](huge-pages.md#populating-ahead-of-the-heap) caused.
+
+After the cut, goodput was 70% at once, 26% in the fourth second and 88% in the tenth. It then fell to 35% while 46 cold nodes arrived, and reached 99% only after 37 s.
+Some of those nodes ran three to a machine of four cores.
+
+## Question for a fifth cluster
+
+Do the earlier scale-out, the populated heap and the cheaper requests bring every window below 250 ms, and does goodput return within 20 s of a zone's loss? One spike with a cut at its end answers both.
