@@ -83,10 +83,10 @@ var passwordOption = regexp.MustCompile(`(?is)\b(create|alter)\b.*?\b(role|user|
 func Redact(text string) string {
 	visible := text[:min(len(text), MaxTextBytes)]
 	// A routine's body can hold the password long before the keyword, so the whole text is searched.
-	if start := literalStart.FindStringIndex(visible); start != nil && containsPassword(text) {
-		visible = visible[:start[0]]
-	}
-	if containsPassword(visible) {
+	if containsPassword(text) {
+		if start := literalStart.FindStringIndex(visible); start != nil {
+			visible = visible[:start[0]]
+		}
 		if option := passwordOption.FindStringIndex(visible); option != nil && !strings.HasPrefix(visible[option[1]:], cutMarker) {
 			visible = visible[:option[1]]
 		}
