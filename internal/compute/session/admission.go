@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/admission"
 	"spate/internal/admission/credit"
+	"spate/internal/base/cpu"
 	"spate/internal/base/delay"
 	"spate/internal/cluster"
 	"spate/internal/protocol"
@@ -17,7 +18,8 @@ const (
 	// A request that has waited for relocateDelay is redirected if its route has moved meanwhile.
 	relocateDelay = time.Millisecond
 	// maxPauseDuration ends the wait for a release or an acquisition that does not follow.
-	maxPauseDuration = 250 * time.Millisecond
+	maxPauseDuration          = 250 * time.Millisecond
+	maxPrefetchedRequestBytes = 256
 )
 
 // findQueue returns the queue of a first request, or a reply that redirects it.
@@ -101,6 +103,12 @@ func (s *Server) countHeldArrival(route []byte) {
 
 // Run implements admission.Job.
 func (t *transaction) Run() {
+	t.prefetch()
+	cpu.Prefetch(t.request)
+	cpu.PrefetchSlice(t.encodedRequest[:min(len(t.encodedRequest), maxPrefetchedRequestBytes)])
+	if len(t.request.Steps) > 0 {
+		cpu.Prefetch(t.request.Steps[0])
+	}
 	server := t.link.server
 	queueDelay := time.Since(t.queuedAt)
 	t.delays.Add(delay.Admission, queueDelay)

@@ -93,6 +93,7 @@ func (w *worker) deferReply(reply *protocol.Reply) {
 
 // sendDeferred ends the request with the result of its deferred wait.
 func (t *transaction) sendDeferred(err error) {
+	t.prefetch()
 	server, deferred := t.link.server, &t.deferred
 	t.link.mu.Lock()
 	isPending := deferred.isPending

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"spate/internal/admission"
+	"spate/internal/base/cpu"
 	"spate/internal/base/delay"
 )
 
@@ -25,6 +26,7 @@ func (l *link) newTransaction(id uint64) *transaction {
 	if last := len(l.spareTransactions) - 1; last >= 0 {
 		t, l.spareTransactions[last] = l.spareTransactions[last], nil
 		l.spareTransactions = l.spareTransactions[:last]
+		cpu.Prefetch(t)
 	} else {
 		t = &transaction{}
 		t.completeDeferred = t.sendDeferred
@@ -33,6 +35,12 @@ func (l *link) newTransaction(id uint64) *transaction {
 	t.delays.Context = context.Background()
 	t.task.Initialize(&t.delays, l.server.config.Scheduler, t)
 	return t
+}
+
+// prefetch overlaps the misses of the processor's cache in t, which has waited or was last used on another core.
+func (t *transaction) prefetch() {
+	cpu.Prefetch(t)
+	cpu.Prefetch(t.taskContext)
 }
 
 // recycleTransaction follows the last reply of t, which has ended. A statement timer that fires late still finds t, with another
