@@ -11,20 +11,23 @@ import (
 
 func TestPacerDelaysOnlyManySlowRequestsThatHoldNoLocks(t *testing.T) {
 	for name, c := range map[string]struct {
-		rate, awaitingCount, openPercent int64
-		expected                         time.Duration
+		rate, awaitingCount, openPercent, nodeCount int64
+		expected                                    time.Duration
 	}{
-		"busy":              {40_000, 1000, 0, batchInterval},
-		"low rate":          {2000, 1000, 0, 0},
-		"fast requests":     {40_000, 40, 0, 0},
-		"open transactions": {40_000, 1000, 50, 0},
+		"busy":                          {40_000, 1000, 0, 4, batchInterval},
+		"many nodes":                    {40_000, 1000, 0, 40, 2 * batchInterval},
+		"most nodes":                    {40_000, 2000, 0, 400, maxBatchInterval},
+		"many nodes and short requests": {40_000, 400, 0, 400, batchInterval},
+		"low rate":                      {2000, 1000, 0, 4, 0},
+		"fast requests":                 {40_000, 40, 0, 4, 0},
+		"open transactions":             {40_000, 1000, 50, 4, 0},
 	} {
 		var p pacer
 		var interval time.Duration
 		p.awaitingCount.Store(c.awaitingCount)
 		for now, index := time.Now(), 0; index < 100; now, index = now.Add(time.Millisecond), index+1 {
 			p.openCount.Add(c.rate / 1000 * c.openPercent / 100)
-			interval = p.update(now, int(c.rate/1000))
+			interval = p.update(now, int(c.rate/1000), int(c.nodeCount))
 		}
 		assert.Equal(t, c.expected, interval, name)
 	}
