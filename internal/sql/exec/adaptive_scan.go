@@ -10,8 +10,8 @@ type adaptiveScanState struct {
 	// hashState.isBuilt is set if it holds all rows, and isPreloaded if it holds those for the current batch.
 	hashState
 	isPreloaded bool
-	// isTooLarge is set once the rows have not fitted in memory.
-	isTooLarge bool
+	// isTooLarge is set once all rows have not fitted in memory, and isBatchTooLarge once those of a batch have not.
+	isTooLarge, isBatchTooLarge bool
 	probeCount int64
 	// tuples holds the outer keys of the current batch.
 	tuples RowBuffer
@@ -20,27 +20,37 @@ type adaptiveScanState struct {
 func (s *adaptiveScanState) reset(f *Frame) {
 	s.hashState.reset(f)
 	s.tuples.reset(f)
-	s.probeCount, s.isTooLarge, s.isPreloaded = 0, false, false
+	s.probeCount, s.isTooLarge, s.isBatchTooLarge, s.isPreloaded = 0, false, false, false
 }
 
-// newFiller returns a step that replaces the hash table with the rows of the result of link, or sets isTooLarge.
-func newFiller(a *plan.AdaptiveScan, link func(next Step) Step) Step {
+// A hash table below MemoryLimit/smallTableDivisor may exceed the share of plan.HashMemoryDivisor while twice that much is free. So a
+// large sort or grouping does not end the batches of the join below it.
+const smallTableDivisor = 32
+
+func (s *adaptiveScanState) hasMemoryLeft(f *Frame) bool {
+	usedBytes, limit := f.Execution.MemoryBytes, f.Execution.MemoryLimit
+	smallBytes := limit / smallTableDivisor
+	return usedBytes <= limit/plan.HashMemoryDivisor || s.rows.bytes+s.keys.bytes <= smallBytes && usedBytes <= limit-2*smallBytes
+}
+
+// newFiller returns a function that replaces the hash table with the rows of the result of link, or empties it if they do not fit.
+func newFiller(a *plan.AdaptiveScan, link func(next Step) Step) func(*Frame) (isFilled bool, err error) {
 	isTooLarge, key := NewStopSignal(), stateKey[adaptiveScanState](a.StateID)
 	run := link(func(f *Frame) error {
-		if f.Execution.MemoryBytes > f.Execution.MemoryLimit/plan.HashMemoryDivisor {
+		if !key.get(f).hasMemoryLeft(f) {
 			return isTooLarge
 		}
 		return key.get(f).addRow(f, a.OwnKeys, a.Saved)
 	})
-	return func(f *Frame) error {
+	return func(f *Frame) (bool, error) {
 		state := key.get(f)
 		state.hashState.reset(f)
 		err := run(f)
-		state.isTooLarge, state.isPreloaded = err != nil, false
-		if state.isTooLarge {
+		state.isPreloaded = false
+		if err != nil {
 			state.hashState.reset(f)
 		}
-		return IgnoreSignal(err, isTooLarge)
+		return err == nil, IgnoreSignal(err, isTooLarge)
 	}
 }
 
@@ -51,10 +61,11 @@ func (b *Builder) linkAdaptiveScan(o *plan.AdaptiveScanOperator, next Step) Step
 	return func(f *Frame) error {
 		state := key.get(f)
 		if !state.isBuilt && !state.isTooLarge && f.hasBrokenEven(o.BreakEven, state.probeCount, f.getThreshold(tuning.ProbeCount, plan.MinProbeCount)) {
-			if err := fill(f); err != nil {
+			isFilled, err := fill(f)
+			if err != nil {
 				return err
 			}
-			state.isBuilt = !state.isTooLarge
+			state.isBuilt, state.isTooLarge = isFilled, !isFilled
 		}
 		state.probeCount++
 		if state.isBuilt || state.isPreloaded {
@@ -74,15 +85,15 @@ func (b *Builder) linkPreload(o *plan.PreloadOperator, next Step) Step {
 	batch.preload = func(f *Frame, rows *RowBuffer) error {
 		state := key.get(f)
 		state.isPreloaded = false
-		if state.isBuilt || state.isTooLarge || rows.RowCount <= 1 {
+		if state.isBuilt || state.isBatchTooLarge || rows.RowCount <= 1 {
 			return nil
 		}
 		state.tuples.reset(f)
 		err := rows.emitRows(f, batch.saved, addTuple)
 		if err == nil {
-			err = fill(f)
+			state.isPreloaded, err = fill(f)
 		}
-		state.isPreloaded = !state.isTooLarge
+		state.isBatchTooLarge = !state.isPreloaded
 		return err
 	}
 	return batch.link(b, o.Outer, next)
