@@ -60,6 +60,9 @@ type Options struct {
 	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
 	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool
+	// IsInteractive says that the transaction has several requests. Then a ReadSite locks after one conflict that a client has seen,
+	// or with LocksAllSites from the start.
+	IsInteractive, LocksAllSites bool
 	// YieldsToRowHolders lets the holder of the first row that the transaction waits for write despite those locks, until the first
 	// Confirm. The transaction then has a conflict in place of a deadlock, so it can starve.
 	YieldsToRowHolders bool
@@ -73,7 +76,7 @@ type Options struct {
 	Priority uint64
 	// MayTakeOverLocks lets the transaction, until its first Confirm, lock or read rows whose writer is committing,
 	// and see that write. If the writer aborts, so does this transaction, and RestartFrom fails. Until Confirm or
-	// Commit succeeds, its other reads may lack the writer's changes. A lock timeout overrides it.
+	// Commit succeeds, its other reads may lack the writer's changes. A lock timeout overrides it, unless ReadsProvisionally is set.
 	MayTakeOverLocks bool
 	// MaySpeculate lets Txn.Speculate apply although this is not the first attempt.
 	MaySpeculate bool

@@ -44,6 +44,8 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
 		MayYieldLocks:    true,
+		IsInteractive:    !w.request.IsLast,
+		LocksAllSites:    w.settings.LocksReads,
 		// The input of COPY, which runs on any node, cannot be read again.
 		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != protocol.Placement_ANY_NODE,
 	}

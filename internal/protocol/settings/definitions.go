@@ -48,6 +48,7 @@ var definitions = map[string]definition{
 	"plpgsql.check_asserts":               {"on", normalizeBool},
 	"role":                                {"none", acceptAny}, // a node checks it for every statement that it compiles
 	"search_path":                         {`"$user", public`, acceptAny},
+	lockingReads:                          {"off", normalizeBool},
 	provisionalReads:                      {"off", normalizeBool},
 	"statement_timeout":                   {"0", normalizeDuration},
 	"timezone":                            {"UTC", normalizeTimeZone},
@@ -321,6 +322,11 @@ func normalizeDuration(name, value string) (string, error) {
 	}
 	return "0", nil
 }
+
+// lockingReads makes the plain reads of an interactive transaction lock from its first attempt, so that it waits where it would
+// get 40001. It is off because writers then wait for readers that may never write. Turn it on for an application that does not
+// retry. See journal/locking-reads.md.
+const lockingReads = "spate.locking_reads"
 
 // provisionalReads lets an open transaction see writes that are not durable yet. Interactive writers of one row then
 // follow each other at the pace of their round trips, instead of one per storage round. It is off because a client can see

@@ -46,9 +46,9 @@ type Settings struct {
 	// A timeout of 0 is disabled.
 	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
 	// SlowThreshold is negative if no statement counts as slow.
-	SlowThreshold            time.Duration
-	IsReadOnly, IsDeferrable bool
-	ReadsProvisionally       bool
+	SlowThreshold                  time.Duration
+	IsReadOnly, IsDeferrable       bool
+	ReadsProvisionally, LocksReads bool
 	// RequestsSnapshot says that the client has explicitly chosen REPEATABLE READ or SERIALIZABLE.
 	RequestsSnapshot bool
 	// Encoded holds the input of Decode, and Hash is its hash within this process.
@@ -119,6 +119,7 @@ func newSettings(values map[string]string) *Settings {
 	s.IdleSessionTimeout = getTimeout("idle_session_timeout")
 	s.IsReadOnly = getValue(TransactionReadOnly) == "on"
 	s.IsDeferrable = getValue(TransactionDeferrable) == "on"
+	s.LocksReads = getValue(lockingReads) == "on"
 	s.ReadsProvisionally = getValue(provisionalReads) == "on"
 	s.RequestsSnapshot = isSnapshotLevel(cmp.Or(values[requestedPrefix+TransactionIsolation], values[requestedPrefix+"default_"+TransactionIsolation]))
 	s.searchPath = getValue("search_path")

@@ -75,6 +75,8 @@ type provisionalReads struct{}
 
 func addProvisionalReads(g *grammar) { g.readsProvisionally = g.isChosen(2) }
 
+func addLockingReads(g *grammar) { g.locksReads = g.isChosen(2) }
+
 // acceptObservedResult is the replay function of a statement that changes no row, and may have any result.
 func acceptObservedResult(_ *replayer, _ *execution, observed *Result) (Result, *Failure) {
 	return *observed, nil

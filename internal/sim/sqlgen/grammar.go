@@ -18,7 +18,7 @@ var (
 	tableFeatures = map[string]func(*grammar){
 		"counters": addCounters, "items": addItems, "foreign-keys": addForeignKeys, "claims": addClaims, "locks": addLocks, "sequences": addSequences,
 	}
-	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addProvisionalReads, addSchemaChanges}
+	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addProvisionalReads, addSchemaChanges, addLockingReads}
 )
 
 // grammar holds the productions of one script.
@@ -40,8 +40,8 @@ type grammar struct {
 	// schemaChanges holds, for each change of a feature's own objects, the statements that make and undo it.
 	schemaChanges [][]string
 	// needsBlock is set by a production whose statements need an interactive transaction.
-	needsBlock         bool
-	readsProvisionally bool
+	needsBlock                     bool
+	readsProvisionally, locksReads bool
 }
 
 // tableDescription lets composite features use a table.
@@ -169,6 +169,9 @@ func (g *grammar) newTransaction(statements ...Statement) Transaction {
 		if g.readsProvisionally && g.isChosen(2) {
 			setting := Statement{Text: "SET LOCAL spate.provisional_reads = on", annotation: provisionalReads{}}
 			transaction.Statements = append([]Statement{setting}, statements...)
+		}
+		if g.locksReads && !g.isChosen(4) {
+			transaction.Statements = append([]Statement{{Text: "SET LOCAL spate.locking_reads = on"}}, transaction.Statements...)
 		}
 	}
 	return transaction

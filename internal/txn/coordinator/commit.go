@@ -13,6 +13,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/txn/host"
+	"spate/internal/txn/interceptor"
 	"spate/internal/txn/wire"
 )
 
@@ -186,7 +187,7 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	defer t.Rollback()
 	defer host.ExitOnPanic()
 	db := t.db
-	t.interceptors.ScoreSiteLocks(t.isContended)
+	t.interceptors.ScoreSiteLocks(interceptor.TransactionEnd{IsContended: t.isContended, HasWrites: t.statistics.HasWrites, LocksAllSites: t.options.LocksAllSites})
 	if err := t.trackOpenSkippingScan(ctx); err != nil {
 		return err
 	}
@@ -259,7 +260,7 @@ func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.T
 		t.schemaChanges.requestID = string(op.RequestRecord.RequestID)
 		db.undeliveredRequests.Store(t.schemaChanges.requestID, nil)
 	}
-	mustPassLocks := op.KeepsLocks
+	mustPassLocks, isConflictVisible := op.KeepsLocks, t.isConflictVisible()
 	op.Rank = proposal
 	op.ObservedTimestamp = 0
 	for _, r := range t.remotes {
@@ -268,7 +269,7 @@ func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.T
 		r.hasLocks = r.hasLocks || op.Preceding != nil
 		r.send(op, result, func(err error) {
 			if err == nil {
-				db.interceptors.ScoreConflict(result)
+				db.scoreConflict(result, isConflictVisible)
 			}
 			if err == nil && result.Status == wire.Result_OK {
 				db.votes.recordVote(r.Node, proposal, result.Timestamp)

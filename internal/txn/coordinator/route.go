@@ -127,7 +127,11 @@ func (t *Txn) recordResult(result *wire.Result) {
 	t.hasLocks = t.hasLocks || result.HasLocks
 	t.isContended = t.isContended || result.IsContended
 	t.skippingScans.hasSkippedRow = t.skippingScans.hasSkippedRow || result.HasSkippedRow
-	t.db.interceptors.ScoreConflict(result)
+	t.db.scoreConflict(result, t.isConflictVisible())
+	if result.LockedSite != 0 {
+		t.hasRequestedRowLock = true
+		t.interceptors.RecordOwnerLock(kv.ReadSite(result.LockedSite))
+	}
 	t.statistics.StorageReads += int(result.StorageReads)
 	t.statistics.PartitionCount += int(result.PartitionCount)
 }

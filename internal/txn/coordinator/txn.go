@@ -217,6 +217,7 @@ func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, 
 	op.Site = uint32(options.Site)
 	op.RowConditions = conditions
 	op.ImplicitLock = t.chooseImplicitLock(options, span)
+	op.MayLock = op.ImplicitLock == wire.Operation_NO_LOCK && t.mayOwnerLock(options)
 	t.hasUpdateLock = t.hasUpdateLock || op.ImplicitLock == wire.Operation_UPDATE_LOCK
 	t.interceptors.RecordRead(op, span)
 	t.hasRequestedRowLock = t.hasRequestedRowLock || !options.IsPinned && (options.Mode != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK)

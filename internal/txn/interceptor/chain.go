@@ -41,6 +41,7 @@ type TransactionState struct {
 type Shared struct {
 	*host.Host
 	sites       siteTable
+	failedSites failedSiteTable
 	counters    counterTable
 	useScores   useScoreTable
 	predictions predictionCache

@@ -109,8 +109,11 @@ func (l *learnedLocks) recordWrite(write *nodestate.Write) {
 	}
 }
 
+// TransactionEnd describes a transaction at its commit.
+type TransactionEnd struct{ IsContended, HasWrites, LocksAllSites bool }
+
 // ScoreSiteLocks must follow the last operation of a transaction. It scores each site once, as used if one of its locks was.
-func (c *Chain) ScoreSiteLocks(isContended bool) {
+func (c *Chain) ScoreSiteLocks(end TransactionEnd) {
 	c.counterUses.scoreUnusedUpdates()
 	l := &c.learnedLocks
 	for len(l.siteLocks) > 0 {
@@ -119,9 +122,10 @@ func (c *Chain) ScoreSiteLocks(isContended bool) {
 			isWritten = isWritten || lock.site == site && lock.isWritten
 			return lock.site == site
 		})
+		c.shared.failedSites.scoreUse(site, isWritten, end)
 		if !isWritten {
 			c.shared.sites.addScore(site, -unusedLockPenalty)
-		} else if isContended {
+		} else if end.IsContended {
 			c.shared.sites.addScore(site, 1)
 		}
 	}

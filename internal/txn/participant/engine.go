@@ -98,6 +98,8 @@ type Engine struct {
 	readLeases    readLeaseTable
 	// stalled holds the participants that wait for a release, a flush or the catalog.
 	stalled []*participant
+	// failedRows needs no lock.
+	failedRows failedRowList
 	// prefetchCount counts the fetches that Txn.Prefetch has started and that still run.
 	prefetchCount atomic.Int32
 	// The central mutex guards relatedReads.

@@ -27,7 +27,9 @@ func (p *participant) chooseLockOrigin(op *request) locktable.Origin {
 	case op.ImplicitLock == wire.Operation_NO_LOCK:
 	case !op.LocksReads:
 		p.hasLearnedLocks = true
-		return locktable.Learned
+		if op.ImplicitLock == wire.Operation_UPDATE_LOCK {
+			return locktable.Learned
+		}
 	case p.summarizesReads(): // a summary also conflicts with keys that are not locked
 		return locktable.Unvalidated
 	}

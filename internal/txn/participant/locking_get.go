@@ -69,7 +69,11 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	lock := p.grantLock(entry, key, lockRequest)
 	p.acceptLatestRead(target.owned, result)
 	if lockRequest.Origin.IsImplicit() {
-		p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
+		read := target.Read
+		if kv.ReadMode(op.Mode) == kv.Snapshot {
+			read = target.narrowRead(op, entry.ApplyPrepared(stored, target.Columns))
+		}
+		p.trackRead(target.owned, p.newTrackedRead(op, read, true))
 	}
 	if op.IsPinned {
 		p.pinnedKeys = append(p.pinnedKeys, lock.GetKey())

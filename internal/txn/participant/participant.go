@@ -382,6 +382,9 @@ func (p *participant) runStep(op *request, result *wire.Result) blocker {
 			return blocker{needsCentral: true}
 		}
 	}
+	if op.MayLock {
+		p.engine.failedRows.lockIfFailedRow(op, result)
+	}
 	p.owner.Position = op.Position
 	switch op.Kind {
 	case wire.Operation_GET:

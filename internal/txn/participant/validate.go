@@ -148,6 +148,10 @@ func (p *participant) failRead(tracked *trackedRead, err *kv.RetryError, key []b
 	isUpgrade := slices.ContainsFunc(p.owner.ListLocks(), func(lock *locktable.Lock) bool {
 		return (lock.IsExclusive() || lock.GetWrittenColumns()&tracked.Columns != 0) && tracked.Contains(lock.GetKey())
 	})
+	result.ConflictSite = tracked.site
+	if !p.isRerunnable && tracked.site != 0 && !p.hasFixedSnapshot {
+		p.engine.failedRows.addRow(key, result.ConflictColumns)
+	}
 	if isUpgrade {
 		result.UpgradedSite = tracked.site
 	}

@@ -20,7 +20,7 @@ var omittedFields = strings.Fields(
 		// These belong to operations that are no access.
 		"target discards_reads order_terms catalog_changes participants proves_locks rank chain_id releases_locks is_provisional reports_prepare " +
 		// These only tune an access.
-		"reply_bytes high_columns unused_columns read_ahead_end implicit_lock site is_coordinator_busy " +
+		"reply_bytes high_columns unused_columns read_ahead_end implicit_lock may_lock site is_coordinator_busy " +
 		// The interceptor sets these.
 		"position expected_result")
 

@@ -339,6 +339,8 @@ type Operation struct {
 	// GET and SCAN
 	ImplicitLock Operation_ImplicitLock `protobuf:"varint,36,opt,name=implicit_lock,json=implicitLock,proto3,enum=spate.txn.Operation_ImplicitLock" json:"implicit_lock,omitempty"`
 	Site         uint32                 `protobuf:"varint,37,opt,name=site,proto3" json:"site,omitempty"`
+	// The participant may set implicit_lock, if the read meets a row whose change has recently failed an interactive transaction.
+	MayLock bool `protobuf:"varint,163,opt,name=may_lock,json=mayLock,proto3" json:"may_lock,omitempty"`
 	// kv.Options.LockReads. Without it, an implicit lock is a learned one.
 	LocksReads bool `protobuf:"varint,46,opt,name=locks_reads,json=locksReads,proto3" json:"locks_reads,omitempty"`
 	// The transaction has taken a lock on some node.
@@ -795,6 +797,13 @@ func (x *Operation) GetSite() uint32 {
 		return x.Site
 	}
 	return 0
+}
+
+func (x *Operation) GetMayLock() bool {
+	if x != nil {
+		return x.MayLock
+	}
+	return false
 }
 
 func (x *Operation) GetLocksReads() bool {
@@ -1433,6 +1442,8 @@ type Result struct {
 	UpgradedSite uint32 `protobuf:"varint,21,opt,name=upgraded_site,json=upgradedSite,proto3" json:"upgraded_site,omitempty"`
 	// RETRY: the site of the read that conflicted.
 	ConflictSite uint32 `protobuf:"varint,50,opt,name=conflict_site,json=conflictSite,proto3" json:"conflict_site,omitempty"`
+	// The site of a read that has taken a lock because of may_lock.
+	LockedSite uint32 `protobuf:"varint,52,opt,name=locked_site,json=lockedSite,proto3" json:"locked_site,omitempty"`
 	// A remote participant depends on a transaction that is not known to be prepared on all its nodes.
 	HasPartialDependency bool `protobuf:"varint,51,opt,name=has_partial_dependency,json=hasPartialDependency,proto3" json:"has_partial_dependency,omitempty"`
 	// The participant has waited for a lock, or follows a prepared transaction.
@@ -1650,6 +1661,13 @@ func (x *Result) GetUpgradedSite() uint32 {
 func (x *Result) GetConflictSite() uint32 {
 	if x != nil {
 		return x.ConflictSite
+	}
+	return 0
+}
+
+func (x *Result) GetLockedSite() uint32 {
+	if x != nil {
+		return x.LockedSite
 	}
 	return 0
 }
@@ -2469,7 +2487,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xa9\x17\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc5\x17\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2537,7 +2555,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\fproves_locks\x18\" \x01(\bR\vprovesLocks\x12;\n" +
 	"\x0ekey_conditions\x18# \x03(\v2\x14.spate.txn.ConditionR\rkeyConditions\x12F\n" +
 	"\rimplicit_lock\x18$ \x01(\x0e2!.spate.txn.Operation.ImplicitLockR\fimplicitLock\x12\x12\n" +
-	"\x04site\x18% \x01(\rR\x04site\x12\x1f\n" +
+	"\x04site\x18% \x01(\rR\x04site\x12\x1a\n" +
+	"\bmay_lock\x18\xa3\x01 \x01(\bR\amayLock\x12\x1f\n" +
 	"\vlocks_reads\x18. \x01(\bR\n" +
 	"locksReads\x12\x1b\n" +
 	"\thas_locks\x18& \x01(\bR\bhasLocks\x12!\n" +
@@ -2633,8 +2652,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\xfc\n" +
-	"\n" +
+	" \x01(\bR\fisAnnotation\"\x9d\v\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -2662,7 +2680,9 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\fconflict_key\x18\x13 \x01(\fR\vconflictKey\x12)\n" +
 	"\x10conflict_columns\x18\x14 \x01(\x04R\x0fconflictColumns\x12#\n" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12#\n" +
-	"\rconflict_site\x182 \x01(\rR\fconflictSite\x124\n" +
+	"\rconflict_site\x182 \x01(\rR\fconflictSite\x12\x1f\n" +
+	"\vlocked_site\x184 \x01(\rR\n" +
+	"lockedSite\x124\n" +
 	"\x16has_partial_dependency\x183 \x01(\bR\x14hasPartialDependency\x12!\n" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
 	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\x12&\n" +

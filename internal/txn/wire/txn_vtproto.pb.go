@@ -66,6 +66,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.ProvesLocks = m.ProvesLocks
 	r.ImplicitLock = m.ImplicitLock
 	r.Site = m.Site
+	r.MayLock = m.MayLock
 	r.LocksReads = m.LocksReads
 	r.HasLocks = m.HasLocks
 	r.ReadsLatest = m.ReadsLatest
@@ -363,6 +364,7 @@ func (m *Result) CloneVT() *Result {
 	r.ConflictColumns = m.ConflictColumns
 	r.UpgradedSite = m.UpgradedSite
 	r.ConflictSite = m.ConflictSite
+	r.LockedSite = m.LockedSite
 	r.HasPartialDependency = m.HasPartialDependency
 	r.IsContended = m.IsContended
 	r.HasMovedPartition = m.HasMovedPartition
@@ -708,6 +710,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLock {
+		i--
+		if m.MayLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ReportsPrepare {
 		i--
@@ -1916,6 +1930,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.LockedSite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedSite))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.HasPartialDependency {
 		i--
@@ -3170,6 +3191,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.ReportsPrepare {
 		n += 3
 	}
+	if m.MayLock {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3467,6 +3491,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HasPartialDependency {
 		n += 3
+	}
+	if m.LockedSite != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockedSite))
 	}
 	if len(m.Further) > 0 {
 		for _, e := range m.Further {
@@ -5579,6 +5606,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsPrepare = bool(v != 0)
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7622,6 +7669,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPartialDependency = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedSite", wireType)
+			}
+			m.LockedSite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockedSite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Further", wireType)
@@ -10901,6 +10967,26 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReportsPrepare = bool(v != 0)
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12931,6 +13017,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPartialDependency = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedSite", wireType)
+			}
+			m.LockedSite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockedSite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Further", wireType)

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	readStock   = "SELECT total FROM counters WHERE id = 0"
+	changeStock = "UPDATE counters SET total = total * 2 + 1 WHERE id = 0"
+	placeOrder  = "UPDATE counters SET total = total + 1 WHERE id = 1"
+)
+
+// isStockReadLocked runs changeStock while a transaction has run read, and reports whether it has waited for that transaction's commit.
+func (s *sqlScenario) isStockReadLocked(reader sqlSession, read, write string) bool {
+	reader.requireRows("BEGIN")
+	reader.requireRows(read)
+	change := s.openSession().startScript(changeStock)
+	time.Sleep(300 * time.Millisecond)
+	isLocked := len(change) == 0
+	if isLocked || write == "SELECT" {
+		reader.requireRows(write + "; COMMIT")
+	} else {
+		reader.requireSQLState("40001", write+"; COMMIT")
+		reader.requireRows("ROLLBACK")
+	}
+	require.NoError(s.t, change.wait(s.t))
+	return isLocked
+}
+
+func TestOneVisibleConflictMakesReadersOfItsRowLock(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const otherRead = "SELECT * FROM counters WHERE id = 0"
+		require.False(t, s.isStockReadLocked(s.openSession(), readStock, placeOrder))
+		require.True(t, s.isStockReadLocked(s.openSession(), otherRead, placeOrder))
+		require.True(t, s.isStockReadLocked(s.openSession(), otherRead+" LIMIT 1", "SELECT"))
+		require.False(t, s.isStockReadLocked(s.openSession(), otherRead+" LIMIT 1", "SELECT"), "its transaction has written nothing")
+		time.Sleep(time.Minute)
+		require.True(t, s.isStockReadLocked(s.openSession(), readStock, placeOrder))
+		require.False(t, s.isStockReadLocked(s.openSession(), otherRead+" LIMIT 2", "SELECT"), "the conflict is too old for a new statement")
+	})
+}
+
+func TestOwnerLocksNoRowForTransactionThatHasOnlyRead(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		require.False(t, s.isStockReadLocked(s.openSession(), readStock, placeOrder))
+		reader := s.openSession("BEGIN", "SELECT id, total FROM counters WHERE id = 1", contactAllNodes)
+		s.openSession(placeOrder, changeStock)
+		require.Equal(t, "[0 1]", reader.requireRows("SELECT id, total FROM counters WHERE id = 0"))
+		reader.requireRows("COMMIT")
+	})
+}
+
+func TestLockingReadsPreventFirstConflict(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const enable = "SET spate.locking_reads = on"
+		require.True(t, s.isStockReadLocked(s.openSession(enable), readStock, placeOrder))
+
+		// After one transaction has changed what it read, the next ones queue instead of deadlocking.
+		const readOther, changeOther = "SELECT total FROM counters WHERE id = 2", "UPDATE counters SET total = 7 WHERE id = 2; COMMIT"
+		s.openSession(enable, "BEGIN", readOther, changeOther)
+		first, second := s.openSession(enable, "BEGIN", readOther), s.openSession(enable, "BEGIN")
+		read := second.startScript(readOther)
+		time.Sleep(300 * time.Millisecond)
+		require.Empty(t, read)
+		first.requireRows(changeOther)
+		require.NoError(t, read.wait(t))
+		second.requireRows(changeOther)
+	})
+}
