@@ -12,7 +12,7 @@ type adaptiveScanState struct {
 	isPreloaded bool
 	// isTooLarge is set once all rows have not fitted in memory, and isBatchTooLarge once those of a batch have not.
 	isTooLarge, isBatchTooLarge bool
-	probeCount int64
+	probeCount                  int64
 	// tuples holds the outer keys of the current batch.
 	tuples RowBuffer
 }

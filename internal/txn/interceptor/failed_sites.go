@@ -85,7 +85,7 @@ func (c *Chain) RecordOwnerLock(site kv.ReadSite) {
 // scoreUse follows a transaction that has locked at site. isWritten says that it has changed what it read there.
 func (s *failedSiteTable) scoreUse(site kv.ReadSite, isWritten bool, end TransactionEnd) {
 	entry, isPresent := s.findSite(site)
-	if !isPresent && !(isWritten && end.LocksAllSites) {
+	if !isPresent && (!isWritten || !end.LocksAllSites) {
 		return
 	}
 	if isWritten {

@@ -16,7 +16,7 @@ import (
 // Neither changes a result (wait_policy.go).
 
 // After idleTimeout without an operation, an interactive transaction loses its retry locks, and those of others stop waiting for
-// any transaction. Learned locks do both idleTimeout after its first lock.
+// any transaction. Learned locks stop waiting idleTimeout after its first lock, and end idleTimeout after its first learned one.
 const idleTimeout = time.Second
 
 // chooseLockOrigin returns the origin of the lock, if any, that the read op takes. A read with an implicit one must be tracked.
@@ -40,11 +40,13 @@ func (p *participant) isIdle() bool { return p.isOpen() && p.idleDuration >= idl
 
 func (p *participant) hasLastingLocks() bool { return p.isOpen() && p.lockedDuration >= idleTimeout }
 
-// mustReadWithoutLock reports whether op must stop waiting for its implicit lock.
-func (p *participant) mustReadWithoutLock(op *request) bool {
+// mustReadWithoutLock reports whether op must stop waiting for its implicit lock. A holder may have spent its time in the same queue,
+// so a shared learned lock, which prevents a failure instead of a retry, waits idleTimeout in any case.
+func (p *participant) mustReadWithoutLock(op *request, wait *waitState) bool {
+	avoidsLastingLocks := !op.LocksReads && (op.ImplicitLock == wire.Operation_UPDATE_LOCK || time.Since(wait.startedAt) >= idleTimeout)
 	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
 		other.excludeLatchOnlySteps()
-		return other.isIdle() || !op.LocksReads && other.hasLastingLocks() || p.blocker.isRangeWait && other.isBlockedByIdleReader()
+		return other.isIdle() || avoidsLastingLocks && other.hasLastingLocks() || p.blocker.isRangeWait && other.isBlockedByIdleReader()
 	})
 }
 
@@ -102,8 +104,10 @@ func (p *participant) countLockedTime() {
 	} else {
 		p.lockedDuration = 0
 	}
-	if p.hasLastingLocks() && p.hasLearnedLocks {
-		p.releaseImplicitLocks()
+	if p.hasLearnedLocks && p.isOpen() && p.lockedDuration > 0 {
+		if p.learnedDuration += wire.SweepInterval; p.learnedDuration >= idleTimeout {
+			p.releaseImplicitLocks()
+		}
 	}
 }
 

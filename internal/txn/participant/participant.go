@@ -138,8 +138,8 @@ type participant struct {
 	// lastAcquiredAt is the highest AcquiredAt of the partitions that the running operation has used.
 	lastAcquiredAt hlc.Timestamp
 	// idleDuration is the time since the transaction's last operation, as the sweeper counts it, and lockedDuration that since
-	// the participant's first lock.
-	idleDuration, lockedDuration time.Duration
+	// the participant's first lock. learnedDuration is the part of that with hasLearnedLocks.
+	idleDuration, lockedDuration, learnedDuration time.Duration
 	// hasOperatedElsewhere is set by the coordinator for an operation on any node, and cleared by the sweeper.
 	hasOperatedElsewhere atomic.Bool
 	hasLearnedLocks      bool

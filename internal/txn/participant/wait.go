@@ -190,7 +190,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	if next.isMiss || next.isSpill {
 		return p.waitForStorage(ctx, op, result, wait)
 	}
-	if op.ImplicitLock != wire.Operation_NO_LOCK && p.mustReadWithoutLock(op) {
+	if op.ImplicitLock != wire.Operation_NO_LOCK && p.mustReadWithoutLock(op, wait) {
 		op.ImplicitLock = wire.Operation_NO_LOCK
 		return nil
 	}
