@@ -66,7 +66,6 @@ const (
 	HavingPushdown
 	OuterJoinReduction
 	SequenceSurplus
-	WholeTableJoins
 	InvertedScans
 	optimizationCount
 )
@@ -115,7 +114,7 @@ var optimizationNames = [optimizationCount]string{
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
 	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", LearnedCounterLocks: "LearnedCounterLocks",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
-	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", LearnedReadLocks: "LearnedReadLocks", WholeTableJoins: "WholeTableJoins",
+	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", LearnedReadLocks: "LearnedReadLocks",
 	PartialSorts: "PartialSorts", InvertedScans: "InvertedScans",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
