@@ -1,4 +1,4 @@
-# A backup is a scan in one transaction
+# Backups: first a scan in one transaction, then a copy of files
 
 ## Problem
 
@@ -54,3 +54,32 @@ transaction whole. The test also requires that the check fails without the flag.
 
 In the simulator, 180 backups taken during random faults (`-run BackupsUnderRandom -backup-seeds 60`) all restored to a
 ledger whose balances sum to 0.
+
+## Files replace the scan
+
+At 47 MiB/s, 2 TB takes 12 hours, every backup was a full one, and a node's failure restarted it. [Branches](history.md) brought what the first option
+had lacked: a consistent cut that is computed from storage alone, and pins that the collector obeys. A backup now copies the files of such a cut, and the
+export on the compute nodes is deleted.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Unflushed rows | They stay in the snapshot's checkpoints, and a restore flushes them | New files at backup time, whose IDs the cluster could use later |
+| Restore into a running cluster | The command reads rows from the files, and loads them as before | Opening the files there. Each block's checksum includes the file's ID, which that cluster has already used, and blob pointers hold IDs too. |
+| Name of a copied file | Its ID and a hash of its ETag | The ID alone. A cluster whose bucket was reverted writes other contents under the same IDs, and their checksums would pass. |
+| A second backup to one URL | Refused without `--incremental` | Adding a snapshot silently, which would change what `s3://backups/monday` restores |
+| The pin | An entry in the registry of branches that expires after 5 minutes | A permanent one, which a killed command would leak. Safety does not need it: a missing file restarts the backup. |
+| Deleting old snapshots | Only objects that were listed before the manifest was read (`spec/backup.pml`) | A lock, which needs a timeout that is trusted |
+
+`spate dev` with 10 to 30 ms of storage latency and 392 MiB of incompressible rows in 59 files, on a shared machine with a load average of 25 to 45. The backup
+is on the same built-in store. The raw copy is a program that only reads and writes those files, 8 to 64 at a time, alternating with the backups.
+
+| Operation | Runs | Median | Range | MiB/s |
+|---|---|---|---|---|
+| Raw copy | 8 | 2.7 s | 1.8 to 4.6 s | 146 |
+| Full backup | 8 | 4.7 s | 2.8 to 6.1 s | 84 |
+| Incremental backup without new files | 1 | 0.9 s | | |
+| Restore of files, into a store without added latency | 1 | 2.3 s | | 170 |
+| Restore of rows, into three nodes | 1 | 11.6 s | | 34 |
+
+A full backup ran at 58% of the raw rate. About 1 s of it is some 30 serial storage rounds, whatever the size; without that it is 73%. All bytes pass
+through the command, so its machine's network is the limit for large clusters. A server-side copy would remove that within one provider, and is not built.

@@ -16,9 +16,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
 	"spate/internal/ops/admin"
 	"spate/internal/ops/datadir"
 	"spate/internal/ops/dev"
+	"spate/internal/ops/upgrade"
 )
 
 // writerResult describes what one client of startWriters has seen.
@@ -129,4 +131,31 @@ func TestManualUpgradesDevCluster(t *testing.T) {
 	require.Zero(t, c.Stop())
 	_, err = c.TryRun("upgrade", "--timeout", "1s")
 	require.ErrorContains(t, err, "does not answer")
+}
+
+func TestDevClusterCompletesInterruptedSwitchAtItsNextStart(t *testing.T) {
+	c := StartCluster(t, smallClusterArguments...)
+	_, err := c.Connect().Exec(t.Context(), "CREATE TABLE seats AS SELECT generate_series(1, 10) id")
+	require.NoError(t, err)
+	for _, isFenced := range []bool{false, true} {
+		formerPassword, nodes := c.Connect().Config().Password, c.GetStatus().Nodes
+		store, err := c.Directory.OpenStoreForUpgrade(t.Context())
+		require.NoError(t, err)
+		// The stopped supervisor starts no staged process, so the test makes each step.
+		require.NoError(t, c.process.Process.Signal(syscall.SIGSTOP))
+		t.Cleanup(func() { _ = c.process.Process.Signal(syscall.SIGCONT) }) // It has normally exited.
+		c.Run("upgrade", "prepare", "--new-credentials")
+		pending, err := upgrade.ReadPending(t.Context(), store)
+		require.NoError(t, err)
+		require.NoError(t, pending.SetPhase(t.Context(), store, cluster.Switching))
+		if isFenced { // The update of the phase fails, because pending is outdated.
+			require.NoError(t, pending.Switch(t.Context(), store, false))
+		}
+		c.Signal(syscall.SIGKILL, nodes...)
+		require.NoError(t, c.process.Process.Kill())
+		<-c.exited
+		c.Start()
+		require.NotEqual(t, formerPassword, c.Connect().Config().Password)
+		require.Equal(t, 10, countBranchRows(t, c, "seats"))
+	}
 }

@@ -42,6 +42,9 @@ var (
 // Create stores a snapshot that includes every commit acknowledged before the call. It copies only the files that the destination
 // lacks, so it also continues an interrupted call.
 func (c *Client) Create(ctx context.Context) (*Snapshot, error) {
+	if _, _, err := c.readOwnManifest(ctx); err != nil { // before a listing, which can be long
+		return nil, err
+	}
 	for attempt := 1; ; attempt++ {
 		snapshot, err := c.addSnapshot(ctx)
 		if attempt == maxAttemptCount || !errors.Is(err, objstore.ErrNotFound) {

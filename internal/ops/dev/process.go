@@ -30,13 +30,10 @@ type process struct {
 func (c *Cluster) supervise(group *processGroup, p *process) {
 	for ctx := group.ctx; ; {
 		err := c.runOnce(group, p)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || !ctxtime.Sleep(ctx, restartDelay) { // A process can learn of the end of its generation first.
 			return
 		}
 		c.logger.Warn("process exited; restarting it", "process", p.name, "status", err, "log", c.getLogPath(p.name))
-		if !ctxtime.Sleep(ctx, restartDelay) {
-			return
-		}
 	}
 }
 
