@@ -43,13 +43,17 @@ One run each, on a shared 32-core machine with a load average of 20 to 45. The p
 | `spate dev` with an on-sale at 1,000 requests/s, to a build with higher protocol and format versions | 10 to 30 ms | 0.67 s |
 | An agent with 3 nodes, witnesses and 8 writers, to that build and new credentials | None added | 0.18 s |
 | `spate dev`, 236 partitions and 400 MB, an interactive on-sale at 2,000 requests/s, beside `pg_sleep(60)` | 10 to 30 ms | 3.0 s, the benchmark's longest outage of a show |
+| `spate dev`, 16 nodes and 1,027 partitions, an on-sale at 1,500 requests/s, at a load average of 150 | 10 to 30 ms | 1.8 s, by the same measure |
 
-In the last run, two upgrades each failed one request on each of the 272 connections, and the history passed the checker. The sleeping request
-explains most of its pause, because the switch waits 2 s for it.
+In the run with the sleeping request, two upgrades each failed one request on each of the 272 connections, and the history passed the checker. That request
+explains most of the pause, because the switch waits 2 s for it.
+
+With 16 nodes, registration took a second. That showed a fault: the new controller measured a node's start from the start of its process, so it would
+have stopped any node that had been staged for over a minute and registered late. It now counts from the switch.
 
 ## Not built
 
 - Connections that survive. The old proxy would have to pass its sockets, TLS state and sessions to another build.
 - The old nodes' lists of hot blocks. A staged node loads what any node loads in the background, so hot wide rows, or data larger than the cache, start cold.
 - A rotation of the built-in store's own key and certificates, which needs a period in which it accepts two of each.
-- A measurement with more than three nodes. Each seal takes 96 PUTs, and all logs are sealed at once.
+- A measurement with more than 16 nodes. Each seal takes 96 PUTs, and all logs are sealed at once.

@@ -40,7 +40,7 @@ type instance struct {
 	// isStarting is true from when the instance is seen without a node until that node is ready.
 	isStarting    bool
 	hasRegistered bool
-	// hasMetOutage means that the age includes an outage of the provisioner, and so does not measure the start time.
+	// hasMetOutage means that the age includes an outage of the provisioner or an upgrade, and so does not measure the start time.
 	hasMetOutage bool
 	// stopAt is when an instance whose node has been fenced may be stopped.
 	stopAt time.Time
@@ -132,6 +132,9 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 		tracked, node := previous[running.Name], nodes[running.Name]
 		if tracked == nil {
 			tracked = &instance{startedAt: running.StartedAt, isStarting: node == nil}
+			if tracked.startedAt.Before(s.Takeover.SwitchedAt) { // A staged node could not register earlier.
+				tracked.startedAt, tracked.hasMetOutage = s.Takeover.SwitchedAt, true
+			}
 		}
 		s.instances[running.Name] = tracked
 		tracked.hasRegistered = tracked.hasRegistered || node != nil

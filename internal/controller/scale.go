@@ -61,7 +61,7 @@ func (s *scaler) recordScaledCount() {
 }
 
 func (s *scaler) updateNodeCount() {
-	if time.Now().Before(s.Takeover.Deadline) {
+	if s.Takeover.isAwaitingNodes() {
 		return
 	}
 	if s.Provisioner != nil && time.Since(s.listedAt) >= listInterval {

@@ -13,8 +13,14 @@ import (
 type Takeover struct {
 	// SuccessorTokens maps a sealed node to the cluster.Node.Token of the one that has cached its files.
 	SuccessorTokens map[uint64][]byte
-	// Deadline is when all of them should have registered. Until then, no instance is started or stopped.
-	Deadline time.Time
+	SwitchedAt      time.Time
+}
+
+// stagedRegistrationTimeout is how long a takeover waits for the staged nodes. Until then, no instance is started or stopped.
+const stagedRegistrationTimeout = 1500 * time.Millisecond
+
+func (t *Takeover) isAwaitingNodes() bool {
+	return time.Since(t.SwitchedAt) < stagedRegistrationTimeout
 }
 
 // findStagedSuccessor returns 0 unless the staged successor of node can take its ranges.
@@ -30,7 +36,7 @@ func (l *leader) findStagedSuccessor(state *cluster.State, node uint64) uint64 {
 }
 
 func (l *leader) waitForStagedSuccessor(node uint64) {
-	for l.Takeover.SuccessorTokens[node] != nil && time.Now().Before(l.Takeover.Deadline) {
+	for l.Takeover.SuccessorTokens[node] != nil && l.Takeover.isAwaitingNodes() {
 		if l.findStagedSuccessor(l.client.GetView().State, node) != 0 || !ctxtime.Sleep(l.ctx, tickInterval) {
 			return
 		}

@@ -93,7 +93,7 @@ func (g *generation) runController(p *Process, member *upgrade.Member) {
 	listener, _ := p.Listen("rpc-" + p.Name)
 	config := controller.Config{
 		Store: p.Store, Network: p, Listener: listener, Provisioner: g, Seed: g.drawSeed(), HostName: p.Host, Logger: g.logger.With("process", p.Name),
-		Policy: controller.Policy{MinNodes: g.options.NodeCount, MaxNodes: 2 * g.options.NodeCount},
+		Policy: controller.Policy{MinNodes: g.options.NodeCount, MaxNodes: 2 * g.options.NodeCount, IsPlacementManual: true},
 	}
 	if !g.options.OmitsWitnesses {
 		config.WitnessListener, _ = p.Listen("witness-" + p.Name)
@@ -193,6 +193,16 @@ func completeUpgrade(t *testing.T, c *Cluster, command *atomic.Pointer[Process])
 	}
 }
 
+// describePlacement returns for each range the index of the first one with the same owner.
+func describePlacement(t *testing.T, c *Cluster) (indexes []int) {
+	view, err := cluster.NewClient(c.Store, nil).Refresh(c.ctx)
+	require.NoError(t, err)
+	for _, current := range view.Ranges {
+		indexes = append(indexes, slices.IndexFunc(view.Ranges, func(other *cluster.Range) bool { return other.Owner == current.Owner }))
+	}
+	return indexes
+}
+
 func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 	runUpgradableCluster(t, *firstSeed, func(t *testing.T, w *sqlWorkload, first *generation) {
 		c, stopWorkload := w.cluster, startWorkload(w)
@@ -202,7 +212,7 @@ func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		for index, name := range []string{"second", "third"} {
 			require.NoError(t, upgrade.Prepare(c.ctx, c.Store, name, nil))
-			next := startGeneration(t, c, name)
+			next, placement := startGeneration(t, c, name), describePlacement(t, c)
 			completion := startCall(func() error { completeUpgrade(t, c, new(atomic.Pointer[Process])); return nil })
 			var longestPause time.Duration
 			failureCount := 0
@@ -224,6 +234,7 @@ func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 			require.Less(t, longestPause, 5*time.Second)
 			require.Equal(t, 1, failureCount)
 			require.Len(t, next.ListAllNodes(), 3)
+			require.Equal(t, placement, describePlacement(t, c))
 			countReads := func() (count uint64) {
 				for _, node := range next.ListNodes() {
 					count += node.Engine.Statistics.StorageReads.Load()
@@ -240,6 +251,30 @@ func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 		stopWorkload()
 		require.Empty(t, first.listMembers())
 		w.checkFinalState()
+	})
+}
+
+func TestNodesThatWereStagedForMinutesMayRegisterLate(t *testing.T) {
+	runUpgradableCluster(t, *firstSeed, func(t *testing.T, w *sqlWorkload, _ *generation) {
+		c := w.cluster
+		require.NoError(t, upgrade.Prepare(c.ctx, c.Store, "second", nil))
+		next := startGeneration(t, c, "second")
+		time.Sleep(3 * time.Second)
+		next.mu.Lock()
+		for index := range next.instances {
+			next.instances[index].StartedAt = time.Now().Add(-10 * time.Minute)
+		}
+		next.mu.Unlock()
+		staged := next.listMembers()[3:]
+		pending, err := upgrade.ReadPending(c.ctx, c.Store)
+		require.NoError(t, err)
+		require.NoError(t, pending.SetPhase(c.ctx, c.Store, cluster.Switching))
+		for _, p := range staged {
+			p.Pause(false)
+			time.AfterFunc(5*time.Second, p.Resume)
+		}
+		WaitUntil(t, "three nodes are ready", func() bool { return len(next.ListNodes()) >= 3 })
+		require.Equal(t, staged, next.listMembers()[3:])
 	})
 }
 

@@ -16,10 +16,8 @@ import (
 
 const (
 	// drainTimeout covers the shutdown of a proxy whose requests do not end. The fence then ends them.
-	drainTimeout = retirementDelay + reconnectionDelay + 2750*time.Millisecond
-	// registrationTimeout is how long a takeover waits for a staged node.
-	registrationTimeout = time.Second
-	provisionTimeout    = 30 * time.Second
+	drainTimeout     = retirementDelay + reconnectionDelay + 2750*time.Millisecond
+	provisionTimeout = 30 * time.Second
 )
 
 // RunController is controller.Run for a member. A staged controller first starts the staged nodes and makes the switch, and a retiring
@@ -96,7 +94,7 @@ func (m *Member) stageController(ctx context.Context, provisioner provision.Prov
 		}
 		err = nil
 	}
-	takeover.Deadline = time.Now().Add(registrationTimeout)
+	takeover.SwitchedAt = time.Now()
 	return takeover, err
 }
 
