@@ -215,12 +215,13 @@ func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 			next, placement := startGeneration(t, c, name), describePlacement(t, c)
 			completion := startCall(func() error { completeUpgrade(t, c, new(atomic.Pointer[Process])); return nil })
 			var longestPause time.Duration
-			failureCount := 0
+			failureCount, start := 0, time.Now()
 			// The client's address leads to whichever proxy listens.
 			target := &Proxy{Process: c.NewProcess("address"), address: "proxy:sql"}
 			conn, err := client.process.Connect(c.ctx, target)
 			require.NoError(t, err)
 			for succeededAt := time.Now(); len(next.ListNodes()) < 3 || failureCount == 0 || time.Since(succeededAt) > 0; {
+				require.Less(t, time.Since(start), 20*time.Second)
 				if err := conn.Exec(c.ctx, "UPDATE probe SET total = total + 1").Close(); err == nil {
 					longestPause, succeededAt = max(longestPause, time.Since(succeededAt)), time.Now()
 				} else if getSQLState(err) != "40001" {
