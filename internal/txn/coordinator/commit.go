@@ -276,6 +276,7 @@ func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.T
 			}
 			votes.AddReply(result, err)
 		})
+		wire.ReleaseBuffered(op.Preceding)
 	}
 	t.releaseScratch()
 	votes.AddOwnVote(mustPassLocks, t.interceptors.PublishWrites)
