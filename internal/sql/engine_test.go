@@ -149,7 +149,6 @@ func TestUnsupportedConstructsAreRefused(t *testing.T) {
 		"SELECT (SELECT max(t.a)) FROM t",
 		"SELECT FROM (SELECT a FROM t LIMIT 1) s FOR UPDATE",
 		"SELECT FROM ROWS FROM (json_to_record('{}') AS (a int))",
-		"SELECT B'1'",
 		"SELECT b IS JSON FROM t",
 		"SELECT b IS JSON IS TRUE FROM t",
 		"SELECT b IS NOT JSON OBJECT WITH UNIQUE KEYS ISNULL FROM t",

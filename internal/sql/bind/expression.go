@@ -117,7 +117,7 @@ func (b *Binder) bindConstant(constant *ast.A_Const) *tree.Expression {
 		}
 		return quoted
 	}
-	panic(failure.NewUnsupported("a bit string"))
+	return tree.NewConstant(failure.Must(types.Bit.ParseText(constant.GetBsval().GetBsval(), nil)), types.Bit)
 }
 
 func (s *scope) bindBoolean(operation *ast.BoolExpr) *tree.Expression {

@@ -71,6 +71,9 @@ func (m *modificationBinder) finish(s *scope, q *tree.Query, clause *ast.Returni
 	}
 	current := m.newTargetRelation(result)
 	current.name, current.schema = m.target.name, m.target.schema
+	if m.Command == "INSERT" {
+		current.systemColumns = []tree.Column{{Name: "xmax", Value: m.newUpdateMarker()}}
+	}
 	s.relations = append([]*relation{current}, others...)
 	if m.Command == "MERGE" {
 		s.relations = append(slices.Clip(others), current)
@@ -84,6 +87,16 @@ func (m *modificationBinder) finish(s *scope, q *tree.Query, clause *ast.Returni
 	}
 	m.earlierTargets = append(m.earlierTargets, m.writer.Table)
 	q.From = &tree.FromNode{Source: m.Modification}
+}
+
+// newUpdateMarker returns xmax for a row of INSERT: 0 unless ON CONFLICT has updated it. Rows hold no transaction IDs, so it is then 1.
+func (m *modificationBinder) newUpdateMarker() *tree.Expression {
+	inserted, updated := tree.NewConstant(types.NewInt(0), types.TransactionID), tree.NewConstant(types.NewInt(1), types.TransactionID)
+	if m.Insertion.Candidate == m.After {
+		return inserted
+	}
+	isInserted := tree.NewOperation(tree.IsNullKind, types.Bool, m.Before.Columns[m.Before.Table.Primary.Keys[0].Position].Value)
+	return tree.NewOperation(tree.CaseKind, types.TransactionID, isInserted, updated, inserted)
 }
 
 func (m *modificationBinder) newVersionRelation(name string, source *tree.TableSource) *relation {

@@ -19,9 +19,9 @@ func init() {
 
 	defineEach("bool_and every", "T(bool) bool", newFold(func(_ Session, a, b value) (value, error) { return types.NewBool(a.Bool() && b.Bool()), nil }))
 	define("bool_or(bool) bool", newFold(func(_ Session, a, b value) (value, error) { return types.NewBool(a.Bool() || b.Bool()), nil }))
-	defineEach("int2 int4 int8", "bit_and(T) T aggregate", newOperatorFold("&"))
-	defineEach("int2 int4 int8", "bit_or(T) T aggregate", newOperatorFold("|"))
-	defineEach("int2 int4 int8", "bit_xor(T) T aggregate", newOperatorFold("#"))
+	defineEach("int2 int4 int8 bit", "bit_and(T) T aggregate", newOperatorFold("&"))
+	defineEach("int2 int4 int8 bit", "bit_or(T) T aggregate", newOperatorFold("|"))
+	defineEach("int2 int4 int8 bit", "bit_xor(T) T aggregate", newOperatorFold("#"))
 
 	defineEach("int2 int4", "sum(T) int8", newFold(int8Range.add))
 	define("sum(int8) numeric", func() Aggregator { return &fold{combine: addNumerics, convert: convertToNumeric} })

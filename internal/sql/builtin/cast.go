@@ -119,6 +119,8 @@ func findCast(source, target *sqlType, context CastContext) (Cast, bool) {
 		return newParseCast(target), true
 	case isRecordCast && (source.Is(types.AnyRecord) || context == Procedural):
 		return newRecordCast(target, context), true
+	case target.Is(types.Bit) && (source.Is(types.Int4) || source.Is(types.Int8)) && context == Explicit:
+		return newIntegerToBitsCast(target), true
 	case ok && entry.context <= context:
 		return entry.Cast, true
 	case ok && context != Procedural:

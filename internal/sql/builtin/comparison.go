@@ -12,7 +12,7 @@ import (
 func init() {
 	// The types of one family share a representation, so any two of them compare without a cast.
 	families := []string{
-		"int2 int4 int8", "float4 float8", "text name", "bool", "numeric", "bpchar", "citext", "char", "bytea", "uuid", "oid", "inet",
+		"int2 int4 int8", "float4 float8", "text name", "bool", "numeric", "bpchar", "citext", "char", "bytea", "uuid", "oid", "inet", "bit", "varbit",
 		"date", "time", "timestamp", "timestamptz", "interval", "jsonb", "anyarray", "anyenum", "record",
 	}
 	operators := map[string]Ordering{"=": Equal, "<>": Less | Greater, "<": Less, "<=": Less | Equal, ">": Greater, ">=": Greater | Equal}
@@ -29,6 +29,8 @@ func init() {
 			}
 		}
 	}
+	defineEach("xid int4", "=(xid, T) bool", Equal.compare)
+	defineEach("xid int4", "<>(xid, T) bool", (Less | Greater).compare)
 	defineAlias("!=", "<>")
 
 	define("num_nulls(any...) int4 nonstrict", func(_ Session, arguments []value) (value, error) {

@@ -15,11 +15,12 @@ const (
 	OnInsert TriggerEvents = 4 << iota
 	OnDelete
 	OnUpdate
+	OnTruncate
 )
 
 // ListNames returns the SQL name of each event.
 func (e TriggerEvents) ListNames() (names []string) {
-	for index, name := range []string{"INSERT", "DELETE", "UPDATE"} {
+	for index, name := range []string{"INSERT", "DELETE", "UPDATE", "TRUNCATE"} {
 		if e&(OnInsert<<index) != 0 {
 			names = append(names, name)
 		}
@@ -27,13 +28,14 @@ func (e TriggerEvents) ListNames() (names []string) {
 	return names
 }
 
-// RowTrigger calls a function for each changed row of a table.
+// RowTrigger calls a function for each changed row of a table, or with IsPerStatement for each statement that changes it.
 type RowTrigger struct {
-	OID        types.OID
-	Name       string
-	Events     TriggerEvents
-	IsBefore   bool `json:",omitempty"`
-	IsDisabled bool `json:",omitempty"`
+	OID            types.OID
+	Name           string
+	Events         TriggerEvents
+	IsBefore       bool `json:",omitempty"`
+	IsDisabled     bool `json:",omitempty"`
+	IsPerStatement bool `json:",omitempty"`
 	// UpdateColumns is the list of UPDATE OF.
 	UpdateColumns []row.ColumnID `json:",omitempty"`
 	// Condition is the WHEN clause, over old and new.
@@ -48,6 +50,14 @@ func (t *RowTrigger) GetTiming() string {
 		return "BEFORE"
 	}
 	return "AFTER"
+}
+
+// GetLevel returns ROW or STATEMENT.
+func (t *RowTrigger) GetLevel() string {
+	if t.IsPerStatement {
+		return "STATEMENT"
+	}
+	return "ROW"
 }
 
 // UsesColumn reports whether the definition of t names the column with id.

@@ -67,6 +67,9 @@ func (p *plan) loadRows(host Host, source io.Reader) (rowCount int64, err error)
 	}
 	l.batch.StartLoad(host, l.writer)
 	defer l.batch.Close()
+	if err := l.batch.StartChanges(l.writer, nil, catalog.OnInsert); err != nil {
+		return 0, err
+	}
 	if err := l.insertRecords(); err != nil {
 		return 0, l.addContext(l.batch.PreferEarlierError(err))
 	}

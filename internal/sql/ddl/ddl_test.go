@@ -92,7 +92,6 @@ func TestUnsupportedConstructs(t *testing.T) {
 		ALTER TABLE t ALTER b TYPE varchar, ALTER b TYPE text
 		ALTER TABLE t ALTER b TYPE int USING 1
 		CREATE PROCEDURE p() BEGIN ATOMIC TRUNCATE t; END
-		LOCK TABLE t
 		COPY t FROM '/etc/hostname'
 		COPY t FROM STDIN WHERE a > 0
 		SELECT * FROM pg_stat_replication`) {

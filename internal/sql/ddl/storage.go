@@ -191,8 +191,20 @@ func (c *change) truncate(statement *ast.TruncateStmt) error {
 			oids = append(oids, child.OID)
 		}
 	}
+	if err := c.runTruncateTriggers(oids, true); err != nil {
+		return err
+	}
 	for _, oid := range oids {
 		if err := c.editTable(oid, func(e *editor) error { return e.truncateTable(statement.RestartSeqs) }); err != nil {
+			return err
+		}
+	}
+	return c.runTruncateTriggers(oids, false)
+}
+
+func (c *change) runTruncateTriggers(oids []types.OID, isBefore bool) error {
+	for _, oid := range oids {
+		if err := table.RunStatementTriggers(c.host, table.StatementChange{Table: c.schema.GetTable(oid), Event: catalog.OnTruncate}, isBefore); err != nil {
 			return err
 		}
 	}

@@ -19,9 +19,10 @@ const triggerBefore = 2
 
 func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
 	events := catalog.TriggerEvents(statement.Events)
-	if !statement.Row || statement.Isconstraint || statement.Timing&^triggerBefore != 0 || len(statement.TransitionRels) > 0 ||
-		events&^(catalog.OnInsert|catalog.OnDelete|catalog.OnUpdate) != 0 {
-		return sqlerr.NewUnsupported("a statement-level, constraint or INSTEAD OF trigger, or one with transition tables,")
+	if statement.Isconstraint || statement.Timing&^triggerBefore != 0 || len(statement.TransitionRels) > 0 {
+		return sqlerr.NewUnsupported("a constraint or INSTEAD OF trigger, or one with transition tables,")
+	} else if statement.Row && events&catalog.OnTruncate != 0 {
+		return sqlerr.NewUnsupported("a TRUNCATE trigger FOR EACH ROW")
 	}
 	owner, err := c.resolveTable(statement.Relation, catalog.Trigger)
 	if err != nil {
@@ -33,7 +34,7 @@ func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
 	}
 	trigger := &catalog.RowTrigger{
 		OID: c.allocateOIDs(1), Name: statement.Trigname, Events: events, IsBefore: statement.Timing == triggerBefore,
-		Function: function.OID, Arguments: parser.GetNames(statement.Args),
+		IsPerStatement: !statement.Row, Function: function.OID, Arguments: parser.GetNames(statement.Args),
 	}
 	if owner.FindTrigger(trigger.Name) != nil && !statement.Replace {
 		return sqlerr.New(sqlerr.DuplicateObject, `trigger "%s" for relation "%s" already exists`, trigger.Name, owner.Name)
@@ -79,7 +80,9 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.R
 			return sqlerr.New(sqlerr.FeatureNotSupported, "cannot use subquery in trigger WHEN condition")
 		case *ast.ColumnRef:
 			version := message.Fields[0].GetString_().GetSval()
-			if version == "old" && events&catalog.OnInsert != 0 || version == "new" && events&catalog.OnDelete != 0 {
+			if trigger.IsPerStatement {
+				return sqlerr.New(sqlerr.InvalidObjectDefinition, "statement trigger's WHEN condition cannot reference column values")
+			} else if version == "old" && events&catalog.OnInsert != 0 || version == "new" && events&catalog.OnDelete != 0 {
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "the WHEN condition of this trigger cannot reference %s values", version)
 			} else if version == "new" && trigger.IsBefore && readsGeneratedColumn(owner, message) {
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")

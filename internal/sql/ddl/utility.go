@@ -6,10 +6,8 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
-	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -56,59 +54,6 @@ func (c *change) vacuum(statement *ast.VacuumStmt) error {
 		}
 	}
 	return nil
-}
-
-// lockTables accepts the modes that conflict only with schema changes and with the stronger modes. It does not delay a
-// schema change, but makes this transaction depend on the tables.
-func (c *change) lockTables(statement *ast.LockStmt) error {
-	const accessShareMode, rowExclusiveMode = 1, 3
-	if statement.Mode > rowExclusiveMode {
-		return sqlerr.NewUnsupported("LOCK TABLE in a mode stronger than ROW EXCLUSIVE").WithHint("Every transaction is serializable. To exclude others, use pg_advisory_xact_lock.")
-	}
-	sufficient := catalog.Insert | catalog.Update | catalog.Delete | catalog.Truncate | catalog.Maintain
-	if statement.Mode == accessShareMode {
-		sufficient |= catalog.Select
-	}
-	for _, node := range statement.Relations {
-		name := node.GetRangeVar()
-		if pgcatalog.FindVisibleTable(c.schema, c.path, name.Schemaname, name.Relname) != nil && (statement.Mode == accessShareMode || c.access.IsSuperuser()) {
-			continue
-		}
-		relation, err := c.resolveRelation(name)
-		if err != nil {
-			return err
-		}
-		if kind := relation.GetKind(); kind != "table" && kind != "view" {
-			return sqlerr.New(sqlerr.WrongObjectType, `cannot lock relation "%s"`, name.Relname)
-		}
-		if err := c.checkLockPrivileges(c.access, relation, sufficient, map[*catalog.View]bool{}); err != nil {
-			return err
-		}
-		c.host.GetTransaction().UseCatalog([]kv.ObjectID{relation.GetHeader().GetObjectID()})
-	}
-	return nil
-}
-
-// checkLockPrivileges requires one of sufficient from access on relation, and from the owner of a view on the tables and views that it reads.
-func (c *change) checkLockPrivileges(access *catalog.Access, relation catalog.Object, sufficient catalog.Privileges, isVisited map[*catalog.View]bool) error {
-	view, isView := relation.(*catalog.View)
-	if err := access.Check(relation, sufficient); err != nil || !isView || isVisited[view] {
-		return err
-	}
-	isVisited[view] = true
-	definition := view.GetQuery()
-	root, err := definition.ParseText()
-	if err != nil {
-		return err
-	}
-	return visitRelations(root, nil, func(node *ast.Node) error {
-		name := node.GetRangeVar()
-		switch source := c.schema.FindRelation(definition.GetSearchPath(), name.Schemaname, name.Relname); source.(type) {
-		case *catalog.Table, *catalog.View:
-			return c.checkLockPrivileges(c.schema.GetAccess(catalog.GetOwner(view)), source, sufficient, isVisited)
-		}
-		return nil
-	})
 }
 
 func (c *change) setComment(statement *ast.CommentStmt) error {

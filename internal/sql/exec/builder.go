@@ -148,13 +148,13 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 	case *plan.LockOperator:
 		return b.linkLock(o, next)
 	case *plan.ChangeOperator:
-		return b.linkChange(o, next)
+		return withStatementTriggers(b.linkChange(o, next), o.Target)
 	case *plan.InsertOperator:
-		return b.linkInsert(o, next)
+		return withStatementTriggers(b.linkInsert(o, next), o.Target)
 	case *plan.SequenceDemandOperator:
 		return b.linkSequenceDemand(o, next)
 	case *plan.MergeOperator:
-		return b.linkMerge(o, next)
+		return withStatementTriggers(b.linkMerge(o, next), o.Targets...)
 	case *plan.EscrowOperator:
 		return b.linkEscrow(o, next)
 	case *plan.JoinedEscrowOperator:

@@ -147,6 +147,8 @@ func (r Resolver) FormatLiteralType(t *types.Type) string {
 	switch element := cmp.Or(t.Element, t); {
 	case element.Is(types.Bpchar):
 		return "bpchar" + includeIf(t.Element != nil, "[]")
+	case element.Is(types.Bit):
+		return `"bit"` + includeIf(t.Element != nil, "[]")
 	case t.Is(types.Interval):
 		return t.WithoutDomain().String()
 	}

@@ -37,7 +37,7 @@ func (b *builder) fillTriggers() {
 		for _, trigger := range owner.Triggers {
 			b.addRow(columns{
 				"oid": trigger.OID, "tgrelid": owner.OID, "tgname": trigger.Name, "tgfoid": trigger.Function, "tgnargs": len(trigger.Arguments),
-				"tgtype": int(trigger.Events) | forEachRow | chooseValue(trigger.IsBefore, before, 0).(int), "tgattr": trigger.UpdateColumns,
+				"tgtype": int(trigger.Events) | chooseValue(trigger.IsPerStatement, 0, forEachRow).(int) | chooseValue(trigger.IsBefore, before, 0).(int), "tgattr": trigger.UpdateColumns,
 				"tgenabled": chooseValue(trigger.IsDisabled, "D", "O"),
 			})
 		}
@@ -66,7 +66,7 @@ func (r Resolver) formatTrigger(owner *catalog.Table, trigger *catalog.RowTrigge
 	}
 	text := "CREATE TRIGGER " + types.QuoteIdentifier(trigger.Name) + " " + trigger.GetTiming() + " " + strings.Join(trigger.Events.ListNames(), " OR ") +
 		includeIf(columnNames != nil, " OF "+strings.Join(columnNames, ", ")) +
-		" ON " + chooseValue(isPretty, r.formatName(owner.OID), r.formatQualifiedName(&owner.Header)).(string) + " FOR EACH ROW "
+		" ON " + chooseValue(isPretty, r.formatName(owner.OID), r.formatQualifiedName(&owner.Header)).(string) + " FOR EACH " + trigger.GetLevel() + " "
 	if trigger.Condition != nil {
 		text += "WHEN (" + r.host.QualifyNames(r.Catalog, trigger.GetCondition(owner)) + ") "
 	}

@@ -87,7 +87,7 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 		arguments = types.NewVector(collect.Map(trigger.Arguments, types.NewText))
 	}
 	return getTrigger(names, owner, trigger).call(r, []types.Value{
-		call.New, call.Old, types.NewText(call.Event.ListNames()[0]), types.NewText(trigger.Name), types.NewText(trigger.GetTiming()), types.NewText("ROW"),
+		call.New, call.Old, types.NewText(call.Event.ListNames()[0]), types.NewText(trigger.Name), types.NewText(trigger.GetTiming()), types.NewText(trigger.GetLevel()),
 		types.NewInt(int64(owner.OID)), types.NewText(owner.Name), types.NewText(owner.Name), types.NewText(names.Catalog.GetSchemaName(owner.Schema)),
 		types.NewInt(int64(len(trigger.Arguments))), arguments,
 	})

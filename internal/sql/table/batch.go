@@ -47,6 +47,7 @@ type Batch struct {
 	conflicts           conflictState
 	afterCalls          []TriggerCall
 	afterBytes          int64
+	startedChanges      []startedChange
 	// hasAfterCalls is set once the statement has queued one.
 	hasAfterCalls bool
 	// isInAction is set during runAsOwner.
@@ -65,7 +66,7 @@ func (b *Batch) Start(host Host) {
 	b.host, b.lastWriter, b.rowCount, b.failedRow, b.isLarge = host, nil, 0, 0, false
 	b.clearMutations()
 	b.references.reset()
-	b.prefetchesParents = false
+	b.prefetchesParents, b.startedChanges = false, nil
 	b.conflicts, b.afterBytes, b.hasAfterCalls = conflictState{}, 0, false
 	b.Close()
 }
@@ -418,5 +419,8 @@ func (b *Batch) Finish() error {
 	if err := b.Flush(); err != nil {
 		return err
 	}
-	return b.runQueuedEvents()
+	if err := b.runQueuedEvents(); err != nil || b.startedChanges == nil {
+		return err
+	}
+	return b.finishChanges()
 }

@@ -13,6 +13,11 @@ import (
 func (b *Batch) runActions(changes []parentChange, group []int) error {
 	r := changes[group[0]].reference
 	w, err := GetWriter(b.host, r.schema, r.Table)
+	for index := 0; err == nil && index < len(group) && w.HasStatementTriggers(); index++ {
+		if change := changes[group[index]]; change.action != catalog.Restrict {
+			err = b.StartChanges(w, r.Columns, change.getEvent())
+		}
+	}
 	for err == nil && len(group) > 0 {
 		count := countIndependentChanges(w, changes, group)
 		err, group = b.runIndependentActions(w, changes, group[:count]), group[count:]
@@ -20,12 +25,17 @@ func (b *Batch) runActions(changes []parentChange, group []int) error {
 	return err
 }
 
+// getEvent returns what the action of c does to the children.
+func (c parentChange) getEvent() catalog.TriggerEvents {
+	if c.action == catalog.Cascade && c.newTuple == nil {
+		return catalog.OnDelete
+	}
+	return catalog.OnUpdate
+}
+
 // runsRoutines reports whether the action of change can run a routine that changes other rows of the child table.
 func (w *Writer) runsRoutines(change parentChange) bool {
-	event := catalog.OnUpdate
-	if change.action == catalog.Cascade && change.newTuple == nil {
-		event = catalog.OnDelete
-	}
+	event := change.getEvent()
 	return change.action != catalog.Restrict && (event == catalog.OnUpdate && w.HasVolatileAccess ||
 		change.action == catalog.SetDefault && w.volatileDefaults != nil ||
 		slices.ContainsFunc(w.triggers, func(trigger *catalog.RowTrigger) bool { return trigger.IsBefore && trigger.Events&event != 0 }))

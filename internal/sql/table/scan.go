@@ -71,3 +71,16 @@ func scanEntries(host Host, index *catalog.Index, span keys.Span, options kv.Rea
 	}
 	return nil
 }
+
+// LockAllRows keeps other transactions from committing a write to target. The owners visit each row, but return none.
+func LockAllRows(host Host, target *catalog.Table, wait kv.WaitPolicy) error {
+	request := kv.ScanRequest{ReadOptions: kv.ReadOptions{Mode: kv.Shared, Wait: wait}, Span: target.Primary.GetEnclosingSpan(), CountOnly: true}
+	for !request.Span.IsEmpty() {
+		if _, err := host.GetTransaction().Scan(host.GetContext(), &request, nil); err != nil {
+			return err
+		} else if err := admission.Yield(host.GetContext()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

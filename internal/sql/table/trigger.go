@@ -55,12 +55,7 @@ func estimateCallSize(calls ...TriggerCall) (byteCount int64) {
 func (w *Writer) HasTriggers() bool { return len(w.triggers) > 0 }
 
 func (c *RowChange) firesTrigger(trigger *catalog.RowTrigger, isBefore bool) bool {
-	if trigger.IsBefore != isBefore || trigger.Events&c.Event == 0 {
-		return false
-	}
-	return c.Event != catalog.OnUpdate || trigger.UpdateColumns == nil || slices.ContainsFunc(trigger.UpdateColumns, func(id row.ColumnID) bool {
-		return isUpdated(c.Writer.Table.GetColumn(id), c.Assigned)
-	})
+	return !trigger.IsPerStatement && StatementChange{c.Writer.Table, c.Event, c.Assigned}.matchesTrigger(trigger, isBefore)
 }
 
 func (c *RowChange) newCall(trigger *catalog.RowTrigger) TriggerCall {

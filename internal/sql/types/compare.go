@@ -82,6 +82,6 @@ func (t *Type) IsOrdered() bool {
 	if t.Element != nil {
 		return t.Element.IsOrdered()
 	}
-	return !t.Is(JSON) && !t.Is(Void) &&
+	return !t.Is(JSON) && !t.Is(Void) && !t.Is(TransactionID) &&
 		!slices.ContainsFunc(t.Fields, func(field Field) bool { return !field.Type.IsOrdered() })
 }

@@ -36,6 +36,10 @@ func (t *Type) WithModifierArguments(arguments []int32) (*Type, error) {
 			err = newModifierError("length for type %s must be between 1 and %d", base.GetSQLName(), maxStringModifier)
 		}
 		modifier += modifierOffset
+	case Bit.OID, VarBit.OID:
+		if modifier < 1 || modifier > maxBitModifier {
+			err = newModifierError("length for type %s must be between 1 and %d", base.Name, maxBitModifier)
+		}
 	case Numeric.OID:
 		var scale int32
 		if maxCount = 2; len(arguments) > 1 {
@@ -111,6 +115,8 @@ func (t *Type) ApplyModifier(value Value, isExplicit bool) (Value, error) {
 	switch t.OID {
 	case Varchar.OID, Bpchar.OID:
 		return t.applyLength(value.Text(), isExplicit)
+	case Bit.OID, VarBit.OID:
+		return t.applyBitLength(value.Text(), isExplicit)
 	case Numeric.OID:
 		return t.applyNumericPrecision(value)
 	case Time.OID, Timestamp.OID, TimestampTZ.OID:

@@ -265,3 +265,14 @@ func (c oidCodec) parseBinary(t *Type, data []byte) (Value, error) {
 	value, err := c.integerCodec.parseBinary(t, data)
 	return NewInt(int64(OID(value.number))), err
 }
+
+// transactionIDCodec has the formats of oid.
+type transactionIDCodec struct{ oidCodec }
+
+func (transactionIDCodec) parseText(_ *Type, text string, _ Environment) (Value, error) {
+	return ObjectID.ParseText(text, nil)
+}
+
+func (transactionIDCodec) appendText(_ *Type, buffer []byte, value Value, _ Environment) []byte {
+	return ObjectID.AppendText(buffer, value, nil)
+}

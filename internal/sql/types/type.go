@@ -25,6 +25,7 @@ const (
 	CategoryString    Category = 'S'
 	CategoryTimespan  Category = 'T'
 	CategoryUser      Category = 'U'
+	CategoryBitString Category = 'V'
 	CategoryUnknown   Category = 'X'
 	CategoryInternal  Category = 'Z'
 )
@@ -81,29 +82,32 @@ type EnumMember struct {
 
 // Built-in types. Each Any type is a pseudo-type.
 var (
-	Bool        = define(16, 1000, "bool", "boolean", 1, KindBool, CategoryBoolean, boolCodec{})
-	Bytea       = define(17, 1001, "bytea", "bytea", -1, KindText, CategoryUser, byteaCodec{})
-	Char        = define(18, 1002, "char", `"char"`, 1, KindText, CategoryInternal, textCodec{})
-	Name        = define(19, 1003, "name", "name", 64, KindText, CategoryString, textCodec{})
-	Int8        = define(20, 1016, "int8", "bigint", 8, KindInt, CategoryNumeric, integerCodec{})
-	Int2        = define(21, 1005, "int2", "smallint", 2, KindInt, CategoryNumeric, integerCodec{})
-	Int4        = define(23, 1007, "int4", "integer", 4, KindInt, CategoryNumeric, integerCodec{})
-	Text        = define(25, 1009, "text", "text", -1, KindText, CategoryString, textCodec{})
-	ObjectID    = define(26, 1028, "oid", "oid", 4, KindInt, CategoryNumeric, oidCodec{})
-	JSON        = define(114, 199, "json", "json", -1, KindText, CategoryUser, jsonCodec{})
-	Float4      = define(700, 1021, "float4", "real", 4, KindFloat, CategoryNumeric, floatCodec{})
-	Float8      = define(701, 1022, "float8", "double precision", 8, KindFloat, CategoryNumeric, floatCodec{})
-	Inet        = define(869, 1041, "inet", "inet", -1, KindText, CategoryNetwork, inetCodec{})
-	Bpchar      = define(1042, 1014, "bpchar", "character", -1, KindPaddedText, CategoryString, textCodec{})
-	Varchar     = define(1043, 1015, "varchar", "character varying", -1, KindText, CategoryString, textCodec{})
-	Date        = define(1082, 1182, "date", "date", 4, KindInt, CategoryDateTime, dateTimeCodec{})
-	Time        = define(1083, 1183, "time", "time without time zone", 8, KindInt, CategoryDateTime, dateTimeCodec{})
-	Timestamp   = define(1114, 1115, "timestamp", "timestamp without time zone", 8, KindInt, CategoryDateTime, dateTimeCodec{})
-	TimestampTZ = define(1184, 1185, "timestamptz", "timestamp with time zone", 8, KindInt, CategoryDateTime, dateTimeCodec{})
-	Interval    = define(1186, 1187, "interval", "interval", 16, KindInterval, CategoryTimespan, intervalCodec{})
-	Numeric     = define(1700, 1231, "numeric", "numeric", -1, KindNumeric, CategoryNumeric, numericCodec{})
-	UUID        = define(2950, 2951, "uuid", "uuid", 16, KindText, CategoryUser, uuidCodec{})
-	JSONB       = define(3802, 3807, "jsonb", "jsonb", -1, KindJSONB, CategoryUser, jsonCodec{})
+	Bool          = define(16, 1000, "bool", "boolean", 1, KindBool, CategoryBoolean, boolCodec{})
+	Bytea         = define(17, 1001, "bytea", "bytea", -1, KindText, CategoryUser, byteaCodec{})
+	Char          = define(18, 1002, "char", `"char"`, 1, KindText, CategoryInternal, textCodec{})
+	Name          = define(19, 1003, "name", "name", 64, KindText, CategoryString, textCodec{})
+	Int8          = define(20, 1016, "int8", "bigint", 8, KindInt, CategoryNumeric, integerCodec{})
+	Int2          = define(21, 1005, "int2", "smallint", 2, KindInt, CategoryNumeric, integerCodec{})
+	Int4          = define(23, 1007, "int4", "integer", 4, KindInt, CategoryNumeric, integerCodec{})
+	Text          = define(25, 1009, "text", "text", -1, KindText, CategoryString, textCodec{})
+	ObjectID      = define(26, 1028, "oid", "oid", 4, KindInt, CategoryNumeric, oidCodec{})
+	TransactionID = define(28, 1011, "xid", "xid", 4, KindInt, CategoryUser, transactionIDCodec{})
+	JSON          = define(114, 199, "json", "json", -1, KindText, CategoryUser, jsonCodec{})
+	Float4        = define(700, 1021, "float4", "real", 4, KindFloat, CategoryNumeric, floatCodec{})
+	Float8        = define(701, 1022, "float8", "double precision", 8, KindFloat, CategoryNumeric, floatCodec{})
+	Inet          = define(869, 1041, "inet", "inet", -1, KindText, CategoryNetwork, inetCodec{})
+	Bpchar        = define(1042, 1014, "bpchar", "character", -1, KindPaddedText, CategoryString, textCodec{})
+	Varchar       = define(1043, 1015, "varchar", "character varying", -1, KindText, CategoryString, textCodec{})
+	Date          = define(1082, 1182, "date", "date", 4, KindInt, CategoryDateTime, dateTimeCodec{})
+	Time          = define(1083, 1183, "time", "time without time zone", 8, KindInt, CategoryDateTime, dateTimeCodec{})
+	Timestamp     = define(1114, 1115, "timestamp", "timestamp without time zone", 8, KindInt, CategoryDateTime, dateTimeCodec{})
+	TimestampTZ   = define(1184, 1185, "timestamptz", "timestamp with time zone", 8, KindInt, CategoryDateTime, dateTimeCodec{})
+	Interval      = define(1186, 1187, "interval", "interval", 16, KindInterval, CategoryTimespan, intervalCodec{})
+	Bit           = define(1560, 1561, "bit", "bit", -1, KindText, CategoryBitString, bitCodec{})
+	VarBit        = define(1562, 1563, "varbit", "bit varying", -1, KindText, CategoryBitString, bitCodec{})
+	Numeric       = define(1700, 1231, "numeric", "numeric", -1, KindNumeric, CategoryNumeric, numericCodec{})
+	UUID          = define(2950, 2951, "uuid", "uuid", 16, KindText, CategoryUser, uuidCodec{})
+	JSONB         = define(3802, 3807, "jsonb", "jsonb", -1, KindJSONB, CategoryUser, jsonCodec{})
 	// Citext belongs to an extension, so its OIDs are not those of PostgreSQL.
 	Citext = define(9000, 9001, "citext", "citext", -1, KindCaselessText, CategoryString, textCodec{})
 
@@ -152,7 +156,7 @@ func newType(oid, arrayOID OID, t Type) *Type {
 }
 
 func define(oid, arrayOID OID, name, sqlName string, size int16, kind Kind, category Category, codec codec) *Type {
-	preferred := slices.Contains([]string{"bool", "text", "oid", "float8", "timestamptz", "interval", "inet"}, name)
+	preferred := slices.Contains([]string{"bool", "text", "oid", "float8", "timestamptz", "interval", "inet", "varbit"}, name)
 	t := newType(oid, arrayOID, Type{
 		Name: name, Size: size, Kind: kind, Category: category, Preferred: preferred, sqlName: sqlName, codec: codec,
 	})
@@ -284,6 +288,8 @@ func (t *Type) String() string {
 		return t.Element.String() + "[]"
 	case t.Modifier == NoModifier && t.Is(Bpchar):
 		return t.Name
+	case t.Modifier == NoModifier && t.Is(Bit): // Without quotes it has the length 1.
+		return `"bit"`
 	case t.Modifier == NoModifier:
 		return t.sqlName
 	case t.Category == CategoryDateTime:
