@@ -50,9 +50,9 @@ func TestConstructsThatFailOnlyWhenTheyRunAreListed(t *testing.T) {
 	}
 	addRoutine("CREATE TEMPORARY TABLE cart (note text) ON COMMIT DROP; LOCK TABLE seats IN ROW SHARE MODE; DROP TABLE sales.orders; TRUNCATE absent")
 	for _, body := range []string{
-		"LOCK TABLE public.seats IN EXCLUSIVE MODE",
+		"CLUSTER public.seats",
 		"CREATE MATERIALIZED VIEW totals AS SELECT 1",
-		"CREATE INDEX ON seats USING gin (id)",
+		"CREATE INDEX ON seats USING gist (id)",
 		`IF input ~ '(a)\1' THEN RETURN; END IF`,
 		"input := regexp_replace(input, 'a(?=b)', input)",
 		"PERFORM to_tsvector(note) FROM orders",
@@ -63,7 +63,7 @@ func TestConstructsThatFailOnlyWhenTheyRunAreListed(t *testing.T) {
 		expectedLines = append(expectedLines, len(lines))
 	}
 	for _, statement := range []string{
-		"CREATE PROCEDURE public.p() LANGUAGE sql AS 'LOCK TABLE public.seats'",
+		"CREATE PROCEDURE public.p() LANGUAGE sql AS 'CLUSTER public.seats'",
 		"CREATE TABLE public.users (password text CHECK ((password ~ '(?=.*[0-9])'::text)))",
 	} {
 		lines = append(lines, statement)

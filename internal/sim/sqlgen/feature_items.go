@@ -35,6 +35,9 @@ func addItems(g *grammar) {
 		[]string{"CREATE UNIQUE INDEX IF NOT EXISTS items_copied ON items (id) WHERE id > 18", "DROP INDEX IF EXISTS items_copied", "DELETE FROM items WHERE id > 18"})
 	addItemQueries(g)
 	addItemChanges(g)
+	if g.isChosen(3) {
+		addTags(g)
+	}
 	g.addStatements(g.drawItemCopy, func() Statement {
 		query := g.drawQuery()
 		query.Text = "COPY (" + query.Text + ") TO STDOUT"

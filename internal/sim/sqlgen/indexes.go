@@ -62,7 +62,7 @@ func readIndexes(node *sim.Node) (indexes []indexContents, _ error) {
 	}
 	for _, current := range catalog.List[*catalog.Table](schema) {
 		for _, index := range current.Indexes {
-			if !index.WriteOnly {
+			if !index.WriteOnly && index.Method != catalog.GIN { // The replay compares the results of searches.
 				contents, err := readIndex(ctx, txn, index)
 				if err != nil {
 					return nil, err

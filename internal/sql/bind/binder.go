@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"unicode/utf8"
@@ -138,7 +139,7 @@ func (b *Binder) requirePrivilege(access *catalog.Access, object catalog.Object,
 		return
 	}
 	if b.Denial == nil {
-		b.Denial = sqlerr.Convert(access.Check(object, privileges))
+		b.Denial = sqlerr.Convert(cmp.Or(access.Check(object, privileges), access.CheckRowSecurity(object)))
 	}
 	for _, id := range append(slices.Clip(access.Dependencies), kv.ObjectID(object.GetHeader().Schema)) {
 		if !slices.Contains(b.Dependencies, id) {

@@ -129,14 +129,9 @@ func getName(parent *jsonNode, child jsonNode) (name string, hasName bool) {
 }
 
 func collectNames(root *jsonNode) map[string]bool {
-	children, names := root.Children, map[string]bool{}
-	if root.Kind < types.JSONArray {
-		children = wrapInArray(root)
-	}
-	for _, child := range children {
-		if name, hasName := getName(root, child); hasName {
-			names[name] = true
-		}
+	names := map[string]bool{}
+	for name := range root.ListNames() {
+		names[name] = true
 	}
 	return names
 }

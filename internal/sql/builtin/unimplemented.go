@@ -18,9 +18,11 @@ var postgreSQLFunctions string
 const postgreSQLOperators = `!! !~ !~* !~~ !~~* # ## #- #> #>> % & && &< &<| &> * *< *<= *<> *= *> *>= + - -> ->> -|- / < <-> << <<= <<|
 <= <> <@ <^ = > >= >> >>= >^ ? ?# ?& ?- ?-| ?| ?|| @ @-@ @> @? @@ @@@ ^ ^@ | |&> |/ |>> || ||/ ~ ~* ~<=~ ~<~ ~= ~>=~ ~>~ ~~ ~~*`
 
-// extensionFunctions lists the functions of pgcrypto and uuid-ossp that are not implemented, besides pgp_*.
+// extensionFunctions lists the functions of pgcrypto, uuid-ossp and pg_trgm that are not implemented, besides pgp_*.
 var extensionFunctions = strings.Fields(`armor dearmor encrypt decrypt encrypt_iv decrypt_iv fips_mode uuid_generate_v1 uuid_generate_v1mc
-	uuid_generate_v3 uuid_generate_v5 uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500`)
+	uuid_generate_v3 uuid_generate_v5 uuid_nil uuid_ns_dns uuid_ns_oid uuid_ns_url uuid_ns_x500 show_trgm show_limit set_limit word_similarity strict_word_similarity`)
+
+var trigramOperators = strings.Fields("% <% %> <<% %>> <<-> <->> <<<-> <->>>")
 
 var getPostgreSQLSignatures = sync.OnceValue(func() map[string]string {
 	signatures := map[string]string{}
@@ -41,7 +43,9 @@ var partialOverloads = map[string][]int{
 // isUnimplemented reports whether a call that matches no overload may be valid in PostgreSQL.
 func isUnimplemented(name string, arguments []*sqlType, hasOtherCandidates bool) bool {
 	if isOperatorName(name) {
-		return slices.ContainsFunc(arguments, types.Inet.Is) && slices.Contains(strings.Fields("+ - & | ~"), name) ||
+		isTrigramOperator := slices.Contains(trigramOperators, name) && len(arguments) == 2 &&
+			!slices.ContainsFunc(arguments, func(t *sqlType) bool { return t.Category != types.CategoryString && !t.Is(types.Unknown) })
+		return isTrigramOperator || slices.ContainsFunc(arguments, types.Inet.Is) && slices.Contains(strings.Fields("+ - & | ~"), name) ||
 			len(overloads[name]) == 0 && slices.Contains(strings.Fields(postgreSQLOperators), name)
 	}
 	if strings.HasPrefix(name, "pgp_") || slices.Contains(extensionFunctions, name) {

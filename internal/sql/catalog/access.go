@@ -101,6 +101,15 @@ func (a *Access) Check(object Object, privileges Privileges) error {
 	return newDenial(object)
 }
 
+// CheckRowSecurity fails if row security limits the rows of object that a may use. No table has a policy, so there would be none.
+func (a *Access) CheckRowSecurity(object Object) error {
+	table, isTable := object.(*Table)
+	if !isTable || !table.HasRowSecurity || a.IsSuperuser() || !table.ForcesRowSecurity && a.Inherits(GetOwner(table)) {
+		return nil
+	}
+	return sqlerr.NewUnsupported(`use of table "%s" by a role to which its row security applies`, table.Name)
+}
+
 func newDenial(object Object) error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", object.GetKind(), object.GetHeader().Name)
 }

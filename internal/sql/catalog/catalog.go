@@ -128,6 +128,8 @@ func GetDefinedType(object Object) *types.Type {
 		}
 	case *Table:
 		return object.RowType
+	case *Composite:
+		return object.RowType
 	case *View:
 		return object.RowType
 	}

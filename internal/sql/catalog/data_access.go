@@ -174,9 +174,9 @@ func (c *Catalog) listReached(source any) (reached []any, isComplete bool) {
 		}
 	case *View:
 		reached = []any{source.Query.Text}
-	case *Table:
-		for _, column := range source.Columns {
-			reached = c.appendNestedDomains(reached, column.Type)
+	case *Table, *Composite:
+		for _, field := range GetDefinedType(source.(Object)).Fields {
+			reached = c.appendNestedDomains(reached, field.Type)
 		}
 	}
 	return reached, true

@@ -38,6 +38,7 @@ type envelope struct {
 	Allocations  *Allocations  `json:",omitempty"`
 	Schema       *Schema       `json:",omitempty"`
 	Enum         *Enum         `json:",omitempty"`
+	Composite    *Composite    `json:",omitempty"`
 	Domain       *Domain       `json:",omitempty"`
 	Extension    *Extension    `json:",omitempty"`
 	Table        *Table        `json:",omitempty"`
@@ -60,6 +61,8 @@ func Encode(object any) ([]byte, error) {
 		stored.Schema = object
 	case *Enum:
 		stored.Enum = object
+	case *Composite:
+		stored.Composite = object
 	case *Domain:
 		stored.Domain = object
 	case *Extension:
@@ -111,6 +114,8 @@ func (e *envelope) getObject() Object {
 		return e.Schema
 	case e.Enum != nil:
 		return e.Enum
+	case e.Composite != nil:
+		return e.Composite
 	case e.Domain != nil:
 		return e.Domain
 	case e.Extension != nil:
@@ -149,6 +154,10 @@ func ListTyped(object Object) []*Typed {
 			}
 		}
 	case *View:
+		for _, column := range object.Columns {
+			uses = append(uses, &column.Typed)
+		}
+	case *Composite:
 		for _, column := range object.Columns {
 			uses = append(uses, &column.Typed)
 		}
@@ -262,7 +271,7 @@ func (c *Catalog) findUnchanged(id kv.ObjectID, data []byte) Object {
 // getLinkOrder ranks the kinds so that an object uses only types of a lower rank, or older ones of its own.
 func getLinkOrder(object Object) int {
 	switch object.(type) {
-	case *Table, *Sequence:
+	case *Table, *Sequence, *Composite:
 		return 1
 	case *View:
 		return 2
@@ -297,6 +306,8 @@ func (c *Catalog) linkObject(object Object) error {
 		object.Type = object.Type.WithoutDomain() // Formats up to 3 can store a domain.
 	case *Table:
 		object.Link()
+	case *Composite:
+		object.RowType = newRowType(&object.Header, object.Columns)
 	case *View:
 		for position, column := range object.Columns {
 			column.Position = position

@@ -28,6 +28,9 @@ type ExtensionFunction struct {
 // AvailableExtensions omits plpgsql, which is always installed.
 var AvailableExtensions = []ExtensionDefinition{
 	{"citext", "1.8", "data type for case-insensitive character strings", nil},
+	{"pg_trgm", "1.6", "text similarity measurement and index searching based on trigrams", []ExtensionFunction{
+		{"similarity(text, text) RETURNS real IMMUTABLE", "spate_similarity"},
+	}},
 	{"pgcrypto", "1.4", "cryptographic functions", []ExtensionFunction{
 		{"crypt(text, text) RETURNS text IMMUTABLE", "spate_crypt"},
 		{"digest(bytea, text) RETURNS bytea IMMUTABLE", "spate_digest"},

@@ -248,7 +248,7 @@ func (c *Catalog) IsVisible(path SearchPath, object Object) bool {
 	switch object := object.(type) {
 	case *Schema, *Role, *Database:
 		return true
-	case *Enum, *Domain, *Extension:
+	case *Enum, *Domain, *Composite, *Extension:
 		return GetDefinedType(object) == nil || c.FindType(path, "", name) == GetDefinedType(object)
 	case *Function:
 		return slices.Contains(c.FindFunctions(path, "", name), object)

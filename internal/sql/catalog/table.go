@@ -35,6 +35,9 @@ type Table struct {
 	// DisabledForeignKeys is set by DISABLE TRIGGER ALL: changes of the table cause no checks or actions of these.
 	DisabledForeignKeys []types.OID  `json:",omitempty"`
 	OnCommit            CommitAction `json:",omitempty"`
+	// HasRowSecurity and ForcesRowSecurity are read through Access.CheckRowSecurity.
+	HasRowSecurity    bool `json:",omitempty"`
+	ForcesRowSecurity bool `json:",omitempty"`
 	// IsUnlogged records the declaration. Every table is durable.
 	IsUnlogged bool `json:",omitempty"`
 	// HasFullIdentity is set by REPLICA IDENTITY FULL and USING INDEX.
@@ -82,6 +85,17 @@ type Column struct {
 // IsHidden reports whether c is the row ID, which SQL cannot name.
 func (c *Column) IsHidden() bool { return c.ID == RowIDColumn }
 
+// IndexMethod is pg_am.amname.
+type IndexMethod string
+
+// Index methods.
+const (
+	// GIN has an entry for each token of a row; see package inverted. Each of its keys is an Expression.
+	GIN IndexMethod = "gin"
+	// BRIN is stored like a B-tree.
+	BRIN IndexMethod = "brin"
+)
+
 // Index is a primary or secondary index.
 type Index struct {
 	Header
@@ -91,7 +105,9 @@ type Index struct {
 	// The entries that Colocation names are in RowGroup, in the shard of their row's first key element.
 	Colocation Colocation   `json:",omitempty"`
 	RowGroup   keys.GroupID `json:",omitempty"`
-	Keys       []*IndexKey
+	// Method is empty for a B-tree.
+	Method IndexMethod `json:",omitempty"`
+	Keys   []*IndexKey
 	// Include lists the further columns that the entries of a secondary index hold.
 	Include          []row.ColumnID `json:",omitempty"`
 	Unique           bool           `json:",omitempty"`
@@ -147,8 +163,20 @@ type IndexKey struct {
 	DeclaredCollation string `json:",omitempty"`
 	// IsOperatorClassCast is set if Expression is the declared key within a cast to the type of OperatorClass.
 	IsOperatorClassCast bool `json:",omitempty"`
+	// IsWrappedColumn is set if the key is declared as the column that Expression reads.
+	IsWrappedColumn bool `json:",omitempty"`
+	// Extension is the extension that provides OperatorClass, or 0.
+	Extension types.OID `json:",omitempty"`
 	// Position is the index of Column in Table.Columns, or -1 for an expression.
 	Position int `json:"-"`
+}
+
+// GetDeclaredColumn returns the column that k was declared as, or 0.
+func (k *IndexKey) GetDeclaredColumn() row.ColumnID {
+	if k.IsWrappedColumn {
+		return k.Expression.Columns[0]
+	}
+	return k.Column
 }
 
 // GetDeclaredExpression returns k.Expression without the cast of its operator class.

@@ -44,6 +44,9 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 	slices.SortStableFunc(statement.Cmds, func(a, b *ast.Node) int {
 		return getCommandOrder(a.GetAlterTableCmd()) - getCommandOrder(b.GetAlterTableCmd())
 	})
+	if composite, isComposite := relation.(*catalog.Composite); isComposite && statement.Objtype == ast.ObjectType_OBJECT_TYPE {
+		return c.alterComposite(composite, statement.Cmds)
+	}
 	typeCommands := slices.DeleteFunc(slices.Clone(statement.Cmds), func(node *ast.Node) bool {
 		return node.GetAlterTableCmd().Subtype != ast.AlterTableType_AT_AlterColumnType
 	})
@@ -125,7 +128,13 @@ func (e *editor) runCommand(command *ast.AlterTableCmd) error {
 		identity := command.Def.GetReplicaIdentityStmt().IdentityType
 		e.table.HasFullIdentity = identity == "f" || identity == "i"
 		return nil
-	case ast.AlterTableType_AT_DropOids, ast.AlterTableType_AT_DisableRowSecurity:
+	case ast.AlterTableType_AT_EnableRowSecurity, ast.AlterTableType_AT_DisableRowSecurity:
+		e.table.HasRowSecurity = command.Subtype == ast.AlterTableType_AT_EnableRowSecurity
+		return nil
+	case ast.AlterTableType_AT_ForceRowSecurity, ast.AlterTableType_AT_NoForceRowSecurity:
+		e.table.ForcesRowSecurity = command.Subtype == ast.AlterTableType_AT_ForceRowSecurity
+		return nil
+	case ast.AlterTableType_AT_DropOids:
 		return nil // None affects a result.
 	}
 	run := columnCommands[command.Subtype]

@@ -273,7 +273,7 @@ func (e *editor) retypeIndexes(column *catalog.Column, oldType *types.Type) (has
 				}
 				hasExpression, key.Type = true, compiled.GetType()
 			}
-			if err := checkKeyType(key.Type); err != nil {
+			if err := checkKeyType(index.Method, key); err != nil {
 				return false, err
 			}
 			if key.Column == column.ID {

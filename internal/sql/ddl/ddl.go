@@ -138,6 +138,8 @@ func findHandler(statement *ast.Node) *handler {
 		return newHandler("CREATE VIEW", node.ViewStmt, (*change).createView)
 	case *ast.Node_CreateEnumStmt:
 		return newHandler("CREATE TYPE", node.CreateEnumStmt, (*change).createEnum)
+	case *ast.Node_CompositeTypeStmt:
+		return newHandler("CREATE TYPE", node.CompositeTypeStmt, (*change).createComposite)
 	case *ast.Node_CreateDomainStmt:
 		return newHandler("CREATE DOMAIN", node.CreateDomainStmt, (*change).createDomain)
 	case *ast.Node_AlterDomainStmt:

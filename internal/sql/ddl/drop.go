@@ -272,6 +272,10 @@ func (d *dropper) listDependents(target catalog.Object) []dependent {
 			if !isInTarget && object.OID != oid {
 				dependents = append(dependents, d.listDependentParts(object, target)...)
 			}
+		case *catalog.Composite:
+			if !isInTarget {
+				dependents = append(dependents, d.listDependentAttributes(object, target)...)
+			}
 		case *catalog.Domain:
 			if isInTarget = isInTarget || d.isDefinedBy(object.Base.Type, oid); !isInTarget {
 				dependents = append(dependents, d.listDependentDomainParts(object, target)...)
@@ -354,7 +358,9 @@ func (d *dropper) listDependentParts(owner *catalog.Table, target catalog.Object
 	}
 	for _, index := range owner.Indexes {
 		if slices.ContainsFunc(index.ListExpressions(), isDependent) ||
-			slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Column == 0 && d.isDefinedBy(key.Type, oid) }) {
+			slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool {
+				return key.Extension == oid || key.Column == 0 && d.isDefinedBy(key.Type, oid)
+			}) {
 			dependents = append(dependents, d.newObjectDependent(index))
 		}
 	}

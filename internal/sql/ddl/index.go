@@ -29,39 +29,27 @@ func (e *editor) isRelationNameUsed(name string) bool {
 		slices.ContainsFunc(e.table.ListDeclaredIndexes(), func(index *catalog.Index) bool { return index.Name == name })
 }
 
-func checkKeyType(t *types.Type) error {
-	if !t.IsOrdered() {
-		return sqlerr.New(sqlerr.UndefinedObject, `data type %s has no default operator class for access method "btree"`, t.GetSQLName())
-	}
-	return checkColumnType("expression", t)
-}
-
 // defineIndex validates statement, whose name may be empty, and returns an index without storage. label
 // ends a chosen name.
 func (e *editor) defineIndex(statement *ast.IndexStmt, label string) (_ *catalog.Index, err error) {
-	switch method := cmp.Or(statement.AccessMethod, "btree"); {
-	case method != "btree" && (method != "hash" || statement.Unique):
-		return nil, sqlerr.NewUnsupported(`index access method "%s"`, method)
-	case len(statement.IndexParams)+len(statement.IndexIncludingParams) > catalog.MaxIndexColumnCount:
+	method, err := resolveIndexMethod(statement)
+	if err != nil {
+		return nil, err
+	} else if len(statement.IndexParams)+len(statement.IndexIncludingParams) > catalog.MaxIndexColumnCount {
 		return nil, sqlerr.New(sqlerr.TooManyColumns, "cannot use more than %d columns in an index", catalog.MaxIndexColumnCount)
 	}
-	for _, option := range statement.Options {
-		if err := checkStorageOption(option.GetDefElem()); err != nil {
-			return nil, err
-		}
-	}
 	index := &catalog.Index{
-		Header: catalog.Header{OID: e.allocateOIDs(1), Name: statement.Idxname}, Table: e.table,
+		Header: catalog.Header{OID: e.allocateOIDs(1), Name: statement.Idxname}, Table: e.table, Method: method,
 		Unique: statement.Unique, NullsNotDistinct: statement.NullsNotDistinct,
 	}
 	var names []string
 	for position, node := range slices.Concat(statement.IndexParams, statement.IndexIncludingParams) {
-		key, err := e.defineIndexKey(node.GetIndexElem())
+		key, err := e.defineIndexKey(method, node.GetIndexElem())
 		switch {
 		case err != nil:
 			return nil, err
 		case position < len(statement.IndexParams):
-			if err := cmp.Or(checkKeyType(key.Type), e.applyOperatorClass(index, key)); err != nil {
+			if err := cmp.Or(checkKeyType(method, key), e.applyOperatorClass(index, key)); err != nil {
 				return nil, err
 			}
 			index.Keys = append(index.Keys, key)
@@ -116,15 +104,13 @@ func getExpressionName(node *ast.Node) string {
 	return "expr"
 }
 
-func (e *editor) defineIndexKey(element *ast.IndexElem) (*catalog.IndexKey, error) {
+func (e *editor) defineIndexKey(method catalog.IndexMethod, element *ast.IndexElem) (*catalog.IndexKey, error) {
 	if _, err := types.FindCollation(getLastName(element.Collation)); err != nil {
 		return nil, err
 	}
 	key := &catalog.IndexKey{Descending: element.Ordering == ast.SortByDir_SORTBY_DESC}
-	if key.OperatorClass = getLastName(element.Opclass); key.OperatorClass != "" {
-		if getOperatorClassType(key.OperatorClass) == nil || len(element.Opclassopts) > 0 {
-			return nil, sqlerr.NewUnsupported(`operator class "%s"`, key.OperatorClass)
-		}
+	if err := e.resolveOperatorClass(method, element, key); err != nil {
+		return nil, err
 	}
 	key.NullsReversed = element.NullsOrdering == ast.SortByNulls_SORTBY_NULLS_FIRST && !key.Descending ||
 		element.NullsOrdering == ast.SortByNulls_SORTBY_NULLS_LAST && key.Descending
@@ -136,10 +122,10 @@ func (e *editor) defineIndexKey(element *ast.IndexElem) (*catalog.IndexKey, erro
 	if err != nil {
 		return nil, err
 	}
-	if key.Type = compiled.GetType(); node.GetColumnRef() != nil {
+	if key.Type = compiled.GetType(); node.GetColumnRef() != nil && method != catalog.GIN {
 		key.Column = expression.Columns[0]
 	} else {
-		key.Expression = expression
+		key.Expression, key.IsWrappedColumn = expression, node.GetColumnRef() != nil
 	}
 	if key.Type.Is(types.Unknown) {
 		key.Type = types.Text

@@ -8,6 +8,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -19,6 +20,7 @@ const partitionGroupOption = "partition_group"
 // optionRanges holds the minimum and the maximum of each numeric parameter.
 var optionRanges = map[string][2]float64{
 	"fillfactor": {10, 100}, "toast_tuple_target": {128, 8160}, "parallel_workers": {0, 1024},
+	"gin_pending_list_limit": {64, math.MaxInt32}, "pages_per_range": {1, 131072},
 	"log_autovacuum_min_duration": {-1, math.MaxInt32}, "vacuum_max_eager_freeze_failure_rate": {0, 1},
 	"autovacuum_vacuum_threshold": {0, math.MaxInt32}, "autovacuum_vacuum_max_threshold": {-1, math.MaxInt32},
 	"autovacuum_vacuum_insert_threshold": {-1, math.MaxInt32}, "autovacuum_analyze_threshold": {0, math.MaxInt32},
@@ -28,11 +30,22 @@ var optionRanges = map[string][2]float64{
 	"autovacuum_multixact_freeze_min_age": {0, 1e9}, "autovacuum_multixact_freeze_max_age": {1e4, 2e9}, "autovacuum_multixact_freeze_table_age": {0, 2e9},
 }
 
-var booleanOptions = strings.Fields("autovacuum_enabled user_catalog_table vacuum_index_cleanup vacuum_truncate deduplicate_items")
+var booleanOptions = strings.Fields("autovacuum_enabled user_catalog_table vacuum_index_cleanup vacuum_truncate deduplicate_items fastupdate autosummarize")
 
-func checkStorageOption(option *ast.DefElem) error {
+func checkStorageOption(option *ast.DefElem) error { return checkIndexOption("", option) }
+
+// checkIndexOption validates a parameter of an index of method. Tables and B-trees share theirs.
+func checkIndexOption(method catalog.IndexMethod, option *ast.DefElem) error {
 	name, value := option.Defname, getOptionText(option)
+	var optionMethod catalog.IndexMethod
+	for candidate, names := range methodOptions {
+		if slices.Contains(names, name) {
+			optionMethod = candidate
+		}
+	}
 	switch bounds, isNumeric := optionRanges[name]; {
+	case optionMethod != method:
+		return newUnknownOptionError(name)
 	case isNumeric:
 		if number, err := strconv.ParseFloat(value, 64); err != nil || math.IsNaN(number) || number < bounds[0] || number > bounds[1] {
 			return sqlerr.New(sqlerr.InvalidParameterValue, `value %s out of bounds for option "%s"`, value, name).
@@ -44,9 +57,13 @@ func checkStorageOption(option *ast.DefElem) error {
 			return sqlerr.New(sqlerr.InvalidParameterValue, `invalid value for boolean option "%s": %s`, name, value)
 		}
 	default:
-		return sqlerr.New(sqlerr.InvalidParameterValue, `unrecognized parameter "%s"`, name)
+		return newUnknownOptionError(name)
 	}
 	return nil
+}
+
+func newUnknownOptionError(name string) error {
+	return sqlerr.New(sqlerr.InvalidParameterValue, `unrecognized parameter "%s"`, name)
 }
 
 func (e *editor) setOptions(options []*ast.Node) error {

@@ -16,7 +16,7 @@ import (
 // getRenamedKind returns the kind of object that follows ALTER in statement.
 func getRenamedKind(statement *ast.RenameStmt) ast.ObjectType {
 	switch statement.RenameType {
-	case ast.ObjectType_OBJECT_COLUMN:
+	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_ATTRIBUTE:
 		return statement.RelationType
 	case ast.ObjectType_OBJECT_TABCONSTRAINT:
 		return ast.ObjectType_OBJECT_TABLE
@@ -43,7 +43,7 @@ func (c *change) rename(statement *ast.RenameStmt) error {
 		return c.skipMissing(statement.MissingOk, err)
 	}
 	switch statement.RenameType {
-	case ast.ObjectType_OBJECT_COLUMN:
+	case ast.ObjectType_OBJECT_COLUMN, ast.ObjectType_OBJECT_ATTRIBUTE:
 		return c.renameColumn(object, statement.Subname, statement.Newname)
 	case ast.ObjectType_OBJECT_TABCONSTRAINT:
 		if err := checkKind(object, "table"); err != nil {
@@ -162,10 +162,12 @@ func (c *change) checkNewName(object catalog.Object, schema types.OID, name stri
 	return cmp.Or(c.checkRelationName(schema, name), c.checkTypeName(schema, name))
 }
 
-// findRelationColumn returns the column called name of a table or view, or nil.
+// findRelationColumn returns the column called name of a table, view or composite type, or nil.
 func findRelationColumn(relation catalog.Object, name string) *catalog.Column {
 	switch relation := relation.(type) {
 	case *catalog.Table:
+		return relation.FindColumn(name)
+	case *catalog.Composite:
 		return relation.FindColumn(name)
 	case *catalog.View:
 		if position := relation.RowType.FindField(name); position >= 0 {
@@ -181,6 +183,9 @@ func (c *change) renameColumn(relation catalog.Object, oldName, newName string) 
 		return sqlerr.New(sqlerr.UndefinedColumn, `column "%s" does not exist`, oldName)
 	case findRelationColumn(relation, newName) != nil:
 		return newDuplicateColumnError(newName, header.Name)
+	}
+	if composite, isComposite := relation.(*catalog.Composite); isComposite {
+		return c.renameAttribute(composite, oldName, newName)
 	}
 	if err := cmp.Or(checkColumnName(newName), c.hideRenamedColumn(relation, oldName, newName)); err != nil {
 		return err

@@ -116,7 +116,7 @@ func (c *change) resolveType(name *ast.TypeName) (*types.Type, error) {
 	return c.access.ResolveType(c.schema, c.path, name)
 }
 
-// resolveDefinedType returns a domain, or else an enum if kind allows it.
+// resolveDefinedType returns a domain, or else an enum or a composite type if kind allows it.
 func (c *change) resolveDefinedType(kind ast.ObjectType, name *ast.TypeName) (catalog.Object, error) {
 	t, err := c.resolveType(name)
 	switch {
@@ -126,6 +126,9 @@ func (c *change) resolveDefinedType(kind ast.ObjectType, name *ast.TypeName) (ca
 		return c.schema.GetObject(t.Domain), nil
 	case kind == ast.ObjectType_OBJECT_DOMAIN:
 		return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not a domain", t.GetSQLName())
+	}
+	if composite, isComposite := c.schema.GetTypeOwner(t).(*catalog.Composite); isComposite && t.Element == nil {
+		return composite, nil
 	}
 	return c.resolveEnum(name)
 }

@@ -203,6 +203,7 @@ func (c *change) truncate(statement *ast.TruncateStmt) error {
 }
 
 func (c *change) runTruncateTriggers(oids []types.OID, isBefore bool) error {
+	c.host.GetProgress().EditedTable = nil // no scan is running
 	for _, oid := range oids {
 		if err := table.RunStatementTriggers(c.host, table.StatementChange{Table: c.schema.GetTable(oid), Event: catalog.OnTruncate}, isBefore); err != nil {
 			return err

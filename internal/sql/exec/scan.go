@@ -60,6 +60,8 @@ func (b *Builder) linkScan(o *plan.ScanOperator, next Step) Step {
 func (s *scanner) link(next Step) Step {
 	consume := s.newRowConsumer(next)
 	switch {
+	case s.Path.GetTokenSearch() != nil:
+		return func(f *Frame) error { return s.readSearchedRows(f, consume) }
 	case s.Path.IsSingleKey() && s.FetchDecoder == nil:
 		return func(f *Frame) error { return s.readSingleKey(f, consume) }
 	case s.Path.IsPoint:
@@ -242,7 +244,23 @@ func (s *scanner) getBatchSize(f *Frame, previous int) int {
 
 func (s *scanner) readKeys(f *Frame, next Step) error {
 	state := s.state.get(f)
-	remaining, err := s.listPrefixes(f, state)
+	rowKeys, err := s.listPrefixes(f, state)
+	if err != nil {
+		return err
+	}
+	return s.readListedKeys(f, state, rowKeys, next)
+}
+
+func (s *scanner) readSearchedRows(f *Frame, next Step) (err error) {
+	search, state := s.Path.GetTokenSearch(), s.state.get(f)
+	scan := table.TokenScan{Index: search.Index, Position: search.Position, Before: f.Before, BatchSize: f.getThreshold(tuning.BatchRows, maxBatchRows)}
+	if scan.Search, err = search.Evaluate(f); err != nil {
+		return err
+	}
+	return scan.Run(f.Execution.Context, f.Execution.Txn, func(rowKeys [][]byte) error { return s.readListedKeys(f, state, rowKeys, next) })
+}
+
+func (s *scanner) readListedKeys(f *Frame, state *scanState, remaining [][]byte, next Step) (err error) {
 	for count := 0; err == nil && len(remaining) > 0; remaining = remaining[count:] {
 		count = min(s.getBatchSize(f, count), len(remaining))
 		state.entries = state.entries[:0]

@@ -126,7 +126,7 @@ func (r Resolver) formatIndexColumn(index *catalog.Index, position int, isPretty
 	switch {
 	case position < 0 || position >= len(fields):
 		return ""
-	case position >= len(index.Keys) || index.Keys[position].Expression == nil:
+	case position >= len(index.Keys) || index.Keys[position].GetDeclaredColumn() != 0:
 		return types.QuoteIdentifier(fields[position].Name)
 	}
 	key := index.Keys[position]
@@ -159,12 +159,12 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	elements := make([]string, len(index.Keys))
 	for position, key := range index.Keys {
 		elements[position] = r.formatIndexColumn(index, position, isPretty) + formatKeyCollation(key) +
-			includeIf(key.IsOperatorClassCast || strings.Contains(key.OperatorClass, "_pattern"), " "+key.OperatorClass) +
+			r.formatOperatorClass(index, key) +
 			includeIf(key.Descending, " DESC") + includeIf(key.NullsReversed, chooseValue(key.Descending, " NULLS LAST", " NULLS FIRST").(string))
 	}
 	tableName := chooseValue(isPretty, r.formatName(index.Table.OID), r.formatQualifiedName(&index.Table.Header)).(string)
 	text := "CREATE " + includeIf(index.IsDeclaredUnique(), "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
-		" USING btree (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
+		" USING " + getMethodName(index.Method) + " (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
 	if index.Predicate != nil {
 		text += " WHERE " + printer{r, index.Table, isPretty}.formatExpression(index.Predicate, nil)
 	}

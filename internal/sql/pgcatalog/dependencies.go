@@ -19,6 +19,9 @@ var objectClasses = map[string]string{
 }
 
 func getAddress(object catalog.Object) objectAddress {
+	if composite, isComposite := object.(*catalog.Composite); isComposite {
+		return objectAddress{"pg_type", composite.RowType.OID}
+	}
 	return objectAddress{cmp.Or(objectClasses[object.GetKind()], "pg_class"), object.GetHeader().OID}
 }
 
@@ -164,6 +167,9 @@ func (b *builder) addDependenciesOfKind(object catalog.Object, address objectAdd
 			address = owner
 		}
 		b.addDependency(address, getAddress(object.Table), "a")
+		for _, key := range object.Keys {
+			b.addNormalDependencies(address, key.Extension)
+		}
 	}
 	for _, check := range checks {
 		b.addExpressionDependencies(objectAddress{"pg_constraint", check.OID}, &check.Expression)

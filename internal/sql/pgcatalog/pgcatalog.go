@@ -279,6 +279,8 @@ func (r Resolver) listRelations() []relation {
 			relations = append(relations, relation{object.Header, "r", object.GetVisibleColumns(), object})
 		case *catalog.View:
 			relations = append(relations, relation{object.Header, "v", object.Columns, object})
+		case *catalog.Composite:
+			relations = append(relations, relation{object.Header, "c", object.Columns, object})
 		case *catalog.Index:
 			relations = append(relations, relation{object.Header, "i", newColumns(listIndexFields(object)...), object})
 		case *catalog.Sequence:
@@ -291,7 +293,7 @@ func (r Resolver) listRelations() []relation {
 
 func listIndexFields(index *catalog.Index) []types.Field {
 	var fields []types.Field
-	for position, id := range slices.Concat(index.GetKeyColumns(), index.Include) {
+	for position, id := range listDeclaredColumns(index) {
 		if column := index.Table.GetColumn(id); column != nil {
 			fields = append(fields, types.Field{Name: column.Name, Type: column.Type})
 		} else {

@@ -18,12 +18,14 @@ func (b *builder) fillClasses() {
 			details = columns{
 				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
 				"relhastriggers": b.hasTriggers(object), "reloptions": listPortableOptions(object), "relnatts": object.NextColumnID - 1,
-				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"), "relreplident": chooseValue(object.HasFullIdentity, "f", "d"),
+				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"), "relrowsecurity": object.HasRowSecurity, "relforcerowsecurity": object.ForcesRowSecurity, "relreplident": chooseValue(object.HasFullIdentity, "f", "d"),
 			}
 		case *catalog.View:
 			details = columns{"reltype": object.RowType.OID, "relhasrules": true, "relfilenode": 0}
+		case *catalog.Composite:
+			details = columns{"reltype": object.RowType.OID, "relfilenode": 0, "relacl": nil}
 		case *catalog.Index:
-			details = columns{"relam": btreeOID}
+			details = columns{"relam": indexMethodOIDs[object.Method]}
 		}
 		if b.Catalog.IsTemporary(r.Schema) {
 			details["relpersistence"] = "t"
@@ -116,34 +118,6 @@ func (b *builder) fillDefaults() {
 	}
 }
 
-// patternClasses lists the operator classes that are not the default of their type.
-var patternClasses = []string{"text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"}
-
-// getOperatorClass returns the OID of a pattern class, or else of the default class of the key's type.
-func getOperatorClass(key *catalog.IndexKey) types.OID {
-	if position := slices.Index(patternClasses, key.OperatorClass); position >= 0 {
-		return firstDerivedOID - 1 - types.OID(position)
-	}
-	return firstDerivedOID + key.Type.OID
-}
-
-func (b *builder) fillOperatorClasses() {
-	add := func(key *catalog.IndexKey, name string) {
-		b.addRow(columns{
-			"oid": getOperatorClass(key), "opcmethod": btreeOID, "opcname": name, "opcnamespace": catalog.SystemSchemaOID, "opcowner": ownerOID,
-			"opcintype": key.Type.OID, "opcdefault": key.OperatorClass == "",
-		})
-	}
-	for _, name := range patternClasses {
-		add(&catalog.IndexKey{OperatorClass: name, Typed: catalog.Typed{Type: types.Text}}, name)
-	}
-	for _, t := range b.listTypes() {
-		if t.IsOrdered() && !t.HasDomain() {
-			add(&catalog.IndexKey{Typed: catalog.Typed{Type: t}}, t.Name+"_ops")
-		}
-	}
-}
-
 func (b *builder) fillIndexes() {
 	for _, index := range catalog.List[*catalog.Index](b.Catalog) {
 		var collations, classes []types.OID
@@ -151,9 +125,9 @@ func (b *builder) fillIndexes() {
 		var expressions []string
 		format := printer{b.Resolver, index.Table, false}.formatExpression
 		for _, key := range index.Keys {
-			collations, classes = append(collations, getCollation(getCollatedKeyType(key))), append(classes, getOperatorClass(key))
+			collations, classes = append(collations, getCollation(getCollatedKeyType(key))), append(classes, getOperatorClass(index.Method, key))
 			options = append(options, chooseValue(key.Descending, 1, 0).(int)|chooseValue(key.Descending != key.NullsReversed, 2, 0).(int))
-			if key.Expression != nil {
+			if key.GetDeclaredColumn() == 0 {
 				expressions = append(expressions, format(key.Expression, nil))
 			}
 		}
@@ -164,7 +138,7 @@ func (b *builder) fillIndexes() {
 		b.addRow(columns{
 			"indexrelid": index.OID, "indrelid": index.Table.OID, "indnatts": len(index.Keys) + len(index.Include), "indnkeyatts": len(index.Keys),
 			"indisunique": index.IsDeclaredUnique(), "indnullsnotdistinct": index.NullsNotDistinct, "indisprimary": index.IsPrimary(), "indimmediate": true,
-			"indisvalid": b.isReportedValid(index), "indisready": true, "indislive": true, "indkey": slices.Concat(index.GetKeyColumns(), index.Include),
+			"indisvalid": b.isReportedValid(index), "indisready": true, "indislive": true, "indkey": listDeclaredColumns(index),
 			"indcollation": collations, "indclass": classes, "indoption": options, "indexprs": getOptional(strings.Join(expressions, ", ")), "indpred": predicate,
 		})
 	}
@@ -226,7 +200,7 @@ type descriptionsKey struct{}
 func (r Resolver) listDescriptions() []description {
 	all, _ := catalog.Memoize(r.Catalog, descriptionsKey{}, func() (all []description, _ error) {
 		for _, object := range catalog.List[catalog.Object](r.Catalog) {
-			all = append(all, description{object.GetHeader().OID, getAddress(object).class, 0, object.GetHeader().Comment})
+			all = append(all, description{getAddress(object).oid, getAddress(object).class, 0, object.GetHeader().Comment})
 		}
 		for _, relation := range r.listRelations() {
 			for _, column := range relation.columns {
@@ -253,6 +227,7 @@ func (b *builder) fillTableView() {
 			b.addRow(columns{
 				"schemaname": b.Catalog.GetSchemaName(r.Schema), "tablename": r.Name, "tableowner": b.Catalog.GetRoleName(r.getOwner()),
 				"hasindexes": owner != nil && len(owner.ListDeclaredIndexes()) > 0, "hastriggers": owner != nil && b.hasTriggers(owner),
+				"rowsecurity": owner != nil && owner.HasRowSecurity,
 			})
 		}
 	}

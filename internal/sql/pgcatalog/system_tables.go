@@ -35,10 +35,7 @@ var catalogFillers = map[string]func(*builder){
 			"initprivs": b.formatGrants(catalog.GetGrants(system), ownerOID),
 		})
 	},
-	"pg_am": func(b *builder) {
-		b.addRow(columns{"oid": heapOID, "amname": "heap", "amtype": "t"})
-		b.addRow(columns{"oid": btreeOID, "amname": "btree", "amtype": "i"})
-	},
+	"pg_am": (*builder).fillAccessMethods,
 	"pg_collation": func(b *builder) {
 		common := columns{"collnamespace": catalog.SystemSchemaOID, "collowner": ownerOID, "collisdeterministic": true, "collencoding": -1}
 		for _, collation := range types.Collations {

@@ -94,6 +94,8 @@ type keyList struct {
 	// Input, unless it is nil, has one row with the values of results for each tuple.
 	Input   *Node
 	Results []*tree.Expression
+	// Search, unless it is nil, yields whole primary keys in place of Tuples.
+	Search *TokenSearch
 }
 
 func (p *planner) listKeyLists(source *tree.TableSource, conjuncts []*tree.Expression) (lists []*keyList) {
@@ -209,6 +211,9 @@ func (p *planner) listPaths(source *tree.TableSource, request planRequest) (path
 	for _, index := range p.listIndexes(source) {
 		if index.hasAmbiguousZone || p.mayRedefineZoneOf(index.Index) || index.mayCatchDomainViolation ||
 			!tree.Implies(p.Budget, request.conjuncts, index.Predicate) {
+			continue
+		} else if index.Method == catalog.GIN {
+			paths = append(paths, p.listInvertedPaths(source, index, request)...)
 			continue
 		}
 		for _, list := range append([]*keyList{nil}, lists...) {

@@ -164,7 +164,7 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 	request.needed = request.needed.Union(source.GetKeySlots()) // for newUnlockingFilter
 	scan := p.newTableScan(source, request)
 	path := scan.Path
-	if !path.IsPoint || !path.Index.IsPrimary() || path.List != nil && (q.Limit != nil || request.demand != nil) ||
+	if !path.IsPoint || !path.Index.IsPrimary() || path.GetTokenSearch() != nil || path.List != nil && (q.Limit != nil || request.demand != nil) ||
 		lock.Wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
 		return nil
 	}

@@ -156,7 +156,9 @@ func (s *TableScan) describe(operator any) *Node {
 	case path.Index.IsPrimary() && path.Prefix == nil && path.lower == nil && path.upper == nil:
 		label = "Seq Scan"
 	}
-	if label != "Seq Scan" {
+	if search := path.GetTokenSearch(); search != nil {
+		label = "Inverted Index Scan using " + search.Index.Name
+	} else if label != "Seq Scan" {
 		label += " using " + path.Index.Name
 	}
 	result := newPlan(label+" on "+s.Source.Table.Name, s.Source.Slots, operator)
@@ -187,7 +189,9 @@ func (s *TableScan) listDetails() (details []string) {
 		return collect.Map(s.Source.GetPositions(slots), func(position int) string { return s.Source.Table.Columns[position].Name })
 	}
 	elements := tree.GetSortValues(s.Path.Index.Elements)
-	addDetail("Key Prefix", getNames(tree.GetInputs(elements[:len(s.Path.Prefix)]...)))
+	if s.Path.GetTokenSearch() == nil {
+		addDetail("Key Prefix", getNames(tree.GetInputs(elements[:len(s.Path.Prefix)]...)))
+	}
 	if s.Path.lower != nil || s.Path.upper != nil {
 		addDetail("Key Range", getNames(elements[len(s.Path.Prefix)].Inputs))
 	}

@@ -284,6 +284,9 @@ func mayBeDomainViolation(err error) bool {
 }
 
 func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) error {
+	if index.classes != nil {
+		return b.replaceTokens(w, index, nil, values)
+	}
 	key, canCollide, err := b.buildKey(index, values)
 	if err != nil || len(key) == 0 {
 		return err
@@ -293,6 +296,9 @@ func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) e
 }
 
 func (b *Batch) deleteEntry(w *Writer, index *indexEncoder, values []types.Value) error {
+	if index.classes != nil {
+		return b.replaceTokens(w, index, values, nil)
+	}
 	key, canCollide, err := b.buildOldKey(index, values)
 	if err != nil || len(key) == 0 {
 		return err
@@ -321,6 +327,9 @@ func (b *Batch) ownsEntry(index *indexEncoder, key []byte, values []types.Value)
 }
 
 func (b *Batch) replaceEntry(w *Writer, index *indexEncoder, oldValues, newValues []types.Value, changed row.Mask) error {
+	if index.classes != nil {
+		return b.replaceTokens(w, index, oldValues, newValues)
+	}
 	oldKey, _, err := b.buildOldKey(index, oldValues)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/inverted"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -228,7 +229,9 @@ type indexEncoder struct {
 	suffix      []*catalog.IndexKey
 	fields      []*catalog.Column
 	// inputs holds the columns on which an entry depends.
-	inputs  row.Mask
+	inputs row.Mask
+	// classes has one entry per key element of a GIN index, and is nil otherwise.
+	classes []*inverted.Class
 	decoder *Decoder
 	// verifiesOwner is set if the key that is computed from a stored row can be that of another row's entry, which a foreign key
 	// or a query on the leading column still needs.
@@ -241,6 +244,9 @@ func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Ind
 		verifiesOwner: index.Unique && schema.MayHaveStaleEntries(index) && index.Keys[0].Position >= 0,
 	}
 	for position, key := range index.Keys {
+		if index.Method == catalog.GIN {
+			encoder.classes = append(encoder.classes, inverted.FindClass(key.OperatorClass, key.Type))
+		}
 		if key.Expression != nil {
 			if encoder.expressions[position], err = compiler.CompileStoredExpression(schema, index.Table, key.Expression, key.Type); err != nil {
 				return nil, err
@@ -268,13 +274,19 @@ func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Ind
 	return encoder, nil
 }
 
+func (e *indexEncoder) includesRow(host Host, values []types.Value) (bool, error) {
+	if e.predicate == nil {
+		return true, nil
+	}
+	isIncluded, err := e.predicate.Evaluate(host, values)
+	return err == nil && isIncluded.Bool(), err
+}
+
 // appendKey appends the key of the entry of a row, or nothing if the predicate excludes the row.
 // canCollide is set if another row could have the same key.
 func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value) (_ []byte, canCollide bool, err error) {
-	if e.predicate != nil {
-		if isIncluded, err := e.predicate.Evaluate(host, values); err != nil || !isIncluded.Bool() {
-			return buffer, false, err
-		}
+	if isIncluded, err := e.includesRow(host, values); !isIncluded {
+		return buffer, false, err
 	}
 	start := len(buffer)
 	buffer, canCollide = AppendPrefix(buffer, e.Index), e.Unique

@@ -87,6 +87,8 @@ func GetSplitRoute(host Host, relationName string, keyValues []types.Value) ([]b
 	switch {
 	case index == nil:
 		return nil, sqlerr.New(sqlerr.WrongObjectType, `"%s" is neither an index nor a table with a primary key`, name)
+	case index.Method == catalog.GIN:
+		return nil, sqlerr.NewUnsupported("spate_split of a GIN index")
 	case schema.IsUncommitted():
 		return nil, sqlerr.New(sqlerr.ActiveSQLTransaction, "spate_split cannot run in a transaction that has changed the schema")
 	case len(keyValues) > len(index.Keys):

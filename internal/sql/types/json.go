@@ -3,6 +3,7 @@ package types
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -37,6 +38,20 @@ type JSONNode struct {
 	// Source is the node's part of the parsed text.
 	Source   string
 	Children []JSONNode
+}
+
+// ListNames yields what the operator ? finds in n: the keys of an object, the strings of an array, or a string itself.
+func (n *JSONNode) ListNames() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if n.Kind == JSONString {
+			yield(n.Text)
+		}
+		for index := range n.Children {
+			if child := &n.Children[index]; n.Kind == JSONObject && !yield(child.Key) || n.Kind == JSONArray && child.Kind == JSONString && !yield(child.Text) {
+				return
+			}
+		}
+	}
 }
 
 // JSON parses a json or jsonb value.
