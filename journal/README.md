@@ -19,7 +19,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | Object storage | [unsafe-stores](unsafe-stores.md), [s3-behaviour](s3-behaviour.md), [endpoint-cascade](endpoint-cascade.md), [storage-layout](storage-layout.md), [storage-recovery](storage-recovery.md), [storage-cpu](storage-cpu.md), [storage-wakeups](storage-wakeups.md), [storage-space](storage-space.md), [storage-throttle](storage-throttle.md), [storage-overload](storage-overload.md), [storage-zones](storage-zones.md) |
 | Proxy | [proxy-requests](proxy-requests.md), [learned-routing](learned-routing.md), [proxy-cpu](proxy-cpu.md), [login-storms](login-storms.md), [cursors-and-resumption](cursors-and-resumption.md) |
 | Planning and execution | [bound-tree](bound-tree.md), [query-executor](query-executor.md), [access-paths](access-paths.md), [conservative-plan](conservative-plan.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md), [numeric-counters](numeric-counters.md), [long-inserts](long-inserts.md), [row-decoding](row-decoding.md), [tpcc-and-sysbench](tpcc-and-sysbench.md) |
-| SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md) |
+| SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md), [listen-notify](listen-notify.md), [gin-indexes](gin-indexes.md), [lock-table](lock-table.md) |
 | Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [stored-definitions](stored-definitions.md), [old-definitions](old-definitions.md), [ordered-sequences](ordered-sequences.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
 | Operations | [monitoring](monitoring.md), [latency-causes](latency-causes.md), [dashboard-in-incidents](dashboard-in-incidents.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
 | Testing | [simulator](simulator.md), [flaky-tests](flaky-tests.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md), [generated-sessions](generated-sessions.md), [generated-concurrent-sql](generated-concurrent-sql.md), [review-of-changed-tests](review-of-changed-tests.md) |
