@@ -38,7 +38,7 @@ func TestLockTableWaitsForWritersAndSeesTheirCommits(t *testing.T) {
 }
 
 func TestLockTableModesConflict(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		modes := []string{"SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"}
 		holder, other := s.openSession(), s.openSession()
 		for _, held := range modes {

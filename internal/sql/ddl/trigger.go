@@ -79,12 +79,12 @@ func (c *change) defineTriggerCondition(owner *catalog.Table, trigger *catalog.R
 		case *ast.SubLink:
 			return sqlerr.New(sqlerr.FeatureNotSupported, "cannot use subquery in trigger WHEN condition")
 		case *ast.ColumnRef:
-			version := message.Fields[0].GetString_().GetSval()
-			if trigger.IsPerStatement {
+			switch version := message.Fields[0].GetString_().GetSval(); {
+			case trigger.IsPerStatement:
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "statement trigger's WHEN condition cannot reference column values")
-			} else if version == "old" && events&catalog.OnInsert != 0 || version == "new" && events&catalog.OnDelete != 0 {
+			case version == "old" && events&catalog.OnInsert != 0 || version == "new" && events&catalog.OnDelete != 0:
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "the WHEN condition of this trigger cannot reference %s values", version)
-			} else if version == "new" && trigger.IsBefore && readsGeneratedColumn(owner, message) {
+			case version == "new" && trigger.IsBefore && readsGeneratedColumn(owner, message):
 				return sqlerr.New(sqlerr.InvalidObjectDefinition, "BEFORE trigger's WHEN condition cannot reference NEW generated columns")
 			}
 		}
