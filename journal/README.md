@@ -10,7 +10,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | Architecture and protocols | [architecture](architecture.md), [protocol-models](protocol-models.md), [cluster-state-format](cluster-state-format.md), [cluster-identity](cluster-identity.md), [duplication](duplication.md), [package-layout](package-layout.md) |
 | Log, fence and freshness | [log-barrier](log-barrier.md), [quorum-ring](quorum-ring.md), [write-budget](write-budget.md), [sealing](sealing.md), [hedging](hedging.md), [spare-slots](spare-slots.md), [slot-cost](slot-cost.md), [steady-tail](steady-tail.md), [witness-reads](witness-reads.md), [evidence-of-exit](evidence-of-exit.md) |
 | Failure detection and failover | [failure-detection](failure-detection.md), [lasting-outage](lasting-outage.md), [correlated-failover](correlated-failover.md), [failover-by-final-checkpoint](failover-by-final-checkpoint.md) |
-| Locks and commits | [claims-in-unindexed-order](claims-in-unindexed-order.md), [transaction-packages](transaction-packages.md), [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [queue-rule](queue-rule.md), [proofs-under-locks](proofs-under-locks.md), [implicit-locks](implicit-locks.md), [requested-locks](requested-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [counter-algebra](counter-algebra.md), [long-waits-on-hot-rows](long-waits-on-hot-rows.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
+| Locks and commits | [claims-in-unindexed-order](claims-in-unindexed-order.md), [transaction-packages](transaction-packages.md), [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [queue-rule](queue-rule.md), [proofs-under-locks](proofs-under-locks.md), [implicit-locks](implicit-locks.md), [locking-reads](locking-reads.md), [requested-locks](requested-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [counter-algebra](counter-algebra.md), [long-waits-on-hot-rows](long-waits-on-hot-rows.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
 | Partitions and files | [blobs](blobs.md), [index-levels](index-levels.md), [partition-layers](partition-layers.md), [sorted-file-format](sorted-file-format.md), [compressed-pages](compressed-pages.md), [packed-reads](packed-reads.md), [concurrent-reads](concurrent-reads.md), [tiered-compaction](tiered-compaction.md), [compaction-scheduling](compaction-scheduling.md), [cold-reads](cold-reads.md), [cache-eviction](cache-eviction.md), [disk-cache](disk-cache.md), [cache-scaling](cache-scaling.md), [file-marking](file-marking.md), [bulk-load](bulk-load.md), [backup](backup.md), [history](history.md), [logical-replication](logical-replication.md) |
 | Moves | [mass-handoff](mass-handoff.md), [batched-release](batched-release.md), [drain-polling](drain-polling.md), [swamped-node](swamped-node.md), [mass-scale-in](mass-scale-in.md), [hot-shift](hot-shift.md), [open-transactions-in-moves](open-transactions-in-moves.md) |
 | Balancing and autoscaling | [allocator](allocator.md), [sampled-placement](sampled-placement.md), [overload-test](overload-test.md), [ramp-moves](ramp-moves.md), [slow-node](slow-node.md), [announced-sale](announced-sale.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md), [colocated-entries](colocated-entries.md) |

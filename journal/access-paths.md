@@ -32,6 +32,12 @@ A writer of `capacity` conflicts with that read.
 `WHERE available - $1 >= 0` is not rewritten into an interval. If the subtraction overflows, PostgreSQL
 reports an error where the interval would only be false, and telling the two apart needs the value.
 
+## Joins of whole tables
+
+A left join of 400,000 orders with their payments, grouped, took 50 s by one probe per row; it takes 3.5 s in batches, against PostgreSQL's 0.55 s (single runs, busy machine). On a node of 2 GiB a hash table holds
+about 260,000 rows, so this one is not hashed. The batches used to end once the grouping above had taken a quarter of the statement's memory, and the last 63,000 rows were probed. A small batch may now use the rest.
+That gained nothing measurable on one node; on several, each probe is a round trip.
+
 ## Known costs
 
 - `ON CONFLICT` makes two calls per row, because a later row must see an earlier one. A bulk upsert

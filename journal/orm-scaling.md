@@ -72,6 +72,24 @@ moves: the balancer made a plan every 1 to 4 s. The cause of the stall on one ma
 Three pinned one-core nodes that were offered 24,000/s for 14 s kept completing 9,000 to 12,800/s, their capacity, and were normal 2 s after the load fell (one run). Only 5,000 to 10,700/s
 were on time, because a request queues once at each node that it calls. The balancer also split 12 ranges into 31 on those saturated nodes.
 
+## Placement with an ancestor, or cheaper participants
+
+`onsale --schema orm --shows 32 --min-seats 20000 --closed-loop --rate 9000 --connections 2000 --duration 25s` on one-core nodes, one checked run each, side by side on an overloaded machine:
+
+| Nodes | Goodput per second | Server CPU per request | Commits on several nodes |
+|---|---|---|---|
+| 1 | 4,319 | 313 µs | None |
+| 4 | 6,910 | 494 µs | 99.9% |
+
+That is 1.6 times. The four nodes were 68% busy and made 65 moves; fully used they would reach about 2.35 times. Neither design was built:
+
+| Design | Bound | Obstacle |
+|---|---|---|
+| Rows in the partition of their foreign-key ancestor | The cost on one node, 37% less | A hold has three parents, and a payment finds it by its serial ID alone. That needs an index from ID to partition, which is a participant again, and a new key format for such tables. |
+| Cheaper participants | Of the nodes' CPU time, outcomes take 5%, prepares and commits 5%, and socket calls 4.5% | The profile is flat. Removing half of those gains 8%. |
+
+The largest loss is idle time, so even load and fewer moves come first.
+
 ## Not built
 
 - IDs chosen so that a new row lands on the coordinator. It would save a participant, but consume up to 4,096 values per step of a session.
