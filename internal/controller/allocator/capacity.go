@@ -16,13 +16,11 @@ const (
 	// A share of the capacity above fullCapacityShare counts as 1, so that noise moves nothing.
 	fullCapacityShare = 0.8
 	minCapacityShare  = 0.1
-	// A queue on a node that loses minStolenExcess more than the median, or has harmlessDelay more, multiplies its capacity by
+	// A queue on a node that loses minStolenExcess more than the median, or has twice harmlessDelay more, multiplies its capacity by
 	// queueCapacityRatio. That loss decays with the time constant capacityRecoveryTime.
-	minStolenExcess      = 0.1
+	minStolenExcess      = 0.15
 	queueCapacityRatio   = 0.6
 	capacityRecoveryTime = 15 * time.Second
-	// Without a sign of a slow machine, each recurrence of a queue multiplies the capacity by recurrenceCapacityRatio.
-	recurrenceCapacityRatio = 2.0 / 3
 	// A node whose round trips take harmlessDelay plus halvingDelay longer than the median keeps half of its capacity.
 	harmlessDelay = 3 * time.Millisecond
 	halvingDelay  = 12 * time.Millisecond
@@ -42,17 +40,6 @@ func getDelaySpeed(excessSeconds float64) float64 {
 	return 1 / (1 + max(0, excessSeconds-harmlessDelay.Seconds())/halvingDelay.Seconds())
 }
 
-// observeQueue records a long queue, and whether it is the second within capacityRecoveryTime.
-func (n *nodeHistory) observeQueue(now time.Time) {
-	if !n.HasLongQueue {
-		return
-	}
-	if gap := now.Sub(n.queuedAt); gap >= cooldown && gap < capacityRecoveryTime {
-		n.recurredAt = now
-	}
-	n.queuedAt = now
-}
-
 func getMedian(histories []*nodeHistory, getValue func(*nodeHistory) float64) float64 {
 	values := make([]float64, len(histories))
 	for index, history := range histories {
@@ -65,14 +52,10 @@ func getMedian(histories []*nodeHistory, getValue func(*nodeHistory) float64) fl
 // limitCapacities lowers the cores of nodes. It compares them with the median, because no move helps nodes that all share one host.
 func (t *Tracker) limitCapacities(now time.Time, nodes []*Node) {
 	var measured []*nodeHistory
-	var queuedCount int
 	for _, node := range nodes {
 		history := t.nodes[node.ID]
 		if now.Sub(history.joinedAt) >= 2*load.SlowTimeConstant { // its averages start at 0
 			measured = append(measured, history)
-		}
-		if now.Sub(history.queuedAt) < load.SlowTimeConstant {
-			queuedCount++
 		}
 	}
 	if len(measured) == 0 {
@@ -80,19 +63,15 @@ func (t *Tracker) limitCapacities(now time.Time, nodes []*Node) {
 	}
 	medianStolenShare := getMedian(measured, func(history *nodeHistory) float64 { return history.StolenShare })
 	medianDelay := getMedian(measured, func(history *nodeHistory) float64 { return history.delay.seconds })
-	medianUtilization := getMedian(measured, func(history *nodeHistory) float64 { return history.Offered / history.Cores })
-	areQueuesRare := 4*queuedCount <= len(nodes) && medianUtilization < busyRatio*t.config.TargetUtilization
 	for _, node := range nodes {
 		history := t.nodes[node.ID]
 		node.isSettled = now.Sub(history.transferredAt) >= reliefInterval
 		excessDelay := history.delay.seconds - medianDelay
-		hasSlowMachine := history.StolenShare >= medianStolenShare+minStolenExcess || excessDelay >= harmlessDelay.Seconds()
-		switch {
-		case !node.isSettled || t.isClusterSaturated(now) || now.Sub(history.queueLossAt) < load.FastTimeConstant:
-		case history.HasLongQueue && hasSlowMachine:
-			history.addQueueLoss(now, queueCapacityRatio)
-		case areQueuesRare && now.Sub(history.recurredAt) < load.FastTimeConstant:
-			history.addQueueLoss(now, recurrenceCapacityRatio)
+		hasSlowMachine := history.StolenShare >= medianStolenShare+minStolenExcess || excessDelay >= 2*harmlessDelay.Seconds()
+		isQueueNew := node.isSettled && now.Sub(history.queueLossAt) >= load.FastTimeConstant
+		if history.HasLongQueue && hasSlowMachine && isQueueNew && !t.isClusterSaturated(now) {
+			history.queueLoss = 1 - (1-history.getQueueLoss(now))*queueCapacityRatio
+			history.queueLossAt = now
 		}
 		speed := min(1, getSpeed(history.StolenShare)/getSpeed(medianStolenShare), getDelaySpeed(excessDelay))
 		history.LostShare = 0
@@ -108,11 +87,6 @@ func (t *Tracker) limitCapacities(now time.Time, nodes []*Node) {
 
 func (n *nodeHistory) getQueueLoss(now time.Time) float64 {
 	return decay.Apply(n.queueLoss, now.Sub(n.queueLossAt), capacityRecoveryTime)
-}
-
-func (n *nodeHistory) addQueueLoss(now time.Time, capacityRatio float64) {
-	n.queueLoss = 1 - (1-n.getQueueLoss(now))*capacityRatio
-	n.queueLossAt = now
 }
 
 // relieveLimitedNodes brings limited nodes down to the mean load per core. Unlike an overload, that needs no test over time.

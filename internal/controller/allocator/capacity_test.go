@@ -77,11 +77,13 @@ func TestGrowingRoundTripsOfAllNodesMoveNothing(t *testing.T) {
 	require.Empty(t, c.reportRoundTrips(50, 4, 30*time.Millisecond))
 }
 
-func TestRecurringQueueShedsLoadUnlessOtherNodesShareIt(t *testing.T) {
-	for affectedCount, shouldShed := range map[int]bool{1: true, 4: false} {
-		c := newWarmCluster(t, 8)
-		require.Empty(t, c.reportSteal(3, affectedCount, 0, 50*time.Millisecond))
-		require.Empty(t, c.reportSteal(50, 0, 0, 0))
-		require.Equal(t, shouldShed, len(c.reportSteal(3, affectedCount, 0, 50*time.Millisecond)) > 0)
+// A garbage collection delays requests and heartbeats for some tenths of a second.
+func TestShortRecurringBacklogsMoveNothing(t *testing.T) {
+	c := newWarmCluster(t, 8)
+	for range 3 {
+		require.Empty(t, c.reportRoundTrips(70, 8, 3*time.Millisecond))
+		require.Empty(t, c.reportOwnedRanges(6, 1, cluster.HeartbeatInterval, func(heartbeat *cluster.Heartbeat) {
+			heartbeat.RoundTripNanos, heartbeat.Requests.QueueDelayNanos = int64(50*time.Millisecond), int64(100*time.Millisecond)
+		}))
 	}
 }

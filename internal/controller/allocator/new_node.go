@@ -8,13 +8,16 @@ import (
 // A new process has no compiled plans, connections to its peers or cached rows, so its first requests cost several times as much.
 // It takes firstStageShare of the target load at once, and after firstStageTime the rest over rampTime. See journal/ramp-moves.md.
 const (
-	firstStageShare = 0.4
+	firstStageShare = 0.45
 	firstStageTime  = 700 * time.Millisecond
 	rampTime        = 1500 * time.Millisecond
 	// A cluster with fewer than minOldCount older nodes needs the new ones at once.
 	minOldCount = 3
 	// Above busyRatio times the target load, a node has no CPU time to spare for handoffs.
 	busyRatio = 1.2
+	// Under load, a source has at most maxStagedTransferCount moves to new nodes in progress. Those take part for up to maxFillTime.
+	maxStagedTransferCount = 256
+	maxFillTime            = 6 * time.Second
 	// The first nodes of a batch wait up to gatherTime for the others. A hot range would otherwise be divided among too few.
 	gatherTime = 150 * time.Millisecond
 )
@@ -23,7 +26,7 @@ const (
 func (s *Snapshot) getLoadLimit(node *Node) float64 {
 	progress := max(0, (node.age-firstStageTime).Seconds()/rampTime.Seconds())
 	utilization := s.config.TargetUtilization
-	if !s.isClusterSaturated {
+	if !s.isClusterSaturated && (progress > 0 || s.hasOnlyNewTargets()) {
 		utilization = max(utilization, s.meanLoad)
 	}
 	return (firstStageShare + (1-firstStageShare)*progress) * utilization * node.nominalCores
@@ -34,10 +37,11 @@ func (s *Snapshot) needsReliefNow(source *Node) bool {
 	return source.wasBusy && source.Load > s.config.TargetUtilization*source.Cores
 }
 
-// isWaitingForRelief reports whether the plan has given source the relief that it needs now. Further moves would take CPU time
-// from it before that relief has had its effect.
+// isWaitingForRelief reports whether source has the relief that it needs now, and further moves must wait for those in progress.
+// They would take CPU time from it, and lengthen the pause of each.
 func (p *planner) isWaitingForRelief(source *Node) bool {
-	return p.reason == ReasonNewNode && source.wasBusy && !p.needsReliefNow(source)
+	hasEnoughMoves := source.wasBusy || p.usesStages && source.transferCount >= maxStagedTransferCount
+	return p.reason == ReasonNewNode && hasEnoughMoves && !p.needsReliefNow(source)
 }
 
 // hasReachedStage reports whether target has as much load as its age allows.
@@ -49,7 +53,7 @@ func (p *planner) hasReachedStage(target *Node) bool {
 // pass the limit.
 func (p *planner) mustWaitForStage(source, target *Node, addedLoad float64) bool {
 	exceedsFirstStage := p.usesStages && target.isNew && target.age < firstStageTime && target.Load+addedLoad > (1+handoffCost/2)*p.getLoadLimit(target)
-	isUrgent := !p.isClusterSaturated && p.needsReliefNow(source) && (p.reason != ReasonNewNode || p.hasOnlyNewTargets())
+	isUrgent := !p.isClusterSaturated && p.needsReliefNow(source) && p.hasOnlyNewTargets()
 	return (exceedsFirstStage || p.hasReachedStage(target)) && !isUrgent
 }
 
@@ -79,7 +83,8 @@ func (t *Tracker) prepareStages(s *Snapshot, joiningCount int) {
 		node.wasBusy = history.busyAt.Equal(s.now) || node.transferCount > 0 && s.now.Sub(history.busyAt) < reliefInterval
 		if isOld(node) {
 			oldLoad += node.Load
-			oldCores += node.Cores
+			oldCores += node.nominalCores
+			node.isNew = node.isNew || s.usesStages && node.age < maxFillTime && s.getPrice(node) < 1-2*handoffCost
 			continue
 		}
 		node.isNew = node.isNew || s.usesStages && s.getPrice(node) < 1-handoffCost/2

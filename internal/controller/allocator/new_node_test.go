@@ -40,3 +40,20 @@ func TestFirstNodeOfBatchWaitsBrieflyForOthers(t *testing.T) {
 	c.now = c.now.Add(200 * time.Millisecond)
 	require.NotEmpty(t, takePlan())
 }
+
+// The cores that three nodes lose raise the mean load per core above busyRatio times the target.
+func TestLimitedSourcesDoNotFloodNewNode(t *testing.T) {
+	c := newUniformCluster(t, 9, 8)
+	c.reportBusyNodes(50, 8, 0)
+	for id := range uint64(3) {
+		c.tracker.nodes[id+1].StolenShare = 0.7
+	}
+	c.observeNode(8, 0, 0, nil)
+	var receivedCount int
+	for _, reshape := range c.applyPlan() {
+		if reshape.Pieces[0].Owner == 9 {
+			receivedCount++
+		}
+	}
+	require.InDelta(t, 170, receivedCount, 50, "400 ranges are about the target load")
+}

@@ -4,21 +4,21 @@ import (
 	"time"
 
 	"spate/internal/base/decay"
-	"spate/internal/controller/load"
 )
 
 const (
 	// A sample counts with at most maxDelaySample, so that one retransmission or collection does not raise the average much.
-	maxDelaySample = 30 * time.Millisecond
-	// delayMemory is the time constant with which the estimate falls.
-	delayMemory = 8 * time.Second
+	maxDelaySample = 20 * time.Millisecond
+	// The estimate rises with the time constant delayRiseTime, and falls with delayMemory.
+	delayRiseTime = 4 * time.Second
+	delayMemory   = 8 * time.Second
 )
 
 // delayEstimator measures how much the round trips of a node's heartbeats exceed their minimum. That is the time which packets
 // wait for its machine. The distance to the controller does not count.
 type delayEstimator struct {
 	minRoundTrip time.Duration
-	// recentSeconds is an average over load.SlowTimeConstant. seconds follows it upward at once, and downward over delayMemory.
+	// recentSeconds is an average over delayRiseTime. seconds follows it upward at once, and downward over delayMemory.
 	recentSeconds, seconds float64
 }
 
@@ -29,7 +29,7 @@ func (e *delayEstimator) observe(roundTrip, interval time.Duration) {
 	if e.minRoundTrip == 0 || roundTrip < e.minRoundTrip {
 		e.minRoundTrip = roundTrip
 	}
-	decay.UpdateAverage(&e.recentSeconds, min(roundTrip-e.minRoundTrip, maxDelaySample).Seconds(), interval, load.SlowTimeConstant)
+	decay.UpdateAverage(&e.recentSeconds, min(roundTrip-e.minRoundTrip, maxDelaySample).Seconds(), interval, delayRiseTime)
 	decay.UpdateAverage(&e.seconds, e.recentSeconds, interval, delayMemory)
 	e.seconds = max(e.seconds, e.recentSeconds)
 }

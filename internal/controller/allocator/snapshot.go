@@ -135,7 +135,7 @@ type Snapshot struct {
 	isClusterSaturated bool
 	// usesStages reports that new nodes take their share gradually.
 	usesStages bool
-	// oldUtilization is the load per core of the nodes that are past their stages.
+	// oldUtilization is the load per nominal core of the nodes that are past their stages.
 	oldUtilization float64
 	// isGathering reports that most nodes of a batch are about to join.
 	isGathering bool

@@ -93,8 +93,6 @@ type nodeHistory struct {
 	delay                   delayEstimator
 	// busyAt is when a snapshot last found the node above busyRatio times the target load.
 	busyAt time.Time
-	// queuedAt is when the node last had a long queue that no transfer explains, and recurredAt when that began a second one.
-	queuedAt, recurredAt time.Time
 	// burstPlannedAt is when a plan last split or moved a range of the node for a burst.
 	burstPlannedAt time.Time
 	// unattributedLoad is the average of the unserved load that no range accounts for.
@@ -191,9 +189,8 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	}
 	history.Observe(now, heartbeat)
 	history.roundTrip = time.Duration(heartbeat.RoundTripNanos)
-	if now.Sub(history.transferredAt) >= cooldown {
+	if now.Sub(history.transferredAt) >= cooldown && !history.HasQueue { // the node's own backlog delays its heartbeats too
 		history.delay.observe(history.roundTrip, interval)
-		history.observeQueue(now)
 	}
 	t.overload.observe(history, interval)
 	history.observePauses(heartbeat)

@@ -19,6 +19,9 @@ const DecisionInterval = cluster.HeartbeatInterval / 2
 const (
 	// batchInterval is the growth that one scale-out provides for beyond the start time.
 	batchInterval = 3 * time.Second
+	// Once a trend has lasted for trendWindow, a scale-out provides for rampStepShare more than the forecast growth, and does not wait
+	// for hysteresisRatio. See journal/slow-machine.md.
+	rampStepShare = 0.35
 	// maxRateGrowth bounds the forecast relative to the baseline rate, so the start of a load on an idle cluster is no ramp.
 	maxRateGrowth = 30
 	// Nodes are added above hysteresisRatio times the target utilization, and removed as far as the rest stay as much below it.
@@ -60,6 +63,8 @@ type Autoscaler struct {
 	scaledOutAt, risingAt, neededAt time.Time
 	// trendAt is the time of the last trend, and outageAt that of the last outage that did not interrupt one.
 	trendAt, outageAt time.Time
+	// trendSince is the start of the last trend. A gap shorter than levelWindow does not end one.
+	trendSince time.Time
 	// beforeScaleOut is the demand before the last scale-out, until that has been enough.
 	beforeScaleOut       *scaleOutBaseline
 	previousCount, floor int
@@ -127,6 +132,9 @@ func (a *Autoscaler) Decide(now time.Time, demand Demand) Bounds {
 	if isOutageBacklog {
 		addedRate = 0
 	} else if addedRate > 0 {
+		if now.Sub(a.trendAt) > levelWindow {
+			a.trendSince = now
+		}
 		a.trendAt = now
 	}
 	d.ExpectedGrowth = 1 + addedRate/d.present.requestRate
@@ -173,13 +181,18 @@ func (d *decision) estimateRequestCost() float64 {
 
 func (d *decision) scaleOut() {
 	capacity := d.nodeLoad * float64(max(d.floor, d.NodeCount))
+	maxLoad, providedLoad := hysteresisRatio*capacity, d.forecast
+	if d.present.at.Sub(d.trendSince) >= trendWindow && d.ExpectedGrowth > hysteresisRatio {
+		maxLoad = capacity
+		providedLoad += rampStepShare * (d.forecast - d.present.load)
+	}
 	switch {
-	case d.forecast <= hysteresisRatio*capacity:
+	case d.forecast <= maxLoad:
 		if d.present.at.Sub(d.scaledOutAt) > d.horizon+trendWindow && hysteresisRatio*d.present.completionRate >= d.present.requestRate-1 {
 			d.beforeScaleOut = nil
 		}
 	case d.canRaiseGoodput():
-		d.floor = d.getNodeCount(d.forecast)
+		d.floor = d.getNodeCount(providedLoad)
 		d.scaledOutAt = d.present.at
 		if d.beforeScaleOut == nil || d.hasScaleOutArrived() {
 			servingCount := d.NodeCount - d.StartingCount
