@@ -84,3 +84,4 @@ probably because a late timer makes a lossy node count as overloaded.
 After a zone was cut off at 400,000 requests/s, goodput stayed near 55% for 12 s while machines were half idle. A few successors had 3 to 5 cores of load, and overload plans came 2 to 4 s apart. By reading, the
 outage lowers the survivors' loads, so size decides, and nodes with a few hot ranges look empty. A node with over a third of the target load now gives its hot ranges to the least loaded survivors, and the rest to all by their cores.
 A saturated node that refuses requests no longer waits for the raised threshold of the [overload test](overload-test.md). Neither gain is measured.
+A new controller knew no load of the failed nodes, so that rule did not apply: see [pool-exhaustion.md](pool-exhaustion.md).
