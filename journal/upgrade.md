@@ -31,6 +31,10 @@ commits or recovery: one update of the cluster state changes the generation and 
 The first version disconnected clients 50 ms after it closed the listener. A review of the timing showed that another old proxy can learn of the switch
 250 ms later, so a client with several hosts would have reconnected twice. The delay is now 350 ms. New connections wait for that too.
 
+A process checks its generation at its start, and each client of the cluster state keeps that of its first read. A controller that started during the switch could
+pass the first check and then read the new state, whose controller is vacant. Removing the second check failed no test, which led to that case; the
+controller now compares both.
+
 Every process now reads one small object each second, which costs about $1 a month at Amazon S3's prices.
 
 ## Measurements

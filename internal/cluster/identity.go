@@ -32,6 +32,9 @@ func NewIdentity(storeURL string, authority []byte) *Identity {
 	return &Identity{Id: cryptorand.Text(), Location: strings.TrimRight(storeURL, "/"), Authority: authority}
 }
 
+// GetGeneration returns the generation that c follows, which is that of its first read.
+func (c *Client) GetGeneration() string { return c.identity.Load().GetGeneration() }
+
 // readOwnState is readState for a process that must not continue once its store has been adopted or upgraded.
 func (c *Client) readOwnState(ctx context.Context) (storedState, error) {
 	first := c.identity.Load()

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -70,6 +71,8 @@ type Config struct {
 	// HistoryPeriod and BaseLogBytes are Period and BaseLogBytes of history.Config.
 	HistoryPeriod time.Duration
 	BaseLogBytes  uint64
+	// Generation is that of cluster.Identity.
+	Generation string
 	// Takeover is set after an upgrade. IsRetiring may be nil, and reports that one is pending, which needs an empty witness set.
 	Takeover   Takeover
 	IsRetiring func() bool
@@ -129,6 +132,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	p.client = cluster.NewClient(config.Store, p.pool)
 	if _, err := p.client.Refresh(ctx); err != nil && ctx.Err() == nil {
 		return err
+	} else if err == nil && p.client.GetGeneration() != config.Generation {
+		return fmt.Errorf("%w: an upgrade has replaced the generation of this controller", cluster.ErrForeignState)
 	}
 	if p.client.GetView().IsBranch() {
 		p.HistoryPeriod = 0 // A branch has no branches.

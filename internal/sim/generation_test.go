@@ -279,6 +279,31 @@ func TestNodesThatWereStagedForMinutesMayRegisterLate(t *testing.T) {
 	})
 }
 
+func TestOldControllerCannotWriteAfterTheSwitch(t *testing.T) {
+	runUpgradableCluster(t, *firstSeed, func(t *testing.T, w *sqlWorkload, _ *generation) {
+		c := w.cluster
+		client, late := cluster.NewClient(c.Store, nil), c.NewProcess("late")
+		writer, view, err := client.NewWriter(c.ctx, 1)
+		require.NoError(t, err)
+		member, err := upgrade.NewMember(c.ctx, c.Store, "", c.logger) // It never reads the upgrade again.
+		require.NoError(t, err)
+		require.NoError(t, upgrade.Prepare(c.ctx, c.Store, "second", nil))
+		pending, err := upgrade.ReadPending(c.ctx, c.Store)
+		require.NoError(t, err)
+		WaitUntil(t, "the witnesses are revoked", func() bool { return pending.Switch(c.ctx, c.Store, false) == nil })
+
+		_, err = writer.Commit(c.ctx, view.Copy())
+		require.ErrorIs(t, err, cluster.ErrDeposed)
+		_, _, err = client.NewWriter(c.ctx, 2)
+		require.ErrorIs(t, err, cluster.ErrForeignState)
+		listener, _ := late.Listen("rpc")
+		ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+		defer cancel()
+		err = member.RunController(ctx, controller.Config{Store: late.Store, Network: late, Listener: listener, Logger: c.logger})
+		require.ErrorIs(t, err, cluster.ErrForeignState)
+	})
+}
+
 func TestAbandonedUpgradeChangesNothing(t *testing.T) {
 	runUpgradableCluster(t, *firstSeed, func(t *testing.T, w *sqlWorkload, first *generation) {
 		c, stopWorkload := w.cluster, startWorkload(w)

@@ -28,6 +28,7 @@ func (m *Member) RunController(ctx context.Context, config controller.Config) (e
 			return err
 		}
 	}
+	config.Generation = m.generation
 	config.IsRetiring = func() bool { return m.IsRetiring(m.GetUpgrade()) }
 	runCtx, stop := context.WithCancel(ctx)
 	var retirement sync.WaitGroup
