@@ -7,7 +7,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 
 | Topic | Entries |
 |---|---|
-| Architecture and protocols | [architecture](architecture.md), [protocol-models](protocol-models.md), [cluster-state-format](cluster-state-format.md), [cluster-identity](cluster-identity.md), [duplication](duplication.md), [package-layout](package-layout.md) |
+| Architecture and protocols | [architecture](architecture.md), [protocol-models](protocol-models.md), [cluster-state-format](cluster-state-format.md), [cluster-identity](cluster-identity.md), [upgrade](upgrade.md), [duplication](duplication.md), [package-layout](package-layout.md) |
 | Log, fence and freshness | [log-barrier](log-barrier.md), [quorum-ring](quorum-ring.md), [write-budget](write-budget.md), [sealing](sealing.md), [hedging](hedging.md), [spare-slots](spare-slots.md), [slot-cost](slot-cost.md), [steady-tail](steady-tail.md), [witness-reads](witness-reads.md), [evidence-of-exit](evidence-of-exit.md) |
 | Failure detection and failover | [failure-detection](failure-detection.md), [lasting-outage](lasting-outage.md), [correlated-failover](correlated-failover.md), [failover-by-final-checkpoint](failover-by-final-checkpoint.md) |
 | Locks and commits | [claims-in-unindexed-order](claims-in-unindexed-order.md), [transaction-packages](transaction-packages.md), [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [queue-rule](queue-rule.md), [proofs-under-locks](proofs-under-locks.md), [implicit-locks](implicit-locks.md), [locking-reads](locking-reads.md), [requested-locks](requested-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [counter-algebra](counter-algebra.md), [long-waits-on-hot-rows](long-waits-on-hot-rows.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
