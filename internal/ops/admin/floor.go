@@ -3,8 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"spate/internal/cluster"
@@ -37,23 +35,6 @@ func (s *Server) addNodeFloor(ctx context.Context, command Command) (any, error)
 		}
 	}
 	return nil, s.Controller.AddNodeFloor(ctx, floor)
-}
-
-// parseKeyPrefix returns the route of an element of NodeFloor.Spread.
-func (g groupNames) parseKeyPrefix(text string) ([]byte, error) {
-	relation, _, _ := strings.Cut(text, "/")
-	if relation == "" {
-		return keys.ParseRoute(text)
-	}
-	for group, name := range g {
-		if !slices.Contains(name.Relations, relation) {
-			continue
-		} else if group.IsSharded() {
-			return nil, fmt.Errorf("key %q cannot be spread, because %s is sharded", text, relation)
-		}
-		return keys.ParseRoute(fmt.Sprintf("/%d%s", group, text[len(relation):]))
-	}
-	return nil, fmt.Errorf("key %q starts with no table that `spate partitions` lists; expected TABLE/VALUE, as in shows/7", text)
 }
 
 // convertFloorTime limits unixSeconds to the years that JSON can encode.

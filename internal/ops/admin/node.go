@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,8 @@ type groupNames map[keys.GroupID]groupName
 type groupName struct {
 	Relations []string
 	Column    string
+	// Keys holds the key columns of each relation.
+	Keys map[string][]keyColumn
 }
 
 // RegisterNode lets the admin API read a compute node's metrics and table names.
@@ -70,14 +73,28 @@ func listGroups(ctx context.Context, db kv.DB) (groupNames, error) {
 				group.Column = table.Name + "." + column.Name
 			}
 			if index.IsPrimary() {
-				group.Relations = append(group.Relations, schema.FormatName(catalog.StoredSearchPath, table))
+				group.addRelation(schema.FormatName(catalog.StoredSearchPath, table), table, index)
 			} else if index.Group != table.Primary.Group {
-				group.Relations = append(group.Relations, schema.FormatName(catalog.StoredSearchPath, index))
+				group.addRelation(schema.FormatName(catalog.StoredSearchPath, index), table, index)
 			}
 			names[index.Group] = group
 		}
 	}
 	return names, nil
+}
+
+func (g *groupName) addRelation(name string, table *catalog.Table, index *catalog.Index) {
+	if g.Keys == nil {
+		g.Keys = map[string][]keyColumn{}
+	}
+	g.Relations = append(g.Relations, name)
+	for _, key := range index.Keys {
+		described := keyColumn{Name: "an expression", IsDescending: key.Descending}
+		if column := table.GetColumn(key.Column); column != nil {
+			described.Name, described.Kind = cmp.Or(column.Name, "the hidden row ID"), column.Type.GetKeyKind()
+		}
+		g.Keys[name] = append(g.Keys[name], described)
+	}
 }
 
 // listTables returns the names in the groups that r overlaps.

@@ -36,6 +36,14 @@ func AppendKey(buffer []byte, value Value, descending bool) []byte {
 	return buffer
 }
 
+// GetKeyKind returns the kind of element that AppendKey writes for a value of t that is not NULL.
+func (t *Type) GetKeyKind() keys.ElementKind {
+	if t.Kind == KindInt || t.Kind == KindBool || t.Kind == KindFloat {
+		return keys.IntegerElement
+	}
+	return keys.BytesElement
+}
+
 // encodeCompoundKey returns an order-preserving byte string for a value that has several parts.
 func encodeCompoundKey(value Value) (key []byte) {
 	switch value.kind {
