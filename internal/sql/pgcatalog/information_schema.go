@@ -110,6 +110,8 @@ func describeType(t *types.Type) columns {
 		if result["character_octet_length"] = 1 << 30; hasModifier {
 			result["character_maximum_length"], result["character_octet_length"] = length, maxCharacterBytes*length
 		}
+	case t.Category == types.CategoryBitString && hasModifier:
+		result["character_maximum_length"] = t.Modifier
 	case t.Is(types.Date):
 		result["datetime_precision"] = 0
 	case t.Category == types.CategoryDateTime || t.Is(types.Interval):

@@ -105,3 +105,9 @@ SELECT flags FROM masks
     01
     10
     10
+SELECT data_type, character_maximum_length FROM information_schema.columns WHERE table_name = 'masked'
+    SELECT 4: data_type character varying, character_maximum_length integer
+    bit varying|null
+    bit|2
+    bit|null
+    bit|null
