@@ -22,5 +22,5 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md), [listen-notify](listen-notify.md), [gin-indexes](gin-indexes.md), [lock-table](lock-table.md) |
 | Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [stored-expressions](stored-expressions.md), [stored-definitions](stored-definitions.md), [old-definitions](old-definitions.md), [ordered-sequences](ordered-sequences.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
 | Operations | [monitoring](monitoring.md), [latency-causes](latency-causes.md), [dashboard-in-incidents](dashboard-in-incidents.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
-| Testing | [simulator](simulator.md), [flaky-tests](flaky-tests.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md), [generated-sessions](generated-sessions.md), [generated-concurrent-sql](generated-concurrent-sql.md), [review-of-changed-tests](review-of-changed-tests.md) |
+| Testing | [simulator](simulator.md), [flaky-tests](flaky-tests.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md), [applications](applications.md), [generated-sessions](generated-sessions.md), [generated-concurrent-sql](generated-concurrent-sql.md), [review-of-changed-tests](review-of-changed-tests.md) |
 | Benchmarks and spikes | [onsale-workload](onsale-workload.md), [load-generator](load-generator.md), [baseline](baseline.md), [cost-of-correctness-fixes](cost-of-correctness-fixes.md), [first-spike](first-spike.md), [spike-latency](spike-latency.md), [slow-minute](slow-minute.md), [full-scale](full-scale.md), [full-scale-runs](full-scale-runs.md), [full-scale-tail](full-scale-tail.md), [ramp-rehearsal](ramp-rehearsal.md), [orm-workload](orm-workload.md), [orm-scaling](orm-scaling.md) |
