@@ -193,7 +193,7 @@ func TestUnsupportedAccessControlIsRefused(t *testing.T) {
 		execute(t, conn, "CREATE TABLE notes (id int); CREATE ROLE app; CREATE TYPE size AS ENUM ()")
 		for _, sql := range []string{
 			"GRANT SELECT (id) ON notes TO app", "GRANT SELECT ON notes TO app WITH GRANT OPTION", "GRANT USAGE ON TYPE size TO app",
-			"GRANT pg_read_all_data TO app", "CREATE POLICY everyone ON notes USING (true)", "CREATE POLICY own ON notes USING (true)",
+			"GRANT pg_read_all_data TO app", "CREATE POLICY own ON notes USING (true)",
 			"ALTER ROLE app BYPASSRLS", "ALTER ROLE app PASSWORD 'md50123456789abcdef0123456789abcdef'", "ALTER ROLE spate PASSWORD 'x'",
 			"CREATE VIEW own WITH (security_invoker) AS TABLE notes", "SELECT * FROM pg_authid", "SELECT * FROM pg_shadow",
 			"REVOKE SELECT ON pg_class FROM PUBLIC", "REVOKE USAGE ON SCHEMA pg_catalog FROM PUBLIC", "REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC",

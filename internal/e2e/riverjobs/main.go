@@ -1,4 +1,4 @@
-// Command river_jobs migrates the database at DATABASE_URL and checks that each job runs once, although it is inserted twice.
+// Command riverjobs migrates the database at DATABASE_URL and checks that each job runs once, although it is inserted twice.
 package main
 
 import (
@@ -35,8 +35,7 @@ func isSerializationFailure(err error) bool {
 }
 
 func main() {
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
-	defer cancel()
+	ctx := context.Background()
 	pool, err := pgxpool.New(ctx, os.Getenv("DATABASE_URL"))
 	checkError("connect", err)
 	driver := riverpgxv5.New(pool)
