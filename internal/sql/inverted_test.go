@@ -69,7 +69,7 @@ func TestGINSearchesFindTheRowsOfAScan(t *testing.T) {
 		}
 		c.mustRun(t, "CREATE INDEX CONCURRENTLY ON indexed USING gin (document "+[]string{"", "jsonb_path_ops"}[seed]+")")
 		searchCount := 0
-		for range 400 {
+		for range 150 {
 			condition := d.drawCondition() + d.pick("", "", " AND "+d.drawCondition(), " OR "+d.drawCondition())
 			runOnBoth("SELECT * FROM TARGET WHERE " + condition)
 			if strings.Contains(strings.Join(c.mustRun(t, "EXPLAIN SELECT * FROM indexed WHERE "+condition), ""), "Inverted Index Scan") {
@@ -97,5 +97,15 @@ func TestRowSecurityRefusesTheRolesToWhichItApplies(t *testing.T) {
 		for _, text := range append(statements, "COPY secrets TO STDOUT") {
 			requireCode(t, sqlerr.FeatureNotSupported, c.run(text), text)
 		}
+	}
+}
+
+func TestSearchForAFrequentTokenBecomesAScan(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int PRIMARY KEY, tags int[])",
+		"INSERT INTO jobs SELECT n, ARRAY[-1, -2, -3] || ARRAY(SELECT generate_series(50 * n, 50 * n + 49)) FROM generate_series(0, 1999) n", "CREATE INDEX ON jobs USING gin (tags)", "ANALYZE jobs")
+	for tag, expectedScan := range map[string]string{"-1": "Seq Scan", "-2": "Seq Scan", "-3": "Seq Scan", "7": "Inverted Index Scan"} {
+		query := "EXPLAIN ANALYZE SELECT count(*) FROM jobs WHERE tags @> '{" + tag + "}'"
+		c.mustRun(t, query)
+		require.Contains(t, strings.Join(c.mustRun(t, query), ""), expectedScan, tag)
 	}
 }

@@ -257,7 +257,12 @@ func (s *scanner) readSearchedRows(f *Frame, next Step) (err error) {
 	if scan.Search, err = search.Evaluate(f); err != nil {
 		return err
 	}
-	return scan.Run(f.Execution.Context, f.Execution.Txn, func(rowKeys [][]byte) error { return s.readListedKeys(f, state, rowKeys, next) })
+	rowCount := 0
+	defer func() { s.CorrectSearchEstimate(scan.Search, float64(rowCount)) }()
+	return scan.Run(f.Execution.Context, f.Execution.Txn, func(rowKeys [][]byte) error {
+		rowCount += len(rowKeys)
+		return s.readListedKeys(f, state, rowKeys, next)
+	})
 }
 
 func (s *scanner) readListedKeys(f *Frame, state *scanState, remaining [][]byte, next Step) (err error) {

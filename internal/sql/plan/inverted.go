@@ -6,10 +6,12 @@ import (
 	"slices"
 	"sync"
 
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/inverted"
+	"spate/internal/sql/statistics"
 	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
 )
@@ -22,6 +24,7 @@ type TokenSearch struct {
 	class    *inverted.Class
 	operator string
 	operand  *tree.Expression
+	site     kv.ReadSite
 }
 
 // commutators maps each operator that a GIN index supports with its operands exchanged to that form.
@@ -37,6 +40,7 @@ func (p *planner) listInvertedPaths(source *tree.TableSource, index *boundIndex,
 		p.AddWork(len(index.Keys))
 		if search := findTokenSearch(source, index, conjunct); search != nil {
 			p.AddWork(pathWork + len(request.conjuncts))
+			search.site = p.getReadSite(source, index.Index)
 			path := newAccessPath(p.listIndexes(source)[0], request.conjuncts)
 			path.site, path.IsPoint, path.isOrdered = p.getReadSite(source, source.Table.Primary), true, len(request.order) == 0
 			path.List = &keyList{Search: search, conjunct: conjunct, estimate: sync.OnceValue(func() estimate { return p.estimateSearch(source, search) })}
@@ -58,7 +62,7 @@ func findTokenSearch(source *tree.TableSource, index *boundIndex, conjunct *tree
 		for side, operator := range []string{conjunct.Name, commutators[conjunct.Name]} {
 			indexed, operand := conjunct.Arguments[side], conjunct.Arguments[1-side]
 			if class.SupportsOperator(operator) && class.AcceptsType(indexed.ValueType) && indexed.IsEqual(index.Elements[position].Value) && !operand.Inputs.Overlaps(source.Slots) {
-				return &TokenSearch{index.Index, position, class, operator, operand}
+				return &TokenSearch{Index: index.Index, Position: position, class: class, operator: operator, operand: operand}
 			}
 		}
 	}
@@ -90,18 +94,43 @@ func (p *planner) estimateSearch(source *tree.TableSource, s *TokenSearch) estim
 		if search.MatchesAllRows() {
 			return math.MaxInt32
 		}
-		counts, total := []float64{math.Inf(1)}, 0.0
-		for _, token := range search.Tokens[:min(len(search.Tokens), 2*maxEstimatedTuples)] {
-			prefix := table.AppendTokenPrefix(nil, s.Index, s.Position, token)
-			counts = append(counts, histogram.EstimateRows([]keys.Span{{Start: prefix, End: keys.PrefixEnd(prefix)}}, len(s.Index.Keys), false))
-			total += counts[len(counts)-1]
-		}
-		if search.IsUnion {
-			return total*float64(len(search.Tokens))/float64(max(1, len(counts)-1)) + prefixRows*priorWeight
-		}
-		return slices.Min(counts) + prefixRows*priorWeight
+		return s.lookUpRows(search, histogram) + prefixRows*priorWeight
 	})
 	return estimate{cost: rowCount, rowCount: rowCount}
+}
+
+func (s *TokenSearch) lookUpRows(search inverted.Search, histogram *statistics.Histogram) float64 {
+	counts, total := []float64{math.Inf(1)}, 0.0
+	for _, token := range search.Tokens[:min(len(search.Tokens), 2*maxEstimatedTuples)] {
+		prefix := table.AppendTokenPrefix(nil, s.Index, s.Position, token)
+		counts = append(counts, histogram.EstimateRows([]keys.Span{{Start: prefix, End: keys.PrefixEnd(prefix)}}, len(s.Index.Keys), false))
+		total += counts[len(counts)-1]
+	}
+	rowCount := slices.Min(counts)
+	if search.IsUnion {
+		rowCount = total * float64(len(search.Tokens)) / float64(max(1, len(counts)-1))
+	}
+	return max(rowCount, histogram.GetCorrection(s.site, s.getCorrectionKey(search)))
+}
+
+func (s *TokenSearch) getCorrectionKey(search inverted.Search) []byte {
+	key := fmt.Appendf(nil, "%d %t", s.Position, search.IsUnion)
+	for _, token := range search.Tokens[:min(len(search.Tokens), 2*maxEstimatedTuples)] {
+		key = keys.AppendInteger(key, token)
+	}
+	return key
+}
+
+// CorrectSearchEstimate is CorrectEstimate for a search that has found rowCount rows. A sample often misses a frequent token, whose
+// entries take no more of the key space than those of a rare one.
+func (s *TableScan) CorrectSearchEstimate(search inverted.Search, rowCount float64) {
+	if rowCount < minCorrectedRows || s.tableStatistics == nil || search.MatchesAllRows() {
+		return
+	}
+	planned := s.Path.GetTokenSearch()
+	if histogram := s.tableStatistics.PeekHistograms()[planned.Index.ID]; histogram != nil && rowCount > planned.lookUpRows(search, histogram)*ToleranceFactor {
+		histogram.AddCorrection(planned.site, planned.getCorrectionKey(search), rowCount)
+	}
 }
 
 // GetTokenSearch returns the search that yields the keys of p, or nil.
