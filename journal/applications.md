@@ -39,6 +39,7 @@ text of 12 characters.
 | 100,000 in one transaction, until the last arrives | 157 ms | 569 ms |
 | 50 clients that each wait for their commit | 12,300/s | 1,250/s |
 
-The worst gap beyond storage latency is the search that matches all of 100,000 rows: the planner used the index there, although it chose a scan
-for 1,000 rows. The cause was not examined. Next are the builds, which write a row per token where PostgreSQL writes compressed lists.
+The worst gap beyond storage latency was the search that matches all of 100,000 rows, for which the planner used the index. The sample follows
+random branches of the key space, and so can miss a frequent token among many rare ones. A search now corrects its statement's estimate, and the
+next execution scans; that was not timed again. Next are the builds, which write a row per token where PostgreSQL writes compressed lists.
 Bit strings, composite types and statement triggers were not timed.
