@@ -41,7 +41,7 @@ type valueRange struct{ lowest, highest uint64 }
 // rangeSet covers the values that were added with few ascending, disjoint ranges.
 type rangeSet struct {
 	ranges []valueRange
-	// closedGap is the widest gap that a range has covered.
+	// closedGap is the widest gap that a range has covered. A value up to that far above a range, or next to it, extends the range.
 	closedGap uint64
 }
 
@@ -52,7 +52,7 @@ func (s *rangeSet) addValue(value uint64) {
 	}
 	if index < len(s.ranges) && s.ranges[index].lowest <= value {
 		return
-	} else if index > 0 && value-s.ranges[index-1].highest <= s.closedGap {
+	} else if index > 0 && value-s.ranges[index-1].highest <= max(s.closedGap, 1) {
 		s.ranges[index-1].highest = value
 		return
 	}
