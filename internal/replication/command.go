@@ -193,7 +193,11 @@ func (c *Command) setPluginOption(name, value string) (err error) {
 		c.IsBinary, err = parseBool(value)
 	case "two_phase":
 		err = requireOff(name, value)
-	case "messages", "streaming", "origin": // No transaction has messages or an origin, and each is sent after its commit.
+	case "origin":
+		if !strings.EqualFold(value, "any") { // The logs do not mark the changes of a subscription.
+			err = sqlerr.NewUnsupported("origin = %s", value)
+		}
+	case "messages", "streaming": // No transaction has messages, and each is sent after its commit.
 	default:
 		err = newOptionError(name, value)
 	}

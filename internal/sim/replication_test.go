@@ -199,6 +199,7 @@ func TestReplicationRefusesInvalidRequests(t *testing.T) {
 			{"DROP_REPLICATION_SLOT other", ""},
 			{"DROP_REPLICATION_SLOT other", "42704"},
 			{"BASE_BACKUP", "0A000"},
+			{strings.Replace(start, ")", ", origin 'none')", 1), "0A000"},
 			{"SELECT pg_replication_slot_advance('consumer', '0/1')", "55000"},
 			{strings.Replace(start, "changes", `changes, "Missing"`, 1), "42704"},
 			{strings.Replace(start, "0/0", "7FFFFFFF/0", 1), "22023"},
