@@ -188,6 +188,9 @@ func TestReplicationRefusesInvalidRequests(t *testing.T) {
 		reader := f.connect("replication=database user=reader dbname=spate")
 		for _, step := range [][2]string{
 			{"IDENTIFY_SYSTEM;", ""},
+			// Debezium runs these when it starts.
+			{"select (case pg_is_in_recovery() when 't' then '0'::xid8 else pg_current_xact_id() end)", ""},
+			{"select (case pg_is_in_recovery() when 't' then pg_last_wal_receive_lsn() else pg_current_wal_lsn() end); SHOW wal_level", ""},
 			{"CREATE_REPLICATION_SLOT consumer LOGICAL pgoutput", "42710"},
 			{`CREATE_REPLICATION_SLOT "../x" LOGICAL pgoutput`, "42602"},
 			{"CREATE_REPLICATION_SLOT other LOGICAL wal2json", "0A000"},

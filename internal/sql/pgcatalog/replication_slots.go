@@ -207,6 +207,7 @@ func (r registry) defineReplicationFunctions() {
 	r.defineUnrepeatable("pg_drop_replication_slot", types.Void, call.dropReplicationSlot, "name")
 	r.defineUnrepeatable("pg_export_snapshot", types.Text, call.exportSnapshot, "")
 	r.defineUnrepeatable("pg_current_wal_lsn", types.Text, call.getCurrentLSN, "")
+	r.defineUnrepeatable("pg_current_xact_id", types.XID8, func(c call) any { return c.host.GetTransaction().GetPriority() }, "")
 	r.define("pg_last_wal_receive_lsn", types.Text, returnConstant(nil), "")
 	r.define("pg_wal_lsn_diff", types.Int8, call.subtractLSNs, "text text")
 	for _, name := range []string{"pg_drop_replication_slot", "pg_export_snapshot", "pg_current_wal_lsn"} {

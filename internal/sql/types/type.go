@@ -108,6 +108,7 @@ var (
 	Numeric       = define(1700, 1231, "numeric", "numeric", -1, KindNumeric, CategoryNumeric, numericCodec{})
 	UUID          = define(2950, 2951, "uuid", "uuid", 16, KindText, CategoryUser, uuidCodec{})
 	JSONB         = define(3802, 3807, "jsonb", "jsonb", -1, KindJSONB, CategoryUser, jsonCodec{})
+	XID8          = define(5069, 271, "xid8", "xid8", 8, KindInt, CategoryUser, integerCodec{})
 	// Citext belongs to an extension, so its OIDs are not those of PostgreSQL.
 	Citext = define(9000, 9001, "citext", "citext", -1, KindCaselessText, CategoryString, textCodec{})
 
