@@ -9,7 +9,7 @@ import (
 var unimplementedTypes = strings.Fields(`money xml cidr macaddr macaddr8 point line lseg box path
 	polygon circle tsvector tsquery gtsvector timetz int4range int8range numrange tsrange tstzrange daterange int4multirange
 	int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath refcursor aclitem txid_snapshot
-	event_trigger xid8 tid cid regoper regoperator regconfig regdictionary regcollation
+	event_trigger tid cid regoper regoperator regconfig regdictionary regcollation
 	anyrange anymultirange anycompatiblenonarray anycompatiblerange anycompatiblemultirange cstring internal
 	language_handler fdw_handler index_am_handler table_am_handler tsm_handler`)
 
