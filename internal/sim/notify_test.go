@@ -169,3 +169,27 @@ func TestNotificationsArriveOnceAndInCommitOrderUnderFaults(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleListenerCausesNoLogWritesAndCanBeEnded(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		terminated := startListener(t, s.Cluster, s.proxy, "LISTEN jobs")
+		expiring := startListener(t, s.Cluster, s.proxy, "LISTEN jobs; SET idle_session_timeout = '25s'")
+		s.client.mustRunScript("NOTIFY jobs, 'first'")
+		terminated.requirePayloads(t, "first")
+		time.Sleep(5 * time.Second)
+		countSlots := func() (total uint64) {
+			for _, node := range s.nodes {
+				total += node.GetDurableSlot()
+			}
+			return total
+		}
+		slotCount := countSlots()
+		time.Sleep(10 * time.Second)
+		require.Less(t, countSlots()-slotCount, uint64(10))
+		s.client.mustRunScript(fmt.Sprintf("SELECT pg_terminate_backend(%d)", terminated.PID()))
+		_, err := terminated.takePayloads(t.Context(), time.Minute)
+		require.Equal(t, "57P01", getSQLState(err))
+		_, err = expiring.takePayloads(t.Context(), time.Minute)
+		require.Equal(t, "57P05", getSQLState(err))
+	})
+}
