@@ -1,0 +1,70 @@
+# CPU time of a request on a compute node: third round
+
+## Problem
+
+At 400,000 requests/s a request cost 180 to 190 µs over all roles, 112 of them on compute nodes. The roofline of a node is about 18 µs. A node allocated 7 to 8 KB
+in 35 objects per request.
+
+| Share of a node at that peak (13 profiles on separate machines) | % |
+|---|---|
+| Transactions and locks | 22 |
+| Reads of partitions | 17 |
+| Sockets, TLS and message codecs | 13 |
+| SQL and PL/pgSQL | 12 |
+| Session and admission | 10 |
+| Allocation and collection | 8 |
+| Go's scheduler; spinning | 5; 3 |
+| Log and S3 client; flushes and compactions; memtable writes | 5; 4; 2 |
+
+No function has over 2%, apart from system calls. In a local profile, 43% of the samples follow a load and 16% a store or an atomic instruction. The code that runs
+covers 7,600 cache lines in 725 pages. So a removed instruction gains nothing, and a cache miss that is only moved gains nothing either.
+
+## Method
+
+All local figures are from a busy 32-core virtual machine without hardware counters. Two clusters side by side differed by 5% for the same build. So each comparison is one
+cluster whose two-core nodes run different builds, with equal shares of a uniform stress mix at 9,000 to 14,000 requests/s each. Equal builds then differ by 2%. Smaller
+gains come from the profile of the part that changed. `TestMeasureRequestAllocations` in `internal/sim` counts each request's allocations by site.
+
+## What was kept
+
+| Change | Gain by itself |
+|---|---|
+| `MADV_COLLAPSE` on the executable's code and constants | 3.3% of a node, in one run; 3.2 to 4.8% in three runs with an anonymous copy. It costs 9 MB of shared resident memory, so nodes below 512 MiB omit it. |
+| Each processor remembers 16 rows that it has read in one partition, until that changes. A hold reads its section and its seats three times each. | Reads of partitions: 15.5 to 14.2 µs. The node's total was unchanged within the noise. It replaces the participant's own list of early reads. |
+| Operations of other nodes are decoded into pooled memory, and buffered ones are pooled at the coordinator | 3 KB per spanning payment at the coordinator and about 6 KB at the participant |
+| A link reuses the state and the reply buffer of one-request transactions | 0.9 KB per request, and **no time**: the allocator lost 1.2 µs together with the row above, and the session gained 0.8 |
+| Short byte slices come from shared chunks; the directory of partitions holds their bounds | Together 1.7% of a node, within the noise |
+| Prefetching a request's session state at each of its three stages | Session: 21.8 to 19.9% of a node with one hot row, and 0.5 more for the prefetches |
+| A view inherits the index of its ranges. At 25 moves/s a third of all searches had found none. | 0.5% of a node on separate machines by the profile; not timed |
+| A slow statement is searched for literals only if it names a password | 2% of a node whose every request is slow, by the profile; not timed |
+| A proxy's poll interval grows from 1 to 3 ms with the number of nodes. At the peak it had sent 0.45 packets per request. | 10 nodes at 800 requests/s each, two pairs of runs: nodes 196 and 176 to 186 and 170 µs, proxy 32 and 30 to 30 and 29 µs, with the prefetching. The p50 changed by about 1 ms. |
+
+All but the last row: 90.4 to 83.0 µs per request (8%), in one run of 40 s with three nodes.
+
+RESULTS
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Profile-guided optimization, alone and with `GOAMD64=v3` | +0.6% and −0.2%, for 5 CPU-minutes per build |
+| `GOGC=1500` | −1.7% |
+| Copying the executable to anonymous huge pages | At most 1.5% better than the collapse, but private to each process, and `perf` loses its symbols |
+| Pinning a node to two cores | −3 to −4%. A node does not know which cores are its own. |
+| Staging the index, filter and page misses of all large runs before a lookup | Alternating in one process: a seat 4.3 to 4.4 µs, an absent key 1.3 to 1.8, a claim 13.1 to 13.0 |
+| Prefetching a leaf's offsets and pointers too | No gain |
+
+## Wrong guesses
+
+- Allocation was expected to be worth 10%. Reused memory that waited for the log, or was last written by the other core, misses the cache as new memory does. What remains is
+  that collections are rarer.
+- Huge pages for code first showed no gain. The linker's output was already mapped with them, through the file system's large folios; a copy of it was not.
+
+## Not built
+
+| Option | Estimate |
+|---|---|
+| Holding an outcome for 25 ms, so that it shares a packet with the next prepare | 2% of a node. A client's read of its new order would wait for it. |
+| One writer goroutine for all connections | 2% of a node. A slow peer must not block it, which needs a buffer below TLS. |
+| Reusing the `Txn` of a transaction that others have met | 3.5 of the 12 KB of a spanning payment. Dependents and probes keep pointers to it. |
+| Flushing every 12 s instead of 3 | 3% of a node, for four times the log to replay |
