@@ -29,9 +29,9 @@ gains come from the profile of the part that changed. `TestMeasureRequestAllocat
 
 | Change | Gain by itself |
 |---|---|
-| `MADV_COLLAPSE` on the executable's code and constants | 3.3% of a node, in one run; 3.2 to 4.8% in three runs with an anonymous copy. It costs 9 MB of shared resident memory, so nodes below 512 MiB omit it. |
+| `MADV_COLLAPSE` on the executable's code, in every server process | 4.7% of a node, in one run of 45 s. It costs 4 MB of shared resident memory, so nodes below 512 MiB omit it. |
 | Each processor remembers 16 rows that it has read in one partition, until that changes. A hold reads its section and its seats three times each. | Reads of partitions: 15.5 to 14.2 µs. The node's total was unchanged within the noise. It replaces the participant's own list of early reads. |
-| Operations of other nodes are decoded into pooled memory, and buffered ones are pooled at the coordinator | 3 KB per spanning payment at the coordinator and about 6 KB at the participant |
+| Operations of other nodes are decoded into pooled memory, and buffered ones are pooled at the coordinator | 8.5 KB per spanning payment |
 | A link reuses the state and the reply buffer of one-request transactions | 0.9 KB per request, and **no time**: the allocator lost 1.2 µs together with the row above, and the session gained 0.8 |
 | Short byte slices come from shared chunks; the directory of partitions holds their bounds | Together 1.7% of a node, within the noise |
 | Prefetching a request's session state at each of its three stages | Session: 21.8 to 19.9% of a node with one hot row, and 0.5 more for the prefetches |
@@ -41,7 +41,10 @@ gains come from the profile of the part that changed. `TestMeasureRequestAllocat
 
 All but the last row: 90.4 to 83.0 µs per request (8%), in one run of 40 s with three nodes.
 
-RESULTS
+| Allocations on the nodes, in the simulator | Hold | Availability | Seat map | Spanning payment |
+|---|---|---|---|---|
+| Before: objects; KB | 39; 5.1 | 8.8; 1.9 | 11; 2.4 | 84; 22.4 |
+| After | 30; 4.1 | 4.8; 0.8 | 6.9; 1.3 | 58; 12.1 |
 
 ## What failed
 
@@ -49,7 +52,8 @@ RESULTS
 |---|---|
 | Profile-guided optimization, alone and with `GOAMD64=v3` | +0.6% and −0.2%, for 5 CPU-minutes per build |
 | `GOGC=1500` | −1.7% |
-| Copying the executable to anonymous huge pages | At most 1.5% better than the collapse, but private to each process, and `perf` loses its symbols |
+| Huge pages for the executable's constants too | 0.8% more, within the noise. An idle node grew from 46 to 58 MiB. |
+| Copying both to anonymous huge pages, which older kernels allow | 3.2 to 4.8% in three runs. The memory is private to each process, and `perf` loses its symbols. |
 | Pinning a node to two cores | −3 to −4%. A node does not know which cores are its own. |
 | Staging the index, filter and page misses of all large runs before a lookup | Alternating in one process: a seat 4.3 to 4.4 µs, an absent key 1.3 to 1.8, a claim 13.1 to 13.0 |
 | Prefetching a leaf's offsets and pointers too | No gain |

@@ -16,7 +16,7 @@ const (
 	// the top of the heap, where Go releases first, has small pages. maxHugePageBytes bounds the runtime's metadata at the start.
 	hugePagePercent  = 70
 	maxHugePageBytes = 8 << 30
-	// From this memory limit on, the margin above the collector's target covers an executable that is resident as a whole.
+	// From this memory limit on, the margin above the collector's target covers the executable's unused code.
 	minCollapseMemoryBytes = 512 << 20
 	heapBlockBytes         = 32 << 20
 )

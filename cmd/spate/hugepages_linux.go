@@ -38,8 +38,8 @@ func populatePages(address uintptr, byteCount int) error {
 	return nil
 }
 
-// collapseExecutable maps the code and the constants of the executable with huge pages, which its processes share. A request
-// runs code in about 700 small pages. It does nothing where the kernel or the file system lacks the feature.
+// collapseExecutable maps the code of the executable with huge pages, which its processes share. A request runs code in about
+// 700 small pages. It does nothing where the kernel or the file system lacks the feature.
 func collapseExecutable() {
 	const hugePageBytes = 2 << 20
 	executable, err := os.Open("/proc/self/exe")
@@ -53,7 +53,7 @@ func collapseExecutable() {
 	mappings, _ := process.ProcMaps()
 	for _, mapping := range mappings {
 		start, end := (mapping.StartAddr+hugePageBytes-1)&^(hugePageBytes-1), mapping.EndAddr&^(hugePageBytes-1)
-		if mapping.Pathname == path && !mapping.Perms.Write && start < end {
+		if mapping.Pathname == path && mapping.Perms.Execute && start < end {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
 		}
 	}
