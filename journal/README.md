@@ -15,7 +15,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | Moves | [mass-handoff](mass-handoff.md), [batched-release](batched-release.md), [drain-polling](drain-polling.md), [swamped-node](swamped-node.md), [mass-scale-in](mass-scale-in.md), [hot-shift](hot-shift.md), [open-transactions-in-moves](open-transactions-in-moves.md) |
 | Balancing and autoscaling | [allocator](allocator.md), [sampled-placement](sampled-placement.md), [overload-test](overload-test.md), [ramp-moves](ramp-moves.md), [slow-node](slow-node.md), [announced-sale](announced-sale.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md), [colocated-entries](colocated-entries.md) |
 | Overload and memory | [admission](admission.md), [credits](credits.md), [pool-exhaustion](pool-exhaustion.md), [long-statements](long-statements.md), [node-memory](node-memory.md) |
-| CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [engine-mutex](engine-mutex.md), [engine-latches](engine-latches.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md), [huge-pages](huge-pages.md), [node-cores](node-cores.md) |
+| CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [request-path](request-path.md), [engine-mutex](engine-mutex.md), [engine-latches](engine-latches.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md), [huge-pages](huge-pages.md), [node-cores](node-cores.md) |
 | Object storage | [unsafe-stores](unsafe-stores.md), [s3-behaviour](s3-behaviour.md), [endpoint-cascade](endpoint-cascade.md), [storage-layout](storage-layout.md), [storage-recovery](storage-recovery.md), [storage-cpu](storage-cpu.md), [storage-wakeups](storage-wakeups.md), [storage-space](storage-space.md), [storage-throttle](storage-throttle.md), [storage-overload](storage-overload.md), [storage-zones](storage-zones.md) |
 | Proxy | [proxy-requests](proxy-requests.md), [learned-routing](learned-routing.md), [proxy-cpu](proxy-cpu.md), [login-storms](login-storms.md), [cursors-and-resumption](cursors-and-resumption.md) |
 | Planning and execution | [bound-tree](bound-tree.md), [query-executor](query-executor.md), [access-paths](access-paths.md), [conservative-plan](conservative-plan.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md), [numeric-counters](numeric-counters.md), [long-inserts](long-inserts.md), [row-decoding](row-decoding.md), [tpcc-and-sysbench](tpcc-and-sysbench.md) |
