@@ -23,7 +23,8 @@ Replacements had been requested within 0.8 s of the takeover, so they were no ca
 Early refusal is allowed only for 5 s after a refusal that would have happened anyway. A closed loop on saturated nodes holds most connections too, and must not get errors that sustain themselves. The price: a pool that
 the saturated nodes serve within 500 ms never gets early refusals.
 
-First attempts are refused early only at a node with 1.5 times the mean of held requests. Under uniform overload that protects nobody, and turns them into late retries.
+First attempts are refused early too once they alone hold that quarter. `934a6d3d` spared them under uniform overload, where that seemed to protect nobody. The backlog then waits in the pool, in front of
+every request. In the simulator, at 1.15 times the capacity with retrying clients, goodput was 0 in place of 68 to 80% (two runs each), so it was reverted.
 
 ## Second run, `e6c1518d`
 
@@ -50,19 +51,19 @@ These four have unit tests. Their gains were not measured apart.
 | p99 below 0.5 s after | 18 s | 18 s |
 | Retries | 81,000 | 491,000 |
 
-At 30,000 requests/s the earlier build had the same imbalance and no collapse. That is why earlier local runs missed it.
+Three later runs, at load averages near 100, were saturated before the pause and had little or no goodput: two with `934a6d3d`'s rule, and one with the present one. At 30,000 requests/s the earlier build had the same imbalance and no collapse. That is why earlier local runs missed it.
 
 In the simulator, one of three nodes gets five times its capacity through a shared pool. With early refusal all requests for the others succeed within 0.15 s. Without it, the pool's backlog lasts for seconds after the overload.
 
 Three times the capacity of two nodes, with a pool wait of at most 250 ms, one run each on a machine with a load average of 80 to 130:
 
-| | `05bd33bc` | With early refusal |
+| | `05bd33bc` | `934a6d3d` |
 |---|---|---|
 | Goodput relative to the closed loop | 64% | 74% |
 | Normal after | 2 s | 4 s |
 | Retries | 97,000 | 872,000 |
 
-The noise exceeds the difference in goodput: with first attempts refused at every node, another pair had 56 and 51%.
+The noise exceeds the difference in goodput: with the present rule, another pair had 56 and 51%, with the same times until normal.
 
 ## Credits
 

@@ -34,13 +34,13 @@ func (r *router) getShedding(heldCount int) admission.Shedding {
 		return admission.ShedNone
 	}
 	limit, firstAttemptCount := r.counters.OpenConnections.Load()/4, r.held.firstAttemptCount.Load()
-	totalCount := firstAttemptCount + r.held.retryCount.Load()
-	// scaledCount is the total if every node held as many.
-	switch scaledCount := int64(heldCount * len(*r.nodes.Load())); {
-	case min(scaledCount, totalCount) <= limit:
+	switch {
+	case int64(heldCount*len(*r.nodes.Load())) < limit: // the node is within its share
 		return admission.ShedNone
-	case firstAttemptCount > limit && 2*scaledCount > 3*totalCount: // if all nodes are saturated alike, refusals would only add retries
+	case firstAttemptCount > limit:
 		return admission.ShedAll
+	case firstAttemptCount+r.held.retryCount.Load() > limit:
+		return admission.ShedRetries
 	}
-	return admission.ShedRetries
+	return admission.ShedNone
 }
