@@ -52,5 +52,15 @@ A heap grows only in the last seconds before a collection, and the samples of al
 | Over 40 MB of new resident memory | 207 | 0.15 | 11% |
 | Both | 161 | 0.21 | 12% |
 
-A goroutine now populates the pages that the heap will reach within 2 s, up to the collector's goal. The work is the same, but it holds no latch and no processor of Go's. A node whose load ends before its next collection keeps
-up to 2 s of allocations resident (116 MB in one run at 14,000 requests/s). This machine's faults were cheap that day, 0.24 ms for a huge page, so no local run shows a gain; [full-scale-tail.md](full-scale-tail.md) has the next run's.
+The first version populated the pages that the heap would reach within 2 s, up to the collector's goal. The next run showed its fault: a collection raises the goal at once, so 100 to 240 MB were populated during the sweep.
+We had also assumed that the system call frees its processor, but a call shorter than the monitor thread's period keeps it. That run's backlogs still coincided with collections.
+
+Pages are now populated at a third of the allocation rate, outside any latch. This machine's faults were cheap that day, 0.24 ms for a huge page, so no local run shows a gain, and none was isolated on separate machines.
+
+## What a collection costs
+
+Two execution traces of a two-core node at 24,000 requests/s, with 600 MB live and a heap of 1.6 GB: marking took 45 to 52 ms of CPU time within 100 ms, and sweeping 85 ms in the next 120.
+The sweeper should use only idle time, but requests got 37 ms of every 80 meanwhile, against the 47 that they needed. By Go's source, a runnable sweeper keeps the processors from polling sockets, so requests and credits arrive every 10 ms.
+On separate machines a collection costs about 0.5 core-seconds, and causes a backlog on nodes above about 1.4 of 2 cores.
+
+Not built: polling the links with our own `epoll` between tasks, as the proxy does. A third processor during the sweep would exceed the node's cores.

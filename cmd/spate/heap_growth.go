@@ -7,8 +7,9 @@ import (
 
 const (
 	populateInterval = 100 * time.Millisecond
-	// populateLeadIntervals is how far, at the current allocation rate, resident pages precede the heap.
-	populateLeadIntervals = 20
+	// Pages are populated at 1/populateRateDivisor of the allocation rate. A collection raises the goal at once, and a burst
+	// of faults would coincide with its sweep.
+	populateRateDivisor = 3
 	// populateStepBytes bounds the time for which one call keeps the kernel's lock on the mappings.
 	populateStepBytes = 2 << 20
 	// minPopulatedGoalBytes exceeds the collector's goal on an idle node, whose memory must not rise.
@@ -31,24 +32,27 @@ func readHeapUsage() heapUsage {
 	return usage
 }
 
-// computeResidentBytes returns how much of the heap should be resident. previous is the usage populateInterval before u.
-func (u heapUsage) computeResidentBytes(previous heapUsage) uint64 {
-	return min(u.retained+populateLeadIntervals*(u.allocated-previous.allocated), u.goal)
+// advanceResidentBytes returns how much of the heap should be resident. previous and residentBytes are from populateInterval before u.
+func (u heapUsage) advanceResidentBytes(previous heapUsage, residentBytes uint64) uint64 {
+	residentBytes = max(residentBytes, u.retained)
+	if u.goal < minPopulatedGoalBytes {
+		return residentBytes
+	}
+	return max(residentBytes, min(residentBytes+(u.allocated-previous.allocated)/populateRateDivisor, u.goal))
 }
 
-// populateHeapAhead takes the page faults of a growing heap, which requests would otherwise take while they hold latches. In a virtual
-// machine they cost up to 7 ms each. blocks is the result of mapHeap. It returns once all are resident. See journal/huge-pages.md.
+// populateHeapAhead spreads the page faults of a growing heap over a collector's cycle. Requests would take them all in its last seconds,
+// while they hold latches, at up to 7 ms each in a virtual machine. blocks is the result of mapHeap. See journal/huge-pages.md.
 func populateHeapAhead(blocks []uintptr) {
-	for offset, previous := uint64(0), readHeapUsage(); offset < uint64(len(blocks))*heapBlockBytes; {
+	totalBytes := uint64(len(blocks)) * heapBlockBytes
+	var offset, residentBytes uint64
+	for previous := readHeapUsage(); residentBytes < totalBytes; {
 		time.Sleep(populateInterval)
 		usage := readHeapUsage()
-		end := min(usage.computeResidentBytes(previous), uint64(len(blocks))*heapBlockBytes)
-		if usage.goal < minPopulatedGoalBytes {
-			end = 0
-		}
+		residentBytes = min(usage.advanceResidentBytes(previous, residentBytes), totalBytes)
 		// Go has touched the retained bytes itself.
 		offset = max(offset, usage.retained/populateStepBytes*populateStepBytes)
-		for ; offset+populateStepBytes <= end; offset += populateStepBytes {
+		for ; offset+populateStepBytes <= residentBytes; offset += populateStepBytes {
 			if populatePages(blocks[offset/heapBlockBytes]+uintptr(offset%heapBlockBytes), populateStepBytes) != nil {
 				return // the kernel lacks the feature
 			}

@@ -54,9 +54,11 @@ func TestPopulatedPagesAreResidentAndUnchanged(t *testing.T) {
 	require.EqualValues(t, 7, memory[0])
 }
 
-func TestResidentBytesLeadAllocationsUpToTheGoal(t *testing.T) {
+func TestResidentBytesFollowAllocationsUpToTheGoal(t *testing.T) {
+	const goal = minPopulatedGoalBytes
 	previous := heapUsage{allocated: 1000}
-	require.EqualValues(t, 100, heapUsage{allocated: 1000, retained: 100, goal: 400}.computeResidentBytes(previous))
-	require.EqualValues(t, 100+populateLeadIntervals, heapUsage{allocated: 1001, retained: 100, goal: 400}.computeResidentBytes(previous))
-	require.EqualValues(t, 400, heapUsage{allocated: 2000, retained: 100, goal: 400}.computeResidentBytes(previous))
+	require.EqualValues(t, 100, heapUsage{allocated: 1000, retained: 100, goal: goal}.advanceResidentBytes(previous, 0))
+	require.EqualValues(t, 300, heapUsage{allocated: 1300, retained: 100, goal: goal}.advanceResidentBytes(previous, 200))
+	require.EqualValues(t, goal, heapUsage{allocated: 10 * goal, retained: 100, goal: goal}.advanceResidentBytes(previous, 200))
+	require.EqualValues(t, 100, heapUsage{allocated: 10 * goal, retained: 100, goal: goal - 1}.advanceResidentBytes(previous, 0))
 }
