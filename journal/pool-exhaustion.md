@@ -80,3 +80,4 @@ The noise exceeds the difference in goodput: with the present rule, another pair
 
 - A successor reads its orphans from storage on demand. That dip lasts about 2 s.
 - Retries cost the clients and proxies as much CPU time as the load itself while a backlog lasts.
+- Requests with the same statement and parameters cannot be told from their retries. With only 24 distinct ones, goodput under uniform overload was about half as high.

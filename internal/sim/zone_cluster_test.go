@@ -40,6 +40,8 @@ type zoneLoad struct {
 	hotPercent int
 	// preparesOnce keeps the driver from preparing the increment of one row again after each error.
 	preparesOnce bool
+	// hasUniqueRequests gives each increment of one row a further parameter, by which a proxy can tell its retries from other requests.
+	hasUniqueRequests bool
 }
 
 // zoneRequest is one finished request of a zoneLoad.
@@ -148,14 +150,17 @@ func (load zoneLoad) sendIncrement(pool *pgxpool.Pool, rows []int64) error {
 	defer conn.Release()
 	ctx, cancel = context.WithTimeout(context.Background(), cmp.Or(load.clientTimeout, statementTimeout))
 	defer cancel()
-	const incrementRow = "UPDATE totals SET total = total + 1 WHERE id = $1"
+	incrementRow, arguments := "UPDATE totals SET total = total + 1 WHERE id = $1", []any{rows[0]}
+	if load.hasUniqueRequests {
+		incrementRow, arguments = incrementRow+" AND $2::text IS NOT NULL", append(arguments, fmt.Sprintf("%p", rows))
+	}
 	if load.preparesOnce {
 		if _, err := conn.Conn().Prepare(ctx, incrementRow, incrementRow); err != nil {
 			return err
 		}
 	}
 	if len(rows) == 1 {
-		_, err = conn.Exec(ctx, incrementRow, rows[0])
+		_, err = conn.Exec(ctx, incrementRow, arguments...)
 	} else {
 		_, err = conn.Exec(ctx, "UPDATE totals SET total = total + 1 WHERE id IN ($1, $2)", rows[0], rows[1])
 	}
