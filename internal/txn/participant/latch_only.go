@@ -19,9 +19,10 @@ import (
 const (
 	// maxStartAttempts is the number of latches that a new transaction tries.
 	maxStartAttempts = 4
-	// An operation spins for a row lock at most maxRowSpinCount times, and not behind more than maxSpinQueueLength waiters.
-	maxRowSpinCount    = 2
-	maxSpinQueueLength = 16
+	// An operation spins for a row lock at most maxRowSpinCount times, of which maxIdleSpinCount may see no change in the shard. It does
+	// so behind any number of waiters: once it sleeps, its core starts the next request, which joins them too.
+	maxRowSpinCount  = 16
+	maxIdleSpinCount = 4
 )
 
 // findPartition returns the partition that contains route, or nil. It needs no lock, but only under one is the result current.
@@ -189,15 +190,17 @@ func (p *participant) enterShard(owned *nodestate.Owned) bool {
 
 // runLatchOnlySteps follows enterLatchOnly. It returns no blocker, isMiss or needsCentral.
 func (p *participant) runLatchOnlySteps(op *request, result *wire.Result) blocker {
-	spinCount := 0
+	spinCount, idleSpinCount := 0, 0
 	for len(p.engine.spilling) == 0 { // The keys of a spill count as locked, and the central mutex guards them.
 		next := p.stepPreceding(op, result)
 		switch {
 		case next.isZero() || next.isMiss:
 			return next
-		case spinCount < maxRowSpinCount && p.isLockedBriefly(next.entry):
+		case spinCount < maxRowSpinCount && idleSpinCount < maxIdleSpinCount && p.isLockedBriefly(next.entry):
 			spinCount++
-			p.spinUntilCommit()
+			if hasChanged := p.spinUntilChange(); !hasChanged {
+				idleSpinCount++
+			}
 		case !next.hasChangedLatch:
 			return blocker{needsCentral: true}
 		}
@@ -208,19 +211,20 @@ func (p *participant) runLatchOnlySteps(op *request, result *wire.Result) blocke
 // isLockedBriefly reports whether the holder of entry, which may be nil, is probably running on another core and about to commit.
 func (p *participant) isLockedBriefly(entry *locktable.Entry) bool {
 	owner := entry.GetExclusiveOwner()
-	if owner == nil || owner.GetState() != locktable.Open || !p.shard.isContended() || entry.CountWaiters() > maxSpinQueueLength {
+	if owner == nil || owner.GetState() != locktable.Open || !p.shard.isContended() {
 		return false
 	}
 	holder := getParticipant(owner).local
 	return holder != nil && holder.isShortLived
 }
 
-// spinUntilCommit releases the latch until the next commit in p.shard, or for about as long as sleeping and waking would take.
-func (p *participant) spinUntilCommit() {
+// spinUntilChange releases the latch until the next change in p.shard, or for about as long as sleeping and waking would take.
+func (p *participant) spinUntilChange() (hasChanged bool) {
 	changeCount := p.shard.changeCount.Load()
 	p.releaseLatch()
 	spinlock.SpinWhileEqual(&p.shard.changeCount, changeCount)
 	p.acquireLatch(p.shard)
+	return p.shard.changeCount.Load() != changeCount
 }
 
 // runLocalOperation runs an operation of the coordinator on this node. The caller holds no lock.
