@@ -46,6 +46,39 @@ All but the last row: 90.4 to 83.0 µs per request (8%), in one run of 40 s with
 | Before: objects; KB | 39; 5.1 | 8.8; 1.9 | 11; 2.4 | 84; 22.4 |
 | After | 30; 4.1 | 4.8; 0.8 | 6.9; 1.3 | 58; 12.1 |
 
+### On separate machines
+
+One run before and one after these changes, on different hosts and with other changes too; 60 s at the peak, per request:
+
+| | Node CPU, µs | Its allocations; KB | Proxy CPU, µs | Its packets to nodes |
+|---|---|---|---|---|
+| Before | 110 | 33; 8.2 | 38 | 0.47 |
+| After | 113 | 24; 5.4 | 38 | 0.32 |
+
+So the counts fell and **the time did not**. Allocation and collection went from 7.7 to 4.4% of a node, and SQL, which these changes do not touch, from 12 to 15%.
+Whether the hosts were slower was not isolated.
+
+### Against PostgreSQL
+
+The uniform stress mix in a closed loop, in turn on the busy machine: PostgreSQL 18 with 16 clients took 267 and 211 µs per request, and two one-core nodes with all other
+roles 91 and 100 µs. That is 3.0 and 2.1 times the transactions per CPU-second.
+
+## One row under an exclusive lock
+
+With `hotrow --exact --span`, a two-core node completed no more than a one-core node, for twice the CPU time. A request spun twice for the lock, and each step of the holder under
+the central mutex ended one spin. It then slept, its core started the next request, and so the admission queue became thousands of lock waiters. Behind 16 of them nobody spun at all.
+A request now spins up to 16 times behind any queue, and stops after 4 spins without a change in the shard.
+
+| Thousands per second, with the p99 in ms; two runs in turn on the busy machine | `--exact --span` | `--exact` |
+|---|---|---|
+| Before | 24 (605), 25 (564) | 75 (83), 73 (94) |
+| One core | 28 (286), 26 (369) | 61 (110), 58 (108) |
+| 16 spins behind any queue | 35 (200), 34 (240) | 72 (93), 70 (106) |
+| Before, under more load from other processes | 26 (573), 19 (710) | 57 (169), 52 (270) |
+| With the limit of 4 (kept), at that time | 29 (213), 28 (244) | 57 (139), 73 (97) |
+
+Seven contended scripts of `benchmarks/contention` changed by −3 to +6% in runs of 4 s. The cost is up to 40 µs for a request whose lock's holder waits for storage or another node.
+
 ## What failed
 
 | Attempt | Result |
