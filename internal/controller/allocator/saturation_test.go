@@ -56,3 +56,24 @@ func TestSaturatedClusterSplitsOnlyNewHotRanges(t *testing.T) {
 	c.reportEarlyBurst(0)
 	require.Equal(t, c.now, c.tracker.ranges[1].burstAt)
 }
+
+// The first node completes as much as half of the others, but also has a backlog of retries.
+func TestNodeThatRefusesRetriesAtTargetLoadShedsRanges(t *testing.T) {
+	c := newUniformCluster(t, 8, 8)
+	var plan []Reshape
+	for reportIndex := 0; reportIndex < 60 && len(plan) == 0; reportIndex++ {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		for index := range c.state.Nodes {
+			requests := &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000}
+			if index == 0 && reportIndex >= 40 {
+				requests.RefusedCount, requests.QueueDelayNanos = 10_000, int64(400*time.Millisecond)
+			}
+			c.observeNode(index, 400, 0.65-0.15*float64(index%2), requests)
+		}
+		plan = c.applyPlan()
+	}
+	require.InDelta(t, 160, len(plan), 80)
+	for _, reshape := range plan {
+		require.EqualValues(t, 1, reshape.Inputs[0].Owner)
+	}
+}

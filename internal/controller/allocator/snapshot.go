@@ -209,6 +209,7 @@ func (t *Tracker) TakeSnapshot(now time.Time, state *cluster.State, isHealthy fu
 		node.spreadLoad(t.nodes[node.ID].unattributedLoad / t.getCoverage(now))
 	}
 	snapshot.computeMeans(joiningCount)
+	t.raiseRefusingLoads(snapshot)
 	t.prepareStages(snapshot, joiningCount)
 	if snapshot.isBackgroundDue && 2*snapshot.meanLoad > t.config.TargetUtilization {
 		for _, node := range snapshot.Nodes { // its share may have been in transit when it joined
