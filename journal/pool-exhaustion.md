@@ -39,6 +39,13 @@ With those changes, 12 of 38 nodes were cut off. Goodput was 70% at once, 26% in
 
 These four have unit tests. Their gains were not measured apart.
 
+## Third run, `776061ed`
+
+13 of 41 nodes were cut off. Goodput was 50% in the fourth and fifth second, 60% in the sixth, 88% after 11 s and 99% after 23 s. The arrival of new nodes no longer lowered it. This build still had `934a6d3d`.
+
+Four survivors kept their backlog for 10 s beside new nodes with room. They used only 1.3 of 2 cores once their machines were busy, and their retries no longer counted as arrivals. So a node that refused 190,000 requests/s
+probably had about the mean load, and got little relief. Such a node now counts with 1.5 times the mean. That is not measured on real nodes. In the policy simulator's noisy trace it costs 109 moves in place of 60, and 5.3% delayed requests in place of 4.9%.
+
 ## One machine
 
 `scripts/measure-zone-loss --rate 54000`: two of six one-core nodes and the active controller are paused, which leaves the others saturated until the replacements serve. One run each on a busy machine; both histories passed.
