@@ -70,3 +70,20 @@ func TestLockingReadsPreventFirstConflict(t *testing.T) {
 		second.requireRows(changeOther)
 	})
 }
+
+func TestReaderThatSharesStatementWithFailedWriterKeepsItsSnapshot(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		// Both transactions start with the same statement, so they have the same coordinator.
+		const readOrders = "SELECT total FROM counters WHERE id = 1"
+		writer := s.openSession("BEGIN", readOrders, readStock)
+		s.openSession(changeStock)
+		writer.requireSQLState("40001", placeOrder+"; COMMIT")
+		writer.requireRows("ROLLBACK")
+
+		reader := s.openSession("BEGIN", readOrders, contactAllNodes)
+		expected := s.openSession().requireRows(readStock)
+		s.openSession(placeOrder, changeStock)
+		require.Equal(t, expected, reader.requireRows(readStock))
+		reader.requireRows("COMMIT")
+	})
+}

@@ -26,8 +26,13 @@ func (t *Txn) isConflictVisible() bool {
 	return t.hasConfirmed && (t.statistics.HasWrites || t.statistics.UpdatedIndexes != 0)
 }
 
-// mayOwnerLock returns MayLock for a read without a lock. A locking read advances the snapshot, which must not fail a transaction that
-// may never write.
+// mayLearnLock reports whether a read may lock because of the conflicts of other transactions. A locking read advances the snapshot and
+// can deadlock, which must not fail a transaction that may never write.
+func (t *Txn) mayLearnLock() bool {
+	return !t.hasConfirmed || t.statistics.HoldsLocks() || t.hasNothingToValidate()
+}
+
+// mayOwnerLock returns MayLock for a read without a lock. It is stricter than mayLearnLock, because any statement can meet the row.
 func (t *Txn) mayOwnerLock(options *kv.ReadOptions) bool {
 	return t.options.IsInteractive && t.mayWrite && options.Mode == kv.Snapshot && t.interceptors.IsUnscoredSite(options.Site) &&
 		(t.statistics.HasWrites || t.hasNothingToValidate())
@@ -43,7 +48,7 @@ func (t *Txn) chooseImplicitLock(options *kv.ReadOptions, span keys.Span) wire.O
 		return wire.Operation_NO_LOCK
 	case t.mayWrite && t.interceptors.IsLockingSite(options.Site):
 		return wire.Operation_UPDATE_LOCK
-	case t.options.IsInteractive && t.mayWrite && !t.options.LockReads:
+	case t.options.IsInteractive && t.mayWrite && !t.options.LockReads && (t.options.LocksAllSites || t.mayLearnLock()):
 		lock := t.interceptors.ChooseInteractiveLock(options.Site, t.options.LocksAllSites)
 		if isExistenceCheck {
 			lock = min(lock, wire.Operation_SHARED_LOCK)
