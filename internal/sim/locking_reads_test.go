@@ -87,3 +87,53 @@ func TestReaderThatSharesStatementWithFailedWriterKeepsItsSnapshot(t *testing.T)
 		reader.requireRows("COMMIT")
 	})
 }
+
+// startActiveWriter runs write in a transaction that stays active for duration, and then commits.
+func (s *sqlScenario) startActiveWriter(write string, duration time.Duration) pendingCall {
+	writer := s.openSession("BEGIN", write)
+	return startCall(func() (err error) {
+		for end := time.Now().Add(duration); err == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			_, err = writer.fetchRows(readStock)
+		}
+		if err == nil {
+			_, err = writer.fetchRows("COMMIT")
+		}
+		return err
+	})
+}
+
+func TestSharedLearnedLockWaitsForHolderOfOldLocks(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("SET spate.locking_reads = on", "BEGIN")
+		writer := s.startActiveWriter(changeStock, 2*time.Second)
+		time.Sleep(1700 * time.Millisecond)
+		require.Equal(t, "[1]", reader.requireRows(readStock))
+		reader.requireRows(placeOrder + "; COMMIT")
+		require.NoError(t, writer.wait(t))
+	})
+}
+
+func TestSharedLearnedLockLastsAlthoughOtherLocksAreOld(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("SET spate.locking_reads = on", "BEGIN", "INSERT INTO counters VALUES (-1, 0)")
+		time.Sleep(1500 * time.Millisecond)
+		reader.requireRows("SELECT total FROM counters WHERE id = -2")
+		insertion := s.openSession().startScript("SELECT pg_sleep(0.2); INSERT INTO counters VALUES (-2, 0)")
+		time.Sleep(600 * time.Millisecond)
+		reader.requireRows("COMMIT")
+		require.NoError(t, insertion.wait(t))
+	})
+}
+
+func TestLockingReadsOfManyRowsWaitOnceForLongWriter(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("INSERT INTO counters SELECT id, 0 FROM generate_series(3, 20) id", "SET spate.locking_reads = on", "BEGIN")
+		writer := s.startActiveWriter("UPDATE counters SET total = total * 2 + 1", 8*time.Second)
+		startedAt := time.Now()
+		require.Equal(t, "[0]", reader.requireRows("SELECT sum((SELECT total FROM counters WHERE id = n)) FROM generate_series(0, 20) n"))
+		require.Less(t, time.Since(startedAt), 2*time.Second)
+		reader.requireRows("COMMIT")
+		time.Sleep(8 * time.Second)
+		require.NoError(t, writer.wait(t))
+	})
+}

@@ -26,15 +26,16 @@ func (t *Txn) isConflictVisible() bool {
 	return t.hasConfirmed && (t.statistics.HasWrites || t.statistics.UpdatedIndexes != 0)
 }
 
-// mayLearnLock reports whether a read may lock because of the conflicts of other transactions. A locking read advances the snapshot and
-// can deadlock, which must not fail a transaction that may never write.
-func (t *Txn) mayLearnLock() bool {
-	return !t.hasConfirmed || t.statistics.HoldsLocks() || t.hasNothingToValidate()
+// mayLockInteractively reports whether ChooseInteractiveLock applies. A locking read advances the snapshot and can deadlock, which must
+// not fail a transaction that may never write, unless its client has asked for that.
+func (t *Txn) mayLockInteractively() bool {
+	return t.options.IsInteractive && t.mayWrite && !t.hasAbandonedLock &&
+		(t.options.LocksAllSites || !t.hasConfirmed || t.statistics.HoldsLocks() || t.hasNothingToValidate())
 }
 
-// mayOwnerLock returns MayLock for a read without a lock. It is stricter than mayLearnLock, because any statement can meet the row.
+// mayOwnerLock returns MayLock for a read without a lock. Its condition is stricter, because any statement can meet the row.
 func (t *Txn) mayOwnerLock(options *kv.ReadOptions) bool {
-	return t.options.IsInteractive && t.mayWrite && options.Mode == kv.Snapshot && t.interceptors.IsUnscoredSite(options.Site) &&
+	return t.mayLockInteractively() && options.Mode == kv.Snapshot && t.interceptors.IsUnscoredSite(options.Site) &&
 		(t.statistics.HasWrites || t.hasNothingToValidate())
 }
 
@@ -48,7 +49,7 @@ func (t *Txn) chooseImplicitLock(options *kv.ReadOptions, span keys.Span) wire.O
 		return wire.Operation_NO_LOCK
 	case t.mayWrite && t.interceptors.IsLockingSite(options.Site):
 		return wire.Operation_UPDATE_LOCK
-	case t.options.IsInteractive && t.mayWrite && !t.options.LockReads && (t.options.LocksAllSites || t.mayLearnLock()):
+	case !t.options.LockReads && t.mayLockInteractively():
 		lock := t.interceptors.ChooseInteractiveLock(options.Site, t.options.LocksAllSites)
 		if isExistenceCheck {
 			lock = min(lock, wire.Operation_SHARED_LOCK)

@@ -128,6 +128,7 @@ func (t *Txn) recordResult(result *wire.Result) {
 	t.isContended = t.isContended || result.IsContended
 	t.skippingScans.hasSkippedRow = t.skippingScans.hasSkippedRow || result.HasSkippedRow
 	t.db.scoreConflict(result, t.isConflictVisible())
+	t.hasAbandonedLock = t.hasAbandonedLock || result.HasAbandonedLock
 	if result.LockedSite != 0 {
 		t.hasRequestedRowLock = true
 		t.interceptors.RecordOwnerLock(kv.ReadSite(result.LockedSite))

@@ -62,6 +62,8 @@ type Txn struct {
 	hasPinnedLocks, hasRequestedRowLock bool
 	// hasUpdateLock is set once a Snapshot read has asked for an update lock.
 	hasUpdateLock bool
+	// hasAbandonedLock is set once a result has had HasAbandonedLock. Each further locking read could wait as long for the same holder.
+	hasAbandonedLock bool
 	// mayWrite is the argument of AllowLearnedLocks.
 	mayWrite bool
 	// mayHaveLostLocks is set if a read since the last Confirm went to a partition's new owner. The old one may have ended

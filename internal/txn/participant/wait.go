@@ -191,7 +191,7 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		return p.waitForStorage(ctx, op, result, wait)
 	}
 	if op.ImplicitLock != wire.Operation_NO_LOCK && p.mustReadWithoutLock(op, wait) {
-		op.ImplicitLock = wire.Operation_NO_LOCK
+		op.ImplicitLock, result.HasAbandonedLock = wire.Operation_NO_LOCK, time.Since(wait.startedAt) >= idleTimeout
 		return nil
 	}
 	switch next.request.Mode {

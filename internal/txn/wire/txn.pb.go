@@ -1444,6 +1444,8 @@ type Result struct {
 	ConflictSite uint32 `protobuf:"varint,50,opt,name=conflict_site,json=conflictSite,proto3" json:"conflict_site,omitempty"`
 	// The site of a read that has taken a lock because of may_lock.
 	LockedSite uint32 `protobuf:"varint,52,opt,name=locked_site,json=lockedSite,proto3" json:"locked_site,omitempty"`
+	// A read has stopped waiting for its implicit lock after a second.
+	HasAbandonedLock bool `protobuf:"varint,53,opt,name=has_abandoned_lock,json=hasAbandonedLock,proto3" json:"has_abandoned_lock,omitempty"`
 	// A remote participant depends on a transaction that is not known to be prepared on all its nodes.
 	HasPartialDependency bool `protobuf:"varint,51,opt,name=has_partial_dependency,json=hasPartialDependency,proto3" json:"has_partial_dependency,omitempty"`
 	// The participant has waited for a lock, or follows a prepared transaction.
@@ -1670,6 +1672,13 @@ func (x *Result) GetLockedSite() uint32 {
 		return x.LockedSite
 	}
 	return 0
+}
+
+func (x *Result) GetHasAbandonedLock() bool {
+	if x != nil {
+		return x.HasAbandonedLock
+	}
+	return false
 }
 
 func (x *Result) GetHasPartialDependency() bool {
@@ -2652,7 +2661,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\x9d\v\n" +
+	" \x01(\bR\fisAnnotation\"\xcb\v\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -2682,7 +2691,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\rupgraded_site\x18\x15 \x01(\rR\fupgradedSite\x12#\n" +
 	"\rconflict_site\x182 \x01(\rR\fconflictSite\x12\x1f\n" +
 	"\vlocked_site\x184 \x01(\rR\n" +
-	"lockedSite\x124\n" +
+	"lockedSite\x12,\n" +
+	"\x12has_abandoned_lock\x185 \x01(\bR\x10hasAbandonedLock\x124\n" +
 	"\x16has_partial_dependency\x183 \x01(\bR\x14hasPartialDependency\x12!\n" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
 	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\x12&\n" +

@@ -365,6 +365,7 @@ func (m *Result) CloneVT() *Result {
 	r.UpgradedSite = m.UpgradedSite
 	r.ConflictSite = m.ConflictSite
 	r.LockedSite = m.LockedSite
+	r.HasAbandonedLock = m.HasAbandonedLock
 	r.HasPartialDependency = m.HasPartialDependency
 	r.IsContended = m.IsContended
 	r.HasMovedPartition = m.HasMovedPartition
@@ -1931,6 +1932,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.HasAbandonedLock {
+		i--
+		if m.HasAbandonedLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.LockedSite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedSite))
 		i--
@@ -3494,6 +3507,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.LockedSite != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockedSite))
+	}
+	if m.HasAbandonedLock {
+		n += 3
 	}
 	if len(m.Further) > 0 {
 		for _, e := range m.Further {
@@ -7688,6 +7704,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbandonedLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbandonedLock = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Further", wireType)
@@ -13036,6 +13072,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbandonedLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbandonedLock = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Further", wireType)
