@@ -45,7 +45,7 @@ TPC-C was not run.
 
 A locking read advances the snapshot, which can fail a transaction that would never have written. The first version locked in `COPY TO`, and `TestReadersSurviveScalingBothWays` failed.
 Now only a transaction of several requests locks, only the conflict of a writer counts, and an owner locks only for a transaction that has written or has read nothing else.
-A reader that shares its statement with failed writers can still get such a `40001`.
+A reader that shared its statement with failed writers [still failed](bug-learned-locks-fail-readers.md), and a query could [wait for each row](bug-locking-reads-wait-per-row.md).
 
 `TestColumnsBeyond62ConflictOnlyWithThemselves` repeats a conflict, so its reads began to lock. A read under an implicit lock was validated for all columns beyond the 62nd,
 not for those that it used. That had also been true of retries.
