@@ -156,8 +156,8 @@ func TestOverloadedNodeIsRelievedAlthoughEveryMoveAddsExchanges(t *testing.T) {
 	}
 	c.runLoad(1920, 20*time.Second)
 	require.Len(t, c.loads, 4)
-	require.Less(t, c.getHighestLoad(), 0.8, "one node has 0.86")
-	require.LessOrEqual(t, c.planCount, 3)
+	require.Less(t, c.getHighestLoad(), 0.6, "one node has 0.86")
+	require.LessOrEqual(t, c.planCount, 4)
 }
 
 // While transactions wait in a lock queue, none ends, so no sample arrives.

@@ -120,6 +120,9 @@ func (p *planner) getGain(moved []*segment, target *Node) float64 {
 	var increase, minWeight float64
 	if p.reason == ReasonNewNode || p.reason == ReasonOverload {
 		minWeight = min(p.meanRangeWeight, p.config.getMinChildLoad(target.Cores)/4)
+		if source := moved[0].node; p.needsRelief(source) { // all of its ranges may be colder than the average
+			minWeight = min(minWeight, p.getWeight(source.usage)/float64(source.RangeCount))
+		}
 	}
 	for _, change := range changes {
 		increase += p.getCostIncrease(change.node, change.usage)

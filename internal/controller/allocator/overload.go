@@ -4,7 +4,11 @@ import (
 	"time"
 
 	"spate/internal/base/decay"
+	"spate/internal/controller/load"
 )
+
+// A load lasts once minAboveLimitShare of the recent reports show it, which takes about 3 s. See journal/slow-machine.md.
+const minAboveLimitShare = 0.8
 
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
 // time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
@@ -12,6 +16,8 @@ import (
 type overloadDetector struct {
 	// limit is a load per core.
 	limit float64
+	// lastingLimit is the lower limit for a load that lasts, as opposed to one that a stall or a collection adds.
+	lastingLimit float64
 	// recentCount counts rebalancings, with a decay over returnDelay from rebalancedAt.
 	recentCount  float64
 	rebalancedAt time.Time
@@ -24,6 +30,12 @@ type overloadDetector struct {
 func (d *overloadDetector) setLimit(now time.Time, meanUtilization, targetUtilization float64) {
 	margin := 3*handoffCost - decay.Apply(2*handoffCost, now.Sub(d.nodeAddedAt), returnDelay/2)
 	d.limit = max((1+handoffCost)*meanUtilization, (1+margin)*targetUtilization)
+	d.lastingLimit = getLastingLimit(meanUtilization, targetUtilization)
+}
+
+// getLastingLimit returns the load per core above which a node lacks the CPU time for a garbage collection, and others have it.
+func getLastingLimit(meanUtilization, targetUtilization float64) float64 {
+	return max((1+handoffCost)*meanUtilization, targetUtilization)
 }
 
 // getThreshold rises with each recent rebalancing in the cluster. Its pauses leave backlogs on any node, which would
@@ -49,6 +61,11 @@ func (d *overloadDetector) observe(node *nodeHistory, interval time.Duration) {
 	if node.ReportedAt.Sub(node.transferredAt) < cooldown {
 		return
 	}
+	var isAbove float64
+	if node.Served/node.Cores > d.lastingLimit && !node.hasDominantRange { // moving its other ranges would gain little
+		isAbove = 1
+	}
+	decay.UpdateAverage(&node.aboveLimitShare, isAbove, interval, load.SlowTimeConstant)
 	excess := (node.Served+node.Waiting)/node.Cores/d.limit - 1
 	node.excessSeconds = min(max(node.excessSeconds+excess*interval.Seconds(), 0), d.getThreshold(node.ReportedAt))
 }
@@ -58,5 +75,5 @@ func (d *overloadDetector) isOverloaded(node *nodeHistory) bool {
 	if node.IsSaturated && node.IsRefusing && node.excessSeconds >= cooldown.Seconds()/10 {
 		return true
 	}
-	return node.excessSeconds >= d.getThreshold(node.ReportedAt)
+	return node.excessSeconds >= d.getThreshold(node.ReportedAt) || node.aboveLimitShare >= minAboveLimitShare
 }

@@ -109,3 +109,26 @@ func TestUnevenSizesMoveNothingInBusyCluster(t *testing.T) {
 		require.Empty(t, c.applyPlan())
 	}
 }
+
+// The first node has 1.3 times the target load, long after the last node has joined.
+func TestLastingModerateExcessIsLevelled(t *testing.T) {
+	c := newUniformCluster(t, 4, 4)
+	report := func(reportCount int, firstUtilization float64) (moveCount int) {
+		for range reportCount {
+			c.now = c.now.Add(cluster.HeartbeatInterval)
+			for index, utilization := range []float64{firstUtilization, 0.6, 0.6, 0.6} {
+				c.observeNode(index, 400, utilization, &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000})
+			}
+			if moveCount = len(c.applyPlan()); moveCount > 0 {
+				break
+			}
+		}
+		return moveCount
+	}
+	require.Zero(t, report(1, 0.6))
+	c.now = c.now.Add(2 * returnDelay)
+	require.Zero(t, report(100, 0.6))
+	require.Zero(t, report(10, 0.85), "a collection")
+	require.Zero(t, report(50, 0.6))
+	require.Greater(t, report(80, 0.81), 40)
+}

@@ -115,7 +115,7 @@ func (p *planner) spreadBursts() {
 }
 
 func (p *planner) isAboveMean(node *Node) bool {
-	return node.Load > (1+handoffCost)*max(p.meanLoad, p.targetUtilization)*node.Cores
+	return node.Load > getLastingLimit(p.meanLoad, p.targetUtilization)*node.Cores
 }
 
 func (p *planner) needsRelief(node *Node) bool { return node.isOverloaded && p.isAboveMean(node) }

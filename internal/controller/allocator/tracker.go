@@ -99,6 +99,10 @@ type nodeHistory struct {
 	unattributedLoad float64
 	// excessSeconds is the cumulative sum of overloadDetector.
 	excessSeconds float64
+	// aboveLimitShare is the average share of reports above overloadDetector.lastingLimit.
+	aboveLimitShare float64
+	// hasDominantRange reports that one range had three quarters of the operations of the latest report.
+	hasDominantRange bool
 	// pausedShare is the average share of time without CPU, and slowAt when that last made the node slow.
 	pausedShare float64
 	slowAt      time.Time
@@ -210,6 +214,7 @@ func (t *Tracker) observeRanges(now time.Time, node *nodeHistory, heartbeat *clu
 		totalCount += partition.OperationCount
 		highestCount = max(highestCount, partition.OperationCount)
 	}
+	node.hasDominantRange = 4*highestCount > 3*totalCount
 	operationLoad, unattributedLoad := node.GetOperationCost()/interval.Seconds(), node.Unserved
 	if 4*highestCount > totalCount {
 		operationLoad += node.Unserved / float64(totalCount)
@@ -339,7 +344,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 func (t *Tracker) recordTransfer(now time.Time, id uint64) {
 	if node := t.nodes[id]; node != nil {
 		node.transferredAt = now
-		node.excessSeconds = 0
+		node.excessSeconds, node.aboveLimitShare = 0, 0
 		node.unattributedLoad = 0
 	}
 }
