@@ -13,7 +13,7 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix
 | Locks and commits | [claims-in-unindexed-order](claims-in-unindexed-order.md), [transaction-packages](transaction-packages.md), [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [queue-rule](queue-rule.md), [proofs-under-locks](proofs-under-locks.md), [implicit-locks](implicit-locks.md), [locking-reads](locking-reads.md), [requested-locks](requested-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [counter-algebra](counter-algebra.md), [long-waits-on-hot-rows](long-waits-on-hot-rows.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
 | Partitions and files | [blobs](blobs.md), [index-levels](index-levels.md), [partition-layers](partition-layers.md), [sorted-file-format](sorted-file-format.md), [compressed-pages](compressed-pages.md), [packed-reads](packed-reads.md), [concurrent-reads](concurrent-reads.md), [tiered-compaction](tiered-compaction.md), [compaction-scheduling](compaction-scheduling.md), [cold-reads](cold-reads.md), [aged-reads](aged-reads.md), [cache-eviction](cache-eviction.md), [disk-cache](disk-cache.md), [cache-scaling](cache-scaling.md), [file-marking](file-marking.md), [bulk-load](bulk-load.md), [backup](backup.md), [history](history.md), [logical-replication](logical-replication.md) |
 | Moves | [mass-handoff](mass-handoff.md), [batched-release](batched-release.md), [drain-polling](drain-polling.md), [swamped-node](swamped-node.md), [mass-scale-in](mass-scale-in.md), [hot-shift](hot-shift.md), [open-transactions-in-moves](open-transactions-in-moves.md) |
-| Balancing and autoscaling | [allocator](allocator.md), [sampled-placement](sampled-placement.md), [overload-test](overload-test.md), [ramp-moves](ramp-moves.md), [slow-node](slow-node.md), [announced-sale](announced-sale.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md), [colocated-entries](colocated-entries.md) |
+| Balancing and autoscaling | [allocator](allocator.md), [sampled-placement](sampled-placement.md), [overload-test](overload-test.md), [ramp-moves](ramp-moves.md), [slow-node](slow-node.md), [slow-machine](slow-machine.md), [announced-sale](announced-sale.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md), [colocated-entries](colocated-entries.md) |
 | Overload and memory | [admission](admission.md), [credits](credits.md), [pool-exhaustion](pool-exhaustion.md), [long-statements](long-statements.md), [node-memory](node-memory.md) |
 | CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [request-path](request-path.md), [engine-mutex](engine-mutex.md), [engine-latches](engine-latches.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md), [huge-pages](huge-pages.md), [node-cores](node-cores.md) |
 | Object storage | [unsafe-stores](unsafe-stores.md), [s3-behaviour](s3-behaviour.md), [endpoint-cascade](endpoint-cascade.md), [storage-layout](storage-layout.md), [storage-recovery](storage-recovery.md), [storage-cpu](storage-cpu.md), [storage-wakeups](storage-wakeups.md), [storage-space](storage-space.md), [storage-throttle](storage-throttle.md), [storage-overload](storage-overload.md), [storage-zones](storage-zones.md) |

@@ -19,9 +19,16 @@ Bursts on the pieces are ignored. Each node reports its own first, so every piec
 
 ## Figures
 
-One run each on a busy machine. The step to 100,000 requests/s has not been run.
+One run each on a busy machine.
 
     SPREAD=1 scripts/measure-hot-shows 6 --profile step --base-rate 1000 --rate 15000 --lead 8s --ramp 1s --duration 6s --tail 500ms \
         --hot-interval 8s --hot-share 0.85 --connections 2000 --partitions 128
 
 The show's p99 in its first second was 52 ms, and 112 ms without `SPREAD`.
+
+A step from 3,000 to 100,000 requests/s in 1 s, with 85% for one cold show. `c3a47332`, one-core nodes on 32 idle cores, three unchecked runs:
+
+| | Result |
+|---|---|
+| Announced, 20 nodes: p99 of the step's second; worst window, ms | 62, 72, 78; 73, 98, 165. The last two are the end of the peak. |
+| Unannounced, from 4 nodes with a start delay of 10 s | 24 nodes serve 11 to 12 s after the step. 10 s later the p99 is still 3.5 s or more: the generator's queue holds 5 s of requests, and the machine has little capacity beyond the peak. |
