@@ -109,3 +109,38 @@ func TestSearchForAFrequentTokenBecomesAScan(t *testing.T) {
 		require.Contains(t, strings.Join(c.mustRun(t, query), ""), expectedScan, tag)
 	}
 }
+
+func TestRowSecurityActiveReportsWhetherItApplies(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE ROLE owner", "CREATE ROLE reader", "CREATE TABLE secrets (id int)", "ALTER TABLE secrets OWNER TO owner")
+	for _, step := range []struct{ action, expected string }{{"NO FORCE", "fff"}, {"ENABLE", "fft"}, {"FORCE", "ftt"}, {"DISABLE", "fff"}} {
+		c.mustRun(t, "SET ROLE spate")
+		c.mustRun(t, "ALTER TABLE secrets "+step.action+" ROW LEVEL SECURITY")
+		for index, role := range []string{"spate", "owner", "reader"} {
+			c.mustRun(t, "SET ROLE "+role)
+			for _, argument := range []string{"'secrets'", "'secrets'::regclass"} {
+				require.Equal(t, []string{step.expected[index : index+1]}, c.mustRun(t, "SELECT row_security_active("+argument+")"), "%s, role %s", step.action, role)
+			}
+		}
+	}
+}
+
+func TestSystemColumnOfAnInnerTableIsNotTakenFromAnOuterRow(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE stock (id int PRIMARY KEY)")
+	for _, text := range []string{
+		"INSERT INTO stock VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING (SELECT count(*) FROM stock WHERE xmax = 0)",
+		"SELECT (SELECT tableoid FROM stock) FROM pg_class",
+	} {
+		requireCode(t, sqlerr.FeatureNotSupported, c.run(text), text)
+	}
+	require.Equal(t, []string{"t"}, c.mustRun(t, "INSERT INTO stock VALUES (1) RETURNING (SELECT xmax = 0 FROM generate_series(1, 1))"))
+}
+
+// Unicode 16 added U+A7CB as the upper case of U+0264.
+func TestTrigramsUseTheCaseMappingOfILIKE(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE EXTENSION pg_trgm", "CREATE TABLE shows (id int PRIMARY KEY, title text)",
+		"CREATE INDEX ON shows USING gin (title gin_trgm_ops)", "INSERT INTO shows VALUES (1, 'ab\uA7CBcd')",
+		"INSERT INTO shows SELECT n, n FROM generate_series(2, 500) n", "ANALYZE shows")
+	query := "SELECT id FROM shows WHERE title ILIKE '%ab\u0264cd%'"
+	require.Contains(t, strings.Join(c.mustRun(t, "EXPLAIN "+query), ""), "Inverted Index Scan")
+	require.Equal(t, []string{"1"}, c.mustRun(t, query))
+}

@@ -166,8 +166,14 @@ func (s *scope) findColumn(names []string, location int32) *tree.Expression {
 		}
 		return s.findColumnIn(owner, []*relation{source}, names[last], location)
 	}
+	hasInnerTable := false
 	for owner := s; owner != nil; owner = owner.parent {
-		if found := s.findColumnIn(owner, owner.listUnqualified(), names[0], location); found != nil {
+		relations := owner.listUnqualified()
+		if hasInnerTable && slices.ContainsFunc(relations, func(r *relation) bool { return r.hasSystemColumn(names[0]) }) {
+			panic(s.newUndefinedColumn(names, location)) // In PostgreSQL it is the inner table's.
+		}
+		hasInnerTable = hasInnerTable || slices.ContainsFunc(relations, func(r *relation) bool { return r.schema != "" })
+		if found := s.findColumnIn(owner, relations, names[0], location); found != nil {
 			if owner.level != s.level {
 				s.holdUsedRowTypes() // a new column of an inner table would capture the name
 			}
@@ -178,6 +184,10 @@ func (s *scope) findColumn(names []string, location int32) *tree.Expression {
 		return s.newWholeRow(owner, source)
 	}
 	return nil
+}
+
+func (r *relation) hasSystemColumn(name string) bool {
+	return slices.ContainsFunc(r.systemColumns, func(column tree.Column) bool { return column.Name == name })
 }
 
 func (s *scope) listUnqualified() []*relation {

@@ -304,7 +304,6 @@ func (r registry) defineFixedAnswers() {
 	r.define("pg_tablespace_location", types.Text, returnConstant(""), "oid")
 	r.define("pg_size_pretty", types.Text, formatSize, "int8")
 	r.define("shobj_description", types.Text, withObject(func(_ call, database *catalog.Database) any { return getOptional(database.Comment) }), "oid name")
-	r.define("row_security_active", types.Bool, returnConstant(false), "oid", "text")
 	r.define("pg_is_in_recovery", types.Bool, returnConstant(false), "")
 	r.define("pg_collation_is_visible", types.Bool, returnConstant(true), "oid")
 	r.define("pg_encoding_to_char", types.Name, func(c call) any {

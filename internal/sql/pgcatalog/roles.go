@@ -136,6 +136,16 @@ func (r registry) defineRoleFunctions() {
 			func(column *catalog.Column) bool { return int(column.ID) == number })
 	}, "text int2 text", "oid int2 text")
 	r.definePrivilegeTest("pg_has_role", call.testRole, "name text", "oid text")
+	r.define("row_security_active", types.Bool, func(c call) any { return c.testRowSecurity(false) }, "oid")
+	r.define("row_security_active", types.Bool, func(c call) any { return c.testRowSecurity(true) }, "text")
+}
+
+func (c call) testRowSecurity(isNamed bool) any {
+	oid, err := c.resolvePrivilegeTarget("table", isNamed)
+	if err != nil {
+		return err
+	}
+	return c.Access.CheckRowSecurity(c.Catalog.GetObject(oid)) != nil
 }
 
 // definePrivilegeTest also defines each signature with a role as the first argument, which test does not receive.

@@ -17,6 +17,9 @@ import (
 // maxBufferedEntries bounds the entries that a TokenScan holds for all its tokens, beyond one for each.
 const maxBufferedEntries = 16384
 
+// maxSpansPerRead bounds the tokens of one read. The owner scans their spans without yielding, and an empty span does not fill its reply.
+const maxSpansPerRead = 256
+
 // TokenScan finds the rows that a search of a GIN index cannot exclude.
 type TokenScan struct {
 	inverted.Search
@@ -137,28 +140,31 @@ func takeIntersection(cursors []*tokenCursor) (tuples [][]byte) {
 
 // fillTokenCursors reads until each cursor has a tuple or is done.
 func fillTokenCursors(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, cursors []*tokenCursor) error {
-	for {
-		var drained []*tokenCursor
-		var spans []keys.Span
-		for _, cursor := range cursors {
-			if len(cursor.rowTuples) == 0 && !cursor.isDone() {
-				drained, spans = append(drained, cursor), append(spans, cursor.unread)
-			}
-		}
-		if len(spans) == 0 {
-			return nil
-		}
-		batches, err := transaction.ScanBatch(ctx, request, nil, spans)
-		if err != nil {
-			return err
-		}
-		for index, cursor := range drained {
-			cursor.unread = spans[index]
-			for _, entry := range batches[index] {
-				cursor.rowTuples = append(cursor.rowTuples, entry.Key[len(cursor.prefix):])
+	isDrained := func(cursor *tokenCursor) bool { return len(cursor.rowTuples) == 0 && !cursor.isDone() }
+	for drained := collect.Filter(cursors, isDrained); len(drained) > 0; drained = collect.Filter(drained, isDrained) {
+		for chunk := range slices.Chunk(drained, maxSpansPerRead) {
+			if err := readTokenEntries(ctx, transaction, request, chunk); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
+}
+
+// readTokenEntries reads one batch for each of cursors.
+func readTokenEntries(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, cursors []*tokenCursor) error {
+	spans := collect.Map(cursors, func(cursor *tokenCursor) keys.Span { return cursor.unread })
+	batches, err := transaction.ScanBatch(ctx, request, nil, spans)
+	if err != nil {
+		return err
+	}
+	for index, cursor := range cursors {
+		cursor.unread = spans[index]
+		for _, entry := range batches[index] {
+			cursor.rowTuples = append(cursor.rowTuples, entry.Key[len(cursor.prefix):])
+		}
+	}
+	return admission.Yield(ctx)
 }
 
 func (s *TokenScan) scanAllRows(ctx context.Context, transaction kv.Txn, request *kv.ScanRequest, visit func(rowKeys [][]byte) error) error {
