@@ -11,6 +11,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
@@ -103,6 +104,21 @@ func (c *tableChanges) visitBulk(ctx context.Context, visit func(rowChange) erro
 	})
 }
 
+// resendAllRows turns a rewrite of the table before into TRUNCATE and inserts. It fails if the consumer would get only one of them.
+func (c *tableChanges) resendAllRows(ctx context.Context, before *catalog.Table) error {
+	const required = catalog.PublishesTruncate | catalog.PublishesInsert
+	if c.rewritten, c.isTruncated = nil, true; c.operations&required == required {
+		return nil
+	}
+	return c.rows.scanRows(ctx, table.GetSpan(before.Primary), c.commit-1, func(entries []kv.Entry) error {
+		if len(entries) == 0 {
+			return nil
+		}
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `cannot send the rewrite of table "%s" at position %s`, c.table.Name, LSN(c.commit)).
+			WithDetail("It needs a publication that publishes both truncate and insert.").WithHint("Drop the slot, and copy the tables again with a new one.")
+	})
+}
+
 // hasSameKeys reports whether a row that has kept its key columns differs only in the index ID of its key.
 func hasSameKeys(before, after *catalog.Table) bool {
 	return before.Primary.Group == after.Primary.Group && slices.Equal(before.Primary.GetKeyColumns(), after.Primary.GetKeyColumns())
@@ -122,8 +138,10 @@ func (c *tableChanges) visitReplacedRows(ctx context.Context, visit func(rowChan
 			return err
 		}
 	}
+	// A consumer may have filled an added column with a default, so even NULL is a change.
+	hasAddedColumn := c.rewritten != nil && slices.ContainsFunc(c.columns, func(column *catalog.Column) bool { return c.rewritten.table.GetColumn(column.ID) == nil })
 	return c.joinRows(ctx, c.relation, c.commit, c.rewritten, c.commit-1, func(newRow, oldRow []types.Value) error {
-		if change := (rowChange{c.mapColumns(oldRow), newRow}); oldRow == nil || c.hasChangedColumn(change, c.columns) {
+		if change := (rowChange{c.mapColumns(oldRow), newRow}); oldRow == nil || hasAddedColumn || c.hasChangedColumn(change, c.columns) {
 			return visit(change)
 		}
 		return nil

@@ -38,8 +38,10 @@ func newTablePlan(ctx context.Context, changes *tableChanges) (*tablePlan, error
 		return nil
 	})
 	// The old values of a rewrite identify no row of a consumer that has already made the same schema change.
-	if err == nil && p.rewritten != nil && p.changeCount > 0 && p.table.IsIdentifiedByAllColumns() {
-		changes.rewritten, changes.isTruncated = nil, true
+	if err == nil && p.rewritten != nil && p.present&p.operations&(catalog.PublishesUpdate|catalog.PublishesDelete) != 0 && p.table.IsIdentifiedByAllColumns() {
+		if err := changes.resendAllRows(ctx, p.rewritten.table); err != nil {
+			return nil, err
+		}
 		return newTablePlan(ctx, changes)
 	}
 	return p, err

@@ -106,10 +106,12 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 			continue
 		}
 		changes := &tableChanges{relation: after, rows: s.rows, commit: commit, isReplaced: true}
-		if before != nil && before.TruncationCount == after.table.TruncationCount && hasSameKeys(before, after.table) {
-			changes.rewritten = newRelation(previous, before, 0)
-		} else {
+		if before == nil || before.TruncationCount != after.table.TruncationCount {
 			changes.isTruncated = before != nil
+		} else if hasSameKeys(before, after.table) {
+			changes.rewritten = newRelation(previous, before, 0)
+		} else if err := changes.resendAllRows(ctx, before); err != nil {
+			return nil, nil, err
 		}
 		replaced = append(replaced, changes)
 	}

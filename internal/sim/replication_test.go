@@ -93,6 +93,10 @@ func TestStreamHasTheNetChangesOfEachTransaction(t *testing.T) {
 			{"ALTER TABLE loads ADD twice int GENERATED ALWAYS AS (2 * amount) STORED", ""},
 			{"ALTER TABLE loads ADD note text DEFAULT 'old'; UPDATE loads SET amount = 4 WHERE id = 2", "U loads (amount=4 id=2 note=old)"},
 			{"ALTER TABLE loads ADD source regclass; UPDATE loads SET source = 'items' WHERE id = 3", "U loads (amount=9 id=3 note=old source=public.items)"},
+			{
+				"ALTER TABLE loads ADD size int DEFAULT 5; UPDATE loads SET size = NULL WHERE id = 2; ALTER TABLE loads ALTER note TYPE varchar(9)",
+				"U loads (amount=4 id=2 note=old), U loads (amount=9 id=3 note=old size=5 source=public.items)",
+			},
 			{"DELETE FROM loads WHERE id = 2; ALTER PUBLICATION changes DROP TABLE loads", "D loads (id=2)"},
 			{"DELETE FROM loads", ""},
 			{"INSERT INTO events VALUES (2, 2); COMMIT; SELECT pg_replication_slot_advance('consumer', pg_current_wal_lsn())", ""},
@@ -100,6 +104,23 @@ func TestStreamHasTheNetChangesOfEachTransaction(t *testing.T) {
 			{"UPDATE items SET amount = 1; DELETE FROM items WHERE id = 7", "D items (id=7)"},
 		} {
 			require.Equal(f, step[1], strings.Join(f.readChanges(step[0]), "; "), step[0])
+		}
+	})
+}
+
+func TestStreamRefusesARewriteThatNeedsAnUnpublishedOperation(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO events VALUES (1, 1); ALTER PUBLICATION changes SET (publish = 'insert')")
+		require.Empty(f, f.readChanges("ALTER TABLE events ALTER account TYPE numeric(5, 1); ALTER TABLE loads DROP CONSTRAINT loads_pkey"))
+		for _, step := range [][2]string{
+			{"insert, update, delete", "ALTER TABLE events ALTER account TYPE numeric(5, 2)"},
+			{"insert", "ALTER TABLE events ADD PRIMARY KEY (account)"},
+			{"truncate", "ALTER TABLE events DROP CONSTRAINT events_pkey"},
+		} {
+			f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = '" + step[0] + "'); " + step[1])
+			require.ErrorContains(f, f.catchUp(f.T, f.admin, true), `cannot send the rewrite of table "events"`, step[1])
+			WaitUntil(f.T, "the slot is inactive", func() bool { return queryText(f.admin, "SELECT active FROM pg_replication_slots") == "f\n" })
+			f.admin.mustRunScript("SELECT pg_replication_slot_advance('consumer', pg_current_wal_lsn())")
 		}
 	})
 }

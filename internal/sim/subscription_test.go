@@ -15,6 +15,7 @@ import (
 
 	"spate/internal/compute"
 	"spate/internal/history"
+	"spate/internal/objstore/memstore"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
 )
 
@@ -150,6 +151,52 @@ func TestSubscriptionStopsAtAnErrorUntilItsCauseIsGone(t *testing.T) {
 		f.waitForValue(statusQuery, "only the changes before")
 		f.mustRun("DROP SUBSCRIPTION mirror")
 		require.Empty(f, f.mustRun("TABLE pg_replication_slots").Rows)
+	})
+}
+
+func TestSubscriptionFindsARowByAGeneratedKey(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		const createTable = "CREATE TABLE doubled (base int, note text, id int GENERATED ALWAYS AS (2 * base) STORED PRIMARY KEY)"
+		f.mustRun(createTable)
+		f.source.mustRunScript(createTable + "; INSERT INTO doubled SELECT generate_series(1, 5); ALTER PUBLICATION changes ADD TABLE doubled")
+		f.mustRun(createSubscription)
+		f.requireEqualTables("doubled")
+		for _, change := range []string{"DELETE FROM doubled WHERE base = 3", "UPDATE doubled SET note = 'new' WHERE base = 4"} {
+			f.source.mustRunScript(change)
+			f.requireEqualTables("doubled")
+		}
+	})
+}
+
+func TestSubscriptionRefusesAnAmbiguousKey(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.mustRun("ALTER TABLE loads DROP CONSTRAINT loads_pkey")
+		f.source.mustRunScript("INSERT INTO loads VALUES (1, 1)")
+		f.mustRun(createSubscription)
+		f.requireEqualTables("loads")
+		f.mustRun("INSERT INTO loads VALUES (1, 2)")
+		f.source.mustRunScript("DELETE FROM loads")
+		f.waitForValue(statusQuery, "2 rows match")
+	})
+}
+
+// Slow storage makes the publisher send keepalives before it repeats the transaction.
+func TestSubscriptionKeepsItsErrorWhileItRetries(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.mustRun(createSubscription)
+		f.requireEqualTables("loads")
+		f.mustRun("INSERT INTO loads VALUES (1, 0)")
+		f.source.mustRunScript("INSERT INTO loads VALUES (1, 1)")
+		f.waitForValue(statusQuery, "23505")
+		f.cluster.Store.SetOptions(memstore.Options{MinLatency: 200 * time.Millisecond, MaxLatency: 200 * time.Millisecond})
+		time.Sleep(30 * time.Second)
+		for range 100 {
+			time.Sleep(200 * time.Millisecond)
+			require.Contains(f, string(f.mustRun(statusQuery).Rows[0][0]), "23505")
+		}
 	})
 }
 

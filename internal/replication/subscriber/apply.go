@@ -57,13 +57,15 @@ func (w *worker) applyStream(ctx context.Context) error {
 }
 
 func (a *applier) commitBatches(ctx context.Context) error {
-	for committedAt := (time.Time{}); ; {
+	for startedAt, committedAt := time.Now(), (time.Time{}); ; {
 		ctxtime.Sleep(ctx, minCommitInterval-time.Since(committedAt))
 		next, err := a.receiver.takeBatch(ctx)
 		if err != nil {
 			return err
 		} else if len(next.messages) == 0 && next.microseconds == 0 {
 			continue
+		} else if a.progress.LastError != "" && next.position != 0 && next.position <= a.progress.Position && time.Since(startedAt) < maxRestartDelay {
+			continue // Keepalives can precede the transaction that has failed. They would clear the error and the lag.
 		}
 		committedAt = time.Now()
 		progress := a.progress

@@ -21,7 +21,9 @@ type netChanges struct {
 	// identity lists the columns by which the publisher names a row: the primary key if it sends that, and otherwise all that it sends.
 	identity       []*catalog.Column
 	usesPrimaryKey bool
-	rows           []*trackedRow
+	// isIdentityUnique makes a second matching row an error. A publisher before version 18 omits the generated columns of its key.
+	isIdentityUnique bool
+	rows             []*trackedRow
 	// byIdentity holds the rows that currently exist.
 	byIdentity map[string][]*trackedRow
 }
@@ -29,12 +31,14 @@ type netChanges struct {
 // applyMessages applies inserts, updates and deletes that have the same Relation.
 func (t *target) applyMessages(messages []pgoutput.Message) error {
 	n := &netChanges{target: t, byIdentity: make(map[string][]*trackedRow, len(messages))}
-	for index, column := range messages[0].Relation.Columns {
-		if column.IsKey && t.columns[index].Generated == nil {
+	relation := messages[0].Relation
+	for index, column := range relation.Columns {
+		if column.IsKey && (t.columns[index].Generated == nil || !relation.HasFullIdentity) {
 			n.identity = append(n.identity, t.columns[index])
 		}
 	}
 	n.usesPrimaryKey = !slices.ContainsFunc(t.table.Primary.Keys, func(key *catalog.IndexKey) bool { return !slices.Contains(n.identity, t.table.Columns[key.Position]) })
+	n.isIdentityUnique = n.usesPrimaryKey || !relation.HasFullIdentity
 	oldIdentities := make([]string, len(messages))
 	row := make([]types.Value, len(t.table.Columns))
 	for index, message := range messages {
@@ -90,7 +94,8 @@ func (n *netChanges) loadRows(identities []string) error {
 	}
 	if len(batch) > 0 && !n.usesPrimaryKey {
 		return table.Scan(n.host, n.table, kv.Shared, func(values []types.Value) error {
-			if identity := n.getIdentity(values); len(n.byIdentity[identity]) < counts[identity] {
+			if identity := n.getIdentity(values); len(n.byIdentity[identity]) < counts[identity] ||
+				n.isIdentityUnique && len(n.byIdentity[identity]) == 1 {
 				stored := collect.Map(values, types.Value.Clone)
 				n.trackRow(identity, &trackedRow{stored, stored})
 			}
@@ -120,7 +125,7 @@ func (n *netChanges) applyMessage(message pgoutput.Message, oldIdentity string) 
 	switch {
 	case len(matches) == 0 && message.Kind == pgoutput.Delete && n.usesPrimaryKey:
 		return nil
-	case len(matches) == 0 || len(matches) > 1 && n.usesPrimaryKey:
+	case len(matches) == 0 || len(matches) > 1 && n.isIdentityUnique:
 		old := message.Old
 		if old == nil {
 			old = message.New
