@@ -219,9 +219,10 @@ func TestCutOverFromPostgresAndBack(t *testing.T) {
 	requireBranchLeavesSlot(t, c)
 	spate.query("DROP SUBSCRIPTION from_postgres")
 	require.Empty(t, postgres.query("SELECT 1 FROM pg_replication_slots WHERE database = current_database() AND NOT temporary"))
-	for _, statement := range postgres.query(`SELECT format('SELECT setval(%L, %s);', format('%I.%I', schemaname, sequencename), last_value) AS text
-			FROM pg_sequences WHERE last_value IS NOT NULL`) {
-		spate.query(statement["text"])
+	postgres.query("SELECT setval('documents_id_seq', 70003, false)") // pg_sequences then has no last_value.
+	for _, statement := range postgres.query(`SELECT format('SELECT format(''SELECT setval(%%L, %%s, %%L);'', %1$L, last_value, is_called) AS text FROM %1$s',
+			format('%I.%I', schemaname, sequencename)) AS text FROM pg_sequences`) {
+		spate.query(postgres.query(statement["text"])[0]["text"])
 	}
 	requireEqualTables(t, postgres.readTables(), spate.readTables())
 

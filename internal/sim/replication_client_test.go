@@ -155,11 +155,11 @@ func readCurrentPosition(t *testing.T, admin *sqlClient) uint64 {
 }
 
 // catchUp follows the stream up to the cluster's current position.
-func (c *consumer) catchUp(t *testing.T, admin *sqlClient, usesSlotPosition bool) error {
+func (c *consumer) catchUp(t *testing.T, admin *sqlClient) error {
 	end := readCurrentPosition(t, admin)
 	ctx, cancel := context.WithTimeout(c.process.Context(), statementTimeout)
 	defer cancel()
-	return c.followStream(ctx, admin.proxy, usesSlotPosition, func() bool { return c.Position >= end })
+	return c.followStream(ctx, admin.proxy, true, func() bool { return c.Position >= end })
 }
 
 func (c *consumer) requireEqualTables(t *testing.T, admin *sqlClient) {

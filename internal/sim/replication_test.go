@@ -58,7 +58,7 @@ func (f *streamFixture) readChanges(script string) (transactions []string) {
 		return nil
 	}
 	f.admin.mustRunScript(script)
-	require.NoError(f, f.catchUp(f.T, f.admin, true))
+	require.NoError(f, f.catchUp(f.T, f.admin))
 	return transactions
 }
 
@@ -118,7 +118,7 @@ func TestStreamRefusesARewriteThatNeedsAnUnpublishedOperation(t *testing.T) {
 			{"truncate", "ALTER TABLE events DROP CONSTRAINT events_pkey"},
 		} {
 			f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = '" + step[0] + "'); " + step[1])
-			require.ErrorContains(f, f.catchUp(f.T, f.admin, true), `cannot send the rewrite of table "events"`, step[1])
+			require.ErrorContains(f, f.catchUp(f.T, f.admin), `cannot send the rewrite of table "events"`, step[1])
 			WaitUntil(f.T, "the slot is inactive", func() bool { return queryText(f.admin, "SELECT active FROM pg_replication_slots") == "f\n" })
 			f.admin.mustRunScript("SELECT pg_replication_slot_advance('consumer', pg_current_wal_lsn())")
 		}
@@ -145,7 +145,7 @@ func TestSlotIsLostPastTheHistory(t *testing.T) {
 		f.admin.mustRunScript("DELETE FROM items")
 		time.Sleep(10 * time.Second)
 		require.Equal(f, "lost\n", queryText(f.admin, slotQuery))
-		require.ErrorContains(f, f.catchUp(f.T, f.admin, true), "the replication slot is lost")
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), "the replication slot is lost")
 	})
 }
 
@@ -184,7 +184,7 @@ func TestSlotHasOneConsumerThroughAnyProxy(t *testing.T) {
 		require.NoError(f, err)
 		require.NoError(f, startStream(f.Context(), stalled, 0))
 		f.admin.mustRunScript("DELETE FROM items WHERE id = 1")
-		require.Equal(f, "55006", getSQLState(f.catchUp(f.T, f.admin, true)))
+		require.Equal(f, "55006", getSQLState(f.catchUp(f.T, f.admin)))
 		f.requireState(f.connect(""), "SELECT pg_drop_replication_slot('consumer')", "55006")
 
 		first.Kill(true)

@@ -64,7 +64,8 @@ func (a *applier) commitBatches(ctx context.Context) error {
 			return err
 		} else if len(next.messages) == 0 && next.microseconds == 0 {
 			continue
-		} else if a.progress.LastError != "" && next.position != 0 && next.position <= a.progress.Position && time.Since(startedAt) < maxRestartDelay {
+		}
+		if a.progress.LastError != "" && next.position != 0 && next.position <= a.progress.Position && time.Since(startedAt) < maxRestartDelay {
 			continue // Keepalives can precede the transaction that has failed. They would clear the error and the lag.
 		}
 		committedAt = time.Now()
