@@ -137,3 +137,20 @@ func TestLockingReadsOfManyRowsWaitOnceForLongWriter(t *testing.T) {
 		require.NoError(t, writer.wait(t))
 	})
 }
+
+func TestLargeCommitFinishesBesideOverlappingLockingScans(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const enable, scan = "SET spate.locking_reads = on", "BEGIN; SELECT sum(total) FROM counters WHERE id BETWEEN 10 AND 20"
+		writer := s.openSession("ALTER TABLE counters ADD note text", "INSERT INTO counters SELECT id, 0 FROM generate_series(3, 4000) id",
+			"BEGIN", "SELECT total FROM counters WHERE id = 2", "UPDATE counters SET total = id, note = repeat(md5(id::text), 40) WHERE id >= 2")
+		readers := []sqlSession{s.openSession(enable, scan), s.openSession(enable, scan)}
+		commit := writer.startScript("COMMIT")
+		for index := 0; len(commit) == 0; index++ {
+			require.Less(t, index, 25, "the commit has waited for 5 s")
+			time.Sleep(200 * time.Millisecond)
+			readers[index%2].requireRows("ROLLBACK")
+			readers[index%2].requireRows(scan)
+		}
+		require.NoError(t, commit.wait(t))
+	})
+}

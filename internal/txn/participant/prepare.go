@@ -136,12 +136,13 @@ func (p *participant) findReaders(op *request) (preparedReaders []*participant, 
 	rankLimit := cmp.Or(p.rank, hlc.Max)
 	var blockingReader *participant
 	var youngerReaders, abortedReaders []*participant
+	canQueue := p.local != nil
 	visit := func(owner *locktable.Owner) bool {
 		switch reader := getParticipant(owner); {
 		case owner.CanPrecede(rankLimit):
 			preparedReaders = append(preparedReaders, reader)
 		case p.mayOvertake(reader):
-		case p.local == nil && reader.isOpen() && p.owner.IsOlderThan(owner) && reader.hasImplicitLocks():
+		case !canQueue && reader.isOpen() && p.owner.IsOlderThan(owner) && reader.hasImplicitLocks():
 			youngerReaders = append(youngerReaders, reader)
 		case p.local == nil && op.LocksReads && p.canAbortReader(reader):
 			abortedReaders = append(abortedReaders, reader)
@@ -160,12 +161,13 @@ func (p *participant) findReaders(op *request) (preparedReaders []*participant, 
 			}
 		}
 	}
+	canQueue = false // Spilled keys have no queue, so new readers could keep p waiting.
 	p.visitSpillReaders(visit)
 	if blockingReader != nil {
 		return nil, blocker{other: blockingReader}
 	}
-	// A prepare that cannot wait overrides the implicit locks of younger transactions, and that of a retry their other locks too,
-	// so the oldest one finishes (I14).
+	// A commit that cannot queue overrides the implicit locks of younger transactions, and the remote prepare of a retry their other
+	// locks too, so the oldest one finishes (I14).
 	if len(youngerReaders)+len(abortedReaders) > 0 {
 		for _, reader := range abortedReaders {
 			reader.end(wire.ErrPrepareConflict)
