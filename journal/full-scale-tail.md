@@ -135,3 +135,14 @@ Some of those nodes ran three to a machine of four cores.
 ## Question for a fifth cluster
 
 Do the earlier scale-out, the populated heap and the cheaper requests bring every window below 250 ms, and does goodput return within 20 s of a zone's loss? One spike with a cut at its end answers both.
+
+## Fifth cluster, `776061ed`
+
+One unchecked spike on 41 nodes. The first handoff fell to 104 ms, and hot shifts stayed below 270 ms in their first second. The worst windows were 483, 274 and 246 ms.
+Each was a [collection](huge-pages.md#what-a-collection-costs) on a node that already used 1.4 to 1.55 cores, where the mean was 1.1. A request still cost 180 µs, although allocations had fallen by a third.
+
+After the cut, goodput was 50% in the third and fourth seconds, 60% in the fifth, 88% in the eleventh and 99% from the 23rd.
+
+## Question for a sixth cluster
+
+With shorter sweeps and level nodes, is every window below 250 ms in three checked spikes? No figure of this size has had three runs. A fourth, with a zone cut, would exceed the checker's memory.

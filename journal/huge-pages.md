@@ -63,4 +63,15 @@ Two execution traces of a two-core node at 24,000 requests/s, with 600 MB live a
 The sweeper should use only idle time, but requests got 37 ms of every 80 meanwhile, against the 47 that they needed. By Go's source, a runnable sweeper keeps the processors from polling sockets, so requests and credits arrive every 10 ms.
 On separate machines a collection costs about 0.5 core-seconds, and causes a backlog on nodes above about 1.4 of 2 cores.
 
+A node now collects after 320 MiB of garbage, or 15% of its limit if that is more, in place of 1 GB. Marking is three times as frequent, but each sweep is a third as long and the heap grows less.
+One two-core node near saturation, a quiet machine, alternating unchecked runs of 45 s; worst 5 s p99 in ms. The host withheld 58, 5 and 0.4 s from the runs before, and under 1 s from each after.
+
+| Requests/s | Before | After |
+|---|---|---|
+| 26,000 | 2,437, 273, 183 | 218, 187, 119 |
+| 30,000 | failed, 3,760, 574 | 279, 2,507, 195 |
+| Server CPU per request at 26,000, µs | 144, 130, 121 | 121, 124, 113 |
+
+Only the third pair had equal hosts. We had expected more CPU time; a smaller heap probably misses the processor's caches less.
+
 Not built: polling the links with our own `epoll` between tasks, as the proxy does. A third processor during the sweep would exceed the node's cores.

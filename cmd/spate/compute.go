@@ -144,7 +144,7 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 		if stopAtOnce(); err != nil {
 			return err
 		}
-		go node.RunCacheLimiter()
+		go node.RunHeapLimiter(!hasGCPercentVariable())
 		flags.monitor.WatchCompute(node)
 		admin.RegisterNode(node.Handlers, node.Engine, flags.monitor.RenderMetrics)
 		context.AfterFunc(signalled, func() {

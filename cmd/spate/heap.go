@@ -3,6 +3,8 @@ package main
 import (
 	"os"
 	"runtime/debug"
+
+	"spate/internal/compute"
 )
 
 const (
@@ -10,8 +12,6 @@ const (
 	heapLimitPercent = 88
 	// executableBytes covers the resident pages of the executable, which Go's limit does not count.
 	executableBytes = 24 << 20
-	// gcPercent lets the heap grow to four times its live size, as long as the memory limit allows.
-	gcPercent = 300
 	// Huge pages cover up to hugePagePercent of the memory limit. The kernel may refill what Go has released of one, so
 	// the top of the heap, where Go releases first, has small pages. maxHugePageBytes bounds the runtime's metadata at the start.
 	hugePagePercent  = 70
@@ -29,7 +29,9 @@ func configureHeap(memoryLimit int64) {
 		go populateHeapAhead(blocks)
 	}
 	debug.SetMemoryLimit(heapLimit)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+	if !hasGCPercentVariable() {
+		debug.SetGCPercent(compute.MaxGCPercent)
 	}
 }
+
+func hasGCPercentVariable() bool { return os.Getenv("GOGC") != "" }
