@@ -145,4 +145,4 @@ After the cut, goodput was 50% in the third and fourth seconds, 60% in the fifth
 
 ## Question for a sixth cluster
 
-With shorter sweeps and level nodes, is every window below 250 ms in three checked spikes? No figure of this size has had three runs. A fourth, with a zone cut, would exceed the checker's memory.
+With shorter sweeps and level nodes, is every window below 250 ms in three checked spikes? No figure of this size has had three runs. A fourth run has a zone cut. The checker has memory for two runs, so they use two loads.
