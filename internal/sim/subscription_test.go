@@ -182,6 +182,22 @@ func TestSubscriptionRefusesAnAmbiguousKey(t *testing.T) {
 	})
 }
 
+func TestSubscriptionsShareATableOnlyWithoutACopy(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		const createSecond = "CREATE SUBSCRIPTION second CONNECTION '" + connectionString + "' PUBLICATION only_loads WITH (enabled = false, copy_data = "
+		f.source.mustRunScript("CREATE PUBLICATION only_loads FOR TABLE loads")
+		f.mustRun(createSubscription + " WITH (enabled = false)")
+		_, err := f.run(createSecond + "false)")
+		require.Equal(f, "55006", getSQLState(err))
+		f.mustRun("ALTER SUBSCRIPTION mirror ENABLE")
+		f.requireEqualTables("loads")
+		_, err = f.run(createSecond + "true)")
+		require.Equal(f, "55006", getSQLState(err))
+		f.mustRun(createSecond + "false)")
+	})
+}
+
 // Slow storage makes the publisher send keepalives before it repeats the transaction.
 func TestSubscriptionKeepsItsErrorWhileItRetries(t *testing.T) {
 	markParallel(t)

@@ -163,10 +163,8 @@ func (c *change) refreshTables(target *catalog.Subscription, publisher *subscrip
 		case err != nil:
 		case isRemoved[local.OID]:
 			delete(isRemoved, local.OID)
-		case copiesData:
-			err = cmp.Or(subscription.CheckEmpty(ctx, txn, local), subscription.WriteTable(ctx, txn, target.OID, subscription.TableState{Table: local.OID, Phase: subscription.Pending}))
 		default:
-			err = subscription.WriteTable(ctx, txn, target.OID, subscription.TableState{Table: local.OID, Phase: subscription.Ready})
+			err = c.addSubscribedTable(target, local, copiesData)
 		}
 	}
 	for _, state := range previous {
@@ -175,6 +173,23 @@ func (c *change) refreshTables(target *catalog.Subscription, publisher *subscrip
 		}
 	}
 	return err
+}
+
+// addSubscribedTable refuses a second subscription for a table that either copies, because a copy that restarts deletes all rows.
+func (c *change) addSubscribedTable(target *catalog.Subscription, local *catalog.Table, copiesData bool) error {
+	ctx, txn := c.host.GetContext(), c.host.GetTransaction()
+	for _, other := range catalog.List[*catalog.Subscription](c.schema) {
+		if state, err := subscription.ReadTable(ctx, txn, other.OID, local.OID); err != nil {
+			return err
+		} else if state.Table != 0 && (copiesData || state.Phase != subscription.Ready) {
+			return sqlerr.New(sqlerr.ObjectInUse, `table "%s" is part of subscription "%s", and cannot be shared during a copy`, local.Name, other.Name).
+				WithHint("Use copy_data = false, once that subscription has copied the table.")
+		}
+	}
+	if !copiesData {
+		return subscription.WriteTable(ctx, txn, target.OID, subscription.TableState{Table: local.OID, Phase: subscription.Ready})
+	}
+	return cmp.Or(subscription.CheckEmpty(ctx, txn, local), subscription.WriteTable(ctx, txn, target.OID, subscription.TableState{Table: local.OID, Phase: subscription.Pending}))
 }
 
 // resolveSubscription returns a copy that the caller may modify.

@@ -59,13 +59,17 @@ func writeRow(ctx context.Context, txn kv.Txn, key []byte, contents any) error {
 	return txn.Write(ctx, []kv.Mutation{{Key: key, Value: row.AppendBytes(nil, 1, encoded)}})
 }
 
-// ReadProgress returns the zero value if no worker has started.
-func ReadProgress(ctx context.Context, txn kv.Txn, subscription types.OID, mode kv.ReadMode) (progress Progress, err error) {
-	value, err := txn.Get(ctx, GetKey(subscription, 0), kv.ReadOptions{Mode: mode})
+func readRow[Contents any](ctx context.Context, txn kv.Txn, key []byte, mode kv.ReadMode) (contents Contents, err error) {
+	value, err := txn.Get(ctx, key, kv.ReadOptions{Mode: mode})
 	if value != nil {
-		err = json.Unmarshal(row.FindField(value, 1).Bytes, &progress)
+		err = json.Unmarshal(row.FindField(value, 1).Bytes, &contents)
 	}
-	return progress, err
+	return contents, err
+}
+
+// ReadProgress returns the zero value if no worker has started.
+func ReadProgress(ctx context.Context, txn kv.Txn, subscription types.OID, mode kv.ReadMode) (Progress, error) {
+	return readRow[Progress](ctx, txn, GetKey(subscription, 0), mode)
 }
 
 // WriteProgress replaces the Progress of subscription.
@@ -85,6 +89,11 @@ func ListTables(ctx context.Context, txn kv.Txn, subscription types.OID) (tables
 		err = json.Unmarshal(row.FindField(entries[index].Value, 1).Bytes, &tables[index])
 	}
 	return tables, err
+}
+
+// ReadTable returns the zero value if subscription lacks table.
+func ReadTable(ctx context.Context, txn kv.Txn, subscription, table types.OID) (TableState, error) {
+	return readRow[TableState](ctx, txn, GetKey(subscription, table), kv.Snapshot)
 }
 
 // WriteTable adds or replaces a table of subscription.
