@@ -3,15 +3,31 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"spate/internal/base/socket"
+	"spate/internal/ops/datadir"
 	"spate/internal/s3server"
 )
+
+// getDefaultReplicaDirectory fails if an upgrade has created directory and the replicas are elsewhere. Nodes that all started
+// without theirs would form a new, empty store.
+func getDefaultReplicaDirectory(directory datadir.Directory, nodeIndex int) (string, error) {
+	path := directory.Join("storage", strconv.Itoa(nodeIndex))
+	generation, err := directory.ReadGeneration()
+	if _, statErr := os.Stat(path); generation != "" && errors.Is(statErr, fs.ErrNotExist) {
+		return "", fmt.Errorf("%s does not exist, because `spate upgrade prepare` copies no replicas; pass storage/%d of the earlier data directory "+
+			"as --replica-dir, or an empty directory to replace a lost disk", path, nodeIndex)
+	}
+	return path, err
+}
 
 func newStorageCommand() *cobra.Command {
 	var node nodeFlags
@@ -40,7 +56,9 @@ func newStorageCommand() *cobra.Command {
 				config.AccessKeyID, config.SecretAccessKey, config.PeerTLS = key.AccessKeyID, key.SecretAccessKey, peerTLS
 				config.MinLatency, config.MaxLatency = latency.low, latency.high
 				if config.DataDirectory == "" {
-					config.DataDirectory = node.directory.Join("storage", strconv.Itoa(config.NodeIndex))
+					if config.DataDirectory, err = getDefaultReplicaDirectory(node.directory, config.NodeIndex); err != nil {
+						return err
+					}
 				}
 				server := s3server.NewServer(config)
 				node.monitor.WatchStorage(server)

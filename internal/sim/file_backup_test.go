@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
 	"spate/internal/history"
 	"spate/internal/history/backup"
 	"spate/internal/objstore"
@@ -107,6 +108,37 @@ func TestBackupPinsItsFilesUntilItEndsOrExpires(t *testing.T) {
 	})
 }
 
+func TestBackupStartsAgainAfterLosingAFileAndLeavesNoUnusedObject(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.writeForDuration(0, 3*time.Second)
+		store, restartCount := memstore.New(StoreOptions), 0
+		// These are the objects of an abandoned snapshot.
+		putObjects(t, store, map[string][]byte{"files/0123456789abcdef-99-1": {1}, "snapshots/" + strings.Repeat("A", 26) + "/0": {1}})
+		creator := newBackupClient(s.Cluster, store)
+		creator.ReportRestart = func(error) { restartCount++ }
+		reads := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p.Name == "backup" && request.Operation == objstore.OpGet && strings.Contains(request.Name, "/file/") && request.Phase == memstore.BeforeEffect
+		})
+		var snapshot *backup.Snapshot
+		creation := startCall(func() (err error) { snapshot, err = creator.Create(t.Context()); return err })
+		reads.waitForHit(nil)
+		require.NoError(t, history.UpdateRegistry(t.Context(), s.Store, func(registry *history.Registry) error {
+			registry.Branches[0].SetState(history.Branch_DELETED) // as at the expiry of the pin
+			return nil
+		}))
+		amount := s.writeForDuration(0, 40*time.Second)
+		reads.release()
+		require.NoError(t, creation.wait(t))
+		require.Equal(t, 1, restartCount)
+
+		list := &backup.FileList{}
+		require.NoError(t, cluster.ReadObject(t.Context(), store, "snapshots/"+snapshot.Id+"/files", list))
+		const manifestAndListCount = 2
+		require.Len(t, readObjects(t, store), manifestAndListCount+len(list.Files)+int(snapshot.CheckpointCount))
+		s.runRestoredCluster(t, store, time.Time{}, func(t *testing.T, c *Cluster) { (&scenario{Cluster: c, t: t}).requireAmounts(amount, 0, 0) })
+	})
+}
+
 func TestOnlyOneOfTwoConcurrentBackupsAddsItsSnapshot(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.writeForDuration(0, 3*time.Second)
@@ -160,8 +192,47 @@ func TestRestoreOfFilesReportsDamageAndContinuesAfterEachCrash(t *testing.T) {
 			})
 			_, err = newRestorer(store, client).RestoreFiles(operator.Context(), nil)
 		}
+		_, err = newRestorer(store, target).RestoreFiles(t.Context(), nil)
+		require.NoError(t, err, "a command that was killed after its last write must continue")
+		_, err = newRestorer(store, target).RestoreFiles(t.Context(), cluster.NewIdentity("s3://simulated", []byte("other authority")))
+		require.ErrorContains(t, err, "holds a cluster or other objects")
 		runCluster(t, target, "", Options{Seed: 3, NodeCount: 2}, func(t *testing.T, restored *Cluster) {
 			require.Equal(t, ledgerResult, queryText(startSQLClient(t, restored), ledgerQuery))
 		})
+		_, err = newRestorer(store, target).RestoreFiles(t.Context(), nil)
+		require.ErrorContains(t, err, "holds a cluster or other objects")
+	})
+}
+
+func TestRestoreOfRowsContinuesAfterALaterSnapshot(t *testing.T) {
+	var objects [2]map[string][]byte
+	var times [2]time.Time
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client, store := startSQLClient(t, c), memstore.New(StoreOptions)
+		creator := newBackupClient(c, store)
+		creator.IsIncremental = true
+		for index, statement := range []string{"CREATE TABLE probe AS SELECT 1 AS total", "UPDATE probe SET total = 2"} {
+			client.mustRunScript(statement)
+			snapshot, err := creator.Create(t.Context())
+			require.NoError(t, err)
+			objects[index], times[index] = readObjects(t, store), time.Unix(0, snapshot.UnixNanos)
+		}
+	})
+	runWithBackup(t, objects[0], func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		restorer.ReportProgress = func(backup.Progress) { interrupt() }
+		_, err := restorer.Restore(ctx)
+		require.ErrorIs(t, err, context.Canceled)
+
+		putObjects(t, restorer.Store, objects[1])
+		restorer.At = times[1]
+		_, err = restorer.Restore(t.Context())
+		require.ErrorContains(t, err, "holds part of another backup")
+		restorer.At = time.Time{}
+		snapshot, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, times[0].UnixNano(), snapshot.UnixNanos)
+		require.Equal(t, "1\n", queryText(startSQLClient(t, c), "SELECT total FROM probe"))
 	})
 }

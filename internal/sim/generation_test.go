@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -252,6 +253,30 @@ func TestUpgradePausesBrieflyAndKeepsCaches(t *testing.T) {
 		stopWorkload()
 		require.Empty(t, first.listMembers())
 		w.checkFinalState()
+	})
+}
+
+func TestBackupStartsAgainAfterTheSwitchOfAnUpgrade(t *testing.T) {
+	runUpgradableCluster(t, 2, func(t *testing.T, w *sqlWorkload, _ *generation) {
+		c, store, restartCount := w.cluster, memstore.New(StoreOptions), 0
+		newSQLClient(t, c, rand.New(rand.NewPCG(1, 1))).mustRunScript("CREATE TABLE probe AS SELECT 7 AS total")
+		time.Sleep(3 * time.Second)
+		require.NoError(t, upgrade.Prepare(c.ctx, c.Store, "second", nil))
+		startGeneration(t, c, "second")
+		reads := (&scenario{Cluster: c, t: t}).holdRequests(func(p *Process, request memstore.Request) bool {
+			return p.Name == "backup" && strings.Contains(request.Name, "/checkpoint/") && request.Phase == memstore.BeforeEffect
+		})
+		creator := newBackupClient(c, store)
+		creator.ReportRestart = func(error) { restartCount++ }
+		creation := startCall(func() error { _, err := creator.Create(t.Context()); return err })
+		reads.waitForHit(nil)
+		completeUpgrade(t, c, new(atomic.Pointer[Process]))
+		reads.release()
+		require.NoError(t, creation.wait(t))
+		require.Equal(t, 1, restartCount)
+		c.runRestoredCluster(t, store, time.Time{}, func(t *testing.T, restored *Cluster) {
+			require.Equal(t, "7\n", queryText(startSQLClient(t, restored), "SELECT total FROM probe"))
+		})
 	})
 }
 

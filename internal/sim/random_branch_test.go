@@ -102,8 +102,10 @@ func startRandomBranches(t *testing.T, c *Cluster, w branchableWorkload, counter
 			}
 			var prefix string
 			var err error
+			counterName := "branch." + name
 			runCopy := func(test func(*testing.T, *Cluster)) { c.runBranch(t, prefix, test) }
 			if name == "Latest" && random.IntN(2) == 0 {
+				counterName = "backup.Restores"
 				store := memstore.New(StoreOptions)
 				_, err = newBackupClient(c, store).Create(c.ctx)
 				runCopy = func(test func(*testing.T, *Cluster)) { c.runRestoredCluster(t, store, time.Time{}, test) }
@@ -122,7 +124,7 @@ func startRandomBranches(t *testing.T, c *Cluster, w branchableWorkload, counter
 					}
 					newChecker(created).checkFinalState()
 				})
-				counters["branch."+name]++
+				counters[counterName]++
 			}
 		})
 	}

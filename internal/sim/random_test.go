@@ -39,7 +39,7 @@ var requiredCounters = []string{
 	"proxy.Redirects", "proxy.RetryableErrors", "proxy.UnavailableErrors", "proxy.Lookups", "proxy.Reruns",
 	"store.PreconditionFailures", "store.Tails", "store.Errors", "store.LostReplies", "store.Duplicates",
 	"cluster.Moves", "cluster.Splits", "cluster.Merges", "cluster.Seals", "cluster.Takeovers", "node.FencedExits", "log.LostEntries", "log.InterruptedSealers",
-	"branch.Latest", "branch.Past",
+	"branch.Latest", "branch.Past", "backup.Restores",
 	"bank.Acknowledged", "bank.Audits", "sql.Lists", "sql.Increments", "sql.Sales", "sql.Claims", "sql.Numbers", "sql.LostClaims", "sql.SoldOut", "sql.SchemaChanges", "sql.IndexChecks",
 }
 

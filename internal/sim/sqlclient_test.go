@@ -90,6 +90,7 @@ func (c *sqlClient) send(description string, request func(context.Context) error
 		assert.Contains(c.t, description, "claim_seats", "no other statement can meet a duplicate key: %v", err)
 	case getOutcome(err) != check.Unknown:
 	case c.proxy.IsRetiring.Load():
+		assert.Contains(c.t, []string{"", "57P01", "40003"}, getSQLState(err), "%s: %v", description, err)
 		_ = c.conn.Close(ctx)
 	case getSQLState(err) == "40003":
 		// Results are small, so the only cause that I11 allows is a truncated log.

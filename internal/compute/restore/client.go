@@ -31,6 +31,11 @@ const (
 // errRetryable wraps the failures that a change of nodes or partitions can cause.
 var errRetryable = errors.New("the cluster could not serve the request")
 
+// OtherSourceError reports that the cluster holds all or part of the source with ID.
+type OtherSourceError struct{ ID string }
+
+func (OtherSourceError) Error() string { return errNotEmpty.Error() }
+
 // Source is the contents of a backup.
 type Source struct {
 	// ID is random. An interrupted import resumes only with the same one.
@@ -78,6 +83,8 @@ func (c *connection) callNode(ctx context.Context, node *cluster.Node, method rp
 	err := c.pool.Call(ctx, node.GetPeer(), method, request, response)
 	if _, isFinal := errors.AsType[rpc.RemoteError](err); isFinal {
 		return err
+	} else if err == nil && response.OtherId != "" {
+		return OtherSourceError{ID: response.OtherId}
 	} else if err == nil && response.RetryCause != "" {
 		err = errors.New(response.RetryCause)
 	}

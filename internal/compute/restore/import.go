@@ -132,7 +132,7 @@ func (s *server) beginImport(ctx context.Context, request *Request) (*Response, 
 		case bytes.Equal(marker, encodeMarker(request.Id, true)):
 			return errAlreadyRestored
 		case marker != nil:
-			return errNotEmpty
+			return OtherSourceError{ID: string(row.FindField(marker, 1).Bytes)}
 		}
 		merge, err := newCatalogMerge(ConvertCatalog(request.Catalog), transaction.GetCatalog())
 		if err != nil {

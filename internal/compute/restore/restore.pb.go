@@ -139,7 +139,9 @@ func (x *Request) GetCatalog() map[uint32][]byte {
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the step failed, and may succeed when it is repeated.
-	RetryCause    string `protobuf:"bytes,1,opt,name=retry_cause,json=retryCause,proto3" json:"retry_cause,omitempty"`
+	RetryCause string `protobuf:"bytes,1,opt,name=retry_cause,json=retryCause,proto3" json:"retry_cause,omitempty"`
+	// Set if an import with this other Source.ID has begun. The step then had no effect.
+	OtherId       string `protobuf:"bytes,2,opt,name=other_id,json=otherId,proto3" json:"other_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *Response) GetRetryCause() string {
 	return ""
 }
 
+func (x *Response) GetOtherId() string {
+	if x != nil {
+		return x.OtherId
+	}
+	return ""
+}
+
 var File_internal_compute_restore_restore_proto protoreflect.FileDescriptor
 
 const file_internal_compute_restore_restore_proto_rawDesc = "" +
@@ -195,10 +204,11 @@ const file_internal_compute_restore_restore_proto_rawDesc = "" +
 	"\acatalog\x18\x03 \x03(\v2#.spate.restore.Request.CatalogEntryR\acatalog\x1a:\n" +
 	"\fCatalogEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"+\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"F\n" +
 	"\bResponse\x12\x1f\n" +
 	"\vretry_cause\x18\x01 \x01(\tR\n" +
-	"retryCauseB Z\x1espate/internal/compute/restoreb\x06proto3"
+	"retryCause\x12\x19\n" +
+	"\bother_id\x18\x02 \x01(\tR\aotherIdB Z\x1espate/internal/compute/restoreb\x06proto3"
 
 var (
 	file_internal_compute_restore_restore_proto_rawDescOnce sync.Once

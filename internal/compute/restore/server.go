@@ -36,6 +36,8 @@ func Register(handlers *rpc.Handlers, db kv.DB, engine *sql.Engine, proxies *act
 			response, err := run(ctx, request)
 			if _, isRetryable := errors.AsType[*kv.RetryError](err); isRetryable || errors.Is(err, kv.ErrInDoubt) || errors.Is(err, context.Canceled) {
 				return &Response{RetryCause: err.Error()}, nil
+			} else if other, isOther := errors.AsType[OtherSourceError](err); isOther {
+				return &Response{OtherId: other.ID}, nil
 			}
 			return response, err
 		})

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// maxAttemptCount bounds the instants that one snapshot tries. A file disappears only if its pin has expired.
+	// maxAttemptCount bounds the instants that one snapshot tries. One is lost if its pin expires, or an upgrade switches meanwhile.
 	maxAttemptCount = 3
 	// Expired snapshots are deleted once the oldest exceeds the retention by 1/retentionSlackDivisor, because that reads all file lists.
 	retentionSlackDivisor = 8
@@ -47,7 +47,7 @@ func (c *Client) Create(ctx context.Context) (*Snapshot, error) {
 	}
 	for attempt := 1; ; attempt++ {
 		snapshot, err := c.addSnapshot(ctx)
-		if attempt == maxAttemptCount || !errors.Is(err, objstore.ErrNotFound) {
+		if attempt == maxAttemptCount || !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, cluster.ErrForeignState) {
 			return snapshot, err
 		}
 		c.ReportRestart(err)

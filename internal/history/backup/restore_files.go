@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +23,8 @@ const restoreMarkerName = "cluster/restore"
 
 const rowRestoreRemedy = "start a new cluster, and restore into it with --data-dir in place of --output-dir"
 
+var errStoreNotEmpty = errors.New("the store of the new cluster holds a cluster or other objects; use an empty prefix")
+
 func (c *Client) chooseSnapshot(manifest *Manifest) (*Snapshot, error) {
 	snapshots := manifest.Snapshots
 	if len(snapshots) == 0 {
@@ -34,8 +38,18 @@ func (c *Client) chooseSnapshot(manifest *Manifest) (*Snapshot, error) {
 	return nil, fmt.Errorf("no snapshot is that old: the backup has %d, from %s to %s", len(snapshots), snapshots[0].FormatTime(), snapshots[len(snapshots)-1].FormatTime())
 }
 
+// findInterruptedSnapshot returns the snapshot with id, which an earlier call has begun to restore, or nil if c.At selects another.
+func (c *Client) findInterruptedSnapshot(manifest *Manifest, chosen *Snapshot, id string) *Snapshot {
+	for _, snapshot := range manifest.Snapshots {
+		if snapshot.Id == id && (c.At.IsZero() || snapshot == chosen) {
+			return snapshot
+		}
+	}
+	return nil
+}
+
 // RestoreFiles creates a cluster with identity in ClusterStore, which must be empty, from the files of a snapshot. After a
-// failure the store has no cluster state, and another call continues.
+// failure, another call continues.
 func (c *Client) RestoreFiles(ctx context.Context, identity *cluster.Identity) (*Snapshot, error) {
 	manifest, _, err := c.readManifest(ctx)
 	if err != nil {
@@ -50,6 +64,8 @@ func (c *Client) RestoreFiles(ctx context.Context, identity *cluster.Identity) (
 	snapshot, err := c.findRestoredSnapshot(ctx, manifest, existing)
 	if err != nil {
 		return nil, err
+	} else if existing[cluster.RootName] > 0 {
+		return snapshot, c.checkNeverStarted(ctx, identity)
 	}
 	state, err := c.writeCluster(ctx, snapshot, existing)
 	if err != nil {
@@ -65,16 +81,27 @@ func (c *Client) findRestoredSnapshot(ctx context.Context, manifest *Manifest, e
 	if err != nil || len(existing) == 0 {
 		return chosen, err
 	}
-	if existing[cluster.RootName] > 0 || existing[restoreMarkerName] == 0 {
-		return nil, errors.New("the store of the new cluster holds a cluster or other objects; use an empty prefix")
+	if existing[restoreMarkerName] == 0 {
+		return nil, errStoreNotEmpty
 	}
 	id, _, err := c.ClusterStore.Get(ctx, restoreMarkerName)
-	for _, snapshot := range manifest.Snapshots {
-		if snapshot.Id == string(id) && (c.At.IsZero() || snapshot == chosen) {
-			return snapshot, nil
-		}
+	if snapshot := c.findInterruptedSnapshot(manifest, chosen, string(id)); snapshot != nil {
+		return snapshot, nil
 	}
-	return nil, errors.Join(errors.New("the store of the new cluster holds part of another snapshot; use an empty prefix"), err)
+	return nil, errors.Join(errors.New("the store of the new cluster holds all or part of another snapshot; use an empty prefix"), err)
+}
+
+// checkNeverStarted returns an error unless the cluster state is the first one, with the certificate authority of identity. An earlier
+// call was then interrupted after its last write.
+func (c *Client) checkNeverStarted(ctx context.Context, identity *cluster.Identity) error {
+	root, rootErr := cluster.ReadRoot(ctx, c.ClusterStore)
+	view, viewErr := cluster.NewClient(c.ClusterStore, nil).Refresh(ctx)
+	if err := cmp.Or(rootErr, viewErr); err != nil {
+		return err
+	} else if view.Version > 1 || !bytes.Equal(root.Identity.GetAuthority(), identity.GetAuthority()) {
+		return errStoreNotEmpty
+	}
+	return nil
 }
 
 // writeCluster stores all objects but the cluster state, which it returns.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"spate/internal/compute/restore"
@@ -26,17 +27,26 @@ func (c *Client) Restore(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	source := c.newChunkSource(manifest)
-	if len(manifest.Snapshots) > 0 {
-		source, err = c.newFileSource(ctx, snapshot)
-	}
-	if err == nil {
-		err = restore.Import(ctx, c.ClusterStore, c.Network, source, func(doneCount int) { c.ReportProgress(Progress{doneCount, source.PartCount}) })
+	err = c.importSnapshot(ctx, manifest, snapshot)
+	if other, isOther := errors.AsType[restore.OtherSourceError](err); isOther {
+		if interrupted := c.findInterruptedSnapshot(manifest, snapshot, other.ID); interrupted != nil {
+			snapshot, err = interrupted, c.importSnapshot(ctx, manifest, interrupted)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("snapshot of %s: %w", snapshot.FormatTime(), explainLoss(err))
 	}
 	return snapshot, nil
+}
+
+func (c *Client) importSnapshot(ctx context.Context, manifest *Manifest, snapshot *Snapshot) (err error) {
+	source := c.newChunkSource(manifest)
+	if len(manifest.Snapshots) > 0 {
+		if source, err = c.newFileSource(ctx, snapshot); err != nil {
+			return err
+		}
+	}
+	return restore.Import(ctx, c.ClusterStore, c.Network, source, func(doneCount int) { c.ReportProgress(Progress{doneCount, source.PartCount}) })
 }
 
 // newChunkSource reads a backup of rows.
