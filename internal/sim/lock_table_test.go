@@ -58,3 +58,21 @@ func TestLockTableModesConflict(t *testing.T) {
 		holder.requireRows("BEGIN READ ONLY; LOCK counters; SELECT count(*) FROM counters; COMMIT")
 	})
 }
+
+// See journal/lock-table.md.
+func TestKnownBugLockTableAdmitsForUpdate(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "LOCK counters IN EXCLUSIVE MODE")
+		s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 1 FOR UPDATE NOWAIT")
+	})
+}
+
+// See journal/lock-table.md.
+func TestKnownBugLockTableOutwaitsLockTimeoutAndSucceeds(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
+		start := time.Now()
+		s.openSession("SET lock_timeout = '300ms'", "BEGIN", "LOCK counters")
+		require.Greater(t, time.Since(start), 4*time.Second)
+	})
+}

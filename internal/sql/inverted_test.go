@@ -144,3 +144,11 @@ func TestTrigramsUseTheCaseMappingOfILIKE(t *testing.T) {
 	require.Contains(t, strings.Join(c.mustRun(t, "EXPLAIN "+query), ""), "Inverted Index Scan")
 	require.Equal(t, []string{"1"}, c.mustRun(t, query))
 }
+
+func TestTrigramIndexOnCitext(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE EXTENSION pg_trgm", "CREATE EXTENSION citext", "CREATE TABLE users (id int PRIMARY KEY, email citext)",
+		"CREATE INDEX ON users USING gin (email gin_trgm_ops)", "INSERT INTO users VALUES (1, 'Ada@Example.org')",
+		"INSERT INTO users SELECT n, n FROM generate_series(2, 500) n", "UPDATE users SET email = 'ADA@example.com' WHERE id = 2", "ANALYZE users")
+	require.Equal(t, []string{"1", "2"}, c.mustRun(t, "SELECT id FROM users WHERE email LIKE 'ada@%' ORDER BY id"))
+	require.Equal(t, []string{"1"}, c.mustRun(t, "SELECT id FROM users WHERE email::text LIKE 'Ada@%'"))
+}

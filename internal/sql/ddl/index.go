@@ -109,9 +109,6 @@ func (e *editor) defineIndexKey(method catalog.IndexMethod, element *ast.IndexEl
 		return nil, err
 	}
 	key := &catalog.IndexKey{Descending: element.Ordering == ast.SortByDir_SORTBY_DESC}
-	if err := e.resolveOperatorClass(method, element, key); err != nil {
-		return nil, err
-	}
 	key.NullsReversed = element.NullsOrdering == ast.SortByNulls_SORTBY_NULLS_FIRST && !key.Descending ||
 		element.NullsOrdering == ast.SortByNulls_SORTBY_NULLS_LAST && key.Descending
 	node := element.Expr
@@ -131,7 +128,7 @@ func (e *editor) defineIndexKey(method catalog.IndexMethod, element *ast.IndexEl
 		key.Type = types.Text
 	}
 	key.DeclaredCollation = getLastName(element.Collation)
-	return key, nil
+	return key, e.resolveOperatorClass(method, element, key)
 }
 
 // addIndex adds a secondary index, and fills it unless it is write-only.

@@ -70,9 +70,30 @@ func (e *editor) resolveOperatorClass(method catalog.IndexMethod, element *ast.I
 	case method == catalog.GIN && class != nil && e.schema.FindExtension(class.Extension) != nil:
 		key.OperatorClass, key.Extension = name, e.schema.FindExtension(class.Extension).GetHeader().OID
 	case class != nil:
-		return sqlerr.New(sqlerr.UndefinedObject, `operator class "%s" does not exist for access method "%s"`, name, cmp.Or(method, "btree"))
-	case method != catalog.BRIN || !strings.HasSuffix(name, "_minmax_ops"):
+		return newUnknownClassError(name, method)
+	case method == catalog.BRIN && strings.HasSuffix(name, brinClassSuffix):
+		return checkBRINClass(name, key.Type)
+	default:
 		return sqlerr.NewUnsupported(`operator class "%s"`, name)
+	}
+	return nil
+}
+
+func newUnknownClassError(name string, method catalog.IndexMethod) error {
+	return sqlerr.New(sqlerr.UndefinedObject, `operator class "%s" does not exist for access method "%s"`, name, cmp.Or(method, "btree"))
+}
+
+// brinClassSuffix follows the name of a type in that of its default class.
+const brinClassSuffix = "_minmax_ops"
+
+// checkBRINClass fails unless the class called name accepts t, as the B-tree class of its type would.
+func checkBRINClass(name string, t *types.Type) error {
+	key := &catalog.IndexKey{OperatorClass: strings.TrimSuffix(name, brinClassSuffix) + "_ops"}
+	key.Type = t
+	if getOperatorClassType(key.OperatorClass) == nil {
+		return newUnknownClassError(name, catalog.BRIN)
+	} else if _, err := findComparisonType(&catalog.Index{}, key); err != nil {
+		return sqlerr.New(sqlerr.DatatypeMismatch, `operator class "%s" does not accept data type %s`, name, t.GetSQLName())
 	}
 	return nil
 }

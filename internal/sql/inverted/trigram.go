@@ -12,7 +12,7 @@ import (
 
 var trigramClass = &Class{
 	Name: "gin_trgm_ops", Extension: "pg_trgm",
-	acceptsType:    func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) },
+	acceptsType:    func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) || t.Is(types.Citext) },
 	listTokens:     func(text types.Value) ([]Token, error) { return hashTrigrams(builtin.ListTrigrams(text.Text())), nil },
 	searchBuilders: map[string]searchBuilder{"~~": requirePatternTrigrams, "~~*": requirePatternTrigrams},
 }

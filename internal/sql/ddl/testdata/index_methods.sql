@@ -58,3 +58,9 @@ ALTER TABLE jobs ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY
     ALTER TABLE
 SELECT relrowsecurity, relforcerowsecurity, (SELECT count(*) FROM jobs) FROM pg_class WHERE relname = 'jobs'
     t|t|1
+CREATE INDEX ON jobs USING brin (created date_minmax_ops, name text_minmax_ops)
+    CREATE INDEX
+CREATE INDEX ON jobs USING brin (name int4_minmax_ops)
+    error 42804
+CREATE INDEX ON jobs USING brin (name absent_minmax_ops)
+    error 42704
