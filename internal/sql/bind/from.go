@@ -85,6 +85,9 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*tree.FromNode, [
 func (s *scope) bindDerivedTable(syntax *ast.RangeSubselect, isNullable bool) *relation {
 	statement := syntax.Subquery.GetSelectStmt()
 	if name := catalog.GetProjectedRelation(statement); name != nil && s.Stored != nil {
+		if !catalog.ListsOnlyColumns(statement) {
+			panic(failure.NewUnsupported("the reserved table alias %s in a subquery of a view or routine", catalog.ProjectionAlias))
+		}
 		result := s.bindNamedRelation(name, isNullable)
 		if source := result.node.Table; source != nil {
 			collect.SetEntry(&s.projections, source, syntax)

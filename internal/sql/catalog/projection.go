@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/sqlc-dev/oliphant/ast"
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+)
 
 // ProjectionAlias marks the relation inside a projection.
 //
@@ -16,4 +20,11 @@ func GetProjectedRelation(subquery *ast.SelectStmt) *ast.RangeVar {
 		return from[0].GetRangeVar()
 	}
 	return nil
+}
+
+// ListsOnlyColumns reports whether subquery has nothing but unqualified columns and FROM, as a projection does.
+func ListsOnlyColumns(subquery *ast.SelectStmt) bool {
+	return len(subquery.DistinctClause)+len(subquery.GroupClause)+len(subquery.SortClause)+len(subquery.LockingClause) == 0 &&
+		subquery.WithClause == nil && subquery.WhereClause == nil && subquery.HavingClause == nil && subquery.LimitCount == nil && subquery.LimitOffset == nil &&
+		!slices.ContainsFunc(subquery.TargetList, func(target *ast.Node) bool { return len(target.GetResTarget().GetVal().GetColumnRef().GetFields()) != 1 })
 }
