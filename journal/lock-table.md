@@ -13,3 +13,7 @@ index, which writers meet at their own partition. One further key per table orde
 
 The range lock is taken by a counting scan, so its time grows with the table; see [applications.md](applications.md). A wrong guess was that
 `ROLLBACK TO` releases it: a test that wrote after that waited forever. Only the key is released.
+
+An independent tester (a model) found two differences that remain. The range lock stops writes but not `FOR UPDATE`, so the holder can still get
+40001 from a transaction that has locked a row. The wait for open writers is that of an index build: it ignores `lock_timeout`, and ends
+without an error. `TestKnownBugLockTable...` show both.

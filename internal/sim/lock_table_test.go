@@ -68,7 +68,7 @@ func TestKnownBugLockTableAdmitsForUpdate(t *testing.T) {
 }
 
 // See journal/lock-table.md.
-func TestKnownBugLockTableOutwaitsLockTimeoutAndSucceeds(t *testing.T) {
+func TestKnownBugLockTableIgnoresLockTimeoutForOpenWriter(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
 		start := time.Now()

@@ -26,5 +26,7 @@ func GetProjectedRelation(subquery *ast.SelectStmt) *ast.RangeVar {
 func ListsOnlyColumns(subquery *ast.SelectStmt) bool {
 	return len(subquery.DistinctClause)+len(subquery.GroupClause)+len(subquery.SortClause)+len(subquery.LockingClause) == 0 &&
 		subquery.WithClause == nil && subquery.WhereClause == nil && subquery.HavingClause == nil && subquery.LimitCount == nil && subquery.LimitOffset == nil &&
-		!slices.ContainsFunc(subquery.TargetList, func(target *ast.Node) bool { return len(target.GetResTarget().GetVal().GetColumnRef().GetFields()) != 1 })
+		!slices.ContainsFunc(subquery.TargetList, func(target *ast.Node) bool {
+			return len(target.GetResTarget().GetVal().GetColumnRef().GetFields()) != 1
+		})
 }
