@@ -163,22 +163,25 @@ func (s *scenario) commitAndKill(lastAmount int64) (old *Node, lastCommitSlot ui
 func TestLostSlotsStopRecoveryUntilTheyAreRestored(t *testing.T) {
 	markParallel(t)
 	const lastAmount = 2 * wal.RingSize
-	for name, listLostNames := range map[string]func(node, lastSlot uint64) []string{
-		"a segment": func(node, lastSlot uint64) []string {
+	for name, loss := range map[string]struct {
+		expectedState cluster.NodeState
+		listNames     func(node, lastSlot uint64) []string
+	}{
+		"a segment": {cluster.NodeState_SEALED, func(node, lastSlot uint64) []string {
 			return wal.ListObjectNames(node, (lastSlot-wal.RingSize)/wal.SlotsPerSegment)
-		},
-		"every copy of the last slots": func(node, lastSlot uint64) []string {
+		}},
+		"every copy of the last slots": {cluster.NodeState_SEALING, func(node, lastSlot uint64) []string {
 			last, next := wal.ListEntryNames(node, lastSlot), wal.ListEntryNames(node, lastSlot+1)
 			return slices.Concat(last[:], next[:], wal.ListObjectNames(node, lastSlot/wal.SlotsPerSegment))
-		},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(t *testing.T, s *scenario) {
 				old, lastSlot := s.commitAndKill(lastAmount)
-				lostObjects := s.loseObjects(listLostNames(old.ID, lastSlot)...)
+				lostObjects := s.loseObjects(loss.listNames(old.ID, lastSlot)...)
 				s.StartController()
 				time.Sleep(15 * time.Second)
-				require.Contains(t, []cluster.NodeState{cluster.NodeState_SEALING, cluster.NodeState_SEALED}, s.getView().GetNode(old.ID).GetState())
+				require.Equal(t, loss.expectedState, s.getView().GetNode(old.ID).GetState())
 				putObjects(t, s.Store, lostObjects)
 				s.requireAmounts(lastAmount)
 			})
