@@ -57,3 +57,28 @@ strict serializability, which Spate does not promise. The default still requires
 It reads the final state in many transactions, so a timed-out request that commits meanwhile looks partial. The risk was in the advice to repeat the check, which gave no way to tell
 that from a real violation. A scan that finds violations is repeated. If the counts differ, the check fails with the first scan's findings and without a verdict. It never passes on
 the second scan. `TestViolationThatSecondScanLacksIsAnErrorAndNoVerdict` shows it.
+
+## Later changes, from `f32a0160` on
+
+Another independent tester (a model) read the changed and removed lines of these tests. Of those between `f32a0160` and `05bd33bc`, only the listed ones were read.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestZoneLossAtHighLoadRestoresGoodput` | `8b9f71d3`: 500 requests/s from 600, and 90% goodput from normal service | Weakened, which hid [a bug](bug-intermittent-queues-block-relief.md). The bound is restored; the rate and manual placement are not. |
+| `TestLostSlotsStopRecoveryUntilTheyAreRestored` | Accepted two states | Weakened; each loss requires its own state |
+| The checker of claims | `158e9524`: a disconnected client's locks count until its session ends | Weaker for a reason, and only for unknown outcomes. A session that the proxy never ends would excuse its seats for the rest of the run. |
+| `scripts/check-mutations` | `cf09f325`: eight runs for generated tests | Weaker, [as recorded](flaky-tests.md); not restored |
+| `TestOverloadedNodeIsRelievedAlthoughEveryMoveAddsExchanges` | 4 plans from 3, and a highest load of 0.6 from 0.8 | One more plan for a stricter result |
+| `TestSlowAgentIsChosenOnlyWhenOthersRunMoreInstances` | Other counts | As strict, for a new rule |
+| `backup_test.go` | Backups of files | Stricter: no error and no restart is allowed. Nothing checks any more that a backup has only the objects that it needs. |
+| The generator's check of indexes | Omits GIN indexes, which are new | Only their searches are compared, so a surplus entry can pass |
+| `TestTwoRefusedPrefixesStallALogWithoutASeal` | Other nodes may report the outage | Justified: all three logs use those prefixes |
+| `TestConcurrentSealsShareABoundOnListings` | Uses the store of format 4 | The same bound. `TestStoresOfEarlierBuildsOpen` checks the rows. |
+| `TestPrefetchOfWideRowsIsBounded` | Turns blobs off | As strict; it would otherwise fetch nothing |
+| `row_lock_test.go`, the spilled retry | `DO NOTHING` and a retry's locks no longer give 55P03 | They follow the new rule, and require the conflict or the wait |
+| `TestRandomFaults` | Four of five seeds have no witnesses, like the default | As strict, with more required counters; a second test keeps witnesses |
+| `950b6e96`, `restore_test.go` | Tests of known bugs became tests of their fixes | Stricter |
+| `replica/history_test.go` | Two known bugs became assumptions | The same assertions |
+| `.ci/run` | Steps run concurrently | Every step remains, and one that fails still fails the run |
+| Lists of refused SQL | Lost the forms that are implemented now | As strict |
+| `backlog_test.go`, `format_test.go`, `slow_test.go`, `kubernetes_test.go`, and the others since `05bd33bc` | New formats and signatures, more cases | As strict |

@@ -38,6 +38,7 @@ func TestZoneLossAtHighLoadRestoresGoodput(t *testing.T) {
 		require.Greater(t, summary.goodCount, summary.count*6/10)
 		summary = c.summarizeRequests(start.Add(10*time.Second), time.Now(), nil)
 		require.Greater(t, summary.goodCount, summary.count*9/10)
+		c.requireNormalService(start.Add(11*time.Second), time.Now())
 		require.EqualValues(t, len(c.listZoneNodes()), c.getView().Counters.Seals)
 	})
 }

@@ -102,7 +102,13 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 		return false
 	}
 	// The load of a backlogged node is only a lower bound.
-	return p.reason == ReasonCoAccess || !node.isBacklogged
+	return p.reason == ReasonCoAccess || !node.isBacklogged || p.canRelieveDespiteBacklog(moved.node, node)
+}
+
+// canRelieveDespiteBacklog reports whether target only has intermittent queues, like most nodes, while source is saturated.
+// See journal/bug-intermittent-queues-block-relief.md.
+func (p *planner) canRelieveDespiteBacklog(source, target *Node) bool {
+	return p.reason == ReasonOverload && source.isSaturated && !target.isSaturated && !p.isClusterSaturated && 2*len(p.congested) > len(p.receivers)
 }
 
 // getGain returns the amount by which moving segments to target lowers the cost. None may have been moved.

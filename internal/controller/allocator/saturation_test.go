@@ -77,3 +77,26 @@ func TestNodeThatRefusesRetriesAtTargetLoadShedsRanges(t *testing.T) {
 		require.EqualValues(t, 1, reshape.Inputs[0].Owner)
 	}
 }
+
+func TestSaturatedNodeShedsRangesToNodesWithIntermittentQueues(t *testing.T) {
+	c := newUniformCluster(t, 8, 8)
+	var plan []Reshape
+	for reportIndex := 0; reportIndex < 80 && len(plan) == 0; reportIndex++ {
+		c.now = c.now.Add(cluster.HeartbeatInterval)
+		for index := range c.state.Nodes {
+			utilization, requests := 0.5, &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000}
+			if reportIndex%10 < 6 {
+				requests.QueueDelayNanos = int64(25 * time.Millisecond)
+			}
+			if index == 0 && reportIndex >= 40 {
+				utilization, requests.RefusedCount, requests.QueueDelayNanos = 0.95, 1000, int64(400*time.Millisecond)
+			}
+			c.observeNode(index, 400, utilization, requests)
+		}
+		plan = c.applyPlan()
+	}
+	require.NotEmpty(t, plan)
+	for _, reshape := range plan {
+		require.EqualValues(t, 1, reshape.Inputs[0].Owner)
+	}
+}
