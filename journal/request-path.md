@@ -39,12 +39,34 @@ gains come from the profile of the part that changed. `TestMeasureRequestAllocat
 | A slow statement is searched for literals only if it names a password | 2% of a node whose every request is slow, by the profile; not timed |
 | A proxy's poll interval grows from 1 to 3 ms with the number of nodes. At the peak it had sent 0.45 packets per request. | 10 nodes at 800 requests/s each, two pairs of runs: nodes 196 and 176 to 186 and 170 µs, proxy 32 and 30 to 30 and 29 µs, with the prefetching. The p50 changed by about 1 ms. |
 
-All but the last row: 90.4 to 83.0 µs per request (8%), in one run of 40 s with three nodes.
+All but the last row: 90.4 to 83.0 µs per request in one run of 40 s, and 109.7 to 101.2 on two pairs of nodes in another. That is 8% on this Xeon. Two saturated one-core nodes
+completed 34,700 requests/s instead of 30,500 there, in one run of 10 s side by side.
 
 | Allocations on the nodes, in the simulator | Hold | Availability | Seat map | Spanning payment |
 |---|---|---|---|---|
 | Before: objects; KB | 39; 5.1 | 8.8; 1.9 | 11; 2.4 | 84; 22.4 |
 | After | 30; 4.1 | 4.8; 0.8 | 6.9; 1.3 | 58; 12.1 |
+
+### On a quiet machine
+
+The gain did not appear on 32 idle AMD EPYC cores. The builds ran in turn, and `99b86f23` has many other changes. CPU time is that of all roles; the on-sales were not checked.
+
+    scripts/run-benchmark spate --max-nodes 4 --node-cores 2 --memory-limit 2GiB -- onsale --partitions 1024 --rows 10000000 --hot-share 0 --show-skew 0.8 \
+      --duration 12s --steps load,run FLAGS
+    scripts/run-benchmark spate --max-nodes 4 --node-cores 2 --memory-limit 2GiB --controller-flag=--balance=false -- hotrow --duration 5s --connections 6000 FLAGS
+
+| | `05bd33bc` | `99b86f23` |
+|---|---|---|
+| On-sale with `--rate 50000`: µs per request | 161, 149, 146 | 158, 147, 149 |
+| With `--closed-loop --rate 160000 --connections 10000`: thousands per second | 86, 86, 90 | 89, 85, 85 |
+| Its µs per request | 138, 134, 126 | 140, 154, 151 |
+| Its longest request, s | 0.9, 2.2, 1.9 | 7.5, 2.9, 8.0 |
+| Hot row, thousands per second | 90, 84, 98 | 97, 85, 85 |
+| `--span` | 37, 39, 46 | 42, 44, 42 |
+| `--exact` | 52, 48, 82 | 67, 74, 67 |
+| `--span --exact` | 16, 16, 20 | 25, 28, 29 |
+
+The saturated on-sale is worse, and the cause was not isolated. The generator's CPU time rose too, which would fit retries after refusals.
 
 ### On separate machines
 
