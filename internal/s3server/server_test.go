@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -86,10 +87,18 @@ func TestMalformedRequestsGetErrors(t *testing.T) {
 			payloadHash := request.Header.Get("X-Amz-Content-Sha256")
 			require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "any", time.Now().Add(-c.age)))
 		}
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, errors.Join(err, response.Body.Close()))
+		var body []byte
+		// A node answers 503 while it suspects both peers, which a scheduling delay of 100 ms can cause.
+		cluster.WaitUntil(fmt.Sprintf("the status of %s %.40s is not 503", c.method, c.target), func() bool {
+			attempt := request.Clone(t.Context())
+			attempt.Body, err = request.GetBody()
+			require.NoError(t, err)
+			response, err := http.DefaultClient.Do(attempt)
+			require.NoError(t, err)
+			body, err = io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			return response.StatusCode != http.StatusServiceUnavailable
+		})
 		require.Contains(t, string(body), c.expected, "%s %.40s", c.method, c.target)
 	}
 	requireObjects(t, cluster.OpenClient(0), objects)
