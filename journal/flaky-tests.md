@@ -40,3 +40,23 @@ The gain of the last two is not measured.
 
 After the grammar of claims was widened, one run of its 24 seeds found the mutation `skipped-retry-lock` in only 4 of 8 tries. A mutated build now gets up to eight runs, which is a weaker claim about the generator.
 The unchanged build must still pass its only run. More weight for claims that conflict with a retry would restore the earlier rate.
+
+Later that rate fell further, so that eight runs usually missed it. One passing run of the script had hidden this: a check that retries needs its rate measured.
+
+| Mutation | Test | Runs that detect it |
+|---|---|---|
+| `skipped-retry-lock` | `TestGeneratedClaims` | 0 of 11, and once within the script's eight |
+| `skipped-retry-lock` | `TestUnrequestedLockChangesNoResult` | 10 of 10 |
+| `read-after-lock` | `TestGeneratedLocks` | 11 of 20 |
+| `select-into-limit`, `do-nothing-lock`, `sequence-order` | Their generated tests | All of 10 or more each |
+
+`skipped-retry-lock` now names the scripted test, so CI no longer shows that the generator finds it. That gap in the generator is open, and the cause of the
+lower rate is unknown. The others get up to 20 runs, which lowers the computed chance to miss `read-after-lock` from 0.2% to about one in ten million.
+
+## Tests that need CPU time
+
+`TestMalformedRequestsGetErrors` once got 503 at a load average of 100. A storage node answers so after 100 ms without a message from either peer, and
+clients retry. The test now does too. With a partition of 300 ms injected, it failed 16 of 20 runs before and none of 20 after; CPU contention
+alone did not reproduce it in 160 runs.
+
+Medusa and Vendure do not retry 40001, so CI runs the applications after its parallel steps. That took 95 s on a busy machine, without the installation.
