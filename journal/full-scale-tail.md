@@ -146,3 +146,7 @@ After the cut, goodput was 50% in the third and fourth seconds, 60% in the fifth
 ## Question for a sixth cluster
 
 With shorter sweeps and level nodes, is every window below 250 ms in three checked spikes? No figure of this size has had three runs. A fourth run has a zone cut. The checker has memory for two runs, so they use two loads.
+
+## Question for a seventh cluster
+
+The sixth cluster's check failed on reads that no concurrent commits explain, and its histories were lost. Is that the product, or client clocks more than 50 ms apart? One spike with a zone cut, with the clocks' offsets measured, answers it.
