@@ -19,3 +19,5 @@ Nothing was committing. Its prepare on another node, which must not wait, met a 
 The younger one then lost a deadlock, and took the lock again before the next prepare arrived.
 
 Such a prepare of a retry now aborts a younger reader that runs again unnoticed, or that waits. First attempts still refuse, so a passing conflict aborts no bystander. Seed 1 then passed 365 runs.
+
+`TEST=TestGeneratedSQL scripts/simulate 920179 1 -features counters` still fails its progress check. It has retry locks switched off, which only tests do.

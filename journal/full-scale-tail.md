@@ -147,6 +147,32 @@ After the cut, goodput was 50% in the third and fourth seconds, 60% in the fifth
 
 With shorter sweeps and level nodes, is every window below 250 ms in three checked spikes? No figure of this size has had three runs. A fourth run has a zone cut. The checker has memory for two runs, so they use two loads.
 
+## Sixth cluster, `595e7e3c`
+
+Its hosts were slower: 217 µs per request against 180, and 13 to 17% stolen time against 8%. [docs/full-scale.md](../docs/full-scale.md) has the figures.
+
+- The first run grew to 55 nodes on 48 machines. The nodes with most of the waiting time were about as many as those that shared a machine, and those machines were under 20% idle. The worst window began as the 49th node started.
+- We added 16 machines and loaded again. The median window fell from 444 to 190 ms. In second 113 one node's log stalled, for an unknown reason, and its seal took 2 s; that made the worst window 2,105 ms.
+  The others above 400 ms were the first four nodes at 50,000/s (450), and seconds 94 to 101 (771), mostly in the network.
+- Its check [failed](bug-reads-from-the-future.md). We had queued the cluster's end behind the check without fetching its output, and so lost the evidence. The third run and the zone cut were dropped.
+
 ## Question for a seventh cluster
 
 The sixth cluster's check failed on reads that no concurrent commits explain, and its histories were lost. Is that the product, or client clocks more than 50 ms apart? One spike with a zone cut, with the clocks' offsets measured, answers it.
+
+## Seventh cluster, `595e7e3c`
+
+The check of 79 million requests passed, with a zone cut and after every compute node was killed. The clients' clocks drifted from 36 to 58 ms apart in ten minutes.
+
+Hosts withheld 17 to 29% of the client machines' time around the worst window, 3,592 ms. In second 110, one generator had a p50 of 3 s, and the other 13 a p99 of 110 to 197 ms; the proxies saw almost no waiting.
+Other windows reached 712 ms in second 43 and about 1,100 ms twice.
+After the cut, goodput was 0 to 30% for three seconds, against 50% on the fifth cluster, and 99% after 26 s.
+
+So three runs of the final build miss 250 ms by far, each for another reason, and all on worse hosts than the 483 ms of the build before. Whether the levelling, the shorter sweeps and the populated heap help at this size is **not established**.
+What remains, by size:
+
+1. One stalled or starved machine. With 50 nodes, each has 2% of the requests, so any stall of 2.5 s in a window sets its p99. A seal must begin and end sooner, or requests need another way.
+2. The first four nodes, which still saturate at 45,000 to 50,000/s on slow hosts.
+3. Cold orphans after a zone's loss.
+
+Hosts vary more than builds do. The next comparison should run both builds on one cluster, in turn.

@@ -1,0 +1,15 @@
+# A check at full scale failed, probably from the clients' clocks
+
+**Symptom.** After 66 million requests from 14 client machines (`595e7e3c`), the checker reported `stale_or_dirty_read`. It allowed 50 ms between their clocks. The histories and the number of violations were lost.
+The two known ones read 1 and 2 seats fewer than any concurrent commits explain. Both took 31 to 35 ms, where the median was 63.
+
+**Inferred cause.** A client's clock was about 80 ms behind another's, so a fast read seemed to end before a hold that it saw had begun.
+
+- In that cluster's logs, two storage machines recorded five elections 106 to 119 ms apart. Estimates from the samples put the clients 96 ms apart, to about 20 ms each.
+- In the next cluster, measured offsets drifted apart by 2 ms a minute. Its check of the same build passed, with 79 million requests and a zone cut.
+- Shifting a fourteenth of a passing history by 70 ms gave no violation, and by 80 ms gave 58. Its too-low reads were unusually short too.
+
+**The product.** An independent tester (a model) read that day's changes to reads and found no defect. Two runs on one clock, with 2.3 million requests, 3,650 moves and two seals, passed with no allowance.
+That is not proof: a product fault of a few reads in 66 million is not excluded.
+
+**Change.** `scripts/run-on-machines` takes `CLOCK_SKEW`. Its default stays 50 ms.
