@@ -64,10 +64,31 @@ A branch has its parent's subscriptions, and would consume their slots. Each sub
 | With a stream | 121, 72, 187, 146, 132, 148 ms |
 | With a stalled one | 205, 154, 127 ms |
 
-The machine's noise exceeds any effect on the sale, so that is not measured. Nothing was run above 3,000 requests/s. Several streams divide only the encoding and the row reads, since each reads and applies all logs.
+The machine's noise exceeds any effect on the sale, so these runs do not measure it. Nothing was run above 3,000 requests/s. Several streams divide only the encoding and the row reads, since each reads and applies all logs.
 
 A subscription copied pgbench's 2 million rows in about 6 s. With `synchronous_commit = off`, pgbench ran 17,500 transactions/s and the lag stayed below 0.2 s.
 At 12,900/s, the rate that the busier machine allowed, a kill of the worker's node raised it to 1.2 s, and the tables ended equal. One run each.
+
+### On a quiet machine
+
+The same test at `31efc2e6`, three runs on a virtual machine with 32 cores that ran nothing else. The host withheld less than 0.5 s of CPU time from each.
+A run has five phases of 30 s: no stream, a stream, a stalled one, a stream, no stream. The test checks neither the sale's history nor the stream's contents.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| One consumer on the sale's backlog of 0.9 million rows, rows/s | 84,700 | 74,000 | 87,700 |
+| The same on its bulk load of 447,000 rows | 140,800 | 159,400 | 143,200 |
+| Lag p50, ms | 154, 156 | 150, 150 | 154, 149 |
+| Lag p99 | 243, 235 | 224, 237 | 236, 229 |
+| Longest lag | 319, 318 | 267, 307 | 307, 292 |
+| The sale's worst window's p99 without a stream, ms | 52.1, 55.8 | 51.7, 51.9 | 51.5, 51.7 |
+| With a stream | 55.0, 54.4 | 54.6, 54.1 | 53.4, 53.8 |
+| Increase of the mean of those two phases | 1% | 5% | 4% |
+| With a stalled stream | 66.0 | 73.3 | 59.5 |
+| Increase | 22% | 41% | 15% |
+
+The stalled phase is the worst in every run. It is also the only one that overlaps a stream's start: the other streams replay the logs before the sale begins.
+Whether the replay or the stall causes the increase was not isolated.
 
 ## Mistakes
 

@@ -28,6 +28,38 @@ machine with other work, so only causes that recur, or that show in one node's f
 
 In the last two runs most seconds at the peak have a p99 of 50 to 65 ms, and the first second of a shift 100 to 200 ms.
 
+## Later runs
+
+`scripts/run-spike --lead 5s --duration 30s --tail 1s`, the two commits in turn on a virtual machine with 32 cores that ran nothing else.
+Every request completed, no node was sealed, and every check passed after all compute nodes were killed.
+
+| | `05bd33bc` | `cb369cd2` |
+|---|---|---|
+| CPU time that the host withheld, s | 53, 3, 226 | 2, 14, 35 |
+| Worst 5 s p99 of any class, ms | 244, 104, 2,069 | 81, 177, 188 |
+| Its start, s; the peak starts at 95, and the last shifts are at 90 and 120 | 96, 102, 108 | 121, 91, 120 |
+| p50, ms | 47, 38, 49 | 38, 40, 40 |
+| p99, ms | 202, 64, 2,006 | 60, 87, 128 |
+| Time after the shift at 90 s until the show's p99 is below 100 ms, ms | 120, 70, 90 | 40, 100, 50 |
+| After the shift at 120 s | 2,580, 40, not reached | 60, 130, 2,800 |
+| CPU per request, µs | 192, 173, 180 | 164, 183, 175 |
+| Moves, with 1,027 or 1,028 partitions at first | 914, 977, 861 | 818, 866, 805 |
+| Splits | 66, 56, 108 | 49, 60, 55 |
+| Most nodes | 23, 20, 20 | 17, 22, 19 |
+| Node-seconds | 1,717, 1,507, 1,537 | 1,420, 1,644, 1,514 |
+| PUT/s at the peak | 4,225, 4,532, 3,770 | 4,268, 4,540, 4,374 |
+
+The shifts at 30 and 60 s never raised the show's p99 to 100 ms.
+
+Across both commits, the six worst windows are in the same order as the withheld time. These runs therefore show no difference in latency between the commits.
+The two runs with at most 3 s withheld had 104 and 81 ms, which is one run of each. The ranges of CPU time and of moves overlap too.
+
+`309e2b24` had 95, 81 and 108 ms on another machine, with 20, 3 and 39 s withheld ([full-scale-tail.md](full-scale-tail.md#one-machine)). The withheld time is a sum over the whole run,
+loading and checking included, so it does not show whether the host delayed the peak. A regression since that commit is not excluded: the two were not run in turn.
+
+In the second run of `cb369cd2`, the slow requests spent 26% of their time waiting for moves, and 24% on the network between nodes.
+In the third run of `05bd33bc`, they spent 55% waiting for logs, and the backlog lasted until the end.
+
 ## Wrong guesses
 
 - Go's collector. A cycle on a compute node takes 10 to 25 ms of CPU time every 3 to 4 s.
