@@ -49,7 +49,7 @@ Every request completed, no node was sealed, and every check passed after all co
 | Node-seconds | 1,717, 1,507, 1,537 | 1,420, 1,644, 1,514 |
 | PUT/s at the peak | 4,225, 4,532, 3,770 | 4,268, 4,540, 4,374 |
 
-The shifts at 30 and 60 s never raised the show's p99 to 100 ms.
+In the first second after the shifts at 30 and 60 s, the show's p99 was 72 to 96 ms.
 
 Across both commits, the six worst windows are in the same order as the withheld time. These runs therefore show no difference in latency between the commits.
 The two runs with at most 3 s withheld had 104 and 81 ms, which is one run of each. The ranges of CPU time and of moves overlap too.
