@@ -57,8 +57,8 @@ The two runs with at most 3 s withheld had 104 and 81 ms, which is one run of ea
 `309e2b24` had 95, 81 and 108 ms on another machine, with 20, 3 and 39 s withheld ([full-scale-tail.md](full-scale-tail.md#one-machine)). The withheld time is a sum over the whole run,
 loading and checking included, so it does not show whether the host delayed the peak. A regression since that commit is not excluded: the two were not run in turn.
 
-In the second run of `cb369cd2`, the slow requests spent 26% of their time waiting for moves, and 24% on the network between nodes.
-In the third run of `05bd33bc`, they spent 55% waiting for logs, and the backlog lasted until the end.
+Around the worst window of the second run of `cb369cd2`, the slow requests spent 26% of their time waiting for moves, and 24% on the network between nodes.
+Around that of the third run of `05bd33bc`, they spent 55% waiting for logs, and the backlog lasted until the end.
 
 ## Wrong guesses
 
