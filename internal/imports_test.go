@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// readLayers returns the row of each directory in the table of docs/architecture.md.
+// readLayers returns the row of each directory in the table of docs/internals/architecture.md.
 func readLayers(t *testing.T) map[string]int {
-	page, err := os.ReadFile("../docs/architecture.md")
+	page, err := os.ReadFile("../docs/internals/architecture.md")
 	require.NoError(t, err)
 	layers := map[string]int{}
 	for layer, row := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(string(page), -1) {
@@ -36,7 +36,7 @@ func findLayer(t *testing.T, layers map[string]int, packagePath string) int {
 			return layer
 		}
 	}
-	t.Fatalf("docs/architecture.md lists no directory that contains package %s", packagePath)
+	t.Fatalf("docs/internals/architecture.md lists no directory that contains package %s", packagePath)
 	return 0
 }
 
@@ -73,12 +73,12 @@ func TestImportsRunDownThePackageTable(t *testing.T) {
 		layer := findLayer(t, layers, importer)
 		for _, imported := range imports {
 			if findLayer(t, layers, imported) < layer {
-				t.Errorf("%s imports %s, which docs/architecture.md lists above it", importer, imported)
+				t.Errorf("%s imports %s, which docs/internals/architecture.md lists above it", importer, imported)
 			}
 		}
 	}
 	for directory := range layers {
-		require.DirExists(t, directory, "docs/architecture.md lists the directory")
+		require.DirExists(t, directory, "docs/internals/architecture.md lists the directory")
 	}
 }
 

@@ -10,7 +10,7 @@ storage itself; and a lock cannot be held across a storage request.
 ## Options
 
 The latencies below are modelled (uniform 10 to 30 ms per request, 5 ms between slots, no network). They
-were the basis of the decision before any code existed. Measured figures are in docs/performance.md.
+were the basis of the decision before any code existed. Measured figures are in docs/reference/performance.md.
 
 | Question | Rejected | Why | Chosen |
 |---|---|---|---|

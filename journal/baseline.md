@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `3c986f77403bb15a0f4432c6c2c3581c49e4df55`, tag `baseline`, is the first whole version: the code of `9739f54` and the
-figures measured on it. Later versions are compared with it in docs/performance.md.
+figures measured on it. Later versions are compared with it in docs/reference/performance.md.
 
 On 32 quiet cores and four one-core nodes it served 3,000 requests/s at a p99 of 40 ms and 10,000/s with the hot show at 44 to
 47 ms. At 40,000/s it used 228 to 232 µs of server CPU per request, against 310 to 334 µs for PostgreSQL 18.

@@ -8,6 +8,6 @@ with two conflicts, `FOR KEY SHARE SKIP LOCKED` returned no row, and `NOWAIT` ga
 **Fix.** `findDelayedOlderWaiter` ignores waiters for `NOWAIT` and `SKIP LOCKED`.
 
 **Cost.** Deadlock victims with these options can [starve the waiter](bug-reconnecting-victims-starve-oldest-transaction.md), as they could before that fix.
-Without them, the retry still waits where PostgreSQL does not; [sql.md](../docs/sql.md) lists that difference.
+Without them, the retry still waits where PostgreSQL does not; [sql.md](../docs/reference/sql.md) lists that difference.
 
 **Test.** `sim.TestNonblockingKeyShareOfRetryIgnoresWaiters`.

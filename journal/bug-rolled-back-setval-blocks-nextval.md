@@ -11,7 +11,7 @@ own, and releases it once it has its value.
 
 **Rejected.** Waiting in a separate transaction would hide the wait from deadlock detection.
 
-That a rollback undoes `setval` at all differs from PostgreSQL, and is [documented](../docs/sql-schema.md#sequences). It stays: a
+That a rollback undoes `setval` at all differs from PostgreSQL, and is [documented](../docs/reference/sql-schema.md#sequences). It stays: a
 failed script that empties a table and resets its sequence would otherwise leave old rows ahead of the counter.
 
 **Cost.** After such a wait, one call to each participant. A handler that undoes a `setval` visits all of the transaction's locks.

@@ -21,7 +21,7 @@ Earlier fixes copied PostgreSQL case by case, and [each caused a regression](bug
 | Each call after all other joins | Rejected on paper. `orders o, charge(o.id), items i` would charge once per item. |
 | **Each call as late as possible, memoized by the row of the relations written before it** | Chosen. It makes no more calls than either of the others, the count follows from the text, and the join order between calls stays free. No statement needs 0A000. |
 
-[docs/sql-functions.md](../docs/sql-functions.md#side-effects) lists the guarantees. `conservative_join.go` orders the operands, and `memoize.go` identifies rows:
+[docs/reference/sql-functions.md](../docs/reference/sql-functions.md#side-effects) lists the guarantees. `conservative_join.go` orders the operands, and `memoize.go` identifies rows:
 by the primary key of a table, and by a row number for any other relation. A memo table exists only if a later relation was joined before the call. It counts toward the statement's memory.
 
 Volatility and side effects stay two properties, because neither implies the other. `clock_timestamp()` must not cost a memo table or an unbounded sort,

@@ -23,7 +23,7 @@ Rehearsals with 8 storage machines of 4 cores and 48 nodes had shown none of thi
 | A slope is bounded by 1.25 times that of the same ramp 6 to 20 s earlier | `controller/policy/trend.go` |
 
 The first change alone was run once. The first stall came at 230,000/s instead of 130,000/s, and the cascade was the same. The other three were applied together,
-because a full-scale run takes ten minutes; [full-scale.md](../docs/full-scale.md) has the result.
+because a full-scale run takes ten minutes; [full-scale.md](../docs/reference/full-scale.md) has the result.
 
 ## Wrong guess
 

@@ -1,6 +1,6 @@
 # Long fault runs on real processes
 
-[guarantees.md](../docs/guarantees.md#the-fault-runner) describes the runner. All runs were on one 32-core VM that other jobs
+[guarantees.md](../docs/reference/guarantees.md#the-fault-runner) describes the runner. All runs were on one 32-core VM that other jobs
 kept at a load average of 25 to 70, so they say nothing about latency.
 
     go test -tags faults ./internal/e2e -run TestRandomFaults -v -timeout 90m -fault-duration 1h -fault-seed 20270107

@@ -12,7 +12,7 @@ loading had grown the cluster.
 | 1,532 connections per generator | From 80,000/s the generators' pools were exhausted, since mean latency passed 60 ms. Goodput fell to 0 while the cluster kept completing requests. |
 | 4,000 connections, speculative remote writes, urgent handoffs without a wait for prefetch | Every request completed. p50 60 ms and p99 100 to 500 ms at the peak, with four seals of healthy nodes and a worst window of 3.1 s. |
 
-On one machine (docs/performance.md) the same peak saturates the cores.
+On one machine (docs/reference/performance.md) the same peak saturates the cores.
 
 ## What limits it
 

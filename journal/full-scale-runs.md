@@ -1,7 +1,7 @@
 # The four full-scale runs before bd62fbc
 
 The on-sale's spike on separate machines: 3,000 requests/s on 4 compute nodes, rising to 400,000/s in 90 s, with a hot show that takes 30% of the requests and
-changes every 30 s. [benchmark.md](../docs/benchmark.md) describes the workload.
+changes every 30 s. [benchmark.md](../docs/reference/benchmark.md) describes the workload.
 
 Of four runs, two completed every request, one filled its disks, and one collapsed during the ramp. All four passed the checker. Spate serves the peak on 108 to 125 nodes.
 It misses the aim of a 250 ms p99 in every 5 s window: the first four nodes saturate before new ones arrive, and most hot shifts cost up to a second. No run held the peak for

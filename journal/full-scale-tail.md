@@ -78,7 +78,7 @@ One spike answers each. It has 14 client machines, since 12 saturated on slow ho
 
 ## Third cluster, `d8a62b28`
 
-Both runs shared one load. The check of their 114 million requests passed after every compute node was killed. [docs/full-scale.md](../docs/full-scale.md) has the figures.
+Both runs shared one load. The check of their 114 million requests passed after every compute node was killed. [docs/reference/full-scale.md](../docs/reference/full-scale.md) has the figures.
 
 One of the first four nodes again lost up to half of its machine. It was relieved before the ramp, and the worst window was 515 ms in place of 5,017. These are single runs on different hosts.
 Moves rose from 11,146 to 16,044, where the policy simulator had predicted fewer; they now continue at the peak, 25 a second. The windows above 350 ms had three causes:
@@ -149,7 +149,7 @@ With shorter sweeps and level nodes, is every window below 250 ms in three check
 
 ## Sixth cluster, `595e7e3c`
 
-Its hosts were slower: 217 µs per request against 180, and 13 to 17% stolen time against 8%. [docs/full-scale.md](../docs/full-scale.md) has the figures.
+Its hosts were slower: 217 µs per request against 180, and 13 to 17% stolen time against 8%. [docs/reference/full-scale.md](../docs/reference/full-scale.md) has the figures.
 
 - The first run grew to 55 nodes on 48 machines. The nodes with most of the waiting time were about as many as those that shared a machine, and those machines were under 20% idle. The worst window began as the 49th node started.
 - We added 16 machines and loaded again. The median window fell from 444 to 190 ms. In second 113 one node's log stalled, for an unknown reason, and its seal took 2 s; that made the worst window 2,105 ms.

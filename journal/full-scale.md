@@ -1,6 +1,6 @@
 # From 100,000 to 400,000 requests/s
 
-[docs/full-scale.md](../docs/full-scale.md) has the final figures. This is the way there. Every spike began on four two-core nodes with 8,192 partitions, and each line is one run.
+[docs/reference/full-scale.md](../docs/reference/full-scale.md) has the final figures. This is the way there. Every spike began on four two-core nodes with 8,192 partitions, and each line is one run.
 
 | Peak | Data | Result | Cause, and where it is described |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Four cold nodes served 40,000 requests/s, and help took load 16 s into a ramp that was then at 74,000/s. Three rehearsals on 21 machines had worst windows of 4.3, 6.2 and 8.0 s.
-[docs/full-scale.md](../docs/full-scale.md) has the setup.
+[docs/reference/full-scale.md](../docs/reference/full-scale.md) has the setup.
 
 ## Steps
 

@@ -20,4 +20,4 @@ a slope is now forgotten if the rate does not go on rising. The end of a 25 s ou
 In the next run, splits of surging ranges kept the rule from applying, and the generators' prepared statements counted as an earlier high rate. Evacuation now comes first,
 and only a rate held for 18 s counts. That ramp's worst window went from failed requests to 3.3 s, but a later run collapsed all the same: the swamped node's releases timed out.
 
-The changes were not measured apart. [full-scale.md](../docs/full-scale.md) has the runs with all of them.
+The changes were not measured apart. [full-scale.md](../docs/reference/full-scale.md) has the runs with all of them.

@@ -32,7 +32,7 @@ func newOnSaleCommand() *cobra.Command {
 
 The load step replaces the benchmark's tables and sizes them for the run that the flags describe,
 so give it the same profile as the run step. The command fails if the checker finds a violation, a
-request fails with an unexpected error, or the run is void. See docs/benchmark.md.`,
+request fails with an unexpected error, or the run is void. See docs/reference/benchmark.md.`,
 		Example: `  spate bench onsale --data-dir spate-data --rate 3000 --duration 30s
   spate bench onsale --dsn "$URL" --profile spike --rate 100000 --partitions 512 --html spike.html`,
 		Args: cobra.NoArgs,

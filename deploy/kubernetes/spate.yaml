@@ -1,5 +1,5 @@
 # Two controllers, two proxies and the template of the compute pods. It needs the Secret "spate"; see
-# docs/deployment.md. Set the image in all three places.
+# docs/guides/deployment.md. Set the image in all three places.
 apiVersion: v1
 kind: ServiceAccount
 metadata: {name: spate}

@@ -20,7 +20,7 @@ func TestManualBacksUpAndRestores(t *testing.T) {
 	require.NoError(t, err)
 	restored := NewCluster(t, smallClusterArguments...)
 	restored.Directory = datadir.Directory(filepath.Join(directory, "new-data"))
-	for _, line := range readManualCommands(t, "backups.md", "Back up and restore") {
+	for _, line := range readManualCommands(t, "guides/backups.md", "Back up and restore") {
 		if strings.HasSuffix(line, "--incremental") {
 			_, err := conn.Exec(t.Context(), "DELETE FROM orders WHERE id > 60")
 			require.NoError(t, err)

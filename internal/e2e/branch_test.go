@@ -22,10 +22,10 @@ func countBranchRows(t *testing.T, c *Cluster, table string) (count int) {
 	return count
 }
 
-// runManualSection runs the commands of a section of docs/branches.md in directory. It replaces `spate dev` by a cluster on free ports,
+// runManualSection runs the commands of a section of docs/guides/branches.md in directory. It replaces `spate dev` by a cluster on free ports,
 // and calls beforeDeletion with that cluster before it stops it for `spate branch delete`.
 func runManualSection(t *testing.T, directory, heading string, replacer *strings.Replacer, beforeDeletion func(*Cluster)) {
-	lines := readManualCommands(t, "branches.md", heading)
+	lines := readManualCommands(t, "guides/branches.md", heading)
 	require.Contains(t, strings.Join(lines, "\n"), "spate branch delete")
 	created := NewCluster(t, smallClusterArguments...)
 	for _, line := range lines {

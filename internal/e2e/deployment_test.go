@@ -25,7 +25,7 @@ import (
 
 const machineCount = 3
 
-// deployment is a cluster whose processes are started one by one, as in docs/deployment.md, on loopback.
+// deployment is a cluster whose processes are started one by one, as in docs/guides/deployment.md, on loopback.
 type deployment struct {
 	// Cluster runs commands on the first machine's data directory.
 	*Cluster

@@ -192,7 +192,7 @@ func requireBranchLeavesSlot(t *testing.T, parent *Cluster) {
 	require.ErrorContains(t, err, "55000")
 }
 
-// The steps are those of docs/migration.md.
+// The steps are those of docs/guides/migration.md.
 func TestCutOverFromPostgresAndBack(t *testing.T) {
 	postgres := createPostgresDatabase(t)
 	c := StartCluster(t, "--min-nodes", "3", "--max-nodes", "3")

@@ -97,7 +97,7 @@ func TestManualUpgradesAgentsToAnotherVersion(t *testing.T) {
 		"m1:7101,m2:7101,m3:7101", addresses[3], ":7101", addresses[3], ":7201", addresses[4], ":5433", addresses[0], ":8433", addresses[1], "--advertise m1", "",
 		"--node-cores 2", "--node-cores 1 --max-nodes 3", "spate-data-2", string(newDirectory), "prepare", "prepare --new-credentials --data-dir "+string(oldDirectory),
 	)
-	for _, line := range readManualCommands(t, "upgrades.md", "Separate roles") {
+	for _, line := range readManualCommands(t, "guides/upgrades.md", "Separate roles") {
 		line, _, _ = strings.Cut(line, "#")
 		if arguments := strings.Fields(replacer.Replace(line))[1:]; arguments[0] == "upgrade" {
 			runBuild(t, next, arguments...)

@@ -104,7 +104,7 @@ func TestManualUpgradesDevCluster(t *testing.T) {
 	WaitUntil(t, time.Minute, "the new processes run", func() bool { return countStagedProcesses(t, c) >= 4 })
 	c.Run("upgrade", "abandon")
 	WaitUntil(t, time.Minute, "the new processes have exited", func() bool { return countStagedProcesses(t, c) == 0 })
-	for _, line := range readManualCommands(t, "upgrades.md", "spate dev") {
+	for _, line := range readManualCommands(t, "guides/upgrades.md", "spate dev") {
 		runManualCommand(t, directory, strings.Replace(line, "/opt/spate-2/spate", "spate", 1))
 	}
 	stopWriters()

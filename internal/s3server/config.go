@@ -1,6 +1,6 @@
 // Package s3server is a replicated server for the subset of the S3 API that Spate uses. It stands in
 // for cloud object storage and knows nothing about the database. Run(ctx, Config) serves one node
-// until ctx ends. docs/storage.md describes the protocol and the on-disk format.
+// until ctx ends. docs/internals/storage.md describes the protocol and the on-disk format.
 package s3server
 
 import (

@@ -13,7 +13,7 @@ import (
 	"spate/internal/sql"
 )
 
-// In a join, PostgreSQL's calls depend on its plan. So this generator states the guarantees of docs/sql-functions.md as queries without side
+// In a join, PostgreSQL's calls depend on its plan. So this generator states the guarantees of docs/reference/sql-functions.md as queries without side
 // effects, which list the expected calls.
 
 // relationSet has bit n for the relation with the alias rn.

@@ -1,5 +1,5 @@
 // Package lsm stores the multi-version rows of route ranges: each partition is a small LSM
-// tree of memtables and immutable sorted files in object storage. docs/formats-partition.md
+// tree of memtables and immutable sorted files in object storage. docs/internals/formats-partition.md
 // describes the stored formats.
 //
 // Methods of Store and Partition may run concurrently unless they say otherwise. Those of Partition never perform I/O: a

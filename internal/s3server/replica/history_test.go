@@ -122,7 +122,7 @@ func TestKnownBugUpgradeWaitsWithOneOldDisk(t *testing.T) {
 	require.Equal(t, openWithLogs(t, leader).getHistory(), openWithLogs(t, "Aaxc|").getHistory())
 }
 
-// This test and the next show the limit of an assumption in docs/guarantees.md. See journal/bug-upgrade-accepts-diverged-directory.md.
+// This test and the next show the limit of an assumption in docs/reference/guarantees.md. See journal/bug-upgrade-accepts-diverged-directory.md.
 func TestForeignDirectoryBehindBothReplicasIsOverwritten(t *testing.T) {
 	require.NoError(t, tryFounding(t, [...]string{"x|", "abc|", "abc|"}), "the directory's own store loses that replica")
 }

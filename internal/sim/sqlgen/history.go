@@ -116,7 +116,7 @@ func listAnnotatedResults[T any](executions ...*execution) iter.Seq[annotatedRes
 // Check names a property of a history.
 type Check string
 
-// docs/testing.md describes the checks.
+// docs/internals/testing.md describes the checks.
 const (
 	checkSetup           Check = "setup"
 	CheckErrors          Check = "errors"

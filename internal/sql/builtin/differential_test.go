@@ -76,7 +76,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 var mathLibraryFunctions = strings.Fields("^ pow power exp ln log log10 cbrt ||/ sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh erf erfc")
 
 // accepts reports whether actual is the expected outcome, apart from the differences that
-// docs/sql-functions.md lists.
+// docs/reference/sql-functions.md lists.
 func (c testCase) accepts(actual string) bool {
 	var expectedNumber, actualNumber float64
 	_, expectedErr := fmt.Sscanf(c.Expected, "double precision: <%g>", &expectedNumber)

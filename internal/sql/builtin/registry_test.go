@@ -20,7 +20,7 @@ func TestOverloadsAreDistinct(t *testing.T) {
 }
 
 func TestEveryFunctionIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/sql-functions.md")
+	page, err := os.ReadFile("../../../docs/reference/sql-functions.md")
 	require.NoError(t, err)
 	var missing []string
 	for _, function := range ListFunctions() {

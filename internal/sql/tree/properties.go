@@ -18,7 +18,7 @@ const (
 	// timingEffect is any other volatile call, a row lock or a write. Its result can depend on when it runs.
 	timingEffect
 	// sideEffect is a call of a routine that may write, a change of a sequence or a setting, an advisory lock, a row lock or a write.
-	// docs/sql-functions.md lists what a plan guarantees for it.
+	// docs/reference/sql-functions.md lists what a plan guarantees for it.
 	sideEffect
 	// rowOrderEffect is a query whose rows can depend on the order of a scan.
 	rowOrderEffect
