@@ -1,26 +1,229 @@
 # Journal
 
-One file per design decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time of its
-decision; [docs/](../docs) describes it now.
+An entry describes the code at the time of writing, in the terms of that time; [docs/](../docs) describes it now.
 
-Each `bug-*.md` records one bug: who found it, how it showed, its cause, the fix with its cost, and its test.
+- [decisions/](decisions) has one file per design decision: the problem, the options with their numbers, and what failed. They are listed below.
+- [bugs/](bugs/README.md) has one file per bug: who found it, how it showed, its cause, the fix with its cost, and its test.
 
-| Topic | Entries |
-|---|---|
-| Architecture and protocols | [architecture](architecture.md), [protocol-models](protocol-models.md), [cluster-state-format](cluster-state-format.md), [cluster-identity](cluster-identity.md), [upgrade](upgrade.md), [duplication](duplication.md), [package-layout](package-layout.md) |
-| Log, fence and freshness | [log-barrier](log-barrier.md), [quorum-ring](quorum-ring.md), [write-budget](write-budget.md), [sealing](sealing.md), [hedging](hedging.md), [spare-slots](spare-slots.md), [slot-cost](slot-cost.md), [steady-tail](steady-tail.md), [witness-reads](witness-reads.md), [evidence-of-exit](evidence-of-exit.md) |
-| Failure detection and failover | [failure-detection](failure-detection.md), [lasting-outage](lasting-outage.md), [correlated-failover](correlated-failover.md), [failover-by-final-checkpoint](failover-by-final-checkpoint.md) |
-| Locks and commits | [claims-in-unindexed-order](claims-in-unindexed-order.md), [transaction-packages](transaction-packages.md), [commit-dependencies](commit-dependencies.md), [passing-locks](passing-locks.md), [queue-rule](queue-rule.md), [proofs-under-locks](proofs-under-locks.md), [implicit-locks](implicit-locks.md), [locking-reads](locking-reads.md), [requested-locks](requested-locks.md), [statement-locks](statement-locks.md), [deadlock-detection](deadlock-detection.md), [hot-counters](hot-counters.md), [counter-algebra](counter-algebra.md), [long-waits-on-hot-rows](long-waits-on-hot-rows.md), [speculative-operations](speculative-operations.md), [predicted-reads](predicted-reads.md), [read-copies](read-copies.md), [read-only-snapshots](read-only-snapshots.md), [large-write-sets](large-write-sets.md), [session-locks](session-locks.md) |
-| Partitions and files | [blobs](blobs.md), [index-levels](index-levels.md), [partition-layers](partition-layers.md), [sorted-file-format](sorted-file-format.md), [compressed-pages](compressed-pages.md), [packed-reads](packed-reads.md), [concurrent-reads](concurrent-reads.md), [tiered-compaction](tiered-compaction.md), [compaction-scheduling](compaction-scheduling.md), [cold-reads](cold-reads.md), [aged-reads](aged-reads.md), [cache-eviction](cache-eviction.md), [disk-cache](disk-cache.md), [cache-scaling](cache-scaling.md), [file-marking](file-marking.md), [bulk-load](bulk-load.md), [backup](backup.md), [history](history.md), [logical-replication](logical-replication.md) |
-| Moves | [mass-handoff](mass-handoff.md), [batched-release](batched-release.md), [drain-polling](drain-polling.md), [swamped-node](swamped-node.md), [mass-scale-in](mass-scale-in.md), [hot-shift](hot-shift.md), [open-transactions-in-moves](open-transactions-in-moves.md) |
-| Balancing and autoscaling | [allocator](allocator.md), [sampled-placement](sampled-placement.md), [overload-test](overload-test.md), [ramp-moves](ramp-moves.md), [slow-node](slow-node.md), [slow-machine](slow-machine.md), [announced-sale](announced-sale.md), [autoscaler](autoscaler.md), [balancing](balancing.md), [demand-estimate](demand-estimate.md), [sharded-groups](sharded-groups.md), [colocated-entries](colocated-entries.md) |
-| Overload and memory | [admission](admission.md), [credits](credits.md), [pool-exhaustion](pool-exhaustion.md), [long-statements](long-statements.md), [node-memory](node-memory.md) |
-| CPU time | [cpu-per-transaction](cpu-per-transaction.md), [cpu-warm-state](cpu-warm-state.md), [request-path](request-path.md), [engine-mutex](engine-mutex.md), [engine-latches](engine-latches.md), [mutex-convoy](mutex-convoy.md), [io-tick](io-tick.md), [get-cost](get-cost.md), [huge-pages](huge-pages.md), [node-cores](node-cores.md) |
-| Object storage | [unsafe-stores](unsafe-stores.md), [s3-behaviour](s3-behaviour.md), [endpoint-cascade](endpoint-cascade.md), [storage-layout](storage-layout.md), [storage-recovery](storage-recovery.md), [storage-cpu](storage-cpu.md), [storage-wakeups](storage-wakeups.md), [storage-space](storage-space.md), [storage-throttle](storage-throttle.md), [storage-overload](storage-overload.md), [storage-zones](storage-zones.md) |
-| Proxy | [proxy-requests](proxy-requests.md), [learned-routing](learned-routing.md), [proxy-cpu](proxy-cpu.md), [login-storms](login-storms.md), [cursors-and-resumption](cursors-and-resumption.md) |
-| Planning and execution | [bound-tree](bound-tree.md), [query-executor](query-executor.md), [access-paths](access-paths.md), [conservative-plan](conservative-plan.md), [planner-statistics](planner-statistics.md), [literal-templates](literal-templates.md), [parallel-scans](parallel-scans.md), [parallel-reads](parallel-reads.md), [index-entries](index-entries.md), [numeric-counters](numeric-counters.md), [long-inserts](long-inserts.md), [row-decoding](row-decoding.md), [tpcc-and-sysbench](tpcc-and-sysbench.md) |
-| SQL language | [sql-values](sql-values.md), [builtin-functions](builtin-functions.md), [case-mapping](case-mapping.md), [domains](domains.md), [plpgsql](plpgsql.md), [triggers](triggers.md), [listen-notify](listen-notify.md), [gin-indexes](gin-indexes.md), [lock-table](lock-table.md) |
-| Catalog and schema | [replicated-catalog](replicated-catalog.md), [additive-schema-changes](additive-schema-changes.md), [pipelined-backfill](pipelined-backfill.md), [stored-expressions](stored-expressions.md), [stored-definitions](stored-definitions.md), [old-definitions](old-definitions.md), [ordered-sequences](ordered-sequences.md), [sequence-blocks](sequence-blocks.md), [databases](databases.md), [privileges](privileges.md) |
-| Operations | [monitoring](monitoring.md), [latency-causes](latency-causes.md), [dashboard-in-incidents](dashboard-in-incidents.md), [kubernetes](kubernetes.md), [connection-defaults](connection-defaults.md) |
-| Testing | [simulator](simulator.md), [flaky-tests](flaky-tests.md), [fault-runs](fault-runs.md), [faults-on-separate-machines](faults-on-separate-machines.md), [client-compatibility](client-compatibility.md), [applications](applications.md), [generated-sessions](generated-sessions.md), [generated-concurrent-sql](generated-concurrent-sql.md), [review-of-changed-tests](review-of-changed-tests.md) |
-| Benchmarks and spikes | [onsale-workload](onsale-workload.md), [load-generator](load-generator.md), [baseline](baseline.md), [cost-of-correctness-fixes](cost-of-correctness-fixes.md), [first-spike](first-spike.md), [spike-latency](spike-latency.md), [slow-minute](slow-minute.md), [full-scale](full-scale.md), [full-scale-runs](full-scale-runs.md), [full-scale-tail](full-scale-tail.md), [ramp-rehearsal](ramp-rehearsal.md), [orm-workload](orm-workload.md), [orm-scaling](orm-scaling.md) |
+To add an entry, write decisions/TOPIC.md or bugs/AREA/NAME.md, starting with its title as a heading. A decision also needs a "Subject:" line
+with one of the headings below. Then run `go run ./journal`, which writes both indexes. That also resolves a merge conflict in them.
+
+## Architecture and protocols
+
+- [architecture](decisions/architecture.md): Architecture: one log per node, fenced at object storage
+- [cluster-identity](decisions/cluster-identity.md): The identity of a cluster
+- [cluster-state-format](decisions/cluster-state-format.md): Stored form of the cluster state
+- [duplication](decisions/duplication.md): Duplication, dead code and import order
+- [package-layout](decisions/package-layout.md): Package layout and terms
+- [protocol-models](decisions/protocol-models.md): Protocol models
+- [upgrade](decisions/upgrade.md): An upgrade is a failover of all nodes at once
+
+## Log, fence and freshness
+
+- [evidence-of-exit](decisions/evidence-of-exit.md): Evidence that a witness has exited
+- [hedging](decisions/hedging.md): Hedging log writes
+- [log-barrier](decisions/log-barrier.md): Durability, freshness and the lease are one wait
+- [quorum-ring](decisions/quorum-ring.md): One storage round per commit
+- [sealing](decisions/sealing.md): Finding the end of a log
+- [slot-cost](decisions/slot-cost.md): The fixed cost of a slot
+- [spare-slots](decisions/spare-slots.md): One slow storage server, and request rate limits
+- [steady-tail](decisions/steady-tail.md): The steady tail at the peak
+- [witness-reads](decisions/witness-reads.md): Freshness without a storage round
+- [write-budget](decisions/write-budget.md): Sharing a write rate limit
+
+## Failure detection and failover
+
+- [correlated-failover](decisions/correlated-failover.md): The loss of a zone
+- [failover-by-final-checkpoint](decisions/failover-by-final-checkpoint.md): Failover goes through one final checkpoint
+- [failure-detection](decisions/failure-detection.md): Failure detection under overload
+- [lasting-outage](decisions/lasting-outage.md): A node that stays unreachable
+
+## Locks and commits
+
+- [claims-in-unindexed-order](decisions/claims-in-unindexed-order.md): Claims in an unindexed order, and ranges that reject most rows
+- [commit-dependencies](decisions/commit-dependencies.md): One rule for all lock modes
+- [counter-algebra](decisions/counter-algebra.md): Counters by algebra
+- [deadlock-detection](decisions/deadlock-detection.md): Deadlocks are detected, not prevented
+- [hot-counters](decisions/hot-counters.md): A hot counter in transactions that span nodes
+- [implicit-locks](decisions/implicit-locks.md): Reads that lock although they ask for no lock
+- [large-write-sets](decisions/large-write-sets.md): Large write sets go to files and keep exact locks
+- [locking-reads](decisions/locking-reads.md): Reads that lock for applications that never retry
+- [long-waits-on-hot-rows](decisions/long-waits-on-hot-rows.md): Waits of 10 s and more with 600 connections
+- [passing-locks](decisions/passing-locks.md): Locks pass on at prepare
+- [predicted-reads](decisions/predicted-reads.md): Reads under a contended lock are predicted
+- [proofs-under-locks](decisions/proofs-under-locks.md): Freshness proofs under a contended lock
+- [queue-rule](decisions/queue-rule.md): One queue rule, with bounded overtaking
+- [read-copies](decisions/read-copies.md): Read copies of a row that everyone reads
+- [read-only-snapshots](decisions/read-only-snapshots.md): Snapshots that never advance
+- [requested-locks](decisions/requested-locks.md): Only requested locks change results
+- [session-locks](decisions/session-locks.md): A session-level advisory lock is a stored grant with a holder, and fences commits
+- [speculative-operations](decisions/speculative-operations.md): Remote writes travel with the prepare
+- [statement-locks](decisions/statement-locks.md): A statement locks at its first read
+- [transaction-packages](decisions/transaction-packages.md): The packages of the transaction layer
+
+## Partitions and files
+
+- [aged-reads](decisions/aged-reads.md): Reads of aged data
+- [backup](decisions/backup.md): Backups: first a scan in one transaction, then a copy of files
+- [blobs](decisions/blobs.md): Wide rows as blobs
+- [bulk-load](decisions/bulk-load.md): Loaded rows skip the lock table, and their files form one run
+- [cache-eviction](decisions/cache-eviction.md): Cache eviction and warming
+- [cache-scaling](decisions/cache-scaling.md): Caches as an input to scaling and health
+- [cold-reads](decisions/cold-reads.md): Cold reads
+- [compaction-scheduling](decisions/compaction-scheduling.md): Compaction scheduling
+- [compressed-pages](decisions/compressed-pages.md): Compressed pages
+- [concurrent-reads](decisions/concurrent-reads.md): Reads of a partition without a lock
+- [disk-cache](decisions/disk-cache.md): A cache tier on local disk
+- [file-marking](decisions/file-marking.md): Marking files without reading logs
+- [history](decisions/history.md): History and branches
+- [index-levels](decisions/index-levels.md): Index levels, filter parts and bounds
+- [logical-replication](decisions/logical-replication.md): Logical replication
+- [packed-reads](decisions/packed-reads.md): Cheap reads of cold, aged rows
+- [partition-layers](decisions/partition-layers.md): Layers of a partition: segments, deltas, queues and compaction
+- [sorted-file-format](decisions/sorted-file-format.md): Sorted files: an own format instead of Pebble's sstable
+- [tiered-compaction](decisions/tiered-compaction.md): Tiered compaction, garbage and old snapshots
+
+## Moves
+
+- [batched-release](decisions/batched-release.md): Releasing many ranges from a saturated node
+- [drain-polling](decisions/drain-polling.md): One poll for all drains
+- [hot-shift](decisions/hot-shift.md): The hot shift
+- [mass-handoff](decisions/mass-handoff.md): Moving thousands of partitions at once
+- [mass-scale-in](decisions/mass-scale-in.md): The stall after scaling out and straight back
+- [open-transactions-in-moves](decisions/open-transactions-in-moves.md): Open transactions in a move
+- [swamped-node](decisions/swamped-node.md): A swamped node gives up ranges whole
+
+## Balancing and autoscaling
+
+- [allocator](decisions/allocator.md): One cost for placement
+- [announced-sale](decisions/announced-sale.md): A sale that opens as a step
+- [autoscaler](decisions/autoscaler.md): Requesting nodes in the first half second
+- [balancing](decisions/balancing.md): Balancing and autoscaling rules
+- [colocated-entries](decisions/colocated-entries.md): Index entries in the shard of their row
+- [demand-estimate](decisions/demand-estimate.md): Estimating demand
+- [overload-test](decisions/overload-test.md): When a node is overloaded
+- [ramp-moves](decisions/ramp-moves.md): Fewer moves in a ramp
+- [sampled-placement](decisions/sampled-placement.md): Placement by replaying transactions
+- [sharded-groups](decisions/sharded-groups.md): Keys that only grow are sharded
+- [slow-machine](decisions/slow-machine.md): Slow machines, busy nodes and the handoffs of a ramp
+- [slow-node](decisions/slow-node.md): Slow nodes
+
+## Overload and memory
+
+- [admission](decisions/admission.md): Admission
+- [credits](decisions/credits.md): Credits at the sender
+- [long-statements](decisions/long-statements.md): The on-sale beside scans and lock waiters
+- [node-memory](decisions/node-memory.md): The memory of a compute node
+- [pool-exhaustion](decisions/pool-exhaustion.md): Goodput after the loss of a zone
+
+## CPU time
+
+- [cpu-per-transaction](decisions/cpu-per-transaction.md): CPU per transaction: first round
+- [cpu-warm-state](decisions/cpu-warm-state.md): CPU per transaction: second round
+- [engine-latches](decisions/engine-latches.md): A node that uses all its cores
+- [engine-mutex](decisions/engine-mutex.md): One mutex per node, and reads that never block under it
+- [get-cost](decisions/get-cost.md): The CPU time of a GET
+- [huge-pages](decisions/huge-pages.md): Huge pages for a compute node's heap
+- [io-tick](decisions/io-tick.md): An I/O tick for compute nodes
+- [mutex-convoy](decisions/mutex-convoy.md): The engine's mutex never hands over
+- [node-cores](decisions/node-cores.md): What a compute node gains from a second core
+- [request-path](decisions/request-path.md): CPU time of a request on a compute node: third round
+
+## Object storage
+
+- [endpoint-cascade](decisions/endpoint-cascade.md): One hot object stalled every log
+- [s3-behaviour](decisions/s3-behaviour.md): The S3 client, read against Amazon's behaviour
+- [storage-cpu](decisions/storage-cpu.md): CPU time of a storage request
+- [storage-layout](decisions/storage-layout.md): Where the stand-in keeps bodies
+- [storage-overload](decisions/storage-overload.md): Overload of storage must not sustain itself (I15)
+- [storage-recovery](decisions/storage-recovery.md): Restarting a storage replica whose disk may be old
+- [storage-space](decisions/storage-space.md): How soon the stand-in frees space
+- [storage-throttle](decisions/storage-throttle.md): Large uploads and log writes in the stand-in
+- [storage-wakeups](decisions/storage-wakeups.md): Storage's share of a request's CPU time
+- [storage-zones](decisions/storage-zones.md): Zones in the built-in store
+- [unsafe-stores](decisions/unsafe-stores.md): Stores that lose data
+
+## Proxy
+
+- [cursors-and-resumption](decisions/cursors-and-resumption.md): Cursors, and statements with several transactions
+- [learned-routing](decisions/learned-routing.md): Learned routing
+- [login-storms](decisions/login-storms.md): Logins hold a slot only while they compute, oldest first
+- [proxy-cpu](decisions/proxy-cpu.md): CPU time of the proxy
+- [proxy-requests](decisions/proxy-requests.md): One request per Sync
+
+## Planning and execution
+
+- [access-paths](decisions/access-paths.md): Choosing plans and taking row locks
+- [bound-tree](decisions/bound-tree.md): Compiling through a tree
+- [conservative-plan](decisions/conservative-plan.md): A conservative plan for statements with side effects
+- [index-entries](decisions/index-entries.md): Index entries hold only what their key cannot restore
+- [literal-templates](decisions/literal-templates.md): Literals become parameters in the binder
+- [long-inserts](decisions/long-inserts.md): Multi-row INSERT
+- [numeric-counters](decisions/numeric-counters.md): Escrow for numerics
+- [parallel-reads](decisions/parallel-reads.md): Independent reads of a statement share a round
+- [parallel-scans](decisions/parallel-scans.md): Long scans join their nodes first, and the owners reduce the rows
+- [planner-statistics](decisions/planner-statistics.md): The planner samples indexes, and keeps several plans per statement
+- [query-executor](decisions/query-executor.md): Executing queries
+- [row-decoding](decisions/row-decoding.md): CPU time of the executor
+- [tpcc-and-sysbench](decisions/tpcc-and-sysbench.md): TPC-C and sysbench
+
+## SQL language
+
+- [builtin-functions](decisions/builtin-functions.md): Matching PostgreSQL's functions
+- [case-mapping](decisions/case-mapping.md): Case mapping and its upgrade
+- [domains](decisions/domains.md): A domain is a label on its base type
+- [gin-indexes](decisions/gin-indexes.md): GIN indexes
+- [listen-notify](decisions/listen-notify.md): LISTEN and NOTIFY
+- [lock-table](decisions/lock-table.md): LOCK TABLE
+- [plpgsql](decisions/plpgsql.md): Running PL/pgSQL
+- [sql-values](decisions/sql-values.md): SQL values and their stored forms
+- [triggers](decisions/triggers.md): Row triggers are steps that only a table with triggers gets
+
+## Catalog and schema
+
+- [additive-schema-changes](decisions/additive-schema-changes.md): Additive schema changes abort no transaction
+- [databases](decisions/databases.md): Databases, temporary tables and sessions share one catalog
+- [old-definitions](decisions/old-definitions.md): Definitions of earlier versions
+- [ordered-sequences](decisions/ordered-sequences.md): One allocator keeps sequences in order
+- [pipelined-backfill](decisions/pipelined-backfill.md): Pipelined index builds
+- [privileges](decisions/privileges.md): Privileges are checked at compilation, in a namespace per role
+- [replicated-catalog](decisions/replicated-catalog.md): The catalog is a read-one, write-all copy
+- [sequence-blocks](decisions/sequence-blocks.md): Sequences hand out blocks that grow with the rate
+- [stored-definitions](decisions/stored-definitions.md): Stored definitions
+- [stored-expressions](decisions/stored-expressions.md): Expressions and views are stored as SQL text
+
+## Operations
+
+- [connection-defaults](decisions/connection-defaults.md): Database names, the stand-in's TLS and the password
+- [dashboard-in-incidents](decisions/dashboard-in-incidents.md): The dashboard during an incident
+- [kubernetes](decisions/kubernetes.md): Compute nodes are single pods from a PodTemplate
+- [latency-causes](decisions/latency-causes.md): Latency by cause and node
+- [monitoring](decisions/monitoring.md): Monitoring reads existing counters, and heartbeats carry totals
+
+## Testing
+
+- [applications](decisions/applications.md): Third-party applications
+- [client-compatibility](decisions/client-compatibility.md): Compatibility is tested with real clients and a serial-order oracle
+- [fault-runs](decisions/fault-runs.md): Long fault runs on real processes
+- [faults-on-separate-machines](decisions/faults-on-separate-machines.md): Faults on separate machines
+- [flaky-tests](decisions/flaky-tests.md): Flaky tests and the duration of CI
+- [generated-concurrent-sql](decisions/generated-concurrent-sql.md): Generated concurrent SQL
+- [generated-sessions](decisions/generated-sessions.md): Generated sessions for state that outlives a statement
+- [review-of-changed-tests](decisions/review-of-changed-tests.md): Review of six tests that were changed after they failed
+- [simulator](decisions/simulator.md): Simulator
+
+## Benchmarks and spikes
+
+- [baseline](decisions/baseline.md): The baseline
+- [cost-of-correctness-fixes](decisions/cost-of-correctness-fixes.md): Cost of the correctness fixes
+- [first-spike](decisions/first-spike.md): The first spikes to 100,000 requests/s
+- [full-scale-runs](decisions/full-scale-runs.md): The four full-scale runs before bd62fbc
+- [full-scale-tail](decisions/full-scale-tail.md): The tail at 400,000 requests/s
+- [full-scale](decisions/full-scale.md): From 100,000 to 400,000 requests/s
+- [load-generator](decisions/load-generator.md): The load generator's CPU cost
+- [onsale-workload](decisions/onsale-workload.md): The on-sale's schema and checker
+- [orm-scaling](decisions/orm-scaling.md): Why the ORM's on-sale did not scale
+- [orm-workload](decisions/orm-workload.md): The on-sale on an ORM's schema
+- [ramp-rehearsal](decisions/ramp-rehearsal.md): The ramp rehearsal
+- [slow-minute](decisions/slow-minute.md): The slow window a minute into a spike
+- [spike-latency](decisions/spike-latency.md): The worst window of the local spike

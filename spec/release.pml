@@ -3,7 +3,7 @@
 //
 // Each run takes one of two designs. Spate drains: it closes all ranges at once, and releases each when its last
 // holder has ended. The alternative releases at once and hands the prepared writes to the target, which asks the
-// source for the outcome. See journal/batched-release.md.
+// source for the outcome. See journal/decisions/batched-release.md.
 //
 // variant NO_CLOSING violates drain_terminates
 // variant REOPEN_ON_TIMEOUT violates drain_terminates

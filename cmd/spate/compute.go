@@ -26,7 +26,7 @@ const (
 	minMemoryLimit     = 128 << 20
 	// fixedMemoryBytes covers the executable, the runtime and the cluster state. Caches and requests share the rest.
 	fixedMemoryBytes = 48 << 20
-	// maxProcessorUtilization leaves room for flushes and garbage collection. See journal/node-cores.md.
+	// maxProcessorUtilization leaves room for flushes and garbage collection. See journal/decisions/node-cores.md.
 	maxProcessorUtilization = 0.7
 	// initialStoreConnections covers the log and the first cold reads of a node's first partitions.
 	initialStoreConnections = 64
@@ -39,7 +39,7 @@ type capacityFlags struct {
 	cores       int
 	memoryLimit byteSize
 	// diskCache saves most GETs once narrow rows exceed the memory of the nodes. It is off by default, because the temporary directory
-	// may be memory, a slow volume or limited by a quota. Turn it on for nodes with a local SSD. See journal/disk-cache.md.
+	// may be memory, a slow volume or limited by a quota. Turn it on for nodes with a local SSD. See journal/decisions/disk-cache.md.
 	diskCache byteSize
 }
 

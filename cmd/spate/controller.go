@@ -99,7 +99,7 @@ func (f *kubernetesFlags) newProvisioner() (*kubernetes.Provisioner, error) {
 type witnessFlags struct {
 	// isEnabled saves a lightly loaded node a storage round per read. It is off because a failover can then wait for
 	// unreachable controllers, and a cloned machine with a stopped clock can cause a stale read. Set it where machines are
-	// never cloned and read latency matters most. See journal/bug-k5-stale-reads-through-witnesses.md.
+	// never cloned and read latency matters most. See journal/bugs/log-and-files/stale-reads-through-witnesses.md.
 	isEnabled bool
 	port      int
 	timeout   time.Duration

@@ -42,7 +42,7 @@ func (u heapUsage) advanceResidentBytes(previous heapUsage, residentBytes uint64
 }
 
 // populateHeapAhead spreads the page faults of a growing heap over a collector's cycle. Requests would take them all in its last seconds,
-// while they hold latches, at up to 7 ms each in a virtual machine. blocks is the result of mapHeap. See journal/huge-pages.md.
+// while they hold latches, at up to 7 ms each in a virtual machine. blocks is the result of mapHeap. See journal/decisions/huge-pages.md.
 func populateHeapAhead(blocks []uintptr) {
 	totalBytes := uint64(len(blocks)) * heapBlockBytes
 	var offset, residentBytes uint64

@@ -13,7 +13,7 @@ import (
 
 // mapHeap maps heapBytes of the heap without touching them, and returns the ascending addresses of their blocks. The first hugePageBytes
 // get transparent huge pages, which in a virtual machine nearly halves the time of a cache miss. Go never unmaps its heap and allocates
-// at the lowest free address, so the advice on these blocks applies to their successors. See journal/huge-pages.md.
+// at the lowest free address, so the advice on these blocks applies to their successors. See journal/decisions/huge-pages.md.
 func mapHeap(heapBytes, hugePageBytes int64) (addresses []uintptr) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	blocks := make([][]byte, heapBytes/heapBlockBytes)

@@ -1,5 +1,5 @@
 // Package admission decides when the work of a compute node starts, yields, waits at its sender or is refused (I12).
-// It does no I/O: package credit carries its decisions between processes. See journal/admission.md.
+// It does no I/O: package credit carries its decisions between processes. See journal/decisions/admission.md.
 package admission
 
 import (

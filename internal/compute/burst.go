@@ -24,7 +24,7 @@ const (
 )
 
 // burstDetector notices from arrivals that a range has become hot. CPU time and queue delay show that about
-// 100 ms later, because the first requests wait for storage. See journal/hot-shift.md.
+// 100 ms later, because the first requests wait for storage. See journal/decisions/hot-shift.md.
 type burstDetector struct {
 	mu     sync.Mutex
 	ranges map[uint64]*arrivals

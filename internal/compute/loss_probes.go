@@ -19,7 +19,7 @@ const (
 )
 
 // lossProbes adds samples of the round trip to the controller after a slow one. Ten heartbeats a second can miss 20% of packet
-// loss for seconds. See journal/failure-detection.md.
+// loss for seconds. See journal/decisions/failure-detection.md.
 type lossProbes struct {
 	needed chan struct{}
 	// slowNanos is the duration of a slow probe since the last heartbeat, or 0.

@@ -14,7 +14,7 @@ const (
 	// The cache keeps at least 1/minCacheDivisor of its share.
 	minCacheDivisor = 4
 	// A sweep takes the time of requests in proportion to the garbage, so a node collects after targetGarbageBytes although it has
-	// memory for more. See journal/huge-pages.md.
+	// memory for more. See journal/decisions/huge-pages.md.
 	targetGarbageBytes = 320 << 20
 	// MaxGCPercent lets a small heap grow to four times its live size.
 	MaxGCPercent = 300

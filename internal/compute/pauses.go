@@ -17,7 +17,7 @@ const (
 )
 
 // pauseMeter measures the time in which the process should have run and got no CPU time, as when its host withholds the cores.
-// Requests spend that time in sockets, where no queue delay shows it. See journal/slow-node.md.
+// Requests spend that time in sockets, where no queue delay shows it. See journal/decisions/slow-node.md.
 type pauseMeter struct {
 	pausedNanos atomic.Int64
 	hasRequests atomic.Bool

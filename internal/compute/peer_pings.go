@@ -24,7 +24,7 @@ const (
 	// maxBacklogDuration is how long a connection may be silent while its peer answers on another.
 	maxBacklogDuration = 10 * time.Second
 	// Pings open up to maxPingDialBurst connections of each pool at once, and then one per pingDialInterval. On busy machines
-	// all nodes are suspected in turn, and the handshakes of every pair would keep them busy. See journal/storage-overload.md.
+	// all nodes are suspected in turn, and the handshakes of every pair would keep them busy. See journal/decisions/storage-overload.md.
 	maxPingDialBurst = 6
 	pingDialInterval = 2 * time.Second
 )

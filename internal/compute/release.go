@@ -140,7 +140,7 @@ func waitForResults(ctx context.Context, reshapes []*reshape) (*cluster.ReshapeR
 
 // runReshapes carries out new intents. Splits, merges and a few urgent moves form one batch. The other moves form a series of
 // batches per target, each released as soon as the target has loaded it: a target that gets hundreds of cold ranges at once
-// saturates its link to storage. See journal/batched-release.md.
+// saturates its link to storage. See journal/decisions/batched-release.md.
 func (n *Node) runReshapes(reshapes []*reshape, isUrgent bool) {
 	var others []*reshape
 	movesByTarget := map[uint64][]*reshape{}

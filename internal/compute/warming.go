@@ -25,7 +25,7 @@ const (
 	urgentBatchPrefetchBytes = 8 << 20
 	// copiedBytes of a range's tails and hottest blocks go with the request to prefetch. They cost the source as much as
 	// one transaction, and save the target and storage a GET each. maxBatchCopiedBytes bounds the source's work, and the delay
-	// of transactions on the same connection. See journal/mass-handoff.md.
+	// of transactions on the same connection. See journal/decisions/mass-handoff.md.
 	copiedBytes         = 64 << 10
 	maxBatchCopiedBytes = 256 << 10
 	// A target loads maxPrefetchCount batches at once, in order of arrival. If all shared its link, all would end late.

@@ -53,7 +53,7 @@ type Config struct {
 	// WitnessTimeout, if not 0, is the time after which silent witnesses count as exited. That restores failover
 	// after both controllers and a compute node have become unreachable together. It is off because it trusts the clocks: a
 	// read can be stale if those three were only paused. Set it for one start, when they are known to be gone. See
-	// journal/witness-reads.md.
+	// journal/decisions/witness-reads.md.
 	WitnessTimeout time.Duration
 	// HostName names the machine, and AgentAddresses those of the agents. Both serve to confirm that a process has exited.
 	HostName       string

@@ -442,7 +442,7 @@ func TestUsageOfEndedNodesSurvivesAllControllers(t *testing.T) {
 	})
 }
 
-// This test passes while its bug shows. See journal/bug-k20-commit-counters-fall-after-takeover.md.
+// This test passes while its bug shows. See journal/bugs/operations/commit-counters-fall-after-takeover.md.
 func TestKnownBugUsageOfNodeThatEndsWithoutControllerIsLost(t *testing.T) {
 	runLoadedCluster(t, func(t *testing.T, c *testCluster) {
 		time.Sleep(3 * time.Second)

@@ -16,7 +16,7 @@ const (
 	drainedIdleTime = time.Second
 	drainedTimeout  = 30 * time.Second
 	// Each seal takes 96 PUTs, and schema changes wait until the node is recovered. So drained nodes are sealed in groups of
-	// maxSealingCount, sealingPause after the last recovery. See journal/mass-scale-in.md.
+	// maxSealingCount, sealingPause after the last recovery. See journal/decisions/mass-scale-in.md.
 	maxSealingCount = 2
 	sealingPause    = 100 * time.Millisecond
 )

@@ -32,7 +32,7 @@ type Policy struct {
 	MaxPartitionBytes int64
 	// IsPlacementManual turns off automatic moves, splits and merges, except those of a drain or a failover. That keeps
 	// a placement made by hand, for a measurement or during an incident. It is off because a hot range then stays on
-	// one node, and new nodes stay empty. See journal/allocator.md.
+	// one node, and new nodes stay empty. See journal/decisions/allocator.md.
 	IsPlacementManual bool
 }
 

@@ -42,7 +42,7 @@ func checkSpreadPrefixes(floors []*cluster.NodeFloor) error {
 	return nil
 }
 
-// runSpreader spreads and warms the key prefixes of the node floors. See journal/announced-sale.md.
+// runSpreader spreads and warms the key prefixes of the node floors. See journal/decisions/announced-sale.md.
 func (l *leader) runSpreader() {
 	runPeriodically(l.ctx, spreadInterval, func() {
 		view := l.client.GetView()

@@ -11,7 +11,7 @@ import (
 )
 
 // A new term costs storage requests and restarts every recovery. So a controller whose storage requests stall keeps its term,
-// unless those of a standby succeed. See journal/correlated-failover.md.
+// unless those of a standby succeed. See journal/decisions/correlated-failover.md.
 
 const (
 	// storageTimeout is the stall from which the term may pass to a standby.

@@ -28,7 +28,7 @@ const (
 	maxFollowerFailures = 20
 )
 
-// Follower merges all logs in the order of their commit timestamps. spec/stream.pml is the model, and journal/logical-replication.md
+// Follower merges all logs in the order of their commit timestamps. spec/stream.pml is the model, and journal/decisions/logical-replication.md
 // has the reasons.
 type Follower struct {
 	// Position is the timestamp up to which every commit has been returned. No log will ever have another.

@@ -1,6 +1,6 @@
 // Package history retains what is needed to open any instant of a recent period: some versions of the cluster state with their
 // checkpoints and files, which are the bases, and copies of all logs since the oldest, in packs. It also registers the branches
-// that share a cluster's files. spec/history.pml is the model, and journal/history.md has the reasons.
+// that share a cluster's files. spec/history.pml is the model, and journal/decisions/history.md has the reasons.
 package history
 
 import (

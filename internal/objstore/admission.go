@@ -10,7 +10,7 @@ import (
 )
 
 // Requests of the classes Read and Background wait for a window of bytes in flight. Each endpoint has its own windows, which
-// halve while it is congested and grow otherwise. Control and Log never wait. See journal/storage-overload.md.
+// halve while it is congested and grow otherwise. Control and Log never wait. See journal/decisions/storage-overload.md.
 const (
 	// requestOverheadBytes is added to the size of each request.
 	requestOverheadBytes = 16 << 10

@@ -17,7 +17,7 @@ const (
 
 // credentialCache refreshes credentials in the background, halfway to their expiry, and keeps the previous
 // ones meanwhile. The SDK's cache blocks every request during a refresh and fails them if it fails, which
-// stalls the log. See journal/s3-behaviour.md.
+// stalls the log. See journal/decisions/s3-behaviour.md.
 type credentialCache struct {
 	retrieve func(context.Context) (aws.Credentials, error)
 

@@ -8,7 +8,7 @@ import (
 )
 
 // A key's small requests avoid its endpoint while another endpoint serves the same key much sooner. A key that is slow
-// through every endpoint, because its server is loaded or all are slow, stays. See journal/bug-slow-storage-node-stalls-commits.md.
+// through every endpoint, because its server is loaded or all are slow, stays. See journal/bugs/object-storage/slow-storage-node-stalls-commits.md.
 const (
 	// A latency is slow if it exceeds 1.5 times that of another endpoint by slowEndpointMargin.
 	slowEndpointMargin = 15 * time.Millisecond

@@ -15,7 +15,7 @@ import (
 	"spate/internal/base/ctxtime"
 )
 
-// A race is racerCount concurrent creates of each of racedNameCount names. journal/unsafe-stores.md has the
+// A race is racerCount concurrent creates of each of racedNameCount names. journal/decisions/unsafe-stores.md has the
 // detection rates.
 const (
 	racerCount     = 4

@@ -34,7 +34,7 @@ func (e *ConflictError) Error() string {
 }
 
 // QuorumObject is an object with one writer, which replaces it conditionally. One slow or failed server delays none of its
-// methods, and of two writers with the same ETags only one succeeds. See journal/quorum-ring.md.
+// methods, and of two writers with the same ETags only one succeeds. See journal/decisions/quorum-ring.md.
 type QuorumObject struct {
 	store *Reliable
 	names [ReplicaCount]string

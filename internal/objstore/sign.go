@@ -54,7 +54,7 @@ func (s *S3) getSigningKey(credentials aws.Credentials, region string, now time.
 }
 
 // requestEncoder writes the head of an HTTP/1.1 request and its canonical form in one pass, without allocating. The
-// AWS SDK's signer, which the tests compare it with, took a sixth of a GET's CPU time; see journal/get-cost.md.
+// AWS SDK's signer, which the tests compare it with, took a sixth of a GET's CPU time; see journal/decisions/get-cost.md.
 type requestEncoder struct {
 	head, canonical, signedHeaders []byte
 	err                            error

@@ -25,7 +25,7 @@ func GetSpareName(name string) string { return placement.SpareDirectories[0] + n
 
 // CreateWithSpare is Create for an object that counts as stored under name or under its spare name. Hedges and
 // retries alternate between the two, so one slow or failed server does not delay it. Readers must try both names, and
-// a competing writer must occupy both. See journal/spare-slots.md.
+// a competing writer must occupy both. See journal/decisions/spare-slots.md.
 func (r *Reliable) CreateWithSpare(ctx context.Context, name string, data []byte) (existing []byte, err error) {
 	names := [2]string{name, GetSpareName(name)}
 	if r.domains.isSlower(r.getFailureDomain(names[0]), r.getFailureDomain(names[1])) {

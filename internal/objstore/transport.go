@@ -31,7 +31,7 @@ const (
 var errStaleConnection = errors.New("the server closed an idle connection")
 
 // transport sends HTTP/1.1 requests on the calling goroutine. http.Transport hands each one to two others, and closes
-// the connection of every request that loses to its hedge. See journal/get-cost.md.
+// the connection of every request that loses to its hedge. See journal/decisions/get-cost.md.
 type transport struct {
 	connections connectionPool
 	// proxied is set if requests go through a proxy.

@@ -54,7 +54,7 @@ func TestAllNoncurrentVersionsAndNoOthersAreDiscarded(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/bug-versioned-bucket-slows-commits-without-bound.md.
+// This test passes while its bug shows. See journal/bugs/object-storage/versioned-bucket-slows-commits-without-bound.md.
 func TestKnownBugUndeletableVersionsAccumulate(t *testing.T) {
 	var versionCount atomic.Int64
 	client := openTestClient(t, func(w http.ResponseWriter, r *http.Request) {

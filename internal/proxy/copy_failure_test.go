@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-copy-to-reports-unknown-outcome.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/sessions/copy-to-reports-unknown-outcome.md.
 func TestKnownBugCopyToNeedsOutcomeOfPausedNode(t *testing.T) {
 	requireCopyErrorOnPausedNode(t, "40003", "COPY (TABLE counters) TO STDOUT")
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-session-differences.md.
+// These tests are expected to fail: each passes while its bug shows. See journal/bugs/sessions/remaining-session-differences.md.
 
 // assertTranscript replays script, which has the format of TestTranscripts, after the statements of setup.
 func assertTranscript(t *testing.T, setup, script string) {
@@ -113,7 +113,7 @@ func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
 	})
 }
 
-// See journal/bug-lock-waiters-block-unrelated-large-messages.md.
+// See journal/bugs/resource-limits/lock-waiters-block-unrelated-large-messages.md.
 func TestKnownBugLockWaitersWithOwnWaitersBlockTheirHolder(t *testing.T) {
 	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
 		usagePercent.Store(30)
@@ -129,7 +129,7 @@ func TestKnownBugLockWaitersWithOwnWaitersBlockTheirHolder(t *testing.T) {
 	})
 }
 
-// See journal/bug-advisory-queue-order-reported-as-deadlock.md.
+// See journal/bugs/locks/advisory-queue-order-reported-as-deadlock.md.
 func TestKnownBugOrderOfAdvisoryQueueIsReportedAsDeadlock(t *testing.T) {
 	const lockShared, update = "SELECT pg_advisory_xact_lock_shared(1)", "UPDATE counters SET total = 1 WHERE id = 1"
 	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {

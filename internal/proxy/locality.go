@@ -9,7 +9,7 @@ import (
 
 // A client runs for a few microseconds every few tens of milliseconds, so its state is never in the CPU's cache. What a
 // typical request needs is therefore a part of the client, and is prefetched as a whole, or comes from a pool.
-// See journal/proxy-cpu.md.
+// See journal/decisions/proxy-cpu.md.
 const (
 	inlineParameterCount  = 8
 	inlineBufferBytes     = 128

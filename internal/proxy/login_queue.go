@@ -10,7 +10,7 @@ import (
 
 // loginQueue bounds the CPU share of logins (I15). A login holds a slot only while it computes, never while it waits for its
 // client or a node. The oldest login gets the next slot, so logins finish one after another, and few hold handshake buffers.
-// See journal/login-storms.md.
+// See journal/decisions/login-storms.md.
 type loginQueue struct {
 	mu            sync.Mutex
 	freeSlotCount int

@@ -75,7 +75,7 @@ func TestSemicolonsInLiteralsAndCommentsReserveNoStatements(t *testing.T) {
 	require.False(t, c.memory.account.Covers(int64(len(semicolons)*classifiedStatementBytes)))
 }
 
-// This test passes while its bug shows. See journal/bug-long-texts-exceed-proxy-memory.md.
+// This test passes while its bug shows. See journal/bugs/resource-limits/long-texts-exceed-proxy-memory.md.
 func TestKnownBugOneSyntaxTreeExceedsMemoryOfSmallProxy(t *testing.T) {
 	const memoryBytes = 32 << 20
 	c := newClientDuringParse(t, "")

@@ -11,7 +11,7 @@ import (
 )
 
 // A client reserves the memory of a large message before it reads that, and that of a large batch at its node before it sends that.
-// Meanwhile the data stays with its sender. See journal/bug-large-messages-exceed-memory.md.
+// Meanwhile the data stays with its sender. See journal/bugs/resource-limits/large-messages-exceed-memory.md.
 
 func (p *proxy) getMaxMessageMemory() int64 {
 	if p.GetMemoryUsage() > maxAdmittedUsage {

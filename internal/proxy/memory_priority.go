@@ -11,7 +11,7 @@ import (
 )
 
 // The statements that hold a pool of messages may wait for the lock of a client that waits for that pool. Pools serve the oldest
-// transaction first, so such a client adds to the age of its own. See journal/bug-lock-waiters-block-unrelated-large-messages.md.
+// transaction first, so such a client adds to the age of its own. See journal/bugs/resource-limits/lock-waiters-block-unrelated-large-messages.md.
 const (
 	blockerAgeOffset = 20 * 365 * 24 * time.Hour
 	// Lock waits do not name the holder of a session-level advisory lock, so each is a possible blocker.

@@ -11,7 +11,7 @@ import (
 )
 
 // A request that waits for an unavailable node occupies a pooled connection of its client. So that the other partitions keep
-// theirs, such requests share one protocol.MaxPartitionWait and half of the connections (I12). See journal/lasting-outage.md.
+// theirs, such requests share one protocol.MaxPartitionWait and half of the connections (I12). See journal/decisions/lasting-outage.md.
 
 const (
 	// outageWait holds a connection about as long as a commit does, and paces a client that retries at once.

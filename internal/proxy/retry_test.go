@@ -146,7 +146,7 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bug-server-retry-leaves-gaps-in-gapless-sequence.md. The test passes while the bug shows.
+// Expected to fail: see journal/bugs/sequences/server-retry-leaves-gaps-in-gapless-sequence.md. The test passes while the bug shows.
 func TestKnownBugRetryLeavesGapInSequence(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn, other := p.connect(t), p.connect(t)

@@ -12,7 +12,7 @@ import (
 const sheddingTime = 5 * time.Second
 
 // heldRequests keeps the requests that wait for credits from occupying the clients' connection pools (I12).
-// See journal/pool-exhaustion.md.
+// See journal/decisions/pool-exhaustion.md.
 type heldRequests struct {
 	firstAttemptCount, retryCount atomic.Int64
 	sheddingEnd                   atomic.Pointer[time.Time]

@@ -1,5 +1,5 @@
 // Package replication turns the logs of a cluster into the stream of PostgreSQL's plugin pgoutput, and keeps the slots of its consumers.
-// It reads only storage and the tails of the logs, so no commit waits for it. journal/logical-replication.md has the reasons.
+// It reads only storage and the tails of the logs, so no commit waits for it. journal/decisions/logical-replication.md has the reasons.
 package replication
 
 import (

@@ -52,7 +52,7 @@ type Config struct {
 	// TrustDisk lets a starting node vote without first comparing its log with both other replicas.
 	// That restores service when one replica is unreachable and another has restarted. It is off
 	// because it loses acknowledged writes if this node's disk is in fact old or empty; set it for one
-	// start, when the disk is known to be current. See journal/storage-recovery.md.
+	// start, when the disk is known to be current. See journal/decisions/storage-recovery.md.
 	TrustDisk bool
 	// MinFreeBytes is the free disk space below which PUTs are refused. The default is 512 MiB.
 	MinFreeBytes int64

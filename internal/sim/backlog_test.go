@@ -121,7 +121,7 @@ func TestMoveIsDeclinedIfItsFlushFails(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-running-reader-retains-every-version.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/log-and-files/running-reader-retains-every-version.md.
 func TestKnownBugRunningReaderRetainsVersionsThatItCannotRead(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		reader := s.begin(s.nodes[1])

@@ -159,7 +159,7 @@ func TestProxyWithoutStorageCatchesUpBeyondDeltaHistory(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-proxy-without-storage-misses-takeover.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/cluster/proxy-without-storage-misses-takeover.md.
 func TestKnownBugProxyWithoutStorageLosesEveryAddress(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		const selectTotal = "SELECT total FROM counters WHERE id = 0"
@@ -276,7 +276,7 @@ func TestStandbyBehindCutTakesOverOnceNodesLoseController(t *testing.T) {
 	})
 }
 
-// This test passes while its bug shows. See journal/bug-seal-of-most-nodes-takes-3-s.md.
+// This test passes while its bug shows. See journal/bugs/cluster/seal-of-most-nodes-takes-3-s.md.
 func TestKnownBugSealOfMostNodesIsLate(t *testing.T) {
 	hostName, err := os.Hostname() // Every simulated proxy reports it.
 	require.NoError(t, err)
@@ -303,7 +303,7 @@ func TestKnownBugSealOfMostNodesIsLate(t *testing.T) {
 	require.Greater(t, delay, 2300*time.Millisecond)
 }
 
-// This test passes while its bug shows. See journal/bug-k14-controllers-depose-each-other.md.
+// This test passes while its bug shows. See journal/bugs/cluster/controllers-depose-each-other.md.
 func TestKnownBugStandbyWithoutMostNodesTakesOverLate(t *testing.T) {
 	runWithEachFirewall(t, func(t *testing.T, s *scenario) {
 		s.setFirewall([]*Process{s.getStandby()}, append(listNodeProcesses(s.nodes[:2]), s.getActiveController()), true)

@@ -237,7 +237,7 @@ func TestRestoreOfRowsContinuesAfterALaterSnapshot(t *testing.T) {
 	})
 }
 
-// See journal/bug-backup-fails-on-undecided-transaction.md.
+// See journal/bugs/backup-and-replication/backup-fails-on-undecided-transaction.md.
 func TestKnownBugBackupFailsWhileATransactionStaysUndecided(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.pauseAllControllers()

@@ -124,7 +124,7 @@ func TestScanOfRetryStopsWaitingForWriterBehindIdleReader(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-retry-scan-waits-for-idle-transaction-through-blocked-reader.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md.
 func TestKnownBugScanOfRetryWaitsForIdleTransactionThroughBlockedReader(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		key, otherKey := getAccountKey(0), encodeKey(ledgerIndex, 0, 0)

@@ -121,7 +121,7 @@ func TestKnownBugKeyShareWithNowaitStarvesDeletion(t *testing.T) {
 	})
 }
 
-// See journal/queue-rule.md.
+// See journal/decisions/queue-rule.md.
 func TestKnownBugUpdateOfKeyShareHolderDeadlocksWithWaitingKeyChange(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		changer := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")

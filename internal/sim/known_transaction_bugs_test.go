@@ -11,7 +11,7 @@ import (
 
 // These tests are expected to fail: each passes while its bug shows.
 
-// See journal/bug-k19-create-index-aborts-open-writer.md.
+// See journal/bugs/schema-changes/create-index-aborts-open-writer.md.
 func TestKnownBugCreateIndexAbortsLongOpenWriter(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		writer := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
@@ -20,7 +20,7 @@ func TestKnownBugCreateIndexAbortsLongOpenWriter(t *testing.T) {
 	})
 }
 
-// See journal/bug-k19-create-index-aborts-open-writer.md.
+// See journal/bugs/schema-changes/create-index-aborts-open-writer.md.
 func TestKnownBugCreateIndexAbortsWriterThatBeginsDuringBuild(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		earlyWriter := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
@@ -33,14 +33,14 @@ func TestKnownBugCreateIndexAbortsWriterThatBeginsDuringBuild(t *testing.T) {
 	})
 }
 
-// See journal/bug-add-column-commits-serialization-cycle.md.
+// See journal/bugs/schema-changes/add-column-commits-serialization-cycle.md.
 func TestKnownBugAddColumnAbortsLongOverlappingUsers(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		require.Equal(t, "40001", getSQLState(s.addColumnUnderLoad(12*time.Second)))
 	})
 }
 
-// See journal/bug-additive-schema-change-aborts-copy.md.
+// See journal/bugs/schema-changes/additive-schema-change-aborts-copy.md.
 func TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		migrator := s.openSession(createLoadTables, `CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS
@@ -51,7 +51,7 @@ func TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable(t *testing.T)
 	})
 }
 
-// See journal/bug-add-column-commits-serialization-cycle.md.
+// See journal/bugs/schema-changes/add-column-commits-serialization-cycle.md.
 func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		writer := s.openSession("BEGIN", countColumns, "INSERT INTO counters VALUES (5, 0)")
@@ -60,7 +60,7 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	})
 }
 
-// See journal/bug-setval-waits-for-other-database.md.
+// See journal/bugs/sequences/setval-waits-for-other-database.md.
 func TestKnownBugSetvalWaitsForOtherDatabase(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		const setValue = "SELECT setval('numbers', 10)"
@@ -75,7 +75,7 @@ func TestKnownBugSetvalWaitsForOtherDatabase(t *testing.T) {
 	})
 }
 
-// See journal/bug-writer-waits-for-copy-of-unreachable-node.md.
+// See journal/bugs/cluster/writer-waits-for-copy-of-unreachable-node.md.
 func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		const increment = "UPDATE counters SET total = total + 1 WHERE id = 1"
@@ -92,7 +92,7 @@ func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 	})
 }
 
-// See journal/bug-scan-conflicts-with-rows-outside-its-comparison.md.
+// See journal/bugs/transactions/scan-conflicts-with-rows-outside-its-comparison.md.
 func TestKnownBugSomeListsConflictWithEveryRow(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		s.openSession("CREATE TABLE items (id serial, part int, quantity int, PRIMARY KEY (id, part))")
@@ -102,7 +102,7 @@ func TestKnownBugSomeListsConflictWithEveryRow(t *testing.T) {
 	})
 }
 
-// See journal/bug-retry-lock-deadlocks-queue-worker.md. The abort keeps the waiter from starving.
+// See journal/bugs/locks/retry-lock-deadlocks-queue-worker.md. The abort keeps the waiter from starving.
 func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
 	const toleratedCount = 32
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
@@ -123,7 +123,7 @@ func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
 	})
 }
 
-// See journal/bug-k15-read-only-fails-in-rolling-restart.md.
+// See journal/bugs/cluster/read-only-fails-in-rolling-restart.md.
 func TestKnownBugReadOnlyTransactionWithLockIsLostWithItsNode(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		reader, _ := s.loseReaderCoordinator("SELECT pg_advisory_xact_lock(1)")
@@ -131,7 +131,7 @@ func TestKnownBugReadOnlyTransactionWithLockIsLostWithItsNode(t *testing.T) {
 	})
 }
 
-// See journal/bug-quick-reader-is-lost-with-its-node.md.
+// See journal/bugs/cluster/quick-reader-is-lost-with-its-node.md.
 func TestKnownBugReadOnlyTransactionWithQuickStatementsIsLostWithItsNode(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0", "SELECT total FROM counters WHERE id = 0")
@@ -143,7 +143,7 @@ func TestKnownBugReadOnlyTransactionWithQuickStatementsIsLostWithItsNode(t *test
 	})
 }
 
-// See journal/bug-add-column-deadlock-stalls-writers-4-seconds.md.
+// See journal/bugs/locks/add-column-deadlock-stalls-writers-4-seconds.md.
 func TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder := s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 0")

@@ -12,7 +12,7 @@ import (
 
 // These tests are expected to fail: each passes while its bug shows.
 
-// See journal/bug-k5-stale-reads-through-witnesses.md.
+// See journal/bugs/log-and-files/stale-reads-through-witnesses.md.
 func TestSuspendedWitnessesPermitStaleRead(t *testing.T) {
 	for name, isClone := range map[string]bool{"witness timeout": false, "cloned machine": true} {
 		t.Run(name, func(t *testing.T) {
@@ -43,7 +43,7 @@ func TestSuspendedWitnessesPermitStaleRead(t *testing.T) {
 	}
 }
 
-// See journal/bug-k12-failovers-wait-for-unreachable-witnesses.md.
+// See journal/bugs/cluster/failovers-wait-for-unreachable-witnesses.md.
 func TestKnownBugFailoverWaitsForSilentWitnesses(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		old := s.nodes[0]

@@ -256,7 +256,7 @@ func TestLoadHoldsTableOfPathThatNestedTriggerInherits(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-concurrent-index-holds-catalog-lock-during-load.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/concurrent-index-holds-catalog-lock-during-load.md.
 func TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		migrator := s.openSession(createLoadTables)

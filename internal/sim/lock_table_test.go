@@ -59,7 +59,7 @@ func TestLockTableModesConflict(t *testing.T) {
 	})
 }
 
-// See journal/lock-table.md.
+// See journal/decisions/lock-table.md.
 func TestKnownBugLockTableAdmitsForUpdate(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		s.openSession("BEGIN", "LOCK counters IN EXCLUSIVE MODE")
@@ -67,7 +67,7 @@ func TestKnownBugLockTableAdmitsForUpdate(t *testing.T) {
 	})
 }
 
-// See journal/lock-table.md.
+// See journal/decisions/lock-table.md.
 func TestKnownBugLockTableIgnoresLockTimeoutForOpenWriter(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")

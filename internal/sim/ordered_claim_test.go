@@ -119,7 +119,7 @@ func TestRollbackKeepsAdvisoryLockFromExceptionBlockOfOlderCursor(t *testing.T) 
 	})
 }
 
-// See journal/requested-locks.md.
+// See journal/decisions/requested-locks.md.
 func TestKnownBugLockTimeoutOfWriterFailsRetry(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		writer := s.openSession(createTickets, "SET lock_timeout = 20")

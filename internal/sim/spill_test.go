@@ -449,7 +449,7 @@ func TestRolledBackSpillConflictsOnlyWithItsOwnKeys(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-retried-bulk-update-fails-100-times.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/transactions/retried-bulk-update-fails-100-times.md.
 func TestKnownBugRetryLosesSpilledLocksAtRollbackToSavepoint(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		startRetry := func(rowCount int64) *scriptedTxn {

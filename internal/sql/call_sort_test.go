@@ -48,7 +48,7 @@ func TestLaterSortPassesIgnoreTheWritesOfCalls(t *testing.T) {
 	assert.Equal(t, []string{"15000"}, c.mustRun(t, "SELECT id FROM jobs WHERE postpone(id) > 5000 ORDER BY due LIMIT 1"))
 }
 
-// See journal/conservative-plan.md. This test passes while its bug shows.
+// See journal/decisions/conservative-plan.md. This test passes while its bug shows.
 func TestKnownBugSortOfUnrepeatableRowsExceedsMemory(t *testing.T) {
 	result := newJobQueue(t).run(claimJobs + " FOR UPDATE SKIP LOCKED")
 	require.NotNil(t, result.err)

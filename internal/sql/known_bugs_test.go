@@ -14,7 +14,7 @@ import (
 	"spate/internal/sql/catalog"
 )
 
-// These tests are expected to fail: each passes while its bug shows. See journal/bug-remaining-sql-differences.md.
+// These tests are expected to fail: each passes while its bug shows. See journal/bugs/queries/remaining-sql-differences.md.
 
 // assertKnownDifference checks the outcome of the last of statements: its only row, or its SQLSTATE.
 func assertKnownDifference(t *testing.T, symptom, expectedOfPostgres string, statements ...string) {
@@ -65,7 +65,7 @@ func TestKnownBugLockReturnsRowChangedByEnclosingUpdate(t *testing.T) {
 	assertKnownDifference(t, "2", "2", append([]string{"SELECT set_config('enable_nestloop', 'off', false)"}, statements...)...)
 }
 
-// See journal/bug-parse-ignores-cancellation.md.
+// See journal/bugs/resource-limits/parse-ignores-cancellation.md.
 func TestKnownBugCancellationDoesNotEndRewriteOfView(t *testing.T) {
 	countChecks := func(rowCount int) int64 {
 		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE VIEW numbers AS TABLE seats UNION VALUES (0)"+strings.Repeat(", (0)", rowCount))
@@ -105,7 +105,7 @@ func TestUnfinishedColumnIndexOfOldBackupIsDropped(t *testing.T) {
 	assert.Equal(t, []string{"t"}, listRestoredIndexes(t, "(id)", ""))
 }
 
-// See journal/bug-restore-keeps-unfinished-index.md.
+// See journal/bugs/backup-and-replication/restore-keeps-unfinished-index.md.
 func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
 	for _, key := range []string{"(abs(id))", "(id) WHERE id > 0"} {
 		assert.Equal(t, []string{"f"}, listRestoredIndexes(t, key, `"WriteOnly":true,`))
@@ -113,7 +113,7 @@ func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
 	}
 }
 
-// See journal/bug-delete-of-referenced-rows-exceeds-memory.md.
+// See journal/bugs/resource-limits/delete-of-referenced-rows-exceeds-memory.md.
 func TestKnownBugWritesOfAfterTriggersExceedTransactionMemory(t *testing.T) {
 	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
 		c := openClient(t, cluster.PickNode().Engine, sql.Options{})
@@ -135,13 +135,13 @@ func TestKnownBugSelectedStableSortKeyIsCalledTwice(t *testing.T) {
 	}
 }
 
-// See journal/bug-citext-second-argument-matches-case.md.
+// See journal/bugs/types/citext-second-argument-matches-case.md.
 func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
 	assertKnownDifference(t, "1|t", "0|f", "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
 		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
 }
 
-// See journal/bug-rename-refused-after-add-column-with-returning-star.md.
+// See journal/bugs/schema-changes/rename-refused-after-add-column-with-returning-star.md.
 func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",
 		"CREATE FUNCTION count_jobs() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM (SELECT * FROM list_jobs()) s; END", "ALTER TABLE jobs ADD note text")
@@ -149,7 +149,7 @@ func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 	requireCode(t, "0A000", c.run(rename), rename)
 }
 
-// See journal/bug-unreferenced-modifying-ctes-run-in-other-order.md.
+// See journal/bugs/queries/unreferenced-modifying-ctes-run-in-other-order.md.
 func TestKnownBugUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
 	assertKnownDifference(t, "1", "0", "CREATE TABLE holds AS SELECT 1 AS quantity",
 		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")

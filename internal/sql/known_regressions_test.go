@@ -8,7 +8,7 @@ import (
 
 // These tests are expected to fail: each passes while its bug shows.
 
-// See journal/bug-large-soft-delete-exceeds-memory.md.
+// See journal/bugs/resource-limits/large-soft-delete-exceeds-memory.md.
 func TestKnownBugTriggersThatChangeManyOtherRowsExceedMemory(t *testing.T) {
 	if !isInChildProcess(t) {
 		return

@@ -43,24 +43,24 @@ func TestDefaultTablespaceHasEmptyLocation(t *testing.T) {
 	t.Run("postgres", func(t *testing.T) { assert.Equal(t, []string{"1"}, connectPostgres(t).run(query).rows) })
 }
 
-// See journal/bug-default-literal-spelling-drops-rails-null.md.
+// See journal/bugs/schema-changes/default-literal-spelling-drops-rails-null.md.
 func TestKnownBugDateDefaultIsPrintedAsTyped(t *testing.T) {
 	assertKnownDifference(t, "'epoch'::date", "'1970-01-01'::date", "CREATE TABLE accounts (opened date DEFAULT 'epoch')",
 		"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'accounts'::regclass")
 }
 
-// See journal/bug-drizzle-push-fails-with-view.md.
+// See journal/bugs/sessions/drizzle-push-fails-with-view.md.
 func TestKnownBugKeywordListIsUnsupported(t *testing.T) {
 	assertKnownDifference(t, "0A000", "1", "SELECT count(*) FROM pg_get_keywords() WHERE word = 'select'")
 }
 
-// See journal/bug-hash-index-reported-as-btree.md.
+// See journal/bugs/schema-changes/hash-index-reported-as-btree.md.
 func TestKnownBugHashIndexIsReportedAsBtree(t *testing.T) {
 	assertKnownDifference(t, "btree", "hash", "CREATE TABLE accounts (email text)", "CREATE INDEX emails ON accounts USING hash (email)",
 		"SELECT amname FROM pg_class JOIN pg_am ON pg_am.oid = relam WHERE pg_class.oid = 'emails'::regclass")
 }
 
-// See journal/old-definitions.md.
+// See journal/decisions/old-definitions.md.
 func TestKnownBugQueriesThatPostgresCannotRestoreAreAccepted(t *testing.T) {
 	assertKnownDifference(t, "8|1", "42803", "SELECT n, count(*) FROM (SELECT 8 AS n) s")
 	assertKnownDifference(t, "8", "42703", "SELECT (coalesce(j)).n FROM ((SELECT 8 AS n) a CROSS JOIN (SELECT) b) j")

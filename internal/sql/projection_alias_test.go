@@ -23,7 +23,7 @@ func TestViewWithTheProjectionAliasDoesNotLoseClauses(t *testing.T) {
 	require.Len(t, c.mustRun(t, "TABLE listed"), 3)
 }
 
-// PostgreSQL prints the projection of a restored view in this form. See journal/bug-projection-alias-drops-clauses.md.
+// PostgreSQL prints the projection of a restored view in this form. See journal/bugs/schema-changes/projection-alias-drops-clauses.md.
 func TestKnownBugProjectionWithQualifiedColumnsIsRefused(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)")
 	text := "CREATE VIEW listed AS SELECT * FROM (SELECT original_columns.id FROM seats original_columns) seats"

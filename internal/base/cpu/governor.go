@@ -34,7 +34,7 @@ type Limits struct {
 
 // governor chooses GOMAXPROCS from the load. A server runs many goroutines for a few microseconds each.
 // With spare processors, the runtime spends more CPU time on waking threads and putting them to sleep than
-// the server spends on requests: see journal/proxy-cpu.md.
+// the server spends on requests: see journal/decisions/proxy-cpu.md.
 type governor struct {
 	Limits
 	current, quietIntervals int

@@ -1,4 +1,4 @@
-// Package delay divides the latency of requests by cause and by node. See journal/latency-causes.md.
+// Package delay divides the latency of requests by cause and by node. See journal/decisions/latency-causes.md.
 package delay
 
 import (

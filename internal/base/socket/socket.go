@@ -2,7 +2,7 @@
 //
 // Package net tells the Go scheduler about each system call, although its sockets never block. In a
 // process that was idle, that wakes the runtime's monitor thread, which then polls every 20 µs. On a
-// lightly loaded node it used a quarter of the CPU time; see journal/slot-cost.md.
+// lightly loaded node it used a quarter of the CPU time; see journal/decisions/slot-cost.md.
 package socket
 
 import (

@@ -17,7 +17,7 @@ const shortSpinCount = 8_000
 //
 // Unlike sync.Mutex it never hands the lock to a waiter. Once sync.Mutex does, every acquisition waits for the
 // whole queue, and a goroutine that serves many messages, such as a connection's reader, gets one turn per
-// round. See journal/mutex-convoy.md.
+// round. See journal/decisions/mutex-convoy.md.
 type Mutex struct {
 	isLocked    atomic.Bool
 	hasSleepers atomic.Bool

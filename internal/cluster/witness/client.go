@@ -15,7 +15,7 @@ const (
 	checkTimeout = 12 * time.Millisecond
 
 	// A check costs about as much CPU time as five requests. So the gap between checks rises to busyGap from
-	// idleUtilization to busyUtilization, and checks stop at saturatedUtilization. See journal/witness-reads.md.
+	// idleUtilization to busyUtilization, and checks stop at saturatedUtilization. See journal/decisions/witness-reads.md.
 	idleUtilization      = 0.3
 	busyUtilization      = 0.42
 	saturatedUtilization = 0.7

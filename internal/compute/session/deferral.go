@@ -11,7 +11,7 @@ import (
 )
 
 // deferredReply is the last reply of a request that only waits for storage. No worker waits with it, so a few
-// workers run all requests, and their stacks and buffers stay in the CPU's cache. See journal/cpu-warm-state.md.
+// workers run all requests, and their stacks and buffers stay in the CPU's cache. See journal/decisions/cpu-warm-state.md.
 type deferredReply struct {
 	encoded []byte
 	isOpen  bool

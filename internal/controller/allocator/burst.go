@@ -24,7 +24,7 @@ func isNewHotRange(wasSplitByLoad bool, routeCount int) bool {
 }
 
 // observeBursts sets the load of the ranges whose bursts began too recently for an average to show them, if together they
-// overload node. It reports whether they do. See journal/hot-shift.md.
+// overload node. It reports whether they do. See journal/decisions/hot-shift.md.
 func (t *Tracker) observeBursts(now time.Time, nodeID uint64, bursts []*cluster.Burst) bool {
 	node := t.nodes[nodeID]
 	if now.Sub(t.idleAt) < cooldown { // the first requests of all clients arrive together

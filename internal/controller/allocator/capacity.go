@@ -8,7 +8,7 @@ import (
 	"spate/internal/controller/load"
 )
 
-// A node whose host withholds more CPU time than most others counts with only a part of its cores. See journal/slow-node.md.
+// A node whose host withholds more CPU time than most others counts with only a part of its cores. See journal/decisions/slow-node.md.
 const (
 	// Up to harmlessStolenShare, the headroom of a node covers the loss. Above it, the capacity falls with the square of the
 	// remaining share, because a thread also loses its core while it holds a mutex, and while it handles the node's packets.

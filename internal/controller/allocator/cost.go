@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The allocator lowers one cost, in cores, with three terms. See journal/sampled-placement.md.
+// The allocator lowers one cost, in cores, with three terms. See journal/decisions/sampled-placement.md.
 //
 //   - Each node costs the squares of its load and its size, scaled so that one more unit of weight costs about 1 at the mean.
 //   - Each exchange of a transaction with another node adds load to both, and costs a part of its round trip.
@@ -106,7 +106,7 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 }
 
 // canRelieveDespiteBacklog reports whether target only has intermittent queues, like most nodes, while source is saturated.
-// See journal/bug-intermittent-queues-block-relief.md.
+// See journal/bugs/cluster/intermittent-queues-block-relief.md.
 func (p *planner) canRelieveDespiteBacklog(source, target *Node) bool {
 	return p.reason == ReasonOverload && source.isSaturated && !target.isSaturated && !p.isClusterSaturated && 2*len(p.congested) > len(p.receivers)
 }

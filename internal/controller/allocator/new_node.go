@@ -6,7 +6,7 @@ import (
 )
 
 // A new process has no compiled plans, connections to its peers or cached rows, so its first requests cost several times as much.
-// It takes firstStageShare of the target load at once, and after firstStageTime the rest over rampTime. See journal/ramp-moves.md.
+// It takes firstStageShare of the target load at once, and after firstStageTime the rest over rampTime. See journal/decisions/ramp-moves.md.
 const (
 	firstStageShare = 0.45
 	firstStageTime  = 700 * time.Millisecond

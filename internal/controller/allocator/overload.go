@@ -7,12 +7,12 @@ import (
 	"spate/internal/controller/load"
 )
 
-// A load lasts once minAboveLimitShare of the recent reports show it, which takes about 3 s. See journal/slow-machine.md.
+// A load lasts once minAboveLimitShare of the recent reports show it, which takes about 3 s. See journal/decisions/slow-machine.md.
 const minAboveLimitShare = 0.8
 
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
 // time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
-// stall or a compaction not at all. See journal/overload-test.md.
+// stall or a compaction not at all. See journal/decisions/overload-test.md.
 type overloadDetector struct {
 	// limit is a load per core.
 	limit float64

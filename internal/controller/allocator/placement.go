@@ -101,7 +101,7 @@ func getShares(candidates []*Node, totalLoad float64) map[*Node]float64 {
 }
 
 // spreadRanges returns a new owner for each of ranges, and adds the range to it. Hot ranges go to the least loaded nodes. The others go
-// to all nodes in turn, because neighbours tend to become hot together. See journal/pool-exhaustion.md.
+// to all nodes in turn, because neighbours tend to become hot together. See journal/decisions/pool-exhaustion.md.
 func (s *Snapshot) spreadRanges(ranges []*Range, candidates []*Node) []*Node {
 	sorted := slices.SortedStableFunc(slices.Values(ranges), func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
 	owners := map[*Range]*Node{}

@@ -3,7 +3,7 @@ package allocator
 import "time"
 
 // In a saturated cluster, as after the loss of a zone, a queue says nothing about a node's machine, backlogs look like bursts, and
-// measured loads exceed what any target can take. See journal/pool-exhaustion.md.
+// measured loads exceed what any target can take. See journal/decisions/pool-exhaustion.md.
 const (
 	// A cluster is saturated if minRefusingCount of its nodes, and a quarter, refuse requests. It then stays so for saturationMemory.
 	minRefusingCount = 3

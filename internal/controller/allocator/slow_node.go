@@ -11,7 +11,7 @@ import (
 
 const (
 	// A node becomes slow when it has been paused for slowPausedShare of about the last second, and for slowOutlierRatio
-	// times as long as three quarters of the nodes. See journal/slow-node.md.
+	// times as long as three quarters of the nodes. See journal/decisions/slow-node.md.
 	slowPausedShare  = 0.15
 	slowOutlierRatio = 3
 	// It stays slow until it has been below half of both limits for slowRecoveryTime.

@@ -12,7 +12,7 @@ import (
 	"spate/internal/kv/keys"
 )
 
-// SpreadStep is the next step in spreading a span over all nodes before its load arrives. See journal/announced-sale.md.
+// SpreadStep is the next step in spreading a span over all nodes before its load arrives. See journal/decisions/announced-sale.md.
 type SpreadStep struct {
 	// Pieces holds the ranges that overlap the span.
 	Pieces   []*cluster.Range

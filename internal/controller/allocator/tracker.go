@@ -1,5 +1,5 @@
 // Package allocator decides which node owns each range, and where ranges are split and merged. It does no I/O and reads
-// no clock, so the controller and the policy simulator run the same code. See journal/allocator.md.
+// no clock, so the controller and the policy simulator run the same code. See journal/decisions/allocator.md.
 package allocator
 
 import (

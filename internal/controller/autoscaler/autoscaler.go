@@ -1,5 +1,5 @@
 // Package autoscaler decides how many compute nodes run. It does no I/O and reads no clock, so the controller and the
-// policy simulator run the same code. See journal/autoscaler.md.
+// policy simulator run the same code. See journal/decisions/autoscaler.md.
 package autoscaler
 
 import (
@@ -20,7 +20,7 @@ const (
 	// batchInterval is the growth that one scale-out provides for beyond the start time.
 	batchInterval = 3 * time.Second
 	// Once a trend has lasted for trendWindow, a scale-out provides for rampStepShare more than the forecast growth, and does not wait
-	// for hysteresisRatio. See journal/slow-machine.md.
+	// for hysteresisRatio. See journal/decisions/slow-machine.md.
 	rampStepShare = 0.35
 	// maxRateGrowth bounds the forecast relative to the baseline rate, so the start of a load on an idle cluster is no ramp.
 	maxRateGrowth = 30

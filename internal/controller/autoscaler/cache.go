@@ -17,7 +17,7 @@ const (
 	cacheStepLifetime = time.Hour
 )
 
-// cacheScaler derives the node count that the caches need. See journal/cache-scaling.md.
+// cacheScaler derives the node count that the caches need. See journal/decisions/cache-scaling.md.
 type cacheScaler struct {
 	indexFloor, missFloor int
 	// unsettledAt is when the node count last changed, or the caches last did not thrash.

@@ -8,7 +8,7 @@ import (
 	"spate/internal/objstore"
 )
 
-// Each deleted object counts against the store's write rate limit. See journal/write-budget.md.
+// Each deleted object counts against the store's write rate limit. See journal/decisions/write-budget.md.
 const (
 	// For throttleMemory after a PUT of any process was throttled, deletions are limited to deletionShare of the accepted PUTs, or minDeletionRate.
 	throttleMemory  = 30 * time.Second

@@ -1,5 +1,5 @@
 // Package liveness is the failure detector. It decides, from heartbeats, peers' reports and probes of storage, which
-// compute nodes to replace. It does no I/O and reads no clock. See journal/failure-detection.md.
+// compute nodes to replace. It does no I/O and reads no clock. See journal/decisions/failure-detection.md.
 //
 // A node needs four paths: to the controller, to storage, to the other nodes and to the proxies. A broken path has two
 // ends, so each rule first collects evidence that the other end works.

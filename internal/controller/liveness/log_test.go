@@ -123,7 +123,7 @@ func TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/bug-lossy-storage-link-never-replaced.md.
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-storage-link-never-replaced.md.
 func TestKnownBugNodeWithLongRepeatedStallsIsReplacedLate(t *testing.T) {
 	const stallLength = 5 * time.Second
 	s := startScript(t)

@@ -61,7 +61,7 @@ func TestProxyIsCredibleAgainOnceItsDelaysEnd(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.advanceTime(2*reportTimeout+2*tickInterval))
 }
 
-// This test passes while its bug shows. See journal/bug-lossy-peer-links-seal-healthy-node.md.
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-peer-links-seal-healthy-node.md.
 func TestKnownBugNodeWithLightLossToPeersIsReplacedLate(t *testing.T) {
 	s := newScript(4)
 	s.advanceTime(delayWindow)
@@ -77,7 +77,7 @@ func TestKnownBugNodeWithLightLossToPeersIsReplacedLate(t *testing.T) {
 	require.Equal(t, []uint64{1}, slices.Compact(s.advanceTime(5*time.Second)))
 }
 
-// This test passes while its bug shows. See journal/bug-lossy-peer-links-seal-healthy-node.md.
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-peer-links-seal-healthy-node.md.
 func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
 	s := startScript(t)
 	for range 30 { // The paths from two proxies to node 1 stall in turns.
@@ -92,7 +92,7 @@ func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay silent")
 }
 
-// This test passes while its bug shows. See journal/bug-lossy-proxy-seals-healthy-nodes.md.
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-proxy-seals-healthy-nodes.md.
 func TestKnownBugFirstStallOfLossyProxyReplacesHealthyNode(t *testing.T) {
 	s := startScript(t)
 	s.proxyReports = [][]uint64{nil}

@@ -13,7 +13,7 @@ const (
 	// MaxIndexShare is the share of the cache that tails may take. Filters and rows need the rest, and a busy node shrinks its cache.
 	MaxIndexShare = 1.0 / 3
 	// Misses dominate from maxMissesPerRequest, where they double the CPU time of a short transaction, and from maxNodeMissRate
-	// per second, where they cost more on Amazon S3 than a node does. See journal/cache-scaling.md.
+	// per second, where they cost more on Amazon S3 than a node does. See journal/decisions/cache-scaling.md.
 	maxMissesPerRequest = 1
 	maxNodeMissRate     = 500
 )

@@ -1,5 +1,5 @@
 // Package load estimates the load of a compute node from its heartbeats. Load is the number of CPU cores that the work
-// would take on a saturated node. See journal/demand-estimate.md.
+// would take on a saturated node. See journal/decisions/demand-estimate.md.
 package load
 
 import (

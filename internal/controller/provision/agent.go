@@ -30,7 +30,7 @@ const (
 	// faultMemory is how long the fault of an instance counts against its agent.
 	faultMemory = 5 * time.Minute
 	// For slownessMemory, a slow agent counts as running slowInstanceCount more instances. At 1 or more, other machines would get
-	// so many that they become slow too. See journal/slow-machine.md.
+	// so many that they become slow too. See journal/decisions/slow-machine.md.
 	slownessMemory    = 30 * time.Second
 	slowInstanceCount = 0.5
 )

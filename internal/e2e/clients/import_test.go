@@ -86,7 +86,7 @@ func TestScansOfWideRowsStayNearMemoryLimit(t *testing.T) {
 	require.LessOrEqual(t, measureWideRowPeakMiB(t, 8), wideRowMemoryLimitMiB*11/10)
 }
 
-// This test passes while its bug shows. See journal/bug-restore-of-wide-rows-exceeds-memory.md.
+// This test passes while its bug shows. See journal/bugs/backup-and-replication/restore-of-wide-rows-exceeds-memory.md.
 func TestKnownBugConcurrentWideRowsExceedMemoryLimit(t *testing.T) {
 	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(wideRowMemoryLimitMiB, "MiB"))
 	execute(t, c.Connect(), "CREATE TABLE documents (id serial PRIMARY KEY, body text)")

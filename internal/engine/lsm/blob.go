@@ -10,7 +10,7 @@ import (
 
 // A wide row is stored as a blob, in a file that holds only blobs. Its record has the narrow fields and a pointer, so a compaction, or
 // a read of narrow columns, does not touch the blob. Deltas are added to the record's fields, which take precedence over the
-// blob's. See journal/blobs.md.
+// blob's. See journal/decisions/blobs.md.
 const (
 	// pointerColumn is the last field of a record with flagBlob. No table has that column.
 	pointerColumn = row.ColumnID(protowire.MaxValidNumber)

@@ -28,7 +28,7 @@ const (
 )
 
 // block is a verified block in memory. Its payload is immutable and never reused. A full cache has about 100,000, which
-// decide how long the garbage collector marks, so it is small and has few pointers. See journal/cpu-warm-state.md.
+// decide how long the garbage collector marks, so it is small and has few pointers. See journal/decisions/cpu-warm-state.md.
 type block struct {
 	payload []byte
 	// cachedPointer is the first that points to the block, and entry its index in cache.entries, or 0. The cache's mutex guards both.

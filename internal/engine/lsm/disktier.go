@@ -10,7 +10,7 @@ import (
 const diskIndexDivisor = 8
 
 // EnableDiskTier makes s keep the tails, filters and narrow rows that its cache evicts in capacityBytes of file, until ctx ends. It must
-// precede all reads and writes. See journal/disk-cache.md.
+// precede all reads and writes. See journal/decisions/disk-cache.md.
 func (s *Store) EnableDiskTier(ctx context.Context, file diskcache.File, capacityBytes int64) {
 	s.cache.disk = diskcache.New[blockAddress](ctx, file, capacityBytes, int(s.cache.getCapacity()/diskIndexDivisor/diskcache.EntryMemoryBytes))
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A key such as (customer_id, order_id) is random in its first element and follows time in a later one. A tail therefore lists the ranges of
-// values that each later element has, and a read of a new or recent ID skips old runs without their filters. See journal/aged-reads.md.
+// values that each later element has, and a read of a new or recent ID skips old runs without their filters. See journal/decisions/aged-reads.md.
 const (
 	// rangedElementCount elements after the first have up to maxElementRangeCount ranges each.
 	rangedElementCount   = 3

@@ -3,7 +3,7 @@ package lsm
 import "sync/atomic"
 
 // leaf is a page with the index of its own blocks. The tail has one entry for the page, so this level of the index takes
-// memory only while the page is cached, and costs no GET. See journal/index-levels.md.
+// memory only while the page is cached, and costs no GET. See journal/decisions/index-levels.md.
 type leaf struct {
 	keyIndex
 	// isPacked has a byte for each block, 0 or 1.

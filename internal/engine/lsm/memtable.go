@@ -23,7 +23,7 @@ const (
 )
 
 // memtable holds unflushed versions. It has one writer and concurrent readers, which write nothing: a record is complete
-// before an atomic store publishes its address. See journal/concurrent-reads.md.
+// before an atomic store publishes its address. See journal/decisions/concurrent-reads.md.
 type memtable struct {
 	memtableHeader
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A cold read takes a GET in each run that may hold its keys. Runs are therefore also merged once the GETs that a merge would have saved
-// have cost as much as the merge, at limits.pageBytes each. See journal/aged-reads.md.
+// have cost as much as the merge, at limits.pageBytes each. See journal/decisions/aged-reads.md.
 
 // planMissMerges plans nothing unless the full cache has missed since the last call, or while requests queue.
 func (p *planner) planMissMerges(views []*View) {

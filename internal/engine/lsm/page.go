@@ -11,7 +11,7 @@ import (
 )
 
 // page holds consecutive packed blocks, the 16-bit offset of each, and their count. It is what one GET reads and what
-// the cache keeps, so that a block costs a decompression instead of a storage round. See journal/compressed-pages.md.
+// the cache keeps, so that a block costs a decompression instead of a storage round. See journal/decisions/compressed-pages.md.
 type page []byte
 
 func (p page) getBlock(position int) []byte {

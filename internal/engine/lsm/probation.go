@@ -7,7 +7,7 @@ import (
 )
 
 // Blocks of wide rows and of long scans enter classProbation, so that they do not evict narrow rows. They move to classStored when they
-// are read again. See journal/cache-eviction.md.
+// are read again. See journal/decisions/cache-eviction.md.
 const (
 	// A full cache keeps up to 1/probationDivisor of its capacity on probation, each block for probationGenerations.
 	probationDivisor     = 8

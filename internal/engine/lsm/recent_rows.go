@@ -7,7 +7,7 @@ import (
 )
 
 // A transaction usually reads a row several times: to find it, to lock it, to update it, and for a foreign key. So each workspace
-// remembers the latest versions that it has read in one partition, until that changes. See journal/request-path.md.
+// remembers the latest versions that it has read in one partition, until that changes. See journal/decisions/request-path.md.
 
 const (
 	// RecentRowCount is the number of rows whose next Get on the same processor is cheap.

@@ -7,7 +7,7 @@ import (
 )
 
 // A GET costs as much CPU time as about 100 KB of its contents. So when reads miss regionMissCount pages of one
-// region of a table within regionWindow, the rest of the region is read with the last of them. See journal/cold-reads.md.
+// region of a table within regionWindow, the rest of the region is read with the last of them. See journal/decisions/cold-reads.md.
 const (
 	regionPageCount = 16
 	regionMissCount = 3

@@ -4,7 +4,7 @@ import "bytes"
 
 // A read normally decodes only the entries of a packed block that it needs. Unpacking the whole block costs several times
 // as much and pays only if the block is read often. So each workspace charges its reads of packed blocks, in units of
-// bytes decompressed, and the read that reaches unpackCost unpacks its block and caches it. See journal/packed-reads.md.
+// bytes decompressed, and the read that reaches unpackCost unpacks its block and caches it. See journal/decisions/packed-reads.md.
 const (
 	unpackCost = 32 << 10
 	seekCost   = 512

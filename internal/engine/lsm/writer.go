@@ -95,7 +95,7 @@ func (w *writer) addEntry(key, records []byte, newestCommit hlc.Timestamp, wasCa
 		w.finishBlock(false)
 	}
 	// A range of narrow rows that becomes hot is read by many nodes at once, and a store serves one object from
-	// few machines. See journal/endpoint-cascade.md.
+	// few machines. See journal/decisions/endpoint-cascade.md.
 	if len(w.block) == 0 && w.fileTableBytes+w.tableBytes >= w.fileBytes || w.isBulk && w.fileKeyCount >= bulkFileKeys {
 		w.finishFile()
 	}
@@ -266,7 +266,7 @@ const (
 type pacing struct{ defaultRatio, overloadRatio time.Duration }
 
 // Background work that takes the rest of a busy core builds a queue that lasts for seconds. See
-// journal/spike-latency.md.
+// journal/decisions/spike-latency.md.
 var (
 	bulkPacing       = pacing{1, 1}
 	flushPacing      = pacing{2, 9}

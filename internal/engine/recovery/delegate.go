@@ -12,7 +12,7 @@ import (
 )
 
 // The controller replays one log at a time itself, and delegates each further one to a compute node. See
-// journal/correlated-failover.md.
+// journal/decisions/correlated-failover.md.
 
 const methodReplay rpc.Method = 56 // ReplayRequest, ReplayResponse
 

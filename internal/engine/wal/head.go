@@ -16,7 +16,7 @@ import (
 const headUpdatePause = 50 * time.Millisecond
 
 // head records how far a log has advanced, and is never deleted. The fields are stored in this order. A legacy log updated it
-// before each acknowledgement; see journal/bug-log-has-no-head-object.md.
+// before each acknowledgement; see journal/bugs/log-and-files/log-has-no-head-object.md.
 type head struct {
 	// SlotCount slots were stored before this head. It never falls, so no ETag repeats.
 	SlotCount uint64

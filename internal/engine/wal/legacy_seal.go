@@ -65,7 +65,7 @@ func (t legacyTail) newSealedHead(current head) head {
 // sealSlots writes seals until it knows the lowest.
 //
 // A live writer can fill consecutive slots as fast as sealSlots finds them occupied. So after a round without a seal,
-// the probes spread out until one lands ahead of the writer, and then close in again. See journal/sealing.md.
+// the probes spread out until one lands ahead of the writer, and then close in again. See journal/decisions/sealing.md.
 func sealSlots(ctx context.Context, store objstore.Store, node, first uint64) (legacyTail, error) {
 	for stride := uint64(1); ; {
 		versions, err := createSeals(ctx, store, node, first, stride)

@@ -1,7 +1,7 @@
 // Package wal implements a compute node's log: numbered slots, several in flight, each written to two of the three entries
 // of one position in a ring (I1 to I5). Entries are replaced conditionally and never deleted, so a seal at the next position fences
 // the writer, and so does a clone of it that has advanced. Stored slots are copied into segments, which frees their positions.
-// See journal/quorum-ring.md.
+// See journal/decisions/quorum-ring.md.
 //
 // Waiters name timestamps. A record gets its stamp, and a slot its clock, from the node's
 // clock under one mutex. So a durable slot with a clock at or above timestamp T proves both that every

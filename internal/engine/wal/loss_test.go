@@ -215,7 +215,7 @@ func TestReadOfRetiredRingFails(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-store-faults-that-no-client-sees.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/object-storage/store-faults-that-no-client-sees.md.
 func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent(t *testing.T) {
 	runForkTest(t, RingSize+2, func(t *testing.T, f *forkedLog) {
 		earlier, names := readObjects(t, f.store), ListEntryNames(testNode, RingSize+2)
@@ -227,7 +227,7 @@ func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/quorum-ring.md.
+// This test is expected to fail: it passes while its bug shows. See journal/decisions/quorum-ring.md.
 func TestKnownBugStoreThatSkipsTheConditionsOfAllEntriesDoesNotFence(t *testing.T) {
 	store := memstore.New(memstore.Options{})
 	_, err := Seal(t.Context(), store, testNode, 0)

@@ -90,7 +90,7 @@ type slotEncoder struct {
 }
 
 // encodeSlot completes header, and returns new objects: the entry, and the body if the entry lacks it. A byte costs storage several
-// times the CPU time that compressing it takes; see journal/storage-wakeups.md.
+// times the CPU time that compressing it takes; see journal/decisions/storage-wakeups.md.
 func (e *slotEncoder) encodeSlot(header slotHeader, clock hlc.Timestamp, body []byte) (entryObject, bodyObject []byte) {
 	body[0] = plainBody
 	binary.LittleEndian.PutUint64(body[1:], clock)

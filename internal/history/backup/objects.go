@@ -1,5 +1,5 @@
 // Package backup copies the files of an instant of a cluster to another store, and makes a cluster of them. It reads only storage.
-// spec/backup.pml is the model, and journal/backup.md has the reasons.
+// spec/backup.pml is the model, and journal/decisions/backup.md has the reasons.
 package backup
 
 import (

@@ -10,7 +10,7 @@ import (
 // A sharded group spreads keys that only grow, such as serial IDs and timestamps, over consecutive group IDs, so that
 // their insertions reach several partitions. One element of the tuple selects the shard. The ID holds the rule, so
 // a route can be computed without the catalog. From the highest bit: 1, the allocated ID (23 bits), the Sharding,
-// the position of the element (2 bits), the shard (5 bits). See journal/sharded-groups.md.
+// the position of the element (2 bits), the shard (5 bits). See journal/decisions/sharded-groups.md.
 //
 // The constants of this file are part of the stored format.
 const (

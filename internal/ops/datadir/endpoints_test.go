@@ -202,7 +202,7 @@ func TestAgreementOfAllListedEndpointsReplacesUnreachableRecordedOnes(t *testing
 	require.True(t, canWrite(t, <-clients))
 }
 
-// This test passes while its bug shows. See journal/bug-unverified-endpoints-never-used.md.
+// This test passes while its bug shows. See journal/bugs/object-storage/unverified-endpoints-never-used.md.
 func TestKnownBugUnverifiedEndpointReplacesNoDeadOne(t *testing.T) {
 	t.Parallel()
 	names := &sync.Map{}

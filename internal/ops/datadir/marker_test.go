@@ -12,7 +12,7 @@ import (
 	"spate/internal/rpc"
 )
 
-// This test passes while its bug shows. See journal/bug-probe-objects-never-collected.md.
+// This test passes while its bug shows. See journal/bugs/object-storage/probe-objects-never-collected.md.
 func TestKnownBugMarkerObjectIsNeverCollected(t *testing.T) {
 	store := memstore.New(memstore.Options{})
 	nodeTLS, err := newDirectory(t).ReadNodeTLS()

@@ -1,6 +1,6 @@
 // Package upgrade hands a running cluster over to a new generation of processes, which may have another build and other credentials.
 // The generations never connect to each other. They share only cluster.Upgrade and their reports, and the new one reads what the old
-// one has stored. journal/upgrade.md has the reasons.
+// one has stored. journal/decisions/upgrade.md has the reasons.
 package upgrade
 
 import (

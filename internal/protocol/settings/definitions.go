@@ -325,11 +325,11 @@ func normalizeDuration(name, value string) (string, error) {
 
 // lockingReads makes the plain reads of an interactive transaction lock from its first attempt, so that it waits where it would
 // get 40001. It is off because writers then wait for readers that may never write. Turn it on for an application that does not
-// retry. See journal/locking-reads.md.
+// retry. See journal/decisions/locking-reads.md.
 const lockingReads = "spate.locking_reads"
 
 // provisionalReads lets an open transaction see writes that are not durable yet. Interactive writers of one row then
 // follow each other at the pace of their round trips, instead of one per storage round. It is off because a client can see
 // a value that is then lost; its COMMIT fails. Turn it on where nothing acts on a result before COMMIT has succeeded. See
-// journal/implicit-locks.md.
+// journal/decisions/implicit-locks.md.
 const provisionalReads = "spate.provisional_reads"

@@ -1,5 +1,5 @@
 // Package subscriber runs the subscriptions of a cluster on its compute nodes: it copies their tables, and then applies the
-// publisher's stream. journal/logical-replication.md has the reasons.
+// publisher's stream. journal/decisions/logical-replication.md has the reasons.
 package subscriber
 
 import (

@@ -15,7 +15,7 @@ import (
 //
 // An ordinary fsync holds its processor until the runtime's monitor thread takes it away, and makes that thread poll
 // every 20 µs. Here the caller waits in the network poller, so a node needs one processor and the monitor sleeps.
-// See journal/storage-wakeups.md.
+// See journal/decisions/storage-wakeups.md.
 type syncer struct {
 	// requests and results are the caller's ends of two pipes. One byte passes the fields below to the other side.
 	requests      int

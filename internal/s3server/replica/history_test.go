@@ -113,7 +113,7 @@ func TestTrustedDirectoriesConnectOnlyWithACommonObject(t *testing.T) {
 	require.ErrorIs(t, p.checkSameStore(openWithLogs(t, "!Xxy|").getIdentity()), errStoreHasNoID)
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-upgrade-refused-with-one-old-disk.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/upgrades/upgrade-refused-with-one-old-disk.md.
 func TestKnownBugUpgradeWaitsWithOneOldDisk(t *testing.T) {
 	const leader, oldDisk, standby = "Aabc|", "A|", "Aab|"
 	require.ErrorContains(t, tryFounding(t, [...]string{leader, oldDisk, standby}), "only node 0 has entry")
@@ -122,7 +122,7 @@ func TestKnownBugUpgradeWaitsWithOneOldDisk(t *testing.T) {
 	require.Equal(t, openWithLogs(t, leader).getHistory(), openWithLogs(t, "Aaxc|").getHistory())
 }
 
-// This test and the next show the limit of an assumption in docs/reference/guarantees.md. See journal/bug-upgrade-accepts-diverged-directory.md.
+// This test and the next show the limit of an assumption in docs/reference/guarantees.md. See journal/bugs/upgrades/upgrade-accepts-diverged-directory.md.
 func TestForeignDirectoryBehindBothReplicasIsOverwritten(t *testing.T) {
 	require.NoError(t, tryFounding(t, [...]string{"x|", "abc|", "abc|"}), "the directory's own store loses that replica")
 }

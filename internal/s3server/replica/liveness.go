@@ -7,7 +7,7 @@ import (
 )
 
 // A silent peer is first suspected, which starts elections, and later lost, which fails the requests that need it. Its stream
-// stays open in both states. See journal/storage-overload.md.
+// stays open in both states. See journal/decisions/storage-overload.md.
 const (
 	// failureTicks is the shortest silence after which a peer is suspected.
 	failureTicks = 5

@@ -13,7 +13,7 @@ import (
 
 // All connections of a node share the queue of its link, so bodies delay its pings and commits. The node therefore bounds the
 // body bytes in that queue. It sends a marker to a peer after them, and the echo shows that they have left.
-// See journal/storage-overload.md.
+// See journal/decisions/storage-overload.md.
 const (
 	sendChunkSize = 64 << 10
 	// The window grows while markers return within 1.5 times the round trip of the idle link, plus markerDelayMargin.

@@ -8,7 +8,7 @@ import (
 )
 
 // The founders of a new store choose its shard map from their zones. A map other than the ring is part of the store's ID, so
-// nodes with different maps never connect. See journal/storage-zones.md.
+// nodes with different maps never connect. See journal/decisions/storage-zones.md.
 
 // ErrShardMapChanged ends the run of an empty directory that has joined a store whose map gives it other shards.
 // The next run must get the result of GetNextOptions.

@@ -8,7 +8,7 @@ import (
 )
 
 // A node whose disk or links are much slower than those of the other replicas of a shard reports itself as unhealthy, and so
-// leads no shard whose other replicas are both healthy. That changes timing only. See journal/bug-slow-storage-node-stalls-commits.md.
+// leads no shard whose other replicas are both healthy. That changes timing only. See journal/bugs/object-storage/slow-storage-node-stalls-commits.md.
 const (
 	// A node is slow if its latency exceeds slowdownRatio times that of the other replicas by slowdownMargin.
 	// It has recovered below half of that.

@@ -7,7 +7,7 @@ const eagerTicks = 50
 
 // standby saves the packets and fsyncs of the third replica. The leader and one follower are a majority,
 // so while both are fast, the other follower's messages and records wait for a packet or an fsync that
-// happens anyway, or for a tick. It changes timing only. See journal/slot-cost.md.
+// happens anyway, or for a tick. It changes timing only. See journal/decisions/slot-cost.md.
 type standby struct {
 	// standbyPeer is set on the leader; nil if both followers are served at once.
 	standbyPeer *peer

@@ -17,7 +17,7 @@ type submission struct {
 }
 
 // batch holds submissions that take one Raft round and one fsync together. It starts at the earliest of their
-// deadlines, which gives the fewest rounds. See journal/storage-wakeups.md.
+// deadlines, which gives the fewest rounds. See journal/decisions/storage-wakeups.md.
 type batch struct {
 	submissions []submission
 	deadline    time.Time

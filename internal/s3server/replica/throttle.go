@@ -23,7 +23,7 @@ const (
 )
 
 // throttle limits the rate at which a node receives large bodies, so that they do not fill the queues of its
-// network and disk. The limit falls while commits are slow and rises otherwise. See journal/storage-throttle.md.
+// network and disk. The limit falls while commits are slow and rises otherwise. See journal/decisions/storage-throttle.md.
 type throttle struct {
 	mu sync.Mutex
 	// All three are bytes per tick. throughput is a moving average.

@@ -7,7 +7,7 @@ import (
 )
 
 // Colocation says which entries of an index are stored in the shard of their row, so that writing them needs no further node.
-// A scan of those entries reads every shard. The values are part of the stored format. See journal/colocated-entries.md.
+// A scan of those entries reads every shard. The values are part of the stored format. See journal/decisions/colocated-entries.md.
 type Colocation uint8
 
 // Values of Colocation.

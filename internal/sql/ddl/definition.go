@@ -13,7 +13,7 @@ import (
 )
 
 // A definition is stored as text, which is compiled again at each use. The compiler reports what each name in it means, and the
-// names are written so that they keep that meaning. See journal/stored-definitions.md.
+// names are written so that they keep that meaning. See journal/decisions/stored-definitions.md.
 
 // defineText returns the stored form of root, which it modifies. definition gives the context. Without an Expression, names
 // resolve with the role and the search path of the session. With one, they resolve as in stored text that has its dependencies.

@@ -22,7 +22,7 @@ const (
 )
 
 // lockTables makes the transaction depend on the tables. The modes up to ROW EXCLUSIVE do no more, because other statements take no
-// table lock. See journal/lock-table.md.
+// table lock. See journal/decisions/lock-table.md.
 func (c *change) lockTables(statement *ast.LockStmt) error {
 	sufficient := catalog.Update | catalog.Delete | catalog.Truncate | catalog.Maintain
 	if statement.Mode <= rowExclusiveMode {

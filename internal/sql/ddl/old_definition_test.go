@@ -139,7 +139,7 @@ func TestPrintedOldIntervalArguments(t *testing.T) {
 	t.Run("postgres", func(t *testing.T) { testPrintedOldIntervalArguments(t, connectPostgres(t)) })
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-dump-old-enum-concatenation-not-restorable.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/dump/dump-old-enum-concatenation-not-restorable.md.
 func TestKnownBugConflictTargetMissesRestoredOldEnumIndex(t *testing.T) {
 	setup := []string{"CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (status state)"}
 	source := newTestSession(t, append(setup, "CREATE UNIQUE INDEX labels ON seats (((status IS NULL)::text))")...)

@@ -65,7 +65,7 @@ func TestIndexScanRunsNoRoutineOfReaderAsOwner(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-nested-routine-index-exceeds-statement-memory.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/resource-limits/nested-routine-index-exceeds-statement-memory.md.
 func TestKnownBugScanOfIndexOnRoutineWithUnqualifiedCallNeedsMemoryPerRow(t *testing.T) {
 	const query = "SELECT count(*) FROM seats WHERE show = 1"
 	db := kvtest.New()

@@ -14,7 +14,7 @@ import (
 )
 
 // The review is the first task of an upgrade. It visits each object with catalog.Header.NeedsReview once, refuses the definitions
-// whose meaning is uncertain, and marks the stored results that the other tasks recompute. See journal/old-definitions.md.
+// whose meaning is uncertain, and marks the stored results that the other tasks recompute. See journal/decisions/old-definitions.md.
 
 // reviewBatchSize bounds the objects of one transaction.
 const reviewBatchSize = 100

@@ -10,7 +10,7 @@ import (
 )
 
 // SKIP LOCKED leaves a locked row out of the transaction only if the query accepts its committed version. So a scan returns locked
-// rows unless their owner evaluates all conditions of the query. See journal/bug-skip-locked-write-skew.md.
+// rows unless their owner evaluates all conditions of the query. See journal/bugs/locks/skip-locked-write-skew.md.
 
 // LockedRowFilterOperator omits the locked rows of Scan that the query accepts. It runs Test without validation, because their
 // holders may change what that reads. The other rows proceed, so the reads that reject them are validated.

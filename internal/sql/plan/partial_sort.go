@@ -12,7 +12,7 @@ import (
 )
 
 // A query with LIMIT that cannot tell how many rows it will consume sorts a few that the owners select, and scans again if those
-// do not suffice. See journal/claims-in-unindexed-order.md.
+// do not suffice. See journal/decisions/claims-in-unindexed-order.md.
 
 // PartialSortOperator sorts the candidates of SKIP LOCKED. With Scan.IsSampled, it is ORDER BY random() of any query.
 type PartialSortOperator struct {

@@ -13,7 +13,7 @@ import (
 // The sampler splits a range at the bytewise midpoint of its first and last key, and reads a run of keys on each side of that
 // point. This leaves two smaller ranges, and so defines a binary tree whose runs hold every key. The sampler reads the top
 // of the tree whole. Below that it follows one random branch from each range, and weights each run by the inverse of its
-// probability, which is Knuth's estimator of the size of a tree. See journal/planner-statistics.md.
+// probability, which is Knuth's estimator of the size of a tree. See journal/decisions/planner-statistics.md.
 const (
 	// estimatedRangeCount is the number of ranges that are estimated from one branch each. As many may be split further.
 	estimatedRangeCount = 32

@@ -11,7 +11,7 @@ import (
 )
 
 // allocation is one update of a counter. It runs on the counter's owner: every node needs a few per second, and a round trip
-// under the counter's lock would limit them to about 250. See journal/sequence-blocks.md.
+// under the counter's lock would limit them to about 250. See journal/decisions/sequence-blocks.md.
 type allocation struct {
 	sequence           catalog.Sequence
 	request            blockRequest

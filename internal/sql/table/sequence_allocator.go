@@ -15,7 +15,7 @@ import (
 )
 
 // The owner of allocatorKey hands out the values of all ordered sequences, from reservations that it has committed to their
-// counters. See journal/ordered-sequences.md and spec/sequence.pml.
+// counters. See journal/decisions/ordered-sequences.md and spec/sequence.pml.
 
 const (
 	// A reservation is sized to last reservationDuration, and is extended when half of that size is left.

@@ -8,7 +8,7 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
-// This file decides which values a node receives. It does no I/O. See journal/sequence-blocks.md.
+// This file decides which values a node receives. It does no I/O. See journal/decisions/sequence-blocks.md.
 
 const (
 	// A block is sized to last blockDuration, and is not used after blockLifetime, which bounds how far

@@ -25,7 +25,7 @@ const (
 )
 
 // Round reads the clocks of all nodes for the transactions that joined it before it started. See
-// journal/read-only-snapshots.md.
+// journal/decisions/read-only-snapshots.md.
 type Round struct {
 	service *Service
 	// The fields up to verifyOnce are valid once done is closed.

@@ -13,7 +13,7 @@ import (
 // The statement after a lock request sees every commit of the lock's earlier holders (I16). Such a commit has a proposal on each of
 // its nodes before the lock is granted. So each participant takes a new observed timestamp, and the rule of I10 advances the snapshot if
 // a read meets such a version. A transaction that follows a prepared holder is validated above that one's commit instead.
-// See journal/bug-stale-read-after-lock.md and spec/lock_handoff.pml.
+// See journal/bugs/locks/stale-read-after-lock.md and spec/lock_handoff.pml.
 
 // lockEpoch counts the statements that have followed a lock request.
 type lockEpoch struct {

@@ -13,7 +13,7 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// A transaction that only reads outlives the nodes that it has read (I14). See journal/read-only-snapshots.md.
+// A transaction that only reads outlives the nodes that it has read (I14). See journal/decisions/read-only-snapshots.md.
 
 // lostCallTimeout bounds a lost call together with the wait for the next owner (I12).
 const lostCallTimeout = wire.UnavailableTimeout + 300*time.Millisecond

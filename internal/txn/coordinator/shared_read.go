@@ -20,7 +20,7 @@ import (
 
 // A read of a busy counter waits for its prepared writers, and then passes every delta that committed meanwhile, so the cost
 // of its readers is the product of both rates. A transaction that has read nothing can take any later snapshot. Those that start with
-// the same contended row therefore share one read that begins after all of them. See journal/orm-scaling.md.
+// the same contended row therefore share one read that begins after all of them. See journal/decisions/orm-scaling.md.
 
 const (
 	// sharedReadInterval is the least time between two shared reads of a row.

@@ -12,7 +12,7 @@ import (
 
 // Transactions that add to a counter and then read or lock its row abort each other. A coordinator scores each form of update, which
 // is an index and the changed columns. A form that is mostly followed by such a use locks the row, so that its transactions
-// queue. See journal/counter-algebra.md.
+// queue. See journal/decisions/counter-algebra.md.
 
 const (
 	// A use adds 1, a commit without one subtracts 1, and a form locks above 0. minUseScore keeps rare uses from locking a busy counter.

@@ -11,7 +11,7 @@ import (
 
 // Many applications never retry a transaction. So one conflict that a client sees makes the site of the read lock in later interactive
 // transactions, while those locks are contended. Other sites follow once the row's owner has locked it for them.
-// See journal/locking-reads.md.
+// See journal/decisions/locking-reads.md.
 
 const (
 	// A conflict or a contended transaction gives a site maxSiteBudget. Any other takes 1, or readerCost if it writes nothing.

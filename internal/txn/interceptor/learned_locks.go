@@ -17,7 +17,7 @@ import (
 )
 
 // Transactions that read a row without a lock and then change it abort each other. A coordinator counts these conflicts
-// by kv.ReadSite, and lets a site with many take update locks, so that its transactions queue. See journal/implicit-locks.md.
+// by kv.ReadSite, and lets a site with many take update locks, so that its transactions queue. See journal/decisions/implicit-locks.md.
 
 const (
 	siteTableSize = 1024

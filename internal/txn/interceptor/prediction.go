@@ -15,7 +15,7 @@ import (
 // A call under a contended lock limits its row to one transaction per round trip. The holder of such a lock therefore takes the
 // result of a remote read from the node's predictionCache. The read is buffered, and its owner fails the transaction unless the
 // real result is the same. If the cache lacks the rows and others wait for the lock, the transaction releases it, loads the rows
-// and runs again. See journal/predicted-reads.md.
+// and runs again. See journal/decisions/predicted-reads.md.
 
 const (
 	// maxPredictedRows bounds the rows of one predicted read, and maxPredictedBytes its encoded result.

@@ -20,7 +20,7 @@ import (
 
 // A node whose transactions keep reading one row of another node, such as the parent of a foreign key, leases
 // a copy of the columns that they read. The owner then does not become their participant. It holds a read lock
-// for the copy, which a writer must revoke (read_lease.go). See spec/copy.pml and journal/read-copies.md.
+// for the copy, which a writer must revoke (read_lease.go). See spec/copy.pml and journal/decisions/read-copies.md.
 
 const (
 	// A row is leased at its copyThreshold-th remote read within copyWindow. A read counts stableReadWeight times

@@ -12,7 +12,7 @@ import (
 // A transaction that conflicts with a prepared one follows it instead of waiting for it (I13). This node withholds
 // the dependent's vote until the dependency is decided, and raises the vote above its commit (I9). A dependent that may
 // have seen the dependency's writes aborts with it, and nothing that it read reaches a client earlier (I1). A dependency
-// always has the lower rank, so there is no cycle. See spec/ordering.pml, spec/dependency.pml and journal/passing-locks.md.
+// always has the lower rank, so there is no cycle. See spec/ordering.pml, spec/dependency.pml and journal/decisions/passing-locks.md.
 
 // chainSearchLength is how many of the latest dependencies are searched for one that implies a new one.
 const chainSearchLength = 4

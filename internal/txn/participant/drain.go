@@ -19,7 +19,7 @@ const (
 	rerunGrace, maxRerunBytes = 10 * time.Millisecond, 32 << 10
 	drainPollInterval         = time.Millisecond
 	// pollDelayPerTransaction is about five times what a poll spends on one transaction, which bounds the
-	// share of time for which polls hold the engine's mutex. See journal/drain-polling.md.
+	// share of time for which polls hold the engine's mutex. See journal/decisions/drain-polling.md.
 	pollDelayPerTransaction = 2 * time.Microsecond
 )
 

@@ -15,7 +15,7 @@ import (
 
 // A participant that only inserts rows lets its coordinator reply to the client before the outcome has arrived. Its locks
 // can then outlive the acknowledgement, so kv.NoWait, kv.Skip and the lock timeout wait for it instead of reporting them (I16).
-// See journal/steady-tail.md.
+// See journal/decisions/steady-tail.md.
 
 // mayAllowEarlyReply requires that op is the prepare of p.
 func (p *participant) mayAllowEarlyReply(op *request) bool {

@@ -28,7 +28,7 @@ import (
 //
 // Only the holder of the central mutex waits without a limit for a latch while it holds a lock, so there is no deadlock. The steps that access
 // rows (get.go, scan.go, write.go, add.go, claim.go) and what they call may run latch-only. Any other method of participant requires
-// the central mutex unless its comment says otherwise. See journal/engine-latches.md.
+// the central mutex unless its comment says otherwise. See journal/decisions/engine-latches.md.
 
 // shard is what one latch guards, together with the contents and the Load of the partitions that map to it.
 type shard struct {

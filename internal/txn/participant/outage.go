@@ -7,7 +7,7 @@ import (
 )
 
 // A node has an outage if it has been unreachable for longer than a request may wait, and no controller has sealed it. Requests
-// that need it then fail at once, or they would occupy every pooled connection of the clients (I12). See journal/lasting-outage.md.
+// that need it then fail at once, or they would occupy every pooled connection of the clients (I12). See journal/decisions/lasting-outage.md.
 
 // markInDoubt sets participant.isInDoubt for the current outages. It requires the exclusive level.
 func (e *Engine) markInDoubt() {

@@ -8,7 +8,7 @@ import (
 )
 
 // New memory misses the processor's cache, and often has no page yet. So a transaction reuses that of the previous one on its
-// processor. See journal/engine-latches.md.
+// processor. See journal/decisions/engine-latches.md.
 
 var bufferPool = sync.Pool{New: func() any { return new(participantBuffers) }}
 

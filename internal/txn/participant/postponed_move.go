@@ -11,7 +11,7 @@ import (
 )
 
 // A move aborts the transactions that have read the range or keep a lock in it. The client of an interactive one sees that, so a
-// move that is not urgent leaves the range open until none uses it. See journal/open-transactions-in-moves.md.
+// move that is not urgent leaves the range open until none uses it. See journal/decisions/open-transactions-in-moves.md.
 
 const (
 	maxPostponement = 2 * time.Second

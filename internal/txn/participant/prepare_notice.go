@@ -10,7 +10,7 @@ import (
 
 // A provisional reader on several nodes must see all or none of a writer, which may not have reached each of them yet. So a contended
 // provisional writer collects a notice from each participant, without waiting for storage, and then tells them that it is prepared
-// everywhere. A lost notice only makes the reader wait for the outcome. See spec/prepare_notice.pml and journal/proofs-under-locks.md.
+// everywhere. A lost notice only makes the reader wait for the outcome. See spec/prepare_notice.pml and journal/decisions/proofs-under-locks.md.
 
 // prepareNotices is the state of a prepared participant with wire.Operation.ReportsPrepare.
 type prepareNotices struct {

@@ -10,7 +10,7 @@ import (
 )
 
 // A transaction that misses a section's row usually misses that section's seats next. A node learns such pairs from consecutive misses,
-// and fetches the second with the first. See journal/aged-reads.md.
+// and fetches the second with the first. See journal/decisions/aged-reads.md.
 const (
 	// A pair is used for up to maxRelatedReadCount misses before unassisted ones test it again. The count doubles if one of maxTestCount confirms it.
 	maxRelatedReadCount = 256

@@ -16,7 +16,7 @@ import (
 // A SKIP LOCKED query that has enough rows in any order depends only on those, which it has locked. One that is exhausted also says
 // that no other row matches, apart from those that it has skipped. An ordered one that has skipped nothing says so of the rows
 // before its last. So a participant keeps the query's reads apart, and validates them only in those cases.
-// See journal/bug-skip-locked-write-skew.md.
+// See journal/bugs/locks/skip-locked-write-skew.md.
 
 // skippingScan holds what the latest SKIP LOCKED query has read at a participant. Its methods accept a nil receiver.
 type skippingScan struct {

@@ -11,7 +11,7 @@ import (
 )
 
 // kv.NoWait, kv.Skip and the lock timeout report only the locks that a client has requested (I16). They preempt the others, whose
-// owners then delay only the write, or wait for an owner that ends by itself. See journal/requested-locks.md.
+// owners then delay only the write, or wait for an owner that ends by itself. See journal/decisions/requested-locks.md.
 
 var errUnrequestedLock = &kv.RetryError{Cause: kv.Move, Detail: "an internal lock outlasted lock_timeout", Reason: kv.OwnerTimeout}
 

@@ -15,7 +15,7 @@ import (
 )
 
 // This file implements kv.Tenures. An owner that has released a key knows it. One that was sealed may not, so its successor first
-// makes every live node aware of the seal, and callers discard the replies of sealed nodes. See journal/ordered-sequences.md.
+// makes every live node aware of the seal, and callers discard the replies of sealed nodes. See journal/decisions/ordered-sequences.md.
 
 // acquisitionPollInterval separates the checks of MaintainTenure.
 const acquisitionPollInterval = 250 * time.Millisecond

@@ -8,7 +8,7 @@ import (
 )
 
 // The batches of remote scans decide how often the garbage collector runs at their owner, and how long it marks at their
-// coordinator, which delays all other requests. See journal/long-statements.md.
+// coordinator, which delays all other requests. See journal/decisions/long-statements.md.
 
 // AsReplyTo returns the message that decodes the reply to op into r.
 func (r *Result) AsReplyTo(op *Request) rpc.Message {

@@ -1,25 +1,0 @@
-# Faults of a store that no client sees
-
-Open, and a known limit. A store can lose what it has acknowledged, skip a condition while it lacks a quorum, or get an expiry rule later.
-
-## What the client does
-
-| Fault | Response |
-|---|---|
-| Conditions ignored, or not atomic | [Refused](unsafe-stores.md) at each controller's start, and raced again before each seal |
-| An expiry rule | Refused at the start; logged and shown by `spate health` if it is added later. Refusing requests would save no object. |
-| A power loss removes the last slots, because their directories were not synced | [The head](bug-log-has-no-head-object.md) counts them, and recovery stops |
-| It removes the last updates of a head | The slots are recovered without them |
-| A skipped condition lets a seal replace an acknowledged slot | The head counts it, and recovery stops (`TestSealThatReplacesSlotIsReported`) |
-| A skipped condition lets a slot replace a seal | The sealed head rejects the writer (`TestSlotThatReplacesSealIsNotAcknowledged`) |
-
-So a silent loss in a log takes faults of both the slots and the head. A reported loss is still a loss: only a backup repairs it.
-
-## Why the remainder has no fix
-
-Suppose that the store forgets every write after some moment, and that the processes which knew of them have ended, as after one power loss of all machines.
-The objects are then exactly those of a cluster that was killed at that moment, which must recover. No protocol can treat the two differently, however many more
-objects it writes. It would need durable state outside the store, and Spate has none by design. Likewise, a store that skips every condition for a while
-answers each request as a correct store could answer it without a competitor, and a probe before or after that time passes.
-
-Since [the quorum ring](quorum-ring.md) replaced the head, a silent loss takes faults of two entries of one slot. `TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent` shows it.

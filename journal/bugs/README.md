@@ -1,0 +1,653 @@
+# Bugs
+
+Written by `go run ./journal`. A bug is **open** if its entry has an "Open" paragraph or names a TestKnownBug test, and **partly fixed** if it also has a "Fix" paragraph.
+
+## backup-and-replication
+
+- fixed: [A backup could be written to the cluster's own prefix](backup-and-replication/backup-accepts-cluster-prefix.md)
+- **open**: [A backup fails while a transaction stays undecided](backup-and-replication/backup-fails-on-undecided-transaction.md)
+- fixed: [A backup held rows whose sequence values its counter had not issued](backup-and-replication/backup-misses-sequence-advance-under-skew.md)
+- fixed: [A restored cluster has the session locks and temporary tables of the original](backup-and-replication/backup-restores-session-locks.md)
+- fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
+- fixed: [Two interrupted restores could not continue](backup-and-replication/interrupted-restore-cannot-continue.md)
+- fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
+- fixed: [A restore turned an open session into another role](backup-and-replication/restore-changes-role-of-open-session.md)
+- fixed: [A restore exceeded the memory limit of small nodes](backup-and-replication/restore-exceeds-node-memory.md)
+- fixed: [A restore kept the cluster's version of `public`](backup-and-replication/restore-keeps-renamed-public-schema.md)
+- **partly fixed**: [A restore kept an index that was still being built](backup-and-replication/restore-keeps-unfinished-index.md)
+- **partly fixed**: [Wide rows exceeded the memory limit of a small node](backup-and-replication/restore-of-wide-rows-exceeds-memory.md)
+- **partly fixed**: [A restore refuses a cluster that ever had a role](backup-and-replication/restore-refused-after-create-role.md)
+- fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
+- fixed: [A subscription changed another row if the key had a generated column](backup-and-replication/subscription-generated-key.md)
+
+## cluster
+
+- fixed: [A waiter for an advisory lock blocks a move](cluster/advisory-waiter-blocks-move.md)
+- fixed: [A burst of jsonb reads got a healthy node sealed](cluster/burst-of-jsonb-reads-seals-healthy-node.md)
+- fixed: [Concurrent seals stall the logs of live nodes](cluster/concurrent-seals-stall-live-logs.md)
+- fixed: [A controller that reached no node kept its term](cluster/controller-cut-from-nodes-blocks-failover.md)
+- **open**: [Two controllers kept deposing each other](cluster/controllers-depose-each-other.md)
+- fixed: [A cut just after another node's interruption sealed both nodes](cluster/cut-after-brief-loss-seals-healthy-node.md)
+- fixed: [Cut-off nodes were not replaced if the only proxy ran beside the controller](cluster/cut-off-nodes-never-replaced-with-local-proxy.md)
+- fixed: [The batches of a failover were warmed in turn](cluster/failover-batches-warm-in-turn.md)
+- fixed: [A failover took 42 s because of an earlier cut](cluster/failover-waits-for-controller-tcp-backoff.md)
+- **open**: [Failovers waited for unreachable witnesses](cluster/failovers-wait-for-unreachable-witnesses.md)
+- fixed: [A handoff continued after its flush had failed](cluster/handoff-continues-after-failed-flush.md)
+- fixed: [No node started for 50 s after a cut had healed](cluster/healed-cut-waits-for-agent-tcp-backoff.md)
+- fixed: [An idle transaction with a large cursor kept a drained node running](cluster/idle-streaming-cursor-blocks-scale-in.md)
+- **partly fixed**: [Intermittent queues on all nodes kept a saturated one from being relieved](cluster/intermittent-queues-block-relief.md)
+- fixed: [A controller that had lost most nodes sealed them if their load stopped](cluster/isolated-controller-seals-nodes-whose-load-stops.md)
+- fixed: [An isolated controller sealed the majority](cluster/isolated-controller-seals-the-majority.md)
+- fixed: [A stalled provisioner blocked drains](cluster/kubernetes-api-stall-blocks-drain.md)
+- **partly fixed**: [A node with lossy links to its peers got healthy nodes sealed](cluster/lossy-peer-links-seal-healthy-node.md)
+- **open**: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
+- **partly fixed**: [A node whose path to storage loses packets was never replaced](cluster/lossy-storage-link-never-replaced.md)
+- fixed: [A move did not wait for some interactive transactions](cluster/move-does-not-wait-for-some-transactions.md)
+- fixed: [A new term seals a healthy node after a storage outage](cluster/new-term-seals-node-after-storage-outage.md)
+- fixed: [A node that received nothing from storage kept its partitions for 10 s](cluster/one-way-storage-cut-stalls-node-10-seconds.md)
+- fixed: [An open schema change kept new nodes from serving](cluster/open-schema-change-blocks-joining-nodes.md)
+- fixed: [The deadline of a first request aborted a later statement](cluster/owner-deadline-outlives-request.md)
+- fixed: [Partitions moved to a node that no proxy reached](cluster/partitions-move-to-node-without-proxy-path.md)
+- fixed: [An outage of the provisioner counted as the start time of a node](cluster/provisioner-outage-counts-as-start-time.md)
+- fixed: [A cut from a proxy that had just been interrupted lasted over 3 s](cluster/proxy-cut-after-brief-loss-exceeds-3-seconds.md)
+- **open**: [A proxy without storage missed a takeover](cluster/proxy-without-storage-misses-takeover.md)
+- **open**: [A READ ONLY transaction with only quick statements does not survive its node](cluster/quick-reader-is-lost-with-its-node.md)
+- **partly fixed**: [A rolling restart fails READ ONLY transactions](cluster/read-only-fails-in-rolling-restart.md)
+- fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
+- fixed: [Every replacement started on the faulty machine](cluster/replacements-restart-on-faulty-machine.md)
+- fixed: [Resets at the controller sealed every node](cluster/resetting-firewall-seals-healthy-nodes.md)
+- fixed: [A rolling restart failed a request that was older than 400 ms](cluster/rolling-restart-fails-slow-single-request.md)
+- **open**: [Most nodes cut off at once are sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
+- fixed: [A seal outlasted overlapping faults (open)](cluster/seal-outlasts-overlapping-faults.md)
+- fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
+- fixed: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
+- fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)
+- fixed: [The start of 900 clients grew the cluster to its maximum](cluster/start-of-clients-grows-cluster-to-maximum.md)
+- fixed: [An undecided schema change stopped every transaction](cluster/undecided-schema-change-stops-all-nodes.md)
+- fixed: [Partitions went to a node that the controller could not dial](cluster/undialable-successor-never-gets-partitions.md)
+- **partly fixed**: [A writer waited without bound for the read copy of an unreachable node](cluster/writer-waits-for-copy-of-unreachable-node.md)
+
+## constraints-and-triggers
+
+- fixed: [Referential actions after a large insert wrote one file per row](constraints-and-triggers/actions-after-bulk-insert-write-file-per-row.md)
+- fixed: [The condition of an AFTER trigger was evaluated at the end of the statement](constraints-and-triggers/after-trigger-condition-evaluated-late.md)
+- fixed: [With an AFTER trigger, a DELETE scanned the child table once per row](constraints-and-triggers/after-trigger-rescans-children-per-row.md)
+- fixed: [AFTER triggers ran after the referential actions of all rows](constraints-and-triggers/after-trigger-runs-after-all-cascades.md)
+- fixed: [ANALYZE failed on an index in two groups](constraints-and-triggers/analyze-fails-on-nullable-foreign-key-index.md)
+- **partly fixed**: [A BEFORE trigger saw a value that violated its domain](constraints-and-triggers/before-trigger-precedes-domain-check.md)
+- fixed: [ON UPDATE CASCADE scanned a junction table once per parent row](constraints-and-triggers/cascade-by-row-rescans-junction-table.md)
+- fixed: [A cascade deleted rows that a trigger had moved](constraints-and-triggers/cascade-deletes-reparented-rows.md)
+- fixed: [ON UPDATE CASCADE moved children twice](constraints-and-triggers/cascade-update-moves-children-twice.md)
+- fixed: [Routines in defaults and checks missed the statement's earlier rows](constraints-and-triggers/default-and-check-functions-miss-earlier-rows.md)
+- fixed: [A deferred MATCH FULL was checked at once](constraints-and-triggers/deferred-match-full-checked-immediately.md)
+- fixed: [Foreign-key checks failed in every 256th partition group](constraints-and-triggers/foreign-key-check-fails-in-every-256th-group.md)
+- fixed: [A cascade wrote to the dropped storage of a table](constraints-and-triggers/foreign-key-uses-dropped-table-layout.md)
+- fixed: [A cascade deleted rows that a NO ACTION key protects in PostgreSQL](constraints-and-triggers/no-action-check-follows-all-cascades.md)
+- fixed: [Two cascading keys on one column moved a child to the wrong parent](constraints-and-triggers/overlapping-cascades-move-child-twice.md)
+- fixed: [An AFTER trigger preceded its row's foreign-key check](constraints-and-triggers/pending-cascade-delays-foreign-key-check.md)
+- fixed: [A DELETE of several rows cascaded past the RESTRICT of an earlier row](constraints-and-triggers/referential-actions-run-by-constraint-not-row.md)
+- fixed: [Deleting a parent row conflicted with every write to the child table](constraints-and-triggers/routine-index-foreign-key-conflicts.md)
+- fixed: [A statement that passed in memory got 23503 once its events spilled](constraints-and-triggers/spilled-check-rejects-valid-statement.md)
+- fixed: [ROW(new.*) in a trigger condition followed the table's columns](constraints-and-triggers/trigger-condition-with-star-follows-columns.md)
+
+## dump
+
+- fixed: [A default with AT TIME ZONE could not be restored](dump/dump-at-time-zone-default-loses-table.md)
+- fixed: [A dump called a later overload](dump/dump-binds-later-overload.md)
+- fixed: [A dump changed an earlier version's view with (x).name and column aliases](dump/dump-changes-old-aliased-row-selection.md)
+- fixed: [A dump made citext comparisons case-sensitive](dump/dump-citext-comparisons-become-case-sensitive.md)
+- fixed: [A generated column alias of a join was ambiguous or too long](dump/dump-generated-join-alias-is-invalid.md)
+- fixed: [Every dump held a GRANT on pg_catalog](dump/dump-grants-on-pg-catalog.md)
+- fixed: [A view grouped by a primary key did not restore after ADD COLUMN](dump/dump-grouped-view-after-add-column.md)
+- fixed: [A dumped view that groups by a primary key and uses json is not restored](dump/dump-grouped-view-with-json-after-add-column.md)
+- fixed: [A dump changed the meaning of IN lists](dump/dump-in-list-changes-type.md)
+- fixed: [Two definitions do not survive a dump](dump/dump-of-enum-cast-or-citext-join.md)
+- fixed: [A view with (t).* followed later columns, and its dump did not restore](dump/dump-of-expanded-row-is-ambiguous.md)
+- fixed: [The dump of a grouped view with (x).name and column aliases did not restore](dump/dump-of-grouped-aliased-row-view-not-restorable.md)
+- fixed: [The dump of a view with ambiguous aliases does not restore](dump/dump-of-views-with-ambiguous-aliases.md)
+- **partly fixed**: [The dump of an old implicit enum conversion did not restore](dump/dump-old-enum-concatenation-not-restorable.md)
+- fixed: [pg_dump failed with citext and a function in FROM](dump/dump-panics-with-citext-and-from-function.md)
+- fixed: [A dump truncated an interval constant to the fields of a column](dump/dump-truncates-interval-constant.md)
+- fixed: [A dump with ON CONFLICT in a standard body did not restore](dump/dump-upsert-body-not-restorable.md)
+- fixed: [A view that calls a function of its own row type was not restored](dump/dump-view-function-cycle-not-restorable.md)
+- fixed: [A view that groups by a primary key could not be restored](dump/dump-view-grouped-by-primary-key-not-restorable.md)
+- fixed: [A whole row in a dumped view lacked later columns](dump/dump-whole-row-lacks-added-column.md)
+- fixed: [A whole row of a view in a dumped view lacked later columns](dump/dump-whole-row-of-view-lacks-added-column.md)
+
+## locks
+
+- fixed: [An active transaction lost its retry locks](locks/active-transaction-loses-retry-locks.md)
+- fixed: [The commit of ADD COLUMN deadlocked with a holder](locks/add-column-commit-deadlock-never-detected.md)
+- **open**: [A deadlock with the commit of ADD COLUMN lasts 4 s](locks/add-column-deadlock-stalls-writers-4-seconds.md)
+- **open**: [A cycle through the order of an advisory lock's queue aborts a transaction](locks/advisory-queue-order-reported-as-deadlock.md)
+- fixed: [A later failure undid pg_advisory_unlock](locks/advisory-unlock-undone-by-later-failure.md)
+- fixed: [Alternating blockers hide a deadlock](locks/alternating-blockers-hide-deadlock.md)
+- fixed: [Readers of two keys starved the oldest commit](locks/alternating-readers-starve-commit.md)
+- fixed: [Learned locks changed results](locks/automatic-locks-change-results.md)
+- fixed: [A cancellation undid the lock calls of its statement](locks/cancellation-undoes-advisory-unlock.md)
+- fixed: [A waiting child hid the deadlocks of ADD COLUMN](locks/child-hides-deadlock.md)
+- fixed: [The checker of claims ignored the requests of disconnected clients](locks/claim-skips-unrequested-seat.md)
+- **partly fixed**: [CREATE INDEX CONCURRENTLY held the catalog lock for as long as a load lasted](locks/concurrent-index-holds-catalog-lock-during-load.md)
+- fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
+- fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
+- fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
+- fixed: [The cause of an abort on another node was lost](locks/deadlock-reported-as-conflict.md)
+- fixed: [Retried deadlock victims starved the oldest transaction](locks/deadlock-victims-starve-oldest-transaction.md)
+- fixed: [ON CONFLICT DO NOTHING starved a writer of the row](locks/do-nothing-holders-starve-row-writer.md)
+- fixed: [ON CONFLICT DO NOTHING locks the existing row](locks/do-nothing-locks-existing-row.md)
+- fixed: [ON CONFLICT DO NOTHING starved a deletion](locks/do-nothing-stream-starves-delete.md)
+- fixed: [ON CONFLICT DO NOTHING deadlocked with a deletion](locks/do-nothing-then-delete-deadlocks.md)
+- fixed: [DROP DATABASE failed if a session had a temporary table](locks/drop-database-deadlocks-with-temporary-tables.md)
+- fixed: [EXISTS did not evaluate the outputs of a subquery with a locking clause](locks/exists-skips-locked-outputs.md)
+- fixed: [FOR UPDATE of an own row admitted FOR KEY SHARE](locks/for-update-of-own-row-admits-key-share.md)
+- fixed: [The holder of another counter caused a false deadlock](locks/holder-of-other-counter-causes-false-deadlock.md)
+- fixed: [An idle holder of a shared advisory lock hid a deadlock](locks/idle-advisory-holder-hides-deadlock.md)
+- fixed: [Short holders of FOR KEY SHARE postponed lock_timeout behind an idle one](locks/idle-key-share-holder-escapes-lock-timeout.md)
+- fixed: [An idle holder of FOR KEY SHARE delayed the detection of a deadlock](locks/idle-key-share-holder-hides-deadlock.md)
+- fixed: [A FOR KEY SHARE cursor omitted rows](locks/key-share-cursor-omits-rows.md)
+- fixed: [A deadlock through `FOR KEY SHARE` is never detected](locks/key-share-deadlock-never-detected.md)
+- fixed: [FOR KEY SHARE did not protect the keys](locks/key-share-lock-does-not-protect-keys.md)
+- fixed: [A retried transaction with shared row locks starved](locks/key-share-of-updated-row-starves.md)
+- fixed: [FOR KEY SHARE ended a node during CREATE UNIQUE INDEX CONCURRENTLY](locks/key-share-panics-on-prepared-counter.md)
+- fixed: [FOR KEY SHARE of a retry skipped, or failed on, a row without a conflicting lock](locks/key-share-retry-skips-unlocked-row.md)
+- fixed: [Overlapping FOR KEY SHARE locks starve a deletion](locks/key-share-stream-starves-delete.md)
+- fixed: [A large `UPDATE` never commits beside foreign key checks](locks/large-write-starves-behind-foreign-key-checks.md)
+- fixed: [Learned read locks failed transactions that only read](locks/learned-locks-fail-readers.md)
+- fixed: [FOR UPDATE returned a row that a routine in its select list changed](locks/lock-returns-row-changed-by-its-output.md)
+- fixed: [FOR UPDATE returned a row that its own WITH query had changed](locks/lock-returns-row-changed-by-with-query.md)
+- fixed: [lock_timeout failed a plain SELECT](locks/lock-timeout-fails-plain-select.md)
+- fixed: [lock_timeout summed the waits for several holders of FOR KEY SHARE](locks/lock-timeout-sums-key-share-holders.md)
+- fixed: [A failed check of advisory locks restarted an open transaction from its start](locks/lock-verification-restarts-whole-transaction.md)
+- fixed: [A locking read waited a second for each row of one writer](locks/locking-reads-wait-per-row.md)
+- fixed: [FOR UPDATE evaluated outputs out of order](locks/locking-select-reorders-outputs.md)
+- fixed: [Locks outlived an acknowledged commit](locks/locks-outlive-acknowledged-commit.md)
+- fixed: [A long deadlock cycle was never detected](locks/long-deadlock-cycle-not-detected.md)
+- fixed: [Younger transactions keep overtaking the oldest waiter for a row](locks/overtaken-oldest-waiter.md)
+- fixed: [A plain SELECT waited without bound](locks/plain-read-hangs-behind-waiter-of-idle-transaction.md)
+- fixed: [Retried range readers starved an older writer](locks/range-readers-overtake-older-writer.md)
+- fixed: [Deadlock victims that reconnect starve the oldest transaction](locks/reconnecting-victims-starve-oldest-transaction.md)
+- fixed: [Locking one row again lifts the bound on absent keys](locks/relocked-row-lifts-bound-on-absent-locks.md)
+- fixed: [Seats could not be returned to a sold-out counter](locks/restock-starves-behind-sold-out-buyers.md)
+- **partly fixed**: [A retry lock deadlocks the workers of a queue](locks/retry-lock-deadlocks-queue-worker.md)
+- fixed: [A plain scan of a retry waited for as long as another transaction was idle](locks/retry-read-waits-for-idle-transaction.md)
+- **open**: [A retry's scan waits for an idle transaction through a blocked reader](locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md)
+- fixed: [ROLLBACK TO releases an advisory lock that an older cursor took](locks/rollback-releases-advisory-lock-of-older-cursor.md)
+- fixed: [A holder of a counter's row hid a deadlock with a range reader](locks/row-holder-hides-deadlock-of-counter-update.md)
+- fixed: [Rolling back a large `UPDATE` releases earlier row locks](locks/savepoint-rollback-drops-earlier-row-lock.md)
+- fixed: [ROLLBACK TO kept the locks taken after the savepoint](locks/savepoint-rollback-keeps-locks.md)
+- fixed: [A SELECT waited 30 s for a paused node, and got 40003](locks/select-waits-30-seconds-then-40003.md)
+- fixed: [A deadlock through a session-level lock was missed in COPY and FETCH](locks/session-lock-deadlock-in-copy-or-fetch-not-detected.md)
+- fixed: [A deadlock through a session-level lock lasted for 100 retries](locks/session-lock-deadlock-outlasts-retries.md)
+- fixed: [A deadlock between a concurrent index build and a session-level lock was missed](locks/session-lock-deadlock-with-concurrent-index-not-detected.md)
+- fixed: [Session-level lock functions waited without bound for a failed partition](locks/session-lock-functions-wait-without-bound.md)
+- fixed: [An exclusive lock was granted before the shared holder had committed](locks/shared-lock-released-before-commit.md)
+- fixed: [A transaction of one request committed after losing its lock](locks/single-request-commits-after-losing-lock.md)
+- fixed: [SKIP LOCKED returned a row with another row's join partner](locks/skip-locked-returns-row-with-wrong-join-partner.md)
+- fixed: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
+- fixed: [A rollback dropped a spilled catalog lock, and a committed table was overwritten](locks/spilled-catalog-lock-lost-at-rollback.md)
+- fixed: [Overlapping locking scans starved a large commit](locks/spilled-commit-starves-behind-scans.md)
+- fixed: [A statement after a lock missed the previous holder's commit](locks/stale-read-after-lock.md)
+- fixed: [statement_timeout did not end a lock wait in a commit](locks/statement-timeout-ignores-lock-wait-in-commit.md)
+- fixed: [A storage stall expired a live session's advisory lock](locks/storage-stall-expires-live-session-lock.md)
+- fixed: [A retry with very many reads starved](locks/summarized-reads-starve-retry.md)
+- fixed: [pg_try_advisory_lock failed on its own lost grant](locks/try-lock-fails-on-its-own-lost-grant.md)
+- fixed: [pg_try_advisory_lock_shared failed beside shared holders](locks/try-shared-lock-fails-without-conflict.md)
+- fixed: [Two sessions ran statements under one advisory lock](locks/two-sessions-in-one-critical-section.md)
+- fixed: [An undecided delta blocks its counter while a younger holder is idle](locks/undecided-delta-blocks-counter-behind-younger-holder.md)
+- fixed: [An unused output of a FOR UPDATE subquery raised 22012](locks/unused-locked-output-is-evaluated.md)
+- fixed: [A waiting DELETE deadlocks with the update of a FOR KEY SHARE holder](locks/waiting-delete-deadlocks-key-share-holder.md)
+
+## log-and-files
+
+- fixed: [A large transaction left its node without free memory](log-and-files/cached-tails-retain-replaced-runs.md)
+- fixed: [The collector deleted live files behind a lost slot](log-and-files/collector-deletes-files-behind-lost-slot.md)
+- fixed: [The collector deleted live files after a log's last slot was lost](log-and-files/collector-deletes-live-files-after-lost-slot.md)
+- fixed: [Deleted wide rows stayed in storage](log-and-files/deleted-wide-rows-never-reclaimed.md)
+- fixed: [An idle transaction retains old versions without a bound](log-and-files/idle-transaction-retains-unbounded-storage.md)
+- fixed: [Only the slots recorded how far a log had advanced](log-and-files/log-has-no-head-object.md)
+- fixed: [A storage pause ended a node whose open slot exceeded 256 MiB](log-and-files/log-slot-exceeds-object-limit.md)
+- fixed: [A lookup of outcomes could hold 280 slots of any size](log-and-files/lookup-holds-whole-log-in-memory.md)
+- fixed: [A lost slot was logged without its name](log-and-files/lost-slot-not-logged-by-name.md)
+- fixed: [48 consecutive lost slots were taken for the end of the log](log-and-files/lost-slots-taken-for-log-end.md)
+- fixed: [An old snapshot waited for storage once per row](log-and-files/old-snapshot-reads-history-row-by-row.md)
+- fixed: [One lost slot dropped every later commit](log-and-files/one-lost-slot-at-end-of-seal-round.md)
+- fixed: [A page evicts the filter that it was loaded with](log-and-files/page-evicts-filter-in-use.md)
+- fixed: [Recovery failed for good on a row with over 256 MiB of versions](log-and-files/recovery-file-exceeds-object-limit.md)
+- fixed: [Recovery held the whole replayed log in the controller's memory](log-and-files/recovery-holds-whole-log-in-memory.md)
+- **open**: [A running reader retains every later version](log-and-files/running-reader-retains-every-version.md)
+- fixed: [Slots under spare names outlived their collection](log-and-files/spare-slots-outlive-collection.md)
+- fixed: [Stale reads through witnesses](log-and-files/stale-reads-through-witnesses.md)
+- **open**: [One throttled prefix stops a node's commits](log-and-files/throttled-head-prefix-seals-healthy-node.md)
+- fixed: [`CREATE UNIQUE INDEX` on unordered keys stalls beyond the cache](log-and-files/unique-index-on-random-keys-stalls.md)
+
+## object-storage
+
+- fixed: [Under a write rate limit, log slots were not deleted](object-storage/deletes-starve-under-throttling.md)
+- fixed: [An expiry rule for large objects went unnoticed](object-storage/expiry-rule-with-size-filter-unnoticed.md)
+- fixed: [A full store got every healthy node sealed](object-storage/full-store-seals-all-nodes.md)
+- fixed: [Expired temporary credentials were never reloaded on MinIO](object-storage/minio-expired-credentials-not-refreshed.md)
+- fixed: [A graceful restart of MinIO ended compute nodes](object-storage/minio-restart-exits-compute-nodes.md)
+- fixed: [One failing request was reported as an outage of storage](object-storage/one-failing-request-reported-as-outage.md)
+- **open**: [Objects under `probe/` are never collected (open)](object-storage/probe-objects-never-collected.md)
+- fixed: [Logs stayed stalled after an outage that lost requests](object-storage/return-from-outage-waits-for-attempt-timeout.md)
+- fixed: [A slow leader handed over its shard, and the election never ended](object-storage/slow-and-dead-storage-nodes-elect-no-leader.md)
+- fixed: [One slow storage node stalled the commits of every log whose head it held](object-storage/slow-storage-node-stalls-commits.md)
+- **open**: [Faults of a store that no client sees](object-storage/store-faults-that-no-client-sees.md)
+- fixed: [A disk of another deployment overwrote both healthy replicas](object-storage/store-foreign-disk-overwrites-replicas.md)
+- fixed: [One replica's hung disk blocked cold reads](object-storage/store-hung-disk-blocks-reads.md)
+- fixed: [A storage node with a stalled disk stayed ready](object-storage/store-lagging-replica-reports-ready.md)
+- fixed: [One cut link between two storage nodes stopped all commits](object-storage/store-link-cut-stops-database.md)
+- fixed: [A storage node at a new address stopped the database](object-storage/store-new-address-leader-unreachable.md)
+- fixed: [One unreadable sector kept a storage node from starting](object-storage/store-read-error-prevents-start.md)
+- fixed: [A storage node with a corrupt disk was ready at once](object-storage/store-ready-before-scrub.md)
+- fixed: [Repeated signed headers multiplied memory before authentication](object-storage/store-repeated-signed-headers.md)
+- fixed: [A replaced storage machine returned and voted](object-storage/store-replaced-node-returns.md)
+- fixed: [A rebuilt storage node forgot repaired bodies](object-storage/store-restart-forgets-repaired-bodies.md)
+- fixed: [A storage node's first scrub skipped the last writes](object-storage/store-scrub-skips-last-writes.md)
+- fixed: [One replica's stalled disk blocked large PUTs](object-storage/store-stalled-disk-blocks-large-puts.md)
+- fixed: [Suspending versioning could delete the current version of a head](object-storage/suspended-versioning-deletes-current-head.md)
+- fixed: [The S3 client did not follow a 307](object-storage/temporary-redirect-not-followed.md)
+- fixed: [A client of a stopping proxy got a TLS decryption error](object-storage/tls-alert-follows-failed-write.md)
+- **partly fixed**: [A process never used its other endpoints once its only verified one had died](object-storage/unverified-endpoints-never-used.md)
+- **partly fixed**: [Commits slowed without bound on a versioned MinIO bucket](object-storage/versioned-bucket-slows-commits-without-bound.md)
+
+## operations
+
+- fixed: [Admin requests delayed the SQL of their proxy](operations/admin-connections-delay-sql.md)
+- **open**: [The commit counters fell after a takeover](operations/commit-counters-fall-after-takeover.md)
+- fixed: [A process with its own endpoint list accepted a copy while the store was unreachable](operations/copy-made-during-outage-replaces-store.md)
+- fixed: [A copy's proxy deletes the original's rows](operations/copy-reaches-original-cluster.md)
+- fixed: [The steps for copying a cluster failed on the same built-in store](operations/copy-steps-omit-store-key.md)
+- fixed: [`spate dev` on a deployed machine destroyed commits](operations/dev-on-deployed-directory-loses-commits.md)
+- fixed: [One failed `spate dev --store` destroyed the recorded location](operations/dev-overwrites-store-location.md)
+- fixed: [`spate dev` never became ready with `PGSERVICE` set](operations/dev-readiness-uses-libpq-variables.md)
+- fixed: [spate dev could give its --port to a storage node](operations/dev-reserves-its-own-port.md)
+- fixed: [A wrongly quoted password appeared in the slow log](operations/double-quoted-password-not-redacted.md)
+- fixed: [`spate health` never said that storage was full](operations/health-does-not-name-full-store.md)
+- fixed: [`spate health` failed during a takeover](operations/health-fails-during-takeover.md)
+- fixed: [`spate init` accepted endpoints of two stores](operations/init-accepts-one-endpoint-of-copy.md)
+- fixed: [`spate init` redirected a running cluster](operations/init-redirects-running-cluster.md)
+- fixed: [`spate init` redirected a running cluster to other servers](operations/init-with-other-endpoint-redirects-cluster.md)
+- fixed: [A node's own endpoints could mix a store and its copy](operations/node-endpoints-mix-store-and-copy.md)
+- fixed: [A partition that moves after DROP TABLE keeps its old size](operations/partition-size-stale-after-drop-and-move.md)
+- fixed: [A pinned node count outlived a lower maximum](operations/pin-exceeds-lowered-maximum.md)
+- fixed: [The proxy reran a statement on four nodes that it ended in turn](operations/rerun-ends-every-node.md)
+- fixed: [A period beyond the year 9999 disabled `spate status`](operations/scale-period-after-year-9999-breaks-status.md)
+- fixed: [Nodes converted one local time differently](operations/time-zone-rules-differ-between-nodes.md)
+
+## privileges
+
+- fixed: [ALTER COLUMN TYPE needed USAGE on the schemas in stored text](privileges/alter-type-needs-usage-on-stored-names.md)
+- fixed: [has_column_privilege failed queries over pg_attribute](privileges/column-privilege-fails-on-dropped-column.md)
+- fixed: [has_column_privilege ignored its column](privileges/column-privilege-ignores-column.md)
+- fixed: [A cursor's functions kept the role of its DECLARE](privileges/cursor-functions-keep-role-of-declare.md)
+- fixed: [Any role could drop another session's temporary tables](privileges/drop-other-sessions-temp-tables.md)
+- fixed: [CREATE EXTENSION adopted another role's function](privileges/extension-adopts-other-roles-function.md)
+- fixed: [CREATE EXTENSION needed no privilege on the database](privileges/extension-needs-no-database-privilege.md)
+- fixed: [The former owner of a database kept its schema public](privileges/former-database-owner-keeps-public-schema.md)
+- fixed: [LOCK TABLE accepted any privilege](privileges/lock-table-accepts-any-privilege.md)
+- fixed: [A table owner's functions ran as whoever maintained the table](privileges/owner-code-runs-as-current-role.md)
+- fixed: [One session's temporary type was used in every session's calls](privileges/plpgsql-types-shared-between-roles.md)
+- fixed: [Three statements checked other privileges than PostgreSQL](privileges/privilege-checks-differ-in-three-statements.md)
+- fixed: [RESET ALL ended SET LOCAL ROLE](privileges/reset-all-drops-local-role.md)
+- fixed: [SET SESSION AUTHORIZATION kept the role of SET ROLE](privileges/reset-session-authorization-keeps-role.md)
+- fixed: [Renaming a role broke the sessions that had set it](privileges/role-rename-breaks-set-role.md)
+- fixed: [row_security_active was always false](privileges/row-security-active.md)
+- fixed: [Defaults and triggers needed no USAGE on a schema](privileges/schema-usage-skipped-by-defaults-and-triggers.md)
+- fixed: [A SELECT runs the reader's function as the table's owner](privileges/select-runs-reader-function-as-table-owner.md)
+- fixed: [A transaction that used a sequence through a membership committed after its revocation](privileges/sequence-privilege-outlives-revoked-membership.md)
+- fixed: [set_config('role', NULL, ...) failed with the start-up parameter role](privileges/set-config-null-role-fails-with-startup-role.md)
+- fixed: [An open transaction kept SET ROLE after a revocation](privileges/set-role-outlives-revoke-in-transaction.md)
+- fixed: [A caller's temporary table replaced a table in a standard body](privileges/sql-body-reads-callers-temp-table.md)
+- fixed: [The cleanup of a temporary schema ran a role's code as the superuser](privileges/temp-schema-cleanup-runs-as-superuser.md)
+- fixed: [Any role could create objects in another session's temporary schema](privileges/temp-schema-open-to-all-roles.md)
+- fixed: [A trigger condition used the caller's temporary type](privileges/trigger-condition-uses-callers-temp-type.md)
+
+## queries
+
+- fixed: [sum(x::bigint) became sum(x)](queries/aggregate-reused-across-widening-cast.md)
+- fixed: [(x).a[1] and (x::t).a ignored column aliases](queries/aliased-row-field-subscript.md)
+- fixed: [x BETWEEN $1 AND (SELECT $1) gave 42883](queries/between-bound-ignores-inferred-parameter.md)
+- fixed: [A call on the nullable side of an outer join ran for unmatched rows](queries/call-on-nullable-side-ignores-on-clause.md)
+- fixed: [A STABLE function saw the rows of its own COPY](queries/copy-stable-function-sees-own-rows.md)
+- fixed: [A volatile output was not called beside an empty set](queries/empty-set-skips-volatile-output.md)
+- fixed: [(x).* and (x).name ignored column aliases](queries/expanded-row-ignores-column-aliases.md)
+- fixed: [The position of pg_catalog in search_path was ignored](queries/explicit-pg-catalog-position-ignored.md)
+- fixed: [A function in FROM ran although WHERE was false](queries/false-guard-runs-from-function.md)
+- fixed: [The row of a function ignored column aliases](queries/function-row-ignores-column-aliases.md)
+- fixed: [A routine's search_path ignored $user](queries/function-search-path-ignores-dollar-user.md)
+- fixed: [GROUP BY 1 returned extra rows](queries/group-by-position-with-shared-literals.md)
+- fixed: [A grouped column was rejected in the form (row).column](queries/grouped-field-of-whole-row-rejected.md)
+- fixed: [PL/pgSQL handlers caught other errors of RETURN than in PostgreSQL](queries/handler-catches-wrong-return-errors.md)
+- fixed: [Two references to a WITH query saw different rows](queries/inlined-cte-yields-different-rows.md)
+- fixed: [INSERT ... SELECT evaluated its list in the order of the table](queries/insert-select-evaluates-in-column-order.md)
+- fixed: [Some keywords could not be names](queries/keyword-as-name.md)
+- fixed: [A lazy optional group that matches no characters captured NULL](queries/lazy-empty-group-captures-null.md)
+- fixed: [LIMIT inside parentheses with OFFSET outside was a syntax error](queries/limit-and-offset-across-parentheses-rejected.md)
+- fixed: [The planner panicked on keys with a long common prefix](queries/long-key-prefix-panics-planner.md)
+- fixed: [A subquery on merge_action() was evaluated once](queries/merge-action-in-subquery-is-cached.md)
+- fixed: [MERGE gave 21000 for a row that a trigger had kept unchanged](queries/merge-counts-suppressed-update-as-change.md)
+- fixed: [MERGE ... DELETE left an index entry](queries/merge-delete-leaves-index-entry.md)
+- fixed: [A BEGIN ATOMIC body with SET (a, b) = (...) gave 0A000](queries/multiple-assignment-in-body-refused.md)
+- fixed: [An outer condition ran on rows that HAVING excludes](queries/outer-condition-runs-before-having.md)
+- fixed: [A subquery took xmax from the outer row](queries/outer-system-column.md)
+- fixed: [A plan variant of a routine used the runtime of another session](queries/plan-variant-uses-runtime-of-other-session.md)
+- fixed: [GROUP BY the primary key of a subquery or view admitted its other columns](queries/primary-key-groups-columns-of-subquery.md)
+- fixed: [public.excluded.hits was ambiguous in an upsert](queries/qualified-table-named-excluded-is-ambiguous.md)
+- **open**: [Open differences from PostgreSQL in SQL](queries/remaining-sql-differences.md)
+- fixed: [A repeated subquery was no key](queries/repeated-subquery-key-rejected.md)
+- fixed: [A BEFORE trigger received a row that the statement's routines had already changed](queries/routine-rewrite-skips-27000.md)
+- fixed: [SET search_path FROM CURRENT dropped pg_temp](queries/search-path-from-current-drops-pg-temp.md)
+- fixed: [A DELETE with a STABLE wrapper left an index entry](queries/stable-wrapper-delete-leaves-index-entry.md)
+- fixed: [An UPDATE overwrote the writes behind a STABLE function](queries/stable-wrapper-loses-nested-writes.md)
+- fixed: [An upsert or a locking clause used a row that its own routine had changed](queries/statement-reaches-row-of-own-routine.md)
+- fixed: [An ungrouped column of a view was accepted](queries/ungrouped-column-of-merged-view-accepted.md)
+- fixed: [An unnamed double precision argument was a syntax error](queries/unnamed-double-precision-argument-rejected.md)
+- **open**: [Unread data-modifying WITH queries run in another order](queries/unreferenced-modifying-ctes-run-in-other-order.md)
+- fixed: [Unsupported forms reported a missing table or type](queries/unsupported-forms-report-undefined-object.md)
+- fixed: [An unread subquery never ran its volatile function](queries/unused-subquery-skips-function-writes.md)
+- fixed: [UPDATE ... FROM evaluated its assignments once per target row](queries/update-from-evaluates-assignment-once.md)
+- fixed: [An update of another column recomputed a generated value](queries/update-recomputes-unaffected-generated-column.md)
+- fixed: [UPDATE and DELETE saw the writes of their own routines](queries/update-sees-write-of-own-routine.md)
+- fixed: [An upsert evaluated each check three times](queries/upsert-evaluates-checks-three-times.md)
+- fixed: [An upsert overwrote a row of its own statement](queries/upsert-overwrites-sibling-insert.md)
+- fixed: [An upsert with a parameter in its conflict target found no index](queries/upsert-predicate-with-parameter-finds-no-index.md)
+- fixed: [A volatile condition ran for each joined row](queries/volatile-condition-runs-per-joined-row.md)
+- fixed: [A volatile WITH query ignored the outer LIMIT](queries/volatile-cte-ignores-outer-limit.md)
+- fixed: [A volatile FROM item ran again for each outer row](queries/volatile-from-item-rerun-per-outer-row.md)
+- fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
+- fixed: [A window aggregate evaluated the rows that FILTER excludes](queries/window-filter-evaluates-excluded-rows.md)
+
+## resource-limits
+
+- fixed: [Appending to an array ignored the limit on values](resource-limits/array-append-ignores-value-limit.md)
+- fixed: [An array's bytes were not limited](resource-limits/array-bytes-escape-value-limit.md)
+- fixed: [One long call of a built-in function ignored statement_timeout](resource-limits/builtin-call-ignores-timeout.md)
+- fixed: [The catalog exceeded a node's memory](resource-limits/catalog-exceeds-memory-limit.md)
+- fixed: [A chain of WITH queries exceeded the limit of relations](resource-limits/chained-ctes-exceed-relation-limit.md)
+- fixed: [Concurrent long statements took three times a node's memory](resource-limits/concurrent-long-statements-exceed-memory.md)
+- fixed: [COPY with a routine exceeded the memory of its transaction](resource-limits/copy-with-function-default-exceeds-memory.md)
+- **partly fixed**: [Cursors and sorts together exceeded the memory limit of a node](resource-limits/cursor-pool-exceeds-node-memory-limit.md)
+- **partly fixed**: [A large DELETE from a referenced table took seven times the node's memory](resource-limits/delete-of-referenced-rows-exceeds-memory.md)
+- fixed: [statement_timeout never ended a fetch that produced rows](resource-limits/fetch-ignores-statement-timeout.md)
+- fixed: [A long INSERT without nesting exceeded the limit on backtracking](resource-limits/flat-statement-exceeds-backtracking-limit.md)
+- fixed: [A full proxy refused ROLLBACK, CLOSE and FETCH](resource-limits/full-proxy-refuses-rollback-and-close.md)
+- fixed: [A GIN search for 40,000 elements ended compute nodes](resource-limits/gin-search-stalls-node.md)
+- fixed: [What idle connections retained had no bound in sum](resource-limits/idle-connections-exceed-proxy-memory.md)
+- fixed: [An idle transaction lost its snapshot below the memory limit](resource-limits/idle-snapshot-lost-below-memory-limit.md)
+- fixed: [Large parameters and statements had no memory bound in sum](resource-limits/large-messages-exceed-memory.md)
+- fixed: [Statements with large parameters got 53200 instead of waiting](resource-limits/large-parameters-get-53200-instead-of-waiting.md)
+- fixed: [A large row closed the link to its node](resource-limits/large-row-closes-node-link.md)
+- **partly fixed**: [A large statement whose BEFORE trigger wrote its own table got 54000](resource-limits/large-soft-delete-exceeds-memory.md)
+- fixed: [One large `UPDATE` exceeds the transaction limit if rows keep their values](resource-limits/large-update-of-unchanged-rows-exceeds-limit.md)
+- fixed: [A lock holder queued for plan memory behind the waiters for its lock](resource-limits/lock-holder-waits-for-plan-memory.md)
+- fixed: [Large statements on one row waited for each other's memory](resource-limits/lock-holder-waits-for-statement-memory.md)
+- **partly fixed**: [Statements that waited for a row lock blocked every other large message](resource-limits/lock-waiters-block-unrelated-large-messages.md)
+- fixed: [Locks on absent keys spill without bound](resource-limits/locks-on-absent-keys-spill-without-bound.md)
+- fixed: [One slow parse blocks every long query string of a proxy](resource-limits/long-parse-blocks-other-sessions-at-proxy.md)
+- fixed: [A batch of one long statement closed the link to a node](resource-limits/long-statement-batch-closes-node-link.md)
+- **partly fixed**: [Very long statement texts exceeded the memory of a proxy](resource-limits/long-texts-exceed-proxy-memory.md)
+- fixed: [The values of min and max did not count as statement memory](resource-limits/min-max-state-not-counted.md)
+- fixed: [A loop that nested a record ended every node](resource-limits/nested-record-overflows-node-stack.md)
+- **open**: [A scan of an index on a routine with an unqualified call gives 54000](resource-limits/nested-routine-index-exceeds-statement-memory.md)
+- fixed: [A statement with nested row types never finished planning](resource-limits/nested-row-type-hangs-planner.md)
+- fixed: [Open transactions had no memory limit in sum](resource-limits/open-transactions-exceed-memory.md)
+- fixed: [Three ordinary statements exceeded the limits of a 256 MiB node](resource-limits/ordinary-work-exceeds-new-memory-limits.md)
+- **partly fixed**: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
+- fixed: [A 430-byte statement occupied a core for hours](resource-limits/parser-backtracking-ignores-timeout.md)
+- fixed: [Cached regular expressions filled a node's memory](resource-limits/pattern-cache-exceeds-memory-limit.md)
+- fixed: [The proxy buffered a query string's whole output](resource-limits/proxy-buffers-whole-query-string-output.md)
+- fixed: [A small proxy refused a cursor before it wrote any row to its file](resource-limits/proxy-refuses-cursor-before-it-spills.md)
+- fixed: [quote_literal built values of any size](resource-limits/quote-functions-ignore-value-limit.md)
+- fixed: [A domain whose CHECK cast to itself ended every node](resource-limits/recursive-domain-check-overflows-node-stack.md)
+- fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
+- fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
+- fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
+- fixed: [Semicolons in literals exhaust a proxy's message memory](resource-limits/semicolons-in-literals-exhaust-proxy-message-memory.md)
+- **open**: [Lock waiters block large messages sooner on a small proxy](resource-limits/small-proxy-lock-waiters-refuse-other-statements.md)
+- fixed: [A sort that had begun ignored statement_timeout](resource-limits/sort-ignores-cancellation.md)
+- fixed: [ORDER BY on a short column kept the whole table in memory](resource-limits/sort-retains-blocks-of-wide-rows.md)
+- fixed: [A few clients that stopped reading made a node refuse every request](resource-limits/stalled-readers-block-whole-node.md)
+- fixed: [The plans of a link kept old catalog versions in memory](resource-limits/statement-table-retains-old-catalogs.md)
+- **partly fixed**: [A volatile query with a fetch size kept its sort memory while its client was idle](resource-limits/suspended-portal-holds-statement-memory.md)
+- fixed: [The temporary files of a node had no bound in sum](resource-limits/temporary-files-have-no-total-bound.md)
+- fixed: [statement_timeout did not end a statement with few, slow rows](resource-limits/timeout-checked-every-256-rows.md)
+- fixed: [The commit of an unsorted load into many partitions ends the node](resource-limits/unsorted-load-references-exceed-memory.md)
+- fixed: [Wide rows cannot be read through an index](resource-limits/wide-row-batch-exceeds-message-limit.md)
+- fixed: [A scan of wide rows exceeds the memory limit of a small node](resource-limits/wide-row-scan-exceeds-memory-limit.md)
+
+## schema-changes
+
+- fixed: [ADD COLUMN aborted a query that had sent rows](schema-changes/add-column-aborts-streaming-reader.md)
+- **partly fixed**: [ADD COLUMN and a reader of whole rows committed in no serial order](schema-changes/add-column-commits-serialization-cycle.md)
+- fixed: [ADD COLUMN shifted the columns of an aliased join](schema-changes/add-column-shifts-aliased-join-view.md)
+- fixed: [An additive schema change aborted a statement that was sent with COMMIT](schema-changes/additive-ddl-aborts-commit-with-statement.md)
+- **partly fixed**: [Additive schema changes aborted a running COPY](schema-changes/additive-schema-change-aborts-copy.md)
+- fixed: [ALTER TABLE validated a half-converted table](schema-changes/alter-types-validates-between-commands.md)
+- fixed: [ANALYZE failed on a lock of its own transaction](schema-changes/analyze-waits-for-own-transaction.md)
+- fixed: [Reads of system tables were not validated](schema-changes/catalog-reads-not-validated.md)
+- fixed: [CREATE INDEX CONCURRENTLY aborted writers](schema-changes/concurrent-index-build-aborts-writers.md)
+- fixed: [A concurrent index build skipped an open writer after a connection reset](schema-changes/concurrent-index-skips-writer-after-connection-reset.md)
+- fixed: [Plain CREATE INDEX aborted open writers](schema-changes/create-index-aborts-open-writer.md)
+- fixed: [Names in PL/pgSQL declarations and in reg* casts were not validated](schema-changes/declared-types-and-reg-casts-not-validated.md)
+- fixed: [A default ignored a user-defined nextval](schema-changes/default-ignores-user-function-named-nextval.md)
+- **partly fixed**: [Rails stored a column's default in place of nil](schema-changes/default-literal-spelling-drops-rails-null.md)
+- fixed: [A valid query with a repeated literal conflicted with every schema change](schema-changes/discarded-compilation-conflicts-with-schema-changes.md)
+- fixed: [ON CONFLICT DO NOTHING gave 23505 during a concurrent build of a unique index](schema-changes/do-nothing-fails-during-concurrent-unique-index.md)
+- fixed: [A new domain constraint also validated NOT VALID checks](schema-changes/domain-change-validates-not-valid-check.md)
+- fixed: [A domain's expressions had no dependencies](schema-changes/domain-expressions-have-no-dependencies.md)
+- fixed: [DROP ... CASCADE of a parent failed while its child had a deferred check](schema-changes/drop-cascade-refused-for-pending-check.md)
+- fixed: [A column that a view read could be dropped](schema-changes/drop-column-changes-view-meaning.md)
+- fixed: [DROP DATABASE ignored the sessions of a paused proxy](schema-changes/drop-database-ignores-paused-proxy.md)
+- fixed: [Dropping an unused overload dropped the users of another](schema-changes/drop-function-cascades-through-other-overload.md)
+- fixed: [A dependency on a dropped index broke renames](schema-changes/dropped-index-dependency-breaks-renames.md)
+- fixed: [Renaming an empty enum label added a label](schema-changes/empty-enum-label-rename-adds-label.md)
+- fixed: [Renaming an enum label left an index stale](schema-changes/enum-rename-leaves-text-index-stale.md)
+- **open**: [A hash index is reported as a B-tree](schema-changes/hash-index-reported-as-btree.md)
+- fixed: [One type change made the catalog undecodable](schema-changes/identity-column-of-domain-type-corrupts-catalog.md)
+- fixed: [An implicit regclass literal resolved in public](schema-changes/implicit-regclass-literal-not-bound.md)
+- fixed: [The definition of an index omitted COLLATE](schema-changes/index-definition-omits-collation.md)
+- fixed: [An invalid storage parameter was stored](schema-changes/invalid-autovacuum-option-accepted.md)
+- fixed: [The alias list of a view's join prevented DROP COLUMN](schema-changes/join-alias-list-blocks-drop-column.md)
+- fixed: [The whole row of a join gained a column](schema-changes/join-row-in-view-gains-added-column.md)
+- fixed: [A later overload took over a call in a view](schema-changes/later-overload-takes-over-view-call.md)
+- fixed: [A writer stored a list of columns that lacked a concurrently added one](schema-changes/list-of-columns-lacks-added-column.md)
+- fixed: [A load delayed changes of a table with the same name in another schema](schema-changes/load-delays-index-of-same-name-in-other-schema.md)
+- fixed: [A load did not hold a table that a nested trigger found through an inherited path](schema-changes/load-misses-table-of-inherited-search-path.md)
+- fixed: [A write committed to a table that a new one had hidden](schema-changes/name-lookup-ignores-concurrently-created-table.md)
+- fixed: [A definition with `(a IN (1, 7)) IN (true)` failed with 0A000](schema-changes/nested-in-cannot-be-stored.md)
+- **partly fixed**: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
+- fixed: [A rename changed the meaning of a view](schema-changes/rename-changes-view-meaning.md)
+- fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
+- fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
+- **partly fixed**: [RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *](schema-changes/rename-refused-after-add-column-with-returning-star.md)
+- fixed: [A rename is refused while a deferred check is pending](schema-changes/rename-refused-for-pending-deferred-check.md)
+- fixed: [A routine wrote an added column into another table](schema-changes/row-star-in-routine-writes-added-column.md)
+- fixed: [A row variable had NULL in a column that was added later](schema-changes/row-variable-has-null-in-added-column.md)
+- fixed: [A row variable kept its layout after ALTER TABLE](schema-changes/row-variable-keeps-layout-after-alter.md)
+- fixed: [A new column or concurrent index aborted a COPY whose trigger upserts](schema-changes/schema-change-aborts-copy-with-upsert-trigger.md)
+- fixed: [A body with SELECT * depended on a later column](schema-changes/setof-body-blocks-change-of-added-column.md)
+- fixed: [Stored text lost the qualifier public](schema-changes/stored-expression-loses-public-qualifier.md)
+- fixed: [A subquery in a select list failed with 0A000](schema-changes/subquery-fails-deparse-round-trip.md)
+- fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
+- fixed: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
+- fixed: [A type change parsed a literal again](schema-changes/type-change-reinterprets-default-literal.md)
+- fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
+- fixed: [A view compared a table with itself](schema-changes/view-drops-schema-of-column-reference.md)
+
+## sequences
+
+- fixed: [After a retry, lastval returned a value of the aborted attempt](sequences/currval-keeps-value-of-retried-attempt.md)
+- fixed: [currval and lastval returned a value of a rolled-back sequence](sequences/currval-reads-rolled-back-sequence.md)
+- fixed: [nextval repeated a value after a failover](sequences/nextval-repeats-value-after-owner-failure.md)
+- fixed: [An open transaction used the counter from before setval](sequences/open-transaction-uses-counter-from-before-setval.md)
+- fixed: [A retry stored a key from lastval of the failed attempt](sequences/retry-keeps-currval-of-failed-attempt.md)
+- fixed: [A rolled-back ALTER SEQUENCE rewound the sequence](sequences/rolled-back-alter-sequence-rewinds-counter.md)
+- fixed: [A setval that was rolled back still blocked nextval](sequences/rolled-back-setval-blocks-nextval.md)
+- fixed: [A function's ledger rows got IDs from before their locks](sequences/sequence-surplus-outlasts-lock.md)
+- **partly fixed**: [Server-side retries leave gaps in a gapless sequence](sequences/server-retry-leaves-gaps-in-gapless-sequence.md)
+- **open**: [setval waits for an open setval in another database](sequences/setval-waits-for-other-database.md)
+- fixed: [Values repeated after a forward setval](sequences/uncommitted-setval-repeats-values.md)
+
+## sessions
+
+- fixed: [The reset of an asyncpg pool failed](sessions/asyncpg-pool-reset-fails.md)
+- fixed: [A bound portal followed a later search_path](sessions/bound-portal-follows-later-search-path.md)
+- fixed: [A buffered cursor kept the time zone of DECLARE, and let its table be dropped](sessions/buffered-cursor-ignores-later-statements.md)
+- fixed: [A cancelled or terminated session went on committing](sessions/cancel-lost-between-requests.md)
+- fixed: [A closed cursor kept running, and failed COMMIT](sessions/closed-cursor-times-out-commit.md)
+- fixed: [A simple query reported success before its commit failed](sessions/command-complete-precedes-failed-commit.md)
+- fixed: [COPY accepted an end marker without a newline](sessions/copy-accepts-unterminated-end-marker.md)
+- **partly fixed**: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
+- fixed: [psycopg's close() hid the error of a failed DECLARE](sessions/cursor-close-hides-error-of-declare.md)
+- fixed: [A counter update from a cursor bypassed a concurrently built index](sessions/cursor-escrow-skips-concurrent-index.md)
+- fixed: [A cursor lost its rows after ROLLBACK TO a later savepoint](sessions/cursor-truncated-after-savepoint-rollback.md)
+- fixed: [An application's parameter was undefined after SET LOCAL](sessions/custom-setting-vanishes-after-transaction.md)
+- fixed: [After a conflict in a nested block, psycopg's outer block succeeded and stored nothing](sessions/deallocate-after-conflict-silently-loses-psycopg-commit.md)
+- fixed: [Describe reported no parameters for DECLARE](sessions/declare-cursor-describes-no-parameters.md)
+- fixed: [DISCARD ALL committed the statements of an open pipeline](sessions/discard-all-commits-unsynced-execute.md)
+- fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
+- **partly fixed**: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
+- fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
+- fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
+- fixed: [CREATE INDEX CONCURRENTLY failed if Flush preceded Sync](sessions/flush-makes-standalone-statement-fail.md)
+- fixed: [A cancellation of an idle session failed its next FETCH or COMMIT](sessions/idle-cancel-aborts-later-commit.md)
+- fixed: [A slow statement ran twice, and so exceeded its timeout](sessions/internal-rerun-halves-statement-timeout.md)
+- fixed: [An invalid parameter failed at a later Execute, or never](sessions/invalid-parameter-fails-at-execute.md)
+- fixed: [JDBC's CallableStatement could not call a function with a result](sessions/jdbc-callable-function-not-found.md)
+- fixed: [JDBC could not call a procedure with an OUT parameter](sessions/jdbc-procedure-output-not-found.md)
+- fixed: [now() was the time of the first statement](sessions/now-starts-at-first-statement.md)
+- fixed: [A locking cursor ignored TRUNCATE and updates to the same values](sessions/open-cursor-ignores-own-ddl-and-update.md)
+- fixed: [The remaining rows of a cursor counted toward the next statement's timeout](sessions/open-cursor-times-out-next-statement.md)
+- fixed: [A statement prepared after set_config used the earlier time zone](sessions/pipelined-parse-keeps-earlier-time-zone.md)
+- fixed: [An exhausted portal reported `SELECT 0`, and a failed fetch lost its notices](sessions/portal-loses-tag-and-notices.md)
+- fixed: [A prepared statement resolves its enum literal again after RENAME VALUE](sessions/prepared-enum-literal-follows-label.md)
+- fixed: [Errors appeared at other positions than in PostgreSQL](sessions/protocol-differences.md)
+- fixed: [A stopping proxy wrote its error into a row](sessions/proxy-shutdown-corrupts-streamed-row.md)
+- fixed: [A stopping proxy gave 40003 to reads and lock requests](sessions/proxy-shutdown-reports-unknown-outcome.md)
+- fixed: [Open differences from PostgreSQL in sessions and cursors](sessions/remaining-session-differences.md)
+- fixed: [A timeout on another node lost the whole transaction](sessions/remote-cancel-loses-savepoint.md)
+- fixed: [A command inside a query string turned off the server's retry](sessions/session-command-disables-server-retry.md)
+- fixed: [The abbreviations of the session's zone were ignored](sessions/session-zone-abbreviation-ignored.md)
+- fixed: [set_config('search_path') was ignored below a SET clause](sessions/set-config-search-path-ignored-in-routine.md)
+- fixed: [A stable function in a cursor saw an empty table](sessions/stable-function-in-cursor-misses-rebuilt-rows.md)
+- fixed: [A repeated parameter in options kept its first value](sessions/startup-options-first-value-wins.md)
+- fixed: [statement_timestamp() differed from now() in the query string of BEGIN](sessions/statement-time-differs-within-query-string.md)
+- fixed: [statement_timeout started again with each retry](sessions/statement-timeout-restarts-with-each-retry.md)
+- fixed: [A syntax error in a failed transaction gave 25P02](sessions/syntax-error-in-failed-transaction.md)
+- fixed: [A portal called volatile functions and locked rows beyond its row limit](sessions/volatile-portal-runs-past-row-limit.md)
+
+## testing
+
+- fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
+- fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)
+- fixed: [The test of planned moves failed when a range stayed in use](testing/planned-move-test-fails-on-busy-range.md)
+- fixed: [x IS NULL IS TRUE was a syntax error](testing/postfix-test-chain-is-syntax-error.md)
+- fixed: [The list-append test finds a cycle on PostgreSQL](testing/postgresql-history-test-fails-on-shared-server.md)
+- fixed: [A scenario's move raced with an automatic split](testing/scenario-move-races-with-split.md)
+- fixed: [v IS JSON IS TRUE gave 42601 and not 0A000](testing/unsupported-test-chain-is-syntax-error.md)
+
+## transactions
+
+- fixed: [A grouped aggregate over a column beyond the 62nd allowed write skew](transactions/abandoned-reduction-misses-high-column-conflict.md)
+- fixed: [A cancelled ordered operation stopped its compute node](transactions/cancelled-ordered-operation-stops-node.md)
+- fixed: [Lookups of whole keys in a colocated index missed rows](transactions/colocated-index-lookup-misses-rows.md)
+- fixed: [Columns from the 63rd on conflict with each other](transactions/columns-beyond-62-conflict-with-each-other.md)
+- fixed: [COPY TO conflicted on columns that it did not list](transactions/copy-to-conflicts-on-unlisted-columns.md)
+- fixed: [DO NOTHING saw a row above its snapshot](transactions/do-nothing-beside-spill-keeps-snapshot.md)
+- fixed: [An escrow update changed a primary key](transactions/escrow-update-corrupts-primary-key.md)
+- fixed: [A counter update discarded its subquery's error](transactions/escrow-update-discards-subquery-error.md)
+- fixed: [An escrow update ignored a narrowing cast](transactions/escrow-update-ignores-explicit-cast.md)
+- fixed: [A large `UPDATE` conflicts with readers of other columns](transactions/large-update-conflicts-on-unchanged-columns.md)
+- fixed: [A move aborts a transaction whose last write made it large](transactions/last-write-does-not-mark-transaction-large.md)
+- fixed: [Provisional reads showed half of a transfer](transactions/provisional-read-sees-half-a-transfer.md)
+- fixed: [RAISE internal_error was taken for a panic](transactions/raised-internal-error-skips-confirmation.md)
+- fixed: [A check at full scale failed, probably from the clients' clocks](transactions/reads-from-the-future.md)
+- **open**: [A retry that rolls a large UPDATE back to a savepoint keeps getting 40001](transactions/retried-bulk-update-fails-100-times.md)
+- fixed: [A reverse scan found no owner directly below a boundary](transactions/reverse-scan-misses-owner-below-boundary.md)
+- fixed: [The file of deferred checks stayed open after a rollback](transactions/rollback-keeps-deferred-check-file.md)
+- fixed: [After a move, a driver's transaction block succeeded and stored nothing](transactions/rollback-to-failure-silently-loses-orm-commit.md)
+- fixed: [ROLLBACK TO kept the reservation of a counter update](transactions/rollback-to-keeps-escrow-reservation.md)
+- fixed: [ROLLBACK TO ran the buffered write of a cancelled statement](transactions/rollback-to-runs-cancelled-buffered-write.md)
+- fixed: [A rollback to a savepoint forgot earlier deferred checks](transactions/rollback-to-savepoint-forgets-pending-checks.md)
+- fixed: [A rolled-back duplicate insert conflicted with updates of the existing row](transactions/rolled-back-duplicate-insert-conflicts-with-update.md)
+- fixed: [After the rollback of a large statement, every commit fails](transactions/rolled-back-spill-fails-every-commit.md)
+- **partly fixed**: [Some comparisons conflict with every row](transactions/scan-conflicts-with-rows-outside-its-comparison.md)
+- fixed: [A scan over an undone counter update missed a conflict](transactions/scan-over-undone-delta-misses-update.md)
+- fixed: [A signal was sent although an earlier statement had failed](transactions/speculation-runs-side-effects-after-failed-statement.md)
+- fixed: [A retried statement committed without the earlier writes of its transaction](transactions/statement-retry-after-rollback-only-loses-writes.md)
+- fixed: [A failed INSERT ... RETURNING was committed](transactions/streamed-statement-failure-commits.md)
+
+## types
+
+- fixed: [A quoted argument ignored the interval fields of its domain](types/argument-ignores-interval-fields-of-domain.md)
+- fixed: [A domain name could not be called as a cast](types/cast-call-to-domain-fails.md)
+- fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
+- fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
+- fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
+- **partly fixed**: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
+- fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
+- fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
+- fixed: [Domains were not checked in the fields of rows](types/domain-checks-skip-row-fields.md)
+- fixed: [Other errors of a stricter domain still blocked a deletion](types/domain-index-still-blocks-delete.md)
+- fixed: [A signature with a domain matched the function of its base type](types/domain-signature-matches-base-function.md)
+- fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
+- fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
+- fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
+- fixed: [Nested rows with a NULL field were not equal](types/nested-row-equality-gives-null.md)
+- fixed: [A NULL row from a set-returning SQL function became a row of NULLs](types/null-composite-in-set-has-fields.md)
+- fixed: [Rare expressions gave other values than PostgreSQL](types/rare-inputs-give-other-values.md)
+- fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
+- fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
+- fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
+- **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
+- fixed: [A timestamp with a stray T was accepted](types/stray-time-separator-accepted.md)
+- fixed: [A trigram index missed rows that ILIKE matches](types/trigram-unicode-version.md)
+- fixed: [Assigning an unchanged value skipped a NOT VALID domain check](types/unchanged-value-skips-domain-check.md)
+- fixed: [A routine could not write back a value that violates a NOT VALID domain check](types/unchanged-variable-fails-unvalidated-domain.md)
+- fixed: [A unique index ignored its operator class](types/unique-index-ignores-operator-class.md)
+- fixed: [ON CONFLICT missed an index with an operator class](types/upsert-misses-index-with-operator-class.md)
+- fixed: [An index on AT TIME ZONE 'IST' made queries miss rows](types/zone-abbreviation-index-misses-rows.md)
+- fixed: [A statement that set its time zone missed rows through an index](types/zone-set-within-statement-reads-index.md)
+
+## upgrades
+
+- fixed: [init --adopt accepted a running cluster of bd62fbc](upgrades/adopt-accepts-running-old-cluster.md)
+- fixed: [check-schema listed nothing in the queries of routines](upgrades/check-schema-skips-routine-bodies.md)
+- fixed: [`check-schema` accepts routines and checks that Spate refuses](upgrades/check-schema-skips-utility-statements.md)
+- fixed: [`spate dev --adopt` cannot adopt a copy into a new directory](upgrades/dev-adopt-fails-in-new-directory.md)
+- fixed: [spate dev never finished an upgrade that took over 2 minutes](upgrades/dev-start-timeout-aborts-upgrade.md)
+- fixed: [A later schema change started the upgrade again](upgrades/later-ddl-restarts-finished-upgrade.md)
+- fixed: [A dump changed an earlier version's quoted interval argument](upgrades/old-interval-argument-changes-meaning.md)
+- fixed: [A rolling upgrade corrupts an index](upgrades/rolling-upgrade-from-format-2-corrupts-data.md)
+- fixed: [Storage nodes started empty with the data directory of an upgrade](upgrades/storage-starts-empty-after-upgrade.md)
+- fixed: [An update by the old controller delayed its replacement](upgrades/update-by-old-controller-delays-takeover.md)
+- fixed: [The upgrade of the store's disks accepted a diverged copy](upgrades/upgrade-accepts-diverged-directory.md)
+- fixed: [An upgrade at new addresses waits for the old witnesses](upgrades/upgrade-at-new-addresses-waits-for-old-witnesses.md)
+- fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)
+- fixed: [An upgrade ended a continuous backup](upgrades/upgrade-ends-continuous-backup.md)
+- fixed: [The upgrade invalidated an index on a wrapper of lower()](upgrades/upgrade-invalidates-index-on-pure-routine.md)
+- fixed: [After an upgrade, indexes on corrected functions missed rows](upgrades/upgrade-keeps-indexes-of-changed-functions.md)
+- fixed: [The upgrade kept an outdated index valid](upgrades/upgrade-keeps-outdated-index-valid.md)
+- fixed: [The upgrade of a large generated column exceeds the transaction limit](upgrades/upgrade-large-generated-column-blocks-all-statements.md)
+- fixed: [During the upgrade, storage nodes advised erasing healthy replicas](upgrades/upgrade-log-advises-erasing-healthy-replicas.md)
+- fixed: [The upgrade did not see that some indexes had changed](upgrades/upgrade-misses-indexes-of-changed-routines.md)
+- fixed: [The upgrade overwrites its own cascaded update](upgrades/upgrade-overwrites-cascaded-row.md)
+- fixed: [The upgrade overwrote correct generated values and index entries](upgrades/upgrade-overwrites-stored-generated-values.md)
+- fixed: [The upgrade replaced correct index entries by wrong ones](upgrades/upgrade-rebuild-corrupts-correct-index.md)
+- fixed: [The upgrade rebuilt an index with another function](upgrades/upgrade-rebuilds-index-with-other-search-path.md)
+- **open**: [The upgrade of the store's disks waits if one replica has an old disk (open)](upgrades/upgrade-refused-with-one-old-disk.md)
+- fixed: [After an upgrade, a zone such as posix/Europe/Oslo blocked logins and inserts](upgrades/upgrade-rejects-host-time-zone-names.md)
+- fixed: [A function's own error code kept the upgrade from ending](upgrades/upgrade-retries-raised-internal-error-forever.md)
+- fixed: [The upgrade runs every role's functions as the superuser](upgrades/upgrade-runs-index-functions-as-superuser.md)
+- fixed: [The upgrade empties a unique index whose function needs a search path](upgrades/upgrade-search-path-disables-unique-index.md)
+- fixed: [The upgrade kept the old key type of NULLIF in an index with a routine](upgrades/upgrade-skips-nullif-index-with-routine.md)
+- fixed: [A lagging replica kept the upgraded store from starting](upgrades/upgrade-with-lagging-replica-never-starts.md)
+- fixed: [A name that two databases shared kept the upgrade from ending](upgrades/upgrade-with-two-databases-blocks-all-statements.md)
+- fixed: [A new column hid an argument of an upgraded body](upgrades/upgraded-body-argument-captured-by-new-column.md)
+- fixed: [An upgraded body kept the old name of a schema in its search path](upgrades/upgraded-body-keeps-stale-search-path.md)
+- fixed: [Renaming an upgraded routine breaks a body without dependencies](upgrades/upgraded-body-without-dependencies-breaks-at-rename.md)
+- fixed: [An upgraded check rejected its own rows](upgrades/upgraded-citext-check-empties-restored-table.md)
+- fixed: [A trigger that passed citext as a later argument of replace failed every INSERT](upgrades/upgraded-citext-routine-blocks-writes.md)
+- fixed: [The installer of an old extension could replace its functions](upgrades/upgraded-extension-function-replaceable.md)
+- fixed: [The exit record of an earlier format is ignored](upgrades/witness-exit-record-of-format-2-ignored.md)

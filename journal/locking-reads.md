@@ -1,51 +1,0 @@
-# Reads that lock for applications that never retry
-
-## Problem
-
-Vendure, like five other applications that an independent tester (a model) tried, never retries `40001`. With 10 clients it completed 23 or 24 of 40 checkouts of one product.
-Every failure had one form: a transaction reads the stock level, writes an order, and meanwhile a payment changes that stock level. The reader never changes
-the row, so [learned update locks](implicit-locks.md) did not apply, and they need eight conflicts anyway.
-
-## Options
-
-Checkouts of 40 that completed, on a busy machine. Each run starts with new plans, so nothing has been learned.
-
-| Option | Completed | |
-|---|---|---|
-| Nothing | 23, 24 | |
-| One conflict that the client has seen makes that plan step take shared locks | 36, 35, 35, 35, 34, 35 | Each of four coordinators needs its own conflict |
-| Also the coordinator's other steps that read the same row | 36, 36, 36, 30, 32, 36 | No gain. We had guessed that several statements read the row; it was one. |
-| **Also the row's owner locks it for 10 s, for steps that have no score yet** | 38, 39, 39, 39, 32, 39, 39, 39 | Those that had read the row before the first conflict still fail |
-| **Also a shared lock gets its own second to wait and to last** | 39 five times | Before, it gave way to a payment that had held other locks for 1 s in the queue. That is our guess for the run with 32, which was not traced. |
-| **`spate.locking_reads`: every step locks** | 40, 40 | Off by default: writers wait for readers that may never write |
-| READ COMMITTED | | Not built: every transaction is serializable |
-
-The stock was right in every run.
-
-## Rules
-
-A step keeps locking while its transactions write and are contended. It stops after 256 uncontended ones, or 16 that write nothing; one that only its row's owner has
-made lock stops after one such reader. So a page that shows the stock does not queue with the buyers. A step whose transactions go on to change what it read takes update
-locks, because two shared locks would deadlock. All these are learned locks: the read is still validated, and the lock lasts at most 1 s.
-
-## Cost for applications that retry
-
-Per second, with 64 clients and every table on another node; one run of 4 s each, side by side on a busy machine, before the two restrictions below.
-
-| Script | Without | With |
-|---|---|---|
-| Two reads, a range of 100 and two updates, at random in 20,000 rows | 780; 805 retried | 890; 15 retried |
-| `booking-overlap` | 275 | 327 |
-| `false-range-conflicts` | 995 | 1,056 |
-| `orm-checkout`, three modes | 35, 35, 688 | 36, 35, 666 |
-
-TPC-C was not run.
-
-## Defects on the way
-
-A locking read advances the snapshot, which can fail a transaction that would never have written. The first version locked in `COPY TO`, and `TestReadersSurviveScalingBothWays` failed.
-Now only a transaction of several requests locks, only the conflict of a writer counts, and an owner locks only for a transaction that has written or has read nothing else.
-A reader that shared its statement with failed writers [still failed](bug-learned-locks-fail-readers.md), and a query could [wait for each row](bug-locking-reads-wait-per-row.md).
-
-`TestColumnsBeyond62ConflictOnlyWithThemselves` repeats a conflict, so its reads began to lock. A read under an implicit lock was validated for all columns beyond the 62nd,
-not for those that it used. That had also been true of retries.

@@ -1,29 +1,0 @@
-# Running PL/pgSQL
-
-## Problem
-
-Functions carry the main workload, so their overhead must be small beside a transaction's 60 µs.
-The parser library's PL/pgSQL output drops `RETURN` variables and type modifiers, and rejects assignment
-to a `%ROWTYPE` field.
-
-## Decision
-
-A one-pass parser on the library's scanner builds closures; there is no syntax tree. Variables live in
-slots of a frame that the statement's call stack reuses. One loop iteration with a condition and an
-assignment took 127 ns without allocation (`BenchmarkLoopIteration`, on a busy shared machine).
-
-| Question | Options | Choice |
-|---|---|---|
-| How SQL sees variables | Pass the whole frame; copy the ones that it mentions | Copy. It costs 32 bytes per variable, turns record fields into plain parameters, and a loop body cannot change what its query reads. |
-| When SQL is planned | At compilation; at first execution | First execution, since a body may create a table and a record's type is unknown before. A plan is kept per catalog version and record shape. |
-| Query loops | Run the body inside the scan; read all rows first | Read first, up to 256 MiB. The executor need not be re-entrant. `EXIT` does not shorten the query, and cursors are unsupported. |
-| `EXIT`, `CONTINUE`, `RETURN` | A status result; sentinel errors | Sentinel errors, so each statement has one result to test. |
-
-A handler catches only errors of SQL, and the few `kv` errors that concern one statement. If `WHEN OTHERS`
-swallowed a conflict, the function would go on in a transaction that must restart.
-
-## What failed
-
-The program generator first put divisions inside larger expressions. At program 1,704, PostgreSQL folded
-`NULL + 1 / 0` to NULL from a parameter's value, and Spate raised 22012. SQL leaves that order undefined,
-so the generator now emits divisions only on their own. 5,000 programs then agreed.
