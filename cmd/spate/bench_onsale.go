@@ -64,6 +64,7 @@ request fails with an unexpected error, or the run is void. See docs/reference/b
 	flags.IntVar(&c.config.Driver.ShardIndex, "shard-index", 0, "index of this process among --shard-count, from 0")
 	flags.IntVar(&c.config.Driver.ShardCount, "shard-count", 1, "processes that share the load; in the run step all need the same --seed and --start-at")
 	flags.StringVar(&c.startAt, "start-at", "", "start time in RFC 3339 format (default: once connected)")
+	flags.StringVar(&c.config.Driver.ClockURL, "clock-url", "", "reference clock to measure during the run, so that the check needs no --clock-skew; the same for all shards")
 
 	flags.IntVar(&c.config.Ageing.SaleCount, "earlier-sales", 0, "unmeasured runs of the profile before the measured one; adds age to the default steps")
 	flags.DurationVar(&c.config.Ageing.NightDuration, "night", 0, "time at the base rate after the earlier sales; adds night to the default steps")

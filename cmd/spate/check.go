@@ -56,7 +56,7 @@ wrote. The database may have been killed and restarted since, but no workload ma
 
 func registerCheckFlags(command *cobra.Command, config *onsale.Config) {
 	command.Flags().IntVar(&config.Parallelism, "parallelism", config.Parallelism, "connections that load or read the tables")
-	command.Flags().DurationVar(&config.ClockSkew, "clock-skew", 0, "bound on the clock difference between the machines that recorded the history")
+	command.Flags().DurationVar(&config.ClockSkew, "clock-skew", 0, "bound on the clock difference between the machines that recorded the history without --clock-url")
 }
 
 // appendLevelFlag selects the consistency level of a list-append check.

@@ -37,7 +37,7 @@ func (o Outcome) MayCommit() bool { return o == Committed || o == Unknown }
 // Rule names a property that a history must have.
 type Rule string
 
-const maxExamplesPerRule = 5
+const maxExamplesPerRule = 10
 
 // Violations counts the violations of one rule and describes the first few.
 type Violations struct {
@@ -52,6 +52,8 @@ type Report struct {
 	// Checked counts what was examined, so that a vacuous pass is visible.
 	Checked    map[string]int       `json:"checked"`
 	Violations map[Rule]*Violations `json:"violations,omitempty"`
+	// Notes state the assumptions of the verdict.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // Addf records one violation of rule.
@@ -94,11 +96,12 @@ func (r *Report) String() string {
 	for _, name := range slices.Sorted(maps.Keys(r.Checked)) {
 		counts = append(counts, fmt.Sprintf("%s=%d", name, r.Checked[name]))
 	}
+	summary := strings.Join(append([]string{strings.Join(counts, " ")}, r.Notes...), "\n  ")
 	if r.Passed() {
-		return "check passed: " + strings.Join(counts, " ")
+		return "check passed: " + summary
 	}
 	var text strings.Builder
-	text.WriteString("check FAILED: " + strings.Join(counts, " "))
+	text.WriteString("check FAILED: " + summary)
 	for _, rule := range r.ViolatedRules() {
 		fmt.Fprintf(&text, "\n  %s: %d violations", rule, r.Violations[rule].Count)
 		for _, example := range r.Violations[rule].Examples {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/bench/pgclient"
+	"spate/internal/bench/refclock"
 )
 
 // Arrival is a scheduled request.
@@ -45,6 +46,8 @@ type Measurements struct {
 	ClientCPU time.Duration   `json:"client_cpu_ns"`
 	ServerCPU time.Duration   `json:"server_cpu_ns"`
 	Cluster   []ClusterStatus `json:"cluster,omitempty"`
+	// ClockProbes relates the times of each Completion to the clock at Options.ClockURL.
+	ClockProbes []refclock.Probe `json:"clock_probes,omitempty"`
 }
 
 // run is the state shared by the sessions of one Run call.
@@ -70,6 +73,13 @@ func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, wo
 	}
 	r := &run{options: options, endpoints: endpoints, statements: workload.GetStatements()}
 	r.commitBarrier = pgclient.Statement{Name: "commit_barrier", SQL: options.CommitBarrier}
+	var prober *refclock.Prober
+	if options.ClockURL != "" {
+		if prober, err = refclock.StartProber(ctx, options.ClockURL); err != nil {
+			return nil, err
+		}
+		defer prober.Stop()
+	}
 	connections := make([]*connection, options.ConnectionCount)
 	defer func() {
 		for _, conn := range connections {
@@ -100,6 +110,10 @@ func Run(ctx context.Context, endpoints *pgclient.Endpoints, options Options, wo
 	// If a server process was killed during the run, its CPU time is lost and none is reported.
 	if serverCPU, err := readProcessTreeCPU(options.ServerPIDs); err == nil {
 		measurements.ServerCPU = serverCPU - serverCPUBefore
+	}
+	if prober != nil {
+		prober.Stop()
+		measurements.ClockProbes = prober.ListProbes(r.start)
 	}
 	return measurements, nil
 }

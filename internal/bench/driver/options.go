@@ -31,6 +31,8 @@ type Options struct {
 	// This process generates 1/ShardCount of the load. All shards need the same Seed and StartAt.
 	ShardIndex int `json:"shard_index"`
 	ShardCount int `json:"shard_count"`
+	// ClockURL, if set, is the refclock handler that the run probes.
+	ClockURL string `json:"clock_url,omitempty"`
 	// CommitBarrier, if set, is a statement that follows each committed write and counts in its latency.
 	CommitBarrier string `json:"commit_barrier,omitempty"`
 	// ServerPIDs are the roots of the process trees whose CPU time is measured (Linux only).

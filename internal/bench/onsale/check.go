@@ -32,10 +32,20 @@ func Check(ctx context.Context, config Config) (*check.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	notes, err := convertToReferenceClock(manifests, requests, config.ClockSkew)
+	if err != nil {
+		return nil, err
+	}
 	if !config.BackupTime.IsZero() {
 		discardRepliesAfter(requests, config.BackupTime.Add(-config.ClockSkew).UnixNano())
 	}
-	return confirmViolations(func() (*check.Report, error) { return checkState(ctx, config, manifests[0].Dataset, requests) })
+	return confirmViolations(func() (*check.Report, error) {
+		report, err := checkState(ctx, config, manifests[0].Dataset, requests)
+		if err == nil {
+			report.Notes = notes
+		}
+		return report, err
+	})
 }
 
 var errNotQuiescent = errors.New("two scans of the database disagree; if a request that timed out was still running, repeat the check")

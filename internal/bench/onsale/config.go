@@ -121,7 +121,8 @@ type Config struct {
 	BatchBytes int
 	// IsFillResumed makes Fill skip the batches that an earlier call with the same BatchBytes loaded.
 	IsFillResumed bool
-	// ClockSkew bounds the difference between the clocks of the machines that recorded the history.
+	// ClockSkew bounds the difference between the clocks of the machines that recorded the history
+	// without Driver.ClockURL.
 	ClockSkew time.Duration
 	// BackupTime, if set, says that the database was restored from a backup that began then.
 	BackupTime time.Time

@@ -169,6 +169,7 @@ func readManifests(directory string) ([]*runManifest, error) {
 
 // readRequests returns the requests of the runs, run by run.
 func readRequests(directory string, manifests []*runManifest) ([]sales.Request, error) {
+	const maxConcurrentFileCount = 4 // Each is read whole.
 	requestCount := 0
 	for _, manifest := range manifests {
 		info, err := os.Stat(manifest.getPath(directory, ".requests"))
@@ -182,10 +183,9 @@ func readRequests(directory string, manifests []*runManifest) ([]sales.Request, 
 	}
 	requests := make([]sales.Request, requestCount)
 	var group errgroup.Group
-	remaining := requests
-	for _, manifest := range manifests {
-		target := remaining[:manifest.RequestCount]
-		remaining = remaining[manifest.RequestCount:]
+	group.SetLimit(maxConcurrentFileCount)
+	for i, target := range splitByRun(manifests, requests) {
+		manifest := manifests[i]
 		group.Go(func() error {
 			path := manifest.getPath(directory, ".requests")
 			encoded, err := os.ReadFile(path)
@@ -199,4 +199,13 @@ func readRequests(directory string, manifests []*runManifest) ([]sales.Request, 
 		})
 	}
 	return requests, group.Wait()
+}
+
+// splitByRun returns the part of readRequests's result that belongs to each manifest.
+func splitByRun(manifests []*runManifest, requests []sales.Request) [][]sales.Request {
+	byRun := make([][]sales.Request, len(manifests))
+	for i, manifest := range manifests {
+		byRun[i], requests = requests[:manifest.RequestCount], requests[manifest.RequestCount:]
+	}
+	return byRun
 }

@@ -96,11 +96,7 @@ func computeResult(directory string, shards []*runManifest) (*Result, error) {
 		return nil, err
 	}
 	first := shards[0]
-	byShard := make([][]sales.Request, len(shards))
-	remaining := requests
-	for i, shard := range shards {
-		byShard[i], remaining = remaining[:shard.RequestCount], remaining[shard.RequestCount:]
-	}
+	byShard := splitByRun(shards, requests)
 	if first.Dataset.isORM() { // An expiry is part of a sweep there, and not a request.
 		for i := range byShard {
 			byShard[i] = slices.DeleteFunc(byShard[i], func(r sales.Request) bool { return r.Kind == sales.Expire })

@@ -115,14 +115,14 @@ func (c *Checker) checkOrder(key orderKey, facts *orderFacts) {
 }
 
 func (c *Checker) checkOrderRead(r *Request, facts *orderFacts) {
-	during := c.getInterval(r)
+	during, indexes := c.getInterval(r), c.byCustomer.getIndexes(int(r.Customer), int(r.Customer)+1)
 	switch {
 	case r.Value == 0:
 		if facts.paid.end < during.start {
-			c.report.Addf(RuleFreshRead, "%v found no order, but the payment was acknowledged at %d", r, facts.paid.end)
+			c.addWrongObservationf(RuleFreshRead, r, indexes, "found no order, but the payment was acknowledged at %d", facts.paid.end)
 		}
 	case facts.paid.start > during.end:
-		c.report.Addf(RuleFreshRead, "%v found an order that no earlier request committed", r)
+		c.addWrongObservationf(RuleFreshRead, r, indexes, "found an order that no earlier request committed")
 	case len(facts.rows) == 1 && int32(r.Value) != facts.rows[0].TotalCents:
 		c.report.Addf(RuleWrongResult, "%v read total_cents=%d, expected %d", r, r.Value, facts.rows[0].TotalCents)
 	}

@@ -109,8 +109,14 @@ func (r *Request) mayTakeEffect() bool {
 }
 
 func (r *Request) String() string {
-	return fmt.Sprintf("%s id=%d (show=%d section=%d customer=%d hold_id=%d outcome=%s sent_at=%d done_at=%d)",
-		r.Kind, r.ID, r.Show, r.Section, r.Customer, r.HoldID, r.Outcome, r.SentAt, r.DoneAt)
+	result := fmt.Sprintf("seat_count=%d", r.SeatCount)
+	if r.Kind == Hold && r.IsAcknowledged() {
+		result = fmt.Sprintf("seats=%v", r.Seats[:min(r.SeatCount, MaxSeatsPerHold)])
+	} else if !r.Kind.IsWrite() {
+		result = fmt.Sprintf("first_seat=%d value=%d", r.FirstSeat, r.Value)
+	}
+	return fmt.Sprintf("%s id=%d (show=%d section=%d customer=%d hold_id=%d outcome=%s reply=%d %s retries=%d sent_at=%d done_at=%d)",
+		r.Kind, r.ID, r.Show, r.Section, r.Customer, r.HoldID, r.Outcome, r.Reply, result, r.RetryCount, r.SentAt, r.DoneAt)
 }
 
 // Inventory describes the database before the first request: all seats are available, and each

@@ -18,11 +18,11 @@ func (s *sectionChecker) checkObservations() {
 		case r.Outcome == check.Committed && r.Reply == SoldOut:
 			soldOutCount++
 			if lowest, _ := counter.GetBounds(during.start, during.end); lowest >= int64(r.SeatCount) {
-				s.addViolationf(RuleFalseSoldOut, "%v asked for %d seats while at least %d were available", r, r.SeatCount, lowest)
+				s.addWrongObservationf(RuleFalseSoldOut, r, s.indexes, "asked for %d seats while at least %d were available", r.SeatCount, lowest)
 			}
 		case r.Kind == ReadAvailability && r.IsAcknowledged() && !s.hasShowCounters:
 			readCount++
-			s.checkAvailability(r, counter)
+			s.checkAvailability(r, counter, s.indexes)
 		case r.Kind == ReadSeatMap && r.IsAcknowledged():
 			readCount++
 			s.checkSeatMap(r, during)
@@ -42,12 +42,12 @@ func (h *committedHold) appendChanges(changes []check.CounterChange) []check.Cou
 	return changes
 }
 
-func (c *Checker) checkAvailability(r *Request, counter *check.Counter) {
+func (c *Checker) checkAvailability(r *Request, counter *check.Counter, indexes []uint32) {
 	during := c.getInterval(r)
 	if !counter.IsPossible(during.start, during.end, int64(r.Value)) {
 		lowest, highest := counter.GetBounds(during.start, during.end)
-		c.report.Addf(RuleFreshRead, "%v read available=%d, which no subset of the concurrent commits produces (bounds %d to %d)",
-			r, r.Value, lowest, highest)
+		c.addWrongObservationf(RuleFreshRead, r, indexes, "read available=%d, which no subset of the concurrent commits produces (bounds %d to %d)",
+			r.Value, lowest, highest)
 	}
 }
 
@@ -62,7 +62,7 @@ func (s *sectionChecker) checkSeatMap(r *Request, during interval) {
 		for _, hold := range s.bySeat[seat] {
 			freed := hold.getFreedInterval()
 			if hold.created.end < during.start && freed.start > during.end && isShownAvailable(seat) {
-				s.addViolationf(RuleFreshRead, "%v shows seat=%d as available while hold_id=%d had it", r, seat, hold.id)
+				s.addWrongObservationf(RuleFreshRead, r, s.indexes, "shows seat=%d as available while hold_id=%d had it", seat, hold.id)
 				return
 			}
 			if hold.created.start <= during.end && freed.end >= during.start {
@@ -74,7 +74,7 @@ func (s *sectionChecker) checkSeatMap(r *Request, during interval) {
 			continue
 		}
 		if possibleCount == 0 {
-			s.addViolationf(RuleFreshRead, "%v shows seat=%d as taken while no committed hold had it", r, seat)
+			s.addWrongObservationf(RuleFreshRead, r, s.indexes, "shows seat=%d as taken while no committed hold had it", seat)
 			return
 		}
 		if possibleCount > 1 {
@@ -82,7 +82,7 @@ func (s *sectionChecker) checkSeatMap(r *Request, during interval) {
 		}
 		for _, otherSeat := range possibleHold.seats {
 			if isShownAvailable(otherSeat) {
-				s.addViolationf(RuleFreshRead, "%v shows part of hold_id=%d: seat=%d but not seat=%d", r, possibleHold.id, seat, otherSeat)
+				s.addWrongObservationf(RuleFreshRead, r, s.indexes, "shows part of hold_id=%d: seat=%d but not seat=%d", possibleHold.id, seat, otherSeat)
 				return
 			}
 		}

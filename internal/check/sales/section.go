@@ -154,8 +154,8 @@ func (s *sectionChecker) resolveClosers() {
 		hold := s.holds[r.HoldID]
 		wasClosed := hold.closed.start <= s.getInterval(r).end
 		if !wasClosed || r.Kind == Pay && (r.Reply == Duplicate) != (hold.status == StatusPaid) {
-			s.addViolationf(RuleFreshRead, "%v was rejected with reply=%d, but the hold has status=%s from %d at the earliest",
-				r, r.Reply, hold.status, hold.closed.start)
+			s.addWrongObservationf(RuleFreshRead, r, s.indexes, "was rejected with reply=%d, but the hold has status=%s from %d at the earliest",
+				r.Reply, hold.status, hold.closed.start)
 		}
 	}
 }

@@ -43,12 +43,13 @@ func (c *Checker) CheckShow(show, available int32) {
 	}
 	counter := check.NewCounter(int64(c.inventory.SectionCount(show))*SeatsPerSection, allChanges)
 	var readCount, refusalCount int
-	for _, index := range c.bySection.getIndexes(c.firstSection[show], c.firstSection[show+1]) {
+	indexes := c.bySection.getIndexes(c.firstSection[show], c.firstSection[show+1])
+	for _, index := range indexes {
 		r := &c.requests[index]
 		switch {
 		case r.Kind == ReadAvailability && r.IsAcknowledged():
 			readCount++
-			c.checkAvailability(r, counter)
+			c.checkAvailability(r, counter, indexes)
 		case r.Outcome == check.Committed && r.Reply == OverLimit:
 			refusalCount++
 			during := c.getInterval(r)
