@@ -12,4 +12,6 @@ The two known ones read 1 and 2 seats fewer than any concurrent commits explain.
 **The product.** An independent tester (a model) read that day's changes to reads and found no defect. Two runs on one clock, with 2.3 million requests, 3,650 moves and two seals, passed with no allowance.
 That is not proof: a product fault of a few reads in 66 million is not excluded.
 
-**Change.** `scripts/run-on-machines` takes `CLOCK_SKEW`. Its default stays 50 ms.
+**Change.** The generators probe one reference clock ten times a second (`--clock-url`), and the checker converts each request to the earliest and latest reference time that the probes allow.
+It prints the offsets and the widening: 0.6 ms on loopback, where the guess was 50 ms. The bounds assume that rates differ by at most 0.1%; if the probes contradict that, only their order is used, and the verdict says so.
+A wrong read is now printed with the 16 nearest writes. `TestMeasuredClocksGiveTheVerdictOfOneClock` reproduces the false alarm with clocks 90 ms apart, and finds a read that is stale by 4 ms.
