@@ -34,7 +34,7 @@ active proctype Coordinator() {
   is_acknowledged = true
 }
 
-// The proxy has lost the reply. It asks a live coordinator, and otherwise the controller, which answers once it has recorded the recovery.
+// The proxy has lost the reply. It asks a live coordinator, and otherwise the controller, which responds once it has recorded the recovery.
 active proctype Lookup() {
 #ifndef NO_LOOKUP_CHECK
   is_delivered || is_coordinator_recovered;

@@ -1,5 +1,5 @@
 // A reader's round of clock readings, against commits under skewed clocks, a node that joins, a move and a failover. The
-// coordinator is not modelled. A owns the one range at first, and may be sealed and go on answering. B registers at any time.
+// coordinator is not modelled. A owns the one range at first, and may be sealed and go on responding. B registers at any time.
 //
 // variant NO_LAST_COMMIT violates snapshot_is_fresh
 // variant NO_HIGHEST_PEER violates snapshot_is_fresh

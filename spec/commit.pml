@@ -35,7 +35,7 @@
 #define RECOVERED 2
 #define REMOVED 3
 
-// A resolver is the mask of the nodes that answered PREPARED, or one of these.
+// A resolver is the mask of the nodes that responded with PREPARED, or one of these.
 #define FOUND_COMMIT ALL_NODES
 #define FOUND_ABORT 8
 
@@ -104,10 +104,10 @@ inline decide(outcome) {
   if :: n == 0 -> sent_outcome = memory[n]; accepted_mask = 0; is_refusal_sent = false :: else fi
 }
 
-inline count_vote(votes, node, answer) {
+inline count_vote(votes, node, response) {
   if
-  :: answer == PREPARED -> votes = votes | BIT(n) | BIT(node)
-  :: answer == COMMITTED -> votes = FOUND_COMMIT
+  :: response == PREPARED -> votes = votes | BIT(n) | BIT(node)
+  :: response == COMMITTED -> votes = FOUND_COMMIT
   :: else -> votes = FOUND_ABORT
   fi
 }
@@ -121,7 +121,7 @@ inline query_process(votes, node) {
   count_vote(votes, node, memory[node])
 }
 
-// A caller with an old view reaches the process of a sealed node. A deposed controller answers from
+// A caller with an old view reaches the process of a sealed node. A deposed controller responds from
 // the sealed log of a node that is RECOVERED or removed by now.
 #define QUERY(guard, votes, node) \
   :: d_step { guard && IS_MISSING(votes, node) && CAN_VOTE(node) -> query_process(votes, node) } \

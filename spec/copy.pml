@@ -111,7 +111,7 @@ inline finish_user() { user = DONE; assert(copy_is_fresh || !is_written_before_u
 active proctype Cluster() {
   if :: skip :: holder_clock = SKEW :: owner_clock = SKEW fi;
   do
-  // The holder registers the copy before it asks, so that a revocation can overtake the grant.
+  // The holder registers the copy before it asks, so that a revocation can arrive before the grant.
   :: d_step { copy == ABSENT -> copy = PENDING }
   :: d_step { copy != ABSENT && !was_lent && !is_released && writer_timestamp == 0 -> is_lent = true; was_lent = true }
   :: d_step { !is_owner_sealed && is_listed != is_lent -> is_listed = is_lent; has_been_listed = has_been_listed || is_lent }

@@ -50,7 +50,7 @@ Controller controller[2];
 byte final[2];
 // History: the first outcome that anything acted on.
 byte observed[2];
-hidden byte answer;
+hidden byte response;
 
 #define t _pid
 #define HAS_PEER(transaction) (transaction == FIRST || !is_alone)
@@ -153,15 +153,15 @@ inline decide_at_peer(vote) {
 
 inline get_sealed_vote(c) {
   if
-  :: IS_DECIDED_IN_LOG(t) -> answer = OUTCOME_IN_LOG(t)
+  :: IS_DECIDED_IN_LOG(t) -> response = OUTCOME_IN_LOG(t)
   :: !IS_DECIDED_IN_LOG(t) && HAS_DEPENDENCY_IN_LOG ->
-     answer = DEPENDENCY(c);
+     response = DEPENDENCY(c);
 #ifdef NO_RAISED_VOTE_IN_RECOVERY
-     answer = (answer == ABORT -> ABORT : proposal[t])
+     response = (response == ABORT -> ABORT : proposal[t])
 #else
-     answer = (answer == ABORT -> ABORT : MAX(proposal[t], answer + 1))
+     response = (response == ABORT -> ABORT : MAX(proposal[t], response + 1))
 #endif
-  :: else -> answer = proposal[t]
+  :: else -> response = proposal[t]
   fi
 }
 
@@ -176,8 +176,8 @@ inline get_sealed_vote(c) {
   :: d_step { status != LIVE && !IS_DECIDED_IN_LOG(t) && controller[c].heard[t] == UNKNOWN -> \
               if :: HAS_PEER(t) -> ask_peer(controller[c].heard[t]) :: else -> controller[c].heard[t] = 1 fi } \
   :: d_step { controller[c].heard[t] != UNKNOWN && controller[c].outcome[t] == UNKNOWN && HAS_SEALED_VOTE(c) && MAY_CONCLUDE(c) -> \
-              get_sealed_vote(c); controller[c].outcome[t] = COMBINE(answer, controller[c].heard[t]) } \
-  :: d_step { status != LIVE && peer_state[t] == PREPARED && HAS_SEALED_VOTE(c) -> get_sealed_vote(c); decide_at_peer(answer) }
+              get_sealed_vote(c); controller[c].outcome[t] = COMBINE(response, controller[c].heard[t]) } \
+  :: d_step { status != LIVE && peer_state[t] == PREPARED && HAS_SEALED_VOTE(c) -> get_sealed_vote(c); decide_at_peer(response) }
 
 // Whether every node's resolved_before can exceed the commit timestamp.
 #define IS_RESOLVED_AT_A(transaction, through) (prepare_position[transaction] == 0 || proposal[transaction] > through || IS_DURABLE(outcome_position[transaction]))
@@ -221,10 +221,10 @@ active [2] proctype Transaction() {
   :: d_step { state[t] == PREPARED && heard[t] == ABORT && status == LIVE -> observe(t, ABORT); decide(ABORT) }
   :: d_step {
        state[t] == PREPARED && heard[t] != UNKNOWN && heard[t] != ABORT && CAN_VOTE(t) ->
-       answer = COMBINE(heard[t], VOTE(t)); observe(t, answer); decide(answer)
+       response = COMBINE(heard[t], VOTE(t)); observe(t, response); decide(response)
      }
   // On A alone, it is applied before it is durable, like any single-node commit.
-  :: d_step { !HAS_PEER(t) && state[t] == PREPARED && CAN_VOTE(t) -> answer = VOTE(t); decide(answer) }
+  :: d_step { !HAS_PEER(t) && state[t] == PREPARED && CAN_VOTE(t) -> response = VOTE(t); decide(response) }
 #ifdef NO_DURABLE_ACKNOWLEDGEMENT
   :: d_step { !HAS_PEER(t) && state[t] == COMMITTED -> observe(t, commit[t]) }
 #else
@@ -232,11 +232,11 @@ active [2] proctype Transaction() {
 #endif
 
   // The peer coordinates or resolves. It may reach the process of a sealed A.
-  :: d_step { peer_state[t] == PREPARED && state[t] == PREPARED && IS_DURABLE(prepare_position[t]) && CAN_VOTE(t) -> answer = VOTE(t); decide_at_peer(answer) }
+  :: d_step { peer_state[t] == PREPARED && state[t] == PREPARED && IS_DURABLE(prepare_position[t]) && CAN_VOTE(t) -> response = VOTE(t); decide_at_peer(response) }
   :: d_step {
        peer_state[t] == PREPARED && state[t] != PREPARED ->
        if :: state[t] == OPEN -> state[t] = ABORTED :: else fi;
-       answer = (state[t] == COMMITTED -> commit[t] : ABORT); decide_at_peer(answer)
+       response = (state[t] == COMMITTED -> commit[t] : ABORT); decide_at_peer(response)
      }
   :: d_step { peer_state[t] == PREPARED && status == RECOVERED -> decide_at_peer(final[t]) }
   :: d_step { state[t] == PREPARED && peer_outcome[t] != UNKNOWN && ACCEPTS_OUTCOME -> decide(peer_outcome[t]) }
@@ -257,7 +257,7 @@ active proctype Log() {
   do
   :: d_step { status == LIVE && durable_length < log_length -> durable_length++; check_aborts() }
   :: d_step { status == LIVE -> status = SEALED }
-  :: d_step { // the final checkpoint, which also answers the proxy's lookup (I11)
+  :: d_step { // the final checkpoint, which also serves the proxy's lookup (I11)
        status == SEALED && IS_CONCLUDED(FIRST) && IS_CONCLUDED(SECOND) ->
        final[FIRST] = CONCLUSION(FIRST); final[SECOND] = CONCLUSION(SECOND); status = RECOVERED;
        observe(FIRST, final[FIRST]); observe(SECOND, final[SECOND])

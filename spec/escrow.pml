@@ -5,7 +5,7 @@
 //
 // variant NO_PENDING_IN_MATCH violates decisions_are_serial
 // variant NO_PENDING_IN_MISMATCH violates decisions_are_serial
-// variant NO_GUARD violates decisions_are_serial
+// variant NO_INVARIANT violates decisions_are_serial
 // variant NO_OBSERVED_OUTCOME violates decisions_are_serial
 
 #define COUNT 4
@@ -21,7 +21,7 @@
 
 bool decisions_are_serial;
 
-// amount and bound are those of the statement. is_applied is false for NotMatched, which keeps only a guard.
+// amount and bound are those of the statement. is_applied is false for NotMatched, which keeps only an invariant.
 typedef Transaction { byte state; short amount; byte bound; bool is_applied; byte timestamp }
 Transaction transaction[COUNT];
 short initial_value, value;
@@ -42,7 +42,7 @@ hidden byte peer, instant, is_allowed;
 inline add(change, limit) {
   possible_min = value; possible_max = value; is_allowed = true;
   for (peer : 0 .. COUNT - 1) { possible_min = possible_min + DECREASE(peer); possible_max = possible_max + INCREASE(peer) }
-#ifndef NO_GUARD
+#ifndef NO_INVARIANT
   for (peer : 0 .. COUNT - 1) {
     others_min = possible_min - DECREASE(peer) + change; others_max = possible_max - INCREASE(peer) + change;
     is_allowed = is_allowed && (!IS_PENDING(peer) || HOLDS(peer, others_min, others_max))

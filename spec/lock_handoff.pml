@@ -1,4 +1,4 @@
-// A transaction waits for a lock, and then reads at node A without a proof of its own. A may be sealed and go on answering,
+// A transaction waits for a lock, and then reads at node A without a proof of its own. A may be sealed and go on responding,
 // and B then succeeds it. The lock's node and the coordinator are not modelled; lock_clock is their common clock.
 //
 // variant NO_SEND_ORDER violates sees_acknowledged

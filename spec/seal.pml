@@ -212,7 +212,7 @@ active [2] proctype Controllers() {
        assert(checkpoint_is_in_log || C.view.checkpoint <= C.view.end_slot);
        C.cursor = C.view.checkpoint; C.probed_mask = 0; C.seal_mask = 0
      }
-  :: d_step { // replay; a deposed controller answers vote queries from its result too
+  :: d_step { // replay; a deposed controller responds to vote queries from its result too
        C.view.state == SEALED && C.cursor < C.view.end_slot ->
        if
        :: IS_READ(C.cursor) -> C.cursor++

@@ -19,7 +19,7 @@ bool values_are_distinct, values_are_ordered;
 // The counter's row, and the ownership. Only node 0 is ever sealed.
 byte stored, owner;
 bool is_sealed;
-// By node. knows_seal is its view, and is_informed says that it has answered the successor's announcement.
+// By node. knows_seal is its view, and is_informed says that it has responded to the successor's announcement.
 byte last[NODE_COUNT], reserved[NODE_COUNT];
 bool knows_seal[NODE_COUNT], is_informed[NODE_COUNT];
 

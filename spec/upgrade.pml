@@ -1,5 +1,5 @@
 // An upgrade from generation 0 to 1: the command that switches, one that abandons, two staged controllers, and an old controller and
-// node that may never learn of it. Every actor may stop at any step. A seal is one step (see ring.pml), and so is a revocation of
+// node that may never observe it. Every actor may stop at any step. A seal is one step (see ring.pml), and so is a revocation of
 // the witnesses (see witness.pml).
 //
 // variant NO_CONDITIONAL_PHASE violates abandoned_is_unchanged

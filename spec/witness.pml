@@ -66,7 +66,7 @@ inline forget_revocation() { is_set_revoked = false; are_nodes_informed = false;
 #define CAN_REPLACE (members == 0 || is_set_revoked || NO_NODE_USES_SET)
 #endif
 
-// A controller that shuts down stops answering, and then records its exit in storage.
+// A controller that shuts down stops responding, and then records its exit in storage.
 #ifdef EARLY_EXIT_RECORD
 #define HAS_EXIT_RECORD true
 #else
@@ -116,7 +116,7 @@ active [CONTROLLER_COUNT] proctype Controller() {
   :: d_step { leader != NONE && IS_MEMBER -> is_set_revoked = true } // a timeout and a refusal are always possible
 #endif
 
-  :: d_step { // the witness answers
+  :: d_step { // the witness responds
 #ifndef NO_FENCE_CHECK
        view[c] == SERVING &&
 #endif
@@ -135,7 +135,7 @@ active proctype Node() {
      }
   :: d_step { !is_node_dead -> is_node_dead = true; node_set_id = SET_COUNT; node_members = 0 }
 
-  // If no member answers, the leader informs every node of its view.
+  // If no member responds, the leader informs every node of its view.
   :: d_step { leader != NONE && members != 0 && state == UNREGISTERED -> are_nodes_informed = true }
   :: d_step {
        leader != NONE && members != 0 && state != UNREGISTERED && !is_node_dead ->
@@ -150,7 +150,7 @@ active proctype Node() {
        !has_arrived && !is_node_dead && state != UNREGISTERED ->
        has_arrived = true; is_stale = state == RECOVERED
      }
-  :: d_step { // the check that answers the read starts
+  :: d_step { // the check that responds to the read starts
 #ifndef NO_NEW_CHECK
        has_arrived &&
 #endif

@@ -28,8 +28,8 @@ func newQueriesCommand() *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use:   "queries",
-		Short: "Time bulk loads, scans, reports and contended statements at several sizes, and check every answer",
-		Long: "Time bulk loads, scans, reports and contended statements at several sizes, and check every answer.\n" +
+		Short: "Time bulk loads, scans, reports and contended statements at several sizes, and check every result",
+		Long: "Time bulk loads, scans, reports and contended statements at several sizes, and check every result.\n" +
 			"The command replaces its tables, whose names start with query_. See docs/reference/benchmark.md.\n\nScenarios:\n  " +
 			strings.Join(queries.ListScenarioNames(), "\n  "),
 		Example: "  spate bench queries --data-dir spate-data --scenarios report,copy-narrow --rows 1000000",

@@ -52,7 +52,7 @@ func newHotRowCommand() *cobra.Command {
 	}
 	command := &cobra.Command{
 		Use:     "hotrow",
-		Short:   "Decrement one row from many connections, and check every answer",
+		Short:   "Decrement one row from many connections, and check every result",
 		Example: "  spate bench hotrow --data-dir spate-data --connections 4000 --span",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return common.output.finish(run(command.Context())) },

@@ -109,7 +109,7 @@ func (f *witnessFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.isEnabled, "witness", false, "let reads prove their freshness by asking two controllers instead of storage; see docs/internals/reads.md for what that assumes")
 	flags.IntVar(&f.port, "witness-port", 0, "port for those requests, on the host of --listen; 0 picks a free one")
-	flags.DurationVar(&f.timeout, "witness-timeout", 0, "resume failovers after the previous controllers and a compute node have been silent this long; a read can be stale if they still run (default: never)")
+	flags.DurationVar(&f.timeout, "witness-timeout", 0, "resume failovers after the previous controllers and a compute node have been unresponsive this long; a read can be stale if they still run (default: never)")
 }
 
 // configure requires config.Listener and config.Address.

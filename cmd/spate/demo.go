@@ -81,7 +81,7 @@ func runDemo(ctx context.Context, output io.Writer) (err error) {
 		}
 	}()
 	d := newDemo(output, directory, runtime.GOMAXPROCS(0))
-	d.printf("Starting 3 storage nodes, 2 controllers, a proxy and %d compute nodes. Storage answers in %v.", d.flags.scaling.policy.MinNodes, &d.flags.latency)
+	d.printf("Starting 3 storage nodes, 2 controllers, a proxy and %d compute nodes. Storage responds in %v.", d.flags.scaling.policy.MinNodes, &d.flags.latency)
 	if d.cluster, err = d.flags.start(ctx); err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ copy of its objects a separate cluster, or binds a stopped cluster to new creden
 }
 
 func registerStoreMoved(command *cobra.Command, isMoved *bool) {
-	command.Flags().BoolVar(isMoved, "store-moved", false, "accept --store-endpoint although the recorded endpoints do not answer; it must not be a copy")
+	command.Flags().BoolVar(isMoved, "store-moved", false, "accept --store-endpoint although the recorded endpoints do not respond; it must not be a copy")
 }
 
 func adoptCluster(command *cobra.Command, directory datadir.Directory, store datadir.Store) error {

@@ -49,7 +49,7 @@ it the command asks the admin API whether every partition is served.`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	flags.register(command)
-	isLiveness := command.Flags().Bool("live", false, "check only that the process answers")
+	isLiveness := command.Flags().Bool("live", false, "check only that the process responds")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 {
 			flags.url = arguments[0]

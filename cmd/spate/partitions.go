@@ -50,7 +50,7 @@ func newSplitCommand() *cobra.Command {
 			return cobra.MaximumNArgs(1)(command, arguments)
 		},
 	}
-	command.Flags().Uint32Var(&request.PieceCount, "pieces", 2, "number of pieces")
+	command.Flags().Uint32Var(&request.SubrangeCount, "pieces", 2, "number of subranges")
 	command.Flags().StringArrayVar(&request.Routes, "at", nil, "boundary, written as in the START column of the list; may be repeated")
 	return newChangeCommand(command, request)
 }

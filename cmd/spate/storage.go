@@ -81,8 +81,8 @@ func newStorageCommand() *cobra.Command {
 	faults := &config.Faults
 	flags.Float64Var(&faults.TailProbability, "tail-probability", 0, "share of requests delayed by up to --tail-latency")
 	flags.DurationVar(&faults.TailLatency, "tail-latency", 0, "see --tail-probability")
-	flags.Float64Var(&faults.SlowDownProbability, "slow-down-probability", 0, "share of requests answered with 503")
-	flags.Float64Var(&faults.ConflictProbability, "conflict-probability", 0, "share of conditional PUTs answered with 409")
+	flags.Float64Var(&faults.SlowDownProbability, "slow-down-probability", 0, "share of requests refused with 503")
+	flags.Float64Var(&faults.ConflictProbability, "conflict-probability", 0, "share of conditional PUTs refused with 409")
 	flags.Float64Var(&faults.LostReplyProbability, "lost-reply-probability", 0, "share of requests that take effect without a reply")
 	_ = command.MarkFlagRequired("peers")
 	return command

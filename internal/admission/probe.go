@@ -13,7 +13,7 @@ const (
 	slowQueueDelay = 5 * TargetDelay
 )
 
-// Grant answers a probe.
+// Grant responds to a probe.
 type Grant struct {
 	CreditCount int
 	// Delay is how long the probe has waited. Meanwhile, StartCount tasks of its key started, of NodeStartCount in all.

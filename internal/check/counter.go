@@ -12,7 +12,7 @@ type CounterChange struct {
 	Delta      int64
 }
 
-// Counter answers which values a counter can have had during a time interval. A query takes
+// Counter computes which values a counter can have had during a time interval. A query takes
 // logarithmic time.
 type Counter struct {
 	initial        int64

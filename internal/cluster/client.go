@@ -15,17 +15,17 @@ import (
 )
 
 const (
-	// silenceTimeout is how long the controller may leave every call unanswered before the client looks
+	// controllerTimeout is how long the controller may leave every call without a response before the client looks
 	// in storage for a successor, which it then does every getSearchInterval.
-	silenceTimeout  = 2 * WatchInterval
-	refreshInterval = 100 * time.Millisecond
-	// maxRefreshInterval bounds how long a client follows a deposed controller that still answers.
+	controllerTimeout = 2 * WatchInterval
+	refreshInterval   = 100 * time.Millisecond
+	// maxRefreshInterval bounds how long a client follows a deposed controller that still responds.
 	maxRefreshInterval = 10 * time.Second
 	retryDelay         = 20 * time.Millisecond
 	// A connection on which the controller has sent nothing for redialTickCount times refreshInterval is replaced. After
 	// a cut, it would wait for TCP's backoff, which is as long as the cut.
 	redialTickCount = 8
-	// A connection is not replaced within minRedialInterval of the last, since the handshakes of all nodes would keep a busy controller silent.
+	// A connection is not replaced within minRedialInterval of the last, since the handshakes of all nodes would keep a busy controller unresponsive.
 	minRedialInterval = 5 * time.Second
 )
 
@@ -59,8 +59,8 @@ type Client struct {
 	isFollowingTerm atomic.Bool
 
 	// The times of the last read from storage, the last reply of a controller and the last redial, as durations since created.
-	created                        time.Time
-	readAt, answeredAt, redialedAt atomic.Int64
+	created                         time.Time
+	readAt, respondedAt, redialedAt atomic.Int64
 }
 
 // NewClient returns a client whose view is version 0, with one unowned range, until Run or Refresh
@@ -81,8 +81,8 @@ func (c *Client) GetView() *View { return c.current.Load().view }
 // Changed returns a channel that is closed at the next new view or hint. Call it before GetView or Locate.
 func (c *Client) Changed() <-chan struct{} { return c.current.Load().changed }
 
-// GetControllerSilence returns the time since a controller last answered, or since NewClient.
-func (c *Client) GetControllerSilence() time.Duration { return c.getAge(&c.answeredAt) }
+// GetControllerResponseGap returns the time since a controller last responded, or since NewClient.
+func (c *Client) GetControllerResponseGap() time.Duration { return c.getAge(&c.respondedAt) }
 
 func (c *Client) getAge(event *atomic.Int64) time.Duration {
 	return time.Since(c.created) - time.Duration(event.Load())
@@ -115,10 +115,10 @@ func (c *Client) UpdateRouteCache(ranges ...*Range) {
 	next := *c.current.Load()
 	next.hints = slices.Clone(next.hints)
 	isChanged := false
-	for _, learned := range ranges {
-		if learned != nil && !learned.Span().IsEmpty() && !next.view.isCurrent(learned.Span(), learned.Epoch) {
+	for _, received := range ranges {
+		if received != nil && !received.Span().IsEmpty() && !next.view.isCurrent(received.Span(), received.Epoch) {
 			var isNew bool
-			next.hints, isNew = next.hints.insert(learned)
+			next.hints, isNew = next.hints.insert(received)
 			isChanged = isChanged || isNew
 		}
 	}
@@ -230,7 +230,7 @@ func (c *Client) waitBeforeRetry(ctx context.Context) {
 }
 
 // CallController sends an idempotent request to the active controller, and repeats it until a controller
-// answers or ctx ends. An rpc.RemoteError is an answer. It works without Run.
+// responds or ctx ends. An rpc.RemoteError is a response. It works without Run.
 func (c *Client) CallController(ctx context.Context, method rpc.Method, request, response rpc.Message) error {
 	for {
 		err := c.callOnce(ctx, method, request, response)
@@ -263,14 +263,14 @@ func (c *Client) callOnce(ctx context.Context, method rpc.Method, request, respo
 		select {
 		case err := <-result:
 			if err == nil {
-				c.recordTime(&c.answeredAt)
+				c.recordTime(&c.respondedAt)
 			}
 			return err
 		case <-termEnded:
 			termEnded = nil
 			cancel(errTermChanged)
 		case <-ticker.C:
-			if c.GetControllerSilence() >= silenceTimeout {
+			if c.GetControllerResponseGap() >= controllerTimeout {
 				c.refreshInBackground(ctx, c.getSearchInterval()-refreshInterval/2)
 			}
 			tickCount++

@@ -327,14 +327,14 @@ type Heartbeat struct {
 	EngineStallNanos int64 `protobuf:"varint,15,opt,name=engine_stall_nanos,json=engineStallNanos,proto3" json:"engine_stall_nanos,omitempty"`
 	// Duration of the previous heartbeat's call.
 	RoundTripNanos int64 `protobuf:"varint,16,opt,name=round_trip_nanos,json=roundTripNanos,proto3" json:"round_trip_nanos,omitempty"`
-	// Live nodes that have left a ping unanswered.
+	// Live nodes that have left a ping without a response.
 	UnreachableNodes []uint64 `protobuf:"varint,17,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
-	// Live nodes that have left a ping unanswered for the time of one retransmission. It includes unreachable_nodes.
+	// Live nodes that have left a ping without a response for the time of one retransmission. It includes unreachable_nodes.
 	DelayedNodes []uint64 `protobuf:"varint,24,rep,packed,name=delayed_nodes,json=delayedNodes,proto3" json:"delayed_nodes,omitempty"`
 	// A slot that the node started about one HeartbeatInterval ago or earlier. It advances while the log stalls.
 	ProofSlot uint64 `protobuf:"varint,18,opt,name=proof_slot,json=proofSlot,proto3" json:"proof_slot,omitempty"`
 	// One past the highest slot whose PUT the node has seen succeed, or 0.
-	AnsweredSlotEnd uint64 `protobuf:"varint,23,opt,name=answered_slot_end,json=answeredSlotEnd,proto3" json:"answered_slot_end,omitempty"`
+	AcknowledgedSlotEnd uint64 `protobuf:"varint,23,opt,name=acknowledged_slot_end,json=acknowledgedSlotEnd,proto3" json:"acknowledged_slot_end,omitempty"`
 	// How late the process last woke from a timer. It shows a lack of CPU time, in the process or on its machine.
 	TimerDelayNanos int64 `protobuf:"varint,19,opt,name=timer_delay_nanos,json=timerDelayNanos,proto3" json:"timer_delay_nanos,omitempty"`
 	// The part of the interval in which the process got no CPU time although it was runnable.
@@ -515,9 +515,9 @@ func (x *Heartbeat) GetProofSlot() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetAnsweredSlotEnd() uint64 {
+func (x *Heartbeat) GetAcknowledgedSlotEnd() uint64 {
 	if x != nil {
-		return x.AnsweredSlotEnd
+		return x.AcknowledgedSlotEnd
 	}
 	return 0
 }
@@ -1777,12 +1777,12 @@ func (x *GetHandoffsRequest) GetRanges() []*Range {
 	return nil
 }
 
-// Controller to the owner of a range: routes that divide it into pieces of equal size, and the starts
+// Controller to the owner of a range: routes that divide it into subranges of equal size, and the starts
 // of the partition groups within it.
 type SuggestSplitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	PieceCount    uint32                 `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	SubrangeCount uint32                 `protobuf:"varint,2,opt,name=subrange_count,json=subrangeCount,proto3" json:"subrange_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,9 +1824,9 @@ func (x *SuggestSplitRequest) GetRangeId() uint64 {
 	return 0
 }
 
-func (x *SuggestSplitRequest) GetPieceCount() uint32 {
+func (x *SuggestSplitRequest) GetSubrangeCount() uint32 {
 	if x != nil {
-		return x.PieceCount
+		return x.SubrangeCount
 	}
 	return 0
 }
@@ -2036,10 +2036,10 @@ type WatchResponse struct {
 	Deltas []*Delta `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// The whole state, if the controller does not have those deltas.
 	State *State `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Only from a compute node: the time since a controller last answered it.
-	ControllerSilenceNanos int64 `protobuf:"varint,4,opt,name=controller_silence_nanos,json=controllerSilenceNanos,proto3" json:"controller_silence_nanos,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Only from a compute node: the time since a controller last responded to it.
+	ControllerResponseGapNanos int64 `protobuf:"varint,4,opt,name=controller_response_gap_nanos,json=controllerResponseGapNanos,proto3" json:"controller_response_gap_nanos,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -2086,9 +2086,9 @@ func (x *WatchResponse) GetState() *State {
 	return nil
 }
 
-func (x *WatchResponse) GetControllerSilenceNanos() int64 {
+func (x *WatchResponse) GetControllerResponseGapNanos() int64 {
 	if x != nil {
-		return x.ControllerSilenceNanos
+		return x.ControllerResponseGapNanos
 	}
 	return 0
 }
@@ -2099,7 +2099,7 @@ type ProxyHeartbeat struct {
 	// The address on which the proxy accepts clients. With host and pid, it identifies the proxy.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Pid     int64  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
-	// Live nodes that the proxy cannot connect to, or that have stopped answering it.
+	// Live nodes that the proxy cannot connect to, or that have stopped responding to it.
 	UnreachableNodes []uint64 `protobuf:"varint,3,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	Host             string   `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Usage            *Usage   `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -2476,7 +2476,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	" \x01(\tR\bhostName\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\x8e\t\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\x96\t\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2503,8 +2503,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x11 \x03(\x04R\x10unreachableNodes\x12#\n" +
 	"\rdelayed_nodes\x18\x18 \x03(\x04R\fdelayedNodes\x12\x1d\n" +
 	"\n" +
-	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x12*\n" +
-	"\x11answered_slot_end\x18\x17 \x01(\x04R\x0fansweredSlotEnd\x12*\n" +
+	"proof_slot\x18\x12 \x01(\x04R\tproofSlot\x122\n" +
+	"\x15acknowledged_slot_end\x18\x17 \x01(\x04R\x13acknowledgedSlotEnd\x12*\n" +
 	"\x11timer_delay_nanos\x18\x13 \x01(\x03R\x0ftimerDelayNanos\x12!\n" +
 	"\fpaused_nanos\x18! \x01(\x03R\vpausedNanos\x12!\n" +
 	"\fstolen_share\x18\" \x01(\x02R\vstolenShare\x12*\n" +
@@ -2597,11 +2597,10 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x0eAcquireRequest\x122\n" +
 	"\bhandoffs\x18\x01 \x03(\v2\x16.spate.cluster.HandoffR\bhandoffs\"B\n" +
 	"\x12GetHandoffsRequest\x12,\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x14.spate.cluster.RangeR\x06ranges\"Q\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x14.spate.cluster.RangeR\x06ranges\"W\n" +
 	"\x13SuggestSplitRequest\x12\x19\n" +
-	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1f\n" +
-	"\vpiece_count\x18\x02 \x01(\rR\n" +
-	"pieceCount\"$\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12%\n" +
+	"\x0esubrange_count\x18\x02 \x01(\rR\rsubrangeCount\"$\n" +
 	"\n" +
 	"Boundaries\x12\x16\n" +
 	"\x06routes\x18\x01 \x03(\fR\x06routes\"c\n" +
@@ -2621,11 +2620,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rNOT_COMMITTED\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xa9\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xb2\x01\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
-	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x128\n" +
-	"\x18controller_silence_nanos\x18\x04 \x01(\x03R\x16controllerSilenceNanosJ\x04\b\x02\x10\x03\"\x83\x03\n" +
+	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x12A\n" +
+	"\x1dcontroller_response_gap_nanos\x18\x04 \x01(\x03R\x1acontrollerResponseGapNanosJ\x04\b\x02\x10\x03\"\x83\x03\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +

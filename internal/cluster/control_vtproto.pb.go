@@ -103,7 +103,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.EngineStallNanos = m.EngineStallNanos
 	r.RoundTripNanos = m.RoundTripNanos
 	r.ProofSlot = m.ProofSlot
-	r.AnsweredSlotEnd = m.AnsweredSlotEnd
+	r.AcknowledgedSlotEnd = m.AcknowledgedSlotEnd
 	r.TimerDelayNanos = m.TimerDelayNanos
 	r.PausedNanos = m.PausedNanos
 	r.StolenShare = m.StolenShare
@@ -638,7 +638,7 @@ func (m *SuggestSplitRequest) CloneVT() *SuggestSplitRequest {
 	}
 	r := new(SuggestSplitRequest)
 	r.RangeId = m.RangeId
-	r.PieceCount = m.PieceCount
+	r.SubrangeCount = m.SubrangeCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -770,7 +770,7 @@ func (m *WatchResponse) CloneVT() *WatchResponse {
 	}
 	r := new(WatchResponse)
 	r.State = m.State.CloneVT()
-	r.ControllerSilenceNanos = m.ControllerSilenceNanos
+	r.ControllerResponseGapNanos = m.ControllerResponseGapNanos
 	if rhs := m.Deltas; rhs != nil {
 		tmpContainer := make([]*Delta, len(rhs))
 		for k, v := range rhs {
@@ -1118,8 +1118,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.AnsweredSlotEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnsweredSlotEnd))
+	if m.AcknowledgedSlotEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgedSlotEnd))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2511,8 +2511,8 @@ func (m *SuggestSplitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PieceCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PieceCount))
+	if m.SubrangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubrangeCount))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2776,8 +2776,8 @@ func (m *WatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ControllerSilenceNanos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControllerSilenceNanos))
+	if m.ControllerResponseGapNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControllerResponseGapNanos))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -3210,8 +3210,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.HasProxy {
 		n += 3
 	}
-	if m.AnsweredSlotEnd != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AnsweredSlotEnd))
+	if m.AcknowledgedSlotEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcknowledgedSlotEnd))
 	}
 	if len(m.DelayedNodes) > 0 {
 		l = 0
@@ -3684,8 +3684,8 @@ func (m *SuggestSplitRequest) SizeVT() (n int) {
 	if m.RangeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeId))
 	}
-	if m.PieceCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PieceCount))
+	if m.SubrangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubrangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3791,8 +3791,8 @@ func (m *WatchResponse) SizeVT() (n int) {
 		l = m.State.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ControllerSilenceNanos != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControllerSilenceNanos))
+	if m.ControllerResponseGapNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControllerResponseGapNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4854,9 +4854,9 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			m.HasProxy = bool(v != 0)
 		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredSlotEnd", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedSlotEnd", wireType)
 			}
-			m.AnsweredSlotEnd = 0
+			m.AcknowledgedSlotEnd = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4866,7 +4866,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AnsweredSlotEnd |= uint64(b&0x7F) << shift
+				m.AcknowledgedSlotEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7777,9 +7777,9 @@ func (m *SuggestSplitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PieceCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SubrangeCount", wireType)
 			}
-			m.PieceCount = 0
+			m.SubrangeCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7789,7 +7789,7 @@ func (m *SuggestSplitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PieceCount |= uint32(b&0x7F) << shift
+				m.SubrangeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8380,9 +8380,9 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ControllerSilenceNanos", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerResponseGapNanos", wireType)
 			}
-			m.ControllerSilenceNanos = 0
+			m.ControllerResponseGapNanos = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8392,7 +8392,7 @@ func (m *WatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ControllerSilenceNanos |= int64(b&0x7F) << shift
+				m.ControllerResponseGapNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10146,9 +10146,9 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.HasProxy = bool(v != 0)
 		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredSlotEnd", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedSlotEnd", wireType)
 			}
-			m.AnsweredSlotEnd = 0
+			m.AcknowledgedSlotEnd = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10158,7 +10158,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AnsweredSlotEnd |= uint64(b&0x7F) << shift
+				m.AcknowledgedSlotEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13060,9 +13060,9 @@ func (m *SuggestSplitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PieceCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SubrangeCount", wireType)
 			}
-			m.PieceCount = 0
+			m.SubrangeCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13072,7 +13072,7 @@ func (m *SuggestSplitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PieceCount |= uint32(b&0x7F) << shift
+				m.SubrangeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13658,9 +13658,9 @@ func (m *WatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ControllerSilenceNanos", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerResponseGapNanos", wireType)
 			}
-			m.ControllerSilenceNanos = 0
+			m.ControllerResponseGapNanos = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13670,7 +13670,7 @@ func (m *WatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ControllerSilenceNanos |= int64(b&0x7F) << shift
+				m.ControllerResponseGapNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,13 +7,13 @@ import (
 	"spate/internal/base/ctxtime"
 )
 
-// RunControllerSearch asks the nodes for a later state while the controller is silent, until ctx ends. So a client that cannot
+// RunControllerSearch asks the nodes for a later state while the controller is unresponsive, until ctx ends. So a client that cannot
 // read storage still follows a takeover, and any other follows it sooner.
 func (c *Client) RunControllerSearch(ctx context.Context) {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	for attempt := 0; ctxtime.Sleep(ctx, refreshInterval); attempt++ {
-		if c.GetControllerSilence() < silenceTimeout {
+		if c.GetControllerResponseGap() < controllerTimeout {
 			continue
 		}
 		if nodes := c.GetView().ListSentinels(); len(nodes) > 0 {
@@ -33,7 +33,7 @@ func (c *Client) ObserveTerm(ctx context.Context, term uint64) {
 }
 
 func (c *Client) fetchStateFrom(ctx context.Context, node *Node) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, controllerTimeout)
 	defer cancel()
 	response := &WatchResponse{}
 	if err := c.pool.Call(ctx, node.GetPeer(), MethodGetState, &WatchRequest{Version: c.GetView().Version}, response); err != nil {
@@ -44,7 +44,7 @@ func (c *Client) fetchStateFrom(ctx context.Context, node *Node) error {
 
 // ServeState is the handler of MethodGetState.
 func (c *Client) ServeState(_ context.Context, request *WatchRequest) (*WatchResponse, error) {
-	response := &WatchResponse{ControllerSilenceNanos: int64(c.GetControllerSilence())}
+	response := &WatchResponse{ControllerResponseGapNanos: int64(c.GetControllerResponseGap())}
 	if view := c.GetView(); view.Version > request.Version {
 		response.State = view.State
 	}

@@ -8,7 +8,7 @@ import (
 	"spate/internal/kv/keys"
 )
 
-// hint is the part of a learned range that no hint with a higher epoch covers.
+// hint is the part of a received range that no hint with a higher epoch covers.
 type hint struct {
 	keys.Span
 	assignment *Range
@@ -22,31 +22,31 @@ func (l hintList) search(route []byte) int {
 	return sort.Search(len(l), func(index int) bool { return bytes.Compare(l[index].End, route) > 0 })
 }
 
-// insert returns a list in which learned covers the routes for which l has no equal or higher epoch,
+// insert returns a list in which received covers the routes for which l has no equal or higher epoch,
 // and whether there are any. It may modify l.
-func (l hintList) insert(learned *Range) (result hintList, isChanged bool) {
-	var pieces hintList
-	appendPiece := func(start, end []byte, assignment *Range) {
+func (l hintList) insert(received *Range) (result hintList, isChanged bool) {
+	var merged hintList
+	appendHint := func(start, end []byte, assignment *Range) {
 		if span := (keys.Span{Start: start, End: end}); !span.IsEmpty() {
-			pieces = append(pieces, hint{span, assignment})
-			isChanged = isChanged || assignment == learned
+			merged = append(merged, hint{span, assignment})
+			isChanged = isChanged || assignment == received
 		}
 	}
-	first := l.search(learned.Start)
-	end, uncovered := first, learned.Start
+	first := l.search(received.Start)
+	end, uncovered := first, received.Start
 	var remainder hint
-	for ; end < len(l) && l[end].Overlaps(learned.Span()); end++ {
-		if old := l[end]; old.assignment.Epoch >= learned.Epoch {
-			appendPiece(uncovered, old.Start, learned)
-			pieces, uncovered = append(pieces, old), old.End
+	for ; end < len(l) && l[end].Overlaps(received.Span()); end++ {
+		if old := l[end]; old.assignment.Epoch >= received.Epoch {
+			appendHint(uncovered, old.Start, received)
+			merged, uncovered = append(merged, old), old.End
 		} else {
-			appendPiece(old.Start, learned.Start, old.assignment)
+			appendHint(old.Start, received.Start, old.assignment)
 			remainder = old
 		}
 	}
-	appendPiece(uncovered, learned.End, learned)
-	appendPiece(learned.End, remainder.End, remainder.assignment)
-	return slices.Replace(l, first, end, pieces...), isChanged
+	appendHint(uncovered, received.End, received)
+	appendHint(received.End, remainder.End, remainder.assignment)
+	return slices.Replace(l, first, end, merged...), isChanged
 }
 
 // isCurrent reports whether v has epoch or a higher one for every route of span.

@@ -13,8 +13,8 @@ import (
 const (
 	storageSampleCount   = 3
 	storageSampleTimeout = 500 * time.Millisecond
-	// healthyAnswerTimeout bounds the wait for other answers after a healthy one.
-	healthyAnswerTimeout = 20 * time.Millisecond
+	// healthyResponseTimeout bounds the wait for other responses after a healthy one.
+	healthyResponseTimeout = 20 * time.Millisecond
 )
 
 // NewStorageHealth describes the recent requests of store.
@@ -38,33 +38,33 @@ func (h *StorageHealth) IsBlocking() bool {
 }
 
 // FetchStorageHealth asks a sample of the sentinels. It returns UNSAFE if one reports it, since only some may have seen
-// the cause, and otherwise the best condition, or the client's own if none answers.
-// It needs no controller. While one node's log stalls or no controller answers, they all write, so all notice.
+// the cause, and otherwise the best condition, or the client's own if none responds.
+// It needs no controller. While one node's log stalls or no controller responds, they all write, so all notice.
 func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 	ctx, cancel := context.WithTimeout(ctx, storageSampleTimeout)
 	defer cancel()
 	nodes := c.GetView().ListSentinels()
 	sample := rand.Perm(len(nodes))[:min(len(nodes), storageSampleCount)]
-	answers := make(chan *StorageHealth, len(sample))
+	responses := make(chan *StorageHealth, len(sample))
 	for _, index := range sample {
 		go func() {
-			answer := &StorageHealth{}
-			if c.pool.Call(ctx, nodes[index].GetPeer(), MethodGetStorageHealth, &Empty{}, answer) != nil {
-				answer = nil
+			response := &StorageHealth{}
+			if c.pool.Call(ctx, nodes[index].GetPeer(), MethodGetStorageHealth, &Empty{}, response) != nil {
+				response = nil
 			}
-			answers <- answer
+			responses <- response
 		}()
 	}
 	var chosen *StorageHealth
 	for range sample {
-		switch answer := <-answers; {
-		case answer.GetCondition() == StorageHealth_UNSAFE:
-			return answer
-		case answer != nil && !answer.IsBlocking():
-			chosen = answer
-			time.AfterFunc(healthyAnswerTimeout, cancel)
+		switch response := <-responses; {
+		case response.GetCondition() == StorageHealth_UNSAFE:
+			return response
+		case response != nil && !response.IsBlocking():
+			chosen = response
+			time.AfterFunc(healthyResponseTimeout, cancel)
 		case chosen == nil:
-			chosen = answer
+			chosen = response
 		}
 	}
 	if chosen == nil {

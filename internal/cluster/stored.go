@@ -16,7 +16,7 @@ import (
 // RootName is the name of the object that holds the cluster state.
 const RootName = "cluster/state"
 
-// ChallengeName is the object by which another process asks whether a silent controller still works. The active controller
+// ChallengeName is the object by which another process asks whether an unresponsive controller still works. The active controller
 // deletes it if it reaches most of the cluster. Safety does not depend on it.
 const ChallengeName = "cluster/takeover"
 

@@ -15,7 +15,7 @@ const (
 	burstSlack      = 8
 	meanCountWeight = 0.125
 	// A burst is signaled once it has minBurstRouteCount requests and has lasted minBurstDuration. Until maxSamplingDuration it
-	// also needs routesPerNode requests for each node of the cluster, so that one split gives even pieces.
+	// also needs routesPerNode requests for each node of the cluster, so that one split gives even subranges.
 	minBurstRouteCount  = 48
 	maxBurstRouteCount  = 768
 	routesPerNode       = 12

@@ -28,7 +28,7 @@ type PrefetchRequest struct {
 	Descriptors []*lsm.Descriptor      `protobuf:"bytes,1,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
 	HotBlocks   []*lsm.BlockReference  `protobuf:"bytes,2,rep,name=hot_blocks,json=hotBlocks,proto3" json:"hot_blocks,omitempty"`
 	BudgetBytes int64                  `protobuf:"varint,3,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	// The descriptors are pieces of a partition that has just become hot, so the target loads all their blocks.
+	// The descriptors are subranges of a partition that has just become hot, so the target loads all their blocks.
 	IsHot         bool `protobuf:"varint,4,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

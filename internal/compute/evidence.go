@@ -9,10 +9,10 @@ import (
 	"spate/internal/rpc"
 )
 
-// Silence is counted in ticks, so that a node that was itself paused does not report its peers.
+// The time without a response is counted in ticks, so that a node that was itself paused does not report its peers.
 const (
 	peerTickInterval = cluster.HeartbeatInterval
-	// evidenceDelay is the silence of the controller, or the stall of the log, from which the node writes a slot per tick.
+	// evidenceDelay is the response gap of the controller, or the stall of the log, from which the node writes a slot per tick.
 	evidenceDelay = 3 * cluster.HeartbeatInterval
 )
 
@@ -48,7 +48,7 @@ func (n *Node) needsEvidenceSlot() bool {
 	if stall := n.Engine.Log.GetStall(); stall > 0 {
 		return stall >= evidenceDelay && stall < 2*evidenceDelay
 	}
-	if n.cluster.GetControllerSilence() < evidenceDelay {
+	if n.cluster.GetControllerResponseGap() < evidenceDelay {
 		return n.evidence.requests.Load().GetNeedsSlot()
 	}
 	_, isSentinel := cluster.SearchByID(n.cluster.GetView().ListSentinels(), n.ID)
@@ -58,7 +58,7 @@ func (n *Node) needsEvidenceSlot() bool {
 // runIsolationReports tells a controller that cannot hear the node that no proxy uses it either.
 func (n *Node) runIsolationReports() {
 	for sequence := uint64(1); ctxtime.Sleep(n.ctx, peerTickInterval); sequence++ {
-		if n.cluster.GetControllerSilence() >= evidenceDelay && !n.sessions.HasProxy() {
+		if n.cluster.GetControllerResponseGap() >= evidenceDelay && !n.sessions.HasProxy() {
 			_ = n.cluster.WriteIsolationReport(n.ctx, &cluster.IsolationReport{Node: n.ID, Sequence: sequence}) // the next one replaces it
 		}
 	}

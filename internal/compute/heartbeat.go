@@ -28,7 +28,7 @@ const (
 	maxMissedReportCount = 40
 )
 
-var errEngineStuck = fmt.Errorf("the transaction engine has not answered for %d heartbeats", maxMissedReportCount)
+var errEngineStuck = fmt.Errorf("the transaction engine has not responded for %d heartbeats", maxMissedReportCount)
 
 func (n *Node) requestHeartbeat() { wakeup.Send(n.heartbeatNeeded) }
 
@@ -156,7 +156,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.DelayedNodes, heartbeat.UnreachableNodes = peers.delayed, peers.unreachable
 	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()
 	heartbeat.ProofSlot = n.evidence.proofSlot.Load()
-	heartbeat.AnsweredSlotEnd = log.GetAnsweredSlotEnd()
+	heartbeat.AcknowledgedSlotEnd = log.GetAcknowledgedSlotEnd()
 	heartbeat.Checkpoint = n.checkpoints.latest.Load()
 	heartbeat.HasProxy = n.sessions.HasProxy()
 	heartbeat.IsReady = n.isReady.Load()

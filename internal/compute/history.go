@@ -7,7 +7,7 @@ import (
 	"spate/internal/engine/wal"
 )
 
-// checkHistory fails if view shows that the log has advanced without this process. An idle node would learn that only at its next slot.
+// checkHistory fails if view shows that the log has advanced without this process. An idle node would observe that only at its next slot.
 func (n *Node) checkHistory(view *cluster.View) error {
 	node, durableSlot := view.GetNode(n.ID), n.GetDurableSlot()
 	if node == nil && view.IsFenced(n.ID) {

@@ -16,7 +16,7 @@ const (
 	maxRecoveredLookupSlots = 8
 )
 
-// lookUpRequests answers I11 for a fenced node, or from the node's own log. The proxy has then made sure that the requests have
+// lookUpRequests implements I11 for a fenced node, or from the node's own log. The proxy has then made sure that the requests have
 // finished, so all their records precede a proof that starts now.
 func (n *Node) lookUpRequests(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
 	if request.Node != n.ID {

@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// After delayedTickCount ticks, a ping has waited for a retransmission, and the spare connection has not answered either.
+	// After delayedTickCount ticks, a ping has waited for a retransmission, and the spare connection has not responded either.
 	delayedTickCount = 2
-	// unreachableTickCount ticks without an answer to a ping, or any other frame, make a peer unreachable.
+	// unreachableTickCount ticks without a response to a ping, or any other frame, make a peer unreachable.
 	unreachableTickCount = 4
 	// outageTickCount, the ticks before the ping and the polls of a lock wait stay within the 2 s of I12.
 	outageTickCount = 13
 	// After each redialTickCount ticks, a ping is repeated on new connections. After a cut, old ones wait for TCP's backoff.
 	redialTickCount = 15
-	// maxBacklogDuration is how long a connection may be silent while its peer answers on another.
+	// maxBacklogDuration is how long a connection may be unresponsive while its peer responds on another.
 	maxBacklogDuration = 10 * time.Second
 	// Pings open up to maxPingDialBurst connections of each pool at once, and then one per pingDialInterval. On busy machines
 	// all nodes are suspected in turn, and the handshakes of every pair would keep them busy. See journal/decisions/storage-overload.md.
@@ -34,12 +34,12 @@ type peerReport struct{ delayed, unreachable []uint64 }
 
 // ping is a test of the path to one peer.
 type ping struct {
-	silentTickCount int
+	unresponsiveTickCount int
 	// A ping first uses the connection of the transactions. It can wait there behind their messages, so a spare one follows.
-	isRunning, isRunningOnSpare, isAnswered atomic.Bool
+	isRunning, isRunningOnSpare, hasResponse atomic.Bool
 }
 
-// peerPinger pings the peers that leave calls unanswered and those that the controller suspects, each until it answers.
+// peerPinger pings the peers that leave calls without a response and those that the controller suspects, each until it responds.
 type peerPinger struct {
 	ctx             context.Context
 	pool, sparePool *rpc.Pool
@@ -56,7 +56,7 @@ func (n *Node) runPeerPings() {
 	for ctxtime.Sleep(n.ctx, peerTickInterval) {
 		view := n.cluster.GetView()
 		pinger.sparePool.Disconnect(func(peer rpc.Peer) bool { return view.IsFenced(peer.Node) })
-		maps.DeleteFunc(pings, func(_ uint64, p *ping) bool { return p.isAnswered.Load() })
+		maps.DeleteFunc(pings, func(_ uint64, p *ping) bool { return p.hasResponse.Load() })
 		for _, id := range n.evidence.requests.Load().GetSuspectNodes() {
 			peer, err := view.FindLivePeer(id)
 			if err == nil && pings[id] == nil && id != n.ID && (pinger.pool.FindConn(peer) != nil || pinger.suspectDials.Allow()) {
@@ -71,7 +71,7 @@ func (n *Node) runPeerPings() {
 		var delayed, unreachable, outages []uint64
 		for id, p := range pings {
 			if view.GetNode(id).IsRecovering() { // its outage lasts until its ranges have new owners
-				if p.silentTickCount++; p.silentTickCount > outageTickCount {
+				if p.unresponsiveTickCount++; p.unresponsiveTickCount > outageTickCount {
 					outages = append(outages, id)
 				}
 				continue
@@ -82,13 +82,13 @@ func (n *Node) runPeerPings() {
 				delete(pings, id)
 				continue
 			}
-			if p.silentTickCount >= delayedTickCount {
+			if p.unresponsiveTickCount >= delayedTickCount {
 				delayed = append(delayed, id)
 			}
-			if p.silentTickCount >= unreachableTickCount {
+			if p.unresponsiveTickCount >= unreachableTickCount {
 				unreachable = append(unreachable, id)
 			}
-			if p.silentTickCount >= outageTickCount {
+			if p.unresponsiveTickCount >= outageTickCount {
 				outages = append(outages, id)
 			}
 			pinger.advancePing(p, peer)
@@ -111,9 +111,9 @@ func (n *Node) listOwnSuspects() (suspects []uint64) {
 }
 
 func (g peerPinger) advancePing(p *ping, peer rpc.Peer) {
-	p.silentTickCount++
+	p.unresponsiveTickCount++
 	canDial := g.spareDials.Tokens() >= 1
-	if p.silentTickCount%redialTickCount == 0 && canDial {
+	if p.unresponsiveTickCount%redialTickCount == 0 && canDial {
 		for _, conn := range []*rpc.Conn{g.pool.FindConn(peer), g.sparePool.FindConn(peer)} {
 			if conn != nil {
 				conn.Close()
@@ -121,7 +121,7 @@ func (g peerPinger) advancePing(p *ping, peer rpc.Peer) {
 		}
 	}
 	g.startPing(p, peer, g.pool, &p.isRunning)
-	if p.silentTickCount > 1 && (canDial || g.sparePool.FindConn(peer) != nil) {
+	if p.unresponsiveTickCount > 1 && (canDial || g.sparePool.FindConn(peer) != nil) {
 		g.startPing(p, peer, g.sparePool, &p.isRunningOnSpare)
 	}
 }
@@ -140,9 +140,9 @@ func (g peerPinger) startPing(p *ping, peer rpc.Peer, pool *rpc.Pool, isRunning 
 		if isSpareDial && g.spareDials.Tokens() > 0 {
 			g.spareDials.Reserve()
 		}
-		p.isAnswered.Store(true)
+		p.hasResponse.Store(true)
 		if conn := g.pool.FindConn(peer); conn != nil && conn.HasReceivedWithin(maxBacklogDuration) {
-			conn.ResetSilence()
+			conn.ResetUnresponsiveCount()
 		}
 	}()
 }

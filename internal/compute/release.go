@@ -328,11 +328,11 @@ func (q *resultQueue) takeDurable(ctx context.Context) ([]txn.ReshapeResult, err
 }
 
 // deliverHandoffs sends the handoffs of durable results, in one request per target. Each reshape ends in the
-// background, once its targets have answered or handoffTimeout has passed.
+// background, once its targets have responded or handoffTimeout has passed.
 func (n *Node) deliverHandoffs(results []txn.ReshapeResult, reshapes map[uint64]*reshape) {
 	requests := map[uint64]*cluster.AcquireRequest{}
 	byOutput := map[uint64]*reshape{}
-	unansweredCounts := map[*reshape]int{}
+	pendingCounts := map[*reshape]int{}
 	var applied []*cluster.Intent
 	for _, result := range results {
 		current := reshapes[result.Intent.Id]
@@ -348,7 +348,7 @@ func (n *Node) deliverHandoffs(results []txn.ReshapeResult, reshapes map[uint64]
 			}
 			requests[owner].Handoffs = append(requests[owner].Handoffs, handoff)
 			byOutput[handoff.Range.Id] = current
-			unansweredCounts[current]++
+			pendingCounts[current]++
 		}
 	}
 	n.publishOutputs(applied)
@@ -357,7 +357,7 @@ func (n *Node) deliverHandoffs(results []txn.ReshapeResult, reshapes map[uint64]
 			close(reshapes[result.Intent.Id].done)
 		}
 	}
-	var mu sync.Mutex // guards unansweredCounts and the results of the reshapes
+	var mu sync.Mutex // guards pendingCounts and the results of the reshapes
 	for owner, request := range requests {
 		go func() {
 			ctx, cancel := context.WithTimeout(n.ctx, handoffTimeout)
@@ -370,8 +370,8 @@ func (n *Node) deliverHandoffs(results []txn.ReshapeResult, reshapes map[uint64]
 				if err == nil {
 					current.result.Acquired = append(current.result.Acquired, handoff.Range.Id)
 				}
-				unansweredCounts[current]--
-				if unansweredCounts[current] == 0 {
+				pendingCounts[current]--
+				if pendingCounts[current] == 0 {
 					close(current.done)
 				}
 			}

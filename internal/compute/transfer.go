@@ -16,7 +16,7 @@ import (
 	"spate/internal/rpc"
 )
 
-const maxPieceCount = 1024
+const maxSubrangeCount = 1024
 
 // transfers makes the node act on each intent and each grant at most once (I8).
 type transfers struct {
@@ -145,9 +145,9 @@ func (n *Node) handleSuggestSplit(ctx context.Context, request *cluster.SuggestS
 	descriptor := n.Engine.GetDescriptor(request.RangeId)
 	if descriptor == nil {
 		return nil, fmt.Errorf("node %d does not own range %d", n.ID, request.RangeId)
-	} else if request.PieceCount > maxPieceCount {
-		return nil, errors.New("piece_count is too large")
+	} else if request.SubrangeCount > maxSubrangeCount {
+		return nil, errors.New("subrange_count is too large")
 	}
-	routes, err := n.Engine.Files.SuggestSplit(ctx, descriptor, int(request.PieceCount))
+	routes, err := n.Engine.Files.SuggestSplit(ctx, descriptor, int(request.SubrangeCount))
 	return &cluster.Boundaries{Routes: routes}, err
 }

@@ -36,7 +36,7 @@ const (
 type targetShare struct {
 	descriptors    []*lsm.Descriptor
 	unflushedBytes int64
-	// isHot means that all descriptors are pieces of ranges that are split because of their load.
+	// isHot means that all descriptors are subranges of ranges that are split because of their load.
 	isHot bool
 }
 

@@ -636,7 +636,7 @@ type NodeStatus struct {
 	Instance string                 `protobuf:"bytes,4,opt,name=instance,proto3" json:"instance,omitempty"`
 	Pid      int64                  `protobuf:"varint,5,opt,name=pid,proto3" json:"pid,omitempty"`
 	Cores    float64                `protobuf:"fixed64,6,opt,name=cores,proto3" json:"cores,omitempty"`
-	// The node answers and has loaded the catalog.
+	// The node responds and has loaded the catalog.
 	IsReady        bool    `protobuf:"varint,7,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	PartitionCount uint32  `protobuf:"varint,8,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	Load           float64 `protobuf:"fixed64,9,opt,name=load,proto3" json:"load,omitempty"`
@@ -1316,11 +1316,11 @@ func (x *MoveRequest) GetNode() uint64 {
 	return 0
 }
 
-// SplitRequest splits a range into pieces of equal size, with pinned boundaries.
+// SplitRequest splits a range into subranges of equal size, with pinned boundaries.
 type SplitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	PieceCount    uint32                 `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	SubrangeCount uint32                 `protobuf:"varint,2,opt,name=subrange_count,json=subrangeCount,proto3" json:"subrange_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,9 +1362,9 @@ func (x *SplitRequest) GetRangeId() uint64 {
 	return 0
 }
 
-func (x *SplitRequest) GetPieceCount() uint32 {
+func (x *SplitRequest) GetSubrangeCount() uint32 {
 	if x != nil {
-		return x.PieceCount
+		return x.SubrangeCount
 	}
 	return 0
 }
@@ -1588,11 +1588,10 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\rhottest_share\x18\x06 \x01(\x01R\fhottestShare\">\n" +
 	"\vMoveRequest\x12\x1b\n" +
 	"\trange_ids\x18\x01 \x03(\x04R\brangeIds\x12\x12\n" +
-	"\x04node\x18\x02 \x01(\x04R\x04node\"J\n" +
+	"\x04node\x18\x02 \x01(\x04R\x04node\"P\n" +
 	"\fSplitRequest\x12\x19\n" +
-	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1f\n" +
-	"\vpiece_count\x18\x02 \x01(\rR\n" +
-	"pieceCount\")\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12%\n" +
+	"\x0esubrange_count\x18\x02 \x01(\rR\rsubrangeCount\")\n" +
 	"\fMergeRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\"-\n" +
 	"\fScaleRequest\x12\x1d\n" +

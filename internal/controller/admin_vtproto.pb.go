@@ -434,7 +434,7 @@ func (m *SplitRequest) CloneVT() *SplitRequest {
 	}
 	r := new(SplitRequest)
 	r.RangeId = m.RangeId
-	r.PieceCount = m.PieceCount
+	r.SubrangeCount = m.SubrangeCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1700,8 +1700,8 @@ func (m *SplitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PieceCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PieceCount))
+	if m.SubrangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubrangeCount))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2288,8 +2288,8 @@ func (m *SplitRequest) SizeVT() (n int) {
 	if m.RangeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeId))
 	}
-	if m.PieceCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PieceCount))
+	if m.SubrangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubrangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5565,9 +5565,9 @@ func (m *SplitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PieceCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SubrangeCount", wireType)
 			}
-			m.PieceCount = 0
+			m.SubrangeCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5577,7 +5577,7 @@ func (m *SplitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PieceCount |= uint32(b&0x7F) << shift
+				m.SubrangeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -19,8 +19,8 @@ const (
 	// Periodic plans are planIntervalRatio times their duration apart, which bounds their share of a core.
 	planIntervalRatio = 4
 	sizeSplitInterval = time.Second
-	// maxSizePieceCount bounds the pieces of one split by size.
-	maxSizePieceCount = 1024
+	// maxSizeSubrangeCount bounds the subranges of one split by size.
+	maxSizeSubrangeCount = 1024
 )
 
 // takeSnapshot admits nodes that lack the catalog only if no other is healthy. One of them must then own the catalog's range.
@@ -36,12 +36,12 @@ func (l *leader) takeSnapshot(state *cluster.State) *allocator.Snapshot {
 
 // addIntent records a reshape in the draft and in the load history.
 func (l *leader) addIntent(d *draft.Draft, reshape allocator.Reshape) error {
-	intent, err := d.AddIntent(reshape.Inputs, reshape.Pieces)
+	intent, err := d.AddIntent(reshape.Inputs, reshape.Subranges)
 	if err != nil {
 		return err
 	}
 	if reshape.Reason == allocator.ReasonBurst {
-		// The source drains and the targets load their pieces during the update, which saves a storage round.
+		// The source drains and the targets load their subranges during the update, which saves a storage round.
 		source, request := d.GetNode(intent.Source), &cluster.ReshapeRequest{Intent: intent}
 		l.background.Go(func() { _ = l.callNode(l.ctx, source, cluster.MethodAnnounce, request, nil) })
 	}
@@ -110,15 +110,15 @@ func (l *leader) runSizeSplitter() {
 		group.SetLimit(handoffConcurrency)
 		ranges := l.takeSnapshot(view.State).Ranges
 		for index := range ranges {
-			candidate, pieceCount := &ranges[index], int64(1)
+			candidate, subrangeCount := &ranges[index], int64(1)
 			if maxBytes := l.Policy.MaxPartitionBytes; candidate.SizeBytes > maxBytes {
-				pieceCount = candidate.SizeBytes/(maxBytes*3/4+1) + 1
+				subrangeCount = candidate.SizeBytes/(maxBytes*3/4+1) + 1
 			}
-			if candidate.IsBusy || candidate.IsIndivisible || pieceCount == 1 && !allocator.SpansGroups(candidate.Span()) {
+			if candidate.IsBusy || candidate.IsIndivisible || subrangeCount == 1 && !allocator.SpansGroups(candidate.Span()) {
 				continue
 			}
 			group.Go(func() error {
-				l.splitBySize(view, allocator.SizeSplit{Range: candidate, PieceCount: int(pieceCount)})
+				l.splitBySize(view, allocator.SizeSplit{Range: candidate, SubrangeCount: int(subrangeCount)})
 				return nil
 			})
 		}
@@ -128,11 +128,11 @@ func (l *leader) runSizeSplitter() {
 
 // splitBySize splits current in place. After a failure, the next round tries again.
 func (l *leader) splitBySize(view *cluster.View, split allocator.SizeSplit) {
-	current, pieceCount := split.Range.Range, uint32(min(split.PieceCount, maxSizePieceCount))
+	current, subrangeCount := split.Range.Range, uint32(min(split.SubrangeCount, maxSizeSubrangeCount))
 	ctx, cancel := context.WithTimeout(l.ctx, storageTimeout)
 	defer cancel()
-	routes, err := l.suggestBoundaries(ctx, view, current, pieceCount)
-	if pieceCount == 1 { // the shards of a small group stay together
+	routes, err := l.suggestBoundaries(ctx, view, current, subrangeCount)
+	if subrangeCount == 1 { // the shards of a small group stay together
 		for index, route := range routes {
 			routes[index] = keys.AppendGroup(nil, keys.GetGroup(route))
 		}
@@ -146,16 +146,16 @@ func (l *leader) splitBySize(view *cluster.View, split allocator.SizeSplit) {
 		l.tracker.RecordIndivisible(time.Now(), split)
 		return
 	}
-	reshape := allocator.Reshape{Inputs: []*cluster.Range{current}, Pieces: []draft.Piece{{Owner: current.Owner}}, Reason: allocator.ReasonSize}
+	reshape := allocator.Reshape{Inputs: []*cluster.Range{current}, Subranges: []draft.Subrange{{Owner: current.Owner}}, Reason: allocator.ReasonSize}
 	for _, route := range routes {
-		reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: route, Owner: current.Owner})
+		reshape.Subranges = append(reshape.Subranges, draft.Subrange{Start: route, Owner: current.Owner})
 	}
 	l.applyPlan([]allocator.Reshape{reshape})
 }
 
 // suggestBoundaries returns ascending routes inside current.
-func (l *leader) suggestBoundaries(ctx context.Context, view *cluster.View, current *cluster.Range, pieceCount uint32) ([][]byte, error) {
-	request, response := &cluster.SuggestSplitRequest{RangeId: current.Id, PieceCount: pieceCount}, &cluster.Boundaries{}
+func (l *leader) suggestBoundaries(ctx context.Context, view *cluster.View, current *cluster.Range, subrangeCount uint32) ([][]byte, error) {
+	request, response := &cluster.SuggestSplitRequest{RangeId: current.Id, SubrangeCount: subrangeCount}, &cluster.Boundaries{}
 	if err := l.callNode(ctx, view.GetNode(current.Owner), cluster.MethodSuggestSplit, request, response); err != nil {
 		return nil, err
 	}

@@ -52,9 +52,9 @@ func (c *Client) MovePartitions(ctx context.Context, rangeIDs []uint64, node uin
 	return c.cluster.CallController(ctx, methodMove, &MoveRequest{RangeIds: rangeIDs, Node: node}, nil)
 }
 
-// SplitPartition divides a range into at most pieceCount pieces of equal size, with pinned boundaries.
-func (c *Client) SplitPartition(ctx context.Context, rangeID uint64, pieceCount uint32) error {
-	return c.cluster.CallController(ctx, methodSplitEvenly, &SplitRequest{RangeId: rangeID, PieceCount: pieceCount}, nil)
+// SplitPartition divides a range into at most subrangeCount subranges of equal size, with pinned boundaries.
+func (c *Client) SplitPartition(ctx context.Context, rangeID uint64, subrangeCount uint32) error {
+	return c.cluster.CallController(ctx, methodSplitEvenly, &SplitRequest{RangeId: rangeID, SubrangeCount: subrangeCount}, nil)
 }
 
 // SplitAt makes each route a pinned boundary.

@@ -28,8 +28,8 @@ func (l *leader) updateUntilDone(ctx context.Context, step func(*draft.Draft) er
 }
 
 // startReshape returns draft.ErrBusy unless the reshape is invalid.
-func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, pieces ...draft.Piece) error {
-	if err := l.addIntent(d, allocator.Reshape{Inputs: inputs, Pieces: pieces, Reason: allocator.ReasonManual}); err != nil {
+func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, subranges ...draft.Subrange) error {
+	if err := l.addIntent(d, allocator.Reshape{Inputs: inputs, Subranges: subranges, Reason: allocator.ReasonManual}); err != nil {
 		return err
 	}
 	return draft.ErrBusy
@@ -70,11 +70,11 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 				if snapshot == nil {
 					snapshot = l.takeSnapshot(d.State)
 				}
-				pieces := make([]draft.Piece, count+1)
-				for position, owner := range snapshot.SpreadChildren(current.Owner, len(pieces)) {
-					pieces[position] = draft.Piece{Start: remaining[max(0, position-1)], Owner: owner, IsPinned: true}
+				subranges := make([]draft.Subrange, count+1)
+				for position, owner := range snapshot.SpreadChildren(current.Owner, len(subranges)) {
+					subranges[position] = draft.Subrange{Start: remaining[max(0, position-1)], Owner: owner, IsPinned: true}
 				}
-				if err = l.startReshape(d, []*cluster.Range{current}, pieces...); !errors.Is(err, draft.ErrBusy) {
+				if err = l.startReshape(d, []*cluster.Range{current}, subranges...); !errors.Is(err, draft.ErrBusy) {
 					return err
 				}
 			}
@@ -85,8 +85,8 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 }
 
 func (l *leader) splitEvenly(ctx context.Context, request *SplitRequest) error {
-	if request.PieceCount < 2 || request.PieceCount > maxSizePieceCount {
-		return fmt.Errorf("piece count is %d, but must be between 2 and %d", request.PieceCount, maxSizePieceCount)
+	if request.SubrangeCount < 2 || request.SubrangeCount > maxSizeSubrangeCount {
+		return fmt.Errorf("subrange count is %d, but must be between 2 and %d", request.SubrangeCount, maxSizeSubrangeCount)
 	}
 	var current *cluster.Range
 	err := l.updateUntilDone(ctx, func(d *draft.Draft) error {
@@ -100,7 +100,7 @@ func (l *leader) splitEvenly(ctx context.Context, request *SplitRequest) error {
 	if err != nil {
 		return err
 	}
-	routes, err := l.suggestBoundaries(ctx, l.client.GetView(), current, request.PieceCount)
+	routes, err := l.suggestBoundaries(ctx, l.client.GetView(), current, request.SubrangeCount)
 	if err != nil {
 		return fmt.Errorf("ask node %d for boundaries: %w", current.Owner, err)
 	} else if len(routes) == 0 {
@@ -135,7 +135,7 @@ func (l *leader) moveRange(ctx context.Context, request *MoveRequest) error {
 		remainingIDs = nil
 		for _, current := range unmoved {
 			remainingIDs = append(remainingIDs, current.Id)
-			err := l.startReshape(d, []*cluster.Range{current}, draft.Piece{Owner: request.Node})
+			err := l.startReshape(d, []*cluster.Range{current}, draft.Subrange{Owner: request.Node})
 			if !errors.Is(err, draft.ErrBusy) {
 				return err
 			}
@@ -164,10 +164,10 @@ func (l *leader) mergeRanges(ctx context.Context, request *MergeRequest) error {
 		if d.IsBusy(inputs[0]) {
 			return draft.ErrBusy
 		}
-		piece := draft.Piece{Owner: inputs[0].Owner}
-		if inputs[1].Owner != piece.Owner {
+		subrange := draft.Subrange{Owner: inputs[0].Owner}
+		if inputs[1].Owner != subrange.Owner {
 			inputs = inputs[1:]
 		}
-		return l.startReshape(d, inputs, piece)
+		return l.startReshape(d, inputs, subrange)
 	})
 }

@@ -50,7 +50,7 @@ type Config struct {
 	// be nil. Run closes it. WitnessAddress defaults to its address.
 	WitnessListener net.Listener
 	WitnessAddress  string
-	// WitnessTimeout, if not 0, is the time after which silent witnesses count as exited. That restores failover
+	// WitnessTimeout, if not 0, is the time after which unresponsive witnesses count as exited. That restores failover
 	// after both controllers and a compute node have become unreachable together. It is off because it trusts the clocks: a
 	// read can be stale if those three were only paused. Set it for one start, when they are known to be gone. See
 	// journal/decisions/witness-reads.md.

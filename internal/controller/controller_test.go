@@ -71,7 +71,7 @@ func TestInvalidRequestsGetErrors(t *testing.T) {
 			"unknown range":     c.admin.MovePartition(c.ctx, 1<<40, 1),
 			"unknown node":      c.admin.MovePartition(c.ctx, last, 99),
 			"last of its group": c.admin.MergePartition(c.ctx, last),
-			"one piece":         c.admin.SplitPartition(c.ctx, last, 1),
+			"one subrange":      c.admin.SplitPartition(c.ctx, last, 1),
 			"short route":       c.admin.SplitAt(c.ctx, []byte{1}),
 			"route at the end":  c.admin.SplitAt(c.ctx, keys.AllRoutes().End),
 			"above the maximum": c.admin.Scale(c.ctx, 9),

@@ -21,7 +21,7 @@ const (
 	sealingPause    = 100 * time.Millisecond
 )
 
-// drainer retires the nodes that leave. It never calls the provisioner, which may not answer.
+// drainer retires the nodes that leave. It never calls the provisioner, which may not respond.
 type drainer struct {
 	*leader
 	// drainedAt holds the time since which each draining node has had no range.

@@ -21,7 +21,7 @@ type loadReport struct {
 	heartbeat  *cluster.Heartbeat
 }
 
-// handleHeartbeat answers without the balancer's lock, which a snapshot of a large cluster holds for long.
+// handleHeartbeat responds without the balancer's lock, which a snapshot of a large cluster holds for long.
 func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbeat) {
 	view, now := l.client.GetView(), time.Now()
 	node := view.GetNode(heartbeat.Node)
@@ -33,7 +33,7 @@ func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbe
 		return
 	}
 	response := l.monitor.observeHeartbeat(now, request.Conn, heartbeat)
-	if !response.NeedsSlot && l.getStorageStall() >= storageTimeout { // proxies learn of an outage from the sentinels' writes
+	if !response.NeedsSlot && l.getStorageStall() >= storageTimeout { // proxies observe an outage from the sentinels' writes
 		_, response.NeedsSlot = cluster.SearchByID(view.ListSentinels(), node.Id)
 	}
 	request.Reply(response)

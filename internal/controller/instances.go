@@ -46,7 +46,7 @@ type instance struct {
 	stopAt time.Time
 }
 
-// instanceSet matches the provisioner's instances with the nodes of the cluster state. It learns
+// instanceSet matches the provisioner's instances with the nodes of the cluster state. It gets
 // everything from those two, so it also manages the instances that an earlier controller started.
 type instanceSet struct {
 	*leader

@@ -101,7 +101,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 	l.sealStore = newSealStore(p.Store)
 	l.confirmedAt.Store(&start)
 	l.usage.resetWindow()
-	l.monitor.inheritSilences(view, polls.stop())
+	l.monitor.inheritHeartbeatGaps(view, polls.stop())
 	l.startLogSearches(view)
 	listener, handlers := p.listener.open(ctx), l.newHandlers()
 	scaler := newScaler(l, rand.New(rand.NewPCG(p.random.Uint64(), 0)))

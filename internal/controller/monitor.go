@@ -75,10 +75,10 @@ func newMonitor(now time.Time, view *cluster.View) *monitor {
 	}
 }
 
-func (m *monitor) inheritSilences(view *cluster.View, observer *liveness.Observer) {
+func (m *monitor) inheritHeartbeatGaps(view *cluster.View, observer *liveness.Observer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for id, durableSlot := range m.detector.InheritSilences(time.Now(), view, observer) {
+	for id, durableSlot := range m.detector.InheritHeartbeatGaps(time.Now(), view, observer) {
 		m.getNode(time.Now(), id).durableSlot = durableSlot
 	}
 }

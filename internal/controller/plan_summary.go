@@ -29,7 +29,7 @@ func (t transferTotals) addRange(node uint64, load float64) {
 // planSummary describes the recorded intents of a plan.
 type planSummary struct {
 	intentCounts     map[allocator.Reason]int
-	pieceCount       int
+	subrangeCount    int
 	movedLoad        float64
 	sources, targets transferTotals
 }
@@ -38,13 +38,13 @@ func summarizePlan(reshapes []allocator.Reshape) planSummary {
 	summary := planSummary{intentCounts: map[allocator.Reason]int{}, sources: transferTotals{}, targets: transferTotals{}}
 	for _, reshape := range reshapes {
 		summary.intentCounts[reshape.Reason]++
-		summary.pieceCount += len(reshape.Pieces)
-		for index, piece := range reshape.Pieces {
-			if source := reshape.Inputs[0].Owner; piece.Owner != source {
+		summary.subrangeCount += len(reshape.Subranges)
+		for index, subrange := range reshape.Subranges {
+			if source := reshape.Inputs[0].Owner; subrange.Owner != source {
 				load := reshape.Load * reshape.GetShare(index)
 				summary.movedLoad += load
 				summary.sources.addRange(source, load)
-				summary.targets.addRange(piece.Owner, load)
+				summary.targets.addRange(subrange.Owner, load)
 			}
 		}
 	}
@@ -53,7 +53,7 @@ func summarizePlan(reshapes []allocator.Reshape) planSummary {
 
 func (l *leader) logPlan(reshapes []allocator.Reshape) {
 	summary := summarizePlan(reshapes)
-	l.Logger.Info("rebalancing", "intents", summary.intentCounts, "pieces", summary.pieceCount, "moved_cores", fmt.Sprintf("%.2f", summary.movedLoad),
+	l.Logger.Info("rebalancing", "intents", summary.intentCounts, "subranges", summary.subrangeCount, "moved_cores", fmt.Sprintf("%.2f", summary.movedLoad),
 		"sources", l.formatTransfers(summary.sources), "targets", l.formatTransfers(summary.targets))
 }
 

@@ -44,7 +44,7 @@ func (n *nodePolls) runNodePolls(ctx context.Context, p *process, node *cluster.
 	for ; ctx.Err() == nil && !p.client.GetView().IsFenced(node.Id); ctxtime.Sleep(ctx, liveness.PollInterval) {
 		if durableSlot, err := p.pollNode(ctx, node); err == nil {
 			n.mu.Lock()
-			n.observer.ObserveAnswer(time.Now(), node.Id, durableSlot)
+			n.observer.ObserveResponse(time.Now(), node.Id, durableSlot)
 			n.mu.Unlock()
 		}
 	}

@@ -24,11 +24,11 @@ const (
 func (l *leader) pingNode(view *cluster.View, key taskKey) error {
 	for node := view.GetNode(key.id); node.IsLive() && l.ctx.Err() == nil; node = l.client.GetView().GetNode(key.id) {
 		_, err := l.pollNode(l.ctx, node)
-		isAnswered := err == nil
+		hasResponse := err == nil
 		if !l.client.GetView().IsFenced(node.Id) {
-			l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObservePing(time.Now(), node.Id, isAnswered) })
+			l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObservePing(time.Now(), node.Id, hasResponse) })
 		}
-		if isAnswered {
+		if hasResponse {
 			ctxtime.Sleep(l.ctx, pingInterval)
 		} else {
 			ctxtime.Sleep(l.ctx, retryDelay)
@@ -65,7 +65,7 @@ func (l *leader) probeLog(probe liveness.Probe) {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, liveness.ProbeTimeout)
 	defer cancel()
-	result := liveness.NoAnswer
+	result := liveness.NoResponse
 	for _, slot := range probe.Slots {
 		err := wal.FindSlot(ctx, l.Store, probe.Node, slot)
 		switch {
@@ -74,7 +74,7 @@ func (l *leader) probeLog(probe liveness.Probe) {
 		case errors.Is(err, objstore.ErrNotFound):
 			result = liveness.SlotAbsent
 		default:
-			result = liveness.NoAnswer
+			result = liveness.NoResponse
 		}
 	}
 	l.monitor.updateDetector(func(detector *liveness.Detector) { detector.ObserveProbe(time.Now(), probe, result) })
@@ -94,15 +94,15 @@ func (l *leader) probeEntries(node, slot uint64) {
 	for _, name := range names {
 		l.background.Go(func() { results <- l.probeEntry(name) })
 	}
-	answerCount := 0
-	for index := 0; index < len(names) && answerCount < objstore.QuorumSize; index++ {
+	responseCount := 0
+	for index := 0; index < len(names) && responseCount < objstore.QuorumSize; index++ {
 		if !objstore.IsTransient(<-results) {
-			answerCount++
+			responseCount++
 		}
 	}
 	l.monitor.updateDetector(func(detector *liveness.Detector) {
 		detector.ObserveEntryLatency(time.Now(), node, time.Since(start))
-		if answerCount < objstore.QuorumSize {
+		if responseCount < objstore.QuorumSize {
 			detector.ObserveEntryOutage(time.Now(), node)
 		}
 	})

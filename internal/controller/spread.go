@@ -21,7 +21,7 @@ const (
 	maxSpreadPrefixBytes = 256
 )
 
-// checkSpreadPrefixes refuses nested prefixes, whose pieces could be moved back and forth.
+// checkSpreadPrefixes refuses nested prefixes, whose subranges could be moved back and forth.
 func checkSpreadPrefixes(floors []*cluster.NodeFloor) error {
 	var prefixes [][]byte
 	for _, floor := range floors {
@@ -95,9 +95,11 @@ func (l *leader) advanceSpread(view *cluster.View, step allocator.SpreadStep) {
 			return nil
 		})
 	}
-	for _, piece := range step.Pieces {
+	for _, subrange := range step.Subranges {
 		if step.IsComplete {
-			group.Go(func() error { return l.callNode(ctx, view.GetNode(piece.Owner), cluster.MethodPreload, piece, nil) })
+			group.Go(func() error {
+				return l.callNode(ctx, view.GetNode(subrange.Owner), cluster.MethodPreload, subrange, nil)
+			})
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -23,7 +23,7 @@ import (
 const (
 	// A standby takes over when the active controller has refused connections for refusedTakeoverTimeout.
 	refusedTakeoverTimeout = 150 * time.Millisecond
-	// challengeDelay is the silence of the active controller after which a standby writes a challenge.
+	// challengeDelay is the response gap of the active controller after which a standby writes a challenge.
 	challengeDelay = cluster.WatchInterval + 100*time.Millisecond
 	// A controller has minResponseTimeout to delete the challenge of a standby whose heartbeats have just stopped, and
 	// initialResponseTimeout for that of an unknown one.
@@ -43,7 +43,7 @@ type standby struct {
 	activeStallNanos atomic.Int64
 
 	mu sync.Mutex
-	// responseTimeout applies until a controller answers after timeoutSetAt.
+	// responseTimeout applies until a controller responds after timeoutSetAt.
 	responseTimeout time.Duration
 	timeoutSetAt    time.Time
 }
@@ -55,13 +55,13 @@ func newStandby(p *process) *standby {
 func (s *standby) getResponseTimeout() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.timeoutSetAt) > s.client.GetControllerSilence() {
+	if time.Since(s.timeoutSetAt) > s.client.GetControllerResponseGap() {
 		return minResponseTimeout
 	}
 	return s.responseTimeout
 }
 
-// setResponseTimeout records that another controller may work although it does not answer this one.
+// setResponseTimeout records that another controller may work although it does not respond to this one.
 func (s *standby) setResponseTimeout(timeout time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -79,7 +79,7 @@ func (s *standby) waitForTakeover(ctx context.Context) (term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { s.client.Run(ctx) })
-	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForSilence, s.waitForSilenceAtNodes, s.waitForIsolation, s.waitForStorageAdvantage}
+	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForResponseTimeout, s.waitForResponseTimeoutAtNodes, s.waitForIsolation, s.waitForStorageAdvantage}
 	terms := make(chan uint64, len(waits))
 	for _, wait := range waits {
 		background.Go(func() { terms <- wait(ctx) })
@@ -107,20 +107,20 @@ func (s *standby) waitForRefusal(ctx context.Context) (term uint64) {
 	}
 }
 
-// waitForSilence returns a term whose controller answers neither this standby nor its challenge.
-func (s *standby) waitForSilence(ctx context.Context) (term uint64) {
+// waitForResponseTimeout returns a term whose controller responds to neither this standby nor its challenge.
+func (s *standby) waitForResponseTimeout(ctx context.Context) (term uint64) {
 	watchedSince := time.Now()
 	for ctxtime.Sleep(ctx, tickInterval) {
 		if current := s.client.GetView().Term; current != term {
 			term, watchedSince = current, time.Now()
 		}
-		if min(s.client.GetControllerSilence(), time.Since(watchedSince)) < challengeDelay {
+		if min(s.client.GetControllerResponseGap(), time.Since(watchedSince)) < challengeDelay {
 			continue
 		}
 		start, timeout := time.Now(), s.getResponseTimeout()
 		if s.challengeController(ctx, timeout) {
 			s.setResponseTimeout(minContestedTimeout)
-		} else if s.client.GetControllerSilence() >= time.Since(start) && s.client.GetView().Term == term {
+		} else if s.client.GetControllerResponseGap() >= time.Since(start) && s.client.GetView().Term == term {
 			break
 		}
 	}
@@ -148,9 +148,9 @@ func (s *standby) challengeController(ctx context.Context, timeout time.Duration
 	return isDeleted
 }
 
-// waitForSilenceAtNodes returns a term whose controller answers neither this standby nor most nodes. Such a controller would not
+// waitForResponseTimeoutAtNodes returns a term whose controller responds to neither this standby nor most nodes. Such a controller would not
 // delete a challenge, so a standby that has long been cut off from it need not wait for its longer timeout.
-func (s *standby) waitForSilenceAtNodes(ctx context.Context) (term uint64) {
+func (s *standby) waitForResponseTimeoutAtNodes(ctx context.Context) (term uint64) {
 	watchedSince := time.Now()
 	for ctxtime.Sleep(ctx, cluster.HeartbeatInterval) {
 		view := s.client.GetView()
@@ -159,13 +159,13 @@ func (s *standby) waitForSilenceAtNodes(ctx context.Context) (term uint64) {
 		}
 		// The nodes get as long to find the controller of a new term as it gets to delete a challenge.
 		timeout := s.getResponseTimeout()
-		if timeout < minContestedTimeout || min(s.client.GetControllerSilence(), time.Since(watchedSince)) < timeout {
+		if timeout < minContestedTimeout || min(s.client.GetControllerResponseGap(), time.Since(watchedSince)) < timeout {
 			continue
 		}
 		hasLostController := func(ctx context.Context, node *cluster.Node) bool {
 			response := &cluster.WatchResponse{}
 			err := s.pool.Call(ctx, node.GetPeer(), cluster.MethodGetState, &cluster.WatchRequest{Version: math.MaxUint64}, response)
-			return err == nil && time.Duration(response.ControllerSilenceNanos) >= challengeDelay+minResponseTimeout
+			return err == nil && time.Duration(response.ControllerResponseGapNanos) >= challengeDelay+minResponseTimeout
 		}
 		liveNodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(node *cluster.Node) bool { return !node.IsLive() })
 		if holdsForMostNodes(ctx, view.ListSentinels(), hasLostController) && holdsForMostNodes(ctx, liveNodes, hasLostController) &&

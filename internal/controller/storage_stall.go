@@ -31,7 +31,7 @@ func (l *leader) getStorageStall() time.Duration {
 	return stall
 }
 
-// waitForStallInIsolation returns once the controller has lost both storage and most nodes. It cannot learn of a successor then.
+// waitForStallInIsolation returns once the controller has lost both storage and most nodes. It cannot observe a successor then.
 func (l *leader) waitForStallInIsolation() error {
 	for isIsolated := false; !isIsolated || l.getStorageStall() < storageTimeout; {
 		if !ctxtime.Sleep(l.ctx, termCheckInterval) {
@@ -39,7 +39,7 @@ func (l *leader) waitForStallInIsolation() error {
 		}
 		l.monitor.updateDetector(func(detector *liveness.Detector) { isIsolated = detector.IsIsolated() })
 	}
-	return fmt.Errorf("most nodes are silent, and storage has not answered for %v", storageTimeout)
+	return fmt.Errorf("most nodes are unresponsive, and storage has not responded for %v", storageTimeout)
 }
 
 // waitForStorageAdvantage returns a term whose controller cannot use storage, while this standby can.
@@ -59,9 +59,9 @@ func (s *standby) waitForStorageAdvantage(ctx context.Context) (term uint64) {
 	return term
 }
 
-// getActiveStall returns the last storage stall that the active controller reported, or 0 if it has been silent since.
+// getActiveStall returns the last storage stall that the active controller reported, or 0 if it has been unresponsive since.
 func (s *standby) getActiveStall() time.Duration {
-	if s.client.GetControllerSilence() >= challengeDelay {
+	if s.client.GetControllerResponseGap() >= challengeDelay {
 		return 0
 	}
 	return time.Duration(s.activeStallNanos.Load())

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// usageRetention is how long a silent process can return without its totals being counted again.
+	// usageRetention is how long an unresponsive process can return without its totals being counted again.
 	usageRetention = time.Hour
 	// latencyWindowPoints is the number of load points over which latency quantiles are taken.
 	latencyWindowPoints = 5

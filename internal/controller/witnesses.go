@@ -16,7 +16,7 @@ import (
 
 const (
 	witnessInterval = 100 * time.Millisecond
-	// standbyWitnessTimeout is the silence after which a standby leaves the witness set.
+	// standbyWitnessTimeout is the response gap after which a standby leaves the witness set.
 	standbyWitnessTimeout = 6 * cluster.ProxyHeartbeatInterval
 	// revocationWarningDelay is how long a revocation takes before it is logged.
 	revocationWarningDelay = 5 * time.Second
@@ -62,7 +62,7 @@ func (p *process) getHost() witness.Host {
 	return witness.Host{Network: p.Network, Name: p.HostName, ListenAddress: p.Listener.Addr().String()}
 }
 
-// runWitness answers checks until ctx ends, and then records the witness's exit.
+// runWitness responds to checks until ctx ends, and then records the witness's exit.
 func (p *process) runWitness(ctx context.Context) {
 	p.witness.Serve(ctx, p.WitnessListener)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), exitRecordTimeout)
@@ -110,7 +110,7 @@ func (l *leader) removeForeignWitnesses(view *cluster.View, electedBefore time.T
 		defer time.AfterFunc(l.WitnessTimeout, cancel).Stop()
 	}
 	defer time.AfterFunc(revocationWarningDelay, func() {
-		l.Logger.Error("failovers wait until one of the previous controllers, or every compute node, answers, "+
+		l.Logger.Error("failovers wait until one of the previous controllers, or every compute node, responds, "+
 			"or a controller, agent or compute node on its machine confirms that it has exited; "+
 			"if their machines are permanently lost, restart this controller once with --witness-timeout", "witnesses", view.Witnesses.Members)
 	}).Stop()

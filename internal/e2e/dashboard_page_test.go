@@ -42,8 +42,8 @@ func TestDashboardShowsNoOutdatedFigureAsCurrent(t *testing.T) {
 	assert.Contains(t, page, `<td data-label="Partitions" class="number">2</td>`, "a phone shows each label beside a node's own value")
 
 	overview.UnixMilliseconds, overview.Partitions = 110_000, nil
-	page = renderReports(t, overview, admin.Activity{SilentNodes: []uint64{2}})
-	for _, expected := range []string{">p99 –<", `<div id="owners"><p class="note">Unknown`, "No answer from nodes 2"} {
+	page = renderReports(t, overview, admin.Activity{UnresponsiveNodes: []uint64{2}})
+	for _, expected := range []string{">p99 –<", `<div id="owners"><p class="note">Unknown`, "No response from nodes 2"} {
 		assert.Contains(t, page, expected)
 	}
 }

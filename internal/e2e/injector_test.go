@@ -240,7 +240,7 @@ func (i *injector) split(ctx context.Context, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	return i.admin.Run(ctx, "split", admin.Command{Partition: partition.ID, PieceCount: 2})
+	return i.admin.Run(ctx, "split", admin.Command{Partition: partition.ID, SubrangeCount: 2})
 }
 
 func (i *injector) merge(ctx context.Context, random *rand.Rand) error {

@@ -25,7 +25,7 @@ import (
 	"spate/internal/check"
 )
 
-// probeTimeout exceeds the 30 s after which the proxy answers 40003.
+// probeTimeout exceeds the 30 s after which the proxy responds with 40003.
 const probeTimeout = 60 * time.Second
 
 // Statements of a probe, whose parameters are a show and an ID. The last two also use the partition of show 1.

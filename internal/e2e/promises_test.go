@@ -159,7 +159,7 @@ func TestNothingIsAcknowledgedWithoutStorage(t *testing.T) {
 		probes.stop()
 	})
 	t.Logf("\n%s", probes.formatResults())
-	assert.True(t, readAt.IsZero() || readAt.After(resumedAt), "a read was answered without storage")
+	assert.True(t, readAt.IsZero() || readAt.After(resumedAt), "a read was served without storage")
 	for _, attempt := range probes.listProbes() {
 		assert.False(t, attempt.err == nil && attempt.start.After(pausedAt) && attempt.end.Before(resumedAt), "probe %d was acknowledged without storage", attempt.id)
 	}

@@ -130,7 +130,7 @@ func TestManualUpgradesDevCluster(t *testing.T) {
 	require.NoDirExists(t, string(dev.GetGenerationDirectory(c.Directory, "")))
 	require.Zero(t, c.Stop())
 	_, err = c.TryRun("upgrade", "--timeout", "1s")
-	require.ErrorContains(t, err, "does not answer")
+	require.ErrorContains(t, err, "does not respond")
 }
 
 func TestDevClusterCompletesInterruptedSwitchAtItsNextStart(t *testing.T) {

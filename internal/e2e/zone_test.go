@@ -16,8 +16,8 @@ import (
 	"spate/internal/ops/admin"
 )
 
-// TestSaleSurvivesSilentZone pauses a storage node, two compute nodes and the active controller together, and resumes them.
-func TestSaleSurvivesSilentZone(t *testing.T) {
+// TestSaleSurvivesUnresponsiveZone pauses a storage node, two compute nodes and the active controller together, and resumes them.
+func TestSaleSurvivesUnresponsiveZone(t *testing.T) {
 	t.Parallel()
 	const nodeCount, zoneNodeCount = 6, 2
 	c := StartCluster(t, "--zone", "a,b,c", "--min-nodes", "6", "--max-nodes", "6", "--node-cores", "1")

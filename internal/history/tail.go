@@ -13,7 +13,7 @@ import (
 
 const (
 	methodReadTail rpc.Method = 208 // TailRequest, Tail
-	// tailTimeout is when a follower reads the log of a silent node from storage instead.
+	// tailTimeout is when a follower reads the log of an unresponsive node from storage instead.
 	tailTimeout = time.Second
 )
 
@@ -29,7 +29,7 @@ func RegisterLog(handlers *rpc.Handlers, log *wal.Log, clock *hlc.Clock) {
 	})
 }
 
-// readLive makes node write a slot above timestamp, and reads up to that. If node does not answer, it reads what storage has.
+// readLive makes node write a slot above timestamp, and reads up to that. If node does not respond, it reads what storage has.
 func (r *logReader) readLive(ctx context.Context, pool *rpc.Pool, node *cluster.Node, timestamp hlc.Timestamp) error {
 	callCtx, cancel := context.WithTimeout(ctx, tailTimeout)
 	defer cancel()

@@ -13,12 +13,12 @@ var (
 	ErrLockUnavailable = errors.New("lock is not available")
 	// ErrUnknownSnapshot reports an imported snapshot that no transaction can have exported.
 	ErrUnknownSnapshot = errors.New("the snapshot does not exist")
-	// ErrInDoubt reports that this node cannot learn the outcome of a commit, because it is fenced or
+	// ErrInDoubt reports that this node cannot determine the outcome of a commit, because it is fenced or
 	// stopping. The outcome must be looked up; the transaction must never be rerun blindly.
 	ErrInDoubt = errors.New("transaction outcome is unknown")
 	// ErrDeferred reports that Commit or Confirm has succeeded except for a wait, whose result NotifyDeferred delivers.
 	ErrDeferred = errors.New("the wait for storage is deferred")
-	// ErrVoteTimeout is an ErrInDoubt of a node that keeps running, so a lookup would learn nothing more.
+	// ErrVoteTimeout is an ErrInDoubt of a node that keeps running, so a lookup would find nothing more.
 	ErrVoteTimeout = fmt.Errorf("%w: a participant has neither voted nor been recovered", ErrInDoubt)
 )
 

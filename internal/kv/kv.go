@@ -27,7 +27,7 @@ type DB interface {
 	// with priority, which this DB coordinates, until stop is called.
 	DeclareWaiters(priority uint64, keys [][]byte) (stop func())
 
-	// RegisterProcedure makes this node answer CallOwner for the keys of index.
+	// RegisterProcedure makes this node respond to CallOwner for the keys of index.
 	RegisterProcedure(index keys.IndexID, procedure Procedure)
 	// CallOwner runs the Procedure of the index of key on the presumed owner of key, where it can change a contended row
 	// without a round trip under its lock. After an error the procedure may or may not have run.
@@ -189,10 +189,10 @@ type ReadOptions struct {
 	// InheritsLock makes a Shared or Exclusive Get take, ahead of all waiters, the lock that the transaction's parent or child has taken
 	// with one Get in that mode, and under which it has used no row.
 	InheritsLock bool
-	// GuardsKeys makes a Shared Get conflict only with writes of Columns, and with an Exclusive
+	// LocksKeys makes a Shared Get conflict only with writes of Columns, and with an Exclusive
 	// Get that has it too.
-	GuardsKeys bool
-	// UnlockedColumns is the part of Columns that a Shared Get with GuardsKeys validates instead of locking.
+	LocksKeys bool
+	// UnlockedColumns is the part of Columns that a Shared Get with LocksKeys validates instead of locking.
 	UnlockedColumns row.Mask
 	// UnusedColumns is the part of Columns that a Shared read without a filter only locks. Their returned values are unspecified.
 	UnusedColumns row.Mask

@@ -8,11 +8,11 @@ import (
 // ErrTenureEnded is returned by a Procedure that finds its node without the tenure in which it was called.
 var ErrTenureEnded = errors.New("the node no longer owns the key of the call")
 
-// Tenures lets the owner of a key answer calls from its memory, without a freshness proof. A tenure lies within one ownership
+// Tenures lets the owner of a key respond to calls from its memory, without a freshness proof. A tenure lies within one ownership
 // of the key. No transaction that commits receives a result of one tenure after the next has begun, or one from a memory snapshot
 // that lacks an earlier result. spec/sequence.pml and spec/sequence_revert.pml are the models.
 type Tenures interface {
-	// GetTenure identifies this node's tenure of key, or returns 0. A tenure begins only while every live node answers.
+	// GetTenure identifies this node's tenure of key, or returns 0. A tenure begins only while every live node responds.
 	GetTenure(key []byte) uint64
 	// MaintainTenure makes this node begin a tenure soon after each acquisition of key, and not with the first CallInTenure.
 	MaintainTenure(key []byte)

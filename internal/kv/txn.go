@@ -176,9 +176,9 @@ type Hints interface {
 	// *RetryError, and the retry reports the exact result. The caller must therefore be able to run everything again that it
 	// does until that Confirm.
 	Speculate(isAllowed bool)
-	// AllowLearnedLocks allows or forbids the locks of ReadSite. They are forbidden at first. Forbidding them says that
+	// AllowAdaptiveLocks allows or forbids the locks of ReadSite. They are forbidden at first. Forbidding them says that
 	// the transaction will not write, and so also cancels Options.LockReads.
-	AllowLearnedLocks(isAllowed bool)
+	AllowAdaptiveLocks(isAllowed bool)
 	// DisableRedirect clears Options.Redirect. The transaction stays usable after a *RedirectError.
 	DisableRedirect()
 	// SetOwnerDeadline is for a request that has already waited elsewhere (I12). The waits for a partition's owner that start before

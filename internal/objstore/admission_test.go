@@ -39,7 +39,7 @@ func (s modelStore) Put(ctx context.Context, _ string, data []byte, _ Condition)
 	return "etag", s.serve(ctx, OpPut, int64(len(data)))
 }
 
-// newLinkStore answers after 20 ms, through one FIFO link of 10 MB/s. A cancelled request still uses the link.
+// newLinkStore responds after 20 ms, through one FIFO link of 10 MB/s. A cancelled request still uses the link.
 func newLinkStore() Store {
 	var mu sync.Mutex
 	var idleAt time.Time
@@ -156,7 +156,7 @@ func TestObjectNamesImplyAClass(t *testing.T) {
 	}
 }
 
-func TestSuspectedEndpointCanStillAnswer(t *testing.T) {
+func TestSuspectedEndpointCanStillRespond(t *testing.T) {
 	hedged := make(chan struct{})
 	reportHedge := sync.OnceFunc(func() { close(hedged) })
 	var putCount atomic.Int32

@@ -30,7 +30,7 @@ type credentialCache struct {
 }
 
 // getCredentials waits only until the first refresh has succeeded. After that it may return expired
-// credentials; the store answers those with ExpiredToken, which is transient.
+// credentials; the store responds to those with ExpiredToken, which is transient.
 func (c *credentialCache) getCredentials(ctx context.Context) (aws.Credentials, error) {
 	c.mu.Lock()
 	isDue := c.refreshedAt.IsZero() || (!c.refreshAt.IsZero() && !time.Now().Before(c.refreshAt))

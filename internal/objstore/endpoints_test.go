@@ -27,7 +27,7 @@ func TestKeysOfDownEndpointGoToItsOtherReplicas(t *testing.T) {
 			for key := range uint32(keyCount) {
 				c := set.beginCall(t.Context(), r, key*endpointCount+downIndex)
 				counts[slices.Index(endpoints, c.endpoint)]++
-				set.endCall(c, callAnswered)
+				set.endCall(c, callResponded)
 			}
 			return counts
 		}
@@ -41,7 +41,7 @@ func TestKeysOfDownEndpointGoToItsOtherReplicas(t *testing.T) {
 	})
 }
 
-func TestSilenceOfAllEndpointsInTurnStartsNoFailover(t *testing.T) {
+func TestResponseGapOfAllEndpointsInTurnStartsNoFailover(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const endpointCount, period, pauseDuration = 9, 800 * time.Millisecond, 680 * time.Millisecond
 		var endpoints []*endpoint
@@ -72,7 +72,7 @@ func TestSilenceOfAllEndpointsInTurnStartsNoFailover(t *testing.T) {
 				for ctx.Err() == nil {
 					c := set.beginCall(ctx, &request{}, keyHash)
 					serveRequest(ctx, c.endpoint, "")
-					set.endCall(c, callAnswered)
+					set.endCall(c, callResponded)
 				}
 			})
 		}
@@ -90,7 +90,7 @@ func TestSilenceOfAllEndpointsInTurnStartsNoFailover(t *testing.T) {
 
 		isBrownOut.Store(false)
 		isFirstStopped.Store(false)
-		time.Sleep(2 * sharedSilenceMemory)
+		time.Sleep(2 * sharedGapMemory)
 		isFirstStopped.Store(true)
 		require.Positive(t, countFailovers(200*time.Millisecond), "a stopped endpoint after the brown-out")
 	})

@@ -36,10 +36,10 @@ var (
 // last response, and wraps one of these:
 //
 //   - ErrFull, while a request whose last attempt got HTTP 507 or a quota error is being retried.
-//   - ErrUnavailable, while a request that began at least 2 s ago is being retried, and none of its operation has been answered for 2 s.
+//   - ErrUnavailable, while a request that began at least 2 s ago is being retried, and none of its operation has had a response for 2 s.
 //   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
 //
-// If the caller of such a request gives up, its error remains for 6 s, unless a request of that operation is answered after its last attempt.
+// If the caller of such a request gives up, its error remains for 6 s, unless a request of that operation gets a response after its last attempt.
 func (r *Reliable) CheckHealth() error {
 	if err := r.failures.getError(); err != nil {
 		return err
@@ -123,8 +123,8 @@ type failureSet struct {
 	retrying map[*failingRequest]struct{}
 	// abandoned holds, by operation, the last reportable request whose context ended.
 	abandoned [OperationCount]atomic.Pointer[failingRequest]
-	// answeredAt holds, by operation, the time of the last answer.
-	answeredAt [OperationCount]atomic.Pointer[time.Time]
+	// respondedAt holds, by operation, the time of the last response.
+	respondedAt [OperationCount]atomic.Pointer[time.Time]
 }
 
 // recordFailure records an attempt that began at start. request is nil for a first attempt, and otherwise the
@@ -140,9 +140,9 @@ func (s *failureSet) recordFailure(op Operation, request *failingRequest, start 
 	return request
 }
 
-// recordAnswer ends a request. request is nil if no attempt failed.
-func (s *failureSet) recordAnswer(op Operation, request *failingRequest) {
-	s.answeredAt[op].Store(new(time.Now()))
+// recordResponse ends a request. request is nil if no attempt failed.
+func (s *failureSet) recordResponse(op Operation, request *failingRequest) {
+	s.respondedAt[op].Store(new(time.Now()))
 	if s.abandoned[op].Load() != nil {
 		s.abandoned[op].Store(nil)
 	}
@@ -157,15 +157,15 @@ func (s *failureSet) recordAbandonment(op Operation, request *failingRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.retrying, request)
-	if request.isReportable() && !s.wasAnsweredSince(op, request.failedAt) {
+	if request.isReportable() && !s.hasResponseSince(op, request.failedAt) {
 		request.abandonedAt = time.Now()
 		s.abandoned[op].Store(request)
 	}
 }
 
-func (s *failureSet) wasAnsweredSince(op Operation, start time.Time) bool {
-	answeredAt := s.answeredAt[op].Load()
-	return answeredAt != nil && answeredAt.After(start)
+func (s *failureSet) hasResponseSince(op Operation, start time.Time) bool {
+	respondedAt := s.respondedAt[op].Load()
+	return respondedAt != nil && respondedAt.After(start)
 }
 
 func (s *failureSet) getError() error {
@@ -183,7 +183,7 @@ func (s *failureSet) getError() error {
 	}
 	// One slow upload or unreadable object must not make the proxies refuse every transaction.
 	requests = slices.DeleteFunc(requests, func(request *failingRequest) bool {
-		return s.wasAnsweredSince(request.op, time.Now().Add(-unavailableAge))
+		return s.hasResponseSince(request.op, time.Now().Add(-unavailableAge))
 	})
 	if len(requests) > 0 && requests[0].isReportable() {
 		return fmt.Errorf("%w: %s", ErrUnavailable, requests[0].lastErr.Error())

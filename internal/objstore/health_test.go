@@ -10,16 +10,16 @@ import (
 )
 
 // The third PUT of a quorum is abandoned at the end of its back-off, after the other two have succeeded.
-func TestAbandonedRequestIsReportedOnlyWithoutAnAnswerSinceItsFailure(t *testing.T) {
-	for hasLaterAnswer, expected := range map[bool]error{false: ErrFull, true: nil} {
+func TestAbandonedRequestIsReportedOnlyWithoutAResponseSinceItsFailure(t *testing.T) {
+	for hasLaterResponse, expected := range map[bool]error{false: ErrFull, true: nil} {
 		synctest.Test(t, func(t *testing.T) {
 			failures := &NewReliable(nil).failures
-			failures.recordAnswer(OpPut, nil)
+			failures.recordResponse(OpPut, nil)
 			time.Sleep(time.Millisecond)
 			request := failures.recordFailure(OpPut, nil, time.Now(), &ResponseError{StatusCode: http.StatusInsufficientStorage})
 			time.Sleep(time.Millisecond)
-			if hasLaterAnswer {
-				failures.recordAnswer(OpPut, nil)
+			if hasLaterResponse {
+				failures.recordResponse(OpPut, nil)
 			}
 			failures.recordAbandonment(OpPut, request)
 			require.ErrorIs(t, failures.getError(), expected)

@@ -223,7 +223,7 @@ func expectAbsence(ctx context.Context, store Store, name string) error {
 	case errors.Is(err, ErrNotFound):
 		return nil
 	case errors.Is(err, ErrRejected):
-		return fmt.Errorf("read an absent object (Amazon S3 answers 403 without the s3:ListBucket permission): %w", err)
+		return fmt.Errorf("read an absent object (Amazon S3 responds with 403 without the s3:ListBucket permission): %w", err)
 	default:
 		return err
 	}

@@ -119,8 +119,8 @@ func TestHealthFollowsFailingRequests(t *testing.T) {
 			},
 			time.Millisecond, objstore.ErrFull,
 		},
-		"refused": {func(context.Context) error { return errors.New("connection refused") }, 2 * time.Second, objstore.ErrUnavailable},
-		"silent":  {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, 2 * time.Second, objstore.ErrUnavailable},
+		"refused":      {func(context.Context) error { return errors.New("connection refused") }, 2 * time.Second, objstore.ErrUnavailable},
+		"unresponsive": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, 2 * time.Second, objstore.ErrUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

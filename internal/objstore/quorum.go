@@ -50,8 +50,8 @@ type replicaState struct {
 	// etag and checksum describe the last known contents. etag is empty if the replica was absent.
 	etag     string
 	checksum uint64
-	// unanswered holds the checksums of later PUTs, any of which may have taken effect.
-	unanswered []uint64
+	// unacknowledged holds the checksums of later PUTs, any of which may have taken effect.
+	unacknowledged []uint64
 }
 
 // NewQuorumObject returns the writer of names, which must be unused. It prefers the earlier ones.
@@ -75,10 +75,10 @@ func (o *QuorumObject) Replace(ctx context.Context, data []byte, usesAllReplicas
 	checksum := xxhash.Sum64(data)
 	var directCount atomic.Int32
 	err = o.runQuorum(ctx, OpPut, len(data), usesAllReplicas, &previous, func(ctx context.Context, index int) error {
-		o.updateReplica(index, version, func(state *replicaState) { state.unanswered = append(state.unanswered, checksum) })
+		o.updateReplica(index, version, func(state *replicaState) { state.unacknowledged = append(state.unacknowledged, checksum) })
 		etag, isDirect, err := o.replaceReplica(ctx, o.names[index], data, previous[index])
 		if err == nil {
-			o.updateReplica(index, version, func(state *replicaState) { state.etag, state.checksum, state.unanswered = etag, checksum, nil })
+			o.updateReplica(index, version, func(state *replicaState) { state.etag, state.checksum, state.unacknowledged = etag, checksum, nil })
 		}
 		if isDirect {
 			directCount.Add(1)
@@ -109,7 +109,7 @@ func (o *QuorumObject) replaceReplica(ctx context.Context, name string, data []b
 		} else if err != nil || bytes.Equal(stored, data) {
 			return etag, false, err
 		}
-		if checksum := xxhash.Sum64(stored); checksum != previous.checksum && !slices.Contains(previous.unanswered, checksum) {
+		if checksum := xxhash.Sum64(stored); checksum != previous.checksum && !slices.Contains(previous.unacknowledged, checksum) {
 			return "", false, &ConflictError{name, stored}
 		}
 	}
@@ -139,7 +139,7 @@ func (o *QuorumObject) checkReplica(ctx context.Context, name string, expected r
 		return err
 	case object.ETag == expected.etag:
 		return nil
-	case len(expected.unanswered) > 0:
+	case len(expected.unacknowledged) > 0:
 		return errNoVote
 	default:
 		return ErrPreconditionFailed
@@ -177,7 +177,7 @@ func (o *QuorumObject) chooseReserve(domains [ReplicaCount]string, states *[Repl
 	reserve := ReplicaCount - 1
 	for index := reserve - 1; index >= 0; index-- {
 		if o.store.domains.isSlower(domains[index], domains[reserve]) ||
-			len(states[index].unanswered) > len(states[reserve].unanswered) && !o.store.domains.isSlower(domains[reserve], domains[index]) {
+			len(states[index].unacknowledged) > len(states[reserve].unacknowledged) && !o.store.domains.isSlower(domains[reserve], domains[index]) {
 			reserve = index
 		}
 	}
@@ -195,12 +195,12 @@ func (o *QuorumObject) runQuorum(
 		domains[index] = r.getFailureDomain(name)
 	}
 	var startTimes [ReplicaCount]atomic.Pointer[time.Time] // of the requests whose latency is not recorded yet
-	recordLatency := func(index int, isAnswered bool) {
+	recordLatency := func(index int, hasResponse bool) {
 		switch start := startTimes[index].Swap(nil); {
 		case start == nil:
 		case window.isOutlier(time.Since(*start)):
 			r.domains.recordSlowAttempt(domains[index])
-		case isAnswered && op == OpPut: // A server with a slow disk may still answer reads promptly.
+		case hasResponse && op == OpPut: // A server with a slow disk may still respond to reads promptly.
 			r.domains.recordFastAttempt(domains[index])
 		}
 	}
@@ -218,16 +218,16 @@ func (o *QuorumObject) runQuorum(
 	round.startReserve = func() { go runRequest(reserve) }
 	round.hasReserve.Store(true)
 	defer round.isOver.Store(true)
-	recordUnanswered := func() {
+	recordPending := func() {
 		for index := range ReplicaCount {
 			recordLatency(index, false)
 		}
 	}
 	if usesAllReplicas && !r.domains.isAvoided(domains[reserve]) {
 		round.useReserve()
-		defer time.AfterFunc(time.Duration(window.outlierLatency.Load()), recordUnanswered) // the last request is no outlier yet
+		defer time.AfterFunc(time.Duration(window.outlierLatency.Load()), recordPending) // the last request is no outlier yet
 	} else {
-		defer recordUnanswered()
+		defer recordPending()
 	}
 	for index := range ReplicaCount {
 		if index != reserve {

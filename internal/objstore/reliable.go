@@ -164,7 +164,7 @@ func (r *Reliable) GetCounters() (counters [OperationCount]Counters) {
 	return counters
 }
 
-// WasThrottledSince reports whether the store has answered op with a response such as 503 SlowDown after start.
+// WasThrottledSince reports whether the store has responded to op with a response such as 503 SlowDown after start.
 func (r *Reliable) WasThrottledSince(op Operation, start time.Time) bool {
 	throttledAt := r.operations[op].throttledAt.Load()
 	return throttledAt != nil && throttledAt.After(start)

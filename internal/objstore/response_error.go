@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// statusClientClosedRequest is what MinIO answers to the requests that its own shutdown cancels.
+// statusClientClosedRequest is what MinIO sends to the requests that its own shutdown cancels.
 const statusClientClosedRequest = 499
 
 // ResponseError is an error response from the store.

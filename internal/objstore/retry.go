@@ -103,7 +103,7 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 				elapsed = min(elapsed, max(next.hedgeDelay, time.Duration(window.outlierLatency.Load())))
 			}
 			window.addSample(elapsed)
-			r.failures.recordAnswer(op, failing)
+			r.failures.recordResponse(op, failing)
 			return result, err
 		}
 		failing = r.failures.recordFailure(op, failing, granted.start, err)

@@ -89,7 +89,7 @@ func (s *S3) Put(ctx context.Context, name string, data []byte, condition Condit
 		method: http.MethodPut, condition: condition, body: data, isLarge: len(data) >= largeTransferBytes,
 		hasContentMD5: s.needsContentMD5.Load(),
 	})
-	if errors.Is(err, ErrNotFound) { // S3 answers If-Match on an absent object with 404.
+	if errors.Is(err, ErrNotFound) { // S3 responds to If-Match on an absent object with 404.
 		return "", fmt.Errorf("put %q with If-Match: the object is absent: %w", name, ErrPreconditionFailed)
 	}
 	if err != nil {

@@ -79,7 +79,7 @@ func TestErrorResponsesAreClassified(t *testing.T) {
 	}
 }
 
-func TestHeadLearnsTheErrorCodeFromGet(t *testing.T) {
+func TestHeadTakesTheErrorCodeFromGet(t *testing.T) {
 	client := openTestClient(t, func(w http.ResponseWriter, _ *http.Request) { writeError(w, 400, "ExpiredToken") })
 	_, err := client.Head(t.Context(), "name")
 	require.True(t, IsTransient(err), "%v", err)
@@ -130,8 +130,8 @@ func TestListingSurvivesEmptyPagesAndRetriesOnePage(t *testing.T) {
 	require.EqualValues(t, 4, requestCount.Load())
 }
 
-// Without Reliable there is no attempt timeout, so only the failover ends a call to the silent endpoint.
-func TestSilentEndpointIsAvoidedUntilItAnswers(t *testing.T) {
+// Without Reliable there is no attempt timeout, so only the failover ends a call to the unresponsive endpoint.
+func TestUnresponsiveEndpointIsAvoidedUntilItResponds(t *testing.T) {
 	resumed := make(chan struct{})
 	var resumedPutCount atomic.Int32
 	client := openTestClient(t, writeETag, func(w http.ResponseWriter, r *http.Request) {

@@ -11,17 +11,17 @@ import (
 
 // Methods that a compute node serves to proxies.
 const (
-	// MethodOpen must be answered before any other method is used on the connection.
+	// MethodOpen must have returned before any other method is used on the connection.
 	MethodOpen     rpc.Method = 96 + iota // LinkID, Status
 	MethodPing                            // cluster.Empty, Status
 	MethodRun                             // Request, Reply
 	MethodContinue                        // Continuation, Reply
 	// MethodCancel fails the running request of a transaction with 57014, unless it is already committing. For a
-	// suspended query without side effects, it only makes the node answer the pending Continuation without output.
+	// suspended query without side effects, it only makes the node respond to the pending Continuation without output.
 	MethodCancel // TransactionID, no reply
 	// MethodRollback ends a transaction whose last request was not sent.
 	MethodRollback // TransactionID, cluster.Empty
-	// MethodFence closes a link, and is answered when none of its requests is running or can still start.
+	// MethodFence closes a link, and returns when none of its requests is running or can still start.
 	MethodFence // LinkID, cluster.Empty
 	// MethodWatchLock makes the node keep a granted advisory lock. It succeeds when that is found to have expired.
 	MethodWatchLock // AdvisoryLock, cluster.Empty
@@ -31,7 +31,7 @@ const (
 	MethodFindLogin // LoginRequest, Login
 	// MethodDropTemporarySchema drops the temporary objects of a session.
 	MethodDropTemporarySchema // TemporarySchema, cluster.Empty
-	// MethodReserveMemory must precede a large request. It is answered when the node has the memory for that.
+	// MethodReserveMemory must precede a large request. It returns when the node has the memory for that.
 	MethodReserveMemory // Reservation, ReservationResult
 	// MethodReleaseMemory ends a reservation, or the wait for it. So does the end of the link.
 	MethodReleaseMemory // Reservation with only its ID, no reply
@@ -43,7 +43,7 @@ const (
 const (
 	// MethodFindNotificationEnd returns the first position without a notification that was acknowledged before the call.
 	MethodFindNotificationEnd rpc.Method = 118 + iota // cluster.Empty, NotificationPosition
-	// MethodAwaitNotifications is answered within about a second, possibly without a batch.
+	// MethodAwaitNotifications returns within about a second, possibly without a batch.
 	MethodAwaitNotifications // NotificationPosition, NotificationBatches
 )
 

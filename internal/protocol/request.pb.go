@@ -189,13 +189,13 @@ const (
 	Reply_COMMITTED Reply_State = 1
 	// The request is complete and the transaction stays open.
 	Reply_OPEN Reply_State = 2
-	// The request is still running, and its next Reply answers a Continuation.
+	// The request is still running, and its next Reply responds to a Continuation.
 	Reply_PARTIAL Reply_State = 3
 	// Like PARTIAL, and the Continuation carries data of COPY FROM STDIN.
 	Reply_NEEDS_INPUT Reply_State = 4
 	// The request had no effect beyond resume_token, and should run at the owner of route, or on any other node.
 	Reply_REDIRECTED Reply_State = 5
-	// The node cannot learn the outcome of the commit.
+	// The node cannot determine the outcome of the commit.
 	Reply_IN_DOUBT Reply_State = 6
 )
 
@@ -383,7 +383,7 @@ type Request struct {
 	TransactionAgeNanos int64 `protobuf:"varint,24,opt,name=transaction_age_nanos,json=transactionAgeNanos,proto3" json:"transaction_age_nanos,omitempty"`
 	// The steps are from the same Query message as those of the previous request or, with is_first, as BEGIN.
 	IsSameMessage bool `protobuf:"varint,42,opt,name=is_same_message,json=isSameMessage,proto3" json:"is_same_message,omitempty"`
-	// With is_last: the node commits no write until the proxy has answered a reply with may_write, so the proxy needs no lookup
+	// With is_last: the node commits no write until the proxy has responded to a reply with may_write, so the proxy needs no lookup
 	// if it loses the node.
 	ForbidsWrites bool `protobuf:"varint,23,opt,name=forbids_writes,json=forbidsWrites,proto3" json:"forbids_writes,omitempty"`
 	// The transaction is explicit, or has several statements.
@@ -1492,7 +1492,7 @@ func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
 	return nil
 }
 
-// Reply answers a Request or a Continuation.
+// Reply responds to a Request or a Continuation.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State Reply_State            `protobuf:"varint,1,opt,name=state,proto3,enum=spate.protocol.Reply_State" json:"state,omitempty"`

@@ -8,7 +8,7 @@ import (
 	"spate/internal/rpc"
 )
 
-// waitForAnyLink returns the link to a node that answers, or nil if ctx ends first.
+// waitForAnyLink returns the link to a node that responds, or nil if ctx ends first.
 func (r *router) waitForAnyLink(ctx context.Context) *link {
 	for ctx.Err() == nil {
 		if l := r.chooseLink(&protocol.Request{}); l != nil {
@@ -19,7 +19,7 @@ func (r *router) waitForAnyLink(ctx context.Context) *link {
 	return nil
 }
 
-// callAnyNode repeats an idempotent call until a node answers it or ctx ends. It starts with preferred, which may be nil.
+// callAnyNode repeats an idempotent call until a node responds to it or ctx ends. It starts with preferred, which may be nil.
 func (r *router) callAnyNode(ctx context.Context, preferred *link, method rpc.Method, request, response rpc.Message) error {
 	for l := preferred; ; l = nil {
 		if !l.isUsable() {

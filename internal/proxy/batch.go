@@ -32,7 +32,7 @@ const (
 	executeStep
 	// registerStep stands for the Parse message of a command, which an earlier error undoes.
 	registerStep
-	// describeStep answers a Describe message once a parseStep has run.
+	// describeStep responds to a Describe message once a parseStep has run.
 	describeStep
 )
 
@@ -52,7 +52,7 @@ type step struct {
 func (s *step) isRemote() bool { return s.kind <= executeStep }
 
 // batch collects the client's messages that need a node, so that everything up to Sync is one request.
-// The answers to other messages are appended to client.output at once, and the results are merged in.
+// The responses to other messages are appended to client.output at once, and the results are merged in.
 type batch struct {
 	steps []step
 	// messages and queries have one entry per remote step. The messages beyond the length are reused.

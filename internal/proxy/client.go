@@ -131,7 +131,7 @@ func (c *client) acceptLogin() {
 func (c *client) handleMessages() {
 	for c.fatalErr == nil {
 		if c.exchange.isSentAhead {
-			if !c.exchange.isAnswered.Load() {
+			if !c.exchange.hasResponse.Load() {
 				c.warnOfStorageFailure()
 				c.checkPresence()
 				return

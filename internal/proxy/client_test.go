@@ -128,7 +128,7 @@ func TestConcurrentIncrementsNeverFail(t *testing.T) {
 	})
 }
 
-func TestRoutingIsLearned(t *testing.T) {
+func TestRoutesArePredicted(t *testing.T) {
 	runWithProxy(t, 4, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
 		createSpreadTable(t, p, conn)

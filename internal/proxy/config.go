@@ -56,7 +56,7 @@ type Counters struct {
 	// Errors counts the errors sent to clients that have logged in.
 	Errors          atomic.Int64
 	OpenConnections atomic.Int64
-	// LinkedNodes is the number of compute nodes that answered at the last heartbeat.
+	// LinkedNodes is the number of compute nodes that responded at the last heartbeat.
 	LinkedNodes atomic.Int64
 	// Storage is the condition of object storage, or nil before the first check.
 	Storage atomic.Pointer[cluster.StorageHealth]

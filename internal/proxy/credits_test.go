@@ -22,7 +22,7 @@ func holdIncrements(t *testing.T, p *testProxy) (conns []*pgx.Conn, resume func(
 	createSpreadTable(t, p, p.connect(t))
 	for index := range 20 {
 		conns = append(conns, p.connect(t))
-		execute(t, conns[index], incrementCounter, 2+index) // the proxy learns the route
+		execute(t, conns[index], incrementCounter, 2+index) // the proxy records the route
 	}
 	scheduler, rangeID := findOwner(t, p, 1).Engine.Scheduler, p.cluster.State.Locate(getRoute(1)).Id
 	scheduler.SetPaused(rangeID, true)

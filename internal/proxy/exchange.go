@@ -37,10 +37,10 @@ var (
 type exchange struct {
 	request protocol.Request
 	reply   pooledReply
-	// notifyDone ends a call. If isSentAhead, it sets callErr and isAnswered, and wakes the client. Otherwise it sends to done.
+	// notifyDone ends a call. If isSentAhead, it sets callErr and hasResponse, and wakes the client. Otherwise it sends to done.
 	notifyDone  func(error)
 	isSentAhead bool
-	isAnswered  atomic.Bool
+	hasResponse atomic.Bool
 	callErr     error
 	done        chan error
 	// firstSlot is a lower bound on the slot that holds the commit record of the call.
@@ -51,17 +51,17 @@ type exchange struct {
 	wokenAt time.Time
 
 	route []byte
-	// learner predicted route, and is nil if the request has none. literalTypes holds the types of the literals that
+	// predictor predicted route, and is nil if the request has none. literalTypes holds the types of the literals that
 	// take the place of parameters.
-	learner      *routeLearner
+	predictor    *routePredictor
 	literalTypes []*types.Type
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
 	// retryState passes from a transaction that had a conflict to the client's next one.
 	retryState *protocol.RetryState
-	// lostSilence is link.silenceNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
-	lostSilence    time.Duration
-	isReplayOfLoss bool
+	// lostResponseGap is link.responseGapNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
+	lostResponseGap time.Duration
+	isReplayOfLoss  bool
 	// firstStart is start of the first refused attempt of the current request, or zero.
 	firstStart time.Time
 
@@ -89,7 +89,7 @@ func (c *client) initializeExchange() {
 			return
 		}
 		e.callErr = err
-		e.isAnswered.Store(true)
+		e.hasResponse.Store(true)
 		c.Wake()
 	}
 }
@@ -123,7 +123,7 @@ func (c *client) sendAhead() bool {
 func (c *client) buildRequest(isLast bool) {
 	e, t := &c.exchange, &c.transaction
 	e.hasDelivered = false
-	e.learner = nil
+	e.predictor = nil
 	e.start = time.Now()
 	e.timer.startRequest(e.start)
 	e.request = protocol.Request{
@@ -159,7 +159,7 @@ func (c *client) buildRequest(isLast bool) {
 			e.request.TransactionAgeNanos = int64(e.start.Sub(t.beganAt))
 		}
 		if e.isReplayOfLoss {
-			e.start, e.request.WaitedNanos, e.isReplayOfLoss = e.start.Add(-e.lostSilence), int64(e.lostSilence), false
+			e.start, e.request.WaitedNanos, e.isReplayOfLoss = e.start.Add(-e.lostResponseGap), int64(e.lostResponseGap), false
 		}
 		c.predictRoute(&c.batch.steps[c.batch.firstExecute-1])
 	}
@@ -189,7 +189,7 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 		return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The statement was interrupted after it had committed some of its transactions.")
 	}
 	if err == nil && e.request.NeedsAnchorRoute && (len(reply.Error) == 0 || len(reply.Route) > 0) {
-		c.learnRoute(reply)
+		c.trainRoutePredictor(reply)
 	}
 	return reply, err
 }
@@ -204,7 +204,7 @@ func (c *client) sendLaterRequest() (*protocol.Reply, error) {
 	if snapshot == nil || !errors.Is(err, errNodeLost) || isSent && c.mayHaveEndedNode(l) {
 		return reply, err
 	}
-	waited := min(time.Since(e.start), time.Duration(l.silenceNanos.Load()))
+	waited := min(time.Since(e.start), time.Duration(l.responseGapNanos.Load()))
 	t.isSameMessage = e.request.IsSameMessage
 	timer := e.timer
 	c.buildRequest(isLast)
@@ -267,7 +267,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	l, err := t.link, e.callErr
 	if e.isSentAhead {
 		e.isSentAhead = false
-		e.isAnswered.Store(false)
+		e.hasResponse.Store(false)
 	} else {
 		c.startCall(continuation)
 		err = c.waitForReply()
@@ -285,7 +285,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	l.close()
 	c.loseTransaction()
-	e.lostSilence = min(time.Since(e.start), time.Duration(l.silenceNanos.Load()))
+	e.lostResponseGap = min(time.Since(e.start), time.Duration(l.responseGapNanos.Load()))
 	c.locks.owner.Generation++
 	e.request.LockGeneration = uint32(c.locks.owner.Generation)
 	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.ForbidsWrites || e.request.IsFirst && c.batch.firstExecute == 0 {

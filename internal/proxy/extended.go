@@ -254,7 +254,7 @@ func (c *client) handleDescribe(body []byte) error {
 	return c.sendDescription(&target)
 }
 
-// sendDescription answers Describe.
+// sendDescription responds to Describe.
 func (c *client) sendDescription(target *step) error {
 	description := target.statement.description
 	if description == nil {

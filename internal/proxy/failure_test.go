@@ -30,7 +30,7 @@ func createSpreadTable(t *testing.T, p *testProxy, conn *pgx.Conn) {
 			require.NoError(t, p.cluster.Admin.MovePartition(t.Context(), located.Id, node.ID))
 		}
 	}
-	time.Sleep(100 * time.Millisecond) // lets every process learn of the moves
+	time.Sleep(100 * time.Millisecond) // lets every process observe the moves
 }
 
 // getRoute returns the route of a row of the first table.

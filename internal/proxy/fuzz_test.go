@@ -47,8 +47,8 @@ func FuzzMessages(f *testing.F) {
 				_, err = stream.Write(input)
 				require.NoError(t, err)
 				require.NoError(t, stream.SetDeadline(time.Now().Add(time.Second)))
-				answer, _ := io.ReadAll(stream) // ends with the timeout or the connection
-				require.False(t, bytes.Contains(answer, []byte("\x00CXX000\x00")), "internal error: %q", answer)
+				response, _ := io.ReadAll(stream) // ends with the timeout or the connection
+				require.False(t, bytes.Contains(response, []byte("\x00CXX000\x00")), "internal error: %q", response)
 				require.NoError(t, stream.Close())
 			}
 			execute(t, p.connect(t), "SET lock_timeout = 10000; DROP TABLE IF EXISTS t CASCADE")

@@ -16,18 +16,18 @@ import (
 	"spate/internal/rpc"
 )
 
-// Silence is counted in ticks, so that a proxy that was itself paused does not blame its nodes.
+// The time without a response is counted in ticks, so that a proxy that was itself paused does not blame its nodes.
 const (
 	tickInterval = 100 * time.Millisecond
 	// idleTicks is how long a link may be unused before a ping refreshes its durable slot.
 	idleTicks = int(protocol.MaxPingInterval / tickInterval / 2)
-	// A ping that is unanswered for delayedTicks has waited for a retransmission.
+	// A ping that has had no response for delayedTicks has waited for a retransmission.
 	delayedTicks = 2
-	// A node that leaves a ping unanswered for suspectTicks is reported to the controller. After closeTicks,
+	// A node that leaves a ping without a response for suspectTicks is reported to the controller. After closeTicks,
 	// its link is closed.
 	suspectTicks = 4
 	closeTicks   = int(protocol.MaxPartitionWait/tickInterval) - 2
-	// undetectedTicks covers the silence before the ping is sent and after the last tick.
+	// undetectedTicks covers the response gap before the ping is sent and after the last tick.
 	undetectedTicks = 3
 	// With minQuietCallCount calls and no reply for a tick, new requests wait as soon as the ping is sent.
 	minQuietCallCount = 4
@@ -49,8 +49,8 @@ type link struct {
 	isRestricted atomic.Bool
 	isClosing    atomic.Bool
 	replyCount   atomic.Uint64
-	// silenceNanos is an upper bound on how long the node has answered nothing, not even a ping.
-	silenceNanos atomic.Int64
+	// responseGapNanos is an upper bound on how long the node has sent no response, not even to a ping.
+	responseGapNanos atomic.Int64
 
 	// mu orders the changes of the tables with the requests that carry them.
 	mu        sync.Mutex
@@ -165,14 +165,14 @@ func (l *link) getCallCount() uint64 {
 }
 
 // watch returns when the link has ended. It pings a node from which no reply has come, and reports
-// through reportSilence for how long that node is silent. While hasSuspects, it pings an idle node too, which may share the fault.
-// setQuiet tells whether new requests should wait for the answer to a ping.
-func (l *link) watch(reportSilence func(silentTicks int), setQuiet func(bool), hasSuspects *atomic.Bool) {
+// through reportResponseGap for how long that node is unresponsive. While hasSuspects, it pings an idle node too, which may share the fault.
+// setQuiet tells whether new requests should wait for the response to a ping.
+func (l *link) watch(reportResponseGap func(unresponsiveTicks int), setQuiet func(bool), hasSuspects *atomic.Bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var (
 		lastReplyCount, lastPartCount uint64
-		quietTicks, silentTicks       int
+		quietTicks, unresponsiveTicks int
 		isPinging                     atomic.Bool
 	)
 	for {
@@ -186,20 +186,20 @@ func (l *link) watch(reportSilence func(silentTicks int), setQuiet func(bool), h
 		if replyCount != lastReplyCount {
 			lastReplyCount, quietTicks = replyCount, 0
 		}
-		silentTicks++
+		unresponsiveTicks++
 		if quietTicks == 0 || !isPinging.Load() {
-			silentTicks = 0
+			unresponsiveTicks = 0
 		}
 		if partCount := l.conn.GetPartCount(); partCount != lastPartCount {
-			lastPartCount, silentTicks = partCount, 0
-			if isPinging.Load() { // the node too takes silence for a failure
+			lastPartCount, unresponsiveTicks = partCount, 0
+			if isPinging.Load() { // the node too takes missing pings for a failure
 				l.conn.Send(protocol.MethodPing, &cluster.Empty{})
 			}
 		}
-		l.silenceNanos.Store(int64(silentTicks+undetectedTicks) * int64(tickInterval))
-		setQuiet(silentTicks > 0)
-		reportSilence(silentTicks)
-		if silentTicks >= closeTicks {
+		l.responseGapNanos.Store(int64(unresponsiveTicks+undetectedTicks) * int64(tickInterval))
+		setQuiet(unresponsiveTicks > 0)
+		reportResponseGap(unresponsiveTicks)
+		if unresponsiveTicks >= closeTicks {
 			l.close()
 		}
 		pendingCount := l.getCallCount() - replyCount

@@ -17,7 +17,7 @@ const (
 )
 
 // extractLiterals makes the integer and string literals of text the parameters of binding, and returns the
-// rest of text, its shape. Statements of one shape share a routeLearner.
+// rest of text, its shape. Statements of one shape share a routePredictor.
 //
 // The result only guides routing, so this ignores comments, quoted names and escapes.
 func extractLiterals(text string, binding *pgwire.Binding) (shape string, parameterTypes []*types.Type) {
@@ -57,11 +57,11 @@ func isWordByte(character byte) bool {
 	return isLetter(character) || isDigit(character) || character == '_' || character >= 0x80
 }
 
-// getShapeLearner returns the learner for a result of extractLiterals.
-func (cache *queryCache) getShapeLearner(shape string) *routeLearner {
-	learner, found := cache.shapes.GetIfPresent(shape)
+// getShapePredictor returns the predictor for a result of extractLiterals.
+func (cache *queryCache) getShapePredictor(shape string) *routePredictor {
+	predictor, found := cache.shapes.GetIfPresent(shape)
 	if !found {
-		learner, _ = cache.shapes.SetIfAbsent(shape, &routeLearner{})
+		predictor, _ = cache.shapes.SetIfAbsent(shape, &routePredictor{})
 	}
-	return learner
+	return predictor
 }

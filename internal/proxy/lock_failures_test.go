@@ -233,8 +233,8 @@ func isLockedAfterProxyError(t *testing.T, p *testProxy, query string, isBoundBe
 			frontend.Send(message)
 		}
 		require.NoError(t, frontend.Flush())
-		answer := readAnswer(conn.PgConn().Conn(), frontend, time.Second)
-		require.True(t, strings.HasSuffix(answer, expectedSuffix), answer)
+		response := readResponse(conn.PgConn().Conn(), frontend, time.Second)
+		require.True(t, strings.HasSuffix(response, expectedSuffix), response)
 	}
 	const lock = "Q SAVEPOINT outer_point; SELECT pg_advisory_xact_lock(1)"
 	requests := []string{lock, "P - " + query + " | B rows - | E rows 1 | S"}

@@ -81,8 +81,8 @@ func TestRetriedRequestLocksOnce(t *testing.T) {
 
 // lockFaults ends the transactions that have a lock at the owner of the advisory locks.
 var lockFaults = map[string]func(t *testing.T, p *testProxy, owner, other *sim.Node){
-	"kill":        func(_ *testing.T, _ *testProxy, owner, _ *sim.Node) { owner.Process.Kill(false) },
-	"silent kill": func(_ *testing.T, _ *testProxy, owner, _ *sim.Node) { owner.Process.Kill(true) },
+	"kill":              func(_ *testing.T, _ *testProxy, owner, _ *sim.Node) { owner.Process.Kill(false) },
+	"unresponsive kill": func(_ *testing.T, _ *testProxy, owner, _ *sim.Node) { owner.Process.Kill(true) },
 	"move": func(t *testing.T, p *testProxy, _, other *sim.Node) {
 		require.NoError(t, p.cluster.Admin.MovePartition(t.Context(), p.cluster.State.Locate(lockRoute).Id, other.ID))
 	},

@@ -19,7 +19,7 @@ const (
 	// gatherDelay lets the requests that lost their link together share one lookup.
 	gatherDelay      = 2 * time.Millisecond
 	lookupRetryDelay = 20 * time.Millisecond
-	// lookupHedgeDelay is how long the controller has to answer for a recovered node, before a compute node is asked too.
+	// lookupHedgeDelay is how long the controller has to respond for a recovered node, before a compute node is asked too.
 	lookupHedgeDelay = 500 * time.Millisecond
 	// liveLookupAttempts bounds how often a live node is asked about an outcome that it does not know.
 	liveLookupAttempts = 20

@@ -26,7 +26,7 @@ type blockerCache struct {
 	isRefreshing bool
 }
 
-// isBlocker answers from the last report of the nodes, and requests the next one.
+// isBlocker decides from the last report of the nodes, and requests the next one.
 func (b *blockerCache) isBlocker(r *router, processID uint32) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

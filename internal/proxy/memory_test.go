@@ -82,7 +82,7 @@ func TestLargeCopyDataNeedsNoReservation(t *testing.T) {
 		frontend.Send(&pgproto3.CopyData{Data: []byte(strings.Repeat(strings.Repeat("x", 9999)+"\n", 100))})
 		frontend.Send(&pgproto3.CopyDone{})
 		require.NoError(t, frontend.Flush())
-		assert.Equal(t, " CopyInResponse Done[COPY 100] Ready[I]", readAnswer(conn.PgConn().Conn(), frontend, time.Second))
+		assert.Equal(t, " CopyInResponse Done[COPY 100] Ready[I]", readResponse(conn.PgConn().Conn(), frontend, time.Second))
 	})
 }
 
@@ -169,14 +169,14 @@ func TestProxyWithoutMemoryRefusesOnlyLargeRetention(t *testing.T) {
 	})
 }
 
-// sendRequest sends messages in the format of TestTranscripts and Sync, and returns the answer.
+// sendRequest sends messages in the format of TestTranscripts and Sync, and returns the response.
 func sendRequest(t *testing.T, conn *pgx.Conn, messages string) string {
 	frontend := conn.PgConn().Frontend()
 	for _, message := range parseRequest(t, "> "+messages+" | S") {
 		frontend.Send(message)
 	}
 	require.NoError(t, frontend.Flush())
-	return readAnswer(conn.PgConn().Conn(), frontend, time.Second)
+	return readResponse(conn.PgConn().Conn(), frontend, time.Second)
 }
 
 func TestProxyWithoutMemoryRunsCommandsThatReleaseIt(t *testing.T) {
@@ -230,14 +230,14 @@ func TestProxyWithoutMemoryOrFileReportsCommitOfPipeline(t *testing.T) {
 		conn := limited.connect(t)
 		execute(t, conn, "CREATE TABLE events (id int)")
 		// The rows take two replies, of which the second also reports the commit.
-		answer := sendRequest(t, conn, formatPipeline("begin")+" | P - insert into events select generate_series(1, 400) returning repeat('x', 1000) | B named - | "+
+		response := sendRequest(t, conn, formatPipeline("begin")+" | P - insert into events select generate_series(1, 400) returning repeat('x', 1000) | B named - | "+
 			formatPipeline("savepoint a")+" | E named 1 | "+formatPipeline("commit"))
-		assert.Contains(t, answer, "PortalSuspended ParseComplete BindComplete Done[COMMIT] Ready[I]")
+		assert.Contains(t, response, "PortalSuspended ParseComplete BindComplete Done[COMMIT] Ready[I]")
 		assert.EqualValues(t, 400, queryInteger(t, p.connect(t), "SELECT count(*) FROM events"))
 
 		// The INSERT opens the portal, which is never executed.
-		answer = sendRequest(t, conn, "P - select repeat('x', 1000) from generate_series(1, 400) | B named - | "+formatPipeline("insert into events values (0)"))
-		assert.Contains(t, answer, "Done[INSERT 0 1] Ready[I]")
+		response = sendRequest(t, conn, "P - select repeat('x', 1000) from generate_series(1, 400) | B named - | "+formatPipeline("insert into events values (0)"))
+		assert.Contains(t, response, "Done[INSERT 0 1] Ready[I]")
 	})
 }
 

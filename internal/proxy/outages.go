@@ -19,19 +19,21 @@ const (
 	// These many requests may wait however few connections are open. The first hides the failover of one node.
 	minWaiterLimitForOneNode      = 1024
 	minWaiterLimitForSeveralNodes = 16
-	// The limit applies to a node that is suspected after a silence, or has been unavailable for promptFailoverTime.
+	// The limit applies to a node that is suspected after a response gap, or has been unavailable for promptFailoverTime.
 	promptFailoverTime = time.Second
 )
 
-// outage is the time in which a node takes no request, until it answers again or is recovered.
+// outage is the time in which a node takes no request, until it responds again or is recovered.
 type outage struct {
-	start    time.Time
-	isSilent bool
+	start          time.Time
+	isUnresponsive bool
 	// callCount counts the calls that awaited the node's reply at start.
 	callCount int64
 }
 
-func (o outage) isLimited() bool { return o.isSilent || time.Since(o.start) >= promptFailoverTime }
+func (o outage) isLimited() bool {
+	return o.isUnresponsive || time.Since(o.start) >= promptFailoverTime
+}
 
 // outageSet decides which requests may wait for a node.
 type outageSet struct {
@@ -57,11 +59,11 @@ func (s *outageSet) recordOutage(node uint64, l *link) {
 	}
 }
 
-func (s *outageSet) markSilent(node uint64) {
+func (s *outageSet) markUnresponsive(node uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if current, hasOutage := s.byNode[node]; hasOutage {
-		current.isSilent = true
+		current.isUnresponsive = true
 		s.byNode[node] = current
 	}
 }

@@ -22,31 +22,31 @@ func (c *client) predictRoute(first *step) {
 		e.request.ForbidsWrites = e.request.IsLast && c.batch.looksReadOnly()
 		return
 	}
-	e.learner, e.literalTypes = &q.learner, nil
+	e.predictor, e.literalTypes = &q.predictor, nil
 	if c.binding.Decode(first.portal.binding) != nil || len(c.binding.Parameters) == 0 {
 		var shape string
 		shape, e.literalTypes = extractLiterals(first.portal.statement.query.definition.Text, &c.binding)
-		e.learner = c.proxy.queries.getShapeLearner(shape)
+		e.predictor = c.proxy.queries.getShapePredictor(shape)
 	}
-	e.request.ForbidsWrites = e.request.IsLast && !e.learner.mayWrite.Load() && c.batch.looksReadOnly()
-	e.request.NeedsAnchorRoute = e.learner.needsSample()
-	e.route = e.learner.appendRoute(e.route[:0], &c.binding)
+	e.request.ForbidsWrites = e.request.IsLast && !e.predictor.mayWrite.Load() && c.batch.looksReadOnly()
+	e.request.NeedsAnchorRoute = e.predictor.needsSample()
+	e.route = e.predictor.appendRoute(e.route[:0], &c.binding)
 	if len(e.route) > 0 {
 		e.request.Route, e.request.Placement = e.route, protocol.Placement_BY_ROUTE
 	}
 }
 
-// learnRoute compares the prediction with the anchor route in reply.
-func (c *client) learnRoute(reply *protocol.Reply) {
+// trainRoutePredictor compares the prediction with the anchor route in reply.
+func (c *client) trainRoutePredictor(reply *protocol.Reply) {
 	e, q := &c.exchange, c.batch.steps[c.batch.firstExecute-1].statement.query
 	parameterTypes := e.literalTypes
-	if e.learner == &q.learner {
+	if e.predictor == &q.predictor {
 		for _, oid := range protocol.DecodeTypes(q.description.Load().GetParameterTypes()) {
 			parameterTypes = append(parameterTypes, types.LookupOID(oid))
 		}
 	}
-	e.learner.completedHash.Store(c.hashFirstStatement())
-	e.learner.observe(reply.Route, e.route, &c.binding, parameterTypes)
+	e.predictor.completedHash.Store(c.hashFirstStatement())
+	e.predictor.observe(reply.Route, e.route, &c.binding, parameterTypes)
 }
 
 // sendFirstRequest finds a node that runs the first request of a transaction.
@@ -102,8 +102,8 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		case errors.Is(err, errNodeLost) && rerunCount < maxReruns && exitCount < maxNodeExits:
 			rerunCount++
 			c.proxy.Counters.Reruns.Add(1)
-			// The node's last silence counts as waiting (I12). The time in which it worked, and a lookup, do not.
-			waited := min(time.Since(start), time.Duration(l.silenceNanos.Load()))
+			// The node's last response gap counts as waiting (I12). The time in which it worked, and a lookup, do not.
+			waited := min(time.Since(start), time.Duration(l.responseGapNanos.Load()))
 			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
 		case err != nil || reply.State != protocol.Reply_REDIRECTED:
@@ -112,8 +112,8 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		t.link = nil
 		request.RedirectedNanos += int64(time.Since(calledAt))
 		if reply.MayWrite {
-			if learner := c.exchange.learner; learner != nil { // nil for COPY
-				learner.mayWrite.Store(true)
+			if predictor := c.exchange.predictor; predictor != nil { // nil for COPY
+				predictor.mayWrite.Store(true)
 			}
 			request.ForbidsWrites = false
 			continue
@@ -133,13 +133,13 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 	}
 }
 
-// mayHaveEndedNode reports whether the request may be why l was lost. A node that was draining or silent had another cause, and
+// mayHaveEndedNode reports whether the request may be why l was lost. A node that was draining or unresponsive had another cause, and
 // a statement that has completed with the same parameters is taken for a bystander.
 func (c *client) mayHaveEndedNode(l *link) bool {
-	learner := c.exchange.learner
-	wasSilent := time.Duration(l.silenceNanos.Load()) >= (suspectTicks+undetectedTicks)*tickInterval
-	hasCompleted := learner != nil && c.batch.firstExecute == len(c.batch.steps) && learner.completedHash.Load() == c.hashFirstStatement()
-	return !wasSilent && !l.isRestricted.Load() && !hasCompleted
+	predictor := c.exchange.predictor
+	wasUnresponsive := time.Duration(l.responseGapNanos.Load()) >= (suspectTicks+undetectedTicks)*tickInterval
+	hasCompleted := predictor != nil && c.batch.firstExecute == len(c.batch.steps) && predictor.completedHash.Load() == c.hashFirstStatement()
+	return !wasUnresponsive && !l.isRestricted.Load() && !hasCompleted
 }
 
 // waitForLink returns the link on which to send a first request, whose wait began at start (I12).

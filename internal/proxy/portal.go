@@ -288,7 +288,7 @@ func appendTagWithCount(buffer, message []byte, rowCount int) []byte {
 	return append(buffer, message...)
 }
 
-// repeatCompletion answers an Execute message for a portal without further rows.
+// repeatCompletion responds to an Execute message for a portal without further rows.
 func (c *client) repeatCompletion(p *portal) (err error) {
 	description := p.statement.description
 	if q := p.statement.query; q.command != nil {

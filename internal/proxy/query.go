@@ -23,7 +23,7 @@ const (
 	tokenBytes = 384
 )
 
-// query is one statement, and what the proxy has learned about it. Connections share it.
+// query is one statement, and what the proxy has recorded about it. Connections share it.
 type query struct {
 	// id is 0 if the query is not cached.
 	id         uint64
@@ -31,7 +31,7 @@ type query struct {
 	statementClass
 	// description is the last one that a node has confirmed. Every Parse message checks it at a node.
 	description atomic.Pointer[protocol.Description]
-	learner     routeLearner
+	predictor   routePredictor
 	// treeBytes estimates the memory of command.
 	treeBytes int
 }
@@ -63,14 +63,14 @@ func (q *query) releasesMemory() bool {
 type queryCache struct {
 	entries *otter.Cache[string, *query]
 	// shapes serves the statements without parameters. See extractLiterals.
-	shapes *otter.Cache[string, *routeLearner]
+	shapes *otter.Cache[string, *routePredictor]
 	lastID atomic.Uint64
 }
 
 func newQueryCache(maxBytes int64) *queryCache {
 	return &queryCache{
 		entries: newTextCache(maxBytes, func(q *query) int { return q.treeBytes }),
-		shapes:  newTextCache(maxBytes, func(*routeLearner) int { return 0 }),
+		shapes:  newTextCache(maxBytes, func(*routePredictor) int { return 0 }),
 	}
 }
 

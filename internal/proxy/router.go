@@ -55,13 +55,13 @@ type node struct {
 	peer rpc.Peer
 	stop context.CancelFunc
 	link atomic.Pointer[link]
-	// isSuspected is set while the node cannot be connected to, or does not answer.
+	// isSuspected is set while the node cannot be connected to, or does not respond.
 	isSuspected atomic.Bool
 	// isQuiet is set from the first sign of a failure. New requests then stay at the proxy, which can still refuse them.
 	// quietMu orders its changes with those of router.outages.
 	isQuiet atomic.Bool
 	quietMu sync.Mutex
-	// wasDelayed is set if a ping has been unanswered for delayedTicks since the last heartbeat.
+	// wasDelayed is set if a ping has had no response for delayedTicks since the last heartbeat.
 	wasDelayed atomic.Bool
 }
 
@@ -143,7 +143,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			r.notifyChanged()
 			wakeup.Send(r.heartbeatNeeded)
 			stop := context.AfterFunc(ctx, l.close)
-			l.watch(func(silentTicks int) { r.recordSilence(n, silentTicks) }, func(isQuiet bool) { r.setQuiet(n, isQuiet) }, &r.hasSuspects)
+			l.watch(func(unresponsiveTicks int) { r.recordResponseGap(n, unresponsiveTicks) }, func(isQuiet bool) { r.setQuiet(n, isQuiet) }, &r.hasSuspects)
 			stop()
 		}
 		if ctx.Err() == nil {
@@ -153,13 +153,13 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 	}
 }
 
-func (r *router) recordSilence(n *node, silentTicks int) {
-	if silentTicks >= delayedTicks {
+func (r *router) recordResponseGap(n *node, unresponsiveTicks int) {
+	if unresponsiveTicks >= delayedTicks {
 		n.wasDelayed.Store(true)
 	}
-	r.setSuspected(n, silentTicks >= suspectTicks)
-	if silentTicks >= suspectTicks {
-		r.outages.markSilent(n.peer.Node)
+	r.setSuspected(n, unresponsiveTicks >= suspectTicks)
+	if unresponsiveTicks >= suspectTicks {
+		r.outages.markUnresponsive(n.peer.Node)
 	}
 }
 
@@ -184,11 +184,11 @@ func (r *router) setSuspected(n *node, isSuspected bool) {
 	if wasSuspected || !isSuspected {
 		return
 	}
-	r.logger.Warn("compute node does not answer", "node", n.peer.Node, "address", n.peer.Address)
+	r.logger.Warn("compute node does not respond", "node", n.peer.Node, "address", n.peer.Address)
 	wakeup.Send(r.heartbeatNeeded)
 }
 
-// getLink returns nil unless the node is answering.
+// getLink returns nil unless the node is responding.
 func (n *node) getLink() *link {
 	if l := n.link.Load(); l.isUsable() && !n.isSuspected.Load() {
 		return l

@@ -99,7 +99,7 @@ func (c *client) describeSession() *activity.Session {
 	}
 }
 
-// serveSessionCommands answers the commands of the node of l until the link ends.
+// serveSessionCommands responds to the commands of the node of l until the link ends.
 func (p *proxy) serveSessionCommands(ctx context.Context, l *link) {
 	report := &activity.SessionReport{ProxyId: p.id}
 	for {

@@ -70,7 +70,7 @@ func (c *client) warnOfStorageFailure() {
 		return
 	}
 	c.warnedRequestStart = c.exchange.start
-	// The notice overtakes c.output, which must stay as it is: the steps of the batch hold offsets into it.
+	// The notice is sent before c.output, which must stay as it is: the steps of the batch hold offsets into it.
 	notice := pgwire.AppendError(nil, sqlerr.NewWarning(sqlerr.IOError, "the request is waiting: %s", health.Message))
 	_ = c.write(notice) // the write of the reply meets the same error, once the request has ended
 }

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var recordFrom = flag.String("record-from", "", "URL of a scratch PostgreSQL database whose answers replace those in testdata")
+var recordFrom = flag.String("record-from", "", "URL of a scratch PostgreSQL database whose responses replace those in testdata")
 
-// TestTranscripts replays the files in testdata, whose answers were recorded from PostgreSQL 18. A line
-// that starts with ">" holds messages of the client, separated by "|", and the next line the answer:
+// TestTranscripts replays the files in testdata, whose responses were recorded from PostgreSQL 18. A line
+// that starts with ">" holds messages of the client, separated by "|", and the next line the response:
 //
 //	Q sql    P name sql    B portal statement value...    E portal limit    DS, DP, CS, CP name
 //	S (Sync)    H (Flush)    d data    c (CopyDone)    f (CopyFail)
@@ -48,7 +48,7 @@ func TestTranscripts(t *testing.T) {
 	}
 }
 
-// runScript returns script with the server's answers. An answer ends when the server is silent for timeout.
+// runScript returns script with the server's responses. A response ends when the server is unresponsive for timeout.
 func runScript(t *testing.T, conn *pgconn.PgConn, script string, timeout time.Duration) string {
 	hijacked, err := conn.Hijack()
 	require.NoError(t, err)
@@ -64,7 +64,7 @@ func runScript(t *testing.T, conn *pgconn.PgConn, script string, timeout time.Du
 				frontend.Send(message)
 			}
 			require.NoError(t, frontend.Flush())
-			fmt.Fprintf(&transcript, "<%s\n", readAnswer(hijacked.Conn, frontend, timeout))
+			fmt.Fprintf(&transcript, "<%s\n", readResponse(hijacked.Conn, frontend, timeout))
 		}
 	}
 	return transcript.String()
@@ -125,8 +125,8 @@ func parseMessage(t testing.TB, text string) pgproto3.FrontendMessage {
 	}
 }
 
-// readAnswer shortens a long series of rows to its count and its last row.
-func readAnswer(conn net.Conn, frontend *pgproto3.Frontend, timeout time.Duration) (answer string) {
+// readResponse shortens a long series of rows to its count and its last row.
+func readResponse(conn net.Conn, frontend *pgproto3.Frontend, timeout time.Duration) (response string) {
 	var rows []string
 	for {
 		_ = conn.SetReadDeadline(time.Now().Add(timeout))
@@ -139,13 +139,13 @@ func readAnswer(conn net.Conn, frontend *pgproto3.Frontend, timeout time.Duratio
 		if len(rows) > 5 {
 			rows = []string{fmt.Sprintf(" (%d rows to)", len(rows)), rows[len(rows)-1]}
 		}
-		answer, rows = answer+strings.Join(rows, ""), nil
+		response, rows = response+strings.Join(rows, ""), nil
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			return answer
+			return response
 		} else if err != nil {
-			return answer + " closed"
+			return response + " closed"
 		}
-		answer += " " + formatMessage(message)
+		response += " " + formatMessage(message)
 	}
 }
 

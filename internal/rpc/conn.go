@@ -77,16 +77,16 @@ type Conn struct {
 	wake     chan struct{}
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
-	// silentCount counts the calls of CloseIfSilent that found calls pending since the last frame arrived.
-	silentCount atomic.Int32
+	// unresponsiveCount counts the calls of CloseIfUnresponsive that found calls pending since the last frame arrived.
+	unresponsiveCount atomic.Int32
 	// receivedNanos is the Unix time of the last frame.
 	receivedNanos atomic.Int64
 	// readAt is that time. Only the reader uses it.
 	readAt time.Time
 	// hasAbandonedCall is set if a caller has stopped waiting since the last frame arrived.
 	hasAbandonedCall atomic.Bool
-	// unansweredCount counts the periods of watchReplies without progress.
-	unansweredCount atomic.Int32
+	// stalledCount counts the periods of watchReplies without progress.
+	stalledCount atomic.Int32
 	// partCount counts the parts of large messages that were read or written.
 	partCount atomic.Uint64
 
@@ -118,15 +118,15 @@ func (c *Conn) Close() { _ = c.stream.SetDeadline(pastDeadline) }
 // methodPing has no handler. The error in reply shows that the peer runs.
 const methodPing Method = 255
 
-// CloseIfSilent, called periodically, closes the connection once calls have been pending for maxCount periods in
+// CloseIfUnresponsive, called periodically, closes the connection once calls have been pending for maxCount periods in
 // which nothing arrived, not even the reply to a ping. Counting periods keeps a process that was itself paused
 // from blaming its peer.
-func (c *Conn) CloseIfSilent(maxCount int32) {
+func (c *Conn) CloseIfUnresponsive(maxCount int32) {
 	if !c.hasPendingCalls() {
-		c.silentCount.Store(0)
+		c.unresponsiveCount.Store(0)
 		return
 	}
-	count := c.silentCount.Add(1)
+	count := c.unresponsiveCount.Add(1)
 	if count >= maxCount {
 		c.Close()
 	} else if count == 2 { // the first may directly follow a frame
@@ -134,8 +134,8 @@ func (c *Conn) CloseIfSilent(maxCount int32) {
 	}
 }
 
-// IsSilent reports whether the ping of CloseIfSilent has been unanswered for several periods.
-func (c *Conn) IsSilent() bool { return c.silentCount.Load() >= 6 }
+// IsUnresponsive reports whether the ping of CloseIfUnresponsive has been without a response for several periods.
+func (c *Conn) IsUnresponsive() bool { return c.unresponsiveCount.Load() >= 6 }
 
 // HasReceivedWithin reports whether a frame has arrived within maxAge.
 func (c *Conn) HasReceivedWithin(maxAge time.Duration) bool {
@@ -289,7 +289,7 @@ func (c *Conn) runWriter() {
 				return
 			}
 			if len(part) == maxBacklogBytes { // a ping may wait behind a large message on a slow link
-				c.unansweredCount.Store(0)
+				c.stalledCount.Store(0)
 			}
 			if writtenBytes += len(part); writtenBytes > maxSocketBufferBytes {
 				c.partCount.Add(1)
@@ -309,8 +309,8 @@ func (r *timedReader) Read(buffer []byte) (int, error) {
 	if count > 0 {
 		r.readAt = time.Now()
 		r.receivedNanos.Store(r.readAt.UnixNano())
-		r.silentCount.Store(0)
-		r.unansweredCount.Store(0)
+		r.unresponsiveCount.Store(0)
+		r.stalledCount.Store(0)
 		r.hasAbandonedCall.Store(false)
 	}
 	return count, err

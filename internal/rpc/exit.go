@@ -6,7 +6,7 @@ import (
 	"io"
 )
 
-// IsReplaced reports whether an authenticated process other than peer answers at peer's address. A failed dial proves
+// IsReplaced reports whether an authenticated process other than peer responds at peer's address. A failed dial proves
 // nothing: a firewall refuses connections to a running process too. peer.Node must not be 0.
 func IsReplaced(ctx context.Context, network Network, peer Peer) bool {
 	stream, err := network.Dial(ctx, peer.Address)

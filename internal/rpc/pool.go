@@ -69,7 +69,7 @@ var refusalCauses = []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EP
 
 const (
 	dialTimeout = 2 * time.Second
-	// redialDelay is how long a failed dial answers for later attempts.
+	// redialDelay is how long later attempts get the error of a failed dial.
 	redialDelay = 20 * time.Millisecond
 )
 
@@ -80,7 +80,7 @@ type poolEntry struct {
 	err    error
 }
 
-// Pool keeps one connection per peer, and replaces one that has stopped answering.
+// Pool keeps one connection per peer, and replaces one that has stopped responding.
 type Pool struct {
 	ctx      context.Context
 	network  Network

@@ -101,7 +101,7 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	require.NoError(t, pool.Call(t.Context(), peer, methodEcho, &text{"request"}, nil))
 }
 
-func TestOnlyASilentPeerIsDisconnected(t *testing.T) {
+func TestOnlyAnUnresponsivePeerIsDisconnected(t *testing.T) {
 	for _, isReaderBlocked := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(time.Second) }) // lets the server and the pool end
@@ -118,7 +118,7 @@ func TestOnlyASilentPeerIsDisconnected(t *testing.T) {
 			require.NoError(t, err)
 			conn.Go(methodHang, &text{}, nil, func(error) {})
 			for range 20 {
-				conn.CloseIfSilent(5)
+				conn.CloseIfUnresponsive(5)
 				synctest.Wait()
 			}
 			require.Equal(t, isReaderBlocked, conn.Context().Err() != nil)
@@ -127,7 +127,7 @@ func TestOnlyASilentPeerIsDisconnected(t *testing.T) {
 }
 
 // The first connection stands for one whose packets wait for TCP's backoff.
-func TestPoolReplacesConnectionThatDoesNotAnswer(t *testing.T) {
+func TestPoolReplacesUnresponsiveConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		network := &memnet.Network{}

@@ -12,17 +12,17 @@ import (
 	"time"
 )
 
-// Request is a received request. It may be copied, and answered later from any goroutine.
+// Request is a received request. It may be copied, and responded to later from any goroutine.
 type Request struct {
 	Conn   *Conn
 	method Method
 	callID uint64 // 0 if the sender expects no reply
 }
 
-// Reply answers the request with response, which may be nil.
+// Reply responds to the request with response, which may be nil.
 func (r Request) Reply(response Message) { r.sendFrame(replyFrame, response) }
 
-// Fail answers the request with a RemoteError.
+// Fail responds to the request with a RemoteError.
 func (r Request) Fail(err error) { r.sendFrame(errorFrame, errorText(err.Error())) }
 
 func (r Request) sendFrame(kind frameKind, message Message) {
@@ -104,7 +104,7 @@ const (
 	acceptBackoff    = 20 * time.Millisecond
 )
 
-var errOtherPeer = errors.New("another process answers")
+var errOtherPeer = errors.New("another process responds")
 
 var pastDeadline = time.Unix(1, 0)
 

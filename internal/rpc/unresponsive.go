@@ -10,8 +10,8 @@ import (
 
 const (
 	replyCheckInterval = time.Second
-	// maxUnansweredCount intervals leave a busy peer time to work off the requests before a ping.
-	maxUnansweredCount = 11
+	// maxStalledCount intervals leave a busy peer time to work off the requests before a ping.
+	maxStalledCount = 11
 )
 
 // watchReplies returns when the connection has ended. It closes one on which a call, pending or abandoned, and a later ping
@@ -21,7 +21,7 @@ func (c *Conn) watchReplies() {
 		if !c.hasAbandonedCall.Load() && !c.hasPendingCalls() {
 			continue
 		}
-		if count := c.unansweredCount.Add(1); count >= maxUnansweredCount {
+		if count := c.stalledCount.Add(1); count >= maxStalledCount {
 			c.Close()
 		} else if count == 2 { // the first may directly follow a frame
 			c.Go(methodPing, nil, nil, func(error) {})
@@ -53,14 +53,14 @@ func (c *Conn) hasPendingCalls() bool {
 	return c.pending.Len() > 0
 }
 
-// Ping returns nil once peer has answered.
+// Ping returns nil once peer has responded.
 func (p *Pool) Ping(ctx context.Context, peer Peer) error {
 	err := p.Call(ctx, peer, methodPing, nil, nil)
-	if _, isAnswer := errors.AsType[RemoteError](err); isAnswer {
+	if _, isResponse := errors.AsType[RemoteError](err); isResponse {
 		return nil
 	}
 	return err
 }
 
-// ResetSilence restarts the count of CloseIfSilent, for a peer that has answered on another connection.
-func (c *Conn) ResetSilence() { c.silentCount.Store(0) }
+// ResetUnresponsiveCount restarts the count of CloseIfUnresponsive, for a peer that has responded on another connection.
+func (c *Conn) ResetUnresponsiveCount() { c.unresponsiveCount.Store(0) }

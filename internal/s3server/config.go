@@ -69,9 +69,9 @@ type Faults struct {
 	// TailProbability adds up to TailLatency to a request.
 	TailProbability float64
 	TailLatency     time.Duration
-	// SlowDownProbability answers 503 without effect.
+	// SlowDownProbability responds with 503 without effect.
 	SlowDownProbability float64
-	// ConflictProbability answers a conditional PUT with 409 without effect.
+	// ConflictProbability responds to a conditional PUT with 409 without effect.
 	ConflictProbability float64
 	// LostReplyProbability closes the connection after the request has taken effect.
 	LostReplyProbability float64

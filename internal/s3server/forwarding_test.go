@@ -31,7 +31,7 @@ func TestForwardedRequestsShareConnections(t *testing.T) {
 	require.Less(t, cluster.Network.PeerConnectionCount.Load()-initialCount, int64(requestCount/20))
 }
 
-func TestSilentCallConnectionsAreReplaced(t *testing.T) {
+func TestUnresponsiveCallConnectionsAreReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := s3servertest.NewCluster(t, 3, nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -60,7 +60,7 @@ func (c *loggedCluster) restartNode(index int, disk *s3servertest.Disk) {
 func (c *loggedCluster) replaceRunningNode() (replaced *s3server.Server, routeFrom func(sender int)) {
 	replaced, routeFrom = c.DetachNode(0)
 	c.restartNode(0, s3servertest.NewDisk())
-	c.waitForLog("another process answers there")
+	c.waitForLog("another process responds there")
 	c.WaitUntilRebuilt()
 	return replaced, routeFrom
 }

@@ -106,7 +106,7 @@ func TestOldDiskDoesNotVote(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	_, err := objstore.NewReliable(cluster.OpenClient()).Head(ctx, "late/1")
-	require.ErrorIs(t, err, context.DeadlineExceeded, "nodes 0 and 2 must not answer without node 1")
+	require.ErrorIs(t, err, context.DeadlineExceeded, "nodes 0 and 2 must not respond without node 1")
 
 	cluster.StartNode(1)
 	requireObjects(t, cluster.OpenClient(), objects)

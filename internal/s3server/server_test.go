@@ -88,7 +88,7 @@ func TestMalformedRequestsGetErrors(t *testing.T) {
 			require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "any", time.Now().Add(-c.age)))
 		}
 		var body []byte
-		// A node answers 503 while it suspects both peers, which a scheduling delay of 100 ms can cause.
+		// A node responds with 503 while it suspects both peers, which a scheduling delay of 100 ms can cause.
 		cluster.WaitUntil(fmt.Sprintf("the status of %s %.40s is not 503", c.method, c.target), func() bool {
 			attempt := request.Clone(t.Context())
 			attempt.Body, err = request.GetBody()

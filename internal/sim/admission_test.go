@@ -21,7 +21,7 @@ func TestInsertTravelsWithPrepareOnIdleConnection(t *testing.T) {
 	})
 }
 
-func TestInsertDoesNotTravelWithPrepareToSilentNode(t *testing.T) {
+func TestInsertDoesNotTravelWithPrepareToUnresponsiveNode(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.warmUpInserts()
 		reader := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2)))

@@ -93,7 +93,7 @@ func TestTwoPreparesCross(t *testing.T) {
 	})
 }
 
-func TestSchemaChangeDoesNotOvertakeDelayedPrepareOfSealedCoordinator(t *testing.T) {
+func TestSchemaChangeDoesNotPrecedeDelayedPrepareOfSealedCoordinator(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		const object kv.ObjectID = 1000
 		coordinator, participant := s.nodes[0], s.nodes[1]

@@ -132,7 +132,7 @@ func TestInteractiveReadThenUpdateQueues(t *testing.T) {
 	}
 }
 
-func TestLearnedLockOfIdleTransactionBlocksNobodyForLong(t *testing.T) {
+func TestAdaptiveLockOfIdleTransactionBlocksNobodyForLong(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.runContendingClients(8, 0, func(client *sqlClient, _ int64) error { return incrementInClient(client, 0) })
 		idle := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2)))
@@ -147,7 +147,7 @@ func TestLearnedLockOfIdleTransactionBlocksNobodyForLong(t *testing.T) {
 	})
 }
 
-func TestLearnedLockDoesNotWaitLongForIdleTransaction(t *testing.T) {
+func TestAdaptiveLockDoesNotWaitLongForIdleTransaction(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.runContendingClients(8, 0, func(client *sqlClient, _ int64) error { return incrementInClient(client, 0) })
 		newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2))).mustRunScript("BEGIN; UPDATE counters SET total = -1 WHERE id = 0")

@@ -272,7 +272,7 @@ func TestStandbyBehindCutTakesOverOnceNodesLoseController(t *testing.T) {
 		term, start := s.getView().Term, time.Now()
 		s.getActiveController().Kill(true)
 		WaitUntil(t, "the standby is active", func() bool { return s.getView().Term > term })
-		require.Less(t, time.Since(start), 1300*time.Millisecond, "0.8 s of silence, and the election")
+		require.Less(t, time.Since(start), 1300*time.Millisecond, "0.8 s without a response, and the election")
 	})
 }
 

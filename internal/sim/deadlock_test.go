@@ -82,11 +82,11 @@ func TestDeadlockProbeVisitsEachTransactionOnce(t *testing.T) {
 func TestDeadlockBehindWaiterForKeyShareIsDetected(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		holder, locker, buyer := s.begin(s.nodes[0]), s.begin(s.nodes[0]), s.begin(s.nodes[0]).put(1, 1)
-		_, err := holder.Get(s.ctx, getAccountKey(0), kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true})
+		_, err := holder.Get(s.ctx, getAccountKey(0), kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, LocksKeys: true})
 		require.NoError(t, err)
 		lock := startCall(func() error {
 			defer locker.Rollback()
-			_, err := locker.Get(s.ctx, getAccountKey(0), kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+			_, err := locker.Get(s.ctx, getAccountKey(0), kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
 			return err
 		})
 		lock.requireBlocked(t)
@@ -217,7 +217,7 @@ func TestDeadlockVictimsDoNotStarveOldestTransaction(t *testing.T) {
 
 func TestOnlyKeyShareOfYoungerRetryWaitsBehindDeletion(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
-		key, keyShare := getAccountKey(0), kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true}
+		key, keyShare := getAccountKey(0), kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, LocksKeys: true}
 		begin := func(locksReads bool) *scriptedTxn {
 			time.Sleep(time.Millisecond)
 			return s.beginWith(s.nodes[0], kv.Options{LockReads: locksReads})
@@ -254,12 +254,12 @@ func TestOnlyKeyShareOfYoungerRetryWaitsBehindDeletion(t *testing.T) {
 }
 
 func TestNonblockingKeyShareOfRetryIgnoresWaiters(t *testing.T) {
-	keyShare := kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true}
+	keyShare := kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, LocksKeys: true}
 	for name, policy := range map[string]kv.WaitPolicy{"no wait": kv.NoWait, "skip locked": kv.Skip} {
 		for waiterName, runWaiter := range map[string]func(*scriptedTxn, []byte) error{
 			"deletion": func(txn *scriptedTxn, key []byte) error { return txn.Write(txn.ctx, []kv.Mutation{{Key: key}}) },
 			"lock": func(txn *scriptedTxn, key []byte) error {
-				_, err := txn.Get(txn.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+				_, err := txn.Get(txn.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
 				return err
 			},
 		} {

@@ -50,7 +50,7 @@ func TestControllerReplaysLogOfDelegateThatFails(t *testing.T) {
 		phase    memstore.Phase
 		isKilled bool
 	}{
-		"storage does not answer it":           {phase: memstore.BeforeEffect},
+		"storage does not respond to it":       {phase: memstore.BeforeEffect},
 		"it dies after writing the checkpoint": {phase: memstore.AfterEffect, isKilled: true},
 	} {
 		t.Run(name, func(t *testing.T) {

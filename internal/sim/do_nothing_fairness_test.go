@@ -8,7 +8,7 @@ import (
 )
 
 // In a retry, DO NOTHING locks the existing row, so overlapping retries could starve a DELETE.
-func TestDoNothingOfRetryDoesNotOvertakeWaitingDelete(t *testing.T) {
+func TestDoNothingOfRetryDoesNotBypassWaitingDelete(t *testing.T) {
 	const insert = "INSERT INTO tickets VALUES (1) ON CONFLICT DO NOTHING"
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		deleter := s.openSession(createTickets, "BEGIN", "SELECT FROM tickets WHERE id = 2")

@@ -106,7 +106,7 @@ func (s *scenario) requireFenced(old *Node, call pendingCall) {
 	require.ErrorIs(s.t, old.Wait(), wal.ErrFenced)
 }
 
-func TestSealedNodeWithStoppedClockAnswersNewRead(t *testing.T) {
+func TestSealedNodeWithStoppedClockReceivesNewRead(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.write(0, 1)
 		old, _ := s.replaceOwner()
@@ -118,7 +118,7 @@ func TestSealedNodeWithStoppedClockAnswersNewRead(t *testing.T) {
 	})
 }
 
-func TestSealedNodeAnswersLockingReadInTransactionThatItServed(t *testing.T) {
+func TestSealedNodeReceivesLockingReadInTransactionThatItServed(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		reader := s.begin(s.nodes[0])
 		_, err := reader.Get(s.ctx, encodeKey(ledgerIndex, 0), kv.ReadOptions{})

@@ -145,14 +145,14 @@ func TestOnlyOneOfTwoConcurrentBackupsAddsItsSnapshot(t *testing.T) {
 		store := memstore.New(StoreOptions)
 		slow, fast := newBackupClient(s.Cluster, store), newBackupClient(s.Cluster, store)
 		var amount int64
-		overtake := sync.OnceFunc(func() {
+		runConcurrentBackup := sync.OnceFunc(func() {
 			amount = s.writeForDuration(0, 3*time.Second)
 			_, err := fast.Create(t.Context())
 			require.NoError(t, err)
 		})
 		slow.IsIncremental, slow.ReportProgress = true, func(progress backup.Progress) {
 			if progress.Done == progress.Total {
-				overtake()
+				runConcurrentBackup()
 			}
 		}
 		_, err := slow.Create(t.Context())

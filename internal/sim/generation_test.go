@@ -126,7 +126,7 @@ func startGeneration(t *testing.T, c *Cluster, name string) *generation {
 	c.tasks.Go(func() { <-c.ctx.Done(); cancel(); g.tasks.Wait() })
 	g.options.ConfigureNode = func(config *compute.Config) {
 		p := config.Network.(*Process)
-		// The nodes of the first generation never learn of an upgrade, so only the fence stops them.
+		// The nodes of the first generation never observe an upgrade, so only the fence stops them.
 		if name == "" {
 			return
 		} else if member := g.joinUpgrades(p); member == nil || member.StageCompute(p.ctx, config) != nil {

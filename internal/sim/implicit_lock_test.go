@@ -11,7 +11,7 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-// trainReadSite returns a site whose reads take learned locks on node 0 for the next second.
+// trainReadSite returns a site whose reads take adaptive locks on node 0 for the next second.
 func (s *scenario) trainReadSite() kv.ReadSite {
 	site, key := kv.NewReadSite(), encodeKey(counterIndex, 0)
 	for range 9 {
@@ -27,7 +27,7 @@ func (s *scenario) trainReadSite() kv.ReadSite {
 }
 
 func (x *scriptedTxn) readFirstAccount(options kv.ReadOptions) ([]byte, error) {
-	x.AllowLearnedLocks(true)
+	x.AllowAdaptiveLocks(true)
 	return x.Get(x.ctx, getAccountKey(0), options)
 }
 
@@ -40,7 +40,7 @@ func (x *scriptedTxn) stayActive(account int64) {
 	}
 }
 
-func TestLearnedLockChangesNoResult(t *testing.T) {
+func TestAdaptiveLockChangesNoResult(t *testing.T) {
 	for name, test := range map[string]struct {
 		options     kv.ReadOptions
 		lockTimeout time.Duration
@@ -66,7 +66,7 @@ func TestLearnedLockChangesNoResult(t *testing.T) {
 	}
 }
 
-func TestLearnedLockUnderSharedLockExpires(t *testing.T) {
+func TestAdaptiveLockUnderSharedLockExpires(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		site, reader := s.trainReadSite(), s.begin(s.nodes[0])
 		_, err := reader.readFirstAccount(kv.ReadOptions{Site: site})
@@ -85,7 +85,7 @@ func TestLearnedLockUnderSharedLockExpires(t *testing.T) {
 	})
 }
 
-func TestLearnedLockWaitsAtMostOneSecondForActiveHolder(t *testing.T) {
+func TestAdaptiveLockWaitsAtMostOneSecondForActiveHolder(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		site, holder := s.trainReadSite(), s.begin(s.nodes[0]).put(0, 1)
 		read := startCall(func() error {
@@ -102,7 +102,7 @@ func TestLearnedLockWaitsAtMostOneSecondForActiveHolder(t *testing.T) {
 func TestScanOfRetryStopsWaitingForWriterBehindIdleReader(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		key, holder, deleter := getAccountKey(0), s.begin(s.nodes[0]), s.begin(s.nodes[0])
-		_, err := holder.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true})
+		_, err := holder.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, LocksKeys: true})
 		require.NoError(t, err)
 		deletion := startCall(func() error { return deleter.Write(s.ctx, []kv.Mutation{{Key: key}}) })
 		deletion.requireBlocked(t)
@@ -131,7 +131,7 @@ func TestKnownBugScanOfRetryWaitsForIdleTransactionThroughBlockedReader(t *testi
 		idle, reader, deleter := s.begin(s.nodes[0]), s.begin(s.nodes[0]), s.begin(s.nodes[0])
 		_, err := idle.Get(s.ctx, otherKey, kv.ReadOptions{Mode: kv.Exclusive})
 		require.NoError(t, err)
-		_, err = reader.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, GuardsKeys: true})
+		_, err = reader.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, LocksKeys: true})
 		require.NoError(t, err)
 		read := startCall(func() error {
 			_, err := reader.Get(s.ctx, otherKey, kv.ReadOptions{Mode: kv.Exclusive})

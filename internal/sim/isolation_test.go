@@ -141,12 +141,12 @@ func TestSoldOutFromCommitThatNeverBecomesDurable(t *testing.T) {
 		commit := startCall(buyer.commit)
 		slots.waitForHit(nil)
 		require.ErrorIs(t, loser.decrement(1), errSoldOut)
-		answer := startCall(loser.confirm)
-		answer.requireBlocked(t)
+		response := startCall(loser.confirm)
+		response.requireBlocked(t)
 
 		owner.Process.Kill(false)
 		require.ErrorIs(t, commit.wait(t), kv.ErrInDoubt)
-		requireRetryable(t, kv.Move, answer.wait(t))
+		requireRetryable(t, kv.Move, response.wait(t))
 		s.requireAmounts(1)
 	})
 }

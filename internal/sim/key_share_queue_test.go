@@ -70,7 +70,7 @@ func TestKeyShareHolderUpdatesRowWhileDeletionWaits(t *testing.T) {
 	}
 }
 
-func TestKeyShareOvertakesDeletionOnlyWhileItsFirstHoldersRemain(t *testing.T) {
+func TestKeyShareBypassesDeletionOnlyWhileItsFirstHoldersRemain(t *testing.T) {
 	for _, excluder := range []string{deleteCounter, "SELECT FROM counters WHERE id = 1 FOR UPDATE"} {
 		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 			first := s.openSession("BEGIN", shareCounterKey)

@@ -20,7 +20,7 @@ func TestSuspendedWitnessesPermitStaleRead(t *testing.T) {
 				old, witnesses, successor := s.nodes[0], s.ListControllers(), s.NewProcess("successor")
 				s.extendLeases() // The controller's hybrid clock cannot be stopped, but stands still while it is ahead.
 				s.waitForWitnessReads()
-				// Timers run during Pause, so a witness would notice the other's silence. Only the clocks stop instead.
+				// Timers run during Pause, so a witness would notice that the other is unresponsive. Only the clocks stop instead.
 				for _, p := range append(witnesses, old.Process) {
 					s.network.update(func() { p.clockStoppedAt = time.Now() })
 				}
@@ -44,7 +44,7 @@ func TestSuspendedWitnessesPermitStaleRead(t *testing.T) {
 }
 
 // See journal/bugs/cluster/failovers-wait-for-unreachable-witnesses.md.
-func TestKnownBugFailoverWaitsForSilentWitnesses(t *testing.T) {
+func TestKnownBugFailoverWaitsForUnresponsiveWitnesses(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		old := s.nodes[0]
 		s.waitForWitnessReads()

@@ -80,7 +80,7 @@ func TestRowOfTransactionInDoubtDoesNotBlockRequests(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		other := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(7, 0)))
 		statements := []string{"SELECT total FROM counters WHERE id = $1", "UPDATE counters SET total = 2 * total WHERE id = $1"}
-		for index := range 30 { // Until the proxy has learned a route, it may send a request to the node that is cut off.
+		for index := range 30 { // Until the proxy has recorded a route, it may send a request to the node that is cut off.
 			_, err := other.query(statements[index%2], int64(index%3))
 			require.NoError(t, err)
 		}

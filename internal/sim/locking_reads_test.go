@@ -102,7 +102,7 @@ func (s *sqlScenario) startActiveWriter(write string, duration time.Duration) pe
 	})
 }
 
-func TestSharedLearnedLockWaitsForHolderOfOldLocks(t *testing.T) {
+func TestSharedAdaptiveLockWaitsForHolderOfOldLocks(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		reader := s.openSession("SET spate.locking_reads = on", "BEGIN")
 		writer := s.startActiveWriter(changeStock, 2*time.Second)
@@ -113,7 +113,7 @@ func TestSharedLearnedLockWaitsForHolderOfOldLocks(t *testing.T) {
 	})
 }
 
-func TestSharedLearnedLockLastsAlthoughOtherLocksAreOld(t *testing.T) {
+func TestSharedAdaptiveLockLastsAlthoughOtherLocksAreOld(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		reader := s.openSession("SET spate.locking_reads = on", "BEGIN", "INSERT INTO counters VALUES (-1, 0)")
 		time.Sleep(1500 * time.Millisecond)

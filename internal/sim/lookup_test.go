@@ -129,7 +129,7 @@ func TestPausedProxyAsksAboutForgottenTransaction(t *testing.T) {
 		s.proxy.ResetConnections(s.nodes[0].Process)
 		s.proxy.Resume()
 		require.Equal(t, "40003", getSQLState(increment.wait(t)))
-		require.Less(t, time.Since(start), lookupTimeout, "the lookup must be answered, not time out")
+		require.Less(t, time.Since(start), lookupTimeout, "the lookup must get a response, not time out")
 		s.requireOneRun("[1]", "[0]", "[0]")
 	})
 }

@@ -240,7 +240,7 @@ func (s *stream) Close() error {
 	for s.process.isPaused && !s.process.isDead {
 		n.changed.Wait()
 	}
-	if !s.isClosed && !s.process.isSilent {
+	if !s.isClosed && !s.process.isPowerLoss {
 		s.send(nil)
 	}
 	s.isClosed = true

@@ -20,7 +20,7 @@ type rangeUsage struct {
 	busySince, idleSince time.Time
 }
 
-// minUsageGap is the shortest gap that the owner must notice. It learns the outcome of a transaction later than the client does.
+// minUsageGap is the shortest gap that the owner must notice. It observes the outcome of a transaction later than the client does.
 const minUsageGap = 10 * time.Millisecond
 
 func (u *rangeUsage) beginUse() {

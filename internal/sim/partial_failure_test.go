@@ -16,7 +16,7 @@ import (
 const slowRequestLatency = 400 * time.Millisecond
 
 // loadedCluster has six nodes, three proxies, and a closed loop of clients that each update two rows. So one node that
-// does not answer soon occupies every client.
+// does not respond soon occupies every client.
 type loadedCluster struct {
 	*scenario
 	// lastSlowAt is when the last slow or failed request ended.

@@ -36,7 +36,7 @@ func (s *sqlScenario) requireErrorWithin(timeout time.Duration, expectedCode, st
 
 const incrementFirstCounter = "UPDATE counters SET total = total + 1 WHERE id = 0;"
 
-// warmUpInserts lets the proxy and node 0 learn the owners, so that the next insert travels with its prepare.
+// warmUpInserts lets the proxy and node 0 record the owners, so that the next insert travels with its prepare.
 func (s *sqlScenario) warmUpInserts() {
 	for id := 100; id < 104; id++ {
 		s.client.mustRunScript(fmt.Sprintf("%sINSERT INTO counters VALUES (%d, 0)", incrementFirstCounter, id))

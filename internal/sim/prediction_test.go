@@ -52,7 +52,7 @@ func TestRemoteReadUnderContendedLockCostsNoRoundTrip(t *testing.T) {
 	}
 }
 
-// The transactions without the lock run on node 2, so node 0 does not learn of their writes.
+// The transactions without the lock run on node 2, so node 0 does not observe their writes.
 func TestWrongPredictionLosesNoUpdate(t *testing.T) {
 	markParallel(t)
 	for name, increment := range remoteIncrements {

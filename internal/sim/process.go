@@ -27,8 +27,8 @@ type Process struct {
 
 	// network.mu guards the rest.
 	isPaused, isDead bool
-	// isSilent means that the process died without closing its connections, as in a power loss.
-	isSilent         bool
+	// isPowerLoss means that the process died without closing its connections, as in a power loss.
+	isPowerLoss      bool
 	isCutFromStorage bool
 	link             degradedLink
 	clockOffset      time.Duration
@@ -54,12 +54,12 @@ func (p *Process) JumpClock(offset time.Duration) {
 	p.network.update(func() { p.clockOffset += offset })
 }
 
-// Kill ends the process. Its peers see its connections close unless isSilent is set.
-func (p *Process) Kill(isSilent bool) {
+// Kill ends the process. Its peers see its connections close unless isPowerLoss is set.
+func (p *Process) Kill(isPowerLoss bool) {
 	p.network.update(func() {
 		if !p.isDead {
 			p.isDead = true
-			p.isSilent = isSilent
+			p.isPowerLoss = isPowerLoss
 			p.isPaused = false
 		}
 	})

@@ -104,7 +104,7 @@ func drawOptions(seed uint64) Options {
 	return Options{
 		Seed: seed, NodeCount: pickRandom(random, []int{2, 3, 3, 5}), IgnoresStop: random.IntN(2) == 0,
 		LogRetention: pickRandom(random, []time.Duration{5 * time.Second, controller.DefaultLogRetention}),
-		// A network that is slower than storage lets a log write overtake a message.
+		// A network that is slower than storage lets a log write arrive before a message.
 		MaxNetworkLatency: pickRandom(random, []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond}),
 		Switches:          drawFormatSwitches(seed),
 		// Most seeds run the default configuration.

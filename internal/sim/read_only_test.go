@@ -98,7 +98,7 @@ func TestStreamedStatementHasNoConflict(t *testing.T) {
 }
 
 func TestFixedSnapshotIsFresh(t *testing.T) {
-	for name, isReachable := range map[string]bool{"node answers": true, "node misses the round": false} {
+	for name, isReachable := range map[string]bool{"node responds": true, "node misses the round": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(t *testing.T, s *scenario) {
 				s.nodes[0].Process.SetCut(s.nodes[1].Process, !isReachable)

@@ -59,11 +59,11 @@ func TestScaleInWaitsForTransactionsOfCoordinator(t *testing.T) {
 }
 
 func TestReaderThatBeginsDuringFailoverHasNoConflict(t *testing.T) {
-	for name, isSilent := range map[string]bool{"refused connections": false, "silence": true} {
+	for name, isPowerLoss := range map[string]bool{"refused connections": false, "power loss": true} {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				s.readTotal(0)
-				s.nodes[1].Process.Kill(isSilent)
+				s.nodes[1].Process.Kill(isPowerLoss)
 				s.client.mustRunScript("BEGIN READ ONLY")
 				s.readTotal(0)
 				s.waitForOwner(1, s.nodes[1])
@@ -230,7 +230,7 @@ func TestLateFirstReadMeetsMove(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				const query = "SELECT CASE WHEN pg_sleep($2::int) IS NOT NULL THEN (SELECT total FROM counters WHERE id = $1) END"
-				for id := range int64(30) { // the proxy learns the route
+				for id := range int64(30) { // the proxy records the route
 					_, err := s.client.query(query, id%3, 0)
 					require.NoError(t, err)
 				}

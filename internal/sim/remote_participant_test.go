@@ -170,7 +170,7 @@ func TestKeyShareLockWaitsForPreparedDeltaOfItsColumn(t *testing.T) {
 		commit := startCall(writer.commit)
 		prepare.waitForHit(nil)
 		time.AfterFunc(100*time.Millisecond, prepare.release)
-		options := kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence | row.GetMask(1), GuardsKeys: true}
+		options := kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence | row.GetMask(1), LocksKeys: true}
 		value, err := s.begin(s.nodes[0]).Get(s.ctx, getAccountKey(0), options)
 		require.NoError(t, err)
 		require.Equal(t, encodeAmount(7), value)

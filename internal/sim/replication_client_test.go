@@ -118,7 +118,7 @@ func (c *consumer) followStream(ctx context.Context, target *Proxy, usesSlotPosi
 			err = c.applyCopyData(conn, &decoder, response.Data)
 		}
 	}
-	if err == nil { // The server answers once it has stored the position and released the slot.
+	if err == nil { // The server responds once it has stored the position and released the slot.
 		conn.Frontend().Send(&pgproto3.CopyDone{})
 		err = conn.Frontend().Flush()
 	}

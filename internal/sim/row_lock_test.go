@@ -254,7 +254,7 @@ func TestDoNothingConflictsWithInsertAndDeleteOfItsKey(t *testing.T) {
 	})
 }
 
-func TestDoNothingDoesNotOvertakeWaitingWriter(t *testing.T) {
+func TestDoNothingDoesNotBypassWaitingWriter(t *testing.T) {
 	const insert = "INSERT INTO counters VALUES (1, 0) ON CONFLICT DO NOTHING"
 	const lock = "SELECT FROM counters WHERE id = 1 FOR UPDATE"
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -76,7 +76,7 @@ func TestNextvalWaitsForNoStorageRequestOfAllocator(t *testing.T) {
 	})
 }
 
-// The allocator's snapshots from before that call would ask no guard.
+// The allocator's snapshots from before that call would ask no verifier.
 func TestFirstNextvalOfOtherNodeNeedsLogWriteOfAllocator(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		session := s.openSession("CREATE SEQUENCE numbers", formatNextval(2))

@@ -11,14 +11,14 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// sendLostRound updates guard as the allocator did when it handed out a value, before its machine was reverted to its present state.
-func (s *sqlScenario) sendLostRound(guard *Node) {
-	peer, err := s.getView().FindLivePeer(guard.ID)
+// sendLostRound updates verifier as the allocator did when it handed out a value, before its machine was reverted to its present state.
+func (s *sqlScenario) sendLostRound(verifier *Node) {
+	peer, err := s.getView().FindLivePeer(verifier.ID)
 	require.NoError(s.t, err)
-	pool, stored := rpc.NewPool(s.ctx, s.nodes[2].Process, nil), &wire.GuardUpdate{}
-	require.NoError(s.t, pool.Call(s.ctx, peer, wire.MethodUpdateGuard, &wire.GuardUpdate{PreviousDigest: 1}, stored))
+	pool, stored := rpc.NewPool(s.ctx, s.nodes[2].Process, nil), &wire.VerifierUpdate{}
+	require.NoError(s.t, pool.Call(s.ctx, peer, wire.MethodUpdateVerifier, &wire.VerifierUpdate{PreviousDigest: 1}, stored))
 	stored.PreviousDigest, stored.Digest = stored.Digest, stored.Digest+2
-	require.NoError(s.t, pool.Call(s.ctx, peer, wire.MethodUpdateGuard, stored, nil))
+	require.NoError(s.t, pool.Call(s.ctx, peer, wire.MethodUpdateVerifier, stored, nil))
 }
 
 // takeValue is formatNextval with retries.
@@ -46,13 +46,13 @@ func TestRevertedAllocatorDoesNotRewindCounter(t *testing.T) {
 	})
 }
 
-func TestNextvalContinuesWithoutGuardFromNewReservation(t *testing.T) {
+func TestNextvalContinuesWithoutVerifierFromNewReservation(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		session := s.openSession("CREATE SEQUENCE numbers", formatNextval(0), formatNextval(1))
 		s.pauseAllControllers()
 		s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
 		value := session.requireInteger(formatNextval(1))
-		require.Greater(t, value, int64(128), "the guard may have confirmed any value of the first reservation")
+		require.Greater(t, value, int64(128), "the verifier may have confirmed any value of the first reservation")
 		require.Equal(t, value+1, session.requireInteger(formatNextval(2)))
 	})
 }

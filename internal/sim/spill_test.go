@@ -480,17 +480,17 @@ func TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys(t *testing.T) {
 		lockKeys := func(columns row.Mask) error {
 			rival := s.begin(s.nodes[0])
 			defer rival.Rollback()
-			_, err := rival.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | columns, GuardsKeys: true})
+			_, err := rival.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | columns, LocksKeys: true})
 			return err
 		}
 		for isForUpdate, expectedError := range map[bool]error{false: nil, true: kv.ErrLockUnavailable} {
 			large := s.begin(s.nodes[0])
-			_, err := large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: isForUpdate})
+			_, err := large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: isForUpdate})
 			require.NoError(t, err)
 			large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: amountMask})
 			require.ErrorIs(t, lockKeys(keyMask), expectedError)
 			require.ErrorIs(t, lockKeys(amountMask), kv.ErrLockUnavailable)
-			_, err = large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+			_, err = large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
 			require.NoError(t, err)
 			require.ErrorIs(t, lockKeys(keyMask), kv.ErrLockUnavailable)
 			large.Rollback()
@@ -525,14 +525,14 @@ func TestRollbackWeakensSpilledLock(t *testing.T) {
 		lockKeys := func() error {
 			rival := s.begin(s.nodes[0])
 			defer rival.Rollback()
-			_, err := rival.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence, GuardsKeys: true})
+			_, err := rival.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence, LocksKeys: true})
 			return err
 		}
 		large := s.begin(s.nodes[0])
 		defer large.Rollback()
 		large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
 		outer := large.CreateSavepoint()
-		_, err := large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, GuardsKeys: true})
+		_, err := large.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
 		require.NoError(t, err)
 		require.NoError(t, large.RollbackTo(s.ctx, large.CreateSavepoint()))
 		require.ErrorIs(t, lockKeys(), kv.ErrLockUnavailable)

@@ -32,11 +32,11 @@ func TestNodeFloorSpreadsKeyPrefixOverAllNodes(t *testing.T) {
 			}
 			return len(owners) == nodeCount
 		}
-		WaitUntil(t, "every node owns a piece", isSpread)
+		WaitUntil(t, "every node owns a subrange", isSpread)
 
 		lost := c.ListNodes()[nodeCount-1]
 		lost.Process.Kill(true)
-		WaitUntil(t, "the replacement owns a piece", func() bool { return c.State.GetView().IsFenced(lost.ID) && isSpread() })
+		WaitUntil(t, "the replacement owns a subrange", func() bool { return c.State.GetView().IsFenced(lost.ID) && isSpread() })
 
 		floor.From, floor.SpreadPrefixes = now+1, [][]byte{keys.AppendInteger(prefix, 5)}
 		require.ErrorContains(t, c.Admin.AddNodeFloor(c.ctx, floor), "contains")

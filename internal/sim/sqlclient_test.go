@@ -19,10 +19,10 @@ import (
 const (
 	// statementTimeout exceeds the end of every fault plus lookupTimeout, so reaching it is a failure.
 	statementTimeout = 2 * time.Minute
-	// lookupTimeout is how long a proxy tries to learn an outcome.
+	// lookupTimeout is how long a proxy tries to determine an outcome.
 	lookupTimeout = 30 * time.Second
 	// maxPositionAge bounds the age of a proxy's position in a node's log when it sends a request: the ping
-	// interval plus the silence after which it closes the link.
+	// interval plus the response gap after which it closes the link.
 	maxPositionAge = 3 * time.Second
 
 	uniqueViolation = "23505"

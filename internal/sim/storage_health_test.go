@@ -90,14 +90,14 @@ func TestFullStoreIsNamedByHealthAfterRestart(t *testing.T) {
 }
 
 func TestHealthPassesDuringTakeover(t *testing.T) {
-	for _, isSilent := range []bool{false, true} {
+	for _, isPowerLoss := range []bool{false, true} {
 		runScenario(t, func(t *testing.T, s *scenario) {
 			s.StartProxy()
 			fetchHealth := s.startAdminServer(t)
 			time.Sleep(2 * time.Second)
 			standby, term, lateNodes := s.getStandby(), s.getView().Term, listNodeProcesses(s.nodes[:1])
 			standby.SetTwoWayCuts(lateNodes, true)
-			s.getActiveController().Kill(isSilent)
+			s.getActiveController().Kill(isPowerLoss)
 			WaitUntil(t, "the standby is active", func() bool { return s.getView().Term > term })
 			time.AfterFunc(400*time.Millisecond, func() { standby.SetTwoWayCuts(lateNodes, false) })
 			for start := time.Now(); time.Since(start) < 3*time.Second; {

@@ -110,7 +110,7 @@ func (s *scenario) revertOwner(stopsClock bool) *Node {
 	return old
 }
 
-// holdViews keeps process from learning newer versions of the cluster state, until the breakpoint is released.
+// holdViews keeps process from receiving newer versions of the cluster state, until the breakpoint is released.
 func (s *scenario) holdViews(process *Process) *breakpoint {
 	process.SetTwoWayCuts(s.ListControllers(), true)
 	return s.holdRequests(func(p *Process, request memstore.Request) bool {

@@ -81,7 +81,7 @@ func TestSealedNodeWakesWithOneWitness(t *testing.T) {
 	}
 }
 
-func TestFailoverWaitsWhileNodeAndAllWitnessesAreSilent(t *testing.T) {
+func TestFailoverWaitsWhileNodeAndAllWitnessesAreUnresponsive(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		old, witnesses := s.nodes[0], s.ListControllers()
 		s.waitForWitnessReads()

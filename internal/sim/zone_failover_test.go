@@ -13,9 +13,9 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-var zoneNodeCount = flag.Int("zone-nodes", 9, "compute nodes of TestSilentZoneFailsOverLikeOneNode")
+var zoneNodeCount = flag.Int("zone-nodes", 9, "compute nodes of TestUnresponsiveZoneFailsOverLikeOneNode")
 
-func TestSilentZoneFailsOverLikeOneNode(t *testing.T) {
+func TestUnresponsiveZoneFailsOverLikeOneNode(t *testing.T) {
 	markParallel(t)
 	for role, test := range map[string]struct {
 		getController func(*scenario) *Process
@@ -42,7 +42,7 @@ func TestSilentZoneFailsOverLikeOneNode(t *testing.T) {
 	}
 }
 
-func TestSilentZoneLeavesConnectionsForOtherPartitions(t *testing.T) {
+func TestUnresponsiveZoneLeavesConnectionsForOtherPartitions(t *testing.T) {
 	runZonedCluster(t, Options{NodeCount: 6}, zoneLoad{requestRate: 400, connectionCount: 75}, func(t *testing.T, c *zonedCluster) {
 		// The failover takes 4 s, as it does on slow storage.
 		checkpoints, controller, start := c.holdRequests(c.matchFinalCheckpoints(memstore.BeforeEffect)), c.getStandby(), time.Now()
@@ -59,11 +59,11 @@ func TestSilentZoneLeavesConnectionsForOtherPartitions(t *testing.T) {
 
 func TestFailoverOfOneNodeIsInvisibleToFullPool(t *testing.T) {
 	markParallel(t)
-	for _, isSilent := range []bool{false, true} {
-		t.Run(fmt.Sprint("isSilent=", isSilent), func(t *testing.T) {
+	for _, isPowerLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPowerLoss=", isPowerLoss), func(t *testing.T) {
 			runZonedCluster(t, Options{NodeCount: 4}, zoneLoad{requestRate: 300, connectionCount: 40, twoRowPercent: 10}, func(t *testing.T, c *zonedCluster) {
 				start := time.Now()
-				if isSilent {
+				if isPowerLoss {
 					c.nodes[0].Process.Pause(false)
 				} else {
 					c.nodes[0].Process.Kill(false)

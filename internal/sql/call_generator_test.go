@@ -83,7 +83,7 @@ func (d drawer) drawConstant() string { return strconv.Itoa(d.drawInteger(1, 4))
 
 func (d drawer) drawOperator() string { return d.choose(" <> ", " <= ", " >= ", " = ") }
 
-func (d drawer) drawGuard() string {
+func (d drawer) drawOneTimeFilter() string {
 	return d.choose("EXISTS (SELECT FROM t0)", "(SELECT count(*) FROM t2) > 3", "NOT EXISTS (SELECT FROM t1)")
 }
 

@@ -123,7 +123,7 @@ func drawJoin(t *rapid.T) *generatedJoin {
 		j.conditions[index].isInOnClause = j.isOneIn(3)
 	}
 	if j.isOneIn(6) {
-		j.conditions = append(j.conditions, joinPart{text: j.drawGuard()})
+		j.conditions = append(j.conditions, joinPart{text: j.drawOneTimeFilter()})
 	}
 	return j
 }

@@ -42,7 +42,7 @@ func (d *queryDrawer) drawWhere() string {
 	for _, column := range []string{"s.id", "s.b", d.outerColumn} {
 		if d.isOneIn(3) {
 			comparison := column + d.drawOperator() + d.drawConstant()
-			conditions = append(conditions, d.choose(comparison, comparison, d.drawGuard()))
+			conditions = append(conditions, d.choose(comparison, comparison, d.drawOneTimeFilter()))
 		}
 	}
 	return " WHERE " + joinConditions(conditions)

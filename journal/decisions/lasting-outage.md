@@ -32,7 +32,7 @@ that connection only on demand spares a large cluster a second full mesh.
 ## A third of the nodes at once
 
 A third of the traffic fills a pool long before the shared 2 s end, and that wait began again for each request once the node was sealed. In the simulator, 400 requests/s use 75
-connections, two of six nodes fall silent, and their recovery is held for 4 s (`TestSilentZoneLeavesConnectionsForOtherPartitions`). One run each:
+connections, two of six nodes fall silent, and their recovery is held for 4 s (`TestUnresponsiveZoneLeavesConnectionsForOtherPartitions`). One run each:
 
 | Proxy | Slowest request for a healthy partition |
 |---|---|

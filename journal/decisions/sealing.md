@@ -11,7 +11,7 @@ Now a round without a seal multiplies the distance between probes by 24. A seal 
 lowest free slot. Each slot's header says how many slots were durable, which is how far the search may skip. Skipping to the occupied slot itself is
 wrong, because earlier ones may be in flight (`NO_DURABLE_SKIP` in `spec/seal.pml`).
 
-A writer with a 5 ms interval, and a sealer that starts 4 s behind, in virtual time (`TestSealOvertakesBusyWriterInFewRounds`):
+A writer with a 5 ms interval, and a sealer that starts 4 s behind, in virtual time (`TestSealFencesBusyWriterInFewRounds`):
 
 | Storage latency | Before | Now |
 |---|---|---|

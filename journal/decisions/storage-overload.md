@@ -104,4 +104,4 @@ On four cores of a busy machine; each figure is one run.
 These runs do not separate the two thresholds. In one, half of the remaining marks fell in the first second. Latency stays above 1 s throughout the fault in every build, and is normal about 3 s after it.
 With all 32 cores the regression does not show: 0.7 s before this change, against 4.6 s for f32a0160.
 
-`TestSilenceOfAllEndpointsInTurnStartsNoFailover` counts 338 failovers without the rule. `e2e.TestSaleRecoversFromStorageBrownOut` asserts recovery and checks the history; it does not starve storage, so it does not measure the regression.
+`TestResponseGapOfAllEndpointsInTurnStartsNoFailover` counts 338 failovers without the rule. `e2e.TestSaleRecoversFromStorageBrownOut` asserts recovery and checks the history; it does not starve storage, so it does not measure the regression.

@@ -13,7 +13,7 @@ const (
 	methodProbe                            // Probe, Grant
 )
 
-// RegisterReceiver makes handlers answer probes from scheduler. countArrival, which must not block, is called with a route for
+// RegisterReceiver makes handlers respond to probes from scheduler. countArrival, which must not block, is called with a route for
 // each request that a sender has held or refused.
 func RegisterReceiver(handlers *rpc.Handlers, scheduler *admission.Scheduler, countArrival func(route []byte)) {
 	rpc.HandleInline(handlers, methodProbe, func(call rpc.Request, probe *Probe) {

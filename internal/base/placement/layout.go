@@ -56,13 +56,13 @@ func SpreadByZone(zones []string) ShardMap {
 	return shards
 }
 
-// LayoutHeader is the header in which the built-in store answers HeadBucket with its Layout, as JSON.
+// LayoutHeader is the header in which the built-in store responds to HeadBucket with its Layout, as JSON.
 const LayoutHeader = "Spate-Layout"
 
 // Layout describes a built-in store.
 type Layout struct {
 	Shards ShardMap `json:"shards"`
-	// Zones is by node index. It is nil unless the answering node has heard from all others since its start.
+	// Zones is by node index. It is nil unless the responding node has heard from all others since its start.
 	Zones []string `json:"zones"`
 }
 

@@ -37,7 +37,7 @@ func TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes(t *testing.T) {
 	})
 }
 
-func TestMessagesReuseOverdraftUntilStallEnds(t *testing.T) {
+func TestMessagesReuseOvercommitUntilStallEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, stalled, account := NewBoundedThrottle(64<<20, func() int64 { return 256 << 20 }), &Account{}, &Account{}
 		require.NoError(t, pool.Reserve(t.Context(), stalled, 80<<20))

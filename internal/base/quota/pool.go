@@ -18,7 +18,7 @@ const (
 	stallTimeout = 30 * time.Second
 	// throttleDelay replaces stallDelay in a pool from NewThrottle.
 	throttleDelay = 50 * time.Millisecond
-	// A lock holder needs free memory once maxExemptCount older transactions overdraw the pool as lock holders.
+	// A lock holder needs free memory once maxExemptCount older transactions overcommit the pool as lock holders.
 	maxExemptCount = 2
 	// A pool from NewMessageThrottle has a headroom of a quarter of its capacity, up to maxHeadroomBytes. An account uses it only while
 	// it is smaller than 1/headroomDivisor of the free headroom, so stalled accounts leave headroom for smaller ones.
@@ -29,23 +29,23 @@ const (
 // ErrExhausted reports that the accounts which hold the pool have made no progress for stallTimeout.
 var ErrExhausted = errors.New("memory pool is exhausted")
 
-// Pool makes accounts wait while their sum exceeds its capacity. One account at a time may overdraw it, so
+// Pool makes accounts wait while their sum exceeds its capacity. One account at a time may overcommit it, so
 // that one can always finish. Callers bound each account.
 type Pool struct {
 	capacity int64
-	// hasFreeMemory lets further accounts overdraw during a stall.
+	// hasFreeMemory lets further accounts overcommit during a stall.
 	hasFreeMemory func() bool
 	stallDelay    time.Duration
-	// reusesOverdrafts enables stallCapacity.
-	reusesOverdrafts bool
+	// reusesOvercommits enables stallCapacity.
+	reusesOvercommits bool
 
-	mu             sync.Mutex
-	usedBytes      int64
-	overdraftCount int
-	activeAt       time.Time
+	mu              sync.Mutex
+	usedBytes       int64
+	overcommitCount int
+	activeAt        time.Time
 	// freeHeadroomBytes is separate from capacity and usedBytes. Its use is no progress for the waiters.
 	freeHeadroomBytes int64
-	// stallCapacity is usedBytes after the last overdraft of a stall, or 0 once usedBytes is within capacity. While the process has
+	// stallCapacity is usedBytes after the last overcommit of a stall, or 0 once usedBytes is within capacity. While the process has
 	// free memory, bytes that are released below it are granted without another stall.
 	stallCapacity int64
 	// waiters is ordered by hasPriorityOver, and then by arrival.
@@ -70,8 +70,8 @@ type Account struct {
 	TransactionTime time.Time
 	// reservedBytes includes headroomBytes.
 	reservedBytes, headroomBytes int64
-	canOverdraw                  bool
-	// isExempt is set if the account overdraws because of HoldsLocks.
+	canOvercommit                bool
+	// isExempt is set if the account overcommits because of HoldsLocks.
 	isExempt bool
 }
 
@@ -90,7 +90,7 @@ func NewThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
 // a large one only if it raises the sum.
 func NewMessageThrottle(capacity int64, hasFreeMemory func() bool) *Pool {
 	p := NewThrottle(capacity, hasFreeMemory)
-	p.reusesOverdrafts, p.freeHeadroomBytes = true, min(capacity/4, maxHeadroomBytes)
+	p.reusesOvercommits, p.freeHeadroomBytes = true, min(capacity/4, maxHeadroomBytes)
 	return p
 }
 
@@ -117,7 +117,7 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 	w := &waiter{account, max(0, (byteCount-1)/chunkBytes*chunkBytes-account.reservedBytes), make(chan struct{})}
 	p.mu.Lock()
 	switch {
-	case w.byteCount == 0 || account.canOverdraw:
+	case w.byteCount == 0 || account.canOvercommit:
 		p.grant(w)
 	case account.reservedBytes+w.byteCount < p.freeHeadroomBytes/headroomDivisor:
 		account.reservedBytes += w.byteCount
@@ -151,7 +151,7 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 }
 
 // ReserveTemporarily is Reserve for a new account, which release empties. Up to twice the capacity counts as the capacity, which
-// leaves the overdraft to another account.
+// leaves the overcommit to another account.
 func (p *Pool) ReserveTemporarily(ctx context.Context, byteCount int64, holdsLocks bool) (release func(), err error) {
 	account := &Account{HoldsLocks: holdsLocks}
 	if byteCount <= 2*p.capacity {
@@ -185,11 +185,11 @@ func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error
 	default:
 		return nil
 	}
-	w.account.canOverdraw = true
-	p.overdraftCount++
+	w.account.canOvercommit = true
+	p.overcommitCount++
 	p.waiters = slices.Delete(p.waiters, index, index+1)
 	p.grant(w)
-	if p.reusesOverdrafts {
+	if p.reusesOvercommits {
 		p.stallCapacity = p.usedBytes
 	}
 	p.grantWaiters()
@@ -201,7 +201,7 @@ func (p *Pool) findLockHolder() int {
 	return slices.IndexFunc(p.waiters, func(w *waiter) bool { return w.account.HoldsLocks })
 }
 
-// canExempt reports whether the lock holder account may overdraw a pool that has made no progress for stall.
+// canExempt reports whether the lock holder account may overcommit a pool that has made no progress for stall.
 func (p *Pool) canExempt(account *Account, stall time.Duration) bool {
 	if stall < stallDelay {
 		return stall >= throttleDelay && len(p.exemptTimes) == 0 && p.hasFreeMemory()
@@ -229,8 +229,8 @@ func (p *Pool) Release(account *Account) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if account.canOverdraw {
-		p.overdraftCount--
+	if account.canOvercommit {
+		p.overcommitCount--
 	}
 	if account.isExempt {
 		index := slices.IndexFunc(p.exemptTimes, account.TransactionTime.Equal)
@@ -255,11 +255,11 @@ func (p *Pool) hasCapacity(byteCount int64) bool {
 func (p *Pool) grantWaiters() {
 	for len(p.waiters) > 0 {
 		first := p.waiters[0]
-		if !first.account.canOverdraw && !p.hasCapacity(first.byteCount) {
-			if p.overdraftCount > 0 {
+		if !first.account.canOvercommit && !p.hasCapacity(first.byteCount) {
+			if p.overcommitCount > 0 {
 				return
 			}
-			first.account.canOverdraw, p.overdraftCount = true, 1
+			first.account.canOvercommit, p.overcommitCount = true, 1
 		}
 		p.waiters = slices.Delete(p.waiters, 0, 1)
 		p.grant(first)

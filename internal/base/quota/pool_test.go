@@ -36,7 +36,7 @@ func TestGrowingAccountsAllFinishWithinTwiceTheCapacity(t *testing.T) {
 		}
 		group.Wait()
 		require.Zero(t, pool.usedBytes)
-		require.Zero(t, pool.overdraftCount)
+		require.Zero(t, pool.overcommitCount)
 	})
 }
 
@@ -63,7 +63,7 @@ func TestIdleHoldersDoNotBlockWaitersForever(t *testing.T) {
 		pool.Release(&idle)
 		pool.Release(&waiting)
 		require.Zero(t, pool.usedBytes)
-		require.Zero(t, pool.overdraftCount)
+		require.Zero(t, pool.overcommitCount)
 	})
 }
 

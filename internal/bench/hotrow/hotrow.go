@@ -1,4 +1,4 @@
-// Package hotrow measures transactions that all decrement or read one row, and checks their answers.
+// Package hotrow measures transactions that all decrement or read one row, and checks their results.
 package hotrow
 
 import (
@@ -77,7 +77,7 @@ type decrement struct {
 
 type record = driver.Record[decrement]
 
-// Run replaces the workload's tables, drives it, and returns its figures and the verdict on its answers.
+// Run replaces the workload's tables, drives it, and returns its figures and the verdict on its results.
 func Run(ctx context.Context, config Config) (*driver.Summary, *check.Report, error) {
 	if config.Stock < 0 {
 		return nil, nil, fmt.Errorf("stock=%d: expected at least 0", config.Stock)

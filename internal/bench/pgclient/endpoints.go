@@ -61,7 +61,7 @@ func splitByHost(config *pgconn.Config) []*pgconn.Config {
 }
 
 // Connect opens connection number index, to host index modulo the host count or else to the next
-// one that answers, and prepares statements on it.
+// one that responds, and prepares statements on it.
 func (e *Endpoints) Connect(ctx context.Context, index int, statements ...*Statement) (*Conn, error) {
 	var failures []error
 	for offset := range e.configs {

@@ -131,7 +131,7 @@ func (r *runner) measureLoad(l itemLoad) error {
 	for number := range itemCount {
 		expected += getCode(number) + int64(l.documentBytes)
 	}
-	return r.measureOnce("ms to scan", func() error { return r.checkAnswer("sum_items", expected) })
+	return r.measureOnce("ms to scan", func() error { return r.checkResult("sum_items", expected) })
 }
 
 // readItems reads random wide rows. They are cold if the table exceeds the server's cache.

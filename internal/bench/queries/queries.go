@@ -1,5 +1,5 @@
 // Package queries times bulk loads, scans, reports and other statements that the on-sale does not run, and
-// checks their answers.
+// checks their results.
 package queries
 
 import (
@@ -20,8 +20,8 @@ var sqlFiles embed.FS
 
 var library = pgclient.NewLibrary(sqlFiles)
 
-// ErrWrongAnswer reports a result that differs from the expected one.
-var ErrWrongAnswer = errors.New("wrong answer")
+// ErrWrongResult reports a result that differs from the expected one.
+var ErrWrongResult = errors.New("wrong result")
 
 // Config configures Run. Start from NewConfig.
 type Config struct {
@@ -136,7 +136,7 @@ func Run(ctx context.Context, config Config) (results Results, err error) {
 	if min(config.StreamCount, config.WriterCount, config.MaxConnectionCount) < 1 {
 		return nil, fmt.Errorf("streams=%d writers=%d max_connections=%d: expected at least 1", config.StreamCount, config.WriterCount, config.MaxConnectionCount)
 	}
-	// Every transaction is one statement, whose answer is the same at every level.
+	// Every transaction is one statement, whose result is the same at every level.
 	config.Endpoints = config.Endpoints.WithIsolation("read committed")
 	for _, rowCount := range config.RowCounts {
 		r := &runner{Config: config, ctx: ctx, rowCount: rowCount / minRowCount * minRowCount}
@@ -222,8 +222,8 @@ func (r *runner) execute(name string, parameters ...int) (rowCount int, err erro
 	return rowCount, err
 }
 
-// checkAnswer runs a statement without parameters once, and checks the one number that it returns.
-func (r *runner) checkAnswer(name string, expected int64) error {
+// checkResult runs a statement without parameters once, and checks the one number that it returns.
+func (r *runner) checkResult(name string, expected int64) error {
 	statement := getStatement(name, 0)
 	return r.runTask(func(conn *pgclient.Conn) error { return checkColumn(conn.Bind(statement), expected) })
 }
@@ -240,7 +240,7 @@ func (r *runner) measureOnce(unit string, action func() error) error {
 
 func checkValue[T comparable](name string, actual, expected T) error {
 	if actual != expected {
-		return fmt.Errorf("%w: %s is %v, expected %v", ErrWrongAnswer, name, actual, expected)
+		return fmt.Errorf("%w: %s is %v, expected %v", ErrWrongResult, name, actual, expected)
 	}
 	return nil
 }
@@ -252,12 +252,12 @@ func checkColumn(call *pgclient.Call, expected ...int64) error {
 		return err
 	}
 	if !slices.Equal(actual, expected) {
-		return fmt.Errorf("%w: the first column is %v, expected %v", ErrWrongAnswer, actual, expected)
+		return fmt.Errorf("%w: the first column is %v, expected %v", ErrWrongResult, actual, expected)
 	}
 	return nil
 }
 
-// request runs one statement and checks its answer.
+// request runs one statement and checks its result.
 type request func(session *driver.Session, conn *pgclient.Conn) error
 
 // requestTimeout allows for a report over a large table.

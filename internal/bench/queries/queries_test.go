@@ -24,17 +24,17 @@ func TestEveryScenarioPassesOnPostgres(t *testing.T) {
 	}
 }
 
-func TestWrongAnswerFailsTheRun(t *testing.T) {
+func TestWrongResultFailsTheRun(t *testing.T) {
 	config := newSmallConfig(t)
 	config.Scenarios = []string{"sale", "report"}
 	config.OnResult = func(Result) {
 		require.NoError(t, config.Endpoints.RunScript(t.Context(), "UPDATE query_seats SET code = code + 1", "DELETE FROM query_sections WHERE section_id = 0"))
 	}
 	results, err := Run(t.Context(), config)
-	require.ErrorIs(t, err, ErrWrongAnswer)
+	require.ErrorIs(t, err, ErrWrongResult)
 	require.Empty(t, results[0].Error)
 	for _, result := range results[1:] {
-		require.Contains(t, result.Error, ErrWrongAnswer.Error(), result.Scenario)
+		require.Contains(t, result.Error, ErrWrongResult.Error(), result.Scenario)
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *runner) insertSerialKeys() error {
 	if err != nil {
 		return err
 	}
-	return r.checkAnswer("sum_events", int64(insertedCount))
+	return r.checkResult("sum_events", int64(insertedCount))
 }
 
 // readUpdatedRow updates one row half as many times as other tables have rows, or until the time is up.

@@ -76,7 +76,7 @@ func (r *recorder) run(ctx context.Context, path string) error {
 	return nil
 }
 
-// scrapeCluster uses the last known list of nodes, so it continues while no controller answers.
+// scrapeCluster uses the last known list of nodes, so it continues while no controller responds.
 func (r *recorder) scrapeCluster(ctx context.Context) {
 	go func() {
 		if status, err := r.admin.GetStatus(ctx); err == nil {

@@ -1,7 +1,7 @@
 // Package sales checks the history of an on-sale against the final state of the database.
 //
 // Every rule concerns one section or one customer, so the checker groups the requests once and
-// then takes the state piece by piece, in parallel. The final state decides whether a request
+// then takes the state in parts, in parallel. The final state decides whether a request
 // with an unknown outcome committed.
 package sales
 
@@ -40,7 +40,7 @@ const (
 )
 
 const (
-	// neverAcknowledged ends the interval of a commit whose outcome the client did not learn.
+	// neverAcknowledged ends the interval of a commit whose outcome the client did not receive.
 	neverAcknowledged = math.MaxInt64 - 1
 	never             = math.MaxInt64
 )

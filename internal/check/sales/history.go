@@ -51,7 +51,7 @@ func (k Kind) HasSection() bool {
 	return k != ReadOrder && k != ReadTicket && k != Sweep && k != Report
 }
 
-// Reply is the application-level answer to a request.
+// Reply is the application-level response to a request.
 type Reply uint8
 
 const (

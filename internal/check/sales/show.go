@@ -6,7 +6,7 @@ import (
 	"spate/internal/check"
 )
 
-// showChanges collects what CheckSection learns about a show of an inventory with a ticket limit.
+// showChanges collects what CheckSection finds about a show of an inventory with a ticket limit.
 type showChanges struct {
 	mutex sync.Mutex
 	// byCustomer holds the changes to the number of available seats.

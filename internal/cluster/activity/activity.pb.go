@@ -656,7 +656,7 @@ type SessionCommand struct {
 	Signal      Signal                 `protobuf:"varint,1,opt,name=signal,proto3,enum=spate.activity.Signal" json:"signal,omitempty"`
 	ProcessId   uint32                 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	ConnectedAt int64                  `protobuf:"varint,3,opt,name=connected_at,json=connectedAt,proto3" json:"connected_at,omitempty"`
-	// The node also counts the proxies that only the controller knows as silent, or one if no controller answers.
+	// The node also counts the proxies that only the controller knows as unresponsive, or one if no controller responds.
 	MustBeComplete bool `protobuf:"varint,15,opt,name=must_be_complete,json=mustBeComplete,proto3" json:"must_be_complete,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -720,7 +720,7 @@ func (x *SessionCommand) GetMustBeComplete() bool {
 	return false
 }
 
-// SessionReport answers the previous SessionCommand, if any, and asks for the next one.
+// SessionReport responds to the previous SessionCommand, if any, and asks for the next one.
 type SessionReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*Session             `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`

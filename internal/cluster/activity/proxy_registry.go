@@ -40,7 +40,7 @@ func (r *ProxyRegistry) ObserveHeartbeat(conn *rpc.Conn, proxyID uint64) {
 		if time.Since(time.Unix(0, entry.heartbeatNanos.Load())) < maxExitDelay {
 			r.connections.Delete(conn)
 		} else {
-			time.AfterFunc(silentProxyTimeout, func() { r.connections.Delete(conn) })
+			time.AfterFunc(unresponsiveProxyTimeout, func() { r.connections.Delete(conn) })
 		}
 	})
 	for earlier, value := range r.connections.Range {

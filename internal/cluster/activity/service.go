@@ -62,7 +62,7 @@ func (s *Service) Register(handlers *rpc.Handlers) {
 }
 
 // queryNodes sends each live node the result of newRequest, unless that is nil.
-func (s *Service) queryNodes(ctx context.Context, newRequest func(node uint64) *Request) (reports map[uint64]*Report, silentNodes []uint64) {
+func (s *Service) queryNodes(ctx context.Context, newRequest func(node uint64) *Request) (reports map[uint64]*Report, unresponsiveNodes []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.Timeout, reportTimeout))
 	defer cancel()
 	var mu sync.Mutex
@@ -78,40 +78,40 @@ func (s *Service) queryNodes(ctx context.Context, newRequest func(node uint64) *
 				if err == nil {
 					reports[node.Id] = report
 				} else {
-					silentNodes = append(silentNodes, node.Id)
+					unresponsiveNodes = append(unresponsiveNodes, node.Id)
 				}
 			})
 		}
 	}
 	calls.Wait()
-	slices.Sort(silentNodes)
-	return reports, silentNodes
+	slices.Sort(unresponsiveNodes)
+	return reports, unresponsiveNodes
 }
 
-// CollectSlowStatements returns the slow statements of the nodes that answer.
-func (s *Service) CollectSlowStatements(ctx context.Context) (statements []*SlowStatement, silentNodes []uint64) {
-	reports, silentNodes := s.queryNodes(ctx, func(uint64) *Request { return &Request{IncludesSlowStatements: true} })
+// CollectSlowStatements returns the slow statements of the nodes that respond.
+func (s *Service) CollectSlowStatements(ctx context.Context) (statements []*SlowStatement, unresponsiveNodes []uint64) {
+	reports, unresponsiveNodes := s.queryNodes(ctx, func(uint64) *Request { return &Request{IncludesSlowStatements: true} })
 	for node, report := range reports {
 		for _, statement := range report.SlowStatements {
 			statement.Node, statements = node, append(statements, statement)
 		}
 	}
-	return statements, silentNodes
+	return statements, unresponsiveNodes
 }
 
-// CollectLockWaits returns the lock waits of the nodes that answer. A transaction that has ended meanwhile, or that
+// CollectLockWaits returns the lock waits of the nodes that respond. A transaction that has ended meanwhile, or that
 // no client runs, has no statement. That of an idle session with an advisory lock has only ProcessId.
-func (s *Service) CollectLockWaits(ctx context.Context) (waits []*LockWait, silentNodes []uint64) {
+func (s *Service) CollectLockWaits(ctx context.Context) (waits []*LockWait, unresponsiveNodes []uint64) {
 	return s.collectLockWaits(ctx, &Request{IncludesLockWaits: true})
 }
 
 // CollectLongLockWaits is CollectLockWaits for the waits of at least LongLockWait. It does not delay a node that has none.
-func (s *Service) CollectLongLockWaits(ctx context.Context) (waits []*LockWait, silentNodes []uint64) {
+func (s *Service) CollectLongLockWaits(ctx context.Context) (waits []*LockWait, unresponsiveNodes []uint64) {
 	return s.collectLockWaits(ctx, &Request{IncludesLockWaits: true, IsLongOnly: true})
 }
 
-func (s *Service) collectLockWaits(ctx context.Context, request *Request) (waits []*LockWait, silentNodes []uint64) {
-	reports, silentNodes := s.queryNodes(ctx, func(uint64) *Request { return request })
+func (s *Service) collectLockWaits(ctx context.Context, request *Request) (waits []*LockWait, unresponsiveNodes []uint64) {
+	reports, unresponsiveNodes := s.queryNodes(ctx, func(uint64) *Request { return request })
 	var transactions []*Transaction
 	for _, report := range reports {
 		for _, wait := range report.LockWaits {
@@ -140,5 +140,5 @@ func (s *Service) collectLockWaits(ctx context.Context, request *Request) (waits
 			blocker.Statement = &Statement{ProcessId: processIDs[index]}
 		}
 	}
-	return waits, silentNodes
+	return waits, unresponsiveNodes
 }

@@ -27,7 +27,7 @@ func (h Host) Register(handlers *rpc.Handlers) {
 	})
 }
 
-// confirmExit returns nil if process ran on this machine and another process now answers at its address. If the
+// confirmExit returns nil if process ran on this machine and another process now responds at its address. If the
 // kernel has freed the port, this process listens there for the duration of the call.
 func (h Host) confirmExit(ctx context.Context, process *Process) error {
 	addressHost, port, err := net.SplitHostPort(process.Address)
@@ -47,7 +47,7 @@ func (h Host) confirmExit(ctx context.Context, process *Process) error {
 		server.Go(func() { rpc.Serve(ctx, listener, aboveNodeIDs, nil) })
 	}
 	if !rpc.IsReplaced(ctx, h.Network, process.getPeer()) {
-		return fmt.Errorf("no process other than %d answers at %s", process.Id, process.Address)
+		return fmt.Errorf("no process other than %d responds at %s", process.Id, process.Address)
 	}
 	return nil
 }

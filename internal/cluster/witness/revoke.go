@@ -120,7 +120,7 @@ func (r revocationRun) isExitConfirmedBySupervisor(ctx context.Context, node *cl
 	return r.HasExited(ctx, node)
 }
 
-// callPeer reports whether peer answered without an error within revokeTimeout.
+// callPeer reports whether peer responded without an error within revokeTimeout.
 func (r revocationRun) callPeer(ctx context.Context, peer rpc.Peer, method rpc.Method, request rpc.Message) bool {
 	ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
 	defer cancel()

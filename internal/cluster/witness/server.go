@@ -104,7 +104,7 @@ func (s *Server) IsMember(set *cluster.WitnessSet) bool {
 	return false
 }
 
-// Serve answers until ctx ends.
+// Serve responds until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	handlers := &rpc.Handlers{}
 	s.Register(handlers)

@@ -80,9 +80,9 @@ func replaceCatalog(ctx context.Context, transaction kv.Txn, objects map[kv.Obje
 // checkSessions returns an error if a session holds, from its login or from SET ROLE, the OID of a user-defined role below endOID.
 // The import invalidates those OIDs, or gives them to restored roles.
 func (s *server) checkSessions(ctx context.Context, endOID uint32) error {
-	sessions, silentCount := s.proxies.QueryProxies(ctx, &activity.SessionCommand{MustBeComplete: true})
-	if silentCount > 0 {
-		return &kv.RetryError{Cause: kv.Overload, Detail: fmt.Sprintf("%d proxies did not list their sessions", silentCount)}
+	sessions, unresponsiveCount := s.proxies.QueryProxies(ctx, &activity.SessionCommand{MustBeComplete: true})
+	if unresponsiveCount > 0 {
+		return &kv.RetryError{Cause: kv.Overload, Detail: fmt.Sprintf("%d proxies did not list their sessions", unresponsiveCount)}
 	}
 	isAffected := func(role uint32) bool { return role >= catalog.FirstUserOID && role < endOID }
 	for _, session := range sessions {

@@ -118,13 +118,13 @@ func (t *transaction) logIfSlow() {
 	})
 }
 
-// proxySilenceTimeout exceeds the interval of the pings on an idle link, which is half of protocol.MaxPingInterval.
-const proxySilenceTimeout = protocol.MaxPingInterval * 5 / 8
+// proxyMessageTimeout exceeds the interval of the pings on an idle link, which is half of protocol.MaxPingInterval.
+const proxyMessageTimeout = protocol.MaxPingInterval * 5 / 8
 
-// HasProxy reports whether a proxy has sent a message within proxySilenceTimeout.
+// HasProxy reports whether a proxy has sent a message within proxyMessageTimeout.
 func (s *Server) HasProxy() bool {
 	for _, value := range s.links.Range {
-		if value.(*link).conn.HasReceivedWithin(proxySilenceTimeout) {
+		if value.(*link).conn.HasReceivedWithin(proxyMessageTimeout) {
 			return true
 		}
 	}

@@ -23,9 +23,9 @@ import (
 	"spate/internal/sql/types"
 )
 
-// maxSilentIntervals is how many ping intervals a proxy may stay silent before its transactions are
+// maxUnresponsiveIntervals is how many ping intervals a proxy may stay unresponsive before its transactions are
 // rolled back, so that a paused proxy does not hold locks.
-const maxSilentIntervals = 4
+const maxUnresponsiveIntervals = 4
 
 // abandonedTransactionTimeout is the idle time after which an open transaction no longer postpones a scale-in.
 const abandonedTransactionTimeout = 5 * time.Minute
@@ -41,8 +41,8 @@ type link struct {
 	conn   *rpc.Conn
 	id     uint64
 	// ended is closed when no request is running or can still start.
-	ended           chan struct{}
-	silentIntervals atomic.Int32
+	ended                 chan struct{}
+	unresponsiveIntervals atomic.Int32
 	// locks maps tokens to *heldLock.
 	locks sync.Map
 	// rowMemory holds the large rows that are encoded and not yet queued on conn.
@@ -131,12 +131,12 @@ func (l *link) run() {
 		case <-ticker.C:
 			if partCount := l.conn.GetPartCount(); partCount != lastPartCount {
 				lastPartCount = partCount
-				l.silentIntervals.Store(0)
+				l.unresponsiveIntervals.Store(0)
 			}
-			silentCount := l.silentIntervals.Add(1)
-			if silentCount > maxSilentIntervals {
+			unresponsiveCount := l.unresponsiveIntervals.Add(1)
+			if unresponsiveCount > maxUnresponsiveIntervals {
 				if proxies := l.server.config.Proxies; proxies != nil {
-					proxies.MarkSilent(l.conn.Context())
+					proxies.MarkUnresponsive(l.conn.Context())
 				}
 				l.conn.Close()
 			}

@@ -36,7 +36,7 @@ func (e outputError) Unwrap() error { return e.error }
 // output buffers the results of a request, and sends them in chunks if they are large.
 type output struct {
 	worker *worker
-	// call is the request or continuation that the next reply answers. It is valid if hasCall.
+	// call is the request or continuation to which the next reply responds. It is valid if hasCall.
 	call    rpc.Request
 	hasCall bool
 	hasSent bool

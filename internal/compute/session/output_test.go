@@ -37,7 +37,7 @@ func TestLargeRowsWaitForMemory(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		assert.EqualValues(f, 2, encodedCount.Load(), "one row fills the pool, and one overdraws it")
+		assert.EqualValues(f, 2, encodedCount.Load(), "one row fills the pool, and one overcommits it")
 		close(confirmed)
 		readers.Wait()
 	})

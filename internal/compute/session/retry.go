@@ -24,7 +24,7 @@ const (
 	yieldingAttemptCount = 3
 	// waitForOutcomesAfter is the number of attempts after which a transaction no longer risks a cascading abort.
 	waitForOutcomesAfter = 16
-	// No pause follows an attempt of longAttemptDuration. It would only let the younger waiters for a row overtake.
+	// No pause follows an attempt of longAttemptDuration. It would only let the younger waiters for a row go first.
 	longAttemptDuration = 500 * time.Millisecond
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.

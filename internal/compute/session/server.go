@@ -112,8 +112,8 @@ func bindToLink[M any](s *Server, handle func(*link, rpc.Request, M)) func(rpc.R
 			return
 		}
 		l := value.(*link)
-		if l.silentIntervals.Load() != 0 { // a store would take the cache line from the workers
-			l.silentIntervals.Store(0)
+		if l.unresponsiveIntervals.Load() != 0 { // a store would take the cache line from the workers
+			l.unresponsiveIntervals.Store(0)
 		}
 		handle(l, call, message)
 	}
@@ -162,7 +162,7 @@ func (s *Server) openLink(call rpc.Request, id *protocol.LinkID) {
 	call.Reply(s.getStatus())
 }
 
-// fenceLink finds no link only if the link has ended: a proxy uses a link after MethodOpen was answered.
+// fenceLink finds no link only if the link has ended: a proxy uses a link after MethodOpen has returned.
 func (s *Server) fenceLink(ctx context.Context, id *protocol.LinkID) (*cluster.Empty, error) {
 	for _, value := range s.links.Range {
 		if l := value.(*link); l.id == id.Id {

@@ -213,7 +213,7 @@ func (w *worker) configureTransaction(prepared *sql.Statement) {
 	hasTimeout := w.state.Current.StatementTimeout > 0 || w.state.Current.LockTimeout > 0
 	w.txn.Speculate(prepared.Copy == nil && !hasTimeout && (w.canRerun() || !w.request.IsLast))
 	mayWrite := !w.state.Current.IsReadOnly && (prepared.MayWrite() || !w.isAlone())
-	w.txn.AllowLearnedLocks(mayWrite)
+	w.txn.AllowAdaptiveLocks(mayWrite)
 	if !mayWrite {
 		w.conflicts.updatedIndexes = 0 // they may be those of the connection's previous transaction
 	}

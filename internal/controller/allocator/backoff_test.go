@@ -12,7 +12,7 @@ import (
 	"spate/internal/kv/keys"
 )
 
-// The samples are uniform over the hot range, but after each split all load is on its first piece.
+// The samples are uniform over the hot range, but after each split all load is on its first subrange.
 func TestSplitsThatDoNotSpreadLoadBackOff(t *testing.T) {
 	state := draft.New(&cluster.State{NextNodeId: 1, NextEpoch: 2, Counters: &cluster.Counters{}, Ranges: []*cluster.Range{
 		{Id: 1, Owner: 1, Start: getRoute(0), End: getRoute(1 << 62)},
@@ -40,7 +40,7 @@ func TestSplitsThatDoNotSpreadLoadBackOff(t *testing.T) {
 			tracker.Observe(now, node, heartbeat)
 		}
 		for _, reshape := range tracker.TakeSnapshot(now, state.State, func(uint64) bool { return true }).Plan() {
-			intent, err := state.AddIntent(reshape.Inputs, reshape.Pieces)
+			intent, err := state.AddIntent(reshape.Inputs, reshape.Subranges)
 			require.NoError(t, err)
 			tracker.RecordIntent(now, intent, reshape)
 			var acquired []uint64

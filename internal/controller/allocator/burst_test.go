@@ -46,7 +46,7 @@ func TestBurstIsSplitBeforeItsOwnerQueues(t *testing.T) {
 	plan := planBurst(t, 30_000, drawSection)
 	require.Len(t, plan, 1)
 	require.EqualValues(t, 2, plan[0].Inputs[0].Id)
-	require.GreaterOrEqual(t, len(plan[0].Pieces), 7)
+	require.GreaterOrEqual(t, len(plan[0].Subranges), 7)
 
 	require.Empty(t, planBurst(t, 1000, drawSection), "the owner can serve it")
 	require.Empty(t, planBurst(t, 30_000, func(int) []byte { return getRoute(7, 1) }), "one row, or the head of one index")
@@ -63,15 +63,15 @@ func TestSmallBurstsThatTogetherOverloadNodeAreSpread(t *testing.T) {
 	c.tracker.Observe(c.now, c.state.Nodes[0], heartbeat)
 	targets := map[uint64]int{}
 	for _, reshape := range c.applyPlan() {
-		targets[reshape.Pieces[0].Owner]++
+		targets[reshape.Subranges[0].Owner]++
 	}
 	require.Len(t, targets, 7)
 }
 
 func TestBurstOfMovingRangeIsSplitWhenItArrives(t *testing.T) {
 	c := newUniformCluster(t, 8, 1)
-	move := Reshape{Inputs: c.state.Ranges[:1], Pieces: []draft.Piece{{Owner: 2}}, Reason: ReasonNewNode}
-	intent, err := c.state.AddIntent(move.Inputs, move.Pieces)
+	move := Reshape{Inputs: c.state.Ranges[:1], Subranges: []draft.Subrange{{Owner: 2}}, Reason: ReasonNewNode}
+	intent, err := c.state.AddIntent(move.Inputs, move.Subranges)
 	require.NoError(t, err)
 	c.tracker.RecordIntent(c.now, intent, move)
 	burst := &cluster.Burst{RangeId: 1, RequestRate: 30_000}
@@ -87,7 +87,7 @@ func TestBurstOfMovingRangeIsSplitWhenItArrives(t *testing.T) {
 	c.state.AcceptIntent(intent.Id, []uint64{1})
 	plan := c.applyPlan()
 	require.Len(t, plan, 1)
-	require.GreaterOrEqual(t, len(plan[0].Pieces), 7)
+	require.GreaterOrEqual(t, len(plan[0].Subranges), 7)
 }
 
 // On separate machines, a show with 33,000 requests/s was reported so early that it was divided among 3 to 5 of 16 nodes.
@@ -102,7 +102,7 @@ func TestEarlyReportOfBurstIsDividedWidely(t *testing.T) {
 	})
 	plan := c.applyPlan()
 	require.Len(t, plan, 1)
-	require.GreaterOrEqual(t, len(plan[0].Pieces), 14)
+	require.GreaterOrEqual(t, len(plan[0].Subranges), 14)
 }
 
 func TestFirstRequestsOnIdleClusterAreNoBurst(t *testing.T) {
@@ -140,7 +140,7 @@ func TestRangeThatSaturatesSourceOfBurstIsSplitWithinCooldown(t *testing.T) {
 		})
 		for _, reshape := range c.applyPlan() {
 			if reshape.Inputs[0].Id == hotRange.Id {
-				require.GreaterOrEqual(t, len(reshape.Pieces), 10)
+				require.GreaterOrEqual(t, len(reshape.Subranges), 10)
 				return
 			}
 		}

@@ -47,9 +47,9 @@ func TestBurstAvoidsNodesWithStolenCores(t *testing.T) {
 	c.reportSteal(30, 2, 0.4, 0)
 	c.reportEarlyBurst(0)
 	plan := c.applyPlan()
-	require.GreaterOrEqual(t, len(plan[0].Pieces), 6)
-	for _, piece := range plan[0].Pieces {
-		require.NotEqualValues(t, 2, piece.Owner)
+	require.GreaterOrEqual(t, len(plan[0].Subranges), 6)
+	for _, subrange := range plan[0].Subranges {
+		require.NotEqualValues(t, 2, subrange.Owner)
 	}
 }
 

@@ -94,7 +94,7 @@ func TestShardedRangeIsDividedIntoEqualShards(t *testing.T) {
 	})
 	require.Len(t, plan, 1)
 	require.InDeltaSlice(t, []float64{0.25, 0.25, 0.25, 0.25}, plan[0].Shares, 1e-9)
-	require.Equal(t, keys.AppendGroup(nil, group+5), plan[0].Pieces[1].Start)
+	require.Equal(t, keys.AppendGroup(nil, group+5), plan[0].Subranges[1].Start)
 }
 
 // Each transaction inserts 20 consecutive rows into the second table, which all coordinators share.

@@ -67,7 +67,7 @@ func (p *planner) mergeRun(run []Range) {
 	for index := range run {
 		isReady = isReady && (run[index].node == target || p.canTake(target, &run[index]))
 	}
-	merge := Reshape{Pieces: []draft.Piece{{Owner: target.ID}}, Reason: ReasonMerge}
+	merge := Reshape{Subranges: []draft.Subrange{{Owner: target.ID}}, Reason: ReasonMerge}
 	for index := range run {
 		if isReady && run[index].node != target {
 			p.moveSegments([]*segment{run[index].getWhole()}, target)

@@ -32,8 +32,8 @@ func (c *testCluster) reportQueues(reportCount, queuedCount int, completedCount 
 }
 
 func (c *testCluster) startMove(rangeIndex int, target uint64) *cluster.Intent {
-	move := Reshape{Inputs: []*cluster.Range{c.state.Ranges[rangeIndex]}, Pieces: []draft.Piece{{Owner: target}}, Reason: ReasonNewNode}
-	intent, err := c.state.AddIntent(move.Inputs, move.Pieces)
+	move := Reshape{Inputs: []*cluster.Range{c.state.Ranges[rangeIndex]}, Subranges: []draft.Subrange{{Owner: target}}, Reason: ReasonNewNode}
+	intent, err := c.state.AddIntent(move.Inputs, move.Subranges)
 	require.NoError(c.t, err)
 	c.tracker.RecordIntent(c.now, intent, move)
 	return intent
@@ -55,9 +55,9 @@ func TestNewHotRangeIsSplitOverMostNodesWithoutBacklog(t *testing.T) {
 	c.reportEarlyBurst(0)
 	plan := c.applyPlan()
 	require.Len(t, plan, 1)
-	require.GreaterOrEqual(t, len(plan[0].Pieces), 24)
-	for index, piece := range plan[0].Pieces {
-		require.NotContains(t, []uint64{2, 3, 4}, piece.Owner)
+	require.GreaterOrEqual(t, len(plan[0].Subranges), 24)
+	for index, subrange := range plan[0].Subranges {
+		require.NotContains(t, []uint64{2, 3, 4}, subrange.Owner)
 		require.Less(t, plan[0].Shares[index], 0.1)
 	}
 }
@@ -88,7 +88,7 @@ func TestBurstAfterMoveIsSplitAtSecondReport(t *testing.T) {
 	require.False(t, c.tracker.TakeUrgency(), "one report may be the backlog of the move")
 	c.reportEarlyBurst(1)
 	require.True(t, c.tracker.TakeUrgency())
-	require.GreaterOrEqual(t, len(c.applyPlan()[0].Pieces), 7)
+	require.GreaterOrEqual(t, len(c.applyPlan()[0].Subranges), 7)
 }
 
 func TestOtherMovesWaitForBurstInTransit(t *testing.T) {

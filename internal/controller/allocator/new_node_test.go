@@ -51,7 +51,7 @@ func TestLimitedSourcesDoNotFloodNewNode(t *testing.T) {
 	c.observeNode(8, 0, 0, nil)
 	var receivedCount int
 	for _, reshape := range c.applyPlan() {
-		if reshape.Pieces[0].Owner == 9 {
+		if reshape.Subranges[0].Owner == 9 {
 			receivedCount++
 		}
 	}

@@ -44,8 +44,8 @@ func TestOverloadedNodeShedsMostRangesWholeInOnePlan(t *testing.T) {
 	require.Less(t, len(plan), 400)
 	targets := map[uint64]bool{}
 	for _, reshape := range plan {
-		require.Len(t, reshape.Pieces, 1)
-		targets[reshape.Pieces[0].Owner] = true
+		require.Len(t, reshape.Subranges, 1)
+		targets[reshape.Subranges[0].Owner] = true
 	}
 	require.Len(t, targets, 11)
 }

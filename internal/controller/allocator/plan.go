@@ -31,8 +31,8 @@ const maxBackgroundTransferCount = 64
 
 // Reshape is a proposed intent.
 type Reshape struct {
-	Inputs []*cluster.Range
-	Pieces []draft.Piece
+	Inputs    []*cluster.Range
+	Subranges []draft.Subrange
 	// Load is that of the inputs, in cores, or 0 if the reshape does not depend on it.
 	Load float64
 	// Shares holds each output's part of the load, or is nil for equal parts.
@@ -43,7 +43,7 @@ type Reshape struct {
 // GetShare returns the part of the load that the output at index takes.
 func (r Reshape) GetShare(index int) float64 {
 	if r.Shares == nil {
-		return 1 / float64(len(r.Pieces))
+		return 1 / float64(len(r.Subranges))
 	}
 	return r.Shares[index]
 }

@@ -67,7 +67,7 @@ func (r *Range) buildReshape() Reshape {
 	var previous *Node
 	for current := r.firstSegment; current != nil; current = current.next {
 		if current.node != previous {
-			reshape.Pieces = append(reshape.Pieces, draft.Piece{Start: current.start, Owner: current.node.ID})
+			reshape.Subranges = append(reshape.Subranges, draft.Subrange{Start: current.start, Owner: current.node.ID})
 			reshape.Shares = append(reshape.Shares, 0)
 		}
 		reshape.Shares[len(reshape.Shares)-1] += current.share

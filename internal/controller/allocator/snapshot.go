@@ -49,7 +49,7 @@ type Node struct {
 	Cores      float64
 	RangeCount int
 	IsDraining bool
-	// IsHealthy reports that the node answers, and can therefore give up and take ranges.
+	// IsHealthy reports that the node responds, and can therefore give up and take ranges.
 	IsHealthy bool
 
 	zone         string

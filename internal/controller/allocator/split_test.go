@@ -51,10 +51,10 @@ func TestHotRangeIsSplitBetweenSectionsAndSpread(t *testing.T) {
 	})
 	require.Len(t, plan, 1)
 	var owners []uint64
-	for index, piece := range plan[0].Pieces {
-		owners = append(owners, piece.Owner)
+	for index, subrange := range plan[0].Subranges {
+		owners = append(owners, subrange.Owner)
 		require.InDelta(t, 0.25, plan[0].Shares[index], 0.08)
-		if elements, _ := keys.SplitRoute(piece.Start); index > 0 {
+		if elements, _ := keys.SplitRoute(subrange.Start); index > 0 {
 			require.Len(t, elements, 2)
 		}
 	}
@@ -82,9 +82,9 @@ func TestMalformedSamplesGiveValidBoundaries(t *testing.T) {
 		})
 		for _, reshape := range plan {
 			previous := keys.AllRoutes().Start
-			for _, piece := range reshape.Pieces[1:] {
-				require.Less(t, string(previous), string(piece.Start))
-				previous = piece.Start
+			for _, subrange := range reshape.Subranges[1:] {
+				require.Less(t, string(previous), string(subrange.Start))
+				previous = subrange.Start
 			}
 		}
 	})

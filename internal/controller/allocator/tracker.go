@@ -79,7 +79,7 @@ type rangeHistory struct {
 	burstAt      time.Time
 	// inTransitAt is when the range was last seen in transit, and ignoredBurstAt when a burst was last taken for a backlog.
 	inTransitAt, ignoredBurstAt time.Time
-	// spreadAt is when the range was last a piece of a span that is spread in advance.
+	// spreadAt is when the range was last a subrange of a span that is spread in advance.
 	spreadAt time.Time
 	// seenAt is when the range was last in the cluster state or in a report.
 	seenAt time.Time

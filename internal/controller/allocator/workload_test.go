@@ -100,7 +100,7 @@ func (c *testCluster) reportLoad(rate float64) {
 func (c *testCluster) applyPlan() []Reshape {
 	plan := c.tracker.TakeSnapshot(c.now, c.state.State, func(uint64) bool { return true }).Plan()
 	for _, reshape := range plan {
-		intent, err := c.state.AddIntent(reshape.Inputs, reshape.Pieces)
+		intent, err := c.state.AddIntent(reshape.Inputs, reshape.Subranges)
 		require.NoError(c.t, err)
 		c.tracker.RecordIntent(c.now, intent, reshape)
 		var acquired []uint64

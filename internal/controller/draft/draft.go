@@ -130,17 +130,17 @@ func (d *Draft) Pin(index int) {
 	}
 }
 
-// Piece describes one output of an intent. It ends where the next one starts.
-type Piece struct {
+// Subrange describes one output of an intent. It ends where the next one starts.
+type Subrange struct {
 	Start    []byte
 	Owner    uint64
 	IsPinned bool
 }
 
-// AddIntent records the intent to replace inputs, which are adjacent ranges of one owner, by pieces. The
-// first piece takes its start and pin from the first input.
-func (d *Draft) AddIntent(inputs []*cluster.Range, pieces []Piece) (*cluster.Intent, error) {
-	if len(inputs) == 0 || len(pieces) == 0 {
+// AddIntent records the intent to replace inputs, which are adjacent ranges of one owner, by subranges. The
+// first subrange takes its start and pin from the first input.
+func (d *Draft) AddIntent(inputs []*cluster.Range, subranges []Subrange) (*cluster.Intent, error) {
+	if len(inputs) == 0 || len(subranges) == 0 {
 		return nil, errors.New("an intent needs inputs and outputs")
 	}
 	first := d.FindRangeIndex(inputs[0].Start)
@@ -153,19 +153,19 @@ func (d *Draft) AddIntent(inputs []*cluster.Range, pieces []Piece) (*cluster.Int
 		}
 	}
 	intent.Inputs = slices.Clone(d.Ranges[first : first+len(inputs)])
-	for index, piece := range pieces {
-		output := &cluster.Range{Start: piece.Start, End: inputs[len(inputs)-1].End, Owner: piece.Owner, IsPinned: piece.IsPinned}
+	for index, subrange := range subranges {
+		output := &cluster.Range{Start: subrange.Start, End: inputs[len(inputs)-1].End, Owner: subrange.Owner, IsPinned: subrange.IsPinned}
 		if index == 0 {
 			output.Start, output.IsPinned = intent.Inputs[0].Start, intent.Inputs[0].IsPinned
 		}
-		if index+1 < len(pieces) {
-			output.End = pieces[index+1].Start
+		if index+1 < len(subranges) {
+			output.End = subranges[index+1].Start
 		}
 		if output.Span().IsEmpty() || len(output.Start) < keys.GroupLength {
 			return nil, fmt.Errorf("output %d has invalid bounds %x and %x", index, output.Start, output.End)
 		}
-		if !d.GetNode(piece.Owner).IsLive() {
-			return nil, fmt.Errorf("node %d is not live", piece.Owner)
+		if !d.GetNode(subrange.Owner).IsLive() {
+			return nil, fmt.Errorf("node %d is not live", subrange.Owner)
 		}
 		intent.Outputs = append(intent.Outputs, output)
 	}
@@ -174,7 +174,7 @@ func (d *Draft) AddIntent(inputs []*cluster.Range, pieces []Piece) (*cluster.Int
 		output.Epoch = d.allocateEpoch()
 		output.Id = output.Epoch
 	}
-	if len(inputs) == 1 && len(pieces) == 1 {
+	if len(inputs) == 1 && len(subranges) == 1 {
 		intent.Outputs[0].Id = inputs[0].Id
 	}
 	for _, input := range inputs {

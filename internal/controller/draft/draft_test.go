@@ -44,7 +44,7 @@ func failOver(d *Draft, id uint64, final Final, successor uint64) error {
 
 func startMoveToNode2(t *testing.T, d *Draft) *cluster.Intent {
 	d.MarkAcquired(d.Ranges[0])
-	intent, err := d.AddIntent(d.Ranges, []Piece{{Owner: 2}})
+	intent, err := d.AddIntent(d.Ranges, []Subrange{{Owner: 2}})
 	require.NoError(t, err)
 	return intent
 }
@@ -111,9 +111,9 @@ func TestRangeWithoutContentsIsNeverGranted(t *testing.T) {
 
 func TestBusyRangeTakesNoIntent(t *testing.T) {
 	d := newDraft(t)
-	_, err := d.AddIntent(d.Ranges, []Piece{{Owner: 2}})
+	_, err := d.AddIntent(d.Ranges, []Subrange{{Owner: 2}})
 	require.ErrorIs(t, err, ErrBusy)
 	startMoveToNode2(t, d)
-	_, err = New(d.State).AddIntent(d.Ranges, []Piece{{Owner: 3}})
+	_, err = New(d.State).AddIntent(d.Ranges, []Subrange{{Owner: 3}})
 	require.ErrorIs(t, err, ErrBusy)
 }

@@ -67,16 +67,16 @@ type node struct {
 	// isLinked is set once the proxies have connected to the node.
 	isLinked, isLogEndUnknown bool
 	addedAt                   time.Time
-	// heartbeatAt is the time of the last heartbeat, or a later time before which silence does not count.
+	// heartbeatAt is the time of the last heartbeat, or a later time before which a heartbeat gap does not count.
 	heartbeatAt  time.Time
 	overloadedAt time.Time
 	engineStall  time.Duration
 
-	silence silenceEvidence
-	log     logEvidence
-	peers   peerEvidence
-	pings   pingEvidence
-	delays  delayEvidence
+	heartbeatGap heartbeatGapEvidence
+	log          logEvidence
+	peers        peerEvidence
+	pings        pingEvidence
+	delays       delayEvidence
 }
 
 func (n *node) isLate(now time.Time) bool { return now.Sub(n.heartbeatAt) >= lateThreshold }
@@ -84,7 +84,7 @@ func (n *node) isOverloaded() bool        { return n.heartbeatAt.Sub(n.overloade
 
 // isReachable reports whether the controller and the proxies have connections to n.
 func (n *node) isReachable() bool {
-	return n.pings.isAnswered && n.isLinked && n.peers.proxySuspectSince.IsZero()
+	return n.pings.hasResponse && n.isLinked && n.peers.proxySuspectSince.IsZero()
 }
 
 // Detector is not safe for concurrent use.
@@ -95,8 +95,8 @@ type Detector struct {
 	requests             Requests
 	writes               writeEvidence
 	isolation            isolation
-	// endedSilences and endedStalls hold the delays of heartbeats and of log slots.
-	endedSilences, endedStalls decayingPeak
+	// endedHeartbeatGaps and endedStalls hold the delays of heartbeats and of log slots.
+	endedHeartbeatGaps, endedStalls decayingPeak
 	// partialFailureTimes holds when nodes that still served were replaced, within partialFailureMemory.
 	partialFailureTimes []time.Time
 	// A node that starts before probationEnd may run on the machine of one that was replaced.
@@ -131,13 +131,13 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	if !n.hasReported || now.Sub(d.checkedAt) > PauseThreshold {
 		gap = 0 // it says nothing about the node
 	}
-	d.endedSilences.record(now, min(gap, longSilenceTimeout)-cluster.HeartbeatInterval)
+	d.endedHeartbeatGaps.record(now, min(gap, longHeartbeatTimeout)-cluster.HeartbeatInterval)
 	n.hasReported = true
 	n.hasProxy = heartbeat.HasProxy
 	n.isLogEndUnknown = false
 	d.updateProxyLinks(now, n)
 	n.heartbeatAt = now
-	n.silence = silenceEvidence{}
+	n.heartbeatGap = heartbeatGapEvidence{}
 	n.engineStall = time.Duration(heartbeat.EngineStallNanos)
 	d.observePeers(now, n, heartbeat)
 	isSaturated := float64(heartbeat.CpuNanos) > overloadUtilization*n.cores*float64(heartbeat.IntervalNanos)
@@ -153,11 +153,11 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 // IsHealthy reports whether the node can take part in a handoff.
 func (d *Detector) IsHealthy(now time.Time, id uint64) bool {
 	n := d.nodes[id]
-	return n != nil && n.hasReported && !n.isFailed && n.silence.refusedAt.IsZero() && !n.isLate(now) && n.isReachable() &&
+	return n != nil && n.hasReported && !n.isFailed && n.heartbeatGap.refusedAt.IsZero() && !n.isLate(now) && n.isReachable() &&
 		n.log.stall < stallTimeout/2 && n.engineStall < engineStallThreshold && !n.peers.isOnProbation && !n.peers.isSuspected
 }
 
-// HasOutage reports whether a silent node or slow storage holds up clients.
+// HasOutage reports whether an unresponsive node or slow storage holds up clients.
 func (d *Detector) HasOutage(now time.Time) bool {
 	for _, n := range d.nodes {
 		if n.isLate(now) {
@@ -190,27 +190,27 @@ func (d *Detector) Check(now time.Time, view *cluster.View) (failures []Failure,
 	}
 	d.updateIsolation(now)
 	d.updateProxyLoss(now, nodes)
-	silences, logs := d.countSilences(now, nodes), countLogs(now, nodes)
+	heartbeatGaps, logs := d.countHeartbeatGaps(now, nodes), countLogs(now, nodes)
 	d.requests.NeedsSlot = updateStallSeries(now, nodes) || logs.stalledCount > 0
 	d.writes.observeLogs(now, nodes)
 	if logs.isStorageSlow() {
 		d.slowStorageAt = now
 	}
 	for _, n := range nodes {
-		reason := cmp.Or(d.diagnoseSilence(now, n, silences), d.diagnoseStall(now, n, logs))
+		reason := cmp.Or(d.diagnoseHeartbeatGap(now, n, heartbeatGaps), d.diagnoseStall(now, n, logs))
 		if reason != "" {
 			n.isFailed = true
-			failures = append(failures, Failure{Node: n.id, Reason: reason, HasExited: n.silence.hasExited})
+			failures = append(failures, Failure{Node: n.id, Reason: reason, HasExited: n.heartbeatGap.hasExited})
 		} else if n.isLogEndUnknown {
 			continue
-		} else if probe, isDue := n.startProbe(now, silences.lateCount+logs.stalledCount); isDue {
+		} else if probe, isDue := n.startProbe(now, heartbeatGaps.lateCount+logs.stalledCount); isDue {
 			probe.NeedsWrite = d.writes.requestWrite(now, logs)
 			probes = append(probes, probe)
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.isFailed || !n.hasReported })
 	partial := slices.Concat(d.diagnosePeers(now, nodes), d.diagnoseProxies(now, nodes), d.diagnosePings(now, nodes), diagnoseDelays(elapsed, nodes))
-	if now.Sub(d.isolation.observedAt) < longSilenceTimeout {
+	if now.Sub(d.isolation.observedAt) < longHeartbeatTimeout {
 		partial = nil // after a cut, reports are stale until their senders have dialled anew
 	}
 	return append(failures, d.limitPartialFailures(now, partial, nodes)...), probes
@@ -249,8 +249,8 @@ func (d *Detector) discardEvidence(now time.Time, nodes []*node) {
 		if n.heartbeatAt.Before(now) {
 			n.heartbeatAt = now
 		}
-		n.silence = silenceEvidence{}
-		n.pings = pingEvidence{isAnswered: n.pings.isAnswered}
+		n.heartbeatGap = heartbeatGapEvidence{}
+		n.pings = pingEvidence{hasResponse: n.pings.hasResponse}
 		n.log.stall = 0
 		n.peers = peerEvidence{isOnProbation: n.peers.isOnProbation}
 	}

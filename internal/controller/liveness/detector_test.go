@@ -18,11 +18,11 @@ type script struct {
 	*Detector
 	view *cluster.View
 	now  time.Time
-	// The nodes up to silentCount send no heartbeat.
-	silentCount int
-	// editHeartbeat and answerProbe may be nil. Storage then answers at once that a slot is absent.
-	editHeartbeat func(*cluster.Heartbeat)
-	answerProbe   func(Probe) ProbeResult
+	// The nodes up to unresponsiveCount send no heartbeat.
+	unresponsiveCount int
+	// editHeartbeat and getProbeResult may be nil. Storage then responds at once that a slot is absent.
+	editHeartbeat  func(*cluster.Heartbeat)
+	getProbeResult func(Probe) ProbeResult
 	// proxyReports holds the unreachable nodes of each proxy that sends heartbeats.
 	proxyReports [][]uint64
 	// The first localProxyCount proxies run on the controller's machine.
@@ -54,7 +54,7 @@ func (s *script) addNode() {
 // advanceTime returns the nodes that failed, ascending.
 func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 	for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(tickInterval) {
-		for _, entry := range s.view.Nodes[s.silentCount:] {
+		for _, entry := range s.view.Nodes[s.unresponsiveCount:] {
 			heartbeat := &cluster.Heartbeat{Node: entry.Id, RoundTripNanos: int64(time.Millisecond)}
 			if s.requests.NeedsSlot && s.getNode(s.now, entry.Id).isSentinel {
 				heartbeat.DurableSlot = uint64(s.now.UnixMilli() / 100)
@@ -74,8 +74,8 @@ func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 		}
 		for _, probe := range probes {
 			result := SlotAbsent
-			if s.answerProbe != nil {
-				result = s.answerProbe(probe)
+			if s.getProbeResult != nil {
+				result = s.getProbeResult(probe)
 			}
 			s.ObserveProbe(s.now, probe, result)
 		}
@@ -84,87 +84,87 @@ func (s *script) advanceTime(duration time.Duration) (failed []uint64) {
 	return failed
 }
 
-// advanceSilently is advanceTime while the nodes up to silentCount send no heartbeat.
-func (s *script) advanceSilently(duration time.Duration, silentCount int) []uint64 {
-	s.silentCount = silentCount
-	defer func() { s.silentCount = 0 }()
+// advanceWithoutHeartbeats is advanceTime while the nodes up to unresponsiveCount send no heartbeat.
+func (s *script) advanceWithoutHeartbeats(duration time.Duration, unresponsiveCount int) []uint64 {
+	s.unresponsiveCount = unresponsiveCount
+	defer func() { s.unresponsiveCount = 0 }()
 	return s.advanceTime(duration)
 }
 
 func (s *script) setProbeResult(result ProbeResult) {
-	s.answerProbe = func(Probe) ProbeResult { return result }
+	s.getProbeResult = func(Probe) ProbeResult { return result }
 }
 
-func TestSilentNodeIsSealedAfterSilenceTimeout(t *testing.T) {
+func TestUnresponsiveNodeIsSealedAfterHeartbeatTimeout(t *testing.T) {
 	s := startScript(t)
-	require.Empty(t, s.advanceSilently(silenceTimeout-2*tickInterval, 1))
+	require.Empty(t, s.advanceWithoutHeartbeats(heartbeatTimeout-2*tickInterval, 1))
 	require.False(t, s.IsHealthy(s.now, 1))
-	require.Equal(t, []uint64{1}, s.advanceSilently(2*tickInterval, 1))
+	require.Equal(t, []uint64{1}, s.advanceWithoutHeartbeats(2*tickInterval, 1))
 }
 
-func TestCorrelatedSilenceWaitsForLongerTimeout(t *testing.T) {
-	for _, silentCount := range []int{4, 10} {
+func TestCorrelatedHeartbeatGapsWaitForLongerTimeout(t *testing.T) {
+	for _, unresponsiveCount := range []int{4, 10} {
 		s := startScript(t)
-		require.Empty(t, s.advanceSilently(2*silenceTimeout, silentCount))
-		require.Len(t, s.advanceSilently(silenceTimeout, silentCount), silentCount)
+		require.Empty(t, s.advanceWithoutHeartbeats(2*heartbeatTimeout, unresponsiveCount))
+		require.Len(t, s.advanceWithoutHeartbeats(heartbeatTimeout, unresponsiveCount), unresponsiveCount)
 	}
 }
 
 func TestTakeoverAndOwnPauseCauseNoSuspicion(t *testing.T) {
 	s := newScript(10)
-	require.Empty(t, s.advanceSilently(firstHeartbeatGrace+silenceTimeout/2, 1))
+	require.Empty(t, s.advanceWithoutHeartbeats(firstHeartbeatGrace+heartbeatTimeout/2, 1))
 	s.advanceTime(time.Second)
 	s.now = s.now.Add(15 * time.Second)
-	require.Empty(t, s.advanceSilently(silenceTimeout/2, 1))
+	require.Empty(t, s.advanceWithoutHeartbeats(heartbeatTimeout/2, 1))
 }
 
-func TestEndedSilenceExtendsTimeoutUntilItDecays(t *testing.T) {
+func TestEndedHeartbeatGapExtendsTimeoutUntilItDecays(t *testing.T) {
 	s := startScript(t)
-	require.Empty(t, s.advanceSilently(500*time.Millisecond, 2))
+	require.Empty(t, s.advanceWithoutHeartbeats(500*time.Millisecond, 2))
 	s.advanceTime(tickInterval)
-	require.Empty(t, s.advanceSilently(800*time.Millisecond, 1))
+	require.Empty(t, s.advanceWithoutHeartbeats(800*time.Millisecond, 1))
 	s.advanceTime(4 * delayHalfLife)
-	require.Len(t, s.advanceSilently(800*time.Millisecond, 1), 1)
+	require.Len(t, s.advanceWithoutHeartbeats(800*time.Millisecond, 1), 1)
 }
 
-func TestSilenceOfOverloadedNodeWaitsForLongerTimeout(t *testing.T) {
+func TestOverloadedNodeGetsLongerHeartbeatTimeout(t *testing.T) {
 	s := startScript(t)
 	s.ObserveHeartbeat(s.now, &cluster.Heartbeat{Node: 1, Requests: &cluster.RequestLoad{QueueDelayNanos: int64(overloadQueueDelay)}})
-	require.Empty(t, s.advanceSilently(2*silenceTimeout, 1))
-	require.Len(t, s.advanceSilently(silenceTimeout, 1), 1)
+	require.Empty(t, s.advanceWithoutHeartbeats(2*heartbeatTimeout, 1))
+	require.Len(t, s.advanceWithoutHeartbeats(heartbeatTimeout, 1), 1)
 }
 
 func TestNodeWithGrowingLogIsSealedOnlyAfterMaxHeartbeatGap(t *testing.T) {
 	s := startScript(t)
 	s.setProbeResult(SlotFound)
-	require.Empty(t, s.advanceSilently(maxHeartbeatGap-2*tickInterval, 1))
-	require.Len(t, s.advanceSilently(2*tickInterval, 1), 1)
+	require.Empty(t, s.advanceWithoutHeartbeats(maxHeartbeatGap-2*tickInterval, 1))
+	require.Len(t, s.advanceWithoutHeartbeats(2*tickInterval, 1), 1)
 }
 
 func TestControllerWithoutStorageSealsNobody(t *testing.T) {
 	s := startScript(t)
-	s.setProbeResult(NoAnswer)
-	require.Empty(t, s.advanceSilently(3*time.Second, 7))
+	s.setProbeResult(NoResponse)
+	require.Empty(t, s.advanceWithoutHeartbeats(3*time.Second, 7))
 	s.setProbeResult(SlotAbsent)
-	require.Empty(t, s.advanceSilently(time.Second, 7), "the nodes need time to connect again")
-	require.Equal(t, []uint64{1}, s.advanceSilently(time.Second, 1))
+	require.Empty(t, s.advanceWithoutHeartbeats(time.Second, 7), "the nodes need time to connect again")
+	require.Equal(t, []uint64{1}, s.advanceWithoutHeartbeats(time.Second, 1))
 }
 
 func TestControllerWithoutMostNodesSealsThemOnlyIfTheyDoNotServe(t *testing.T) {
 	s := newScript(10)
 	s.proxyReports = [][]uint64{nil, nil, nil}
 	s.advanceTime(time.Second)
-	s.answerProbe = func(probe Probe) ProbeResult {
+	s.getProbeResult = func(probe Probe) ProbeResult {
 		if probe.Node == 1 {
 			return SlotAbsent
 		}
 		return SlotFound
 	}
-	silent := []uint64{1, 2, 3, 4, 5, 6, 7, 8}
-	s.proxyReports = [][]uint64{silent} // the other two are on the nodes' side of the cut
-	require.Empty(t, s.advanceSilently(time.Minute, len(silent)))
-	s.proxyReports = [][]uint64{silent, silent}
-	require.Equal(t, silent, s.advanceSilently(2*time.Second, len(silent)))
+	unresponsive := []uint64{1, 2, 3, 4, 5, 6, 7, 8}
+	s.proxyReports = [][]uint64{unresponsive} // the other two are on the nodes' side of the cut
+	require.Empty(t, s.advanceWithoutHeartbeats(time.Minute, len(unresponsive)))
+	s.proxyReports = [][]uint64{unresponsive, unresponsive}
+	require.Equal(t, unresponsive, s.advanceWithoutHeartbeats(2*time.Second, len(unresponsive)))
 }
 
 // stallLogs makes the logs of the nodes up to stalledCount stall from now on.
@@ -187,7 +187,7 @@ func TestStallTimeoutDependsOnEvidenceAboutStorage(t *testing.T) {
 		"one node is cut off":         {1, SlotAbsent, stallTimeout},
 		"four nodes are cut off":      {4, SlotAbsent, stallTimeout},
 		"later slots arrive":          {1, SlotFound, maxStallTimeout},
-		"storage does not answer":     {1, NoAnswer, maxStallTimeout},
+		"storage does not respond":    {1, NoResponse, maxStallTimeout},
 		"storage fails to most nodes": {6, SlotAbsent, maxStallTimeout},
 	} {
 		s := startScript(t)
@@ -251,19 +251,19 @@ func TestSmallerSideOfCutIsSealed(t *testing.T) {
 func TestIsolatedControllerGainsNoMajorityFromNewNodes(t *testing.T) {
 	s := newScript(3)
 	s.setProbeResult(SlotFound)
-	s.advanceSilently(tickInterval, 2)
+	s.advanceWithoutHeartbeats(tickInterval, 2)
 	s.addNode()
 	s.addNode()
-	require.Empty(t, s.advanceSilently(10*time.Second, 2))
+	require.Empty(t, s.advanceWithoutHeartbeats(10*time.Second, 2))
 	require.True(t, s.IsIsolated())
 }
 
 func TestStaleReportsAfterCutSealNobody(t *testing.T) {
 	s := newScript(10)
 	s.setProbeResult(SlotFound)
-	require.Empty(t, s.advanceSilently(10*time.Second, 10))
+	require.Empty(t, s.advanceWithoutHeartbeats(10*time.Second, 10))
 	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) { heartbeat.UnreachableNodes = []uint64{1} }
-	require.Empty(t, s.advanceTime(longSilenceTimeout-2*tickInterval))
+	require.Empty(t, s.advanceTime(longHeartbeatTimeout-2*tickInterval))
 	require.Equal(t, []uint64{1}, s.advanceTime(2*tickInterval))
 }
 
@@ -330,7 +330,7 @@ func TestNodeWhosePathsBreakInTurnsIsTheFaultyEnd(t *testing.T) {
 		}
 		return s.advanceTime(duration)
 	}
-	require.Empty(t, s.advanceTime(longSilenceTimeout))
+	require.Empty(t, s.advanceTime(longHeartbeatTimeout))
 	require.Empty(t, breakPath(2, reportTimeout/2))
 	require.Equal(t, []uint64{1}, breakPath(3, 2*reportTimeout))
 }

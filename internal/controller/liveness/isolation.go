@@ -8,11 +8,11 @@ import (
 )
 
 // isolationTimeout is how long the controller must have lost most nodes before it offers its term to a standby. That
-// happens before longSilenceTimeout ends.
+// happens before longHeartbeatTimeout ends.
 const isolationTimeout = 700 * time.Millisecond
 
 // isInMinority reports whether most nodes are lost, which suggests a fault at the controller's end. If exactly half are, it
-// reports whether most of the proxies that ran with them have been silent after since.
+// reports whether most of the proxies that ran with them have been unresponsive after since.
 func (d *Detector) isInMinority(since time.Time, isLost func(*node) bool) bool {
 	var nodeCount, lostCount int
 	var lostAt time.Time
@@ -31,16 +31,16 @@ func (d *Detector) isInMinority(since time.Time, isLost func(*node) bool) bool {
 	if lostCount == 0 || 2*lostCount != nodeCount {
 		return 2*lostCount > nodeCount
 	}
-	proxyCount, silentCount := 0, 0
+	proxyCount, unresponsiveCount := 0, 0
 	for _, report := range d.proxies {
 		if report.isCurrent(lostAt) {
 			proxyCount++
 			if !report.receivedAt.After(since) {
-				silentCount++
+				unresponsiveCount++
 			}
 		}
 	}
-	return 2*silentCount > proxyCount
+	return 2*unresponsiveCount > proxyCount
 }
 
 // HasMajoritySince reports whether most of the cluster has sent a heartbeat after since, and accepts the controller's connections.
@@ -100,7 +100,7 @@ func (d *Detector) updateProxyLoss(now time.Time, nodes []*node) {
 	}
 }
 
-// HasLostProxies reports whether all proxies have fallen silent in this term, although most nodes still hear one. It is
+// HasLostProxies reports whether all proxies have become unresponsive in this term, although most nodes still hear one. It is
 // false for a successor that hears none either, so two such controllers do not alternate.
 func (d *Detector) HasLostProxies() bool {
 	return !d.proxyLoss.since.IsZero() && d.checkedAt.Sub(d.proxyLoss.since) >= proxyLossTimeout
@@ -108,17 +108,17 @@ func (d *Detector) HasLostProxies() bool {
 
 // pingEvidence describes the controller's own connection to a node, over which it delivers ranges.
 type pingEvidence struct {
-	isAnswered bool
-	// firstFailureAt and lastFailureAt span the failed pings since the last answer.
+	hasResponse bool
+	// firstFailureAt and lastFailureAt span the failed pings since the last response.
 	firstFailureAt, lastFailureAt time.Time
 }
 
 func (p pingEvidence) isFailing() bool { return !p.firstFailureAt.IsZero() }
 
 // ObservePing records the result of a ping from the controller.
-func (d *Detector) ObservePing(now time.Time, id uint64, isAnswered bool) {
-	if n := d.getNode(now, id); isAnswered {
-		n.pings = pingEvidence{isAnswered: true}
+func (d *Detector) ObservePing(now time.Time, id uint64, hasResponse bool) {
+	if n := d.getNode(now, id); hasResponse {
+		n.pings = pingEvidence{hasResponse: true}
 	} else {
 		n.pings = pingEvidence{firstFailureAt: cmp.Or(n.pings.firstFailureAt, now), lastFailureAt: now}
 	}

@@ -13,7 +13,7 @@ const (
 	// It is in any case after maxStallTimeout in which another log or the controller could write.
 	stallTimeout    = 1200 * time.Millisecond
 	maxStallTimeout = 10 * time.Second
-	// A silent node is alive if it has written growthProbeTime's worth of slots, and minGrowthProbeDistance
+	// An unresponsive node is alive if it has written growthProbeTime's worth of slots, and minGrowthProbeDistance
 	// more, since its last heartbeat. One that was paused has written about half as many.
 	growthProbeTime        = 200 * time.Millisecond
 	minGrowthProbeDistance = 4
@@ -21,24 +21,24 @@ const (
 	// behind a stalled one.
 	stallProbeDistance = 22
 	probesPerInterval  = 16
-	// ProbeTimeout is the time after which a probe's result is NoAnswer.
+	// ProbeTimeout is the time after which a probe's result is NoResponse.
 	ProbeTimeout = time.Second
 )
 
 // logEvidence describes the progress of a node's log.
 type logEvidence struct {
-	durableSlot, proofSlot, answeredSlotEnd uint64
-	slotRate                                float64
-	stall                                   time.Duration
-	advancedAt, stalledAt                   time.Time
+	durableSlot, proofSlot, acknowledgedSlotEnd uint64
+	slotRate                                    float64
+	stall                                       time.Duration
+	advancedAt, stalledAt                       time.Time
 	// probedAt is the start of the last probe, and foundAt the end of the last one that found its slot.
 	probedAt, foundAt time.Time
 	isProbing         bool
-	// isStorageFast means that storage answered the last probe of the stalled slot within lateThreshold.
+	// isStorageFast means that storage responded to the last probe of the stalled slot within lateThreshold.
 	isStorageFast bool
-	// entryOutageAt is when storage last failed to answer the controller for two entries of the stalled slot.
+	// entryOutageAt is when storage last failed to respond to the controller for two entries of the stalled slot.
 	entryOutageAt time.Time
-	// slowEntriesAt is when it last answered slowly for them, or throttledAt.
+	// slowEntriesAt is when it last responded slowly for them, or throttledAt.
 	slowEntriesAt time.Time
 	// throttledAt is when the node last reported a throttled PUT during a stall. That response shows that it reaches storage.
 	throttledAt       time.Time
@@ -59,7 +59,7 @@ func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *clust
 		l.advancedAt = now
 		l.isStorageFast = false
 	}
-	l.proofSlot, l.answeredSlotEnd = heartbeat.ProofSlot, heartbeat.AnsweredSlotEnd
+	l.proofSlot, l.acknowledgedSlotEnd = heartbeat.ProofSlot, heartbeat.AcknowledgedSlotEnd
 	l.stall = time.Duration(heartbeat.LogStallNanos)
 	if l.stall >= lateThreshold {
 		l.stalledAt = now
@@ -82,13 +82,13 @@ type Probe struct {
 	Slots []uint64
 	// NeedsWrite also asks for a write of any object, and then a call of ObserveWrite.
 	NeedsWrite bool
-	// NeedsEntries also asks for a test of the stalled slot's entries, a call of ObserveEntryLatency, and one of ObserveEntryOutage if storage does not answer.
+	// NeedsEntries also asks for a test of the stalled slot's entries, a call of ObserveEntryLatency, and one of ObserveEntryOutage if storage does not respond.
 	NeedsEntries bool
 	// NeedsIsolationReport also asks for a call of ObserveIsolationReport.
 	NeedsIsolationReport bool
 
-	startedAt time.Time
-	isSilent  bool
+	startedAt      time.Time
+	isUnresponsive bool
 }
 
 // ProbeResult describes the last slot of a Probe.
@@ -96,12 +96,12 @@ type ProbeResult uint8
 
 // Results of a probe.
 const (
-	NoAnswer ProbeResult = iota
+	NoResponse ProbeResult = iota
 	SlotAbsent
 	SlotFound
 )
 
-// startProbe returns a probe if n is silent or its log stalls. The more such nodes there are, the rarer are
+// startProbe returns a probe if n is unresponsive or its log stalls. The more such nodes there are, the rarer are
 // the probes of each, except for sentinels.
 func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDue bool) {
 	l, interval := &n.log, cluster.HeartbeatInterval
@@ -114,13 +114,13 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	}
 	l.isProbing = true
 	l.probedAt = now
-	probe = Probe{Node: n.id, startedAt: now, isSilent: n.isLate(now), NeedsEntries: continuesSeries || l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
+	probe = Probe{Node: n.id, startedAt: now, isUnresponsive: n.isLate(now), NeedsEntries: continuesSeries || l.stall >= maxStallTimeout/2, NeedsIsolationReport: n.isSentinel && n.isLate(now)}
 	switch {
-	case probe.isSilent && n.silence.foundSlot > 0:
-		probe.Slots = []uint64{n.silence.foundSlot + minGrowthProbeDistance}
-	case probe.isSilent && n.silence.search.absentSlot > 0:
-		probe.Slots = []uint64{(n.silence.search.lowerBound + n.silence.search.absentSlot) / 2}
-	case probe.isSilent:
+	case probe.isUnresponsive && n.heartbeatGap.foundSlot > 0:
+		probe.Slots = []uint64{n.heartbeatGap.foundSlot + minGrowthProbeDistance}
+	case probe.isUnresponsive && n.heartbeatGap.search.absentSlot > 0:
+		probe.Slots = []uint64{(n.heartbeatGap.search.lowerBound + n.heartbeatGap.search.absentSlot) / 2}
+	case probe.isUnresponsive:
 		probe.Slots = []uint64{l.durableSlot + minGrowthProbeDistance + uint64(l.slotRate*growthProbeTime.Seconds())}
 	case l.proofSlot > l.durableSlot:
 		probe.Slots = []uint64{l.durableSlot, min(l.proofSlot, l.durableSlot+stallProbeDistance)}
@@ -130,17 +130,17 @@ func (n *node) startProbe(now time.Time, probedNodeCount int) (probe Probe, isDu
 	return probe, true
 }
 
-// logEndSearch is an isolated controller's binary search for the end of a silent sentinel's log. A cut can stop the
-// node's load, and the log then takes longer than longSilenceTimeout to reach the slot that slotRate predicts.
+// logEndSearch is an isolated controller's binary search for the end of an unresponsive sentinel's log. A cut can stop the
+// node's load, and the log then takes longer than longHeartbeatTimeout to reach the slot that slotRate predicts.
 type logEndSearch struct {
 	// absentSlot is the lowest slot that a probe did not find, or 0 before the search. lowerBound is at most absentSlot.
 	lowerBound, absentSlot uint64
 }
 
-// narrowLogEndSearch returns result, or SlotAbsent for a found slot that may have been written before the silence.
+// narrowLogEndSearch returns result, or SlotAbsent for a found slot that may have been written before the heartbeat gap.
 func (n *node) narrowLogEndSearch(slot uint64, result ProbeResult) ProbeResult {
-	switch search := &n.silence.search; {
-	case n.silence.foundSlot > 0:
+	switch search := &n.heartbeatGap.search; {
+	case n.heartbeatGap.foundSlot > 0:
 	case result == SlotAbsent:
 		search.lowerBound = min(slot, max(search.lowerBound, n.log.durableSlot+minGrowthProbeDistance))
 		search.absentSlot = slot
@@ -158,22 +158,22 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 		return
 	}
 	n.log.isProbing = false
-	isFast := result != NoAnswer && now.Sub(probe.startedAt) < lateThreshold
-	if !probe.isSilent {
+	isFast := result != NoResponse && now.Sub(probe.startedAt) < lateThreshold
+	if !probe.isUnresponsive {
 		d.ObserveEntryLatency(now, n.id, now.Sub(probe.startedAt))
 	}
-	if n.log.series.count > 0 && !probe.isSilent {
+	if n.log.series.count > 0 && !probe.isUnresponsive {
 		n.log.series.observeProbe(isFast)
 	}
 	switch {
-	case probe.isSilent && n.heartbeatAt.Before(probe.startedAt):
-		if n.silence.search.absentSlot > 0 || n.isSentinel && !d.isolation.since.IsZero() {
+	case probe.isUnresponsive && n.heartbeatAt.Before(probe.startedAt):
+		if n.heartbeatGap.search.absentSlot > 0 || n.isSentinel && !d.isolation.since.IsZero() {
 			result = n.narrowLogEndSearch(probe.Slots[0], result)
 		}
-		n.silence.observeProbe(now, probe, result)
-	case !probe.isSilent && n.log.durableSlot == probe.Slots[0]:
+		n.heartbeatGap.observeProbe(now, probe, result)
+	case !probe.isUnresponsive && n.log.durableSlot == probe.Slots[0]:
 		n.log.isStorageFast = isFast
-		if end := n.log.answeredSlotEnd; end > 0 && end <= probe.Slots[len(probe.Slots)-1] {
+		if end := n.log.acknowledgedSlotEnd; end > 0 && end <= probe.Slots[len(probe.Slots)-1] {
 			return // The node's requests may arrive while the responses do not.
 		}
 	default:
@@ -184,7 +184,7 @@ func (d *Detector) ObserveProbe(now time.Time, probe Probe, result ProbeResult) 
 	}
 }
 
-// ObserveEntryOutage records that the servers of two entries of a node's stalled slot do not answer. That explains a stall, and no seal could complete.
+// ObserveEntryOutage records that the servers of two entries of a node's stalled slot do not respond. That explains a stall, and no seal could complete.
 func (d *Detector) ObserveEntryOutage(now time.Time, id uint64) {
 	if n := d.nodes[id]; n != nil {
 		n.log.entryOutageAt = now
@@ -197,7 +197,7 @@ func (d *Detector) HasEntryOutage(now time.Time, id uint64) bool {
 	return n != nil && n.log.stall >= stallTimeout && now.Sub(n.log.entryOutageAt) < 3*ProbeTimeout
 }
 
-// writeEvidence shows whether storage accepts writes. A full store still answers the reads that keep the controller active.
+// writeEvidence shows whether storage accepts writes. A full store still responds to the reads that keep the controller active.
 type writeEvidence struct {
 	// advancedAt is when any log last advanced, and writtenAt when a write of the controller last succeeded.
 	advancedAt, writtenAt time.Time
@@ -260,7 +260,7 @@ func countLogs(now time.Time, nodes []*node) (counts logCounts) {
 }
 
 // diagnoseStall returns why n has lost storage, or "". A seal would not help if storage is slow with the stalled slot,
-// which the seal must replace, or if the node's later slots arrive and are answered.
+// which the seal must replace, or if the node's later slots arrive and are acknowledged.
 func (d *Detector) diagnoseStall(now time.Time, n *node, counts logCounts) string {
 	l := &n.log
 	if l.stall < stallTimeout {

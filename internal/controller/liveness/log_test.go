@@ -11,7 +11,7 @@ import (
 )
 
 func (s *script) setWriteResult(hasSucceeded bool) {
-	s.answerProbe = func(probe Probe) ProbeResult {
+	s.getProbeResult = func(probe Probe) ProbeResult {
 		if probe.NeedsWrite {
 			s.ObserveWrite(s.now, hasSucceeded)
 		}
@@ -53,7 +53,7 @@ func TestIsolatedControllerDetectsLogGrowthAfterSlotRateDrops(t *testing.T) {
 			s.editHeartbeat = func(heartbeat *cluster.Heartbeat) { heartbeat.DurableSlot = uint64(s.now.Sub(start) / slotInterval) }
 			s.advanceTime(5 * time.Second)
 			loadEnd := s.now.Add(cluster.HeartbeatInterval)
-			s.answerProbe = func(probe Probe) ProbeResult {
+			s.getProbeResult = func(probe Probe) ProbeResult {
 				logEnd := uint64(loadEnd.Sub(start) / slotInterval)
 				if isGrowing {
 					logEnd += uint64(s.now.Sub(loadEnd) / cluster.HeartbeatInterval)
@@ -64,9 +64,9 @@ func TestIsolatedControllerDetectsLogGrowthAfterSlotRateDrops(t *testing.T) {
 				return SlotAbsent
 			}
 			if isGrowing {
-				require.Empty(t, s.advanceSilently(time.Minute, 2), "slotInterval=%s", slotInterval)
+				require.Empty(t, s.advanceWithoutHeartbeats(time.Minute, 2), "slotInterval=%s", slotInterval)
 			} else {
-				require.Equal(t, []uint64{1, 2}, s.advanceSilently(longSilenceTimeout, 2), "slotInterval=%s", slotInterval)
+				require.Equal(t, []uint64{1, 2}, s.advanceWithoutHeartbeats(longHeartbeatTimeout, 2), "slotInterval=%s", slotInterval)
 			}
 		}
 	}
@@ -100,13 +100,13 @@ func TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain(t *testing.T) {
 		"one long stall":           {1, 1, 1, 6 * time.Second, 0, SlotFound, nil},
 		"two stalls":               {1, 2, 1, time.Second, 0, SlotFound, nil},
 		"latency tail of busy log": {1, 30, 100, shortStall, 0, SlotFound, nil},
-		"slow shard":               {1, 30, 10, shortStall, 0, NoAnswer, nil},
+		"slow shard":               {1, 30, 10, shortStall, 0, NoResponse, nil},
 		"slow head":                {1, 30, 10, shortStall, shortStall, SlotFound, nil},
 		"most logs stall":          {6, 30, 10, shortStall, 0, SlotFound, nil},
 	} {
 		s := startScript(t)
 		start := s.now
-		s.answerProbe = func(probe Probe) ProbeResult {
+		s.getProbeResult = func(probe Probe) ProbeResult {
 			if probe.NeedsEntries {
 				s.ObserveEntryLatency(s.now, probe.Node, test.entryLatency)
 			}

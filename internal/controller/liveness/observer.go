@@ -10,38 +10,38 @@ import (
 // PollInterval is the period at which a standby polls each node.
 const PollInterval = 2 * cluster.HeartbeatInterval
 
-// Observer holds what a standby's polls show, so that a silence counts from its start and not from the takeover. The zero
+// Observer holds what a standby's polls show, so that a heartbeat gap counts from its start and not from the takeover. The zero
 // value is ready. It is not safe for concurrent use.
 type Observer struct {
 	nodes map[uint64]*observedNode
-	// doubtedAt is when the standby was last paused, or lacked answers of half of the nodes.
+	// doubtedAt is when the standby was last paused, or lacked responses of half of the nodes.
 	checkedAt, doubtedAt time.Time
 }
 
 type observedNode struct {
-	answeredAt time.Time
-	log        logEvidence
+	respondedAt time.Time
+	log         logEvidence
 }
 
 // getDueTime returns the time at which the node would last have sent a heartbeat.
 func (n *observedNode) getDueTime() time.Time {
-	return n.answeredAt.Add(PollInterval - cluster.HeartbeatInterval)
+	return n.respondedAt.Add(PollInterval - cluster.HeartbeatInterval)
 }
 
 func (n *observedNode) isLate(now time.Time) bool { return now.Sub(n.getDueTime()) >= lateThreshold }
 
-// ObserveAnswer records the answer to a poll.
-func (o *Observer) ObserveAnswer(now time.Time, id, durableSlot uint64) {
+// ObserveResponse records the response to a poll.
+func (o *Observer) ObserveResponse(now time.Time, id, durableSlot uint64) {
 	if o.nodes == nil {
 		o.nodes = map[uint64]*observedNode{}
 	}
 	n := o.nodes[id]
 	if n == nil {
-		n = &observedNode{answeredAt: now}
+		n = &observedNode{respondedAt: now}
 		o.nodes[id] = n
 	}
-	n.log.observe(now, now.Sub(n.answeredAt), &cluster.Heartbeat{DurableSlot: durableSlot})
-	n.answeredAt = now
+	n.log.observe(now, now.Sub(n.respondedAt), &cluster.Heartbeat{DurableSlot: durableSlot})
+	n.respondedAt = now
 }
 
 // Check finds out whether the fault may be the standby's own. Call it several times per PauseThreshold.
@@ -62,9 +62,9 @@ func (o *Observer) Check(now time.Time, view *cluster.View) {
 	o.checkedAt = now
 }
 
-// InheritSilences continues the silences that observer saw before this term, and returns the durable slots of those nodes.
+// InheritHeartbeatGaps continues the heartbeat gaps that observer saw before this term, and returns the durable slots of those nodes.
 // After a cut at the standby, nodes return one by one, so it inherits none for a while.
-func (d *Detector) InheritSilences(now time.Time, view *cluster.View, observer *Observer) (durableSlots map[uint64]uint64) {
+func (d *Detector) InheritHeartbeatGaps(now time.Time, view *cluster.View, observer *Observer) (durableSlots map[uint64]uint64) {
 	if observer.Check(now, view); now.Sub(observer.doubtedAt) < maxHeartbeatGap {
 		return nil
 	}

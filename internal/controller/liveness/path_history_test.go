@@ -89,7 +89,7 @@ func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
 		}
 	}
 	s.proxyReports = [][]uint64{{1}, {1}}
-	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay silent")
+	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay unresponsive")
 }
 
 // This test passes while its bug shows. See journal/bugs/cluster/lossy-proxy-seals-healthy-nodes.md.

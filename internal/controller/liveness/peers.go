@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// reportTimeout is how long a node must be reported before it is replaced. In that time every other node learns that
+	// reportTimeout is how long a node must be reported before it is replaced. In that time every other node observes that
 	// it is a suspect, pings it, and reports the result.
 	reportTimeout = 800 * time.Millisecond
 	// tieTimeout is added if the evidence against both ends of a path is equal. Pings may still show that one loses packets.
@@ -63,9 +63,9 @@ func (d *Detector) getReportTimeout(now time.Time, n *node) time.Duration {
 	if now.Sub(d.slowStorageAt) < stallTimeout {
 		return d.endedStalls.extendTimeout(now, maxStallTimeout)
 	}
-	timeout := d.endedSilences.extendTimeout(now, reportTimeout)
+	timeout := d.endedHeartbeatGaps.extendTimeout(now, reportTimeout)
 	if n.isOverloaded() {
-		timeout += longSilenceTimeout - silenceTimeout
+		timeout += longHeartbeatTimeout - heartbeatTimeout
 	}
 	return timeout
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A proxy's report counts for proxyReportTimeout. The proxy is remembered for proxyMemory, because one that
-	// fell silent together with a node may still be using it.
+	// became unresponsive together with a node may still be using it.
 	proxyReportTimeout = 4 * cluster.ProxyHeartbeatInterval
 	proxyMemory        = 10 * time.Minute
 	// A gap of proxyLateThreshold between two heartbeats suggests a retransmission.

@@ -18,7 +18,7 @@ type stallSeries struct {
 	startedAt, countedAt, endedAt time.Time
 	// lastSlot is the highest slot whose stall continues the series.
 	lastSlot uint64
-	// isStorageFast means that storage has answered a probe of a stalled slot promptly. A slow answer, for its entries too, ends the series.
+	// isStorageFast means that storage has responded to a probe of a stalled slot promptly. A slow response, for its entries too, ends the series.
 	isStorageFast bool
 	// isLossy means that the fault is the node's.
 	isLossy bool

@@ -218,13 +218,13 @@ func (s *simulation) balance() error {
 	reshapes := s.takeSnapshot().Plan()
 	s.planTimes = append(s.planTimes, time.Since(start))
 	for _, reshape := range reshapes {
-		intent, err := s.state.AddIntent(reshape.Inputs, reshape.Pieces)
+		intent, err := s.state.AddIntent(reshape.Inputs, reshape.Subranges)
 		if err != nil {
 			return err
 		}
 		s.tracker.RecordIntent(s.now, intent, reshape)
 		if s.isVerbose {
-			fmt.Printf("%.1fs %s: range %d of node %d in %d pieces, the first to node %d\n",
+			fmt.Printf("%.1fs %s: range %d of node %d in %d subranges, the first to node %d\n",
 				s.now.Sub(time.Unix(0, 0)).Seconds(), reshape.Reason, intent.Inputs[0].Id, intent.Source, len(intent.Outputs), intent.Outputs[0].Owner)
 		}
 		intents = append(intents, intent)

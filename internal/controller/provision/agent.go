@@ -21,11 +21,11 @@ const (
 )
 
 const (
-	// listTimeout bounds the delay that one silent agent adds to every scaling decision.
+	// listTimeout bounds the delay that one unresponsive agent adds to every scaling decision.
 	listTimeout = 250 * time.Millisecond
-	// silenceTimeout is how long the instances of a silent agent still count as running.
-	silenceTimeout = 10 * time.Second
-	// changeTimeout bounds the delay that an agent adds if it falls silent during a start or a stop.
+	// agentTimeout is how long the instances of an unresponsive agent still count as running.
+	agentTimeout = 10 * time.Second
+	// changeTimeout bounds the delay that an agent adds if it becomes unresponsive during a start or a stop.
 	changeTimeout = 5 * time.Second
 	// faultMemory is how long the fault of an instance counts against its agent.
 	faultMemory = 5 * time.Minute
@@ -84,9 +84,9 @@ type Agents struct {
 type agent struct {
 	peer  rpc.Peer
 	state *AgentState
-	// answeredAt is when state arrived; isSilent is set if a later call failed.
-	answeredAt time.Time
-	isSilent   bool
+	// respondedAt is when state arrived; isUnresponsive is set if a later call failed.
+	respondedAt    time.Time
+	isUnresponsive bool
 	// startCount counts the starts since the last List.
 	startCount, listedCount int
 	// seenAt and faultAt hold, within faultMemory, when each instance was last started or listed, and when it failed.
@@ -124,12 +124,12 @@ func (a *Agents) call(ctx context.Context, target *agent, method rpc.Method, nam
 	err := a.pool.Call(ctx, target.peer, method, &AgentRequest{Name: name}, state)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	target.isSilent = err != nil
+	target.isUnresponsive = err != nil
 	if err != nil {
 		return fmt.Errorf("agent %s: %w", target.peer.Address, err)
 	}
 	target.state = state
-	target.answeredAt = time.Now()
+	target.respondedAt = time.Now()
 	return nil
 }
 
@@ -154,10 +154,10 @@ func (a *Agents) List(ctx context.Context) (instances []Instance, err error) {
 		maps.DeleteFunc(target.faultAt, isExpired)
 		target.startCount = 0
 		target.listedCount = len(target.state.GetInstances())
-		if time.Since(target.answeredAt) < silenceTimeout {
+		if time.Since(target.respondedAt) < agentTimeout {
 			for _, running := range target.state.Instances {
-				target.seenAt[running.Name] = target.answeredAt
-				instances = append(instances, Instance{Name: running.Name, StartedAt: target.answeredAt.Add(-time.Duration(running.AgeNanos))})
+				target.seenAt[running.Name] = target.respondedAt
+				instances = append(instances, Instance{Name: running.Name, StartedAt: target.respondedAt.Add(-time.Duration(running.AgeNanos))})
 			}
 		}
 	}
@@ -169,7 +169,7 @@ func (a *Agents) chooseAgent() *agent {
 	var candidates []*agent
 	zoneSizes := map[string]int{}
 	for _, candidate := range a.agents {
-		if candidate.state == nil || candidate.isSilent {
+		if candidate.state == nil || candidate.isUnresponsive {
 			continue
 		}
 		zoneSizes[candidate.state.Zone] += candidate.listedCount + candidate.startCount
@@ -245,12 +245,12 @@ func (a *Agents) Stop(ctx context.Context, name string) error {
 	index := slices.IndexFunc(a.agents, func(candidate *agent) bool {
 		return slices.ContainsFunc(candidate.state.GetInstances(), func(running *AgentState_Running) bool { return running.Name == name })
 	})
-	isSilent := index >= 0 && a.agents[index].isSilent
+	isUnresponsive := index >= 0 && a.agents[index].isUnresponsive
 	a.mu.Unlock()
 	if index < 0 {
 		return nil
-	} else if isSilent {
-		return fmt.Errorf("agent %s of instance %s does not answer", a.agents[index].peer.Address, name)
+	} else if isUnresponsive {
+		return fmt.Errorf("agent %s of instance %s does not respond", a.agents[index].peer.Address, name)
 	}
 	return a.call(ctx, a.agents[index], methodStop, name)
 }

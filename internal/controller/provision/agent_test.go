@@ -81,7 +81,7 @@ func TestAgentsShareInstancesByCapacity(t *testing.T) {
 		stops[0]()
 		synctest.Wait()
 		require.Equal(t, 5, countListed())
-		time.Sleep(silenceTimeout)
+		time.Sleep(agentTimeout)
 		require.Equal(t, 3, countListed())
 	})
 }

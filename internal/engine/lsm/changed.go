@@ -44,7 +44,7 @@ func (p *Partition) HasChanged(read *Read, span keys.Span, after, through hlc.Ti
 		}
 		for depth := range current.layers {
 			if l := &current.layers[depth]; l.newestCommit > after && query.searchLayer(l, w.clipSpan(span, current.routes)) {
-				read.missing = read.missing[:missingCount] // The answer does not need them.
+				read.missing = read.missing[:missingCount] // The result does not need them.
 				return true, true
 			}
 		}

@@ -52,32 +52,32 @@ func (s *State) Reshape(intent *cluster.Intent) ([]*Release, error) {
 		return nil, err
 	}
 	var acquiredAt hlc.Timestamp
-	pieces := make([]*lsm.Partition, len(inputs))
+	partitions := make([]*lsm.Partition, len(inputs))
 	for index, input := range inputs {
-		pieces[index] = input.Partition
+		partitions[index] = input.Partition
 		acquiredAt = max(acquiredAt, input.AcquiredAt)
 	}
-	if len(pieces) > 1 {
-		pieces = []*lsm.Partition{lsm.Merge(pieces)}
+	if len(partitions) > 1 {
+		partitions = []*lsm.Partition{lsm.Merge(partitions)}
 	}
 	if len(intent.Outputs) > 1 {
 		var boundaries [][]byte
 		for _, output := range intent.Outputs[1:] {
 			boundaries = append(boundaries, output.Start)
 		}
-		pieces = pieces[0].Split(boundaries)
+		partitions = partitions[0].Split(boundaries)
 	}
 	var kept []*Owned
 	var releases []*Release
 	for index, output := range intent.Outputs {
 		output = output.CloneVT()
 		if output.Owner == s.node {
-			kept = append(kept, &Owned{Partition: pieces[index], Range: output, AcquiredAt: acquiredAt})
+			kept = append(kept, &Owned{Partition: partitions[index], Range: output, AcquiredAt: acquiredAt})
 			continue
 		}
 		output.Source = s.node
 		output.SourceEpoch = output.Epoch
-		image := pieces[index].Export()
+		image := partitions[index].Export()
 		encoded, _ := image.MarshalVT() // proto3 marshalling cannot fail
 		releases = append(releases, &Release{
 			Handoff: &cluster.Handoff{Range: output, Image: encoded}, Files: appendFiles(nil, image.Layout),

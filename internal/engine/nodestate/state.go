@@ -154,7 +154,7 @@ func (s *State) GetVoteTimestamp(prepared *Prepared) hlc.Timestamp {
 	return timestamp
 }
 
-// GetVote returns what the applied records say about a transaction. The answer PREPARED is conditional while
+// GetVote returns what the applied records say about a transaction. The vote PREPARED is conditional while
 // one of the transaction's dependencies is prepared too.
 func (s *State) GetVote(id vote.TransactionID) *vote.Vote {
 	if prepared := s.Prepared[id]; prepared != nil {

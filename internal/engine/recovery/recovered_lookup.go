@@ -13,7 +13,7 @@ import (
 // gatherDelay lets the lookups that have waited for the same recovery join one batch.
 const gatherDelay = time.Millisecond
 
-// RecoveredLookups answers I11 for recovered nodes. It needs only storage, so it runs in controllers and compute nodes.
+// RecoveredLookups implements I11 for recovered nodes. It needs only storage, so it runs in controllers and compute nodes.
 // Concurrent lookups for one node share a read of its log.
 type RecoveredLookups struct {
 	Store   objstore.Store

@@ -1,5 +1,5 @@
 // Package recovery reads the logs of other processes: it replays a sealed log into a final checkpoint,
-// and answers for a sealed node's votes and request outcomes.
+// and responds for a sealed node's votes and request outcomes.
 package recovery
 
 import (

@@ -26,7 +26,7 @@ const (
 type sealedLog struct {
 	// state has no partitions, and is immutable.
 	state *nodestate.State
-	// prepared holds the votes in the log, which stay the answer whatever Recover concludes.
+	// prepared holds the votes in the log, which stay valid whatever Recover concludes.
 	prepared map[vote.TransactionID]*inDoubt
 
 	mu sync.Mutex
@@ -46,7 +46,7 @@ func (l *sealedLog) raiseFloor(timestamp hlc.Timestamp) hlc.Timestamp {
 // one is used only under the sequence that the cluster state records.
 type cacheKey struct{ node, sequence uint64 }
 
-// Service recovers sealed nodes and answers for them. It runs in the controller.
+// Service recovers sealed nodes and responds for them. It runs in the controller.
 type Service struct {
 	store         objstore.Store
 	cluster       *cluster.Client

@@ -28,14 +28,14 @@ type TransactionID struct {
 type Resolver struct {
 	Pool    *rpc.Pool
 	GetView func() *cluster.View
-	// QuerySealed answers from the log of a node that is sealing or beyond.
+	// QuerySealed responds from the log of a node that is sealing or beyond.
 	QuerySealed func(ctx context.Context, query *Query) (*Vote, error)
 }
 
 // Resolve returns the commit timestamp of a transaction that node prepared durably at proposal, or 0 if
 // it aborted. It retries until ctx ends.
 //
-// A participant forgets a commit once every other has durably resolved it, and then answers REFUSED. So
+// A participant forgets a commit once every other has durably resolved it, and then responds with REFUSED. So
 // a result of 0 is valid only if node's part had not been resolved elsewhere: a live node must prove
 // afterwards that it is unfenced, and a recovery must win the update of the cluster state.
 func (r *Resolver) Resolve(ctx context.Context, id TransactionID, participants []uint64, node uint64, proposal hlc.Timestamp) (hlc.Timestamp, error) {

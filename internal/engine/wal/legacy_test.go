@@ -158,7 +158,7 @@ func runBusyLegacyWriter(ctx context.Context, store objstore.Store) (storedCount
 	}
 }
 
-func TestLegacySealOvertakesBusyWriterInFewRounds(t *testing.T) {
+func TestLegacySealFencesBusyWriterInFewRounds(t *testing.T) {
 	for _, latency := range [][2]time.Duration{{10, 30}, {50, 150}, {100, 200}} {
 		for lag, maxRoundCount := range map[time.Duration]time.Duration{100 * time.Millisecond: 3, 4 * time.Second: 3, 20 * time.Second: 5} {
 			for seed := range uint64(3) {

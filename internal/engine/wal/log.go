@@ -97,8 +97,8 @@ type Log struct {
 	pending      []*pendingSlot
 	startedCount int
 	isRequested  bool // the open slot must be written
-	// answeredSlotEnd follows the highest slot that is known to be stored.
-	answeredSlotEnd uint64
+	// acknowledgedSlotEnd follows the highest slot that is known to be stored.
+	acknowledgedSlotEnd uint64
 	// endBySizeClass[class] follows the last closed slot whose length has class bits, or is 0.
 	endBySizeClass [bits.UintSize]uint64
 	pacer          pacer
@@ -258,11 +258,11 @@ func (l *Log) addWaiter(barrier Barrier, callback func(error)) (isWaiting bool, 
 // GetDurableSlot returns the index below which every slot is durable.
 func (l *Log) GetDurableSlot() uint64 { return l.durableSlot.Load() }
 
-// GetAnsweredSlotEnd returns one past the highest slot whose PUT has been answered with success, or 0.
-func (l *Log) GetAnsweredSlotEnd() uint64 {
+// GetAcknowledgedSlotEnd returns one past the highest slot whose PUT has succeeded, or 0.
+func (l *Log) GetAcknowledgedSlotEnd() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.answeredSlotEnd
+	return l.acknowledgedSlotEnd
 }
 
 // GetDurableClock returns a timestamp up to which every record is durable.
@@ -306,7 +306,7 @@ func (l *Log) isWindowFull() bool {
 func (l *Log) isRingFull() bool { return l.pending[l.startedCount].index >= l.archived.count+RingSize }
 
 // Run writes slots until ctx ends or another writer has changed an entry, then fails every waiter and returns the cause.
-// Any other answer of storage only stalls the log. The controller seals the node if storage works for others.
+// Any other response of storage only stalls the log. The controller seals the node if storage works for others.
 func (l *Log) Run(ctx context.Context) error {
 	ctx, fail := context.WithCancelCause(objstore.WithRetriedRejections(ctx))
 	defer fail(nil)
@@ -397,7 +397,7 @@ func (l *Log) storeSlot(ctx context.Context, slot *pendingSlot, body []byte) {
 	}
 	l.Latency.Put.RecordSince(slot.startedAt)
 	l.mu.Lock()
-	slot.isStored, l.answeredSlotEnd = true, max(l.answeredSlotEnd, slot.index+1)
+	slot.isStored, l.acknowledgedSlotEnd = true, max(l.acknowledgedSlotEnd, slot.index+1)
 	l.pacer.observeLatency(time.Since(slot.startedAt))
 	if !isReadBack {
 		slot.provenClock = max(slot.provenClock, slot.clock)

@@ -101,7 +101,7 @@ func TestSlotIsMissingWhileLaterOnesExist(t *testing.T) {
 	})
 }
 
-func TestTwoSealersOvertakeBusyWriterAndAgree(t *testing.T) {
+func TestTwoSealersFenceBusyWriterAndAgree(t *testing.T) {
 	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, stopped <-chan error) {
 		acknowledged := make(chan struct{}, 10000)
 		go func() {

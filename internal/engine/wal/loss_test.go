@@ -216,7 +216,7 @@ func TestReadOfRetiredRingFails(t *testing.T) {
 }
 
 // This test is expected to fail: it passes while its bug shows. See journal/bugs/object-storage/store-faults-that-no-client-sees.md.
-func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent(t *testing.T) {
+func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsUndetected(t *testing.T) {
 	runForkTest(t, RingSize+2, func(t *testing.T, f *forkedLog) {
 		earlier, names := readObjects(t, f.store), ListEntryNames(testNode, RingSize+2)
 		f.commitRecords(1)

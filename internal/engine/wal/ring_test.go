@@ -84,8 +84,8 @@ func TestSecondSealerCompletesPartialSeal(t *testing.T) {
 	}
 }
 
-// One entry has lost its seal, and the writer cannot tell the seal in another from its own unanswered PUT.
-func TestEntryWithUnansweredPutGivesNoVoteInCheck(t *testing.T) {
+// One entry has lost its seal, and the writer cannot tell the seal in another from its own unacknowledged PUT.
+func TestEntryWithUnacknowledgedPutGivesNoVoteInCheck(t *testing.T) {
 	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 		refuseReplicas(f.originalStore, 0)
 		f.commitRecords(1)

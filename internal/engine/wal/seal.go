@@ -43,7 +43,7 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 // writeSeals tries to seal the undecided positions of tail.
 //
 // A live writer fills those first, so after a lost race the seals also go ahead of it. If a lap of the writer is shorter than
-// a GET and a PUT, no ETag ever matches. A segment can be sealed without one, at a distance that grows until it overtakes the writer.
+// a GET and a PUT, no ETag ever matches. A segment can be sealed without one, at a distance that grows until it is ahead of the writer.
 func (s *ringScan) writeSeals(ctx context.Context, tail ringTail, lostRaceCount int) (bool, error) {
 	const maxDistanceExponent = 16
 	var isSelected [RingSize]bool

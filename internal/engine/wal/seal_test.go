@@ -46,7 +46,7 @@ func measureSeal(t *testing.T, options memstore.Options, lag, sealerDelay time.D
 	return elapsed
 }
 
-func TestSealOvertakesBusyWriterInFewRounds(t *testing.T) {
+func TestSealFencesBusyWriterInFewRounds(t *testing.T) {
 	for _, latency := range [][2]time.Duration{{10, 30}, {50, 150}, {100, 200}} {
 		for lag, maxRoundCount := range map[time.Duration]time.Duration{100 * time.Millisecond: 3, 4 * time.Second: 3, 20 * time.Second: 5} {
 			options := memstore.Options{MinLatency: latency[0] * time.Millisecond, MaxLatency: latency[1] * time.Millisecond}
@@ -59,7 +59,7 @@ func TestSealOvertakesBusyWriterInFewRounds(t *testing.T) {
 	}
 }
 
-func TestSealerThatIsSlowerThanALapOvertakesTheWriter(t *testing.T) {
+func TestSealerThatIsSlowerThanALapFencesTheWriter(t *testing.T) {
 	for _, delay := range []time.Duration{500 * time.Millisecond, 3 * time.Second} {
 		elapsed := measureSeal(t, memstore.Options{MinLatency: 10 * time.Millisecond, MaxLatency: maxTestLatency}, time.Second, delay)
 		t.Logf("each PUT takes %v longer: %v", delay, elapsed)

@@ -21,7 +21,7 @@ type Witnesses interface {
 	// WaitForRateLimit may delay a check, so that it serves more reads.
 	WaitForRateLimit()
 	// Confirm reports, within a bounded time, whether no successor had committed when the call began.
-	// It may always answer false.
+	// It may always return false.
 	Confirm(ctx context.Context) bool
 }
 

@@ -593,8 +593,8 @@ func (*transaction) SetRollbackOnly() {}
 // FixSnapshot does nothing, because the snapshot of a reader never moves.
 func (*transaction) FixSnapshot(context.Context) error { return nil }
 
-// AllowLearnedLocks does nothing, because rows have no locks.
-func (*transaction) AllowLearnedLocks(bool) {}
+// AllowAdaptiveLocks does nothing, because rows have no locks.
+func (*transaction) AllowAdaptiveLocks(bool) {}
 
 func (t *transaction) Commit(context.Context, kv.RequestRecord) error {
 	if t.isFinished {

@@ -19,7 +19,7 @@ const (
 	SharedReads
 	LockedRowCache
 	CommitDependencies
-	LearnedLocks
+	AdaptiveLocks
 	RetryLocks
 	LockYielding
 	LatchOnlySteps
@@ -35,7 +35,7 @@ const (
 	ProofsFromVotes
 	LockClocks
 	PrepareNotices
-	LearnedReadLocks
+	AdaptiveReadLocks
 	ElementRanges
 	MissCompactions
 	RelatedReads
@@ -51,7 +51,7 @@ const (
 	EscrowSums
 	EscrowAssignments
 	EscrowUpserts
-	LearnedCounterLocks
+	AdaptiveCounterLocks
 	SemiJoins
 	AdaptiveScans
 	IndexUnions
@@ -108,13 +108,13 @@ const (
 
 var optimizationNames = [optimizationCount]string{
 	Escrow: "Escrow", Speculation: "Speculation", PredictedReads: "PredictedReads", ReadCopies: "ReadCopies", SharedReads: "SharedReads",
-	LockedRowCache: "LockedRowCache", CommitDependencies: "CommitDependencies", LearnedLocks: "LearnedLocks", RetryLocks: "RetryLocks",
+	LockedRowCache: "LockedRowCache", CommitDependencies: "CommitDependencies", AdaptiveLocks: "AdaptiveLocks", RetryLocks: "RetryLocks",
 	LockYielding: "LockYielding", LatchOnlySteps: "LatchOnlySteps", UnlatchedReads: "UnlatchedReads", DeferredCommit: "DeferredCommit",
 	FixedSnapshots: "FixedSnapshots", SubqueryMerging: "SubqueryMerging", WithInlining: "WithInlining", PredicatePushdown: "PredicatePushdown",
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
-	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", LearnedCounterLocks: "LearnedCounterLocks",
+	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", AdaptiveCounterLocks: "AdaptiveCounterLocks",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
-	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", LearnedReadLocks: "LearnedReadLocks",
+	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", AdaptiveReadLocks: "AdaptiveReadLocks",
 	PartialSorts: "PartialSorts", InvertedScans: "InvertedScans",
 	LiteralTemplates: "LiteralTemplates", LiteralRows: "LiteralRows", PlanVariants: "PlanVariants", ConstantFolding: "ConstantFolding",
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",

@@ -87,15 +87,15 @@ func convertStatement(source *activity.Statement) *Statement {
 }
 
 // listLockWaits returns the longest waits.
-func (s *Server) listLockWaits(ctx context.Context) (converted []LockWait, silentNodes []uint64) {
-	waits, silentNodes := s.activity.CollectLockWaits(ctx)
+func (s *Server) listLockWaits(ctx context.Context) (converted []LockWait, unresponsiveNodes []uint64) {
+	waits, unresponsiveNodes := s.activity.CollectLockWaits(ctx)
 	slices.SortFunc(waits, func(a, b *activity.LockWait) int {
 		return cmp.Compare(a.Waiter.Statement.GetStartedAt(), b.Waiter.Statement.GetStartedAt())
 	})
 	for _, wait := range waits[:min(len(waits), shownRowCount)] {
 		converted = append(converted, LockWait{convertStatement(wait.Waiter.Statement), convertStatement(wait.Blocker.Statement)})
 	}
-	return converted, silentNodes
+	return converted, unresponsiveNodes
 }
 
 // listSlowStatements returns the slowest that have ended within activity.SlowestWindow.
@@ -116,8 +116,8 @@ func (s *Server) listSlowStatements(ctx context.Context) (converted []SlowStatem
 type Activity struct {
 	LockWaits      []LockWait      `json:"lock_waits"`
 	SlowStatements []SlowStatement `json:"slow_statements"`
-	// SilentNodes have not answered, so their rows are missing.
-	SilentNodes []uint64 `json:"silent_nodes"`
+	// UnresponsiveNodes have not responded, so their rows are missing.
+	UnresponsiveNodes []uint64 `json:"silent_nodes"`
 }
 
 func (s *Server) getActivity(ctx context.Context, _ Command) (any, error) {
@@ -126,7 +126,7 @@ func (s *Server) getActivity(ctx context.Context, _ Command) (any, error) {
 	_, _ = s.state.Refresh(refreshCtx) // the last list of nodes serves while storage is unreachable
 	result := &Activity{}
 	var queries sync.WaitGroup
-	queries.Go(func() { result.LockWaits, result.SilentNodes = s.listLockWaits(ctx) })
+	queries.Go(func() { result.LockWaits, result.UnresponsiveNodes = s.listLockWaits(ctx) })
 	queries.Go(func() { result.SlowStatements = s.listSlowStatements(ctx) })
 	queries.Wait()
 	return result, nil

@@ -28,7 +28,7 @@ type Overview struct {
 	Health           Health  `json:"health"`
 	Events           []Event `json:"events"`
 	UnixMilliseconds int64   `json:"unix_ms"`
-	// HotKeys and Partitions are nil if no controller has answered.
+	// HotKeys and Partitions are nil if no controller has responded.
 	HotKeys      []HotKey          `json:"hot_keys"`
 	Partitions   []Partition       `json:"partitions"`
 	SlowRequests []delay.ReportRow `json:"slow_requests"`

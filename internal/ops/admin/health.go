@@ -56,7 +56,7 @@ type observation struct {
 	// storage is what the writes of the compute nodes show.
 	storage     *cluster.StorageHealth
 	storeLayout placement.Layout
-	// source is nil if no controller has answered.
+	// source is nil if no controller has responded.
 	source        *controller.Status
 	otherNodes    []Node
 	longLockWaits []*activity.LockWait
@@ -93,7 +93,7 @@ func (s *Server) observeCluster(ctx context.Context) observation {
 	return o
 }
 
-// fetchCompleteStatus lets the nodes and proxies report to a new controller. It returns nil if no controller answers.
+// fetchCompleteStatus lets the nodes and proxies report to a new controller. It returns nil if no controller responds.
 func (s *Server) fetchCompleteStatus(ctx context.Context) (latest *controller.Status) {
 	for {
 		source, err := s.Controller.GetStatus(ctx)
@@ -115,7 +115,7 @@ func (o observation) getHealth() Health {
 	case o.storage.IsBlocking():
 		health.addCause(HealthDown, "%s", o.storage.Message)
 	case o.source == nil:
-		health.addCause(HealthDegraded, "no controller answers, so nothing fails over or scales, and the state of the nodes is unknown")
+		health.addCause(HealthDegraded, "no controller responds, so nothing fails over or scales, and the state of the nodes is unknown")
 	default:
 		status := convertStatus(o.source)
 		health.addCausesOf(status)

@@ -38,10 +38,10 @@ type Command struct {
 	NodeCount uint32 `json:"node_count,omitempty"`
 	Partition uint64 `json:"partition,omitempty"`
 	// Partitions replaces Partition in a move of several.
-	Partitions []uint64 `json:"partitions,omitempty"`
-	Node       uint64   `json:"node,omitempty"`
-	PieceCount uint32   `json:"piece_count,omitempty"`
-	Routes     []string `json:"routes,omitempty"`
+	Partitions    []uint64 `json:"partitions,omitempty"`
+	Node          uint64   `json:"node,omitempty"`
+	SubrangeCount uint32   `json:"piece_count,omitempty"`
+	Routes        []string `json:"routes,omitempty"`
 }
 
 func (c Command) listPartitions() []uint64 {
@@ -51,7 +51,7 @@ func (c Command) listPartitions() []uint64 {
 	return []uint64{c.Partition}
 }
 
-// Server answers from the active controller.
+// Server responds from the active controller.
 type Server struct {
 	Controller *controller.Client
 	// ListOtherNodes, if set, returns the nodes that the controller does not know.
@@ -76,7 +76,7 @@ func NewServer(ctx context.Context, store objstore.Store, network rpc.Network, a
 	}
 }
 
-// Serve answers requests on listener until ctx ends.
+// Serve responds to requests on listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	go func() {
 		for ctxtime.Sleep(ctx, observationInterval) {
@@ -168,7 +168,7 @@ func (s *Server) GetStatus(ctx context.Context) (*Status, error) {
 func (s *Server) fetchStorageHealth(ctx context.Context) *cluster.StorageHealth {
 	refreshCtx, cancel := context.WithTimeout(ctx, degradedTimeout)
 	defer cancel()
-	_, _ = s.state.Refresh(refreshCtx) // without storage, the nodes of the last view answer
+	_, _ = s.state.Refresh(refreshCtx) // without storage, the nodes of the last view respond
 	return s.state.FetchStorageHealth(ctx)
 }
 
@@ -198,7 +198,7 @@ func (s *Server) listPartitions(ctx context.Context) ([]Partition, []HotKey, err
 
 func (s *Server) split(ctx context.Context, command Command) (any, error) {
 	if len(command.Routes) == 0 {
-		return nil, s.Controller.SplitPartition(ctx, command.Partition, command.PieceCount)
+		return nil, s.Controller.SplitPartition(ctx, command.Partition, command.SubrangeCount)
 	}
 	routes := make([][]byte, len(command.Routes))
 	for index, text := range command.Routes {

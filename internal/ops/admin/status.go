@@ -92,7 +92,7 @@ type Partition struct {
 	// HottestKey is the key that the share HottestShare of recent transactions used. Only the busiest partitions have one.
 	HottestKey   string  `json:"hottest_key,omitempty"`
 	HottestShare float64 `json:"hottest_share,omitempty"`
-	// Tables names the tables and indexes whose keys the partition covers. It is empty if no node answered.
+	// Tables names the tables and indexes whose keys the partition covers. It is empty if no node responded.
 	Tables []string `json:"tables,omitempty"`
 }
 

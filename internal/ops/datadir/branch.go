@@ -37,7 +37,7 @@ func (d Directory) OpenOwnStore(ctx context.Context, store Store) (*objstore.Rel
 	readCtx, cancel := context.WithTimeout(ctx, firstReadTimeout)
 	defer cancel()
 	if _, err = m.client.ReadID(readCtx, m.expected); err != nil && readCtx.Err() != nil {
-		return nil, fmt.Errorf("%s at %v does not answer; if a `spate dev` runs that store, start it: %w", store.URL, store.Endpoints, err)
+		return nil, fmt.Errorf("%s at %v does not respond; if a `spate dev` runs that store, start it: %w", store.URL, store.Endpoints, err)
 	}
 	return reliable, err
 }

@@ -84,7 +84,7 @@ func (m *membership) openNetwork(ctx context.Context, clusterID string, agentAdd
 	return cluster.NewStoreNetwork(rpc.NewClusterNetwork(m.nodeTLS, clusterID+m.expected.Generation), m.store, append(view.ListAddresses(), agentAddresses...)), view, nil
 }
 
-// joinCluster returns cluster.ErrNotUpgraded if the state has an earlier version and none of its processes answers.
+// joinCluster returns cluster.ErrNotUpgraded if the state has an earlier version and none of its processes responds.
 func (m *membership) joinCluster(ctx context.Context, options JoinOptions) (rpc.Network, error) {
 	id, versionErr := m.client.ReadID(ctx, m.expected)
 	isStaged := options.MayBeStaged && errors.Is(versionErr, cluster.ErrStaged)

@@ -27,12 +27,12 @@ const (
 // ErrMixedEndpoints reports endpoints that all hold a cluster state, but not the same objects.
 var ErrMixedEndpoints = errors.New("every --store-endpoint must belong to one store")
 
-var errUnverifiedEndpoints = errors.New("the endpoints that answer may serve a copy of the store")
+var errUnverifiedEndpoints = errors.New("the endpoints that respond may serve a copy of the store")
 
 // OpenClusterStore returns a client of the cluster's store that never writes to two stores. Unless d records all endpoints of
 // store, it waits for a recorded one; if store lists none of those, the agreement of all its endpoints suffices. The client uses an
 // unrecorded endpoint only after that has found an object written through those, and ErrMixedEndpoints reports one that does not.
-// Endpoints that do not answer are verified in the background until ctx ends; reportMismatch then receives that error.
+// Endpoints that do not respond are verified in the background until ctx ends; reportMismatch then receives that error.
 func (d Directory) OpenClusterStore(ctx context.Context, store Store, reportMismatch func(error)) (*objstore.S3, error) {
 	client, err := d.OpenStore(ctx, store)
 	listedCount := len(store.Endpoints)
@@ -94,9 +94,9 @@ func (v *endpointVerifier) verifyRemainingEndpoints(ctx context.Context, reportM
 	}
 }
 
-// verifyEndpoints makes one attempt at each endpoint. It returns nil only if at least one is verified and answers.
+// verifyEndpoints makes one attempt at each endpoint. It returns nil only if at least one is verified and responds.
 //
-// An endpoint joins the verified ones if it finds an object that was written after it had answered. A copy can have any earlier one.
+// An endpoint joins the verified ones if it finds an object that was written after it had responded. A copy can have any earlier one.
 func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
 	defer func() {
 		if v.timeout = min(2*v.timeout, maxEndpointTimeout); err == nil {
@@ -107,25 +107,25 @@ func (v *endpointVerifier) verifyEndpoints(ctx context.Context) (err error) {
 	for index := range indexes {
 		indexes[index] = index
 	}
-	answering, failures := v.findObject(ctx, cluster.RootName, indexes)
-	if len(answering) == 0 {
+	responding, failures := v.findObject(ctx, cluster.RootName, indexes)
+	if len(responding) == 0 {
 		return errors.Join(failures...)
 	}
 	trusted := mergeIndexes(v.recorded, v.verified)
-	writers := slices.DeleteFunc(slices.Clone(answering), func(index int) bool { return !slices.Contains(trusted, index) })
+	writers := slices.DeleteFunc(slices.Clone(responding), func(index int) bool { return !slices.Contains(trusted, index) })
 	requiredCount := 1
 	if len(writers) == 0 && len(v.selectListed(trusted)) == 0 {
-		// Any endpoint that does not answer may be the only one of the store itself.
-		writers, requiredCount = answering, v.listedCount
+		// Any endpoint that does not respond may be the only one of the store itself.
+		writers, requiredCount = responding, v.listedCount
 	}
-	if len(writers) == 0 || len(v.selectListed(answering)) < requiredCount {
+	if len(writers) == 0 || len(v.selectListed(responding)) < requiredCount {
 		// The failures are not wrapped, because a permanent one of a single endpoint must not end the wait.
 		return fmt.Errorf("%w; if they serve the store itself, remove the others from --store-endpoint: %s", errUnverifiedEndpoints, fmt.Sprint(failures))
 	}
-	if len(v.verified) > 0 && len(writers) == len(answering) {
+	if len(v.verified) > 0 && len(writers) == len(responding) {
 		return nil
 	}
-	found, err := v.findNewObject(ctx, v.servers[writers[0]], answering)
+	found, err := v.findNewObject(ctx, v.servers[writers[0]], responding)
 	if errors.Is(err, ErrMixedEndpoints) || len(v.selectListed(found)) < requiredCount {
 		return err
 	}

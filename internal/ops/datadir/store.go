@@ -136,14 +136,14 @@ func (d Directory) checkSameCluster(ctx context.Context, recorded, requested Sto
 	return err
 }
 
-// CheckSingleStore returns an error unless every endpoint of store answers and serves the same objects, or d records that list.
+// CheckSingleStore returns an error unless every endpoint of store responds and serves the same objects, or d records that list.
 func (d Directory) CheckSingleStore(ctx context.Context, store Store) error {
 	if recorded, err := d.ReadStore(); len(store.Endpoints) < 2 || err == nil && recorded.hasEndpoints(store.Endpoints) {
 		return nil
 	}
 	servers := store.splitByEndpoint()
 	if err := d.checkSameObjects(ctx, servers[0], servers[1:]...); err != nil {
-		return fmt.Errorf("every --store-endpoint must answer and belong to one store: %w", err)
+		return fmt.Errorf("every --store-endpoint must respond and belong to one store: %w", err)
 	}
 	return nil
 }

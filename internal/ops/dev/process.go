@@ -16,7 +16,7 @@ const restartDelay = 500 * time.Millisecond
 
 // process is a storage, controller or proxy process that the supervisor keeps running.
 type process struct {
-	// isUnresponsive is set for a storage node that runs and does not answer.
+	// isUnresponsive is set for a storage node that runs and does not respond.
 	isUnresponsive atomic.Bool
 	name, role     string
 	arguments      []string
@@ -30,7 +30,7 @@ type process struct {
 func (c *Cluster) supervise(group *processGroup, p *process) {
 	for ctx := group.ctx; ; {
 		err := c.runOnce(group, p)
-		if ctx.Err() != nil || !ctxtime.Sleep(ctx, restartDelay) { // A process can learn of the end of its generation first.
+		if ctx.Err() != nil || !ctxtime.Sleep(ctx, restartDelay) { // A process can observe the end of its generation first.
 			return
 		}
 		c.logger.Warn("process exited; restarting it", "process", p.name, "status", err, "log", c.getLogPath(p.name))

@@ -85,7 +85,7 @@ func limitRequests(next http.Handler) http.Handler {
 	})
 }
 
-// Serve answers requests on listener until ctx ends.
+// Serve responds to requests on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: limitRequests(handler), ReadTimeout: requestReadTimeout, IdleTimeout: idleTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

@@ -75,7 +75,7 @@ func (p *Process) NewHandler() http.Handler {
 	return mux
 }
 
-// WriteCheck answers with "ok", or with status 503 and err.
+// WriteCheck responds with "ok", or with status 503 and err.
 func WriteCheck(writer http.ResponseWriter, err error) {
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -84,7 +84,7 @@ func WriteCheck(writer http.ResponseWriter, err error) {
 	fmt.Fprintln(writer, "ok")
 }
 
-// WriteMetrics answers with the result of Render.
+// WriteMetrics responds with the result of Render.
 func WriteMetrics(writer http.ResponseWriter, text []byte, err error) {
 	if err != nil {
 		WriteCheck(writer, err)

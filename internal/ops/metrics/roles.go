@@ -27,7 +27,7 @@ func (p *Process) WatchStore(store *objstore.Reliable) {
 			sink, counters := sink.WithLabel("class", class.String()), store.GetClassCounters(class)
 			sink.AddCounter("objstore_class_requests", "Calls of the storage client.", counters.Requests.Load())
 			sink.AddCounter("objstore_class_bytes", "Object bytes of successful calls.", counters.Bytes.Load())
-			sink.AddCounter("objstore_class_refusals", "Attempts that the store answered with SlowDown.", counters.Refusals.Load())
+			sink.AddCounter("objstore_class_refusals", "Attempts that the store refused with SlowDown.", counters.Refusals.Load())
 			sink.AddHistogram("objstore_class_seconds", "Duration of calls, with queueing and retries.", &counters.Latency)
 		}
 		dialCount, suspicionCount := store.GetEndpointCounters()
@@ -102,13 +102,13 @@ func (p *Process) WatchCompute(node *compute.Node) {
 func (p *Process) WatchProxy(counters *proxy.Counters) {
 	p.SetReadinessCheck(func() error {
 		if counters.LinkedNodes.Load() == 0 {
-			return errors.New("no compute node answers")
+			return errors.New("no compute node responds")
 		}
 		return nil
 	})
 	p.AddSource(func(sink Sink) {
 		sink.AddGauge("proxy_open_connections", "Client connections.", float64(counters.OpenConnections.Load()))
-		sink.AddGauge("proxy_linked_nodes", "Compute nodes that answer.", float64(counters.LinkedNodes.Load()))
+		sink.AddGauge("proxy_linked_nodes", "Compute nodes that respond.", float64(counters.LinkedNodes.Load()))
 		sink.AddCounter("proxy_refused_connections", "Failed logins and connections past the limit.", counters.RefusedConnections.Load())
 		sink.AddCounter("proxy_requests", "Requests sent to compute nodes.", counters.Requests.Load())
 		sink.AddCounter("proxy_redirects", "Requests that a node redirected.", counters.Redirects.Load())
@@ -146,7 +146,7 @@ func (p *Process) WatchStorage(server *s3server.Server) {
 		sink.AddCounter("storage_forwarded_requests", "Requests forwarded to a shard's leader.", status.ForwardedRequests)
 		sink.AddCounter("storage_corrupt_bodies", "Bodies whose checksum failed.", status.CorruptBodies)
 		sink.AddCounter("storage_repaired_bodies", "Bodies fetched from another replica.", status.RepairedBodies)
-		sink.AddCounter("storage_suspicions", "Times that a live peer became silent or disconnected.", status.Suspicions)
+		sink.AddCounter("storage_suspicions", "Times that a live peer became unresponsive or disconnected.", status.Suspicions)
 		for class := range priority.ClassCount {
 			sink, counters := sink.WithLabel("class", class.String()), &server.Counters[class]
 			sink.AddCounter("storage_requests", "S3 requests.", counters.Requests.Load())

@@ -29,7 +29,7 @@ const (
 	maxBatchBytes        = 16 << 20
 	messageOverheadBytes = 256
 	statusInterval       = 500 * time.Millisecond
-	// publisherTimeout ends a silent connection, like PostgreSQL's wal_receiver_timeout.
+	// publisherTimeout ends an unresponsive connection, like PostgreSQL's wal_receiver_timeout.
 	publisherTimeout = time.Minute
 )
 
@@ -46,7 +46,7 @@ type batch struct {
 // receiver reads the stream while the worker commits the previous batch.
 type receiver struct {
 	conn net.Conn
-	// confirmed is the stored position, which the publisher learns.
+	// confirmed is the stored position, which the publisher is sent.
 	confirmed atomic.Uint64
 	// filled and emptied wake the worker and the reader.
 	filled, emptied chan struct{}

@@ -10,7 +10,7 @@ import (
 	"spate/internal/base/socket"
 )
 
-// callPingInterval is the silence after which a call connection is pinged.
+// callPingInterval is the response gap after which a call connection is pinged.
 const callPingInterval = lostTicks / 2 * tickInterval
 
 // NewHTTP2Config returns the settings for both ends of the calls between nodes.
@@ -48,8 +48,8 @@ func (n *Node) newCallTransport(current *stream) *http.Transport {
 type callConnection struct {
 	net.Conn
 	hasReceived atomic.Bool
-	// silentTicks counts the peer's ticks, as its pings on the stream show them. The node's lock guards it.
-	silentTicks int
+	// unresponsiveTicks counts the peer's ticks, as its pings on the stream show them. The node's lock guards it.
+	unresponsiveTicks int
 }
 
 func (c *callConnection) Read(buffer []byte) (int, error) {
@@ -58,13 +58,13 @@ func (c *callConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// closeSilentCallConnections follows a ping. A slow peer delays all its connections, but a firewall or a faulty path can drop just one.
-func (p *peer) closeSilentCallConnections() {
+// closeUnresponsiveCallConnections follows a ping. A slow peer delays all its connections, but a firewall or a faulty path can drop just one.
+func (p *peer) closeUnresponsiveCallConnections() {
 	for c, closeConnection := range p.stream.callConnections {
-		if c.silentTicks += p.getPingTicks(); c.hasReceived.Swap(false) {
-			c.silentTicks = 0
+		if c.unresponsiveTicks += p.getPingTicks(); c.hasReceived.Swap(false) {
+			c.unresponsiveTicks = 0
 		}
-		if c.silentTicks > lostTicks+2*p.getRoundTripTicks() {
+		if c.unresponsiveTicks > lostTicks+2*p.getRoundTripTicks() {
 			closeConnection()
 			delete(p.stream.callConnections, c)
 		}

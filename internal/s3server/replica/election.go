@@ -84,7 +84,7 @@ func (s *shard) tick() {
 		s.ticksSinceRaftTick = 0
 		s.raft.Tick()
 	}
-	// A former leader learns the outcome of its proposals only through its own disk.
+	// A former leader observes the outcome of its proposals only through its own disk.
 	if peers := s.getPeers(); peers[0].isLost() && peers[1].isLost() || (!s.isLeader() && s.node.stalledTicks >= stalledDiskTicks) {
 		s.failRequests()
 	}
@@ -107,10 +107,10 @@ func (s *shard) failRequests() {
 	s.failReads()
 }
 
-// isWaitingForOnlyPeer reports whether one replica is lost and the other is late. No election could succeed sooner than it answers.
+// isWaitingForOnlyPeer reports whether one replica is lost and the other is late. No election could succeed sooner than it responds.
 func (s *shard) isWaitingForOnlyPeer() bool {
 	peers := s.getPeers()
-	return peers[0].isLost() != peers[1].isLost() && min(peers[0].silentTicks, peers[1].silentTicks) > failureTicks
+	return peers[0].isLost() != peers[1].isLost() && min(peers[0].unresponsiveTicks, peers[1].unresponsiveTicks) > failureTicks
 }
 
 // getRaftTickDivisor uses the nearest live replica on a leader and the farthest on any other, so

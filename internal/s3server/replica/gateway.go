@@ -18,12 +18,12 @@ import (
 )
 
 const (
-	// operationTimeout bounds the wait for a leader and for its answer.
+	// operationTimeout bounds the wait for a leader and for its response.
 	operationTimeout = 5 * time.Second
 	// leaderlessTimeout bounds the wait for a leader.
 	leaderlessTimeout  = time.Second
 	leaderPollInterval = 4 * time.Millisecond
-	// relayTicks is the silence of a replica after which it may be the leader behind a cut link: a dead one has been replaced by then.
+	// relayTicks is the response gap of a replica after which it may be the leader behind a cut link: a dead one has been replaced by then.
 	relayTicks     = raftElectionTicks
 	readHedgeDelay = 200 * time.Millisecond
 	// minThirdUploadTimeout is the least time that the slowest replica gets after the majority has a body.
@@ -118,14 +118,14 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 
 // Lookup returns the current metadata of an object.
 func (n *Node) Lookup(ctx context.Context, delay *Delay, name string) (Object, error) {
-	answer := n.executeOnLeader(ctx, n.getShardIndex(name), &operation{kind: opLookup, names: []string{name}}, delay)
-	if answer.err != nil {
-		return Object{}, answer.err
+	outcome := n.executeOnLeader(ctx, n.getShardIndex(name), &operation{kind: opLookup, names: []string{name}}, delay)
+	if outcome.err != nil {
+		return Object{}, outcome.err
 	}
-	if len(answer.objects) != 1 {
+	if len(outcome.objects) != 1 {
 		return Object{}, errMalformed
 	}
-	return answer.objects[0], nil
+	return outcome.objects[0], nil
 }
 
 // ReadBody returns a range, of at most MaxReadSize bytes, of the body that Lookup found. A body never
@@ -218,9 +218,9 @@ func (n *Node) List(ctx context.Context, prefix, firstName string) ([]Object, er
 	var group errgroup.Group
 	for shardIndex := range pages {
 		group.Go(func() error {
-			answer := n.executeOnLeader(ctx, shardIndex, &operation{kind: opList, names: []string{prefix, firstName}}, nil)
-			pages[shardIndex] = answer.objects
-			return answer.err
+			outcome := n.executeOnLeader(ctx, shardIndex, &operation{kind: opList, names: []string{prefix, firstName}}, nil)
+			pages[shardIndex] = outcome.objects
+			return outcome.err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -242,26 +242,26 @@ func (n *Node) executeOnLeader(ctx context.Context, shardIndex int, op *operatio
 	ctx, cancel := context.WithDeadline(ctx, start.Add(operationTimeout))
 	defer cancel()
 	for attempt := 1; ; attempt++ {
-		var answer result
+		var outcome result
 		if s := n.shards[shardIndex]; s != nil {
-			answer = s.executeOrForward(ctx, op, delay)
+			outcome = s.executeOrForward(ctx, op, delay)
 		} else {
 			delay.Wait()
 			hint := &n.leaderHints[shardIndex]
 			rank := hint.Load()
-			answer = n.forwardOperation(ctx, callUntilSuspected, n.getReplicas(shardIndex)[rank], shardIndex, pathExecute, op)
-			if errors.Is(answer.err, errNotLeader) {
+			outcome = n.forwardOperation(ctx, callUntilSuspected, n.getReplicas(shardIndex)[rank], shardIndex, pathExecute, op)
+			if errors.Is(outcome.err, errNotLeader) {
 				hint.CompareAndSwap(rank, (rank+1)%replicaCount)
 			}
 		}
-		if errors.Is(answer.err, errNotLeader) && attempt >= replicaCount {
+		if errors.Is(outcome.err, errNotLeader) && attempt >= replicaCount {
 			if relays := n.listRelays(shardIndex); len(relays) > 0 {
 				delay.Wait()
-				answer = n.forwardOperation(ctx, callUntilSuspected, relays[attempt%len(relays)], shardIndex, pathRelay, op)
+				outcome = n.forwardOperation(ctx, callUntilSuspected, relays[attempt%len(relays)], shardIndex, pathRelay, op)
 			}
 		}
-		if !errors.Is(answer.err, errNotLeader) {
-			return answer
+		if !errors.Is(outcome.err, errNotLeader) {
+			return outcome
 		}
 		if time.Since(start) > leaderlessTimeout || (attempt >= replicaCount && !ctxtime.Sleep(ctx, leaderPollInterval)) {
 			return result{err: ErrUnavailable}
@@ -277,7 +277,7 @@ func (n *Node) listRelays(shardIndex int) (nodeIndexes []int) {
 	for _, nodeIndex := range n.getReplicas(shardIndex) {
 		if p := n.peers[nodeIndex]; p != nil && p.isAlive {
 			nodeIndexes = append(nodeIndexes, nodeIndex)
-		} else if p != nil && p.silentTicks > relayTicks {
+		} else if p != nil && p.unresponsiveTicks > relayTicks {
 			isCutOff = true
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"spate/internal/s3server/disk"
 )
 
-// A run is one Node, from Open to Close. Two runs share a stream only if each is the one that answers at the other's
+// A run is one Node, from Open to Close. Two runs share a stream only if each is the one that responds at the other's
 // configured address, both belong to one store, and neither is superseded. spec/replica_run.pml models the rules.
 
 const (
@@ -109,7 +109,7 @@ func (n *Node) writeIdentity(w http.ResponseWriter, _ *http.Request) {
 func formatRunID(runID uint64) string { return strconv.FormatUint(runID, 16) }
 
 func (p *peer) dialStream(runID uint64) (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(p.node.ctx, 2*handshakeTimeout) // The peer calls fetchIdentity before it answers.
+	ctx, cancel := context.WithTimeout(p.node.ctx, 2*handshakeTimeout) // The peer calls fetchIdentity before it responds.
 	defer cancel()                                                     // The connection outlives ctx once it is upgraded.
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {peerProtocol}, headerRecipientRun: {formatRunID(runID)}}
 	response, err := p.sendRequest(ctx, p.node.handshakeTransport, "/stream", header, nil)
@@ -136,11 +136,11 @@ func (n *Node) identifySender(r *http.Request) (sender *peer, runID uint64, err 
 	return n.peers[index], runID, nil
 }
 
-// verifyDialer returns an error unless runID answers at the peer's configured address and belongs to this store.
+// verifyDialer returns an error unless runID responds at the peer's configured address and belongs to this store.
 func (p *peer) verifyDialer(ctx context.Context, runID uint64) error {
 	remote, err := p.fetchIdentity(ctx)
 	if err == nil && remote.RunID != runID {
-		err = errors.New("another process answers there")
+		err = errors.New("another process responds there")
 	}
 	if err != nil {
 		return fmt.Errorf("its --peers has node %d at %s: %w", p.index, p.node.options.PeerAddresses[p.index], err)

@@ -6,17 +6,17 @@ import (
 	"spate/internal/base/ctxtime"
 )
 
-// A silent peer is first suspected, which starts elections, and later lost, which fails the requests that need it. Its stream
+// An unresponsive peer is first suspected, which starts elections, and later lost, which fails the requests that need it. Its stream
 // stays open in both states. See journal/decisions/storage-overload.md.
 const (
-	// failureTicks is the shortest silence after which a peer is suspected.
+	// failureTicks is the shortest response gap after which a peer is suspected.
 	failureTicks = 5
-	// That silence is at least 1.5 times the longest recent one, up to maxFailureTicks. The memory of one shrinks by a tick every gapDecayTicks.
+	// That response gap is at least 1.5 times the longest recent one, up to maxFailureTicks. The memory of one shrinks by a tick every gapDecayTicks.
 	maxFailureTicks = 25
 	gapDecayTicks   = 25
-	// lostTicks is the silence, or the time under suspicion, after which a peer is lost.
+	// lostTicks is the response gap, or the time under suspicion, after which a peer is lost.
 	lostTicks = 50
-	// disconnectTicks is the silence after which a stream is closed even if nothing answers at the peer's address.
+	// disconnectTicks is the response gap after which a stream is closed even if nothing responds at the peer's address.
 	disconnectTicks = 500
 	// distantPingTicks slows pings, and failure detection, between nodes that share no shard.
 	distantPingTicks = 4
@@ -24,7 +24,7 @@ const (
 
 // liveness is what a node knows about a peer's reachability. The node's lock guards it.
 type liveness struct {
-	tickCount, silentTicks, suspectedTicks, longestGapTicks int
+	tickCount, unresponsiveTicks, suspectedTicks, longestGapTicks int
 	// A peer is alive, and otherwise suspected, while it is heard and reports that it hears this node. So a one-way cut is a failure.
 	isAlive, hearsThisNode bool
 	isCheckingStream       bool
@@ -48,7 +48,7 @@ func (p *peer) setAlive(isAlive bool) {
 }
 
 func (p *peer) isLost() bool {
-	return p.stream == nil || max(p.silentTicks, p.suspectedTicks) > lostTicks
+	return p.stream == nil || max(p.unresponsiveTicks, p.suspectedTicks) > lostTicks
 }
 
 func (p *peer) getPingTicks() int {
@@ -77,19 +77,19 @@ func (p *peer) isReplaceable() bool {
 }
 
 func (p *peer) hasContact() bool {
-	return p.silentTicks <= max(failureTicks*p.getPingTicks(), min(p.longestGapTicks*3/2, maxFailureTicks)) ||
-		p.silentTicks <= lostTicks && !p.isReplaceable()
+	return p.unresponsiveTicks <= max(failureTicks*p.getPingTicks(), min(p.longestGapTicks*3/2, maxFailureTicks)) ||
+		p.unresponsiveTicks <= lostTicks && !p.isReplaceable()
 }
 
 func (p *peer) recordContact() {
-	if p.silentTicks <= lostTicks {
-		p.longestGapTicks = max(p.longestGapTicks, min(p.silentTicks, maxFailureTicks))
+	if p.unresponsiveTicks <= lostTicks {
+		p.longestGapTicks = max(p.longestGapTicks, min(p.unresponsiveTicks, maxFailureTicks))
 	}
-	p.silentTicks = 0
+	p.unresponsiveTicks = 0
 }
 
 func (p *peer) tick() {
-	if p.silentTicks++; !p.hasContact() {
+	if p.unresponsiveTicks++; !p.hasContact() {
 		p.setAlive(false)
 	}
 	if !p.isAlive {
@@ -100,11 +100,11 @@ func (p *peer) tick() {
 	}
 	switch current := p.stream; {
 	case current == nil:
-	case p.silentTicks > disconnectTicks:
+	case p.unresponsiveTicks > disconnectTicks:
 		current.close()
-	case p.silentTicks > lostTicks && !p.isCheckingStream:
+	case p.unresponsiveTicks > lostTicks && !p.isCheckingStream:
 		p.isCheckingStream = true
-		p.node.spawn(func() { p.checkSilentStream(current) })
+		p.node.spawn(func() { p.checkUnresponsiveStream(current) })
 	}
 	if p.tickCount++; p.tickCount%gapDecayTicks == 0 {
 		p.longestGapTicks = max(p.longestGapTicks-1, 0)
@@ -114,14 +114,14 @@ func (p *peer) tick() {
 	}
 }
 
-// checkSilentStream closes current if it stays silent although a new connection works. After a network cut, TCP's retransmission
-// back-off would keep it idle for long. A peer that was only slow answers on current first.
-func (p *peer) checkSilentStream(current *stream) {
+// checkUnresponsiveStream closes current if it stays unresponsive although a new connection works. After a network cut, TCP's retransmission
+// back-off would keep it idle for long. A peer that was only slow responds on current first.
+func (p *peer) checkUnresponsiveStream(current *stream) {
 	_, err := p.fetchIdentity(current.ctx)
 	ctxtime.Sleep(current.ctx, p.getRedialInterval())
 	p.node.update(func() {
 		p.isCheckingStream = false
-		if err == nil && p.silentTicks > lostTicks {
+		if err == nil && p.unresponsiveTicks > lostTicks {
 			current.close()
 		}
 	})

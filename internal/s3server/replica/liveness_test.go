@@ -9,20 +9,20 @@ import (
 func TestOnlyAReplaceablePeerIsSuspectedEarly(t *testing.T) {
 	s, _ := openStoppedShard(t)
 	peers := s.getPeers()
-	peers[0].silentTicks, peers[1].silentTicks, peers[1].suspectedTicks = failureTicks+1, 0, 0
+	peers[0].unresponsiveTicks, peers[1].unresponsiveTicks, peers[1].suspectedTicks = failureTicks+1, 0, 0
 	require.False(t, peers[0].hasContact())
-	peers[1].silentTicks = lostTicks + 1
+	peers[1].unresponsiveTicks = lostTicks + 1
 	require.True(t, peers[0].hasContact())
-	peers[0].silentTicks = lostTicks + 1
+	peers[0].unresponsiveTicks = lostTicks + 1
 	require.False(t, peers[0].hasContact())
 }
 
-func TestSilenceThatEndedDelaysTheNextSuspicion(t *testing.T) {
+func TestResponseGapThatEndedDelaysTheNextSuspicion(t *testing.T) {
 	s, _ := openStoppedShard(t)
 	peers := s.getPeers()
-	peers[0].silentTicks, peers[1].silentTicks, peers[1].suspectedTicks = 2*failureTicks, 0, 0
+	peers[0].unresponsiveTicks, peers[1].unresponsiveTicks, peers[1].suspectedTicks = 2*failureTicks, 0, 0
 	peers[0].recordContact()
-	peers[0].silentTicks = 2 * failureTicks
+	peers[0].unresponsiveTicks = 2 * failureTicks
 	require.True(t, peers[0].hasContact())
 }
 
@@ -30,9 +30,9 @@ func TestProposalsOutlastASuspicionOfBothPeers(t *testing.T) {
 	s, _ := openStoppedShard(t)
 	s.startRaft()
 	s.proposals[1] = proposal{reply: make(chan result, 1)}
-	countProposalsAfter := func(silentTicks int) int {
+	countProposalsAfter := func(unresponsiveTicks int) int {
 		for _, p := range s.getPeers() {
-			p.liveness = liveness{silentTicks: silentTicks}
+			p.liveness = liveness{unresponsiveTicks: unresponsiveTicks}
 		}
 		s.tick()
 		return len(s.proposals)

@@ -27,7 +27,7 @@ var (
 	// ErrRateExceeded reports a request that was refused without effect.
 	ErrRateExceeded = errors.New("the request rate exceeds the configured limit")
 	// ErrUnavailable reports a request whose outcome is unknown.
-	ErrUnavailable = errors.New("a majority of the shard's replicas did not answer")
+	ErrUnavailable = errors.New("a majority of the shard's replicas did not respond")
 	// ErrBodyUnavailable reports that no replica returned a body. The object may have been replaced.
 	ErrBodyUnavailable = errors.New("no reachable replica holds the object's body")
 
@@ -146,7 +146,7 @@ func (d *decoder) readOperation() operation {
 	return op
 }
 
-// result is a leader's answer to an operation.
+// result is a leader's response to an operation.
 type result struct {
 	objects []Object
 	err     error

@@ -126,8 +126,8 @@ func serveOperation(r *http.Request, execute func(context.Context, *operation, *
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), operationTimeout)
 	defer cancel()
-	answer := execute(ctx, &op, nil)
-	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendResult(buffer, answer) }), nil
+	outcome := execute(ctx, &op, nil)
+	return disk.AppendRecord(nil, 0, func(buffer []byte) []byte { return appendResult(buffer, outcome) }), nil
 }
 
 func (s *shard) handleRead(_ http.ResponseWriter, r *http.Request) ([]byte, error) {

@@ -8,7 +8,7 @@ import (
 // cannot tell that from its own disk, so it assumes so at every start.
 //
 // Every committed entry and every election involves at least one of the other two replicas. The replica
-// therefore stays silent until both have reported their term and last entry. It then takes the highest
+// therefore sends nothing until both have reported their term and last entry. It then takes the highest
 // term as one in which it has voted, and the highest last entry as a floor: until its own log reaches
 // the floor it does not campaign, and votes only for a candidate whose log does.
 //

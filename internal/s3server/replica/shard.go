@@ -189,7 +189,7 @@ func (s *shard) processReady() {
 				s.send(message)
 			}
 		}
-		s.answerReads()
+		s.completeReads()
 	}
 }
 
@@ -241,7 +241,7 @@ func (s *shard) send(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 && !p.needsProbe[s.index]:
 		// Raft announces each commit with an empty append, which doubles the packets of a PUT. The next
 		// append or heartbeat carries the commit index too.
-	case message.GetType() == raftpb.MsgApp && p.silentTicks > lostTicks:
+	case message.GetType() == raftpb.MsgApp && p.unresponsiveTicks > lostTicks:
 	case message.GetType() == raftpb.MsgApp && s.shouldPace(p, message):
 		p.needsProbe[s.index] = false
 		s.enqueueCatchUp(p, message)
@@ -293,7 +293,7 @@ func (s *shard) confirmReads(readState raft.ReadState) {
 	s.confirmingReads = s.confirmingReads[:0]
 }
 
-func (s *shard) answerReads() {
+func (s *shard) completeReads() {
 	s.confirmedReads = slices.DeleteFunc(s.confirmedReads, func(read pendingRead) bool {
 		if read.index <= s.applied.index {
 			read.reply <- s.executeRead(read.op)

@@ -46,7 +46,7 @@ type Status struct {
 	ForwardedRequests int64 `json:"forwarded_requests"`
 	CorruptBodies     int64 `json:"corrupt_bodies"`
 	RepairedBodies    int64 `json:"repaired_bodies"`
-	// Suspicions counts how often a live peer became silent or disconnected.
+	// Suspicions counts how often a live peer became unresponsive or disconnected.
 	Suspicions int64 `json:"suspicions"`
 }
 

@@ -42,11 +42,11 @@ func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result
 		n.update(func() { n.submitAll([]submission{next}) })
 	}
 	select {
-	case answer := <-reply:
+	case outcome := <-reply:
 		if joined != nil {
 			delay.EndTime = joined.startTime
 		}
-		return answer
+		return outcome
 	case <-ctx.Done():
 	case <-n.ctx.Done():
 	}

@@ -42,7 +42,7 @@ var maxConcurrentRequests = [priority.ClassCount]int64{8192, 7168, 5120, 3072}
 
 // Counters holds the totals by class.
 type Counters [priority.ClassCount]struct {
-	// Bytes counts the bodies of requests and responses. Refusals counts the requests that overload answered with SlowDown.
+	// Bytes counts the bodies of requests and responses. Refusals counts the requests that overload refused with SlowDown.
 	Requests, Bytes, Refusals atomic.Int64
 	Latency                   latency.Histogram
 }

@@ -13,7 +13,7 @@ import (
 	"spate/internal/sql/pgtest"
 )
 
-// TestUnicodeDataAgainstPostgreSQL derives unicode.txt from the server's answers for every character. -record writes it.
+// TestUnicodeDataAgainstPostgreSQL derives unicode.txt from the server's responses for every character. -record writes it.
 func TestUnicodeDataAgainstPostgreSQL(t *testing.T) {
 	connection := pgtest.Connect(t, nil)
 	queryPairs := func(query string) (pairs [][2]int) {

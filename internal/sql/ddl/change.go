@@ -43,8 +43,8 @@ type change struct {
 	hasSharedChange bool
 	// changedNames lists the objects to write besides those of catalog.Catalog.ListChangedNames.
 	changedNames []kv.ObjectID
-	// isSilent suppresses notices.
-	isSilent bool
+	// suppressesNotices suppresses notices.
+	suppressesNotices bool
 	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
 	adaptedBodies []types.OID
 	// storedQueries lists the views and routines that checkPrintable prints at the end of the statement.
@@ -261,7 +261,7 @@ func (c *change) skipMissing(isOptional bool, err error) error {
 }
 
 func (c *change) sendNotice(format string, arguments ...any) {
-	if c.isSilent {
+	if c.suppressesNotices {
 		return
 	}
 	notice := sqlerr.New(sqlerr.SuccessfulCompletion, format, arguments...)

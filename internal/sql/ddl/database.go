@@ -53,12 +53,12 @@ func (c *change) createDatabase(statement *ast.CreatedbStmt) error {
 // dropDatabase waits for the sessions before it locks the catalog, because one that ends locks it to drop its temporary schema.
 func (c *change) dropDatabase(statement *ast.DropdbStmt) error {
 	if c.schema.FindDatabase(statement.Dbname) != nil {
-		if _, err := c.vacateDatabase(statement); err != nil {
+		if _, err := c.drainDatabase(statement); err != nil {
 			return err
 		}
 	}
 	return runChange(c.host, true, func(locked *change) error {
-		database, err := locked.vacateDatabase(statement)
+		database, err := locked.drainDatabase(statement)
 		if database == nil {
 			return err
 		}
@@ -66,8 +66,8 @@ func (c *change) dropDatabase(statement *ast.DropdbStmt) error {
 	})
 }
 
-// vacateDatabase returns the database of statement once no session uses it, or nil if IF EXISTS skips it.
-func (c *change) vacateDatabase(statement *ast.DropdbStmt) (*catalog.Database, error) {
+// drainDatabase returns the database of statement once no session uses it, or nil if IF EXISTS skips it.
+func (c *change) drainDatabase(statement *ast.DropdbStmt) (*catalog.Database, error) {
 	database, err := c.schema.ResolveDatabase(statement.Dbname)
 	switch {
 	case err != nil:
@@ -81,7 +81,7 @@ func (c *change) vacateDatabase(statement *ast.DropdbStmt) (*catalog.Database, e
 		return nil, err
 	}
 	isForced := slices.ContainsFunc(statement.Options, func(option *ast.Node) bool { return option.GetDefElem().Defname == "force" })
-	if err := c.host.VacateDatabase(database, isForced); err != nil {
+	if err := c.host.DrainSessions(database, isForced); err != nil {
 		return nil, err
 	}
 	return database, nil

@@ -24,13 +24,13 @@ type Host interface {
 	GetProgress() *Progress
 	// CheckTableUnused fails if a statement that has called this one depends on the layout of target.
 	CheckTableUnused(target *catalog.Table, command string) error
-	// GetProcessID returns that of the session, and ListProcessIDs those of all sessions whose proxies answer.
+	// GetProcessID returns that of the session, and ListProcessIDs those of all sessions whose proxies respond.
 	GetProcessID() uint32
 	ListProcessIDs() (processIDs []uint32, isComplete bool)
 	// SetTemporarySchema adds the schema called name to the session's search path, or removes it if name is empty.
 	SetTemporarySchema(name string) error
-	// VacateDatabase waits briefly until no session uses database. If isForced, it ends those sessions.
-	VacateDatabase(database *catalog.Database, isForced bool) error
+	// DrainSessions waits briefly until no session uses database. If isForced, it ends those sessions.
+	DrainSessions(database *catalog.Database, isForced bool) error
 	// GetSessionRole returns the role that has logged in.
 	GetSessionRole() types.OID
 	// SaveSettings returns a function that undoes the later calls of SetSetting.

@@ -199,7 +199,7 @@ func (d *dropper) dropIndex(index *catalog.Index) error {
 		if err := d.editTable(owner.OID, func(e *editor) error { return e.truncateTable(false) }); err != nil {
 			return err
 		}
-	case d.isSilent && slices.ContainsFunc(owner.Indexes, d.callsRoutine):
+	case d.suppressesNotices && slices.ContainsFunc(owner.Indexes, d.callsRoutine):
 		// No client could cancel a routine that the cleanup of a temporary schema calls.
 		return sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop temporary objects because %s depends on them", d.describeConstraint(owner, index.Name)).
 			WithHint("Drop the constraint first.")

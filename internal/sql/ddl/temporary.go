@@ -65,10 +65,10 @@ func (c *change) dropAbandonedSchemas() error {
 	return nil
 }
 
-// dropUnlessRequired keeps a temporary schema that dropSilently refuses, so that it fails no statement of another session.
+// dropUnlessRequired keeps a temporary schema that dropWithoutNotices refuses, so that it fails no statement of another session.
 func (c *change) dropUnlessRequired(schema *catalog.Schema) error {
 	savepoint := c.host.GetTransaction().CreateSavepoint()
-	err := c.dropSilently(schema)
+	err := c.dropWithoutNotices(schema)
 	if sqlerr.GetCode(err) != sqlerr.DependentObjectsStillExist {
 		return err
 	}
@@ -79,9 +79,9 @@ func (c *change) dropUnlessRequired(schema *catalog.Schema) error {
 	return err
 }
 
-func (c *change) dropSilently(objects ...catalog.Object) error {
-	c.isSilent = true
-	defer func() { c.isSilent = false }()
+func (c *change) dropWithoutNotices(objects ...catalog.Object) error {
+	c.suppressesNotices = true
+	defer func() { c.suppressesNotices = false }()
 	return c.dropObjects(objects, true)
 }
 
@@ -101,7 +101,7 @@ func (c *change) discardTemporary(*ast.DiscardStmt) error {
 func DropTemporarySchema(host Host, name string) error {
 	return runChange(host, true, func(c *change) error {
 		if schema := c.schema.FindTemporarySchema(catalog.SearchPath{name}); schema != nil {
-			return c.dropSilently(schema)
+			return c.dropWithoutNotices(schema)
 		}
 		return nil
 	})
@@ -127,7 +127,7 @@ func RunCommitActions(host Host) error {
 	return runChange(host, true, func(c *change) (err error) {
 		for _, target := range affected {
 			if target.OnCommit == catalog.DropOnCommit {
-				err = c.dropSilently(target)
+				err = c.dropWithoutNotices(target)
 			} else {
 				err = c.editTable(target.OID, func(e *editor) error { return e.truncateTable(false) })
 			}

@@ -19,12 +19,12 @@ import (
 
 type stubProxies struct {
 	pgcatalog.Activity
-	sessions    []*activity.Session
-	silentCount int
+	sessions          []*activity.Session
+	unresponsiveCount int
 }
 
 func (p *stubProxies) QueryProxies(context.Context, *activity.SessionCommand) ([]*activity.Session, int) {
-	return p.sessions, p.silentCount
+	return p.sessions, p.unresponsiveCount
 }
 
 func TestOnlyAbandonedTemporarySchemasAreDropped(t *testing.T) {
@@ -37,7 +37,7 @@ func TestOnlyAbandonedTemporarySchemasAreDropped(t *testing.T) {
 		"abandoned":          {2 * time.Hour, stubProxies{}, "error 3F000"},
 		"recent":             {time.Minute, stubProxies{}, "1"},
 		"connected":          {2 * time.Hour, stubProxies{sessions: []*activity.Session{{ProcessId: processID}}}, "1"},
-		"unresponsive proxy": {2 * time.Hour, stubProxies{silentCount: 1}, "1"},
+		"unresponsive proxy": {2 * time.Hour, stubProxies{unresponsiveCount: 1}, "1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			db := kvtest.New()

@@ -25,8 +25,8 @@ func (b *Builder) linkFilter(o *plan.FilterOperator, next Step) Step {
 	return b.Build(o.Input, newFilter(o.Conjuncts, next))
 }
 
-func (b *Builder) linkGuard(o *plan.GuardOperator, next Step) Step {
-	return newFilter(o.Guards, b.Build(o.Input, next))
+func (b *Builder) linkOneTimeFilter(o *plan.OneTimeFilterOperator, next Step) Step {
+	return newFilter(o.Conditions, b.Build(o.Input, next))
 }
 
 func (b *Builder) linkAssign(o *plan.AssignOperator, next Step) Step {

@@ -75,8 +75,8 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 		return b.linkMemoize(o, next)
 	case *plan.FilterOperator:
 		return b.linkFilter(o, next)
-	case *plan.GuardOperator:
-		return b.linkGuard(o, next)
+	case *plan.OneTimeFilterOperator:
+		return b.linkOneTimeFilter(o, next)
 	case *plan.AssignOperator:
 		return b.linkAssign(o, next)
 	case *plan.DistinctOperator:

@@ -93,7 +93,7 @@ func (f *Frame) compareAll(r *tree.Comparator, operand, candidates []types.Value
 // minHashedCandidates is the list length from which a hash table is faster than a linear search.
 const minHashedCandidates = 16
 
-// candidateSet answers = ANY for a list that does not change during an execution.
+// candidateSet evaluates = ANY for a list that does not change during an execution.
 type candidateSet struct {
 	keyTable
 	isBuilt bool

@@ -2,7 +2,7 @@
 //
 // A transaction writes its notifications to the outbox when it commits, so they are durable exactly if it is. A dispatch is another
 // transaction, which moves rows of the outbox into the next numbered batch of a ring. A proxy reads the batches by number, through any
-// node, and so receives each once or learns that it has lost one. See journal/decisions/listen-notify.md.
+// node, and so receives each once or observes that it has lost one. See journal/decisions/listen-notify.md.
 package notify
 
 import (

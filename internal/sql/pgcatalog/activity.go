@@ -18,9 +18,9 @@ const hiddenText = "<insufficient privilege>"
 
 // Activity is the source of pg_stat_activity, spate_slow_statements and spate_lock_waits.
 type Activity interface {
-	QueryProxies(ctx context.Context, command *activity.SessionCommand) (sessions []*activity.Session, silentCount int)
-	CollectSlowStatements(ctx context.Context) (statements []*activity.SlowStatement, silentNodes []uint64)
-	CollectLockWaits(ctx context.Context) (waits []*activity.LockWait, silentNodes []uint64)
+	QueryProxies(ctx context.Context, command *activity.SessionCommand) (sessions []*activity.Session, unresponsiveCount int)
+	CollectSlowStatements(ctx context.Context) (statements []*activity.SlowStatement, unresponsiveNodes []uint64)
+	CollectLockWaits(ctx context.Context) (waits []*activity.LockWait, unresponsiveNodes []uint64)
 }
 
 // collectActivity returns no entries if the engine is not part of a cluster.
@@ -29,9 +29,9 @@ func collectActivity[T any](b *builder, collect func(Activity, context.Context) 
 		return nil
 	}
 	requireLatestRole(b.host)
-	entries, silentNodes := collect(b.host.GetActivity(), b.host.GetContext())
-	if b.err = b.host.GetContext().Err(); b.err == nil && len(silentNodes) > 0 {
-		b.host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "%s lacks the rows of nodes %v, which did not answer", b.table.Name, silentNodes))
+	entries, unresponsiveNodes := collect(b.host.GetActivity(), b.host.GetContext())
+	if b.err = b.host.GetContext().Err(); b.err == nil && len(unresponsiveNodes) > 0 {
+		b.host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "%s lacks the rows of nodes %v, which did not respond", b.table.Name, unresponsiveNodes))
 	}
 	return entries
 }

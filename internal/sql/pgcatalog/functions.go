@@ -131,7 +131,7 @@ var getRegistry = sync.OnceValue(func() registry {
 	r.defineNames()
 	r.defineComments()
 	r.defineRoleFunctions()
-	r.defineFixedAnswers()
+	r.defineConstantFunctions()
 	r.defineSetFunctions()
 	r.defineSizeFunctions()
 	r.defineSessionFunctions()
@@ -296,8 +296,8 @@ func (r registry) defineComments() {
 	r.define("col_description", types.Text, func(c call) any { return findComment(c, "pg_class", c.arguments[1].Int()) }, "oid int4")
 }
 
-// defineFixedAnswers adds the functions about kinds of object that Spate does not have.
-func (r registry) defineFixedAnswers() {
+// defineConstantFunctions adds the functions about kinds of object that Spate does not have.
+func (r registry) defineConstantFunctions() {
 	for _, name := range strings.Fields("pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns") {
 		r.define(name, types.Text, returnConstant(nil), "oid", "oid bool")
 	}

@@ -25,9 +25,9 @@ func listSessions(host Host) []*activity.Session {
 		return nil
 	}
 	requireLatestRole(host)
-	sessions, silentCount := host.GetActivity().QueryProxies(host.GetContext(), &activity.SessionCommand{})
-	if silentCount > 0 {
-		host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "the sessions of %d proxies are missing, because those did not answer", silentCount))
+	sessions, unresponsiveCount := host.GetActivity().QueryProxies(host.GetContext(), &activity.SessionCommand{})
+	if unresponsiveCount > 0 {
+		host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "the sessions of %d proxies are missing, because those did not respond", unresponsiveCount))
 	}
 	return sessions
 }

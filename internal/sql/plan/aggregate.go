@@ -21,14 +21,14 @@ func (p *planner) planGrouping(q *tree.Query, calls []*tree.SetCall, needed tree
 	isUnfiltered := func(aggregate *tree.AggregateCall) bool { return aggregate.Filter == tree.TrueConstant }
 	if source, conjuncts := q.From.GetOnlyTable(); source != nil && len(q.GroupKeys) == 0 && len(aggregates) > 0 && collect.All(aggregates, isUnfiltered) &&
 		!slices.ContainsFunc(conjuncts, tree.RepeatsSideEffects) {
-		guards, conjuncts := splitGuards(q.From, conjuncts)
-		if len(aggregates) == 1 && !isHashed && len(guards) == 0 {
+		oneTimeFilters, conjuncts := splitOneTimeFilters(q.From, conjuncts)
+		if len(aggregates) == 1 && !isHashed && len(oneTimeFilters) == 0 {
 			if counted := p.planCount(source, conjuncts, aggregates[0]); counted != nil {
 				return counted
 			}
 		}
 		if input = p.planExtrema(source, conjuncts, aggregates, request.needed); input != nil {
-			input = p.planGuards(input, guards)
+			input = p.planOneTimeFilters(input, oneTimeFilters)
 		}
 	}
 	var reduced *Reduction

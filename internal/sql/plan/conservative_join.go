@@ -86,7 +86,7 @@ func isCallOperand(o joinOperand) bool { return o.isCall }
 func (p *planner) planConservativeJoin(node *tree.FromNode, request planRequest) *Node {
 	j := &conservativeJoin{planner: p, node: node, request: request, side: p.findRepeatedSide(node)}
 	operands, conditions := j.listOperands(node)
-	guards, conditions := splitGuards(node, conditions)
+	oneTimeFilters, conditions := splitOneTimeFilters(node, conditions)
 	j.pending = getProvidedSlots(operands)
 	j.volatile, j.conjuncts = collect.Partition(conditions, (*tree.Expression).IsVolatile)
 	outerVolatile, outerConjuncts := collect.Partition(request.conjuncts, (*tree.Expression).IsVolatile)
@@ -111,7 +111,7 @@ func (p *planner) planConservativeJoin(node *tree.FromNode, request planRequest)
 			j.addCall(*stage.call, stage.identity)
 		}
 	}
-	return p.planGuards(planReset(p.planFilter(j.result, outerVolatile), j.memoTables), guards)
+	return p.planOneTimeFilters(planReset(p.planFilter(j.result, outerVolatile), j.memoTables), oneTimeFilters)
 }
 
 // moveConditionsToLeaves passes a volatile condition to the only operand that it reads, if that has side effects, which the condition

@@ -11,7 +11,7 @@ import (
 )
 
 // Escrow runs an update that adds to counters of one row as kv.Txn.Add, which does not exclude
-// other transactions' additions. The statement never learns the old value of a column that it changes.
+// other transactions' additions. The statement never reads the old value of a column that it changes.
 type Escrow struct {
 	Target ChangeTarget
 	// Key yields the primary key. Read, which may be nil, reads the other columns that the statement uses. ON CONFLICT has neither.
@@ -49,8 +49,8 @@ func (m *modificationPlanner) planEscrow(locked *Node, needed tree.SlotSet) *Nod
 	items, conjuncts := m.Selection.From.Flatten()
 	if len(items) == 1 {
 		if e := m.newEscrow(conjuncts, needed); e != nil {
-			guards, _ := splitGuards(m.Selection.From, conjuncts)
-			return m.planGuards(e.planSingle(locked), guards)
+			oneTimeFilters, _ := splitOneTimeFilters(m.Selection.From, conjuncts)
+			return m.planOneTimeFilters(e.planSingle(locked), oneTimeFilters)
 		}
 		return locked
 	}

@@ -52,14 +52,14 @@ func (p *planner) planInnerJoin(node *tree.FromNode, request planRequest) *Node 
 		return p.planConservativeJoin(node, request)
 	}
 	items, conditions := node.Flatten()
-	guards, conditions := splitGuards(node, conditions)
+	oneTimeFilters, conditions := splitOneTimeFilters(node, conditions)
 	volatile, conjuncts := collect.Partition(slices.Concat(conditions, request.conjuncts), (*tree.Expression).IsVolatile)
 	if len(items) > 1 {
 		conjuncts = p.addImpliedEqualities(conjuncts, node.Provides)
 	}
 	request.needed = request.needed.Union(tree.GetInputs(volatile...))
 	result, _ := p.planOperands(nil, items, conjuncts, nil, request)
-	return p.planGuards(p.planFilter(result, volatile), guards)
+	return p.planOneTimeFilters(p.planFilter(result, volatile), oneTimeFilters)
 }
 
 // planOperands joins items to result, which may be nil, in the cheapest order. It applies conjuncts in place of those of request,

@@ -34,12 +34,12 @@ func getLockOptions(l *tree.RowLock, decoder *table.Decoder) kv.ReadOptions {
 		keyMask := table.GetUniqueKeyMask(l.Source.Table)
 		return kv.ReadOptions{
 			Mode: kv.Shared, Wait: l.Wait, Scope: kv.ExistingRow,
-			Columns: keyMask | decoder.GetMask(), GuardsKeys: true, UnlockedColumns: decoder.GetMask() &^ keyMask,
+			Columns: keyMask | decoder.GetMask(), LocksKeys: true, UnlockedColumns: decoder.GetMask() &^ keyMask,
 		}
 	case tree.ShareLock:
 		return kv.ReadOptions{Mode: kv.Shared, Wait: l.Wait, Scope: kv.ExistingRow}
 	}
-	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.Wait, Scope: kv.ExistingRow, GuardsKeys: l.Strength == tree.UpdateLock}
+	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.Wait, Scope: kv.ExistingRow, LocksKeys: l.Strength == tree.UpdateLock}
 }
 
 // listRechecks returns the conditions of node that a locked row must still satisfy.
@@ -103,18 +103,18 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	}
 	rechecks := listRechecks(q.From)
 	needed := request.needed.Union(tree.GetInputs(rechecks...))
-	guards, _ := splitGuards(q.From, rechecks)
-	if guards == nil && !q.Locks[0].IsForWrite { // The lock is the side effect.
-		guards = collect.Filter(rechecks, q.From.IsGuard)
+	oneTimeFilters, _ := splitOneTimeFilters(q.From, rechecks)
+	if oneTimeFilters == nil && !q.Locks[0].IsForWrite { // The lock is the side effect.
+		oneTimeFilters = collect.Filter(rechecks, q.From.IsOneTimeFilter)
 	}
 	if scan := p.newClaimingScan(q, request, needed.Union(sortInputs.Intersect(q.From.Provides))); scan != nil {
 		index := scan.Path.Index
 		readsAhead := index.Group.IsSharded() || index.RowGroup != 0 || scan.Path.List != nil
-		return p.planGuards(p.planSkippingScan(q, p.planFilter(p.planScan(scan), rechecks), readsAhead), guards)
+		return p.planOneTimeFilters(p.planSkippingScan(q, p.planFilter(p.planScan(scan), rechecks), readsAhead), oneTimeFilters)
 	}
 	locking := p.newLockingScan(q, request)
 	if locking != nil && (!p.CallsVolatileRoutine || locking.Path.IsSingleKey()) {
-		return p.planGuards(sort(p.planScan(locking), request.needed), guards)
+		return p.planOneTimeFilters(sort(p.planScan(locking), request.needed), oneTimeFilters)
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
 	var compared tree.SlotSet
@@ -149,7 +149,7 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	if slices.ContainsFunc(q.Locks, func(lock *tree.RowLock) bool { return lock.Source.IsUnlocked }) {
 		result = p.planSkippingScan(q, result, true)
 	}
-	return p.planGuards(result, guards)
+	return p.planOneTimeFilters(result, oneTimeFilters)
 }
 
 // newLockingScan returns a scan by primary key that takes the locks of q itself, or nil if that would

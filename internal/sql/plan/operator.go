@@ -25,10 +25,10 @@ type FilterOperator struct {
 	Conjuncts []*tree.Expression
 }
 
-// GuardOperator runs its input only if all guards are true.
-type GuardOperator struct {
-	Input  *Node
-	Guards []*tree.Expression
+// OneTimeFilterOperator runs its input only if all Conditions are true.
+type OneTimeFilterOperator struct {
+	Input      *Node
+	Conditions []*tree.Expression
 }
 
 // AssignOperator performs assignments for each row.

@@ -18,9 +18,9 @@ import (
 // This file holds what a schema change needs to know of the cluster's sessions.
 
 const (
-	// vacateTimeout is how long DROP DATABASE waits for sessions that are ending.
-	vacateTimeout      = 5 * time.Second
-	vacatePollInterval = 100 * time.Millisecond
+	// drainTimeout is how long DROP DATABASE waits for sessions that are ending.
+	drainTimeout      = 5 * time.Second
+	drainPollInterval = 100 * time.Millisecond
 )
 
 // GetProcessID implements ddl.Host and pgcatalog.Host.
@@ -39,27 +39,27 @@ func (r *Runtime) ListProcessIDs() (processIDs []uint32, isComplete bool) {
 	if r.engine.Activity == nil {
 		return nil, false
 	}
-	sessions, silentCount := r.engine.Activity.QueryProxies(r.Context, &activity.SessionCommand{MustBeComplete: true})
-	return collect.Map(sessions, (*activity.Session).GetProcessId), silentCount == 0
+	sessions, unresponsiveCount := r.engine.Activity.QueryProxies(r.Context, &activity.SessionCommand{MustBeComplete: true})
+	return collect.Map(sessions, (*activity.Session).GetProcessId), unresponsiveCount == 0
 }
 
-// VacateDatabase implements ddl.Host.
-func (r *Runtime) VacateDatabase(database *catalog.Database, isForced bool) error {
-	for deadline := time.Now().Add(vacateTimeout); r.engine.Activity != nil; {
-		sessions, silentCount := r.engine.Activity.QueryProxies(r.Context, &activity.SessionCommand{MustBeComplete: !isForced})
+// DrainSessions implements ddl.Host.
+func (r *Runtime) DrainSessions(database *catalog.Database, isForced bool) error {
+	for deadline := time.Now().Add(drainTimeout); r.engine.Activity != nil; {
+		sessions, unresponsiveCount := r.engine.Activity.QueryProxies(r.Context, &activity.SessionCommand{MustBeComplete: !isForced})
 		sessions = collect.Filter(sessions, func(session *activity.Session) bool { return session.DatabaseId == database.OID })
-		if len(sessions) == 0 && (silentCount == 0 || isForced) {
+		if len(sessions) == 0 && (unresponsiveCount == 0 || isForced) {
 			break
 		} else if time.Now().After(deadline) {
 			return sqlerr.New(sqlerr.ObjectInUse, `database "%s" is being accessed by other users`, database.Name).
-				WithDetail("Sessions using the database: %d. Proxies that did not answer, which FORCE ignores: %d.", len(sessions), silentCount)
+				WithDetail("Sessions using the database: %d. Proxies that did not respond, which FORCE ignores: %d.", len(sessions), unresponsiveCount)
 		}
 		for index := 0; isForced && index < len(sessions); index++ {
 			if err := pgcatalog.SignalSession(r, sessions[index], activity.Signal_TERMINATE); err != nil {
 				return err
 			}
 		}
-		if !ctxtime.Sleep(r.Context, vacatePollInterval) {
+		if !ctxtime.Sleep(r.Context, drainPollInterval) {
 			return r.Context.Err()
 		}
 	}

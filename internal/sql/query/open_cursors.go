@@ -108,7 +108,7 @@ func (r *Runtime) RecordNewRow(target *catalog.Table, values []types.Value) erro
 	return r.RecordRowChange(target, values)
 }
 
-// tracksChanges reports whether an unfinished statement must learn which rows of target the running one changes.
+// tracksChanges reports whether an unfinished statement must be told which rows of target the running one changes.
 func (r *Runtime) tracksChanges(target *catalog.Table) bool {
 	return r.hasLockingCaller(target) || r.hasChangingCaller(target) || r.hasLockingCursor(target)
 }

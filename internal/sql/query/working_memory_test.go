@@ -34,7 +34,7 @@ func TestLargeComputationsWaitForWorkingMemory(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			e, longText := NewEngine(kvtest.New(), 4<<20, nil), strings.Repeat("1, ", 100_000)
 			releaseCapacity := failure.Must(e.ReserveCompilationMemory(t.Context(), longText))
-			defer failure.Must(e.ReserveCompilationMemory(t.Context(), longText))() // the one overdraft
+			defer failure.Must(e.ReserveCompilationMemory(t.Context(), longText))() // the one overcommit
 			results := make(chan error, 1)
 			go func() { results <- runStatement(t.Context(), e, text) }()
 			synctest.Wait()

@@ -90,6 +90,6 @@ func copyHavingToWhere(q *tree.Query) {
 	}
 	available := q.From.Provides.Union(q.Level.OuterInputs)
 	q.From.Conditions = append(q.From.Conditions, collect.Filter(tree.SplitConjuncts(q.Having), func(e *tree.Expression) bool {
-		return !e.IsVolatile() && len(e.Inputs.Subtract(available)) == 0 && (!tree.ContainsSubplan(e) || q.From.IsGuard(e))
+		return !e.IsVolatile() && len(e.Inputs.Subtract(available)) == 0 && (!tree.ContainsSubplan(e) || q.From.IsOneTimeFilter(e))
 	})...)
 }

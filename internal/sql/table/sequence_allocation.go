@@ -37,7 +37,7 @@ type fieldList struct {
 func (a *allocation) listArguments(nowNanos *int64) fieldList {
 	r := &a.request
 	integers := append(r.latest.listFields(), nowNanos, &r.neededCount, &r.surplusCount, &r.size)
-	return listSequenceFields(&a.sequence, integers, &a.isDefinitionStable, &r.isOvertaken)
+	return listSequenceFields(&a.sequence, integers, &a.isDefinitionStable, &r.isBlockSuperseded)
 }
 
 // listSequenceFields lists integers and flags, and then the fields of s that an update of its counter needs.

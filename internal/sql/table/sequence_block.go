@@ -109,9 +109,9 @@ type blockRequest struct {
 	previousValues []int64
 	// latest is the node's last block. Its unused values are given up.
 	latest block
-	// isOvertaken is set if a session has brought a value beyond an unexpired block of the node.
-	isOvertaken bool
-	now         time.Time
+	// isBlockSuperseded is set if a session has brought a value beyond an unexpired block of the node.
+	isBlockSuperseded bool
+	now               time.Time
 }
 
 // hasIssued reports whether value is within the allocated range. Otherwise it dates from before a restart.
@@ -186,7 +186,7 @@ func (c *counter) isShared(sequence *catalog.Sequence, request blockRequest) boo
 	}
 	w := c.getOpenWindow(sequence.Increment, request.now)
 	isOnlyMember := w.contains(request.latest, sequence.Increment) && w.usedWidth == request.latest.width
-	return request.isOvertaken || w.rowCount > 0 && !isOnlyMember
+	return request.isBlockSuperseded || w.rowCount > 0 && !isOnlyMember
 }
 
 // allocateColumns takes about size values from the open window, or else from a new one.

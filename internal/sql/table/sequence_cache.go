@@ -109,7 +109,7 @@ func (c *sequenceCache) startAllocation(sequence *catalog.Sequence) {
 	if len(c.waiters) == 0 {
 		request.latest.usedCount = request.latest.count // The node keeps these values.
 	} else {
-		request.isOvertaken = !request.latest.isEmpty() && !request.now.After(request.latest.expiresAt)
+		request.isBlockSuperseded = !request.latest.isEmpty() && !request.now.After(request.latest.expiresAt)
 		c.current, c.spare = block{}, block{}
 	}
 	isDefinitionStable := false

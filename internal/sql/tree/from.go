@@ -96,7 +96,7 @@ func (n *FromNode) GetOnlyTable() (*TableSource, []*Expression) {
 	return nil, nil
 }
 
-func (n *FromNode) IsGuard(e *Expression) bool {
+func (n *FromNode) IsOneTimeFilter(e *Expression) bool {
 	return !e.IsVolatile() && !e.Inputs.Overlaps(n.Provides)
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Timeout bounds what a node that does not answer costs the readers of other nodes.
+	// Timeout bounds what a node that does not respond costs the readers of other nodes.
 	Timeout = 250 * time.Millisecond
 	// clockRequestInterval spaces a node's rounds by this much per request, so that their cost does not grow with the cluster.
 	clockRequestInterval = 200 * time.Microsecond
@@ -31,12 +31,12 @@ type Round struct {
 	// The fields up to verifyOnce are valid once done is closed.
 	Done chan struct{}
 	view *cluster.View
-	// Clock is above the clocks of AnsweredNodes, which ascends.
-	Clock         hlc.Timestamp
-	AnsweredNodes []uint64
+	// Clock is above the clocks of RespondingNodes, which ascends.
+	Clock           hlc.Timestamp
+	RespondingNodes []uint64
 	// MissingNodes holds the other nodes of view, except those that were recovered. clock is above their last timestamps too.
 	MissingNodes []uint64
-	// highestPeer is the highest ClockReading.HighestPeer of AnsweredNodes.
+	// highestPeer is the highest ClockReading.HighestPeer of RespondingNodes.
 	highestPeer uint64
 	// isViewCurrent is set if view was read from storage during the round.
 	isViewCurrent bool
@@ -69,7 +69,7 @@ func (r *Round) GetObservedTimestamp(node uint64) hlc.Timestamp {
 	if r == nil {
 		return 0
 	}
-	if _, hasAnswered := slices.BinarySearch(r.AnsweredNodes, node); hasAnswered {
+	if _, hasResponded := slices.BinarySearch(r.RespondingNodes, node); hasResponded {
 		return r.Clock
 	}
 	return 0
@@ -107,7 +107,7 @@ func (s *Service) startClockRounds() {
 }
 
 func (s *Service) runClockRound(round *Round, view *cluster.View) {
-	round.AnsweredNodes = []uint64{s.Node}
+	round.RespondingNodes = []uint64{s.Node}
 	round.highestPeer = s.GetHighestPeer()
 	s.readClocks(round, view)
 	if len(round.MissingNodes) > 0 || round.highestPeer >= view.NextNodeId {
@@ -119,7 +119,7 @@ func (s *Service) runClockRound(round *Round, view *cluster.View) {
 			s.readClocks(round, current)
 		}
 	}
-	slices.Sort(round.AnsweredNodes)
+	slices.Sort(round.RespondingNodes)
 	round.Clock = s.Clock.Now()
 	round.EndedAt = time.Now()
 	close(round.Done)
@@ -154,7 +154,7 @@ func (s *Service) readClocks(round *Round, view *cluster.View) {
 		case reading != nil:
 			s.Clock.Observe(reading.Timestamp)
 			round.highestPeer = max(round.highestPeer, reading.HighestPeer)
-			round.AnsweredNodes = append(round.AnsweredNodes, node.Id)
+			round.RespondingNodes = append(round.RespondingNodes, node.Id)
 		case node.State == cluster.NodeState_RECOVERED:
 			s.Clock.Observe(node.Checkpoint.GetTimestamp())
 		default:
@@ -172,14 +172,14 @@ func (r *Round) excludesNewNodes(later *cluster.View) bool {
 	if later.NextNodeId == r.view.NextNodeId {
 		return true
 	}
-	hasSilentOwner := func(owned *cluster.Range) bool { return r.GetObservedTimestamp(owned.Owner) == 0 }
-	hasSilentTarget := func(intent *cluster.Intent) bool { return slices.ContainsFunc(intent.Outputs, hasSilentOwner) }
+	hasUnresponsiveOwner := func(owned *cluster.Range) bool { return r.GetObservedTimestamp(owned.Owner) == 0 }
+	hasUnresponsiveTarget := func(intent *cluster.Intent) bool { return slices.ContainsFunc(intent.Outputs, hasUnresponsiveOwner) }
 	hasSuccessor := func(id uint64) bool {
 		node := later.GetNode(id)
 		return node == nil || node.State == cluster.NodeState_RECOVERED
 	}
-	return r.highestPeer < r.view.NextNodeId && !slices.ContainsFunc(r.AnsweredNodes, hasSuccessor) &&
-		!slices.ContainsFunc(r.view.Ranges, hasSilentOwner) && !slices.ContainsFunc(r.view.Intents, hasSilentTarget)
+	return r.highestPeer < r.view.NextNodeId && !slices.ContainsFunc(r.RespondingNodes, hasSuccessor) &&
+		!slices.ContainsFunc(r.view.Ranges, hasUnresponsiveOwner) && !slices.ContainsFunc(r.view.Intents, hasUnresponsiveTarget)
 }
 
 // StartVerification verifies a round that is done, at most once, and returns round.VerificationDone.
@@ -224,7 +224,7 @@ func (s *Service) waitForLastCommit(ctx context.Context, id uint64) hlc.Timestam
 	}
 }
 
-// Register adds the handler that answers the rounds of other nodes.
+// Register adds the handler that responds to the rounds of other nodes.
 func (s *Service) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, wire.MethodReadClock, s.handleClockRequest)
 }

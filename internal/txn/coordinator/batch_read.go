@@ -62,7 +62,7 @@ func (t *Txn) groupReads(ctx context.Context, indexes []int, getRoute func(index
 }
 
 func newReadCall(node uint64, op *wire.Request) *nodeCall {
-	op.ImplicitLock = wire.Operation_NO_LOCK // its site may have learned a lock meanwhile
+	op.ImplicitLock = wire.Operation_NO_LOCK // its site may have started to lock meanwhile
 	batch := op.Keys
 	op.Keys = nil // they outlive the call, and need no copy
 	call := &nodeCall{node: node, op: wire.Request{Operation: op.CloneVT(), RowConditions: op.RowConditions, ElementConditions: op.ElementConditions}}
@@ -234,7 +234,7 @@ func (t *Txn) ScanBatch(ctx context.Context, scan *kv.ScanRequest, reduction *kv
 }
 
 // scanWithImplicitLocks is scanInParallel for one owner after another, because a transaction waits for locks on one node at
-// a time. Learned locks need only queue the site's transactions, so they are taken on the first owner alone.
+// a time. Adaptive locks need only queue the site's transactions, so they are taken on the first owner alone.
 func (t *Txn) scanWithImplicitLocks(
 	ctx context.Context, scan *kv.ScanRequest, reduction []byte, spans []keys.Span, indexes []int, batches [][]kv.Entry,
 ) (unread []int, err error) {

@@ -31,8 +31,8 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
-	if t.lockEpoch.hasOvertakenLock {
-		t.lockEpoch.hasOvertakenLock, t.requiredSnapshot = false, db.Clock.Now()
+	if t.lockEpoch.hasBypassedLock {
+		t.lockEpoch.hasBypassedLock, t.requiredSnapshot = false, db.Clock.Now()
 	}
 	isProvisional := t.options.ReadsProvisionally && !isLast
 	if isProvisional {
@@ -146,7 +146,7 @@ func (t *Txn) sendOutcome(commit hlc.Timestamp, done func()) {
 	for _, r := range remotes {
 		switch {
 		case r.hasEnded:
-		case r.hasLocks && !r.Conn.IsSilent():
+		case r.hasLocks && !r.Conn.IsUnresponsive():
 			pendingCount.Add(1)
 			r.Conn.Go(wire.MethodOutcome, outcome, nil, countReply)
 		default:
@@ -334,7 +334,7 @@ func (t *Txn) runOnAllNodes(ctx context.Context, op *wire.Operation) error {
 	})
 }
 
-// mustSendPreparesFirst reports whether a transaction like t uses remote rows that its predecessor writes. If it overtook
+// mustSendPreparesFirst reports whether a transaction like t uses remote rows that its predecessor writes. If it preceded
 // that one's prepare, it would have to run again. One that only adds rows on other nodes can pass its locks sooner.
 func (t *Txn) mustSendPreparesFirst() bool {
 	return slices.ContainsFunc(t.remotes, func(r *remote) bool { return r.hasServed || t.hasDeletes || t.interceptors.UsesPredictions() })

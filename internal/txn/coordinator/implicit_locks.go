@@ -7,8 +7,8 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// AllowLearnedLocks implements kv.Txn.
-func (t *Txn) AllowLearnedLocks(isAllowed bool) {
+// AllowAdaptiveLocks implements kv.Txn.
+func (t *Txn) AllowAdaptiveLocks(isAllowed bool) {
 	t.mayWrite = isAllowed
 	t.options.LockReads = t.options.LockReads && isAllowed
 }

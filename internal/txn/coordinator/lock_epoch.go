@@ -19,8 +19,8 @@ import (
 type lockEpoch struct {
 	number     uint32
 	hasNewLock bool
-	// hasOvertakenLock is set if a statement since the last Confirm has started while a lock request may have been buffered.
-	hasOvertakenLock bool
+	// hasBypassedLock is set if a statement since the last Confirm has started while a lock request may have been buffered.
+	hasBypassedLock bool
 	// clock is wire.Operation.LockClock. It is 0 with needsProofs, which makes the participants prove freshness after each lock instead.
 	// A session-level lock needs that, and provisional reads leave those proofs to the commit anyway.
 	clock       hlc.Timestamp
@@ -45,7 +45,7 @@ func (t *Txn) SyncWithLockHolders(ctx context.Context) error {
 		return nil
 	}
 	*epoch = lockEpoch{
-		number: epoch.number + 1, hasOvertakenLock: epoch.hasOvertakenLock || t.interceptors.HasBuffered(),
+		number: epoch.number + 1, hasBypassedLock: epoch.hasBypassedLock || t.interceptors.HasBuffered(),
 		needsProofs: epoch.needsProofs || t.options.ReadsProvisionally || !t.db.Switches.IsEnabled(tuning.LockClocks),
 	}
 	if !epoch.needsProofs {

@@ -25,7 +25,7 @@ type nodeCall struct {
 }
 
 // callAll runs operations, each on another node, at the same time. An unreachable node that is not a participant yet
-// answers NOT_OWNER.
+// responds with NOT_OWNER.
 func (t *Txn) callAll(ctx context.Context, calls []*nodeCall) error {
 	if t.isFinished {
 		return errFinished

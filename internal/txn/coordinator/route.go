@@ -85,7 +85,7 @@ func (t *Txn) fillHeader(op *wire.Request) {
 	op.MayTakeOver = t.options.MayTakeOverLocks && (t.lockTimeout == 0 || t.options.ReadsProvisionally)
 }
 
-// callParticipant runs op at the participant on node. An unreachable node that is not a participant yet answers NOT_OWNER.
+// callParticipant runs op at the participant on node. An unreachable node that is not a participant yet responds with NOT_OWNER.
 func (t *Txn) callParticipant(ctx context.Context, node uint64, op *wire.Request, result *wire.Result) error {
 	if t.isFinished {
 		return errFinished

@@ -113,7 +113,7 @@ func (t *Txn) takeGlobalSnapshot(ctx context.Context) error {
 	if err := t.refreshCatalog(ctx); err != nil || !t.options.Deferrable {
 		return err
 	}
-	return t.joinNodes(ctx, t.round.AnsweredNodes) // the snapshot has advanced, and no node may commit below it from now on
+	return t.joinNodes(ctx, t.round.RespondingNodes) // the snapshot has advanced, and no node may commit below it from now on
 }
 
 // verificationRetryDelay prevents a busy loop while verifications fail at once.
@@ -136,7 +136,7 @@ func (t *Txn) fixVerifiedSnapshot(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	return t.joinNodes(ctx, t.round.AnsweredNodes)
+	return t.joinNodes(ctx, t.round.RespondingNodes)
 }
 
 // waitForVerification sets t.isSnapshotGlobal if t.round is verified within timeout.

@@ -64,7 +64,7 @@ type Txn struct {
 	hasUpdateLock bool
 	// hasAbandonedLock is set once a result has had HasAbandonedLock. Each further locking read could wait as long for the same holder.
 	hasAbandonedLock bool
-	// mayWrite is the argument of AllowLearnedLocks.
+	// mayWrite is the argument of AllowAdaptiveLocks.
 	mayWrite bool
 	// mayHaveLostLocks is set if a read since the last Confirm went to a partition's new owner. The old one may have ended
 	// its participant, and with it writes that the read should have seen.
@@ -208,7 +208,7 @@ func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, 
 	op.Before = uint32(options.Before)
 	op.IsPinned, op.InheritsLock = options.IsPinned, options.InheritsLock
 	op.Scope = uint32(options.Scope)
-	op.GuardsKeys, op.UnlockedColumns = options.GuardsKeys, options.UnlockedColumns
+	op.LocksKeys, op.UnlockedColumns = options.LocksKeys, options.UnlockedColumns
 	op.HighColumns, op.UnusedColumns = options.HighColumns, options.UnusedColumns
 	if (options.Mode == kv.Shared || options.Mode == kv.Exclusive) && (options.IsPinned || keys.GetIndex(span.Start) >= keys.FirstUserID) {
 		t.recordLockRequest()

@@ -7,8 +7,8 @@ import (
 	"spate/internal/kv/row"
 )
 
-// A constraint on a sum of columns becomes one guard for each term, such that it keeps its result for every combination of values
-// within the guards. The terms of counters share the distance from the sum to the constraint's bounds. The others must not change.
+// A constraint on a sum of columns becomes one invariant for each term, such that it keeps its result for every combination of values
+// within the invariants. The terms of counters share the distance from the sum to the constraint's bounds. The others must not change.
 
 // getTermValues returns the possible values of the column of term without the deltas of the request's own transaction, and
 // those of term with them. isSupported is false if the column is no integer, or if a sum of termCount such terms could overflow.
@@ -25,7 +25,7 @@ func (r *Row) getTermValues(request *Request, term kv.Term, termCount int) (poss
 }
 
 // decideConstraint returns Applied if constraint holds for every outcome, and NotMatched if it holds for none. In both cases it
-// appends the guards to buffer.
+// appends the invariants to buffer.
 func (r *Row) decideConstraint(request *Request, constraint *kv.Constraint, counters row.Mask, buffer []Reservation) (Decision, []Reservation) {
 	var sum kv.Interval
 	var counterCount int64
@@ -41,25 +41,25 @@ func (r *Row) decideConstraint(request *Request, constraint *kv.Constraint, coun
 	}
 	decision, allowed := Applied, shiftInterval(constraint.Sum, 0)
 	if isEmpty(intersectIntervals(allowed, sum)) {
-		decision, allowed = NotMatched, getMismatchGuard(allowed, sum)
+		decision, allowed = NotMatched, getMismatchInvariant(allowed, sum)
 	} else if !containsInterval(allowed, sum) {
 		return Undecided, buffer
 	}
 	for _, term := range constraint.Terms {
-		guard, _, _ := r.getTermValues(request, term, len(constraint.Terms))
+		invariant, _, _ := r.getTermValues(request, term, len(constraint.Terms))
 		if counters&row.GetMask(term.Column) != 0 {
 			below, above, divisor := sum.Min-allowed.Min, allowed.Max-sum.Max, counterCount*max(term.Factor, -term.Factor, 1)
 			if term.Factor < 0 {
 				below, above = above, below
 			}
-			guard = shiftInterval(kv.Interval{Min: guard.Min - below/divisor, Max: guard.Max + above/divisor}, 0)
+			invariant = shiftInterval(kv.Interval{Min: invariant.Min - below/divisor, Max: invariant.Max + above/divisor}, 0)
 		}
-		buffer = append(buffer, Reservation{column: term.Column, guard: guard})
+		buffer = append(buffer, Reservation{column: term.Column, invariant: invariant})
 	}
 	return decision, buffer
 }
 
-// decideConstraints combines the results of the constraints of kind. After NotMatched, only the guards of the false one are appended.
+// decideConstraints combines the results of the constraints of kind. After NotMatched, only the invariants of the false one are appended.
 func (r *Row) decideConstraints(request *Request, kind kv.ConstraintKind, counters row.Mask, buffer []Reservation) (Decision, []Reservation) {
 	combined, start := Applied, len(buffer)
 	for index := range request.Constraints {
@@ -87,14 +87,14 @@ func (r *Row) recordColumns(request *Request) (counters row.Mask) {
 	if r == nil {
 		return counters
 	}
-	if guarded := kv.GetConstraintColumns(request.Constraints); guarded != 0 {
-		r.linkedColumns |= guarded | counters
+	if constrained := kv.GetConstraintColumns(request.Constraints); constrained != 0 {
+		r.linkedColumns |= constrained | counters
 	}
 	r.counters |= counters
 	return r.counters
 }
 
-// GetLinkedColumns returns the columns that a holder has guarded together with one of columns. Deltas on them can renew a guard
+// GetLinkedColumns returns the columns that a holder has constrained together with one of columns. Deltas on them can renew an invariant
 // that keeps a change of columns undecided.
 func (r *Row) GetLinkedColumns(columns row.Mask) row.Mask {
 	if r.linkedColumns&columns == 0 {

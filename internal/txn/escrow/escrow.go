@@ -39,16 +39,16 @@ type Reservation struct {
 	column row.ColumnID
 	// change spans every net amount that the transaction can commit, rollbacks to savepoints included.
 	change kv.Interval
-	// guard must contain the committed value plus any outcome of the other transactions' deltas, for
+	// invariant must contain the committed value plus any outcome of the other transactions' deltas, for
 	// the conditions that the transaction evaluated to keep their results.
-	guard kv.Interval
+	invariant kv.Interval
 	// isAssignment is set if the transaction replaces the value. Only other assignments may then be pending in the column.
 	isAssignment bool
 }
 
 // getLimit returns the interval in which the committed value plus the changes of all reservations must lie. A
-// guard excludes the change of its own reservation, so that is added back.
-func (r *Reservation) getLimit() kv.Interval { return addIntervals(r.guard, r.change) }
+// invariant excludes the change of its own reservation, so that is added back.
+func (r *Reservation) getLimit() kv.Interval { return addIntervals(r.invariant, r.change) }
 
 // Holder holds one transaction's reservations in one row. The zero value holds none.
 type Holder struct{ reservations []Reservation }
@@ -75,7 +75,7 @@ func (h *Holder) Merge(other *Holder) {
 	for _, added := range other.reservations {
 		if existing := h.findReservation(added.column); existing != nil {
 			existing.isAssignment = existing.isAssignment && added.isAssignment
-			existing.guard = intersectIntervals(existing.guard, added.guard)
+			existing.invariant = intersectIntervals(existing.invariant, added.invariant)
 			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
 		} else {
 			h.reservations = append(h.reservations, added)
@@ -205,7 +205,7 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 			if r.isCounted(delta.Column) {
 				decision = Unsupported
 			}
-			buffer = append(buffer, Reservation{column: delta.Column, guard: newUnboundedInterval(), isAssignment: true})
+			buffer = append(buffer, Reservation{column: delta.Column, invariant: newUnboundedInterval(), isAssignment: true})
 			continue
 		}
 		field := row.FindField(request.Base, delta.Column)
@@ -216,19 +216,19 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 		ownAmount := row.FindField(request.OwnDeltas, delta.Column).Integer
 		netAmount := ownAmount + delta.Amount
 		condition, bounds := shiftInterval(delta.Condition, -ownAmount), shiftInterval(delta.Bounds, -netAmount)
-		guard := intersectIntervals(condition, bounds)
+		invariant := intersectIntervals(condition, bounds)
 		switch {
 		case isEmpty(intersectIntervals(condition, possible)):
-			return NotMatched, append(buffer[:preconditionCount], Reservation{column: delta.Column, guard: getMismatchGuard(condition, possible)})
+			return NotMatched, append(buffer[:preconditionCount], Reservation{column: delta.Column, invariant: getMismatchInvariant(condition, possible)})
 		case isEmpty(intersectIntervals(bounds, possible)):
 			decision = Unsupported
 		case decision != Applied:
-		case !containsInterval(guard, possible):
+		case !containsInterval(invariant, possible):
 			decision = Undecided
-		case !r.keepsGuards(delta.Column, shiftInterval(possible, netAmount), request.Holder, holders):
+		case !r.keepsInvariants(delta.Column, shiftInterval(possible, netAmount), request.Holder, holders):
 			decision = Undecided
 		}
-		buffer = append(buffer, Reservation{column: delta.Column, change: kv.Interval{Min: min(netAmount, 0), Max: max(netAmount, 0)}, guard: guard})
+		buffer = append(buffer, Reservation{column: delta.Column, change: kv.Interval{Min: min(netAmount, 0), Max: max(netAmount, 0)}, invariant: invariant})
 	}
 	if decision != Applied {
 		return decision, nil
@@ -253,29 +253,29 @@ func (r *Row) getPossibleValues(column row.ColumnID, base int64, own *Holder) kv
 	return possible
 }
 
-// SatisfiesGuards reports whether the guards of guarded hold for the row base plus every outcome of the holders other than own.
-func (r *Row) SatisfiesGuards(guarded, own *Holder, base []byte) bool {
-	return !slices.ContainsFunc(guarded.reservations, func(reservation Reservation) bool {
+// SatisfiesInvariants reports whether the invariants of constrained hold for the row base plus every outcome of the holders other than own.
+func (r *Row) SatisfiesInvariants(constrained, own *Holder, base []byte) bool {
+	return !slices.ContainsFunc(constrained.reservations, func(reservation Reservation) bool {
 		if reservation.isAssignment {
 			return false
 		}
-		return r.isAssigned(reservation.column) || !containsInterval(reservation.guard, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
+		return r.isAssigned(reservation.column) || !containsInterval(reservation.invariant, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
 	})
 }
 
-// getMismatchGuard returns the values outside condition on the side of possible.
-func getMismatchGuard(condition, possible kv.Interval) kv.Interval {
-	guard := newUnboundedInterval()
+// getMismatchInvariant returns the values outside condition on the side of possible.
+func getMismatchInvariant(condition, possible kv.Interval) kv.Interval {
+	invariant := newUnboundedInterval()
 	if possible.Max < condition.Min {
-		guard.Max = condition.Min - 1
+		invariant.Max = condition.Min - 1
 	} else if possible.Min > condition.Max {
-		guard.Min = condition.Max + 1
+		invariant.Min = condition.Max + 1
 	}
-	return guard
+	return invariant
 }
 
-// keepsGuards reports whether the guard of every holder other than own holds for values.
-func (r *Row) keepsGuards(column row.ColumnID, values kv.Interval, own *Holder, holders iter.Seq[*Holder]) bool {
+// keepsInvariants reports whether the invariant of every holder other than own holds for values.
+func (r *Row) keepsInvariants(column row.ColumnID, values kv.Interval, own *Holder, holders iter.Seq[*Holder]) bool {
 	return r == nil || containsInterval(r.getTotal(column).limit, values) || containsInterval(r.recomputeLimit(column, own, holders), values)
 }
 

@@ -13,7 +13,7 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// IsRecovered reports whether the controller may have answered a lookup for node.
+// IsRecovered reports whether the controller may have responded to a lookup for node.
 func IsRecovered(view *cluster.View, node uint64) bool {
 	return view.IsFenced(node) && (view.GetNode(node) == nil || view.GetNode(node).State == cluster.NodeState_RECOVERED)
 }
@@ -65,21 +65,21 @@ func (h *Host) listLiveNodes(ctx context.Context) (liveNodes []uint64, err error
 // GetHighestPeer returns the highest argument of RecordPeer.
 func (h *Host) GetHighestPeer() uint64 { return h.highestPeer.Load() }
 
-// WatchConnection subjects conn, which leads to node, to CloseSilentConnections.
+// WatchConnection subjects conn, which leads to node, to CloseUnresponsiveConnections.
 func (h *Host) WatchConnection(node uint64, conn *rpc.Conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.watchedConns[node] = conn
 }
 
-// CloseSilentConnections must be called once per SweepInterval. A node that is paused or cut off is not always sealed in time, or at all (I12).
-func (h *Host) CloseSilentConnections() {
+// CloseUnresponsiveConnections must be called once per SweepInterval. A node that is paused or cut off is not always sealed in time, or at all (I12).
+func (h *Host) CloseUnresponsiveConnections() {
 	h.mu.Lock()
 	maps.DeleteFunc(h.watchedConns, func(_ uint64, conn *rpc.Conn) bool { return conn.Context().Err() != nil })
 	conns := slices.Collect(maps.Values(h.watchedConns))
 	h.mu.Unlock()
 	for _, conn := range conns {
-		conn.CloseIfSilent(int32(wire.UnavailableTimeout / wire.SweepInterval))
+		conn.CloseIfUnresponsive(int32(wire.UnavailableTimeout / wire.SweepInterval))
 	}
 }
 
@@ -95,7 +95,7 @@ func (h *Host) SendMessage(node uint64, method rpc.Method, message rpc.Message) 
 // ConnectTimeout keeps a dial to a paused node from adding to UnavailableTimeout. Callers try again.
 const ConnectTimeout = 40 * time.Millisecond
 
-// ConnectToNode fails unless the node is live and answers within ConnectTimeout.
+// ConnectToNode fails unless the node is live and responds within ConnectTimeout.
 func (h *Host) ConnectToNode(ctx context.Context, id uint64) (*rpc.Conn, error) {
 	peer, err := h.Cluster.GetView().FindLivePeer(id)
 	if err != nil {
@@ -135,10 +135,10 @@ func (h *Host) IsVoteExpected(node uint64) bool {
 	if err != nil || h.HasOutage(node) {
 		return false
 	}
-	isSupervised := h.Cluster.GetControllerSilence() < wire.UnavailableTimeout
+	isSupervised := h.Cluster.GetControllerResponseGap() < wire.UnavailableTimeout
 	conn := h.Pool.FindConn(peer)
 	if conn == nil {
 		return isSupervised
 	}
-	return !conn.IsSilent() && (isSupervised || conn.HasReceivedWithin(wire.UnavailableTimeout))
+	return !conn.IsUnresponsive() && (isSupervised || conn.HasReceivedWithin(wire.UnavailableTimeout))
 }

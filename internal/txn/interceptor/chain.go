@@ -64,12 +64,12 @@ type Chain struct {
 	// lockedIndexes holds the indexes in which the transaction may have an exclusive lock.
 	writtenIndexes, lockedIndexes kv.IndexSet
 
-	copies       copyReader
-	lockedRows   lockedRows
-	speculation  speculation
-	predictions  predictionUse
-	learnedLocks learnedLocks
-	counterUses  counterUses
+	copies        copyReader
+	lockedRows    lockedRows
+	speculation   speculation
+	predictions   predictionUse
+	adaptiveLocks adaptiveLocks
+	counterUses   counterUses
 }
 
 // cacheCount is the number of leading interceptors that only read caches.
@@ -143,7 +143,7 @@ func (c *Chain) RecordRead(op *wire.Request, span keys.Span) {
 // RecordWrite must precede every attempt to write on any node. A delta needs no Value.
 func (c *Chain) RecordWrite(write *nodestate.Write) {
 	c.writtenIndexes.Add(keys.GetIndex(write.Key))
-	c.learnedLocks.recordWrite(write)
+	c.adaptiveLocks.recordWrite(write)
 	if write.Kind != lsm.Delta {
 		c.counterUses.setWritten(write.Key, true)
 		c.lockedIndexes.Add(keys.GetIndex(write.Key))

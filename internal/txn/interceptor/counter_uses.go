@@ -68,7 +68,7 @@ func (c *Chain) PrepareAdd(key []byte, columns row.Mask) (needsLock bool) {
 		u.updates[u.count] = counterUpdate{score: score, keyHash: xxhash.Sum64(key), columns: columns, index: index}
 		u.count++
 	}
-	return score.Load() > 0 && c.shared.Switches.IsEnabled(tuning.LearnedCounterLocks)
+	return score.Load() > 0 && c.shared.Switches.IsEnabled(tuning.AdaptiveCounterLocks)
 }
 
 // RecordAppliedAdd must follow an Add with the result kv.Applied.

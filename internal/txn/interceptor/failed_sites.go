@@ -45,7 +45,7 @@ func (s *failedSiteTable) storeSite(entry failedSite) {
 
 // ScoreVisibleConflict must follow every result of a transaction whose client has seen its reads.
 func (s *Shared) ScoreVisibleConflict(result *wire.Result) {
-	if result.ConflictSite == 0 || !s.Switches.IsEnabled(tuning.LearnedReadLocks) {
+	if result.ConflictSite == 0 || !s.Switches.IsEnabled(tuning.AdaptiveReadLocks) {
 		return
 	}
 	table := &s.failedSites
@@ -71,7 +71,7 @@ func (c *Chain) ChooseInteractiveLock(site kv.ReadSite, locksAllSites bool) wire
 // IsUnscoredSite reports whether the reads of site may leave their lock to the owner.
 func (c *Chain) IsUnscoredSite(site kv.ReadSite) bool {
 	_, isPresent := c.shared.failedSites.findSite(site)
-	return site != 0 && !isPresent && c.shared.Switches.IsEnabled(tuning.LearnedReadLocks)
+	return site != 0 && !isPresent && c.shared.Switches.IsEnabled(tuning.AdaptiveReadLocks)
 }
 
 // RecordOwnerLock must follow a result with wire.Result.LockedSite.

@@ -18,13 +18,13 @@ const maxLockedRows = 128
 // SELECT ... FOR UPDATE needs no call. They are valid until the transaction writes their index.
 type lockedRows struct {
 	entries []lockedRow
-	// reusedKeys holds the keys for which entries has answered a read, of which their owners do not know.
+	// reusedKeys holds the keys for which entries has served a read, of which their owners do not know.
 	reusedKeys map[string]bool
 }
 
 type lockedRow struct {
 	kv.Entry
-	guardsKeys bool
+	locksKeys bool
 }
 
 // canUseLockedRows is limited to speculation, because a lost lock is noticed only at the next Confirm or Commit.
@@ -41,7 +41,7 @@ func (r *lockedRows) recordReply(c *Chain, _ uint64, op *wire.Request, result *w
 	}
 	for index, value := range result.Values {
 		if value != nil { // otherwise it may have been skipped
-			r.entries = append(r.entries, lockedRow{kv.Entry{Key: bytes.Clone(op.Keys[index]), Value: value}, op.GuardsKeys})
+			r.entries = append(r.entries, lockedRow{kv.Entry{Key: bytes.Clone(op.Keys[index]), Value: value}, op.LocksKeys})
 		}
 	}
 }
@@ -53,7 +53,7 @@ func (r *lockedRows) interceptOperation(_ context.Context, c *Chain, _ uint64, o
 	}
 	values := result.Values
 	for _, key := range op.Keys {
-		index := slices.IndexFunc(entries, func(entry lockedRow) bool { return bytes.Equal(entry.Key, key) && (entry.guardsKeys || !op.GuardsKeys) })
+		index := slices.IndexFunc(entries, func(entry lockedRow) bool { return bytes.Equal(entry.Key, key) && (entry.locksKeys || !op.LocksKeys) })
 		if index < 0 {
 			return false, nil
 		}

@@ -34,19 +34,19 @@ type Request struct {
 	Origin    Origin
 	// Preempts makes the request conflict only with requested locks. See Entry.preemptLocks.
 	Preempts bool
-	// GuardsKeys makes a request in mode Shared conflict only with writes of its columns, and with exclusive locks that have it too.
+	// LocksKeys makes a request in mode Shared conflict only with writes of its columns, and with exclusive locks that have it too.
 	// An open delta meets such a lock when it commits.
-	GuardsKeys bool
+	LocksKeys bool
 	// Position, unless it is 0, is an earlier savepoint than Owner.Position to which the lock belongs.
 	Position uint32
 }
 
 // IsForExistence reports whether r keeps only the row, or the row under its keys, in existence.
 func (r Request) IsForExistence() bool {
-	return r.Mode == Shared && (r.Columns == row.Existence || r.GuardsKeys)
+	return r.Mode == Shared && (r.Columns == row.Existence || r.LocksKeys)
 }
 
-func (r Request) excludesKeys() bool { return r.Mode == Exclusive && r.GuardsKeys }
+func (r Request) excludesKeys() bool { return r.Mode == Exclusive && r.LocksKeys }
 
 // Entry exists for each key that is locked or waited for. The methods that only read accept a nil receiver.
 type Entry struct {
@@ -130,7 +130,7 @@ func (l *Lock) conflictsWith(request Request) bool {
 	case Escrow:
 		return isExclusive || readColumns&request.Columns != 0
 	default:
-		return isExclusive || readColumns != 0 || hasReservations || l.sharesKeys && request.GuardsKeys
+		return isExclusive || readColumns != 0 || hasReservations || l.sharesKeys && request.LocksKeys
 	}
 }
 
@@ -141,7 +141,7 @@ func (e *Entry) VisitConflicts(owner *Owner, request Request, visit func(*Owner)
 		return
 	}
 	if e.exclusive != nil && e.exclusive.owner == owner {
-		if request.Mode == Exclusive && request.GuardsKeys && !e.exclusive.excludesKeys {
+		if request.Mode == Exclusive && request.LocksKeys && !e.exclusive.excludesKeys {
 			e.visitKeySharers(owner, visit)
 		}
 		return
@@ -179,8 +179,8 @@ func (e *Entry) visitKeySharers(owner *Owner, visit func(*Owner) bool) {
 
 func (e *Entry) visitExistenceConflicts(request Request, visit func(*Owner) bool) {
 	latest := cmp.Or(e.exclusive, e.barrier)
-	isGuarded := latest != nil && latest.excludesKeys && request.GuardsKeys
-	if (isGuarded || e.exclusive.GetWrittenColumns()&request.Columns != 0) && !visit(latest.owner) {
+	hasKeyConflict := latest != nil && latest.excludesKeys && request.LocksKeys
+	if (hasKeyConflict || e.exclusive.GetWrittenColumns()&request.Columns != 0) && !visit(latest.owner) {
 		return
 	}
 	e.VisitPreparedWriters(request.Columns, visit)

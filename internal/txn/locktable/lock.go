@@ -44,8 +44,8 @@ type Lock struct {
 	sharedColumns, explicitColumns row.Mask
 	// blockingColumns is the part of sharedColumns that conflicts with an exclusive lock as such, and requestedColumns the requested part of that.
 	blockingColumns, requestedColumns row.Mask
-	// guardedColumns is the part of sharedColumns that replaces preempted modes whose reads are not validated.
-	guardedColumns row.Mask
+	// retainedColumns is the part of sharedColumns that replaces preempted modes whose reads are not validated.
+	retainedColumns row.Mask
 	// exclusiveColumns holds the columns that the requests in mode Exclusive have read.
 	exclusiveColumns row.Mask
 	isExclusive      bool
@@ -55,7 +55,7 @@ type Lock struct {
 	keyColumns       row.Mask
 	blocksUpdates    bool
 	blockingPosition uint32
-	// sharesKeys and excludesKeys are set by a request with GuardsKeys in mode Shared and Exclusive.
+	// sharesKeys and excludesKeys are set by a request with LocksKeys in mode Shared and Exclusive.
 	sharesKeys, excludesKeys bool
 	// keyExclusionPosition is Owner.Position at the request that set excludesKeys.
 	keyExclusionPosition uint32
@@ -94,7 +94,7 @@ func (l *Lock) GetSharedColumns() row.Mask { return l.sharedColumns }
 // IsExclusive reports whether l, which may be nil, was granted in mode Exclusive.
 func (l *Lock) IsExclusive() bool { return l != nil && l.isExclusive }
 
-// ExcludesKeys reports whether l was granted to an exclusive request with GuardsKeys.
+// ExcludesKeys reports whether l was granted to an exclusive request with LocksKeys.
 func (l *Lock) ExcludesKeys() bool { return l.excludesKeys }
 
 // HasReservations reports whether l, which may be nil, holds part of a counter in escrow.
@@ -142,7 +142,7 @@ func (l *Lock) PushWrite(write Write) {
 	l.writes = append(l.writes, write)
 	l.entry.writtenColumns |= write.Columns
 	if write.IsComplete() {
-		l.markViolatedGuards(func(other *Lock) bool { return other.undone.guards.GetColumns()&write.Columns != 0 })
+		l.markViolatedInvariants(func(other *Lock) bool { return other.undone.invariants.GetColumns()&write.Columns != 0 })
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 func (l *Lock) addSharedMode(request Request) {
 	l.sharedColumns |= request.Columns
 	l.entry.sharedColumns |= request.Columns
-	l.sharesKeys = l.sharesKeys || request.GuardsKeys
+	l.sharesKeys = l.sharesKeys || request.LocksKeys
 	if !request.IsForExistence() {
 		l.blockingColumns |= request.Columns &^ row.Existence
 		if request.Origin.IsRequested() {
@@ -42,7 +42,7 @@ func (l *Lock) addExclusiveMode(request Request) {
 	if request.Origin == Explicit {
 		l.exclusiveColumns = row.AllColumns
 	}
-	if request.GuardsKeys && !l.excludesKeys {
+	if request.LocksKeys && !l.excludesKeys {
 		l.excludesKeys, l.keyExclusionPosition = true, l.recordUpgrade(request)
 	}
 	l.exclusiveOrigin = max(l.exclusiveOrigin, request.Origin)
@@ -82,7 +82,7 @@ func (l *Lock) recordUpgrade(request Request) uint32 {
 }
 
 func (l *Lock) hasImplicitMode() bool {
-	return l.origin.IsImplicit() || l.isExclusive && l.exclusiveOrigin.IsImplicit() || l.sharedColumns != l.explicitColumns|l.guardedColumns
+	return l.origin.IsImplicit() || l.isExclusive && l.exclusiveOrigin.IsImplicit() || l.sharedColumns != l.explicitColumns|l.retainedColumns
 }
 
 // narrowLocks calls narrow for each lock of open owner on a single key that has changed from position on, and releases those that it
@@ -106,7 +106,7 @@ func (t *Table) ReleaseImplicitLocks(owner *Owner) {
 		if lock.isExclusive && lock.exclusiveOrigin.IsImplicit() {
 			lock.dropExclusiveMode()
 		}
-		lock.sharedColumns = lock.explicitColumns | lock.guardedColumns
+		lock.sharedColumns = lock.explicitColumns | lock.retainedColumns
 		lock.blockingColumns &= lock.explicitColumns
 		return true
 	})
@@ -169,7 +169,7 @@ func (l *Lock) undoModesSince(position uint32, chooseAction func(key []byte, col
 			l.keyColumns, l.sharesKeys = 0, false
 		}
 		if action == Release {
-			l.sharedColumns = l.sharedColumns&^l.explicitColumns | l.keyColumns | l.guardedColumns
+			l.sharedColumns = l.sharedColumns&^l.explicitColumns | l.keyColumns | l.retainedColumns
 			l.blockingColumns &^= l.explicitColumns
 		}
 		l.explicitColumns, l.requestedColumns, l.blocksUpdates = l.keyColumns, 0, false

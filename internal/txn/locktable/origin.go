@@ -14,8 +14,8 @@ type Origin uint8
 const (
 	// Implicit locks only avoid conflicts. Their reads are validated too, so they may be released at any time.
 	Implicit Origin = iota
-	// Learned locks are implicit exclusive locks, of which a request with Preempts leaves nothing.
-	Learned
+	// Adaptive locks are implicit exclusive locks, of which a request with Preempts leaves nothing.
+	Adaptive
 	// Unvalidated locks are the only protection of a read that requested no lock.
 	Unvalidated
 	// AbsentKey locks are Unvalidated ones on keys without a row.
@@ -26,8 +26,8 @@ const (
 	Explicit
 )
 
-// IsImplicit reports whether o is Implicit or Learned.
-func (o Origin) IsImplicit() bool { return o <= Learned }
+// IsImplicit reports whether o is Implicit or Adaptive.
+func (o Origin) IsImplicit() bool { return o <= Adaptive }
 
 // IsRequested reports whether the statement asked for the lock. Any other lock may delay a request, but must not fail it (I16).
 func (o Origin) IsRequested() bool { return o >= Claimed }
@@ -84,7 +84,7 @@ func (e *Entry) preemptLocks(owner *Owner, request Request) {
 	}
 	for _, other := range e.locks {
 		if other.owner != owner && other.HasReservations() && len(other.writes) == 0 {
-			other.guardColumns(other.reservations.GetColumns())
+			other.retainColumns(other.reservations.GetColumns())
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (e *Entry) preemptLocks(owner *Owner, request Request) {
 func (l *Lock) downgradeExclusiveMode() {
 	switch l.exclusiveOrigin {
 	case Unvalidated, AbsentKey:
-		l.guardColumns(l.exclusiveColumns)
+		l.retainColumns(l.exclusiveColumns)
 	case Implicit:
 		l.sharedColumns |= l.exclusiveColumns
 		l.entry.sharedColumns |= l.exclusiveColumns
@@ -102,8 +102,8 @@ func (l *Lock) downgradeExclusiveMode() {
 	l.dropExclusiveMode()
 }
 
-func (l *Lock) guardColumns(columns row.Mask) {
-	l.guardedColumns |= columns
+func (l *Lock) retainColumns(columns row.Mask) {
+	l.retainedColumns |= columns
 	l.sharedColumns |= columns
 	l.entry.sharedColumns |= columns
 }

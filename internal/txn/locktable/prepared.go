@@ -54,7 +54,7 @@ func (l *Lock) supersedePredecessors() {
 		other := entry.locks[index]
 		isSuperseded := other.isExclusive && len(other.writes) == 0 && !other.HasReservations()
 		if isComplete {
-			isSuperseded = other.isExclusive || other.HasReservations() && other.guardedColumns == 0 || len(other.writes) > 0 || other.sharedColumns&l.GetWrittenColumns() != 0
+			isSuperseded = other.isExclusive || other.HasReservations() && other.retainedColumns == 0 || len(other.writes) > 0 || other.sharedColumns&l.GetWrittenColumns() != 0
 		}
 		if isSuperseded && other != l && other.owner.state == Prepared {
 			other.detach()

@@ -9,7 +9,7 @@ import (
 
 // The queue rule: a request yields to the conflicting waiters that precede it. Of two requests for a key, one precedes if only the
 // other waits for a lock of its owner. Otherwise the older precedes, so the oldest transaction finishes (I14), and a retry keeps
-// its position. Some requests may overtake a waiter, but only until that has used Table.SetOvertakingRefused.
+// its position. Some requests may bypass a waiter, but only until that has used Table.SetBypassRefused.
 
 // IsOlderThan is the order of every queue: those of keys, those of ranges, and that of prepares against pending writes.
 func (o *Owner) IsOlderThan(other *Owner) bool { return o.Priority < other.Priority }
@@ -34,10 +34,10 @@ func (e *Entry) isOlderRequest(owner, other *Owner) bool {
 	return owner.IsOlderThan(other) && e.isUserKey()
 }
 
-// isBehindWaiter reports whether request must yield to a waiter. It may overtake one of its own kind, because what admits it also
-// wakes that one. As in PostgreSQL, a lock on a row's existence or keys may overtake any.
+// isBehindWaiter reports whether request must yield to a waiter. It may bypass one of its own kind, because what admits it also
+// wakes that one. As in PostgreSQL, a lock on a row's existence or keys may bypass any.
 func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
-	if len(e.waiters) == 0 || request.IsForExistence() && !request.GuardsKeys || request.Preempts && e.isUserKey() {
+	if len(e.waiters) == 0 || request.IsForExistence() && !request.LocksKeys || request.Preempts && e.isUserKey() {
 		return false
 	}
 	own := owner.FindLock(e)
@@ -50,13 +50,13 @@ func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 		case waiter == owner, owner.waitingAt != e && e.precedesWaiter(owner, own, request, waiter, e.findLockOf(waiter)):
 			return false
 		case request.IsForExistence():
-			if ahead.excludesKeys() && waiter.refusesOvertaking {
+			if ahead.excludesKeys() && waiter.refusesBypass {
 				return true
 			}
 		case request.Mode == Exclusive:
 			return ahead.Mode != Exclusive || ahead.RankLimit == 0 && request.RankLimit != 0 ||
-				waiter.refusesOvertaking && !e.hasBlockingLock(waiter, ahead)
-		case ahead.Mode == Exclusive, (ahead.Mode != request.Mode || waiter.refusesOvertaking) && ahead.Columns&request.Columns != 0:
+				waiter.refusesBypass && !e.hasBlockingLock(waiter, ahead)
+		case ahead.Mode == Exclusive, (ahead.Mode != request.Mode || waiter.refusesBypass) && ahead.Columns&request.Columns != 0:
 			return true
 		}
 	}
@@ -69,11 +69,11 @@ func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
 		return nil
 	}
 	t.latchShards(owner.waitingAt.shardSet)
-	guardsKeys := slices.ContainsFunc(owner.waitingAt.locks, func(lock *Lock) bool { return lock.sharesKeys }) && owner.waitsForSharedKeys()
+	locksKeys := slices.ContainsFunc(owner.waitingAt.locks, func(lock *Lock) bool { return lock.sharesKeys }) && owner.waitsForSharedKeys()
 	usedColumns, changedColumns := owner.getAwaitedColumns()
 	for _, other := range owner.waitingAt.locks {
 		isAwaited := other.isExclusive || other.sharedColumns&changedColumns != 0 || other.reservations.GetColumns()&usedColumns != 0
-		if other.owner != owner && isAwaited && other.conflictsWith(Request{Mode: Exclusive, GuardsKeys: guardsKeys}) {
+		if other.owner != owner && isAwaited && other.conflictsWith(Request{Mode: Exclusive, LocksKeys: locksKeys}) {
 			blockers = append(blockers, other.owner)
 		}
 	}
@@ -98,7 +98,7 @@ func (o *Owner) getAwaitedColumns() (used, changed row.Mask) {
 	return used, changed
 }
 
-// waitsForSharedKeys reports whether queued o, or a waiter ahead of it, has an exclusive request with GuardsKeys.
+// waitsForSharedKeys reports whether queued o, or a waiter ahead of it, has an exclusive request with LocksKeys.
 func (o *Owner) waitsForSharedKeys() bool {
 	for _, waiter := range o.waitingAt.waiters {
 		if excludesKeys := waiter.request.excludesKeys(); excludesKeys || waiter == o {
@@ -108,7 +108,7 @@ func (o *Owner) waitsForSharedKeys() bool {
 	return false
 }
 
-// FindOlderKeyExcluder returns an open waiter of e that is older than owner and has an exclusive request with GuardsKeys, or nil.
+// FindOlderKeyExcluder returns an open waiter of e that is older than owner and has an exclusive request with LocksKeys, or nil.
 // e must not be nil.
 func (e *Entry) FindOlderKeyExcluder(owner *Owner) *Owner {
 	for _, waiter := range e.waiters {
@@ -141,7 +141,7 @@ func (t *Table) Enqueue(owner *Owner, entry *Entry, request Request) {
 	t.latchShards(previous.GetShardSet() | entry.GetShardSet())
 	owner.waitingAt = entry
 	owner.request = request
-	owner.refusesOvertaking = false
+	owner.refusesBypass = false
 	if previous != nil {
 		if index := slices.Index(previous.waiters, owner); index == 0 {
 			previous.waiters[0] = nil
@@ -184,13 +184,13 @@ func (e *Entry) findLockOf(owner *Owner) *Lock {
 	return nil
 }
 
-// SetOvertakingRefused says whether the requests that may overtake owner, which is in the queue of an entry, must wait behind it.
-func (t *Table) SetOvertakingRefused(owner *Owner, isRefused bool) {
-	if owner.refusesOvertaking == isRefused {
+// SetBypassRefused says whether the requests that may bypass owner, which is in the queue of an entry, must wait behind it.
+func (t *Table) SetBypassRefused(owner *Owner, isRefused bool) {
+	if owner.refusesBypass == isRefused {
 		return
 	}
 	t.latchShards(owner.waitingAt.shardSet)
-	owner.refusesOvertaking = isRefused
+	owner.refusesBypass = isRefused
 	if !isRefused {
 		owner.waitingAt.wakeOrDelete()
 	}

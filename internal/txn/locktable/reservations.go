@@ -7,7 +7,7 @@ import (
 	"spate/internal/txn/escrow"
 )
 
-// A reservation that a rollback has undone blocks nobody. But its owner has seen the result of its condition, so the guard stays,
+// A reservation that a rollback has undone blocks nobody. But its owner has seen the result of its condition, so the invariant stays,
 // and a change of another owner that could alter that result marks it as violated.
 
 // maxSavedReservations bounds Lock.savedReservations. Without an element, a rollback keeps more than it must.
@@ -21,7 +21,7 @@ type savedReservations struct {
 
 // undoneReservations belongs to one lock.
 type undoneReservations struct {
-	guards     escrow.Holder
+	invariants escrow.Holder
 	isViolated bool
 }
 
@@ -35,8 +35,8 @@ func (l *Lock) Reserve(stored []byte, reservations []escrow.Reservation) {
 		l.savedReservations = slices.Insert(kept, len(kept), savedReservations{position, l.reservations.Clone()})
 	}
 	entry.counters.Reserve(&l.reservations, reservations)
-	l.markViolatedGuards(func(other *Lock) bool {
-		return !entry.counters.SatisfiesGuards(&other.undone.guards, &other.reservations, entry.ApplyBase(stored))
+	l.markViolatedInvariants(func(other *Lock) bool {
+		return !entry.counters.SatisfiesInvariants(&other.undone.invariants, &other.reservations, entry.ApplyBase(stored))
 	})
 }
 
@@ -45,8 +45,8 @@ func (e *Entry) GetLinkedColumns(columns row.Mask) row.Mask {
 	return e.counters.GetLinkedColumns(columns)
 }
 
-// markViolatedGuards calls isViolated for the other locks on the key of l that have undone reservations.
-func (l *Lock) markViolatedGuards(isViolated func(other *Lock) bool) {
+// markViolatedInvariants calls isViolated for the other locks on the key of l that have undone reservations.
+func (l *Lock) markViolatedInvariants(isViolated func(other *Lock) bool) {
 	if l.entry.undoneCount == 0 {
 		return
 	}
@@ -58,7 +58,7 @@ func (l *Lock) markViolatedGuards(isViolated func(other *Lock) bool) {
 }
 
 // UndoReservations withdraws the reservations that open owner has made from position on, whose writes must be undone, and reports
-// whether there were any. The owner must then validate Lock.GetUndoneGuards, and lock those columns when it prepares.
+// whether there were any. The owner must then validate Lock.GetUndoneInvariants, and lock those columns when it prepares.
 func (t *Table) UndoReservations(owner *Owner, position uint32) (hasUndone bool) {
 	t.narrowLocks(owner, position, func(lock *Lock) bool {
 		var kept escrow.Holder
@@ -75,7 +75,7 @@ func (t *Table) UndoReservations(owner *Owner, position uint32) (hasUndone bool)
 			lock.undone = &undoneReservations{}
 			lock.entry.undoneCount++
 		}
-		lock.undone.guards.Merge(&lock.reservations)
+		lock.undone.invariants.Merge(&lock.reservations)
 		lock.entry.counters.Exclude(&lock.reservations)
 		lock.reservations = kept
 		lock.entry.counters.Include(&lock.reservations)
@@ -85,10 +85,10 @@ func (t *Table) UndoReservations(owner *Owner, position uint32) (hasUndone bool)
 	return hasUndone
 }
 
-// GetUndoneGuards returns the columns of the undone reservations of l, and whether the result of one may have changed.
-func (l *Lock) GetUndoneGuards() (columns row.Mask, isViolated bool) {
+// GetUndoneInvariants returns the columns of the undone reservations of l, and whether the result of one may have changed.
+func (l *Lock) GetUndoneInvariants() (columns row.Mask, isViolated bool) {
 	if l.undone == nil {
 		return 0, false
 	}
-	return l.undone.guards.GetColumns(), l.undone.isViolated
+	return l.undone.invariants.GetColumns(), l.undone.isViolated
 }

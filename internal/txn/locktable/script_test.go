@@ -72,7 +72,7 @@ func (s *script) parseRequest(mode Mode, options []string) Request {
 		case option == "existence":
 			request.Columns = row.Existence
 		case option == "keys":
-			request.GuardsKeys = true
+			request.LocksKeys = true
 		}
 	}
 	return request
@@ -167,8 +167,8 @@ func (s *script) runCommand(owner *Owner, command string, arguments []string) st
 		return result
 	case "add":
 		return s.addDelta(owner, key, s.parseInteger(arguments[1]), s.parseRequest(Escrow, arguments))
-	case "refuse-overtaking":
-		s.table.SetOvertakingRefused(owner, true)
+	case "refuse-bypass":
+		s.table.SetBypassRefused(owner, true)
 		return "ok"
 	case "latest":
 		return strconv.FormatInt(row.FindField(s.shard.Find(key).ApplyPrepared(s.getStored(key), row.AllColumns), valueColumn).Integer, 10)

@@ -69,9 +69,9 @@ type Owner struct {
 	locks           []*Lock
 	rangeLocks      []*rangeLock
 	// waitingAt is the entry in whose queue request is, or nil.
-	waitingAt         *Entry
-	request           Request
-	refusesOvertaking bool
+	waitingAt     *Entry
+	request       Request
+	refusesBypass bool
 	// rangeRequests holds the owner's elements of the queues of range requests.
 	rangeRequests []*queuedRange
 }

@@ -31,7 +31,7 @@ func (r *request) needsAdmission() bool {
 		r.IsFirst && (len(r.Preceding) > 0 || len(r.Keys) > 0 || len(r.Writes) > 0)
 }
 
-// submit must be called without the central mutex. The participant exists already, so an outcome or a vote query may overtake the task.
+// submit must be called without the central mutex. The participant exists already, so an outcome or a vote query may arrive before the task.
 func (r *remoteTask) submit() {
 	op, conn := r.op, r.call.Conn
 	ticket := admission.Ticket{Key: admission.ContinuingKey, Arrival: time.Now()}

@@ -139,7 +139,7 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 	counter.start = now
 	counter.requestedAt = now
 	counter.count = copyThreshold / 2
-	// It is registered first, because its revocation can overtake the grant.
+	// It is registered first, because its revocation can arrive before the grant.
 	id, pending := e.Clock.Now(), &rowCopy{owner: owner, key: bytes.Clone(key), columns: counter.columns}
 	if held := e.copies.byKey[string(key)]; held != nil {
 		pending.columns |= held.columns

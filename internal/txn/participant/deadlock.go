@@ -78,7 +78,7 @@ func (p *participant) startProbe() {
 }
 
 func (p *participant) resolveDeadlock() {
-	if p.isOpen() && !p.overtakeReaders() {
+	if p.isOpen() && !p.bypassReaders() {
 		p.engine.Statistics.Deadlocks.Add(1)
 		p.end(wire.ErrDeadlock)
 	}

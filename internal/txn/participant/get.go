@@ -139,8 +139,8 @@ func (p *participant) getKey(op *request, key []byte, result *wire.Result) ([]by
 	}
 	var value []byte
 	switch {
-	case own.IsComplete() && own.Kind == lsm.Put && lockRequest.Mode == locktable.Exclusive && op.GuardsKeys:
-		return p.guardKeysOfOwnRow(op, &target, lockRequest, own.Value, result)
+	case own.IsComplete() && own.Kind == lsm.Put && lockRequest.Mode == locktable.Exclusive && op.LocksKeys:
+		return p.lockKeysOfOwnRow(op, &target, lockRequest, own.Value, result)
 	case own.IsComplete():
 	case isLocking && op.UnlockedColumns != 0:
 		value, next = p.readPartlyLocked(op, &target, lockRequest, result)

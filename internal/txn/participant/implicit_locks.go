@@ -11,12 +11,12 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// A Snapshot read takes a lock for one of two reasons. A learned lock (sites.go) only saves retries, so it must not
+// A Snapshot read takes a lock for one of two reasons. An adaptive lock (sites.go) only saves retries, so it must not
 // cause a long wait. A retry lock (kv.Options.LockReads) prevents starvation, so it lasts while its transaction is active.
 // Neither changes a result (wait_policy.go).
 
 // After idleTimeout without an operation, an interactive transaction loses its retry locks, and those of others stop waiting for
-// any transaction. Learned locks stop waiting idleTimeout after its first lock, and end idleTimeout after its first learned one.
+// any transaction. Adaptive locks stop waiting idleTimeout after its first lock, and end idleTimeout after its first adaptive one.
 const idleTimeout = time.Second
 
 // chooseLockOrigin returns the origin of the lock, if any, that the read op takes. A read with an implicit one must be tracked.
@@ -26,9 +26,9 @@ func (p *participant) chooseLockOrigin(op *request) locktable.Origin {
 		return locktable.Explicit
 	case op.ImplicitLock == wire.Operation_NO_LOCK:
 	case !op.LocksReads:
-		p.hasLearnedLocks = true
+		p.hasAdaptiveLocks = true
 		if op.ImplicitLock == wire.Operation_UPDATE_LOCK {
-			return locktable.Learned
+			return locktable.Adaptive
 		}
 	case p.summarizesReads(): // a summary also conflicts with keys that are not locked
 		return locktable.Unvalidated
@@ -41,7 +41,7 @@ func (p *participant) isIdle() bool { return p.isOpen() && p.idleDuration >= idl
 func (p *participant) hasLastingLocks() bool { return p.isOpen() && p.lockedDuration >= idleTimeout }
 
 // mustReadWithoutLock reports whether op must stop waiting for its implicit lock. A holder may have spent its time in the same queue,
-// so a shared learned lock, which prevents a failure instead of a retry, waits idleTimeout in any case.
+// so a shared adaptive lock, which prevents a failure instead of a retry, waits idleTimeout in any case.
 func (p *participant) mustReadWithoutLock(op *request, wait *waitState) bool {
 	avoidsLastingLocks := !op.LocksReads && (op.ImplicitLock == wire.Operation_UPDATE_LOCK || time.Since(wait.startedAt) >= idleTimeout)
 	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
@@ -99,13 +99,13 @@ func (e *Engine) handleIdleReport(_ rpc.Request, report *wire.IdleReport) {
 }
 
 func (p *participant) countLockedTime() {
-	if p.hasLocks() || p.blocker.isRangeWait && !p.hasLearnedLocks { // later requests for the range wait for p itself
+	if p.hasLocks() || p.blocker.isRangeWait && !p.hasAdaptiveLocks { // later requests for the range wait for p itself
 		p.lockedDuration += wire.SweepInterval
 	} else {
 		p.lockedDuration = 0
 	}
-	if p.hasLearnedLocks && p.isOpen() && p.lockedDuration > 0 {
-		if p.learnedDuration += wire.SweepInterval; p.learnedDuration >= idleTimeout {
+	if p.hasAdaptiveLocks && p.isOpen() && p.lockedDuration > 0 {
+		if p.adaptiveLockDuration += wire.SweepInterval; p.adaptiveLockDuration >= idleTimeout {
 			p.releaseImplicitLocks()
 		}
 	}
@@ -114,7 +114,7 @@ func (p *participant) countLockedTime() {
 // releaseImplicitLocks leaves the reads under them to validation.
 func (p *participant) releaseImplicitLocks() {
 	p.excludeLatchOnlySteps()
-	p.hasLearnedLocks = false
+	p.hasAdaptiveLocks = false
 	p.engine.locks.ReleaseImplicitLocks(&p.owner)
 	p.wakeWaiters()
 }

@@ -58,10 +58,10 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	if isBlocked {
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	} else if isRejected || isAbsent {
-		if lockRequest.IsForExistence() { // without GuardsKeys, its columns would conflict with an exclusive lock
+		if lockRequest.IsForExistence() { // without LocksKeys, its columns would conflict with an exclusive lock
 			lockRequest.Columns = row.Existence
 		}
-		lockRequest.Origin, lockRequest.GuardsKeys = min(lockRequest.Origin, p.chooseUnrequestedOrigin(isAbsent)), false
+		lockRequest.Origin, lockRequest.LocksKeys = min(lockRequest.Origin, p.chooseUnrequestedOrigin(isAbsent)), false
 	}
 	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
 		p.history.addLockedRow(stored)
@@ -113,8 +113,8 @@ func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRe
 	return p.applyReadWaitPolicy(op, next, result)
 }
 
-// guardKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
-func (p *participant) guardKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *wire.Result) ([]byte, blocker) {
+// lockKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
+func (p *participant) lockKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *wire.Result) ([]byte, blocker) {
 	key, entry := target.Span.Start, target.entry
 	isSpilled := !p.owner.FindLock(entry).IsExclusive()
 	switch {

@@ -34,7 +34,7 @@ func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != 
 func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest locktable.Request, isLocking bool) {
 	mode := kv.ReadMode(op.Mode)
 	lockRequest = locktable.Request{
-		Mode: locktable.Shared, Columns: columns &^ op.UnlockedColumns, Origin: p.chooseLockOrigin(op), GuardsKeys: op.GuardsKeys,
+		Mode: locktable.Shared, Columns: columns &^ op.UnlockedColumns, Origin: p.chooseLockOrigin(op), LocksKeys: op.LocksKeys,
 		Preempts: op.preempts || op.isNonblocking(),
 	}
 	if kv.WaitPolicy(op.Wait) == kv.Block {
@@ -89,7 +89,7 @@ func (p *participant) findBlockingReader(entry *locktable.Entry, key []byte, wri
 	e.locks.VisitReaders(&p.owner, entry, key, write, needsPriority, func(other *locktable.Owner) bool {
 		if other.CanPrecede(hlc.Max) {
 			hasPreparedReader = true
-		} else if !p.mayOvertake(getParticipant(other)) {
+		} else if !p.mayBypass(getParticipant(other)) {
 			reader = getParticipant(other)
 		}
 		return reader == nil
@@ -108,7 +108,7 @@ func (p *participant) listBlockingReaders() (readers []*participant) {
 	e, blocked, isListed := p.engine, p.blockedWrite, map[*participant]bool{}
 	e.locks.VisitReaders(&p.owner, e.findEntry(blocked.key), blocked.key, &blocked.write, true, func(owner *locktable.Owner) bool {
 		reader := getParticipant(owner)
-		if (reader.isOpen() || reader == p.blocker.other) && !isListed[reader] && !p.mayOvertake(reader) {
+		if (reader.isOpen() || reader == p.blocker.other) && !isListed[reader] && !p.mayBypass(reader) {
 			isListed[reader] = true
 			readers = append(readers, reader)
 		}

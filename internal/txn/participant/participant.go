@@ -98,7 +98,7 @@ type participant struct {
 	// proposal is nonzero once the participant is prepared.
 	proposal   hlc.Timestamp
 	preparedAt time.Time
-	// allowsEarlyReply is set at the prepare if the client may learn of the commit before this participant does.
+	// allowsEarlyReply is set at the prepare if the client may observe the commit before this participant does.
 	allowsEarlyReply bool
 	isResolving      bool
 	commit           hlc.Timestamp
@@ -138,11 +138,11 @@ type participant struct {
 	// lastAcquiredAt is the highest AcquiredAt of the partitions that the running operation has used.
 	lastAcquiredAt hlc.Timestamp
 	// idleDuration is the time since the transaction's last operation, as the sweeper counts it, and lockedDuration that since
-	// the participant's first lock. learnedDuration is the part of that with hasLearnedLocks.
-	idleDuration, lockedDuration, learnedDuration time.Duration
+	// the participant's first lock. adaptiveLockDuration is the part of that with hasAdaptiveLocks.
+	idleDuration, lockedDuration, adaptiveLockDuration time.Duration
 	// hasOperatedElsewhere is set by the coordinator for an operation on any node, and cleared by the sweeper.
 	hasOperatedElsewhere atomic.Bool
-	hasLearnedLocks      bool
+	hasAdaptiveLocks     bool
 	idleSince            time.Time
 	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
 	rankLimit                                                                hlc.Timestamp
@@ -156,9 +156,9 @@ type participant struct {
 	blocker   blocker
 	// blockedWrite is the argument of the last enqueueWrite.
 	blockedWrite *keyWrite
-	// yieldsLocks is Operation.YieldsLocks. overtakenReaders holds the transactions that overtakeReaders has chosen.
-	yieldsLocks      bool
-	overtakenReaders []vote.TransactionID
+	// yieldsLocks is Operation.YieldsLocks. bypassedReaders holds the transactions that bypassReaders has chosen.
+	yieldsLocks     bool
+	bypassedReaders []vote.TransactionID
 	// cancelFetch is set while the operation waits for blocks.
 	cancelFetch func()
 	// isCancelled is set once the coordinator has cancelled the running operation.

@@ -141,7 +141,7 @@ func (p *participant) findReaders(op *request) (preparedReaders []*participant, 
 		switch reader := getParticipant(owner); {
 		case owner.CanPrecede(rankLimit):
 			preparedReaders = append(preparedReaders, reader)
-		case p.mayOvertake(reader):
+		case p.mayBypass(reader):
 		case !canQueue && reader.isOpen() && p.owner.IsOlderThan(owner) && reader.hasImplicitLocks():
 			youngerReaders = append(youngerReaders, reader)
 		case p.local == nil && op.LocksReads && p.canAbortReader(reader):
@@ -215,7 +215,7 @@ func (p *participant) markPrepared(proposal hlc.Timestamp) {
 		}
 	}
 	for _, lock := range p.owner.ListLocks() {
-		if columns, _ := lock.GetUndoneGuards(); columns != 0 {
+		if columns, _ := lock.GetUndoneInvariants(); columns != 0 {
 			p.enterShard(p.findPartition(keys.GetRoute(lock.GetKey())))
 			p.shard.locks.Grant(&p.owner, lock.GetEntry(), lock.GetKey(), locktable.Request{Mode: locktable.Shared, Columns: columns})
 		}

@@ -56,7 +56,7 @@ func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry
 		return blocker{}
 	}
 	var excluder *locktable.Owner
-	if lockRequest.GuardsKeys {
+	if lockRequest.LocksKeys {
 		excluder = entry.FindOlderKeyExcluder(&p.owner)
 	}
 	holder := entry.GetExclusiveOwner()
@@ -95,13 +95,13 @@ func (p *participant) mustYieldToSpill() bool {
 	})
 }
 
-// maxOvertakingDuration is how long a waiter lets others overtake it in any case.
-const maxOvertakingDuration = 100 * time.Millisecond
+// maxBypassDuration is how long a waiter lets others bypass it in any case.
+const maxBypassDuration = 100 * time.Millisecond
 
-// refuseOvertakingOnceStarved makes later requests queue behind the exclusive one of p, once the holders that blocked it after
-// maxOvertakingDuration are gone. An idle holder of FOR KEY SHARE thus delays no other such lock.
-func (p *participant) refuseOvertakingOnceStarved(wait *waitState) {
-	if time.Since(wait.startedAt) < maxOvertakingDuration {
+// refuseBypassOnceStarved makes later requests queue behind the exclusive one of p, once the holders that blocked it after
+// maxBypassDuration are gone. An idle holder of FOR KEY SHARE thus delays no other such lock.
+func (p *participant) refuseBypassOnceStarved(wait *waitState) {
+	if time.Since(wait.startedAt) < maxBypassDuration {
 		return
 	}
 	holders := collect.Map(p.listBlockers(), func(holder *participant) vote.TransactionID { return holder.id })
@@ -110,35 +110,35 @@ func (p *participant) refuseOvertakingOnceStarved(wait *waitState) {
 	} else {
 		wait.firstHolders, wait.holdersListedAt = holders, time.Now()
 	}
-	p.engine.locks.SetOvertakingRefused(&p.owner, len(wait.firstHolders) == 0)
+	p.engine.locks.SetBypassRefused(&p.owner, len(wait.firstHolders) == 0)
 }
 
-// overtakingState belongs to the wait of one undecided delta.
-type overtakingState struct {
-	// idleHolder is the transaction until whose end other deltas may overtake, or zero.
+// bypassState belongs to the wait of one undecided delta.
+type bypassState struct {
+	// idleHolder is the transaction until whose end other deltas may bypass, or zero.
 	idleHolder vote.TransactionID
 	// Until refusedUntil they queue even behind an idle holder. refusalDuration is the length of that period.
 	refusedUntil    time.Time
 	refusalDuration time.Duration
 }
 
-// limitOvertaking makes later deltas queue behind that of p once it has been undecided for maxOvertakingDuration, because each adds a
+// limitQueueBypass makes later deltas queue behind that of p once it has been undecided for maxBypassDuration, because each adds a
 // reservation that can keep it undecided. Once a holder is idle, they continue until it ends, or it would block them all.
 // They then queue for a period that doubles each time, so p outlasts a series of holders that pause.
-func (p *participant) limitOvertaking(wait *waitState) {
-	state, now := &wait.overtaking, time.Now()
-	if now.Sub(wait.startedAt) < maxOvertakingDuration || p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
+func (p *participant) limitQueueBypass(wait *waitState) {
+	state, now := &wait.bypass, time.Now()
+	if now.Sub(wait.startedAt) < maxBypassDuration || p.blocker.entry.IsBlocked(&p.owner, p.blocker.request) {
 		return
 	}
 	holders, noHolder := p.listBlockers(), vote.TransactionID{}
 	if state.idleHolder != noHolder && !slices.ContainsFunc(holders, func(other *participant) bool { return other.id == state.idleHolder }) {
 		duration := max(2*state.refusalDuration, idleTimeout)
-		*state = overtakingState{refusedUntil: now.Add(duration), refusalDuration: duration}
+		*state = bypassState{refusedUntil: now.Add(duration), refusalDuration: duration}
 	}
 	if state.idleHolder == noHolder && now.After(state.refusedUntil) {
 		state.idleHolder = findLongestIdle(holders)
 	}
-	p.engine.locks.SetOvertakingRefused(&p.owner, state.idleHolder == noHolder)
+	p.engine.locks.SetBypassRefused(&p.owner, state.idleHolder == noHolder)
 }
 
 // findLongestIdle returns zero if none of candidates is idle.
@@ -153,34 +153,34 @@ func findLongestIdle(candidates []*participant) (id vote.TransactionID) {
 	return id
 }
 
-// canOvertake reports whether p, whose abort its client would see, can ignore the locks of reader, because validation covers them all.
-func (p *participant) canOvertake(reader *participant) bool {
+// canBypass reports whether p, whose abort its client would see, can ignore the locks of reader, because validation covers them all.
+func (p *participant) canBypass(reader *participant) bool {
 	reader.excludeLatchOnlySteps()
 	return !p.isRerunnable && reader.isOpen() && reader.yieldsLocks && reader.spill == nil && !reader.owner.HasExplicitLocks()
 }
 
-// mayOvertake reports whether the writes of p ignore the locks of reader, which waits for p. That is the order of a queue's workers:
+// mayBypass reports whether the writes of p ignore the locks of reader, which waits for p. That is the order of a queue's workers:
 // one has locked the first row, and a retry of another has then locked the range.
-func (p *participant) mayOvertake(reader *participant) bool {
+func (p *participant) mayBypass(reader *participant) bool {
 	entry := reader.blocker.entry
 	p.engine.mu.latchShards(entry.GetShardSet())
-	return (entry.GetExclusiveOwner() == &p.owner || slices.Contains(p.overtakenReaders, reader.id)) && p.canOvertake(reader)
+	return (entry.GetExclusiveOwner() == &p.owner || slices.Contains(p.bypassedReaders, reader.id)) && p.canBypass(reader)
 }
 
-// overtakeReaders tries to end a deadlock of p without an abort, for a reader that waits on another node. It reports whether it has.
-func (p *participant) overtakeReaders() (hasOvertaken bool) {
+// bypassReaders tries to end a deadlock of p without an abort, for a reader that waits on another node. It reports whether it has.
+func (p *participant) bypassReaders() (hasBypassed bool) {
 	if !p.isBlockedByReaders() {
 		return false
 	}
 	for _, reader := range p.listBlockingReaders() {
-		if p.canOvertake(reader) {
-			p.overtakenReaders = append(p.overtakenReaders, reader.id)
-			hasOvertaken = true
+		if p.canBypass(reader) {
+			p.bypassedReaders = append(p.bypassedReaders, reader.id)
+			hasBypassed = true
 		}
 	}
-	if hasOvertaken {
+	if hasBypassed {
 		p.waitNumber++ // earlier probes may still arrive
 		p.Wake()
 	}
-	return hasOvertaken
+	return hasBypassed
 }

@@ -9,7 +9,7 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// A transaction that misses a section's row usually misses that section's seats next. A node learns such pairs from consecutive misses,
+// A transaction that misses a section's row usually misses that section's seats next. A node records such pairs from consecutive misses,
 // and fetches the second with the first. See journal/decisions/aged-reads.md.
 const (
 	// A pair is used for up to maxRelatedReadCount misses before unassisted ones test it again. The count doubles if one of maxTestCount confirms it.

@@ -129,7 +129,7 @@ func (p *participant) replyAndUnlock(finished remoteOperation) {
 	if isPrepare {
 		p.replyToPrepare(finished)
 	}
-	p.answerPendingQueries()
+	p.replyToPendingQueries()
 	e.mu.Unlock()
 	if !isPrepare {
 		e.sendResult(finished, barrier)

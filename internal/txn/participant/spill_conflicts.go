@@ -116,7 +116,7 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 func (p *participant) findSpilledConflict(key []byte, lockRequest locktable.Request) blocker {
 	mayConflict := func(other *participant) bool {
 		bound := other.spill.findBound(key)
-		return bound != nil && (bound.columns&lockRequest.Columns != 0 || bound.excludesKeys && lockRequest.GuardsKeys)
+		return bound != nil && (bound.columns&lockRequest.Columns != 0 || bound.excludesKeys && lockRequest.LocksKeys)
 	}
 	if lockRequest.IsForExistence() && !slices.ContainsFunc(p.engine.spilling, mayConflict) {
 		return blocker{}

@@ -70,14 +70,14 @@ func (p *participant) validateReads(through hlc.Timestamp, result *wire.Result) 
 	return blocker{isMiss: isMiss && result.Status == wire.Result_OK}
 }
 
-// validateUndoneReservations keeps the latches of all locks, so that no guard is violated before a commit has its timestamp.
+// validateUndoneReservations keeps the latches of all locks, so that no invariant is violated before a commit has its timestamp.
 func (p *participant) validateUndoneReservations(result *wire.Result) {
 	if !p.hasUndoneReservations {
 		return
 	}
 	p.latchShards(p.owner.ListShards())
 	for _, lock := range p.owner.ListLocks() {
-		if columns, isViolated := lock.GetUndoneGuards(); isViolated {
+		if columns, isViolated := lock.GetUndoneInvariants(); isViolated {
 			failOnKey(result, wire.ErrConflict, bytes.Clone(lock.GetKey()), columns)
 		}
 	}

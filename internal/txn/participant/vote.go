@@ -108,7 +108,7 @@ func (p *participant) startResolving() {
 	}()
 }
 
-// RunSweeper ends the transactions of lost coordinators and silent participants until ctx ends.
+// RunSweeper ends the transactions of lost coordinators and unresponsive participants until ctx ends.
 func (e *Engine) RunSweeper(ctx context.Context) {
 	for ctxtime.Sleep(ctx, wire.SweepInterval) {
 		view := e.Cluster.GetView()
@@ -141,28 +141,28 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 		for _, done := range overdue {
 			done(kv.ErrVoteTimeout)
 		}
-		e.CloseSilentConnections()
+		e.CloseUnresponsiveConnections()
 	}
 }
 
-// handleVoteQuery answers for this node. A refusal is binding: a participant that is not prepared yet ends, and
+// handleVoteQuery responds for this node. A refusal is binding: a participant that is not prepared yet ends, and
 // refusedThrough keeps a prepare that is still on its way from creating one.
 func (e *Engine) handleVoteQuery(call rpc.Request, query *vote.Query) {
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
-	e.answerVoteQuery(call, vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start})
+	e.replyToVoteQuery(call, vote.TransactionID{Coordinator: query.Coordinator, Start: query.Start})
 }
 
-// answerPendingQueries must follow each operation of a remote coordinator.
-func (p *participant) answerPendingQueries() {
+// replyToPendingQueries must follow each operation of a remote coordinator.
+func (p *participant) replyToPendingQueries() {
 	for _, call := range p.pendingQueries {
-		p.engine.answerVoteQuery(call, p.id)
+		p.engine.replyToVoteQuery(call, p.id)
 	}
 	p.pendingQueries = nil
 }
 
-// answerVoteQuery requires the central mutex.
-func (e *Engine) answerVoteQuery(call rpc.Request, id vote.TransactionID) {
+// replyToVoteQuery requires the central mutex.
+func (e *Engine) replyToVoteQuery(call rpc.Request, id vote.TransactionID) {
 	if p := e.distributed[id]; p != nil && p.isPrepared() {
 		p.notifyVote(func(hlc.Timestamp) { e.replyWithVote(call, id) })
 		return
@@ -177,16 +177,16 @@ func (e *Engine) answerVoteQuery(call rpc.Request, id vote.TransactionID) {
 }
 
 func (e *Engine) replyWithVote(call rpc.Request, id vote.TransactionID) {
-	answer := e.state.GetVote(id)
-	if answer.Status == vote.Vote_PREPARED {
-		e.replyWhenDurable(call, wal.Barrier{Stamp: e.state.Prepared[id].Proposal}, answer)
+	response := e.state.GetVote(id)
+	if response.Status == vote.Vote_PREPARED {
+		e.replyWhenDurable(call, wal.Barrier{Stamp: e.state.Prepared[id].Proposal}, response)
 		return
 	}
-	if answer.Status == vote.Vote_REFUSED {
+	if response.Status == vote.Vote_REFUSED {
 		e.Clock.Observe(id.Start)
 		e.refusedThrough = max(e.refusedThrough, id.Start)
 	}
-	call.Reply(answer)
+	call.Reply(response)
 }
 
 func (e *Engine) replyWhenDurable(call rpc.Request, barrier wal.Barrier, response rpc.Message) {

@@ -78,7 +78,7 @@ type waitState struct {
 	request          *request
 	doneCount        uint32
 	missingFileCount int
-	overtaking       overtakingState
+	bypass           bypassState
 	// firstHolders are the remaining blockers of those that an exclusive request had at holdersListedAt.
 	firstHolders    []vote.TransactionID
 	holdersListedAt time.Time
@@ -196,9 +196,9 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 	}
 	switch next.request.Mode {
 	case locktable.Escrow:
-		p.limitOvertaking(wait)
+		p.limitQueueBypass(wait)
 	case locktable.Exclusive:
-		p.refuseOvertakingOnceStarved(wait)
+		p.refuseBypassOnceStarved(wait)
 	case locktable.Shared:
 	}
 	if p.wake == nil {

@@ -122,7 +122,7 @@ func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
 	p.memoryBytes += int64(len(write.Value)) + writeOverheadBytes
 }
 
-// rollBackTo undoes the writes made since savepoint. Locks and escrow guards stay.
+// rollBackTo undoes the writes made since savepoint. Locks and escrow invariants stay.
 func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
 	for len(p.undo) > 0 {
 		target := p.undo[len(p.undo)-1]

@@ -28,7 +28,7 @@ type Service struct {
 // NewService takes a function that returns when this node acquired the partition of key.
 func NewService(h *host.Host, findAcquisition func(key []byte) (acquiredAt hlc.Timestamp, isOwned bool)) *Service {
 	s := &Service{Host: h, findAcquisition: findAcquisition}
-	s.tenures.session.Store(&guardSession{})
+	s.tenures.session.Store(&verifierSession{})
 	return s
 }
 
@@ -36,7 +36,7 @@ func NewService(h *host.Host, findAcquisition func(key []byte) (acquiredAt hlc.T
 func (s *Service) Register(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, wire.MethodCallProcedure, s.runProcedure)
 	rpc.Handle(handlers, wire.MethodCallInTenure, s.runTenureCall)
-	rpc.HandleInline(handlers, wire.MethodUpdateGuard, s.tenures.guarded.handleUpdate)
+	rpc.HandleInline(handlers, wire.MethodUpdateVerifier, s.tenures.verified.handleUpdate)
 	rpc.Handle(handlers, wire.MethodAnnounceTenure, s.handleTenureAnnouncement)
 }
 

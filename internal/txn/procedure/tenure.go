@@ -27,8 +27,8 @@ type tenureState struct {
 	// announcedThrough is a timestamp from before the last completed announcement.
 	announcedThrough atomic.Uint64
 	announcement     singleflight.Group
-	session          atomic.Pointer[guardSession]
-	guarded          guardedOwner
+	session          atomic.Pointer[verifierSession]
+	verified         verifiedOwner
 }
 
 // GetTenure implements kv.Tenures.
@@ -127,7 +127,7 @@ func (s *Service) announceTenure() error {
 	startedAt := s.Clock.Now()
 	err := s.callLiveNodes(ctx, func(node uint64) error {
 		if node == s.Node {
-			s.tenures.guarded.forgetOwner()
+			s.tenures.verified.forgetOwner()
 			return nil
 		}
 		conn, err := s.ConnectToNode(ctx, node)
@@ -137,14 +137,14 @@ func (s *Service) announceTenure() error {
 		return conn.Call(ctx, wire.MethodAnnounceTenure, &wire.TenureAnnouncement{Version: s.Cluster.GetView().Version}, nil)
 	})
 	if err == nil {
-		s.tenures.session.Store(&guardSession{startedAt: s.Clock.Now()})
+		s.tenures.session.Store(&verifierSession{startedAt: s.Clock.Now()})
 		s.tenures.announcedThrough.Store(startedAt)
 	}
 	return err
 }
 
 func (s *Service) handleTenureAnnouncement(ctx context.Context, announcement *wire.TenureAnnouncement) (*wire.TenureAnnouncement, error) {
-	s.tenures.guarded.forgetOwner()
+	s.tenures.verified.forgetOwner()
 	for s.Cluster.GetView().Version < announcement.Version {
 		if _, err := s.Cluster.Refresh(ctx); err != nil {
 			return nil, err

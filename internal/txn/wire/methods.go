@@ -20,6 +20,6 @@ const (
 	MethodCancel                                                  // Cancellation
 	MethodCallInTenure                                            // TenureCall, TenureReply
 	MethodAnnounceTenure                                          // TenureAnnouncement
-	MethodUpdateGuard                                             // GuardUpdate, GuardUpdate
+	MethodUpdateVerifier                                          // VerifierUpdate, VerifierUpdate
 	MethodNotifyPrepare                                           // PrepareNotice
 )

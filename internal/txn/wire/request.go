@@ -110,7 +110,7 @@ func (op *Request) CloneForBuffer() *Operation {
 	clone := bufferedPool.Get().(*Operation)
 	*clone = Operation{
 		Kind: op.Kind, Mode: op.Mode, Wait: op.Wait, Columns: op.GetReadColumns(), Before: op.Before, Scope: op.Scope,
-		GuardsKeys: op.GuardsKeys, UnlockedColumns: op.UnlockedColumns, IsPinned: op.IsPinned, InheritsLock: op.InheritsLock,
+		LocksKeys: op.LocksKeys, UnlockedColumns: op.UnlockedColumns, IsPinned: op.IsPinned, InheritsLock: op.InheritsLock,
 		IsTrackingOnly: op.IsTrackingOnly, Writes: op.Writes, Deltas: op.Deltas, Constraints: op.Constraints,
 	}
 	if op.Kind == Operation_SCAN { // a GET may ignore its conditions

@@ -145,8 +145,8 @@ func (x *TenureReply) GetHint() *cluster.Range {
 	return nil
 }
 
-// GuardUpdate replaces previous_digest by digest at the guard of node, or begins a session if previous_digest is 0.
-type GuardUpdate struct {
+// VerifierUpdate replaces previous_digest by digest at the verifier of node, or begins a session if previous_digest is 0.
+type VerifierUpdate struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Node           uint64                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Session        uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
@@ -156,20 +156,20 @@ type GuardUpdate struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *GuardUpdate) Reset() {
-	*x = GuardUpdate{}
+func (x *VerifierUpdate) Reset() {
+	*x = VerifierUpdate{}
 	mi := &file_internal_txn_wire_tenure_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GuardUpdate) String() string {
+func (x *VerifierUpdate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GuardUpdate) ProtoMessage() {}
+func (*VerifierUpdate) ProtoMessage() {}
 
-func (x *GuardUpdate) ProtoReflect() protoreflect.Message {
+func (x *VerifierUpdate) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_txn_wire_tenure_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -181,40 +181,40 @@ func (x *GuardUpdate) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GuardUpdate.ProtoReflect.Descriptor instead.
-func (*GuardUpdate) Descriptor() ([]byte, []int) {
+// Deprecated: Use VerifierUpdate.ProtoReflect.Descriptor instead.
+func (*VerifierUpdate) Descriptor() ([]byte, []int) {
 	return file_internal_txn_wire_tenure_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *GuardUpdate) GetNode() uint64 {
+func (x *VerifierUpdate) GetNode() uint64 {
 	if x != nil {
 		return x.Node
 	}
 	return 0
 }
 
-func (x *GuardUpdate) GetSession() uint64 {
+func (x *VerifierUpdate) GetSession() uint64 {
 	if x != nil {
 		return x.Session
 	}
 	return 0
 }
 
-func (x *GuardUpdate) GetPreviousDigest() uint64 {
+func (x *VerifierUpdate) GetPreviousDigest() uint64 {
 	if x != nil {
 		return x.PreviousDigest
 	}
 	return 0
 }
 
-func (x *GuardUpdate) GetDigest() uint64 {
+func (x *VerifierUpdate) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
 	}
 	return 0
 }
 
-// TenureAnnouncement is answered once the receiver's view of the cluster state has at least this version.
+// TenureAnnouncement returns once the receiver's view of the cluster state has at least this version.
 type TenureAnnouncement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -272,8 +272,8 @@ const file_internal_txn_wire_tenure_proto_rawDesc = "" +
 	"\asent_at\x18\x04 \x01(\x06R\x06sentAt\"O\n" +
 	"\vTenureReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\x12R\x06values\x12(\n" +
-	"\x04hint\x18\x02 \x01(\v2\x14.spate.cluster.RangeR\x04hint\"|\n" +
-	"\vGuardUpdate\x12\x12\n" +
+	"\x04hint\x18\x02 \x01(\v2\x14.spate.cluster.RangeR\x04hint\"\x7f\n" +
+	"\x0eVerifierUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fprevious_digest\x18\x03 \x01(\x06R\x0epreviousDigest\x12\x16\n" +
@@ -297,7 +297,7 @@ var file_internal_txn_wire_tenure_proto_msgTypes = make([]protoimpl.MessageInfo,
 var file_internal_txn_wire_tenure_proto_goTypes = []any{
 	(*TenureCall)(nil),         // 0: spate.txn.TenureCall
 	(*TenureReply)(nil),        // 1: spate.txn.TenureReply
-	(*GuardUpdate)(nil),        // 2: spate.txn.GuardUpdate
+	(*VerifierUpdate)(nil),     // 2: spate.txn.VerifierUpdate
 	(*TenureAnnouncement)(nil), // 3: spate.txn.TenureAnnouncement
 	(*cluster.Range)(nil),      // 4: spate.cluster.Range
 }

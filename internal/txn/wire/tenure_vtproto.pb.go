@@ -71,11 +71,11 @@ func (m *TenureReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *GuardUpdate) CloneVT() *GuardUpdate {
+func (m *VerifierUpdate) CloneVT() *VerifierUpdate {
 	if m == nil {
-		return (*GuardUpdate)(nil)
+		return (*VerifierUpdate)(nil)
 	}
-	r := new(GuardUpdate)
+	r := new(VerifierUpdate)
 	r.Node = m.Node
 	r.Session = m.Session
 	r.PreviousDigest = m.PreviousDigest
@@ -87,7 +87,7 @@ func (m *GuardUpdate) CloneVT() *GuardUpdate {
 	return r
 }
 
-func (m *GuardUpdate) CloneMessageVT() proto.Message {
+func (m *VerifierUpdate) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -244,7 +244,7 @@ func (m *TenureReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *GuardUpdate) MarshalVT() (dAtA []byte, err error) {
+func (m *VerifierUpdate) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -257,12 +257,12 @@ func (m *GuardUpdate) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *GuardUpdate) MarshalToVT(dAtA []byte) (int, error) {
+func (m *VerifierUpdate) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *GuardUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *VerifierUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -386,7 +386,7 @@ func (m *TenureReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *GuardUpdate) SizeVT() (n int) {
+func (m *VerifierUpdate) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -778,7 +778,7 @@ func (m *TenureReply) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *GuardUpdate) UnmarshalVT(dAtA []byte) error {
+func (m *VerifierUpdate) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -801,10 +801,10 @@ func (m *GuardUpdate) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: GuardUpdate: wiretype end group for non-group")
+			return fmt.Errorf("proto: VerifierUpdate: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: GuardUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: VerifierUpdate: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

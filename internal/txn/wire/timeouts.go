@@ -2,7 +2,7 @@ package wire
 
 import "time"
 
-// ReleaseTimeout bounds the wait of a transaction that has ended for a node that does not answer.
+// ReleaseTimeout bounds the wait of a transaction that has ended for a node that does not respond.
 const ReleaseTimeout = 250 * time.Millisecond
 
 const (

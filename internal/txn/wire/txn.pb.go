@@ -299,8 +299,8 @@ type Operation struct {
 	LocksSkippingScan bool   `protobuf:"varint,52,opt,name=locks_skipping_scan,json=locksSkippingScan,proto3" json:"locks_skipping_scan,omitempty"`
 	// TRACK_SKIPPING_SCAN: a kv.OrderBound.
 	OrderTerms []*OrderTerm `protobuf:"bytes,53,rep,name=order_terms,json=orderTerms,proto3" json:"order_terms,omitempty"`
-	// GET: kv.ReadOptions.GuardsKeys.
-	GuardsKeys bool `protobuf:"varint,48,opt,name=guards_keys,json=guardsKeys,proto3" json:"guards_keys,omitempty"`
+	// GET: kv.ReadOptions.LocksKeys.
+	LocksKeys bool `protobuf:"varint,48,opt,name=locks_keys,json=locksKeys,proto3" json:"locks_keys,omitempty"`
 	// GET: kv.ReadOptions.UnlockedColumns.
 	UnlockedColumns uint64 `protobuf:"varint,111,opt,name=unlocked_columns,json=unlockedColumns,proto3" json:"unlocked_columns,omitempty"`
 	// GET and SCAN: kv.ReadOptions.UnusedColumns.
@@ -309,7 +309,7 @@ type Operation struct {
 	HighColumns []uint32 `protobuf:"varint,112,rep,packed,name=high_columns,json=highColumns,proto3" json:"high_columns,omitempty"`
 	// GET: kv.ReadOptions.InheritsLock.
 	InheritsLock bool `protobuf:"varint,114,opt,name=inherits_lock,json=inheritsLock,proto3" json:"inherits_lock,omitempty"`
-	// The transaction has neither written nor confirmed a result, and its implicit locks are learned or have kv.Options.YieldsToRowHolders.
+	// The transaction has neither written nor confirmed a result, and its implicit locks are adaptive or have kv.Options.YieldsToRowHolders.
 	YieldsLocks bool `protobuf:"varint,120,opt,name=yields_locks,json=yieldsLocks,proto3" json:"yields_locks,omitempty"`
 	// CHANGE_CATALOG
 	CatalogChanges []*CatalogChange `protobuf:"bytes,25,rep,name=catalog_changes,json=catalogChanges,proto3" json:"catalog_changes,omitempty"`
@@ -341,7 +341,7 @@ type Operation struct {
 	Site         uint32                 `protobuf:"varint,37,opt,name=site,proto3" json:"site,omitempty"`
 	// The participant may set implicit_lock, if the read meets a row whose change has recently failed an interactive transaction.
 	MayLock bool `protobuf:"varint,163,opt,name=may_lock,json=mayLock,proto3" json:"may_lock,omitempty"`
-	// kv.Options.LockReads. Without it, an implicit lock is a learned one.
+	// kv.Options.LockReads. Without it, an implicit lock is an adaptive one.
 	LocksReads bool `protobuf:"varint,46,opt,name=locks_reads,json=locksReads,proto3" json:"locks_reads,omitempty"`
 	// The transaction has taken a lock on some node.
 	HasLocks bool `protobuf:"varint,38,opt,name=has_locks,json=hasLocks,proto3" json:"has_locks,omitempty"`
@@ -659,9 +659,9 @@ func (x *Operation) GetOrderTerms() []*OrderTerm {
 	return nil
 }
 
-func (x *Operation) GetGuardsKeys() bool {
+func (x *Operation) GetLocksKeys() bool {
 	if x != nil {
-		return x.GuardsKeys
+		return x.LocksKeys
 	}
 	return false
 }
@@ -2496,7 +2496,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc5\x17\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc3\x17\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2543,9 +2543,9 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\rskipping_scan\x183 \x01(\rR\fskippingScan\x12.\n" +
 	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x125\n" +
 	"\vorder_terms\x185 \x03(\v2\x14.spate.txn.OrderTermR\n" +
-	"orderTerms\x12\x1f\n" +
-	"\vguards_keys\x180 \x01(\bR\n" +
-	"guardsKeys\x12)\n" +
+	"orderTerms\x12\x1d\n" +
+	"\n" +
+	"locks_keys\x180 \x01(\bR\tlocksKeys\x12)\n" +
 	"\x10unlocked_columns\x18o \x01(\x04R\x0funlockedColumns\x12&\n" +
 	"\x0eunused_columns\x18\x86\x01 \x01(\x04R\runusedColumns\x12!\n" +
 	"\fhigh_columns\x18p \x03(\rR\vhighColumns\x12#\n" +

@@ -54,7 +54,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.ReportsPrepare = m.ReportsPrepare
 	r.SkippingScan = m.SkippingScan
 	r.LocksSkippingScan = m.LocksSkippingScan
-	r.GuardsKeys = m.GuardsKeys
+	r.LocksKeys = m.LocksKeys
 	r.UnlockedColumns = m.UnlockedColumns
 	r.UnusedColumns = m.UnusedColumns
 	r.InheritsLock = m.InheritsLock
@@ -1008,9 +1008,9 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.GuardsKeys {
+	if m.LocksKeys {
 		i--
-		if m.GuardsKeys {
+		if m.LocksKeys {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3106,7 +3106,7 @@ func (m *Operation) SizeVT() (n int) {
 	if m.Scope != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
 	}
-	if m.GuardsKeys {
+	if m.LocksKeys {
 		n += 3
 	}
 	if m.IsInternal {
@@ -4950,7 +4950,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 48:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuardsKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LocksKeys", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4967,7 +4967,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.GuardsKeys = bool(v != 0)
+			m.LocksKeys = bool(v != 0)
 		case 49:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)
@@ -10335,7 +10335,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 48:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GuardsKeys", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LocksKeys", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -10352,7 +10352,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.GuardsKeys = bool(v != 0)
+			m.LocksKeys = bool(v != 0)
 		case 49:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)

@@ -10,4 +10,4 @@ every node.
 A node that was started by hand and has exited counts as silent too, unless another process on its machine confirms the exit.
 
 Test: `TestControllersWithoutWitnessesRemoveStoredSetAndNeverBlockFailover`.
-`TestKnownBugFailoverWaitsForSilentWitnesses` shows the wait with `--witness`.
+`TestKnownBugFailoverWaitsForUnresponsiveWitnesses` shows the wait with `--witness`.

@@ -9,4 +9,4 @@ connection after 10 s of silence. A long cut therefore ends with new connections
 Closing at the first timeout was rejected: a statement's timeout would end the other transactions on a busy connection. `TCP_USER_TIMEOUT`
 exists only on Linux, and the simulator could not test it. The cost is one timer per connection and second.
 
-Tests: `TestPoolReplacesConnectionThatDoesNotAnswer`, `TestPoolKeepsConnectionWithSlowCall`.
+Tests: `TestPoolReplacesUnresponsiveConnection`, `TestPoolKeepsConnectionWithSlowCall`.

@@ -13,4 +13,4 @@ row. The read is validated in every case.
 
 **Cost.** A transaction that takes over 1 s between its read and its update can conflict, until its retry locks apply.
 
-**Test.** `sim.TestLearnedLockChangesNoResult`, `sim.TestLearnedLockUnderSharedLockExpires`.
+**Test.** `sim.TestAdaptiveLockChangesNoResult`, `sim.TestAdaptiveLockUnderSharedLockExpires`.

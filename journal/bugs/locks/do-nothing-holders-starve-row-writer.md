@@ -11,4 +11,4 @@ granted without queueing. A waiter that holds a lock on the row precedes all wai
 
 **Cost.** `DO NOTHING` locked the existing row, until [validation replaced that lock](do-nothing-locks-existing-row.md).
 
-**Test.** `sim.TestDoNothingDoesNotOvertakeWaitingWriter`.
+**Test.** `sim.TestDoNothingDoesNotBypassWaitingWriter`.

@@ -9,4 +9,4 @@ Found in a search for the cause of [a similar bug](do-nothing-stream-starves-del
 
 **Fix.** [Bounded overtaking](../../decisions/queue-rule.md).
 
-**Test.** `sim.TestKeyShareOvertakesDeletionOnlyWhileItsFirstHoldersRemain`.
+**Test.** `sim.TestKeyShareBypassesDeletionOnlyWhileItsFirstHoldersRemain`.

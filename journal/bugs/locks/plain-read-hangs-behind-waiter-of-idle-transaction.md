@@ -10,4 +10,4 @@ Found by an independent tester (a model). Its learned lock waited for a transact
 
 **Cost.** None.
 
-**Test.** `sim.TestLearnedLockWaitsAtMostOneSecondForActiveHolder`.
+**Test.** `sim.TestAdaptiveLockWaitsAtMostOneSecondForActiveHolder`.

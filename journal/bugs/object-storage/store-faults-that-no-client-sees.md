@@ -22,4 +22,4 @@ The objects are then exactly those of a cluster that was killed at that moment, 
 objects it writes. It would need durable state outside the store, and Spate has none by design. Likewise, a store that skips every condition for a while
 answers each request as a correct store could answer it without a competitor, and a probe before or after that time passes.
 
-Since [the quorum ring](../../decisions/quorum-ring.md) replaced the head, a silent loss takes faults of two entries of one slot. `TestKnownBugLossOfBothUpdatesOfTheLastSlotIsSilent` shows it.
+Since [the quorum ring](../../decisions/quorum-ring.md) replaced the head, a silent loss takes faults of two entries of one slot. `TestKnownBugLossOfBothUpdatesOfTheLastSlotIsUndetected` shows it.

@@ -17,4 +17,4 @@ It missed `HAVING`, and subqueries that give the keys of a scan. An independent 
 
 **Cost.** The `WHERE` of a lateral subquery in an outer join guards its function, which PostgreSQL calls regardless. A guard can raise its error although the join is empty.
 
-**Test.** `internal/sql/testdata/from_guards.sql`, with outcomes recorded from PostgreSQL.
+**Test.** `internal/sql/testdata/one_time_filters.sql`, with outcomes recorded from PostgreSQL.

@@ -30,4 +30,4 @@ Each of the two classes has two exemptions of its own, so a pool can hold four m
 themselves and have taken those exemptions (`TestKnownBugLockWaitersWithOwnWaitersBlockTheirHolder`).
 
 **Test.** `TestLockWaitersLeaveMemoryForLargeMessages`, `TestLockHolderPassesWaitersThatFillMemoryOfProxy` and `TestLockHolderPassesWaitersThatFillMemoryOfNode` in `internal/proxy`, and
-`TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOverdraftUntilStallEnds` in `base/quota`.
+`TestStalledMessagesLeaveBoundedHeadroomForSmallerOnes` and `TestMessagesReuseOvercommitUntilStallEnds` in `base/quota`.

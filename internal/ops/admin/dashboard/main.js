@@ -112,7 +112,7 @@ function renderHealth({ health, events, storage_ms }, nodes) {
 }
 
 function renderActivity({ lock_waits, slow_statements, silent_nodes }) {
-  const createWarnings = () => (silent_nodes ? [createElement("p", { class: "warning" }, [`No answer from nodes ${silent_nodes.join(", ")}`])] : []);
+  const createWarnings = () => (silent_nodes ? [createElement("p", { class: "warning" }, [`No response from nodes ${silent_nodes.join(", ")}`])] : []);
   const noRows = silent_nodes ? null : [];
   setContent("waits", ...createWarnings(), createTable([
     ["Since", "", ({ waiter }) => (waiter ? formatTime(waiter.started_at) : "")],

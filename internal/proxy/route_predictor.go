@@ -24,12 +24,12 @@ const (
 	maxHintParameters = 64
 )
 
-// routeLearner finds out how the parameters of a statement determine the anchor route of its transactions,
+// routePredictor finds out how the parameters of a statement determine the anchor route of its transactions,
 // by comparing both over several executions. It needs no SQL analysis, so it also works for functions.
 //
 // A function can take different paths, so each part of the hint is decided by a majority. A wrong hint
 // only makes a node run the transaction on keys of other nodes.
-type routeLearner struct {
+type routePredictor struct {
 	// mayWrite is set once a node has refused protocol.Request.ForbidsWrites for a request that starts with the statement.
 	mayWrite atomic.Bool
 	hint     atomic.Pointer[routeHint]
@@ -63,12 +63,12 @@ type observation struct {
 	matches [maxHintElements]uint64
 }
 
-func (l *routeLearner) needsSample() bool {
+func (l *routePredictor) needsSample() bool {
 	return l.confidenceCount.Load() < windowSize || rand.Uint32N(sampleInterval) == 0
 }
 
 // appendRoute appends nothing if there is no hint, or if binding does not fit it.
-func (l *routeLearner) appendRoute(buffer []byte, binding *pgwire.Binding) []byte {
+func (l *routePredictor) appendRoute(buffer []byte, binding *pgwire.Binding) []byte {
 	hint := l.hint.Load()
 	if hint == nil {
 		return buffer
@@ -107,7 +107,7 @@ func isDescending(element []byte) bool { return element[0] >= 0x80 }
 
 // observe records the anchor route of one execution, for which the hint had predicted a route or none.
 // parameterTypes holds nil for a type that is not built in.
-func (l *routeLearner) observe(route, predicted []byte, binding *pgwire.Binding, parameterTypes []*types.Type) {
+func (l *routePredictor) observe(route, predicted []byte, binding *pgwire.Binding, parameterTypes []*types.Type) {
 	observed := newObservation(route, binding, parameterTypes[:min(len(parameterTypes), maxHintParameters)])
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 	"spate/internal/proxy"
 )
 
-func TestSilentClientsHoldNoLoginSlot(t *testing.T) {
+func TestIdleClientsHoldNoLoginSlot(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		secure := startProxy(t, p.cluster, "secure", proxy.Config{TLS: newServerTLS(t)})
 		defer secure.stop()

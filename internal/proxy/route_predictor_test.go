@@ -20,7 +20,7 @@ func newRoute(group keys.GroupID, elements ...int64) []byte {
 	return route
 }
 
-func TestRouteLearner(t *testing.T) {
+func TestRoutePredictor(t *testing.T) {
 	// Each case maps the execution number and three parameters to the anchor route and the expected hint.
 	cases := map[string]func(execution int, a, b, c int64) (route, expected []byte){
 		"parameters in another order": func(_ int, a, _, c int64) ([]byte, []byte) { return newRoute(20, c, a), newRoute(20, c, a) },
@@ -44,7 +44,7 @@ func TestRouteLearner(t *testing.T) {
 	parameterTypes := []*types.Type{types.Int4, types.Int8, types.Int2}
 	for name, getRoutes := range cases {
 		t.Run(name, func(t *testing.T) {
-			learner, random := &routeLearner{}, rand.New(rand.NewPCG(1, 2))
+			predictor, random := &routePredictor{}, rand.New(rand.NewPCG(1, 2))
 			for execution := range 100 {
 				binding := &pgwire.Binding{}
 				values := [3]int64{random.Int64N(1000), random.Int64N(1000), random.Int64N(1000)}
@@ -52,11 +52,11 @@ func TestRouteLearner(t *testing.T) {
 					binding.Parameters = append(binding.Parameters, strconv.AppendInt(nil, value, 10))
 				}
 				route, expected := getRoutes(execution, values[0], values[1], values[2])
-				predicted := learner.appendRoute(nil, binding)
+				predicted := predictor.appendRoute(nil, binding)
 				if execution >= 80 {
 					assert.Equal(t, expected, predicted)
 				}
-				learner.observe(route, predicted, binding, parameterTypes)
+				predictor.observe(route, predicted, binding, parameterTypes)
 			}
 		})
 	}

@@ -21,7 +21,7 @@ type delayedEndpoints struct {
 	probeCount     int
 }
 
-func runDetourTest(t *testing.T, test func(*testing.T, *delayedEndpoints)) {
+func runOutlierTest(t *testing.T, test func(*testing.T, *delayedEndpoints)) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &delayedEndpoints{}
 		d.endpointSet = newEndpointSet([]*endpoint{{}, {}, {}}, func(ctx context.Context, e *endpoint, key string) bool {
@@ -32,7 +32,7 @@ func runDetourTest(t *testing.T, test func(*testing.T, *delayedEndpoints)) {
 	})
 }
 
-func (d *delayedEndpoints) serveRequest(ctx context.Context, e *endpoint, isComparison bool) (isAnswered bool) {
+func (d *delayedEndpoints) serveRequest(ctx context.Context, e *endpoint, isComparison bool) (hasResponse bool) {
 	d.delayMu.Lock()
 	extraLatency := d.extraLatencies[slices.Index(d.endpoints, e)]
 	if isComparison {
@@ -52,7 +52,7 @@ func (d *delayedEndpoints) runPhase(ctx context.Context, duration time.Duration,
 		c := d.beginCall(withAttemptOptions(ctx, attemptOptions{endpointOffset: getEndpointOffset(ctx), startFailover: cancel}), &request{key: "key"}, 0)
 		outcome := callCancelled
 		if d.serveRequest(callCtx, c.endpoint, false) {
-			outcome = callAnswered
+			outcome = callResponded
 		}
 		d.endCall(c, outcome)
 		cancel()
@@ -62,7 +62,7 @@ func (d *delayedEndpoints) runPhase(ctx context.Context, duration time.Duration,
 }
 
 func TestKeyAvoidsItsSlowEndpointUntilThatRecovers(t *testing.T) {
-	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
+	runOutlierTest(t, func(t *testing.T, d *delayedEndpoints) {
 		fast, slow := [3]time.Duration{}, [3]time.Duration{60 * time.Millisecond} // No failover starts.
 		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, fast))
 		require.Equal(t, []int{0, 1}, d.runPhase(t.Context(), 2*time.Second, slow))
@@ -76,8 +76,8 @@ func TestKeyAvoidsItsSlowEndpointUntilThatRecovers(t *testing.T) {
 }
 
 // Failovers end the calls, and the watchdog marks the endpoint as up again after each probe.
-func TestKeyAvoidsAnEndpointThatAnswersOnlyProbes(t *testing.T) {
-	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
+func TestKeyAvoidsAnEndpointThatServesOnlyProbes(t *testing.T) {
+	runOutlierTest(t, func(t *testing.T, d *delayedEndpoints) {
 		slow := [3]time.Duration{400 * time.Millisecond}
 		d.runPhase(t.Context(), time.Minute, [3]time.Duration{})
 		d.runPhase(t.Context(), 3*time.Second, slow)
@@ -86,7 +86,7 @@ func TestKeyAvoidsAnEndpointThatAnswersOnlyProbes(t *testing.T) {
 }
 
 func TestKeyThatIsSlowThroughEveryEndpointStays(t *testing.T) {
-	runDetourTest(t, func(t *testing.T, d *delayedEndpoints) {
+	runOutlierTest(t, func(t *testing.T, d *delayedEndpoints) {
 		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, [3]time.Duration{}))
 		require.Equal(t, []int{0}, d.runPhase(t.Context(), time.Minute, [3]time.Duration{60 * time.Millisecond, 40 * time.Millisecond, 40 * time.Millisecond}))
 		d.delayMu.Lock()

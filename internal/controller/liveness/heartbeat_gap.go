@@ -7,31 +7,31 @@ import (
 )
 
 const (
-	// silenceTimeout without a heartbeat or a new log slot normally ends in a seal. longSilenceTimeout applies if the
-	// node was overloaded, or more than one node and 1/correlationDivisor of all are silent.
-	silenceTimeout     = 600 * time.Millisecond
-	longSilenceTimeout = 1500 * time.Millisecond
-	correlationDivisor = 10
-	// cutTimeout replaces longSilenceTimeout for nodes that fell silent together and that a proxy has lost too, while
+	// heartbeatTimeout without a heartbeat or a new log slot normally ends in a seal. longHeartbeatTimeout applies if the
+	// node was overloaded, or more than one node and 1/correlationDivisor of all are unresponsive.
+	heartbeatTimeout     = 600 * time.Millisecond
+	longHeartbeatTimeout = 1500 * time.Millisecond
+	correlationDivisor   = 10
+	// cutTimeout replaces longHeartbeatTimeout for nodes that became unresponsive together and that a proxy has lost too, while
 	// all others are prompt. Overload delays nodes at different times.
 	cutTimeout = 800 * time.Millisecond
 	// A node whose log still grows serves its clients, and is sealed only after maxHeartbeatGap.
 	maxHeartbeatGap = 2300 * time.Millisecond
-	// isolationReportTimeout is below longSilenceTimeout, so that one late ping of a proxy causes no seal.
+	// isolationReportTimeout is below longHeartbeatTimeout, so that one late ping of a proxy causes no seal.
 	isolationReportTimeout = time.Second
 )
 
-// silenceEvidence is what probes have shown since a node's last heartbeat.
-type silenceEvidence struct {
+// heartbeatGapEvidence is what probes have shown since a node's last heartbeat.
+type heartbeatGapEvidence struct {
 	// refusedAt is the time of the first refused dial. isPathConfirmed means that the controller's network has worked since,
 	// and hasExited that a dial was refused after that.
 	refusedAt                  time.Time
 	isPathConfirmed, hasExited bool
-	// isCut is set if silenceCounts.isSimultaneous has held after cutTimeout.
+	// isCut is set if heartbeatGapCounts.isSimultaneous has held after cutTimeout.
 	isCut bool
-	// unansweredSince is the start of the first of the probes that storage has not answered.
-	unansweredSince time.Time
-	// countsFrom is the earliest time at which the silence is not the controller's own. It is zero until storage answers.
+	// pendingSince is the start of the first of the probes to which storage has not responded.
+	pendingSince time.Time
+	// countsFrom is the earliest time at which the heartbeat gap is not the controller's own. It is zero until storage responds.
 	countsFrom time.Time
 	// foundSlot is the last slot that a probe found.
 	foundSlot uint64
@@ -42,19 +42,19 @@ type silenceEvidence struct {
 	isolatedAt        time.Time
 }
 
-// ObserveIsolationReport records the sequence number of a silent node's cluster.IsolationReport, or 0 if there is none.
+// ObserveIsolationReport records the sequence number of an unresponsive node's cluster.IsolationReport, or 0 if there is none.
 func (d *Detector) ObserveIsolationReport(now time.Time, id, sequence uint64) {
-	if n := d.nodes[id]; n != nil && sequence > n.silence.isolationSequence {
-		if n.silence.isolationSequence > 0 {
-			n.silence.isolatedAt = now
+	if n := d.nodes[id]; n != nil && sequence > n.heartbeatGap.isolationSequence {
+		if n.heartbeatGap.isolationSequence > 0 {
+			n.heartbeatGap.isolatedAt = now
 		}
-		n.silence.isolationSequence = sequence
+		n.heartbeatGap.isolationSequence = sequence
 	}
 }
 
-// isUnused reports whether silent node n hears no proxy, although proxies are trying to reach it.
+// isUnused reports whether unresponsive node n hears no proxy, although proxies are trying to reach it.
 func (d *Detector) isUnused(now time.Time, n *node) bool {
-	return now.Sub(n.silence.isolatedAt) < isolationReportTimeout && d.IsUnreachableForAllProxies(now, n.id)
+	return now.Sub(n.heartbeatGap.isolatedAt) < isolationReportTimeout && d.IsUnreachableForAllProxies(now, n.id)
 }
 
 // ObserveRefusal records that the node's connection has closed, and that a new one was refused at or after dialedAt.
@@ -64,7 +64,7 @@ func (d *Detector) ObserveRefusal(dialedAt time.Time, id uint64, isLocal bool) {
 	if n == nil || n.hasReported && n.heartbeatAt.After(dialedAt) {
 		return
 	}
-	s := &n.silence
+	s := &n.heartbeatGap
 	s.hasExited = s.hasExited || isLocal || s.isPathConfirmed
 	s.refusedAt = cmp.Or(s.refusedAt, dialedAt)
 	s.isPathConfirmed = d.isLossConfirmedByProxies(dialedAt, n) || d.HasMajoritySince(s.refusedAt)
@@ -74,7 +74,7 @@ func (d *Detector) ObserveRefusal(dialedAt time.Time, id uint64, isLocal bool) {
 // the end of its log, they cannot tell new slots from old ones.
 func (d *Detector) ExpectLogEnd(now time.Time, id uint64) {
 	n := d.getNode(now, id)
-	n.isLogEndUnknown = !n.isLate(now) // InheritSilences has recorded the end of a late node's log
+	n.isLogEndUnknown = !n.isLate(now) // InheritHeartbeatGaps has recorded the end of a late node's log
 }
 
 // ObserveLogEnd records the first absent slot of a node's log.
@@ -88,36 +88,36 @@ func (d *Detector) ObserveLogEnd(now time.Time, id, end uint64) {
 	}
 }
 
-func (s *silenceEvidence) observeProbe(now time.Time, probe Probe, result ProbeResult) {
-	if s.unansweredSince.IsZero() {
-		s.unansweredSince = probe.startedAt
+func (s *heartbeatGapEvidence) observeProbe(now time.Time, probe Probe, result ProbeResult) {
+	if s.pendingSince.IsZero() {
+		s.pendingSince = probe.startedAt
 	}
-	if result == NoAnswer {
+	if result == NoResponse {
 		s.countsFrom = time.Time{}
 		return
 	}
 	// If the controller was cut off, TCP's backoff delays the heartbeats by up to as long again. Nodes then dial anew.
 	if s.countsFrom.IsZero() {
-		s.countsFrom = now.Add(min(2*now.Sub(s.unansweredSince), longSilenceTimeout))
+		s.countsFrom = now.Add(min(2*now.Sub(s.pendingSince), longHeartbeatTimeout))
 	}
-	s.unansweredSince = time.Time{}
+	s.pendingSince = time.Time{}
 	if result == SlotFound {
 		s.foundSlot = probe.Slots[0]
 	}
 }
 
-// silenceCounts describes the silence of the whole cluster.
-type silenceCounts struct {
+// heartbeatGapCounts describes the heartbeat gap of the whole cluster.
+type heartbeatGapCounts struct {
 	lateCount int
-	// isCorrelated means that more nodes are silent than one failure explains.
+	// isCorrelated means that more nodes are unresponsive than one failure explains.
 	isCorrelated bool
-	// isSimultaneous means that several nodes are silent, but not most, and all since the same time.
+	// isSimultaneous means that several nodes are unresponsive, but not most, and all since the same time.
 	isSimultaneous bool
-	// isControllerPartitioned means that most nodes are silent, and that most of the sentinels among them still serve.
+	// isControllerPartitioned means that most nodes are unresponsive, and that most of the sentinels among them still serve.
 	isControllerPartitioned bool
 }
 
-func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCounts) {
+func (d *Detector) countHeartbeatGaps(now time.Time, nodes []*node) (counts heartbeatGapCounts) {
 	sentinelCount, servingCount := 0, 0
 	var shortestGap, longestGap time.Duration
 	for _, n := range nodes {
@@ -130,7 +130,7 @@ func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCo
 		if n.isSentinel {
 			sentinelCount++
 		}
-		if n.isSentinel && now.Sub(n.log.foundAt) < longSilenceTimeout && !d.isLossConfirmedByProxies(now, n) && !d.isUnused(now, n) {
+		if n.isSentinel && now.Sub(n.log.foundAt) < longHeartbeatTimeout && !d.isLossConfirmedByProxies(now, n) && !d.isUnused(now, n) {
 			servingCount++
 		}
 	}
@@ -140,36 +140,36 @@ func (d *Detector) countSilences(now time.Time, nodes []*node) (counts silenceCo
 	return counts
 }
 
-// isServing reports whether the log of silent node n has grown within timeout, and proxies may still reach it.
+// isServing reports whether the log of unresponsive node n has grown within timeout, and proxies may still reach it.
 func (d *Detector) isServing(now time.Time, n *node, timeout time.Duration) bool {
 	return now.Sub(n.log.foundAt) < timeout && !d.isUnreachableForMostProxies(now, n)
 }
 
-// diagnoseSilence returns why n has lost the controller, or "".
-func (d *Detector) diagnoseSilence(now time.Time, n *node, counts silenceCounts) string {
-	if n.silence.hasExited {
+// diagnoseHeartbeatGap returns why n has lost the controller, or "".
+func (d *Detector) diagnoseHeartbeatGap(now time.Time, n *node, counts heartbeatGapCounts) string {
+	if n.heartbeatGap.hasExited {
 		return "it refuses connections"
 	}
 	if !n.isLate(now) {
 		return ""
 	}
 	if counts.isControllerPartitioned {
-		n.silence.countsFrom = now.Add(longSilenceTimeout) // after the cut, the nodes return one by one
+		n.heartbeatGap.countsFrom = now.Add(longHeartbeatTimeout) // after the cut, the nodes return one by one
 	}
 	gap := now.Sub(n.heartbeatAt)
-	n.silence.isCut = n.silence.isCut || counts.isSimultaneous && gap >= cutTimeout
-	isConfirmedCut := n.silence.isCut && d.isolation.since.IsZero() && d.isUnreachableForAnyProxy(now, n)
-	if n.silence.countsFrom.IsZero() || now.Before(n.silence.countsFrom) && !isConfirmedCut {
+	n.heartbeatGap.isCut = n.heartbeatGap.isCut || counts.isSimultaneous && gap >= cutTimeout
+	isConfirmedCut := n.heartbeatGap.isCut && d.isolation.since.IsZero() && d.isUnreachableForAnyProxy(now, n)
+	if n.heartbeatGap.countsFrom.IsZero() || now.Before(n.heartbeatGap.countsFrom) && !isConfirmedCut {
 		return ""
 	}
-	timeout := min(d.endedSilences.extendTimeout(now, silenceTimeout), longSilenceTimeout)
+	timeout := min(d.endedHeartbeatGaps.extendTimeout(now, heartbeatTimeout), longHeartbeatTimeout)
 	if n.isOverloaded() || counts.isCorrelated || !d.isolation.since.IsZero() && !d.isUnreachableForMostProxies(now, n) {
-		timeout = d.endedSilences.extendTimeout(now, longSilenceTimeout)
+		timeout = d.endedHeartbeatGaps.extendTimeout(now, longHeartbeatTimeout)
 	}
 	if isConfirmedCut {
-		timeout = min(timeout, d.endedSilences.extendTimeout(now, cutTimeout))
+		timeout = min(timeout, d.endedHeartbeatGaps.extendTimeout(now, cutTimeout))
 	}
-	if gap < timeout || d.isServing(now, n, timeout) && gap < d.endedSilences.extendTimeout(now, maxHeartbeatGap) {
+	if gap < timeout || d.isServing(now, n, timeout) && gap < d.endedHeartbeatGaps.extendTimeout(now, maxHeartbeatGap) {
 		return ""
 	}
 	return fmt.Sprintf("no heartbeat for %s", gap.Round(time.Millisecond))

@@ -14,17 +14,17 @@ const (
 	slowEndpointMargin = 15 * time.Millisecond
 	// minSlowCallCount consecutive slow calls start the comparisons.
 	minSlowCallCount = 3
-	// An endpoint is avoided after it has lost detourOnsetCount comparisons more than it has won, and until the reverse
-	// holds for detourRecoveryCount, which are minComparisonInterval or more apart.
-	detourOnsetCount      = 4
-	detourRecoveryCount   = 40
+	// An endpoint is avoided after it has lost outlierOnsetCount comparisons more than it has won, and until the reverse
+	// holds for outlierRecoveryCount, which are minComparisonInterval or more apart.
+	outlierOnsetCount     = 4
+	outlierRecoveryCount  = 40
 	minComparisonInterval = 250 * time.Millisecond
 	// comparisonPause, for each endpoint of the set, follows a comparison that ends a suspicion.
 	comparisonPause = 250 * time.Millisecond
 )
 
-// detour is an endpoint's comparison with the others.
-type detour struct {
+// outlier is an endpoint's comparison with the others.
+type outlier struct {
 	latency.Hysteresis
 	slowCallCount    int
 	isComparing      bool
@@ -33,19 +33,19 @@ type detour struct {
 
 func getSlowLatency(other time.Duration) time.Duration { return other*3/2 + slowEndpointMargin }
 
-// checkDetour follows a first attempt at a small object. A hedge may have cancelled it. The caller holds s.mu.
-func (s *endpointSet) checkDetour(c *call, outcome callOutcome) {
+// checkOutlier follows a first attempt at a small object. A hedge may have cancelled it. The caller holds s.mu.
+func (s *endpointSet) checkOutlier(c *call, outcome callOutcome) {
 	homeIndex := s.getHomeIndex(c.keyHash)
 	home, alternative := s.endpoints[homeIndex], s.findAlternative(homeIndex, false)
 	if alternative == nil {
 		return
 	}
-	state := &home.detour
+	state := &home.outlier
 	switch {
 	case c.endpoint != home:
 	case time.Since(c.start) > getSlowLatency(alternative.meanLatency):
 		state.slowCallCount++
-	case outcome == callAnswered:
+	case outcome == callResponded:
 		state.slowCallCount = 0
 	}
 	isDue := !home.isDown && !state.isComparing && !time.Now().Before(state.nextComparisonAt)
@@ -60,8 +60,8 @@ func (s *endpointSet) compareEndpoints(home, alternative *endpoint, key string) 
 	for isRepeated := true; isRepeated; {
 		isSlower := s.probeBoth(home, alternative, key)
 		s.mu.Lock()
-		state := &home.detour
-		state.Record(isSlower, detourOnsetCount, detourRecoveryCount)
+		state := &home.outlier
+		state.Record(isSlower, outlierOnsetCount, outlierRecoveryCount)
 		isRepeated = isSlower && !state.IsSlow()
 		pause := max(minComparisonInterval, time.Duration(len(s.endpoints))*watchdogInterval)
 		if !state.IsSuspected() {
@@ -72,15 +72,15 @@ func (s *endpointSet) compareEndpoints(home, alternative *endpoint, key string) 
 	}
 }
 
-// probeBoth requests key through both endpoints at once, and reports whether only alternative answers in time.
+// probeBoth requests key through both endpoints at once, and reports whether only alternative responds in time.
 func (s *endpointSet) probeBoth(home, alternative *endpoint, key string) (isHomeSlower bool) {
 	homeEnded := make(chan struct{})
 	go func() {
 		defer close(homeEnded)
 		s.measureProbe(home, key)
 	}()
-	elapsed, isAnswered := s.measureProbe(alternative, key)
-	if !isAnswered {
+	elapsed, hasResponse := s.measureProbe(alternative, key)
+	if !hasResponse {
 		return false
 	}
 	s.mu.Lock()
@@ -94,10 +94,10 @@ func (s *endpointSet) probeBoth(home, alternative *endpoint, key string) (isHome
 	}
 }
 
-func (s *endpointSet) measureProbe(e *endpoint, key string) (elapsed time.Duration, isAnswered bool) {
+func (s *endpointSet) measureProbe(e *endpoint, key string) (elapsed time.Duration, hasResponse bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	start := time.Now()
-	isAnswered = s.probe(ctx, e, key)
-	return time.Since(start), isAnswered
+	hasResponse = s.probe(ctx, e, key)
+	return time.Since(start), hasResponse
 }

@@ -51,7 +51,7 @@ SELECT available FROM inventory
 SELECT key FROM requests WHERE EXISTS (SELECT FROM jsonb_array_elements(details) WHERE jsonb_typeof(details) = 'array')
     SELECT 1: key text
     a
--- The ON clause of an outer join is no guard.
+-- The ON clause of an outer join is no one-time filter.
 SELECT key, remaining IS NOT NULL AS is_matched FROM requests LEFT JOIN LATERAL sell(length(key)) ON is_paid ORDER BY key
     SELECT 3: key text, is_matched boolean
     a|t
@@ -64,7 +64,7 @@ SELECT n, g FROM generate_series(0, 1) n LEFT JOIN LATERAL generate_series(1, n)
     SELECT 2: n integer, g integer
     0|null
     1|1
--- A guard also precedes the subqueries that give the keys of a table.
+-- A one-time filter also precedes the subqueries that give the keys of a table.
 SELECT key FROM requests WHERE NOT EXISTS (SELECT FROM inventory) AND key IN (SELECT remaining::text FROM sell(1))
     SELECT 0: key text
 UPDATE requests SET is_paid = true WHERE NOT EXISTS (SELECT FROM inventory) AND key IN (SELECT remaining::text FROM sell(2))
@@ -74,7 +74,7 @@ UPDATE requests SET is_paid = true WHERE NOT EXISTS (SELECT FROM inventory) AND 
 SELECT available FROM inventory
     SELECT 1: available integer
     95
--- HAVING can hold a guard too.
+-- HAVING can hold a one-time filter too.
 SELECT count(*) FROM sell(1) HAVING NOT EXISTS (SELECT FROM inventory)
     SELECT 0: count bigint
 SELECT remaining FROM sell(2) GROUP BY remaining HAVING count(*) > 0 AND NOT EXISTS (SELECT FROM inventory)
@@ -85,7 +85,7 @@ SELECT count(*) FROM sell(4) HAVING count(*) > 0 AND EXISTS (SELECT FROM invento
 SELECT available FROM inventory
     SELECT 1: available integer
     91
--- A condition on the outer row is no guard for operands that have no side effects and do not read that row.
+-- A condition on the outer row is no one-time filter for operands that have no side effects and do not read that row.
 SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM (VALUES ('a'), ('z')) v (key) WHERE v.key = r.key AND jsonb_array_length(r.details) > 0) ORDER BY key
     SELECT 2: key text
     b
@@ -98,7 +98,7 @@ SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM (SELECT key FROM reques
     SELECT 2: key text
     b
     c
--- Nor is it a guard for a data-modifying WITH query.
+-- Nor is it a one-time filter for a data-modifying WITH query.
 WITH paid AS (UPDATE requests SET is_paid = true WHERE key = 'a' RETURNING key) SELECT key FROM requests r WHERE NOT EXISTS (SELECT FROM paid WHERE paid.key = r.key AND jsonb_array_length(r.details) > 0) ORDER BY key
     SELECT 2: key text
     b

@@ -79,11 +79,11 @@ func (s *Shared) ScoreConflict(result *wire.Result) {
 
 // IsLockingSite reports whether the reads of site should take update locks.
 func (c *Chain) IsLockingSite(site kv.ReadSite) bool {
-	return c.shared.sites.isLocking(site) && c.shared.Switches.IsEnabled(tuning.LearnedLocks)
+	return c.shared.sites.isLocking(site) && c.shared.Switches.IsEnabled(tuning.AdaptiveLocks)
 }
 
-// learnedLocks scores the sites at which one transaction has taken implicit locks.
-type learnedLocks struct{ siteLocks []siteLock }
+// adaptiveLocks scores the sites at which one transaction has taken implicit locks.
+type adaptiveLocks struct{ siteLocks []siteLock }
 
 // siteLock is an implicit lock that a transaction has asked for.
 type siteLock struct {
@@ -94,14 +94,14 @@ type siteLock struct {
 
 // RecordSiteLock must precede an implicit lock on columns of span.
 func (c *Chain) RecordSiteLock(site kv.ReadSite, span keys.Span, columns row.Mask) {
-	l := &c.learnedLocks
+	l := &c.adaptiveLocks
 	if site != 0 && len(l.siteLocks) < maxSiteLocks {
 		span = keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
 		l.siteLocks = append(l.siteLocks, siteLock{site: site, read: locktable.Read{Span: span, Columns: columns}})
 	}
 }
 
-func (l *learnedLocks) recordWrite(write *nodestate.Write) {
+func (l *adaptiveLocks) recordWrite(write *nodestate.Write) {
 	for index := range l.siteLocks {
 		if lock := &l.siteLocks[index]; lock.read.Columns&write.Columns != 0 && lock.read.Contains(write.Key) {
 			lock.isWritten = true
@@ -115,7 +115,7 @@ type TransactionEnd struct{ IsContended, HasWrites, LocksAllSites bool }
 // ScoreSiteLocks must follow the last operation of a transaction. It scores each site once, as used if one of its locks was.
 func (c *Chain) ScoreSiteLocks(end TransactionEnd) {
 	c.counterUses.scoreUnusedUpdates()
-	l := &c.learnedLocks
+	l := &c.adaptiveLocks
 	for len(l.siteLocks) > 0 {
 		site, isWritten := l.siteLocks[0].site, false
 		l.siteLocks = slices.DeleteFunc(l.siteLocks, func(lock siteLock) bool {
