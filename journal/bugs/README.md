@@ -622,6 +622,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A rolling upgrade corrupts an index](upgrades/rolling-upgrade-from-format-2-corrupts-data.md)
 - fixed: [Storage nodes started empty with the data directory of an upgrade](upgrades/storage-starts-empty-after-upgrade.md)
 - fixed: [An update by the old controller delayed its replacement](upgrades/update-by-old-controller-delays-takeover.md)
+- fixed: [spate upgrade accepted a build whose processes cannot hand over](upgrades/upgrade-accepts-build-without-handover.md)
 - fixed: [The upgrade of the store's disks accepted a diverged copy](upgrades/upgrade-accepts-diverged-directory.md)
 - fixed: [An upgrade at new addresses waits for the old witnesses](upgrades/upgrade-at-new-addresses-waits-for-old-witnesses.md)
 - fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)

@@ -205,6 +205,18 @@ func setProtocolVersion(t *testing.T, store objstore.Store, version uint32) stri
 	return root.Identity.Id
 }
 
+// Some builds with protocol version 5 ignore cluster.Upgrade, so their proxies would keep the ports after the switch.
+func TestPrepareUpgradeRefusesProtocolVersion5(t *testing.T) {
+	directory, store := createProduction(t)
+	require.NoError(t, directory.WriteStore(Store{URL: productionURL}))
+	prepareUpgrade := func(version uint32) error {
+		setProtocolVersion(t, store, version)
+		return directory.PrepareUpgrade(t.Context(), store, "next", Directory(t.TempDir()), false, func() error { return nil })
+	}
+	require.ErrorContains(t, prepareUpgrade(5), "stop them all")
+	require.NoError(t, prepareUpgrade(rpc.ProtocolVersion))
+}
+
 func TestUpgradeNeedsEveryEarlierProcessStopped(t *testing.T) {
 	directory, store := createProduction(t)
 	earlierTLS, err := directory.ReadNodeTLS()

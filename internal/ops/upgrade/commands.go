@@ -12,8 +12,8 @@ import (
 	"spate/internal/rpc"
 )
 
-// firstProtocolVersion is the first whose processes follow upgrades.
-const firstProtocolVersion = 5
+// firstProtocolVersion is the first whose builds all follow upgrades.
+const firstProtocolVersion = 6
 
 var (
 	// ErrNotPrepared reports that no upgrade is staged or switching.
