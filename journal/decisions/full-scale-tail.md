@@ -178,3 +178,8 @@ What remains, by size:
 3. Cold orphans after a zone's loss.
 
 Hosts vary more than builds do. The next comparison should run both builds on one cluster, in turn.
+
+## Question for an eighth cluster
+
+Is the spike faster than in 0.4.0 at all? No two builds have run on the same hosts, and hosts differ more than builds do. One machine reaches only a quarter of the rate.
+Both builds get their own store on one cluster of the seventh's size, and the same generator. They run three spikes each, in turn, with a check of each build's histories at the end.
