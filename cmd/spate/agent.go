@@ -77,7 +77,7 @@ listen on free ports of the --listen host, and outlive the agent.`,
 	}
 	node.registerStore(command)
 	node.registerPeerAddress(command, "127.0.0.1:7100")
-	capacity.register(command, "2", "2GiB")
+	capacity.addFlags(command, "2", "2GiB")
 	command.Flags().IntVar(&maxNodes, "max-nodes", 0, "greatest number of compute nodes on this machine (default: its cores / --node-cores)")
 	command.Flags().DurationVar(&startDelay, "node-start-delay", 0, "delay before a compute node starts, to imitate machine boot time")
 	return command

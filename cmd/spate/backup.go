@@ -35,9 +35,9 @@ type backupFlags struct {
 	openedEndpoints []string
 }
 
-func (f *backupFlags) register(command *cobra.Command) {
+func (f *backupFlags) addFlags(command *cobra.Command) {
 	registerDataDirectory(command, &f.node.directory)
-	f.node.store.register(command, "s3://bucket/prefix of the cluster (default: the one given to 'spate init')")
+	f.node.store.addFlags(command, "s3://bucket/prefix of the cluster (default: the one given to 'spate init')")
 	flags := command.Flags()
 	flags.StringSliceVar(&f.endpoints, "backup-endpoint", nil, "URLs of other servers that hold the backup, used with the AWS credential chain")
 	flags.StringVar((*string)(&f.directory), "backup-data-dir", "", "data directory of another cluster, whose store's servers hold the backup")
@@ -176,7 +176,7 @@ interrupted, run it again.
 		Args:    cobra.ExactArgs(1),
 	}
 	var flags backupFlags
-	flags.register(command)
+	flags.addFlags(command)
 	client := newBackupClient(command, "%d of %d files copied\n")
 	command.Flags().BoolVar(&client.IsIncremental, "incremental", false, "add a snapshot if URL holds a backup of this cluster")
 	interval := command.Flags().Duration("every", 0, "keep running, and add a snapshot at this interval; implies --incremental")

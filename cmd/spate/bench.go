@@ -36,7 +36,7 @@ type benchTargetFlags struct {
 	dataDirectory string
 }
 
-func (f *benchTargetFlags) register(command *cobra.Command) {
+func (f *benchTargetFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.dsns, "dsn", nil, "connection URL; repeat it, or list several hosts, to spread connections over proxies")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory of the cluster; without --dsn, that of a running dev cluster")
@@ -65,10 +65,10 @@ type benchRunFlags struct {
 	adminURL string
 }
 
-func (f *benchRunFlags) register(command *cobra.Command, options *driver.Options, connectionUsage string) {
+func (f *benchRunFlags) addFlags(command *cobra.Command, options *driver.Options, connectionUsage string) {
 	f.options = options
-	f.target.register(command)
-	f.output.register(command)
+	f.target.addFlags(command)
+	f.output.addFlags(command)
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&f.adminURL, "admin-url", "", "admin API from which to record nodes and moves (needs --data-dir; default: the one recorded there)")
@@ -123,7 +123,7 @@ type benchOutput struct {
 	document        map[string]any
 }
 
-func (o *benchOutput) register(command *cobra.Command) {
+func (o *benchOutput) addFlags(command *cobra.Command) {
 	o.command, o.document = command, map[string]any{}
 	command.Flags().BoolVar(&o.isJSON, "json", false, "print the results as one JSON object")
 	command.Flags().BoolVarP(&o.isQuiet, "quiet", "q", false, "print no progress")
@@ -165,8 +165,8 @@ func (o *benchOutput) addVerdict(verdict *check.Report, err error) error {
 	return nil
 }
 
-// finish prints the JSON object and returns err, the command's result.
-func (o *benchOutput) finish(err error) error {
+// printResult prints the JSON object and returns err, the command's result.
+func (o *benchOutput) printResult(err error) error {
 	if !o.isJSON {
 		return err
 	}

@@ -36,10 +36,10 @@ request fails with an unexpected error, or the run is void. See docs/reference/b
 		Example: `  spate bench onsale --data-dir spate-data --rate 3000 --duration 30s
   spate bench onsale --dsn "$URL" --profile spike --rate 100000 --partitions 512 --html spike.html`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return c.output.finish(c.run(command)) },
+		RunE: func(command *cobra.Command, _ []string) error { return c.output.printResult(c.run(command)) },
 	}
 	flags := command.Flags()
-	c.register(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 120 ms per request)")
+	c.addFlags(command, &c.config.Driver, "connections of this process (default: enough for its peak rate at 120 ms per request)")
 	flags.StringSliceVar(&c.steps, "steps", []string{"load", "run", "check"}, "steps to do: load (create and fill), age (the earlier sales), night (its traffic, then a scan of the tickets), run, check, report (the last run's figures, merged over its shards)")
 	flags.StringVar(&c.config.HistoryDirectory, "history", defaultHistoryDirectory, "directory of the recorded history")
 
@@ -160,7 +160,7 @@ func (c *onSaleCommand) run(command *cobra.Command) error {
 		}
 	}
 	if c.hasStep("fill") {
-		if err := c.fill(ctx); err != nil {
+		if err := c.fillDatabase(ctx); err != nil {
 			return fmt.Errorf("fill: %w", err)
 		}
 	}
@@ -220,7 +220,7 @@ func (s loadSummary) String() string {
 		s.RowCount, s.ShowCount, s.SeatCount, s.CustomerCount, s.Seconds, float64(s.RowCount)/s.Seconds)
 }
 
-func (c *onSaleCommand) fill(ctx context.Context) error {
+func (c *onSaleCommand) fillDatabase(ctx context.Context) error {
 	start := time.Now()
 	lastLogged := start
 	c.config.OnLoadProgress = func(loadedRowCount, totalRowCount int64) {

@@ -34,10 +34,10 @@ func newQueriesCommand() *cobra.Command {
 			strings.Join(queries.ListScenarioNames(), "\n  "),
 		Example: "  spate bench queries --data-dir spate-data --scenarios report,copy-narrow --rows 1000000",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return output.finish(run(command.Context())) },
+		RunE:    func(command *cobra.Command, _ []string) error { return output.printResult(run(command.Context())) },
 	}
-	target.register(command)
-	output.register(command)
+	target.addFlags(command)
+	output.addFlags(command)
 	flags := command.Flags()
 	flags.IntSliceVar(&config.RowCounts, "rows", config.RowCounts, "sizes at which each scenario runs")
 	flags.StringSliceVar(&config.Scenarios, "scenarios", nil, "prefixes of the names of the scenarios to run (default: all)")

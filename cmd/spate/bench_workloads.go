@@ -19,12 +19,12 @@ type steadyLoadFlags struct {
 	duration time.Duration
 }
 
-func (f *steadyLoadFlags) register(command *cobra.Command, defaults driver.Options) {
+func (f *steadyLoadFlags) addFlags(command *cobra.Command, defaults driver.Options) {
 	command.Flags().Float64Var(&f.rate, "rate", 0, "requests per second, in an open loop (default: a closed loop that saturates the connections)")
 	command.Flags().DurationVar(&f.duration, "duration", defaults.Profile.GetDuration(), "length of the run")
 }
 
-func (f *steadyLoadFlags) apply(options *driver.Options) {
+func (f *steadyLoadFlags) applyToOptions(options *driver.Options) {
 	options.Profile.Hold = f.duration
 	if f.rate != 0 {
 		options.Profile, options.IsClosedLoop = driver.NewSteadyProfile(f.rate, f.duration), false
@@ -36,7 +36,7 @@ func newHotRowCommand() *cobra.Command {
 	var load steadyLoadFlags
 	config := hotrow.NewConfig(nil)
 	run := func(ctx context.Context) (err error) {
-		load.apply(&config.Driver)
+		load.applyToOptions(&config.Driver)
 		if config.Endpoints, err = common.connect(); err != nil {
 			return err
 		}
@@ -55,10 +55,12 @@ func newHotRowCommand() *cobra.Command {
 		Short:   "Decrement one row from many connections, and check every result",
 		Example: "  spate bench hotrow --data-dir spate-data --connections 4000 --span",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return common.output.finish(run(command.Context())) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return common.output.printResult(run(command.Context()))
+		},
 	}
-	common.register(command, &config.Driver, "connections")
-	load.register(command, config.Driver)
+	common.addFlags(command, &config.Driver, "connections")
+	load.addFlags(command, config.Driver)
 	flags := command.Flags()
 	flags.BoolVar(&config.IsExact, "exact", false, "return the counter's new value from each transaction")
 	flags.BoolVar(&config.IsSpanning, "span", false, "also insert a row into another partition in each transaction")
@@ -76,7 +78,7 @@ func newAppendCommand() *cobra.Command {
 	var skipCheck bool
 	config := appendload.NewConfig(nil, defaultHistoryDirectory+"/append.json")
 	run := func(ctx context.Context) (err error) {
-		load.apply(&config.Driver)
+		load.applyToOptions(&config.Driver)
 		if config.Endpoints, err = common.connect(); err != nil {
 			return err
 		}
@@ -99,11 +101,13 @@ func newAppendCommand() *cobra.Command {
 		Short:   "Run list-append transactions and check them for serializability and stale reads",
 		Example: "  spate bench append --data-dir spate-data --duration 1m --keys 64",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return common.output.finish(run(command.Context())) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return common.output.printResult(run(command.Context()))
+		},
 	}
-	common.register(command, &config.Driver, "connections")
-	load.register(command, config.Driver)
-	level.register(command)
+	common.addFlags(command, &config.Driver, "connections")
+	load.addFlags(command, config.Driver)
+	level.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&config.HistoryPath, "history", config.HistoryPath, "file of the recorded history")
 	flags.BoolVar(&skipCheck, "no-check", false, "only record the history, for a later \"spate check\"")

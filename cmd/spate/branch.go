@@ -29,7 +29,7 @@ func (p *historyPeriod) Set(text string) (err error) {
 	return nil
 }
 
-func (p *historyPeriod) register(command *cobra.Command) {
+func (p *historyPeriod) addFlags(command *cobra.Command) {
 	p.Duration = history.DefaultPeriod
 	command.Flags().Var(p, "history", "how far back 'spate branch create --at' reaches; 0 discards the history")
 }

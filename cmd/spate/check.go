@@ -43,14 +43,14 @@ HISTORY is the directory that "spate bench onsale" wrote, or the file that "spat
 wrote. The database may have been killed and restarted since, but no workload may be running.`,
 		Example: "  spate check spate-history --data-dir spate-data",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, args []string) error { return output.finish(run(command, args[0])) },
+		RunE:    func(command *cobra.Command, args []string) error { return output.printResult(run(command, args[0])) },
 	}
-	target.register(command)
+	target.addFlags(command)
 	registerCheckFlags(command, &config)
 	command.Flags().TimeVar(&config.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
 		"for an on-sale in a restored database: the time of its snapshot, after which commits may be absent")
-	level.register(command)
-	output.register(command)
+	level.addFlags(command)
+	output.addFlags(command)
 	return command
 }
 
@@ -62,7 +62,7 @@ func registerCheckFlags(command *cobra.Command, config *onsale.Config) {
 // appendLevelFlag selects the consistency level of a list-append check.
 type appendLevelFlag struct{ isStrict bool }
 
-func (f *appendLevelFlag) register(command *cobra.Command) {
+func (f *appendLevelFlag) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isStrict, "strict", false, "require a list-append history to be strictly serializable, which Spate does not promise")
 }
 

@@ -43,7 +43,7 @@ type capacityFlags struct {
 	diskCache byteSize
 }
 
-func (f *capacityFlags) register(command *cobra.Command, coresDefault, memoryDefault string) {
+func (f *capacityFlags) addFlags(command *cobra.Command, coresDefault, memoryDefault string) {
 	command.Flags().IntVar(&f.cores, "node-cores", 0, "greatest GOMAXPROCS and assumed capacity of a compute node (default: "+coresDefault+")")
 	command.Flags().Var(&f.memoryLimit, "memory-limit", "memory of a compute node, caches included (default: "+memoryDefault+")")
 	command.Flags().Var(&f.diskCache, "disk-cache", "size of a compute node's second cache tier, a file in TMPDIR (default: none)")
@@ -108,7 +108,7 @@ func newComputeCommand() *cobra.Command {
 	}
 	node.registerStore(command)
 	node.registerPeerAddress(command, "127.0.0.1:0")
-	capacity.register(command, "all", "2GiB")
+	capacity.addFlags(command, "all", "2GiB")
 	command.Flags().StringVar(&config.Instance, "instance", "", "name under which a provisioner started this node")
 	command.Flags().DurationVar(&config.SlotInterval, "slot-interval", 0, "least time between two log writes (default: 5ms to 50ms by the load and the size of the cluster)")
 	return command

@@ -32,14 +32,14 @@ type scalingFlags struct {
 	startDelay time.Duration
 }
 
-func (f *scalingFlags) register(command *cobra.Command, maxNodesDefault, coresDefault, memoryDefault string) {
+func (f *scalingFlags) addFlags(command *cobra.Command, maxNodesDefault, coresDefault, memoryDefault string) {
 	flags := command.Flags()
 	flags.IntVar(&f.policy.MinNodes, "min-nodes", 4, "least number of compute nodes")
 	flags.IntVar(&f.policy.MaxNodes, "max-nodes", 0, "greatest number of compute nodes (default: "+maxNodesDefault+")")
 	flags.DurationVar(&f.policy.ScaleInDelay, "scale-in-delay", controller.DefaultScaleInDelay, "quiet time before shrinking")
 	flags.Float64Var(&f.policy.TargetUtilization, "target-utilization", controller.DefaultTargetUtilization, "share of its capacity that a compute node should use")
 	flags.DurationVar(&f.startDelay, "node-start-delay", 0, "delay before a local compute node starts, to imitate machine boot time")
-	f.capacity.register(command, coresDefault, memoryDefault)
+	f.capacity.addFlags(command, coresDefault, memoryDefault)
 }
 
 func (f *scalingFlags) getArguments() []string {
@@ -80,7 +80,7 @@ func (f *nodeFlags) newLocalProvisioner(capacity *capacityFlags, startDelay time
 // kubernetesFlags locates the Kubernetes API and the template of the compute pods.
 type kubernetesFlags struct{ url, accountDirectory, template string }
 
-func (f *kubernetesFlags) register(command *cobra.Command) {
+func (f *kubernetesFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.template, "pod-template", "spate-compute", "PodTemplate of the compute nodes, for --provisioner kubernetes")
 	flags.StringVar(&f.url, "kubernetes-url", "", "URL of the Kubernetes API (default: that of this pod's cluster)")
@@ -105,15 +105,15 @@ type witnessFlags struct {
 	timeout   time.Duration
 }
 
-func (f *witnessFlags) register(command *cobra.Command) {
+func (f *witnessFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&f.isEnabled, "witness", false, "let reads prove their freshness by asking two controllers instead of storage; see docs/internals/reads.md for what that assumes")
 	flags.IntVar(&f.port, "witness-port", 0, "port for those requests, on the host of --listen; 0 picks a free one")
 	flags.DurationVar(&f.timeout, "witness-timeout", 0, "resume failovers after the previous controllers and a compute node have been unresponsive this long; a read can be stale if they still run (default: never)")
 }
 
-// configure requires config.Listener and config.Address.
-func (f *witnessFlags) configure(config *controller.Config) (err error) {
+// applyToConfig requires config.Listener and config.Address.
+func (f *witnessFlags) applyToConfig(config *controller.Config) (err error) {
 	if config.WitnessTimeout = f.timeout; !f.isEnabled {
 		return nil
 	}
@@ -173,7 +173,7 @@ func newControllerCommand() *cobra.Command {
 				if config.Listener, config.Address, err = node.listenForPeers(config.Network); err != nil {
 					return err
 				}
-				if err := witness.configure(&config); err != nil {
+				if err := witness.applyToConfig(&config); err != nil {
 					return errors.Join(err, config.Listener.Close())
 				}
 				node.monitor.SetReadinessCheck(nil)
@@ -187,9 +187,9 @@ func newControllerCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&agents, "agents", nil, "addresses of the 'spate agent' processes, for --provisioner agents")
 	command.Flags().StringSliceVar(&nodeZones, "node-zones", nil, "zones that the nodes of --provisioner local imitate (default: --zone)")
 	command.Flags().BoolVar(&isBalancing, "balance", true, "move, split and merge partitions automatically; drains and failovers move them regardless")
-	pods.register(command)
-	witness.register(command)
-	period.register(command)
-	scaling.register(command, "--min-nodes", "all", "2GiB")
+	pods.addFlags(command)
+	witness.addFlags(command)
+	period.addFlags(command)
+	scaling.addFlags(command, "--min-nodes", "all", "2GiB")
 	return command
 }

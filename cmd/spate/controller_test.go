@@ -20,10 +20,10 @@ func TestControllerIsWitnessOnlyWithFlag(t *testing.T) {
 	for argument, isWitness := range map[string]bool{"--witness-port=0": false, "--witness": true} {
 		var flags witnessFlags
 		command := &cobra.Command{}
-		flags.register(command)
+		flags.addFlags(command)
 		require.NoError(t, command.ParseFlags([]string{argument}))
 		config := controller.Config{Network: network, Listener: listener, Address: listener.Addr().String()}
-		require.NoError(t, flags.configure(&config))
+		require.NoError(t, flags.applyToConfig(&config))
 		require.Equal(t, isWitness, config.WitnessListener != nil, argument)
 		if isWitness {
 			require.NoError(t, config.WitnessListener.Close())

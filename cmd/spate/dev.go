@@ -83,9 +83,9 @@ directory, it has the same data and credentials.`,
 	flags.Var(&f.latency, "storage-latency", "delay added to every storage request; 0 for none")
 	flags.StringArrayVar(&f.config.StorageArguments, "storage-flag", nil, "flag for each 'spate storage', such as --storage-flag=--tail-probability=0.01")
 	flags.StringArrayVar(&f.config.ControllerArguments, "controller-flag", nil, "flag for each 'spate controller', such as --controller-flag=--witness")
-	period.register(command)
-	f.scaling.register(command, "by machine size", "by machine size", "by machine size")
-	f.store.register(command, "s3://bucket/prefix to use in place of the built-in store, with the AWS credential chain")
+	period.addFlags(command)
+	f.scaling.addFlags(command, "by machine size", "by machine size", "by machine size")
+	f.store.addFlags(command, "s3://bucket/prefix to use in place of the built-in store, with the AWS credential chain")
 	return command
 }
 

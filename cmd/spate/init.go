@@ -62,7 +62,7 @@ copy of its objects a separate cluster, or binds a stopped cluster to new creden
 		},
 	}
 	registerDataDirectory(command, &directory)
-	store.register(command, "s3://bucket/prefix in which to create the cluster")
+	store.addFlags(command, "s3://bucket/prefix in which to create the cluster")
 	command.Flags().StringVar(&adminURL, "admin-url", "", "URL of a proxy's --admin-listen, recorded as the default of later commands")
 	command.Flags().BoolVar(&isAdopting, "adopt", false, "give the existing state in --store a new identity; no process may be using that store")
 	registerStoreMoved(command, &isMoved)

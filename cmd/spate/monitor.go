@@ -48,7 +48,7 @@ it the command asks the admin API whether every partition is served.`,
 		Example: "  spate health https://localhost:9100",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	flags.register(command)
+	flags.addFlags(command)
 	isLiveness := command.Flags().Bool("live", false, "check only that the process responds")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if len(arguments) == 1 {
@@ -81,7 +81,7 @@ func newDashboardCommand() *cobra.Command {
 Prometheus access to the metrics. It permits no change.`,
 		Args: cobra.NoArgs,
 	}
-	flags.register(command)
+	flags.addFlags(command)
 	isTokenOnly := command.Flags().Bool("token", false, "print only the read token")
 	command.RunE = func(*cobra.Command, []string) error {
 		secrets, err := flags.directory.ReadSecrets()

@@ -23,7 +23,7 @@ import (
 // storeFlags selects the object storage, in place of the one recorded by `spate init`.
 type storeFlags struct{ datadir.Store }
 
-func (f *storeFlags) register(command *cobra.Command, urlUsage string) {
+func (f *storeFlags) addFlags(command *cobra.Command, urlUsage string) {
 	flags := command.Flags()
 	flags.StringVar(&f.URL, "store", "", urlUsage)
 	flags.StringSliceVar(&f.Endpoints, "store-endpoint", nil, "URLs of the store's servers (default: Amazon S3)")
@@ -53,7 +53,7 @@ func (f *nodeFlags) registerCommon(command *cobra.Command) {
 func (f *nodeFlags) registerStore(command *cobra.Command) {
 	f.registerCommon(command)
 	command.Flags().StringVar(&f.zone, "zone", "", "availability zone of this machine; compute nodes are spread over zones, and 'spate health' checks the layout")
-	f.store.register(command, "s3://bucket/prefix (default: the one given to 'spate init')")
+	f.store.addFlags(command, "s3://bucket/prefix (default: the one given to 'spate init')")
 }
 
 func (f *nodeFlags) registerPeerAddress(command *cobra.Command, defaultAddress string) {

@@ -81,7 +81,7 @@ appear at once. If the command is interrupted, run it again.
 		Args:    cobra.ExactArgs(1),
 	}
 	var flags backupFlags
-	flags.register(command)
+	flags.addFlags(command)
 	output := command.Flags().String("output-dir", "", "data directory of the cluster to create")
 	at := command.Flags().String("at", "now", "restore the last snapshot up to this RFC 3339 time or timestamptz")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -26,7 +26,7 @@ type adminFlags struct {
 	url       string
 }
 
-func (f *adminFlags) register(command *cobra.Command) {
+func (f *adminFlags) addFlags(command *cobra.Command) {
 	registerDataDirectory(command, &f.directory)
 	command.Flags().StringVar(&f.url, "admin-url", "", "URL of a proxy's --admin-listen (default: the one that 'spate dev' or 'spate init' recorded)")
 }
@@ -54,7 +54,7 @@ func (f *adminFlags) newClient() (*admin.Client, error) {
 // newAdminCommand completes a command that talks to a cluster.
 func newAdminCommand(command *cobra.Command, run func(client *admin.Client, arguments []string) error) *cobra.Command {
 	var flags adminFlags
-	flags.register(command)
+	flags.addFlags(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		client, err := flags.newClient()
 		if err != nil {

@@ -43,7 +43,7 @@ type upgradeFlags struct {
 	rotatesCredentials bool
 }
 
-func (f *upgradeFlags) register(command *cobra.Command) {
+func (f *upgradeFlags) addFlags(command *cobra.Command) {
 	registerDataDirectory(command, &f.directory)
 	command.Flags().BoolVar(&f.rotatesCredentials, "new-credentials", false, "give the new processes new certificates, a new admin token and a new password for the role spate")
 }
@@ -98,7 +98,7 @@ their requests and are fenced, and clients reconnect once. For 'spate dev', this
 		Args:    cobra.NoArgs,
 	}
 	var flags upgradeFlags
-	flags.register(command)
+	flags.addFlags(command)
 	timeout := command.Flags().Duration("timeout", 10*time.Minute, "how long to wait for the new processes")
 	command.RunE = func(*cobra.Command, []string) error {
 		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("--timeout %v has passed", *timeout))
@@ -116,7 +116,7 @@ their requests and are fenced, and clients reconnect once. For 'spate dev', this
 func newUpgradePrepareCommand() *cobra.Command {
 	command := &cobra.Command{Use: "prepare", Short: "Create the data directory with which processes of this build wait to take over", Args: cobra.NoArgs}
 	var flags upgradeFlags
-	flags.register(command)
+	flags.addFlags(command)
 	command.Flags().StringVar((*string)(&flags.output), "output-dir", "", "new data directory for the new processes; not for 'spate dev'")
 	command.RunE = func(*cobra.Command, []string) error {
 		store, err := flags.directory.OpenStoreForUpgrade(command.Context())

@@ -55,7 +55,7 @@ func (n *Node) needsEvidenceSlot() bool {
 	return isSentinel
 }
 
-// runIsolationReports tells a controller that cannot hear the node that no proxy uses it either.
+// runIsolationReports tells a controller that cannot receive from the node that no proxy uses it either.
 func (n *Node) runIsolationReports() {
 	for sequence := uint64(1); ctxtime.Sleep(n.ctx, peerTickInterval); sequence++ {
 		if n.cluster.GetControllerResponseGap() >= evidenceDelay && !n.sessions.HasProxy() {

@@ -311,7 +311,7 @@ func TestLoadScalesOutSplitsAndReturns(t *testing.T) {
 		for worker := range 20 {
 			random := rand.New(rand.NewPCG(uint64(worker), 0))
 			c.background.Go(func() {
-				for isQuiet.pass(c.ctx) == nil {
+				for isQuiet.waitUntilOpen(c.ctx) == nil {
 					index := random.IntN(hotRowCount)
 					c.runTransaction(index, func(ctx context.Context, transaction kv.Txn, owner *computeInstance) error {
 						owner.cpuNanos.Add(int64(2 * time.Millisecond))

@@ -45,7 +45,7 @@ func (g *gate) setClosed(isClosed bool) {
 	}
 }
 
-func (g *gate) pass(ctx context.Context) error {
+func (g *gate) waitUntilOpen(ctx context.Context) error {
 	g.mu.Lock()
 	opened := g.opened
 	g.mu.Unlock()
@@ -73,7 +73,7 @@ func (p *process) setPaused(isPaused bool) {
 }
 
 func (p *process) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if err := p.networkGate.pass(ctx); err != nil {
+	if err := p.networkGate.waitUntilOpen(ctx); err != nil {
 		return nil, err
 	}
 	stream, err := p.network.Dial(ctx, address)
@@ -103,13 +103,13 @@ type gatedConn struct {
 func (c gatedConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if err == nil {
-		err = c.process.networkGate.pass(c.process.ctx)
+		err = c.process.networkGate.waitUntilOpen(c.process.ctx)
 	}
 	return count, err
 }
 
 func (c gatedConn) Write(buffer []byte) (int, error) {
-	if err := c.process.networkGate.pass(c.process.ctx); err != nil {
+	if err := c.process.networkGate.waitUntilOpen(c.process.ctx); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(buffer)
@@ -187,7 +187,7 @@ func (c *testCluster) newProcess() *process {
 	p := &process{network: &c.network}
 	p.ctx, p.kill = context.WithCancel(c.ctx)
 	p.store = c.store.NewClient(func(ctx context.Context, _ memstore.Request) error {
-		return errors.Join(p.storageGate.pass(ctx), p.ctx.Err())
+		return errors.Join(p.storageGate.waitUntilOpen(ctx), p.ctx.Err())
 	})
 	return p
 }
@@ -254,7 +254,7 @@ func (c *testCluster) Stop(_ context.Context, name string) error {
 }
 
 func (c *testCluster) List(ctx context.Context) (instances []provision.Instance, err error) {
-	if err := c.listGate.pass(ctx); err != nil {
+	if err := c.listGate.waitUntilOpen(ctx); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()

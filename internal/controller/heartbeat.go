@@ -66,23 +66,23 @@ func (l *leader) observeLoad(now time.Time, node *cluster.Node, heartbeat *clust
 	if isAlarmed {
 		wakeup.Send(l.alarm)
 	}
-	l.usage.observe(usageSource{node: heartbeat.Node}, heartbeat.Usage)
+	l.usage.observeUsage(usageSource{node: heartbeat.Node}, heartbeat.Usage)
 }
 
 func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.ProxyHeartbeat) {
 	key := processKey{heartbeat.Address, heartbeat.Pid, heartbeat.Host}
 	l.proxyRegistry.ObserveHeartbeat(request.Conn, heartbeat.ProxyId)
 	l.monitor.observeProxy(key, heartbeat, heartbeat.Host == l.HostName)
-	l.reports.slowTime.observe(heartbeat.SlowTimes)
-	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
+	l.reports.slowTime.addReports(heartbeat.SlowTimes)
+	l.usage.observeUsage(usageSource{process: key}, heartbeat.Usage)
 	request.Reply(nil)
 }
 
 func (l *leader) handleStandbyHeartbeat(request rpc.Request, heartbeat *StandbyHeartbeat) {
 	key := processKey{address: heartbeat.Address, pid: heartbeat.Pid}
 	l.monitor.observeStandby(key, heartbeat.Zone)
-	l.standbyWitness.observe(heartbeat.Witness, heartbeat.Zone != l.Zone)
-	l.usage.observe(usageSource{process: key}, heartbeat.Usage)
+	l.standbyWitness.observeStandby(heartbeat.Witness, heartbeat.Zone != l.Zone)
+	l.usage.observeUsage(usageSource{process: key}, heartbeat.Usage)
 	response := &StandbyResponse{DemandHistory: l.demandHistory.Load().Encode(time.Now()), Usage: l.usage.takeSnapshot()}
 	if loads := l.sharedLoads.Load(); loads != nil {
 		response.RangeIds, response.RangeLoads = loads.IDs, loads.Loads

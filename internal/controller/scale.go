@@ -31,15 +31,15 @@ type scaler struct {
 	isListed bool
 	// scaledCount is the value for cluster.State.ScaledNodeCount, or nil before the first decision.
 	scaledCount atomic.Pointer[uint32]
-	// calmSince is when repairZoneSpread last ran or found the cluster changing.
-	calmSince time.Time
+	// stableSince is when repairZoneSpread last ran or found the cluster changing.
+	stableSince time.Time
 }
 
 func newScaler(l *leader, random *rand.Rand) *scaler {
 	s := &scaler{
 		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: l.Policy.NodeStartTime},
 		autoscaler:  autoscaler.New(time.Now(), l.Policy.GetAutoscalerConfig(), *l.demandHistory.Load()),
-		calmSince:   time.Now(),
+		stableSince: time.Now(),
 	}
 	if view := l.client.GetView(); l.hasRecentWrites(view) {
 		s.autoscaler.KeepNodes(int(view.ScaledNodeCount))

@@ -16,7 +16,7 @@ type slowTimeTotals struct {
 	byNode map[uint64]*cluster.SlowTime
 }
 
-func (s *slowTimeTotals) observe(reports []*cluster.SlowTime) {
+func (s *slowTimeTotals) addReports(reports []*cluster.SlowTime) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byNode == nil {

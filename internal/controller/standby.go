@@ -79,7 +79,7 @@ func (s *standby) waitForTakeover(ctx context.Context) (term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { s.client.Run(ctx) })
-	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForResponseTimeout, s.waitForResponseTimeoutAtNodes, s.waitForIsolation, s.waitForStorageAdvantage}
+	waits := []func(context.Context) uint64{s.waitForRefusal, s.waitForResponseTimeout, s.waitForResponseTimeoutAtNodes, s.waitForIsolation, s.waitForStorageFailureAtActive}
 	terms := make(chan uint64, len(waits))
 	for _, wait := range waits {
 		background.Go(func() { terms <- wait(ctx) })

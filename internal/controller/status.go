@@ -110,7 +110,7 @@ func (l *leader) recordLoadPoint() {
 			point.RefusalRate += status.RefusalRate
 		}
 	}
-	l.usage.observe(usageSource{process: processKey{address: l.Address, pid: int64(os.Getpid())}}, cluster.NewUsage(l.Store))
+	l.usage.observeUsage(usageSource{process: processKey{address: l.Address, pid: int64(os.Getpid())}}, cluster.NewUsage(l.Store))
 	l.reports.slowTime.completePoint(point)
 	if !l.usage.completePoint(point) || time.Since(l.electedAt) < rateSettlingTime {
 		return // the history has a gap in place of rates that are too low

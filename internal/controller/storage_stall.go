@@ -42,8 +42,8 @@ func (l *leader) waitForStallInIsolation() error {
 	return fmt.Errorf("most nodes are unresponsive, and storage has not responded for %v", storageTimeout)
 }
 
-// waitForStorageAdvantage returns a term whose controller cannot use storage, while this standby can.
-func (s *standby) waitForStorageAdvantage(ctx context.Context) (term uint64) {
+// waitForStorageFailureAtActive returns a term whose controller cannot use storage, while this standby can.
+func (s *standby) waitForStorageFailureAtActive(ctx context.Context) (term uint64) {
 	for provenAt := time.Now(); ctxtime.Sleep(ctx, termCheckInterval/2); {
 		previousTerm := term
 		term = s.client.GetView().Term

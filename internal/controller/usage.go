@@ -64,7 +64,7 @@ type usageTotals struct {
 	isFirstPoint bool
 }
 
-func (u *usageTotals) observe(source usageSource, usage *cluster.Usage) {
+func (u *usageTotals) observeUsage(source usageSource, usage *cluster.Usage) {
 	if usage == nil {
 		return
 	}

@@ -17,17 +17,17 @@ func TestUsageCountsEachIncreaseOnce(t *testing.T) {
 		var histogram latency.Histogram
 		first, second, proxy := usageSource{node: 1}, usageSource{node: 2}, usageSource{process: processKey{host: "a"}}
 		histogram.Record(time.Second)
-		totals.observe(proxy, &cluster.Usage{LatencyCounts: histogram.GetCounts()})
-		totals.observe(first, &cluster.Usage{SingleNodeCommits: 5, StorageRequests: []uint64{100}})
+		totals.observeUsage(proxy, &cluster.Usage{LatencyCounts: histogram.GetCounts()})
+		totals.observeUsage(first, &cluster.Usage{SingleNodeCommits: 5, StorageRequests: []uint64{100}})
 		totals.completePoint(&LoadPoint{})
 
 		time.Sleep(2 * time.Second)
 		histogram.Record(40 * time.Millisecond)
-		totals.observe(proxy, &cluster.Usage{LatencyCounts: histogram.GetCounts()})
-		totals.observe(first, nil)
+		totals.observeUsage(proxy, &cluster.Usage{LatencyCounts: histogram.GetCounts()})
+		totals.observeUsage(first, nil)
 		for range 2 {
-			totals.observe(first, &cluster.Usage{SingleNodeCommits: 7, StorageRequests: []uint64{110}})
-			totals.observe(second, &cluster.Usage{SingleNodeCommits: 1, MultiNodeCommits: 3, StorageRequests: []uint64{10, 4}})
+			totals.observeUsage(first, &cluster.Usage{SingleNodeCommits: 7, StorageRequests: []uint64{110}})
+			totals.observeUsage(second, &cluster.Usage{SingleNodeCommits: 1, MultiNodeCommits: 3, StorageRequests: []uint64{10, 4}})
 		}
 		point := &LoadPoint{}
 		totals.completePoint(point)

@@ -37,9 +37,9 @@ type standbyWitness struct {
 	isInOtherZone bool
 }
 
-// observe keeps the current standby for as long as it reports, unless only the new one would survive the zone of
+// observeStandby keeps the current standby for as long as it reports, unless only the new one would survive the zone of
 // the active controller.
-func (s *standbyWitness) observe(identity *cluster.Witness, isInOtherZone bool) {
+func (s *standbyWitness) observeStandby(identity *cluster.Witness, isInOtherZone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if identity != nil && (identity.Id == s.identity.GetId() || time.Since(s.lastContactAt) > standbyWitnessTimeout || isInOtherZone && !s.isInOtherZone) {

@@ -9,7 +9,7 @@ import (
 	"spate/internal/controller/provision"
 )
 
-// zoneRepairInterval is how long the cluster must have been calm before a node is replaced in another zone.
+// zoneRepairInterval is how long the cluster must have been stable before a node is replaced in another zone.
 const zoneRepairInterval = 30 * time.Second
 
 // repairZoneSpread replaces a node of the largest zone if its successor would start in one with at least two nodes fewer, as
@@ -17,12 +17,12 @@ const zoneRepairInterval = 30 * time.Second
 func (s *scaler) repairZoneSpread(view *cluster.View, demand autoscaler.Demand, bounds autoscaler.Bounds) {
 	chooser, hasZones := s.Provisioner.(provision.ZoneChooser)
 	if !hasZones || demand.HasOutage || demand.IsSaturated || demand.StartingCount > 0 || demand.NodeCount != bounds.Floor {
-		s.calmSince = time.Now()
+		s.stableSince = time.Now()
 	}
-	if time.Since(s.calmSince) < zoneRepairInterval {
+	if time.Since(s.stableSince) < zoneRepairInterval {
 		return
 	}
-	s.calmSince = time.Now()
+	s.stableSince = time.Now()
 	counts := map[string]int{}
 	for _, node := range view.Nodes {
 		if node.State == cluster.NodeState_SERVING {

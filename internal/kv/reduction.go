@@ -160,7 +160,7 @@ func (r *Reducer) Add(key, value []byte) {
 	partials := r.getPartials(r.current)
 	for index := range r.fields {
 		if field, role := &r.fields[index], r.Fields[index].Role; role != Group && field.Kind >= row.Integer {
-			r.accumulate(&partials[index], role, field)
+			r.accumulateField(&partials[index], role, field)
 		}
 	}
 }
@@ -207,7 +207,7 @@ func (r *Reducer) addGroup(key []byte, fieldsOffset int) {
 	}
 }
 
-func (r *Reducer) accumulate(partial *Partial, role Role, field *row.Field) {
+func (r *Reducer) accumulateField(partial *Partial, role Role, field *row.Field) {
 	switch partial.Count++; {
 	case role == Count:
 	case role == Sum && partial.Count > 1:

@@ -17,7 +17,7 @@ type Txn interface {
 	Savepoints
 	CatalogReader
 	CatalogWriter
-	SnapshotFixer
+	SnapshotPinner
 	Hints
 	Reporter
 	Committer
@@ -157,8 +157,8 @@ type CatalogWriter interface {
 	WaitForOpenWriters(ctx context.Context, object ObjectID) error
 }
 
-// SnapshotFixer keeps a reader from having conflicts.
-type SnapshotFixer interface {
+// SnapshotPinner keeps a reader from having conflicts.
+type SnapshotPinner interface {
 	// FixSnapshot moves the snapshot above the clocks of all nodes, and makes them keep its versions, so that no later
 	// Snapshot read has a conflict (I14). It does nothing if the transaction has locked or written.
 	FixSnapshot(ctx context.Context) error

@@ -55,8 +55,8 @@ func (w *window) getLimit() int64 {
 	return w.limit
 }
 
-// decrease halves the limit, unless that has happened since attemptStart.
-func (w *window) decrease(attemptStart time.Time, floorBytes int64) {
+// halveLimit halves the limit, unless that has happened since attemptStart.
+func (w *window) halveLimit(attemptStart time.Time, floorBytes int64) {
 	w.limit, w.neededAt = w.getLimit(), time.Now()
 	if attemptStart.After(w.decreasedAt) {
 		w.limit, w.decreasedAt = min(w.limit, max(min(w.limit, w.inFlightBytes)/2, floorBytes)), w.neededAt
@@ -210,13 +210,13 @@ func (a *endpointAdmission) decreaseWindows(p *permit, isRefused bool) {
 		floorBytes = requestOverheadBytes
 	}
 	if !p.isWrite() && p.class <= priority.Read {
-		a.reads.decrease(p.start, floorBytes)
+		a.reads.halveLimit(p.start, floorBytes)
 	}
 	if !p.isWrite() || !isRefused {
-		a.backgroundReads.decrease(p.start, floorBytes)
+		a.backgroundReads.halveLimit(p.start, floorBytes)
 	}
 	if p.isWrite() || !isRefused {
-		a.backgroundWrites.decrease(p.start, floorBytes)
+		a.backgroundWrites.halveLimit(p.start, floorBytes)
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *S3) sendToObject(ctx context.Context, name string, r request) (response
 // isSingleDriveMinIO asks MinIO's health check, which takes no signature, for the write quorum.
 func (s *S3) isSingleDriveMinIO(ctx context.Context) (bool, error) {
 	e := s.location.Load().endpoints.endpoints[0]
-	reply, err := s.transport.exchange(ctx, e, []byte("HEAD /minio/health/cluster HTTP/1.1\r\nhost: "+e.host+"\r\n\r\n"), nil)
+	reply, err := s.transport.doRoundTrip(ctx, e, []byte("HEAD /minio/health/cluster HTTP/1.1\r\nhost: "+e.host+"\r\n\r\n"), nil)
 	return reply.header.Get("X-Minio-Write-Quorum") == "1", err
 }
 

@@ -50,8 +50,8 @@ func newTransport(tlsConfig *tls.Config, proxy *url.URL) *transport {
 	return t
 }
 
-// exchange sends head and body, and reads the whole response. It may append to head.
-func (t *transport) exchange(ctx context.Context, e *endpoint, head, body []byte) (response, error) {
+// doRoundTrip sends head and body, and reads the whole response. It may append to head.
+func (t *transport) doRoundTrip(ctx context.Context, e *endpoint, head, body []byte) (response, error) {
 	if t.proxied != nil {
 		return t.exchangeThroughProxy(ctx, e, head, body)
 	}

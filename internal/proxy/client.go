@@ -269,7 +269,7 @@ func (c *client) waitForInput(timeout time.Duration, isListening bool) (err erro
 			c.deliverNotifications()
 		}
 		if err = cmp.Or(c.proxy.stopping.Err(), c.checkTermination()); err == nil {
-			err = c.input.fill(1)
+			err = c.input.fillBuffer(1)
 		}
 		isInterrupted = isListening && c.proxy.notifications.stopWaiting(c.listener) && errors.Is(err, os.ErrDeadlineExceeded) && c.fatalErr == nil
 	}

@@ -27,7 +27,7 @@ func TestPacerDelaysOnlyManySlowRequestsThatHoldNoLocks(t *testing.T) {
 		p.awaitingCount.Store(c.awaitingCount)
 		for now, index := time.Now(), 0; index < 100; now, index = now.Add(time.Millisecond), index+1 {
 			p.openCount.Add(c.rate / 1000 * c.openPercent / 100)
-			interval = p.update(now, int(c.rate/1000), int(c.nodeCount))
+			interval = p.recordBatch(now, int(c.rate/1000), int(c.nodeCount))
 		}
 		assert.Equal(t, c.expected, interval, name)
 	}

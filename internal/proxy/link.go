@@ -16,7 +16,7 @@ import (
 	"spate/internal/rpc"
 )
 
-// The time without a response is counted in ticks, so that a proxy that was itself paused does not blame its nodes.
+// The time without a response is counted in ticks, so that a proxy that was itself paused does not suspect its nodes.
 const (
 	tickInterval = 100 * time.Millisecond
 	// idleTicks is how long a link may be unused before a ping refreshes its durable slot.
@@ -29,9 +29,9 @@ const (
 	closeTicks   = int(protocol.MaxPartitionWait/tickInterval) - 2
 	// undetectedTicks covers the response gap before the ping is sent and after the last tick.
 	undetectedTicks = 3
-	// With minQuietCallCount calls and no reply for a tick, new requests wait as soon as the ping is sent.
-	minQuietCallCount = 4
-	openTimeout       = 2 * time.Second
+	// With minStalledCallCount calls and no reply for a tick, new requests wait as soon as the ping is sent.
+	minStalledCallCount = 4
+	openTimeout         = 2 * time.Second
 )
 
 // link is one connection to a node. Its transactions end with it.
@@ -166,14 +166,14 @@ func (l *link) getCallCount() uint64 {
 
 // watch returns when the link has ended. It pings a node from which no reply has come, and reports
 // through reportResponseGap for how long that node is unresponsive. While hasSuspects, it pings an idle node too, which may share the fault.
-// setQuiet tells whether new requests should wait for the response to a ping.
-func (l *link) watch(reportResponseGap func(unresponsiveTicks int), setQuiet func(bool), hasSuspects *atomic.Bool) {
+// setStalled tells whether new requests should wait for the response to a ping.
+func (l *link) watch(reportResponseGap func(unresponsiveTicks int), setStalled func(bool), hasSuspects *atomic.Bool) {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var (
-		lastReplyCount, lastPartCount uint64
-		quietTicks, unresponsiveTicks int
-		isPinging                     atomic.Bool
+		lastReplyCount, lastPartCount    uint64
+		replyGapTicks, unresponsiveTicks int
+		isPinging                        atomic.Bool
 	)
 	for {
 		select {
@@ -182,12 +182,12 @@ func (l *link) watch(reportResponseGap func(unresponsiveTicks int), setQuiet fun
 		case <-ticker.C:
 		}
 		replyCount := l.replyCount.Load()
-		quietTicks++
+		replyGapTicks++
 		if replyCount != lastReplyCount {
-			lastReplyCount, quietTicks = replyCount, 0
+			lastReplyCount, replyGapTicks = replyCount, 0
 		}
 		unresponsiveTicks++
-		if quietTicks == 0 || !isPinging.Load() {
+		if replyGapTicks == 0 || !isPinging.Load() {
 			unresponsiveTicks = 0
 		}
 		if partCount := l.conn.GetPartCount(); partCount != lastPartCount {
@@ -197,21 +197,21 @@ func (l *link) watch(reportResponseGap func(unresponsiveTicks int), setQuiet fun
 			}
 		}
 		l.responseGapNanos.Store(int64(unresponsiveTicks+undetectedTicks) * int64(tickInterval))
-		setQuiet(unresponsiveTicks > 0)
+		setStalled(unresponsiveTicks > 0)
 		reportResponseGap(unresponsiveTicks)
 		if unresponsiveTicks >= closeTicks {
 			l.close()
 		}
 		pendingCount := l.getCallCount() - replyCount
 		isWaiting := pendingCount != 0 || l.isRestricted.Load()
-		if quietTicks > 0 && (isWaiting || hasSuspects.Load() || quietTicks%idleTicks == 0) && !isPinging.Load() {
+		if replyGapTicks > 0 && (isWaiting || hasSuspects.Load() || replyGapTicks%idleTicks == 0) && !isPinging.Load() {
 			isPinging.Store(true)
-			setQuiet(pendingCount >= minQuietCallCount)
+			setStalled(pendingCount >= minStalledCallCount)
 			status := &protocol.Status{}
 			l.conn.Go(protocol.MethodPing, &cluster.Empty{}, status, func(err error) {
 				if err == nil {
 					l.recordStatus(status.DurableSlot, status.IsRestricted)
-					setQuiet(false)
+					setStalled(false)
 					isPinging.Store(false)
 				}
 			})

@@ -66,7 +66,7 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 	defer cancel()
 	for unknownCount := 0; len(lookups) > 0 && ctx.Err() == nil; ctxtime.Sleep(ctx, lookupRetryDelay) {
 		isFenced := r.cluster.GetView().IsFenced(l.peer.Node)
-		outcomes, err := r.askForOutcomes(ctx, l, lookups, isFenced)
+		outcomes, err := r.requestOutcomes(ctx, l, lookups, isFenced)
 		if err != nil {
 			continue
 		}
@@ -101,7 +101,7 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 	}
 }
 
-func (r *router) askForOutcomes(ctx context.Context, l *link, lookups []*lookup, isFenced bool) ([]*cluster.LookupResponse_Outcome, error) {
+func (r *router) requestOutcomes(ctx context.Context, l *link, lookups []*lookup, isFenced bool) ([]*cluster.LookupResponse_Outcome, error) {
 	request := &cluster.LookupRequest{Node: l.peer.Node, FirstSlot: lookups[0].firstSlot}
 	for _, entry := range lookups {
 		request.RequestIds = append(request.RequestIds, entry.requestID)

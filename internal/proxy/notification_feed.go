@@ -108,13 +108,13 @@ func (f *notificationFeed) readBatches(ctx context.Context, position int64) {
 		callCtx, cancel := context.WithTimeout(ctx, notificationCallTimeout)
 		err := f.callNode(callCtx, protocol.MethodAwaitNotifications, &protocol.NotificationPosition{Position: position}, reply)
 		if cancel(); err == nil {
-			f.distribute(ctx, position, reply)
+			f.distributeBatches(ctx, position, reply)
 			position += int64(len(reply.Batches))
 		}
 	}
 }
 
-func (f *notificationFeed) distribute(ctx context.Context, position int64, reply *protocol.NotificationBatches) {
+func (f *notificationFeed) distributeBatches(ctx context.Context, position int64, reply *protocol.NotificationBatches) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if ctx.Err() != nil || len(reply.Batches) == 0 && !reply.IsLost {

@@ -46,7 +46,7 @@ func (c *client) trainRoutePredictor(reply *protocol.Reply) {
 		}
 	}
 	e.predictor.completedHash.Store(c.hashFirstStatement())
-	e.predictor.observe(reply.Route, e.route, &c.binding, parameterTypes)
+	e.predictor.addSample(reply.Route, e.route, &c.binding, parameterTypes)
 }
 
 // sendFirstRequest finds a node that runs the first request of a transaction.

@@ -39,7 +39,7 @@ func (r *reader) peekHeader() (messageType byte, size int, err error) {
 	if len(r.buffer) > copyChunkBytes {
 		r.releaseBuffer()
 	}
-	if err := r.fill(pgwire.HeaderLength); err != nil {
+	if err := r.fillBuffer(pgwire.HeaderLength); err != nil {
 		return 0, 0, err
 	}
 	return r.buffer[r.start], int(binary.BigEndian.Uint32(r.buffer[r.start+1:])) - 4, nil
@@ -76,7 +76,7 @@ func (r *reader) readMessage(maxBytes int) (messageType byte, body []byte, err e
 		r.splitMessage(size)
 	}
 	if length := min(r.remainingBytes, minCopyChunkBytes); length > 0 {
-		if err := r.fill(length); err != nil {
+		if err := r.fillBuffer(length); err != nil {
 			return 0, nil, err
 		}
 		r.start += length
@@ -90,7 +90,7 @@ func (r *reader) readMessage(maxBytes int) (messageType byte, body []byte, err e
 
 // readUntyped reads a size and the body that follows it.
 func (r *reader) readUntyped(maxBytes int) ([]byte, error) {
-	if err := r.fill(4); err != nil {
+	if err := r.fillBuffer(4); err != nil {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint32(r.buffer[r.start:]))
@@ -99,15 +99,15 @@ func (r *reader) readUntyped(maxBytes int) ([]byte, error) {
 	} else if size-4 > maxBytes {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "message size of %d bytes exceeds the limit of %d bytes", size-4, maxBytes)
 	}
-	if err := r.fill(size); err != nil {
+	if err := r.fillBuffer(size); err != nil {
 		return nil, err
 	}
 	r.start += size
 	return r.buffer[r.start-size+4 : r.start : r.start], nil
 }
 
-// fill reads until length bytes are unread.
-func (r *reader) fill(length int) error {
+// fillBuffer reads until length bytes are unread.
+func (r *reader) fillBuffer(length int) error {
 	for r.end-r.start < length {
 		unread := r.buffer[r.start:r.end]
 		// A full buffer means a large message or a fast sender.

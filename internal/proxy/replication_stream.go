@@ -46,8 +46,8 @@ type streamSender struct {
 	// Every transaction before sent has been written, and a keepalive has said so of announced.
 	sent, announced replication.LSN
 	confirmed       atomic.Uint64
-	// heardAt is when the consumer last sent a message, and askedAt when a keepalive last asked for one.
-	heardAt, askedAt, polledAt time.Time
+	// receivedAt is when the consumer last sent a message, and replyRequestedAt when a keepalive last asked for one.
+	receivedAt, replyRequestedAt, polledAt time.Time
 }
 
 func (c *client) startReplication(command *replication.Command, text string) (err error) {
@@ -66,7 +66,7 @@ func (c *client) startReplication(command *replication.Command, text string) (er
 		confirmed = slot.GetConfirmed()
 	}
 	start := max(confirmed, command.Start)
-	s := &streamSender{client: c, sent: start, heardAt: time.Now(), askedAt: time.Now()}
+	s := &streamSender{client: c, sent: start, receivedAt: time.Now(), replyRequestedAt: time.Now()}
 	s.confirmed.Store(uint64(confirmed))
 	chunks := make(chan streamChunk, 1)
 	var tasks sync.WaitGroup
@@ -158,10 +158,10 @@ func (s *streamSender) checkConsumer() error {
 	switch {
 	case s.proxy.GetMemoryUsage() > maxStreamMemoryUsage:
 		return sqlerr.New(sqlerr.OutOfMemory, "the proxy lacks the memory for the replication stream").WithHint("Use a proxy with more memory.")
-	case time.Since(s.heardAt) > consumerTimeout:
+	case time.Since(s.receivedAt) > consumerTimeout:
 		s.fatalErr = sqlerr.New(sqlerr.ConnectionFailure, "terminating the replication stream, because its consumer has sent nothing for %v", consumerTimeout)
-	case time.Since(s.askedAt) > replyInterval:
-		s.askedAt = time.Now()
+	case time.Since(s.replyRequestedAt) > replyInterval:
+		s.replyRequestedAt = time.Now()
 		s.appendKeepalive(true)
 	}
 	return s.fatalErr
@@ -170,7 +170,7 @@ func (s *streamSender) checkConsumer() error {
 // hasInput also returns true if the next read will fail.
 func (s *streamSender) hasInput() bool {
 	_ = s.socket.SetReadDeadline(time.Now().Add(feedbackTimeout))
-	err := s.input.fill(1)
+	err := s.input.fillBuffer(1)
 	_ = s.socket.SetReadDeadline(time.Time{})
 	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
@@ -179,7 +179,7 @@ func (s *streamSender) readFeedback() error {
 	_ = s.socket.SetReadDeadline(time.Now().Add(consumerTimeout))
 	defer func() { _ = s.socket.SetReadDeadline(time.Time{}) }()
 	messageType, body, err := s.input.readMessage(maxLoginMessageBytes)
-	switch s.heardAt = time.Now(); {
+	switch s.receivedAt = time.Now(); {
 	case err != nil:
 		s.fatalErr = err
 	case messageType == 'X':

@@ -105,9 +105,9 @@ func appendParameter(buffer []byte, binding *pgwire.Binding, index int, paramete
 
 func isDescending(element []byte) bool { return element[0] >= 0x80 }
 
-// observe records the anchor route of one execution, for which the hint had predicted a route or none.
+// addSample records the anchor route of one execution, for which the hint had predicted a route or none.
 // parameterTypes holds nil for a type that is not built in.
-func (l *routePredictor) observe(route, predicted []byte, binding *pgwire.Binding, parameterTypes []*types.Type) {
+func (l *routePredictor) addSample(route, predicted []byte, binding *pgwire.Binding, parameterTypes []*types.Type) {
 	observed := newObservation(route, binding, parameterTypes[:min(len(parameterTypes), maxHintParameters)])
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -56,7 +56,7 @@ func TestRoutePredictor(t *testing.T) {
 				if execution >= 80 {
 					assert.Equal(t, expected, predicted)
 				}
-				predictor.observe(route, predicted, binding, parameterTypes)
+				predictor.addSample(route, predicted, binding, parameterTypes)
 			}
 		})
 	}

@@ -57,10 +57,10 @@ type node struct {
 	link atomic.Pointer[link]
 	// isSuspected is set while the node cannot be connected to, or does not respond.
 	isSuspected atomic.Bool
-	// isQuiet is set from the first sign of a failure. New requests then stay at the proxy, which can still refuse them.
-	// quietMu orders its changes with those of router.outages.
-	isQuiet atomic.Bool
-	quietMu sync.Mutex
+	// isStalled is set from the first sign of a failure. New requests then stay at the proxy, which can still refuse them.
+	// stallMu orders its changes with those of router.outages.
+	isStalled atomic.Bool
+	stallMu   sync.Mutex
 	// wasDelayed is set if a ping has had no response for delayedTicks since the last heartbeat.
 	wasDelayed atomic.Bool
 }
@@ -139,15 +139,15 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 			l.sender = r.senders.GetSender(l.conn)
 			r.tasks.Go(func() { r.serveLink(ctx, l) })
 			n.link.Store(l)
-			r.setQuiet(n, false)
+			r.setStalled(n, false)
 			r.notifyChanged()
 			wakeup.Send(r.heartbeatNeeded)
 			stop := context.AfterFunc(ctx, l.close)
-			l.watch(func(unresponsiveTicks int) { r.recordResponseGap(n, unresponsiveTicks) }, func(isQuiet bool) { r.setQuiet(n, isQuiet) }, &r.hasSuspects)
+			l.watch(func(unresponsiveTicks int) { r.recordResponseGap(n, unresponsiveTicks) }, func(isStalled bool) { r.setStalled(n, isStalled) }, &r.hasSuspects)
 			stop()
 		}
 		if ctx.Err() == nil {
-			r.setQuiet(n, true)
+			r.setStalled(n, true)
 		}
 		ctxtime.Sleep(ctx, redialDelay)
 	}
@@ -163,12 +163,12 @@ func (r *router) recordResponseGap(n *node, unresponsiveTicks int) {
 	}
 }
 
-func (r *router) setQuiet(n *node, isQuiet bool) {
-	n.quietMu.Lock()
-	defer n.quietMu.Unlock()
-	switch wasQuiet := n.isQuiet.Swap(isQuiet); {
-	case wasQuiet == isQuiet:
-	case isQuiet:
+func (r *router) setStalled(n *node, isStalled bool) {
+	n.stallMu.Lock()
+	defer n.stallMu.Unlock()
+	switch wasStalled := n.isStalled.Swap(isStalled); {
+	case wasStalled == isStalled:
+	case isStalled:
 		r.outages.recordOutage(n.peer.Node, n.link.Load())
 	default:
 		r.outages.endOutage(n.peer.Node)
@@ -198,7 +198,7 @@ func (n *node) getLink() *link {
 
 // getPromptLink is getLink for a new request.
 func (n *node) getPromptLink() *link {
-	if n.isQuiet.Load() {
+	if n.isStalled.Load() {
 		return nil
 	}
 	return n.getLink()

@@ -83,12 +83,12 @@ func (s *rowStore) scanPartition(ctx context.Context, partition *lsm.Partition, 
 	for !span.IsEmpty() {
 		var entries []kv.Entry
 		read, byteCount := &lsm.Read{Snapshot: snapshot}, 0
-		hasRoom := func() bool { return len(entries) < maxBatchRows && byteCount < maxBatchBytes }
-		for hasRoom() && !span.IsEmpty() {
+		hasCapacity := func() bool { return len(entries) < maxBatchRows && byteCount < maxBatchBytes }
+		for hasCapacity() && !span.IsEmpty() {
 			var ok bool
 			span, ok = partition.ScanWithDeleted(read, span, func(key, value []byte) bool {
 				entries, byteCount = append(entries, kv.Entry{Key: key, Value: value}), byteCount+len(value)
-				return hasRoom()
+				return hasCapacity()
 			})
 			if !ok {
 				s.files.ReadAhead(read, span, slices.Values([]*lsm.Partition{partition}))

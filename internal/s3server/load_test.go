@@ -90,13 +90,13 @@ func TestReplicaLossStall(t *testing.T) {
 // TestStallPerFault reports the slowest PUT during each fault of one in-process node, and after it ends.
 func TestStallPerFault(t *testing.T) {
 	for name, fault := range map[string]func(*s3servertest.Cluster){
-		"cut from peers":     func(c *s3servertest.Cluster) { c.Network.Isolate(0, 1, 2) },
-		"cut from one peer":  func(c *s3servertest.Cluster) { c.Network.Isolate(0, 1) },
-		"cut from clients":   func(c *s3servertest.Cluster) { c.Network.Isolate(0, s3servertest.Client) },
-		"cannot hear peers":  func(c *s3servertest.Cluster) { c.Network.Cut(1, 0); c.Network.Cut(2, 0) },
-		"cannot reach peers": func(c *s3servertest.Cluster) { c.Network.Cut(0, 1); c.Network.Cut(0, 2) },
-		"stalled disk":       func(c *s3servertest.Cluster) { c.Disks[0].SyncDelay.Store(int64(3 * time.Second)) },
-		"write errors":       func(c *s3servertest.Cluster) { c.Disks[0].FailsWrites.Store(true) },
+		"cut from peers":            func(c *s3servertest.Cluster) { c.Network.Isolate(0, 1, 2) },
+		"cut from one peer":         func(c *s3servertest.Cluster) { c.Network.Isolate(0, 1) },
+		"cut from clients":          func(c *s3servertest.Cluster) { c.Network.Isolate(0, s3servertest.Client) },
+		"cannot receive from peers": func(c *s3servertest.Cluster) { c.Network.Cut(1, 0); c.Network.Cut(2, 0) },
+		"cannot reach peers":        func(c *s3servertest.Cluster) { c.Network.Cut(0, 1); c.Network.Cut(0, 2) },
+		"stalled disk":              func(c *s3servertest.Cluster) { c.Disks[0].SyncDelay.Store(int64(3 * time.Second)) },
+		"write errors":              func(c *s3servertest.Cluster) { c.Disks[0].FailsWrites.Store(true) },
 	} {
 		cluster := s3servertest.NewCluster(t, 3, func(config *s3server.Config) {
 			config.MinLatency, config.MaxLatency = defaultMinLatency, defaultMaxLatency

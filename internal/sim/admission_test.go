@@ -10,7 +10,7 @@ import (
 	"spate/internal/admission"
 )
 
-func TestInsertTravelsWithPrepareOnIdleConnection(t *testing.T) {
+func TestInsertIsSentWithPrepareOnIdleConnection(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.warmUpInserts()
 		time.Sleep(10 * time.Second)
@@ -21,7 +21,7 @@ func TestInsertTravelsWithPrepareOnIdleConnection(t *testing.T) {
 	})
 }
 
-func TestInsertDoesNotTravelWithPrepareToUnresponsiveNode(t *testing.T) {
+func TestInsertIsNotSentWithPrepareToUnresponsiveNode(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.warmUpInserts()
 		reader := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(2, 2)))

@@ -61,8 +61,8 @@ func newBank(t *testing.T, c *Cluster) *bank {
 
 var errDeclined = errors.New("the condition of the change is false")
 
-// change runs body, which must insert the ledger row ledgerKey if it returns nil, and records the outcome.
-func (b *bank) change(ctx context.Context, random *rand.Rand, account int64, body func(txn kv.Txn, ledgerKey []byte) error) {
+// runLedgerChange runs body, which must insert the ledger row ledgerKey if it returns nil, and records the outcome.
+func (b *bank) runLedgerChange(ctx context.Context, random *rand.Rand, account int64, body func(txn kv.Txn, ledgerKey []byte) error) {
 	b.mu.Lock()
 	id := len(b.outcomes)
 	b.outcomes = append(b.outcomes, inDoubt)
@@ -98,7 +98,7 @@ func addAmountOptimistically(ctx context.Context, txn kv.Txn, key []byte, amount
 
 func (b *bank) transfer(ctx context.Context, random *rand.Rand) {
 	source, target, amount := random.Int64N(accountCount), random.Int64N(accountCount), 1+random.Int64N(10)
-	b.change(ctx, random, source, func(txn kv.Txn, ledgerKey []byte) error {
+	b.runLedgerChange(ctx, random, source, func(txn kv.Txn, ledgerKey []byte) error {
 		for _, step := range [][2]int64{{source, -amount}, {target, amount}} {
 			add := []func(context.Context, kv.Txn, []byte, int64) (bool, error){addAmount, addAmountWithLock, addAmountOptimistically}[random.IntN(3)]
 			if isApplied, err := add(ctx, txn, encodeKey(accountIndex, step[0]), step[1]); err != nil {
@@ -114,7 +114,7 @@ func (b *bank) transfer(ctx context.Context, random *rand.Rand) {
 
 // purchase records a sale as a ledger row with amount 0. Some purchases roll back after their decrement.
 func (b *bank) purchase(ctx context.Context, random *rand.Rand) {
-	b.change(ctx, random, random.Int64N(accountCount), func(txn kv.Txn, ledgerKey []byte) error {
+	b.runLedgerChange(ctx, random, random.Int64N(accountCount), func(txn kv.Txn, ledgerKey []byte) error {
 		isApplied, err := addAmount(ctx, txn, encodeKey(counterIndex, stockAccount), -1)
 		switch {
 		case err != nil:
@@ -132,8 +132,8 @@ func (b *bank) purchase(ctx context.Context, random *rand.Rand) {
 	})
 }
 
-// audit checks that a confirmed snapshot is consistent and holds the commits acknowledged before it began.
-func (b *bank) audit(ctx context.Context, random *rand.Rand) {
+// auditSnapshot checks that a confirmed snapshot is consistent and holds the commits acknowledged before it began.
+func (b *bank) auditSnapshot(ctx context.Context, random *rand.Rand) {
 	b.mu.Lock()
 	recent := b.acknowledged[max(len(b.acknowledged)-1-random.IntN(3), 0):]
 	b.mu.Unlock()
@@ -167,7 +167,7 @@ func (b *bank) audit(ctx context.Context, random *rand.Rand) {
 func (b *bank) runClient(_ int, random *rand.Rand, isRunning func() bool) {
 	for isRunning() {
 		ctx, cancel := context.WithTimeout(b.t.Context(), 20*time.Second)
-		pickRandom(random, []func(context.Context, *rand.Rand){b.transfer, b.transfer, b.purchase, b.audit})(ctx, random)
+		pickRandom(random, []func(context.Context, *rand.Rand){b.transfer, b.transfer, b.purchase, b.auditSnapshot})(ctx, random)
 		cancel()
 	}
 }

@@ -81,7 +81,7 @@ func hasCalledOtherNode(run func()) bool {
 	return time.Since(start) > 0
 }
 
-func TestRemoteDeltaTravelsWithPrepareUntilCounterIsEmpty(t *testing.T) {
+func TestRemoteDeltaIsSentWithPrepareUntilCounterIsEmpty(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.write(1, 1)
 		takeOne := func() (isApplied, hasCalled bool, err error) {

@@ -68,22 +68,22 @@ func checkEachSeed(t *testing.T, prepare func(t *testing.T, seed uint64) func(*r
 	}
 }
 
-// drawer makes the choices of a generator through rapid, which shrinks each toward its first option.
-type drawer struct{ *rapid.T }
+// chooser makes the choices of a generator through rapid, which shrinks each toward its first option.
+type chooser struct{ *rapid.T }
 
-func (d drawer) drawInteger(minimum, maximum int) int {
+func (d chooser) drawInteger(minimum, maximum int) int {
 	return rapid.IntRange(minimum, maximum).Draw(d.T, "")
 }
 
-func (d drawer) isOneIn(count int) bool { return d.drawInteger(1, count) == count }
+func (d chooser) isOneIn(count int) bool { return d.drawInteger(1, count) == count }
 
-func (d drawer) choose(options ...string) string { return options[d.drawInteger(0, len(options)-1)] }
+func (d chooser) choose(options ...string) string { return options[d.drawInteger(0, len(options)-1)] }
 
-func (d drawer) drawConstant() string { return strconv.Itoa(d.drawInteger(1, 4)) }
+func (d chooser) drawConstant() string { return strconv.Itoa(d.drawInteger(1, 4)) }
 
-func (d drawer) drawOperator() string { return d.choose(" <> ", " <= ", " >= ", " = ") }
+func (d chooser) drawOperator() string { return d.choose(" <> ", " <= ", " >= ", " = ") }
 
-func (d drawer) drawOneTimeFilter() string {
+func (d chooser) drawOneTimeFilter() string {
 	return d.choose("EXISTS (SELECT FROM t0)", "(SELECT count(*) FROM t2) > 3", "NOT EXISTS (SELECT FROM t1)")
 }
 

@@ -37,7 +37,7 @@ type joinPart struct {
 const onCallSeparator = " AND write_value("
 
 type generatedJoin struct {
-	drawer
+	chooser
 	relations, conditions []joinPart
 	// hasSingleKey restricts r0.id to one value. No other equality is implied, since that would prevent further calls.
 	hasSingleKey bool
@@ -79,7 +79,7 @@ func (j *generatedJoin) drawCall(position int) joinPart {
 }
 
 func drawJoin(t *rapid.T) *generatedJoin {
-	j := &generatedJoin{drawer: drawer{t}}
+	j := &generatedJoin{chooser: chooser{t}}
 	if j.hasSingleKey = j.isOneIn(8); j.hasSingleKey {
 		j.conditions = []joinPart{{text: "r0.id = " + j.drawConstant(), reads: 1}}
 	}

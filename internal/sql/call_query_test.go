@@ -11,33 +11,33 @@ import (
 	"spate/internal/sim"
 )
 
-// queryDrawer generates queries over one relation, and routines that read them, whose side effects no plan of PostgreSQL changes.
-type queryDrawer struct {
-	drawer
+// queryGenerator generates queries over one relation, and routines that read them, whose side effects no plan of PostgreSQL changes.
+type queryGenerator struct {
+	chooser
 	siteCount int
 	// outerColumn is a column of an enclosing query, or a constant.
 	outerColumn string
 }
 
-func (d *queryDrawer) drawArguments(argument string) string {
+func (d *queryGenerator) drawArguments(argument string) string {
 	d.siteCount++
 	return fmt.Sprintf("(%d, %s)", d.siteCount, argument)
 }
 
 // drawEffect returns an integer expression with a side effect. Its value depends only on argument.
-func (d *queryDrawer) drawEffect(argument string) string {
+func (d *queryGenerator) drawEffect(argument string) string {
 	call := "write_value" + d.drawArguments(argument)
 	return d.choose(call, "(nextval('numbers') * 0 + "+argument+")::int", "pg_try_advisory_xact_lock("+argument+")::int", "CASE WHEN "+argument+" > 2 THEN "+call+" END")
 }
 
 // drawNestedEffect is drawEffect that may return a subquery, which PostgreSQL would evaluate before a sort if its plan has one.
-func (d *queryDrawer) drawNestedEffect(argument string) string {
+func (d *queryGenerator) drawNestedEffect(argument string) string {
 	return d.choose(d.drawEffect(argument), "(SELECT "+d.drawEffect(d.choose(argument, d.outerColumn))+")",
 		"(SELECT b FROM t1 WHERE t1.id = "+argument+" FOR UPDATE)", "(EXISTS (SELECT FROM write_set"+d.drawArguments(argument)+"))::int",
 		"(EXISTS (SELECT FROM t1 WHERE t1.id > "+argument+" ORDER BY id FOR UPDATE))::int")
 }
 
-func (d *queryDrawer) drawWhere() string {
+func (d *queryGenerator) drawWhere() string {
 	conditions := []string{d.outerColumn + " > 0"} // PostgreSQL may reuse the rows of a query that reads no outer row.
 	for _, column := range []string{"s.id", "s.b", d.outerColumn} {
 		if d.isOneIn(3) {
@@ -49,7 +49,7 @@ func (d *queryDrawer) drawWhere() string {
 }
 
 // drawQuery returns a query with two integer columns, in a total order.
-func (d *queryDrawer) drawQuery() string {
+func (d *queryGenerator) drawQuery() string {
 	source := " FROM t0 s" + d.drawWhere()
 	order := " ORDER BY " + d.choose("s.id", "s.id DESC", "s.b, s.id", "s.a DESC, s.id")
 	limit := d.choose("", " LIMIT "+d.drawConstant(), " LIMIT 2 OFFSET "+d.drawConstant(), " LIMIT 12", " LIMIT 0")
@@ -78,7 +78,7 @@ func (d *queryDrawer) drawQuery() string {
 }
 
 // drawFilteredSubquery is drawQuery for a condition that applies inside a subquery, before its calls.
-func (d *queryDrawer) drawFilteredSubquery(source string) string {
+func (d *queryGenerator) drawFilteredSubquery(source string) string {
 	comparison := d.drawOperator() + d.drawConstant()
 	condition := d.choose("q.key"+comparison, "q.key % 3"+comparison, "q.key IN (1, 3)")
 	subquery := d.choose(
@@ -100,7 +100,7 @@ func (d *queryDrawer) drawFilteredSubquery(source string) string {
 
 // drawEffectStatements returns statements that must run in a row.
 func drawEffectStatements(t *rapid.T) []string {
-	d := &queryDrawer{drawer: drawer{t}, outerColumn: "2"}
+	d := &queryGenerator{chooser: chooser{t}, outerColumn: "2"}
 	var body string
 	switch d.drawInteger(0, 4) {
 	case 0:

@@ -13,12 +13,12 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
-// valueDrawer draws literals from small alphabets, so that searches match.
-type valueDrawer struct{ *rand.Rand }
+// valueGenerator draws literals from small alphabets, so that searches match.
+type valueGenerator struct{ *rand.Rand }
 
-func (d valueDrawer) pick(texts ...string) string { return texts[d.IntN(len(texts))] }
+func (d valueGenerator) pick(texts ...string) string { return texts[d.IntN(len(texts))] }
 
-func (d valueDrawer) drawList(maxCount int, separator string, draw func() string) string {
+func (d valueGenerator) drawList(maxCount int, separator string, draw func() string) string {
 	items := make([]string, d.IntN(maxCount+1))
 	for index := range items {
 		items[index] = draw()
@@ -26,7 +26,7 @@ func (d valueDrawer) drawList(maxCount int, separator string, draw func() string
 	return strings.Join(items, separator)
 }
 
-func (d valueDrawer) drawDocument(depth int) string {
+func (d valueGenerator) drawDocument(depth int) string {
 	switch d.IntN(1 + min(depth, 1)*3) {
 	case 0:
 		return d.pick("1", "1.0", "2", `"a"`, `"1"`, "true", "null")
@@ -36,19 +36,19 @@ func (d valueDrawer) drawDocument(depth int) string {
 	return "{" + d.drawList(2, ",", func() string { return d.pick(`"a":`, `"b":`) + d.drawDocument(depth-1) }) + "}"
 }
 
-func (d valueDrawer) drawArray() string {
+func (d valueGenerator) drawArray() string {
 	return "'{" + d.drawList(3, ",", func() string { return d.pick("a", "b", "c", "1", "NULL") }) + "}'"
 }
 
-func (d valueDrawer) drawText(parts ...string) string {
+func (d valueGenerator) drawText(parts ...string) string {
 	return "'" + d.drawList(4, "", func() string { return d.pick(parts...) }) + "'"
 }
 
-func (d valueDrawer) drawRow() string {
+func (d valueGenerator) drawRow() string {
 	return d.pick("NULL::jsonb", "'"+d.drawDocument(2)+"'", "'"+d.drawDocument(2)+"'") + ", " + d.drawArray() + ", " + d.drawText("ab", "A", "É", " ", "%")
 }
 
-func (d valueDrawer) drawCondition() string {
+func (d valueGenerator) drawCondition() string {
 	return d.pick("document @> '"+d.drawDocument(2)+"'", "'"+d.drawDocument(2)+"' <@ document", "document ? 'a'", "document "+d.pick("?|", "?&")+d.drawArray(),
 		"tags "+d.pick("@>", "<@", "&&", "=")+d.drawArray(), d.drawArray()+d.pick("@>", "<@", "&&")+" tags",
 		"title "+d.pick("LIKE", "ILIKE")+d.drawText("ab", "a", "é", " ", "%", "%", "_", `\%`))
@@ -57,7 +57,7 @@ func (d valueDrawer) drawCondition() string {
 // Two tables get the same changes, and only the first has indexes.
 func TestGINSearchesFindTheRowsOfAScan(t *testing.T) {
 	for seed, switches := range []tuning.Switches{{}, tuning.NewSwitches(tuning.Lower(tuning.BatchRows))} {
-		d := valueDrawer{rand.New(rand.NewPCG(uint64(seed), 1))}
+		d := valueGenerator{rand.New(rand.NewPCG(uint64(seed), 1))}
 		c := newClient(t, sql.Options{Switches: switches}, "CREATE EXTENSION pg_trgm")
 		runOnBoth := func(text string) {
 			require.ElementsMatch(t, c.mustRun(t, strings.ReplaceAll(text, "TARGET", "plain")), c.mustRun(t, strings.ReplaceAll(text, "TARGET", "indexed")), text)

@@ -6,7 +6,7 @@ The reviewer (a model) wrote none of them, and compared each with its history. T
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestRampOnNearlyIdleNodesIsNotUnderpriced` | `9b3eeb7`: 10 to 12 nodes, from 11 to 13 | Weakened; restored |
+| `TestCostOfRampOnNearlyIdleNodesIsNotUnderestimated` | `9b3eeb7`: 10 to 12 nodes, from 11 to 13 | Weakened; restored |
 | `TestMeasureMassHandoff` | `32868a8`: 4 commands, from 2,000 | Weakened; restored |
 | `TestAutoscalerGrowsAndShrinks` | Four changes of its inputs | Growth weakened; covered by a second test |
 | `TestSwampedNodeGivesUpHalfOfItsRangesWhole` | `9319424`: deleted | Its successor is as strict |
@@ -70,7 +70,7 @@ Another independent tester (a model) read the changed and removed lines of these
 | `TestLostSlotsStopRecoveryUntilTheyAreRestored` | Accepted two states | Weakened; each loss requires its own state |
 | The checker of claims | `158e9524`: a disconnected client's locks count until its session ends | Weaker for a reason, and only for unknown outcomes. A session that the proxy never ends would excuse its seats for the rest of the run. |
 | `scripts/check-mutations` | `cf09f325`: eight runs for generated tests | Weaker, [as recorded](flaky-tests.md); not restored |
-| `TestOverloadedNodeIsRelievedAlthoughEveryMoveAddsExchanges` | 4 plans from 3, and a highest load of 0.6 from 0.8 | One more plan for a stricter result |
+| `TestOverloadedNodeIsOffloadedAlthoughEveryMoveAddsExchanges` | 4 plans from 3, and a highest load of 0.6 from 0.8 | One more plan for a stricter result |
 | `TestSlowAgentIsChosenOnlyWhenOthersRunMoreInstances` | Other counts | As strict, for a new rule |
 | `backup_test.go` | Backups of files | Stricter: no error and no restart is allowed. Nothing checks any more that a backup has only the objects that it needs. |
 | The generator's check of indexes | Omits GIN indexes, which are new | Only their searches are compared, so a surplus entry can pass |

@@ -40,9 +40,9 @@ type governor struct {
 	current, quietIntervals int
 }
 
-// update takes the cores used and the delay of runnable goroutines in the last interval, and sets the
+// updateProcessorCount takes the cores used and the delay of runnable goroutines in the last interval, and sets the
 // number of processors for the next.
-func (g *governor) update(usedCores float64, runDelay time.Duration) {
+func (g *governor) updateProcessorCount(usedCores float64, runDelay time.Duration) {
 	g.quietIntervals++
 	switch {
 	case usedCores > g.MaxUtilization*float64(g.current) || runDelay > maxRunDelay:
@@ -72,7 +72,7 @@ func RunGovernor(ctx context.Context, limits Limits, surges <-chan struct{}) {
 		select {
 		case <-timer.C:
 			now, cpuTime := time.Now(), ReadTime()
-			g.update(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile())
+			g.updateProcessorCount(float64(cpuTime-lastCPUTime)/float64(now.Sub(lastTime)), delays.takePercentile())
 			lastTime, lastCPUTime = now, cpuTime
 			timer.Reset(governorInterval)
 		case <-surges:

@@ -14,7 +14,7 @@ func TestGovernorFollowsLoad(t *testing.T) {
 	g := &governor{Limits: Limits{MinCount: 1, MaxCount: 16, MaxUtilization: 0.9}, current: 1}
 	run := func(intervalCount int, demand float64, runDelay time.Duration) int {
 		for range intervalCount {
-			g.update(min(demand, float64(g.current)), runDelay)
+			g.updateProcessorCount(min(demand, float64(g.current)), runDelay)
 		}
 		return g.current
 	}

@@ -62,7 +62,7 @@ const LayoutHeader = "Spate-Layout"
 // Layout describes a built-in store.
 type Layout struct {
 	Shards ShardMap `json:"shards"`
-	// Zones is by node index. It is nil unless the responding node has heard from all others since its start.
+	// Zones is by node index. It is nil unless the responding node has received from all others since its start.
 	Zones []string `json:"zones"`
 }
 

@@ -118,7 +118,7 @@ func (p *Pool) Reserve(ctx context.Context, account *Account, byteCount int64) e
 	p.mu.Lock()
 	switch {
 	case w.byteCount == 0 || account.canOvercommit:
-		p.grant(w)
+		p.grantMemory(w)
 	case account.reservedBytes+w.byteCount < p.freeHeadroomBytes/headroomDivisor:
 		account.reservedBytes += w.byteCount
 		account.headroomBytes += w.byteCount
@@ -188,7 +188,7 @@ func (p *Pool) checkStall(ctx context.Context, w *waiter, start time.Time) error
 	w.account.canOvercommit = true
 	p.overcommitCount++
 	p.waiters = slices.Delete(p.waiters, index, index+1)
-	p.grant(w)
+	p.grantMemory(w)
 	if p.reusesOvercommits {
 		p.stallCapacity = p.usedBytes
 	}
@@ -262,11 +262,11 @@ func (p *Pool) grantWaiters() {
 			first.account.canOvercommit, p.overcommitCount = true, 1
 		}
 		p.waiters = slices.Delete(p.waiters, 0, 1)
-		p.grant(first)
+		p.grantMemory(first)
 	}
 }
 
-func (p *Pool) grant(w *waiter) {
+func (p *Pool) grantMemory(w *waiter) {
 	w.account.reservedBytes += w.byteCount
 	p.usedBytes, p.activeAt = p.usedBytes+w.byteCount, time.Now()
 	close(w.granted)

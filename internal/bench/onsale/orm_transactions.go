@@ -92,7 +92,7 @@ func (t *transaction) sweepHolds() error {
 	_, err := t.conn.Bind(ormSweepHolds).Int8(holdsPerSweep).Query(func(row *pgclient.Row) {
 		show := row.Int4(1)
 		if show < 0 || show >= t.dataset.ShowCount() {
-			t.expect(false)
+			t.checkWellFormed(false)
 			return
 		}
 		section := row.Int4(2) - t.dataset.getSectionKey(show, 0)
@@ -105,7 +105,7 @@ func (t *transaction) sweepHolds() error {
 func (t *transaction) reportSales() error {
 	_, err := t.conn.Bind(ormReportSales).Int4(int32(sales.ReportPeriod.Milliseconds())).Query(func(row *pgclient.Row) {
 		// The hold of every order is paid, and has the same amount.
-		t.expect(row.Int8(2) == row.Int8(3))
+		t.checkWellFormed(row.Int8(2) == row.Int8(3))
 		t.request.Value += uint32(row.Int8(1))
 	})
 	return err

@@ -26,7 +26,7 @@ func (w *workload) GetStatements() []*pgclient.Statement {
 
 func (w *workload) NewHandler(session *driver.Session) func(driver.Arrival) {
 	t := &transaction{dataset: w.generator.dataset, style: w.generator.traffic.Style, statements: w.generator.dataset.getStatements()}
-	attempt, r := t.attempt, &t.request
+	attempt, r := t.runAttempt, &t.request
 	return func(arrival driver.Arrival) {
 		*r, t.holdKey = w.generator.generateRequest(session.Random, arrival, !session.IsExpired(arrival))
 		session.IsReadOnly = !r.Kind.IsWrite()

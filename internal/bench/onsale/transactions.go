@@ -22,8 +22,8 @@ type transaction struct {
 	expiries []sales.Request
 }
 
-// attempt runs the request once.
-func (t *transaction) attempt(conn *pgclient.Conn) error {
+// runAttempt runs the request once.
+func (t *transaction) runAttempt(conn *pgclient.Conn) error {
 	r := &t.request
 	t.conn, t.seats, r.Reply, r.Value = conn, t.seats[:0], sales.OK, 0
 	t.expiries = t.expiries[:0]
@@ -57,8 +57,8 @@ func (t *transaction) bindSection(statement *pgclient.Statement) *pgclient.Call 
 	return t.conn.Bind(statement).Int4(t.request.Show).Int4(t.dataset.getSectionKey(t.request.Show, t.request.Section))
 }
 
-// expect marks the result as malformed unless isWellFormed.
-func (t *transaction) expect(isWellFormed bool) {
+// checkWellFormed marks the result as malformed unless isWellFormed.
+func (t *transaction) checkWellFormed(isWellFormed bool) {
 	if !isWellFormed {
 		t.request.Reply = sales.Malformed
 	}
@@ -67,7 +67,7 @@ func (t *transaction) expect(isWellFormed bool) {
 // expectRows runs a call that must return or affect exactly expectedCount rows.
 func (t *transaction) expectRows(expectedCount int, call *pgclient.Call, onRow func(*pgclient.Row)) error {
 	rowCount, err := call.Query(onRow)
-	t.expect(err != nil || rowCount == expectedCount)
+	t.checkWellFormed(err != nil || rowCount == expectedCount)
 	return err
 }
 
@@ -75,7 +75,7 @@ func (t *transaction) readAvailability() error {
 	r := &t.request
 	return t.expectRows(1, t.bindSection(t.statements.getAvailability), func(row *pgclient.Row) {
 		r.Value = uint32(row.Int4(0))
-		t.expect(row.Int4(1) == t.dataset.PriceCents(r.Show, r.Section))
+		t.checkWellFormed(row.Int4(1) == t.dataset.PriceCents(r.Show, r.Section))
 	})
 }
 
@@ -84,7 +84,7 @@ func (t *transaction) readSeatMap() error {
 	firstSeat := int32(r.FirstSeat)
 	_, err := t.bindSection(t.statements.getSeatMap).Int4(firstSeat).Int4(firstSeat + sales.SeatsPerMap).Query(func(row *pgclient.Row) {
 		position := uint32(row.Int4(0) - firstSeat)
-		t.expect(position < sales.SeatsPerMap && r.Value>>position&1 == 0)
+		t.checkWellFormed(position < sales.SeatsPerMap && r.Value>>position&1 == 0)
 		r.Value |= 1 << position
 	})
 	return err
@@ -94,7 +94,7 @@ func (t *transaction) readOrder() error {
 	r := &t.request
 	_, err := t.conn.Bind(t.statements.getOrder).Int4(r.Customer).Int8(t.holdKey).Query(func(row *pgclient.Row) {
 		// An order has exactly one payment, of the same amount.
-		t.expect(r.Value == 0 && row.Int4(0) > 0 && row.Int4(0) == row.Int4(1))
+		t.checkWellFormed(r.Value == 0 && row.Int4(0) > 0 && row.Int4(0) == row.Int4(1))
 		r.Value = uint32(row.Int4(0))
 	})
 	return err
@@ -122,9 +122,9 @@ func (t *transaction) callHoldSeats() error {
 
 // recordSeats stores t.seats as the result of a hold.
 func (t *transaction) recordSeats() {
-	t.expect(len(t.seats) == int(t.request.SeatCount))
+	t.checkWellFormed(len(t.seats) == int(t.request.SeatCount))
 	for i, seat := range t.seats[:min(len(t.seats), sales.MaxSeatsPerHold)] {
-		t.expect(seat >= 0 && seat < sales.SeatsPerSection)
+		t.checkWellFormed(seat >= 0 && seat < sales.SeatsPerSection)
 		t.request.Seats[i] = uint16(seat)
 	}
 }

@@ -18,15 +18,15 @@ func newZipf(count int, exponent float64) zipf {
 	if z.power == 0 {
 		z.power = 1e-6
 	}
-	z.total = z.integrate(z.count)
+	z.total = z.getCumulativeWeight(z.count)
 	return z
 }
 
-// integrate returns the unnormalized probability of the ranks below rank.
-func (z zipf) integrate(rank float64) float64 { return math.Pow(rank+1, z.power) - 1 }
+// getCumulativeWeight returns the unnormalized probability of the ranks below rank.
+func (z zipf) getCumulativeWeight(rank float64) float64 { return math.Pow(rank+1, z.power) - 1 }
 
 func (z zipf) getProbability(rank int) float64 {
-	return (z.integrate(float64(rank+1)) - z.integrate(float64(rank))) / z.total
+	return (z.getCumulativeWeight(float64(rank+1)) - z.getCumulativeWeight(float64(rank))) / z.total
 }
 
 func (z zipf) drawRank(random *rand.Rand) int {

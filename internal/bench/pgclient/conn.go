@@ -114,7 +114,7 @@ func (c *Call) execute(onRow func(*Row)) (tag []byte, err error) {
 		return nil, err
 	}
 	conn.row.isMalformed = false
-	tag, err = conn.exchange(c.statement.Name, c.values, onRow)
+	tag, err = conn.executePrepared(c.statement.Name, c.values, onRow)
 	if conn.closeIfBroken(err) == nil && conn.row.isMalformed {
 		err = ErrMalformedRow
 	}

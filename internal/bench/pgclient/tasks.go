@@ -56,7 +56,7 @@ func (r *taskRunner) run(ctx context.Context, task Task) error {
 	var retryUntil time.Time
 	isOutcomeUnknown := false
 	for retryCount := 0; ; retryCount++ {
-		err := r.attempt(ctx, task, isOutcomeUnknown)
+		err := r.runAttempt(ctx, task, isOutcomeUnknown)
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -72,7 +72,7 @@ func (r *taskRunner) run(ctx context.Context, task Task) error {
 	}
 }
 
-func (r *taskRunner) attempt(ctx context.Context, task Task, isOutcomeUnknown bool) error {
+func (r *taskRunner) runAttempt(ctx context.Context, task Task, isOutcomeUnknown bool) error {
 	if r.conn.IsClosed() {
 		conn, err := r.endpoints.Connect(ctx, r.index)
 		if err != nil {

@@ -20,10 +20,10 @@ const (
 
 var binaryFormat = []int16{1}
 
-// exchange executes a prepared statement and reads up to ReadyForQuery. The command tag is valid
+// executePrepared executes a prepared statement and reads up to ReadyForQuery. The command tag is valid
 // until the next exchange. It bypasses pgconn, whose timers and layered readers cost a tenth of the
 // load generator's CPU time (journal/decisions/load-generator.md).
-func (c *Conn) exchange(name string, values [][]byte, onRow func(*Row)) (tag []byte, err error) {
+func (c *Conn) executePrepared(name string, values [][]byte, onRow func(*Row)) (tag []byte, err error) {
 	bind := pgproto3.Bind{PreparedStatement: name, ParameterFormatCodes: binaryFormat, Parameters: values, ResultFormatCodes: binaryFormat}
 	if c.output, err = bind.Encode(c.output[:0]); err != nil {
 		return nil, err

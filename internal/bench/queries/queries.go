@@ -267,8 +267,8 @@ func newClosedLoop(connectionCount int, duration time.Duration) driver.Options {
 	return driver.Options{Profile: driver.NewSteadyProfile(1, duration), IsClosedLoop: true, ConnectionCount: connectionCount}
 }
 
-// repeat drives send until the profile or ctx ends. Every request must succeed.
-func (r *runner) repeat(ctx context.Context, options driver.Options, send request) (*driver.Summary, error) {
+// repeatRequest drives send until the profile or ctx ends. Every request must succeed.
+func (r *runner) repeatRequest(ctx context.Context, options driver.Options, send request) (*driver.Summary, error) {
 	options.Timeout, options.QueueTimeout = requestTimeout, requestTimeout
 	records, summary, err := driver.Collect(ctx, r.Endpoints, options, nil, func(session *driver.Session, arrival driver.Arrival) (record driver.Record[error]) {
 		record.Completion = session.Execute(arrival, func(conn *pgclient.Conn) error {
@@ -291,7 +291,7 @@ func (r *runner) repeat(ctx context.Context, options driver.Options, send reques
 
 // measureRepeated adds the rate and the latency of send as figures.
 func (r *runner) measureRepeated(options driver.Options, send request) error {
-	summary, err := r.repeat(r.ctx, options, send)
+	summary, err := r.repeatRequest(r.ctx, options, send)
 	if err == nil {
 		// The last request of a closed loop can outlast the profile by far.
 		r.addFigure(float64(summary.All.CompletedCount)/max(summary.DurationSeconds, summary.All.Max.Milliseconds()/1000), "/s")

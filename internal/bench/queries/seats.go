@@ -75,7 +75,7 @@ func (r *runner) runDuringSale(connectionCount int, read request) error {
 	markStarted := sync.OnceFunc(func() { close(started) })
 	sale.Go(func() {
 		defer markStarted()
-		summary, saleErr = r.repeat(saleCtx, options, func(session *driver.Session, conn *pgclient.Conn) error {
+		summary, saleErr = r.repeatRequest(saleCtx, options, func(session *driver.Session, conn *pgclient.Conn) error {
 			defer markStarted()
 			show, section, seat := r.locateSeat(session.Random.IntN(r.rowCount) &^ 1)
 			rowCount, err := conn.Bind(statement).Int4(show).Int4(section).Int4(seat).Query(nil)

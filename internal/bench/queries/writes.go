@@ -53,7 +53,7 @@ func (r *runner) measureDistinct(name string, limit int) (int, error) {
 	defer stop()
 	var mutex sync.Mutex
 	returned, statement := map[int64]int{}, getStatement(name, 0)
-	summary, err := r.repeat(ctx, newClosedLoop(r.WriterCount, r.Duration), func(_ *driver.Session, conn *pgclient.Conn) error {
+	summary, err := r.repeatRequest(ctx, newClosedLoop(r.WriterCount, r.Duration), func(_ *driver.Session, conn *pgclient.Conn) error {
 		var number int64
 		if rowCount, err := conn.Bind(statement).Query(func(row *pgclient.Row) { number = row.Int8(0) }); rowCount == 0 || err != nil {
 			return err
@@ -106,7 +106,7 @@ func (r *runner) readUpdatedRow() error {
 	defer stop()
 	var updateCount atomic.Int64
 	update, get := library.GetStatement("update_counter", pgclient.Text), getStatement("get_counter", 0)
-	summary, err := r.repeat(ctx, newClosedLoop(r.WriterCount, updateDurationFactor*r.Duration), func(session *driver.Session, conn *pgclient.Conn) error {
+	summary, err := r.repeatRequest(ctx, newClosedLoop(r.WriterCount, updateDurationFactor*r.Duration), func(session *driver.Session, conn *pgclient.Conn) error {
 		err := conn.Bind(update).Text(strconv.Itoa(session.Random.Int())).Exec()
 		if err == nil && updateCount.Add(1) == int64(r.rowCount/2) {
 			stop()

@@ -69,7 +69,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 		if !request.IsRetry {
 			server.config.Scheduler.CountUnsubmitted(ticket.Key, 1, 0)
 		}
-		t.end()
+		t.endTransaction()
 		server.sendReply(t.call, t.addDelays(redirectReply))
 	}
 }
@@ -130,7 +130,7 @@ func (t *transaction) Run() {
 // Refuse implements admission.Job.
 func (t *transaction) Refuse() {
 	t.delays.Add(delay.Admission, time.Since(t.queuedAt))
-	t.end()
+	t.endTransaction()
 	t.link.server.sendReply(t.call, t.addDelays(newErrorReply(protocol.ErrOverloaded)))
 }
 

@@ -183,13 +183,13 @@ func (t *transaction) abort() {
 		default:
 		}
 	default:
-		go t.end()
+		go t.endTransaction()
 	}
 	t.isAborted = true
 }
 
-// end rolls back whatever has not committed, and forgets the transaction.
-func (t *transaction) end() {
+// endTransaction rolls back whatever has not committed, and forgets the transaction.
+func (t *transaction) endTransaction() {
 	t.closeAllCursors()
 	if t.txn != nil {
 		t.txn.Rollback()
@@ -239,7 +239,7 @@ func (t *transaction) endRequest(isOpen, isCompleted bool) {
 		t.link.mu.Unlock()
 	}
 	if !isOpen {
-		t.end()
+		t.endTransaction()
 	}
 }
 

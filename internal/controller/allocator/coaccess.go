@@ -25,8 +25,8 @@ type transactionSample struct {
 // remain. Snapshots share the array, and existing elements are never overwritten.
 type transactionWindow []transactionSample
 
-// observe adds the samples of a heartbeat, which stand for the arrivals of its node since the previous ones.
-func (w *transactionWindow) observe(now time.Time, node *nodeHistory, heartbeat *cluster.Heartbeat) {
+// addSamples adds the samples of a heartbeat, which stand for the arrivals of its node since the previous ones.
+func (w *transactionWindow) addSamples(now time.Time, node *nodeHistory, heartbeat *cluster.Heartbeat) {
 	node.unsampledCount += heartbeat.Requests.GetArrivalCount()
 	samples := *w
 	for _, reported := range heartbeat.Transactions {

@@ -145,7 +145,7 @@ func TestRandomWorkloadsGiveValidIntents(t *testing.T) {
 }
 
 // As in sysbench, each transaction uses 18 rows of random tables, so the first table to leave adds the most exchanges.
-func TestOverloadedNodeIsRelievedAlthoughEveryMoveAddsExchanges(t *testing.T) {
+func TestOverloadedNodeIsOffloadedAlthoughEveryMoveAddsExchanges(t *testing.T) {
 	c := newTenantCluster(t, 1, getFirstNode)
 	c.useCost = 25 * time.Microsecond
 	c.drawRoutes = func() (routes [][]byte) {

@@ -102,12 +102,12 @@ func (p *planner) canTake(node *Node, moved *Range) bool {
 		return false
 	}
 	// The load of a backlogged node is only a lower bound.
-	return p.reason == ReasonCoAccess || !node.isBacklogged || p.canRelieveDespiteBacklog(moved.node, node)
+	return p.reason == ReasonCoAccess || !node.isBacklogged || p.canOffloadDespiteBacklog(moved.node, node)
 }
 
-// canRelieveDespiteBacklog reports whether target only has intermittent queues, like most nodes, while source is saturated.
+// canOffloadDespiteBacklog reports whether target only has intermittent queues, like most nodes, while source is saturated.
 // See journal/bugs/cluster/intermittent-queues-block-relief.md.
-func (p *planner) canRelieveDespiteBacklog(source, target *Node) bool {
+func (p *planner) canOffloadDespiteBacklog(source, target *Node) bool {
 	return p.reason == ReasonOverload && source.isSaturated && !target.isSaturated && !p.isClusterSaturated && 2*len(p.congested) > len(p.receivers)
 }
 
@@ -126,7 +126,7 @@ func (p *planner) getGain(moved []*segment, target *Node) float64 {
 	var increase, minWeight float64
 	if p.reason == ReasonNewNode || p.reason == ReasonOverload {
 		minWeight = min(p.meanRangeWeight, p.config.getMinChildLoad(target.Cores)/4)
-		if source := moved[0].node; p.needsRelief(source) { // all of its ranges may be colder than the average
+		if source := moved[0].node; p.needsOffload(source) { // all of its ranges may be colder than the average
 			minWeight = min(minWeight, p.getWeight(source.usage)/float64(source.RangeCount))
 		}
 	}

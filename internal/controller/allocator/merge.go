@@ -72,7 +72,7 @@ func (p *planner) mergeRun(run []Range) {
 		if isReady && run[index].node != target {
 			p.moveSegments([]*segment{run[index].getWhole()}, target)
 		}
-		run[index].IsBusy = true // keeps relieveNode from scattering the run
+		run[index].IsBusy = true // keeps offloadNode from scattering the run
 		merge.Inputs = append(merge.Inputs, run[index].Range)
 	}
 	if isReady && len(weights) == 1 {

@@ -32,16 +32,16 @@ func (s *Snapshot) getLoadLimit(node *Node) float64 {
 	return (firstStageShare + (1-firstStageShare)*progress) * utilization * node.nominalCores
 }
 
-// needsReliefNow reports whether source was just busy, and the plan still leaves it above the target load.
-func (s *Snapshot) needsReliefNow(source *Node) bool {
+// needsOffloadNow reports whether source was just busy, and the plan still leaves it above the target load.
+func (s *Snapshot) needsOffloadNow(source *Node) bool {
 	return source.wasBusy && source.Load > s.config.TargetUtilization*source.Cores
 }
 
-// isWaitingForRelief reports whether source has the relief that it needs now, and further moves must wait for those in progress.
+// isWaitingForOffload reports whether source has the offload that it needs now, and further moves must wait for those in progress.
 // They would take CPU time from it, and lengthen the pause of each.
-func (p *planner) isWaitingForRelief(source *Node) bool {
+func (p *planner) isWaitingForOffload(source *Node) bool {
 	hasEnoughMoves := source.wasBusy || p.usesStages && source.transferCount >= maxStagedTransferCount
-	return p.reason == ReasonNewNode && hasEnoughMoves && !p.needsReliefNow(source)
+	return p.reason == ReasonNewNode && hasEnoughMoves && !p.needsOffloadNow(source)
 }
 
 // hasReachedStage reports whether target has as much load as its age allows.
@@ -53,11 +53,11 @@ func (p *planner) hasReachedStage(target *Node) bool {
 // pass the limit.
 func (p *planner) mustWaitForStage(source, target *Node, addedLoad float64) bool {
 	exceedsFirstStage := p.usesStages && target.isNew && target.age < firstStageTime && target.Load+addedLoad > (1+handoffCost/2)*p.getLoadLimit(target)
-	isUrgent := !p.isClusterSaturated && p.needsReliefNow(source) && p.hasOnlyNewTargets()
+	isUrgent := !p.isClusterSaturated && p.needsOffloadNow(source) && p.hasOnlyNewTargets()
 	return (exceedsFirstStage || p.hasReachedStage(target)) && !isUrgent
 }
 
-// hasOnlyNewTargets reports whether the older nodes together are busy, so that they cannot relieve each other.
+// hasOnlyNewTargets reports whether the older nodes together are busy, so that they cannot offload each other.
 func (s *Snapshot) hasOnlyNewTargets() bool {
 	return s.oldUtilization > busyRatio*s.config.TargetUtilization
 }
@@ -80,7 +80,7 @@ func (t *Tracker) prepareStages(s *Snapshot, joiningCount int) {
 		if node.Load > busyRatio*s.config.TargetUtilization*node.Cores && !node.isNew {
 			history.busyAt = s.now
 		}
-		node.wasBusy = history.busyAt.Equal(s.now) || node.transferCount > 0 && s.now.Sub(history.busyAt) < reliefInterval
+		node.wasBusy = history.busyAt.Equal(s.now) || node.transferCount > 0 && s.now.Sub(history.busyAt) < offloadInterval
 		if isOld(node) {
 			oldLoad += node.Load
 			oldCores += node.nominalCores

@@ -26,7 +26,7 @@ type overloadDetector struct {
 }
 
 // setLimit raises the margin above the target with the time since a node joined. So a node that is near the limit is
-// relieved early or never, and noise moves nothing under steady load.
+// offloaded early or never, and noise moves nothing under steady load.
 func (d *overloadDetector) setLimit(now time.Time, meanUtilization, targetUtilization float64) {
 	margin := 3*handoffCost - decay.Apply(2*handoffCost, now.Sub(d.nodeAddedAt), returnDelay/2)
 	d.limit = max((1+handoffCost)*meanUtilization, (1+margin)*targetUtilization)
@@ -56,8 +56,8 @@ func (d *overloadDetector) recordRebalancing(now time.Time) {
 	}
 }
 
-// observe adds the latest report of node, which covers interval.
-func (d *overloadDetector) observe(node *nodeHistory, interval time.Duration) {
+// observeReport adds the latest report of node, which covers interval.
+func (d *overloadDetector) observeReport(node *nodeHistory, interval time.Duration) {
 	if node.ReportedAt.Sub(node.transferredAt) < cooldown {
 		return
 	}

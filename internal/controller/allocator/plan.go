@@ -76,8 +76,8 @@ func (s *Snapshot) Plan() []Reshape {
 	if len(p.changed) == 0 && !s.isBurstInTransit { // nothing may delay the intents of a burst
 		p.drainNodes()
 		if !s.config.IsPlacementManual && !s.isGathering {
-			p.relieveSlowNodes()
-			p.relieveLimitedNodes()
+			p.offloadSlowNodes()
+			p.offloadLimitedNodes()
 			p.mergeColdRanges()
 			p.rebalanceNodes()
 		}
@@ -118,11 +118,11 @@ func (p *planner) isAboveMean(node *Node) bool {
 	return node.Load > getLastingLimit(p.meanLoad, p.targetUtilization)*node.Cores
 }
 
-func (p *planner) needsRelief(node *Node) bool { return node.isOverloaded && p.isAboveMean(node) }
+func (p *planner) needsOffload(node *Node) bool { return node.isOverloaded && p.isAboveMean(node) }
 
-// rebalanceNodes relieves the nodes that need it, fills new ones, and otherwise brings ranges together.
+// rebalanceNodes offloads the nodes that need it, fills new ones, and otherwise brings ranges together.
 func (p *planner) rebalanceNodes() {
-	hasOverload := slices.ContainsFunc(p.receivers, p.needsRelief)
+	hasOverload := slices.ContainsFunc(p.receivers, p.needsOffload)
 	hasNewNode := slices.ContainsFunc(p.receivers, func(node *Node) bool { return node.isNew })
 	reasons := map[*Node]Reason{}
 	// The effect of a node's earlier moves is not known yet. Only a hot range or a new node cannot wait for it.
@@ -157,7 +157,7 @@ func (p *planner) rebalanceNodes() {
 			p.reason = ReasonNewNode
 		}
 		if hasNewNode || !isInTransit[source] {
-			p.relieveNode(source)
+			p.offloadNode(source)
 		}
 	}
 	if p.isBackgroundDue && len(p.changed) == 0 {
@@ -259,7 +259,7 @@ func (p *planner) getMinSourcePrice() float64 {
 	return 1
 }
 
-func (p *planner) isRelieved(source *Node) bool {
+func (p *planner) isOffloaded(source *Node) bool {
 	return p.getPrice(source) <= max(p.getMinSourcePrice(), p.getPrice(p.getCheapest())+handoffCost)
 }
 
@@ -267,18 +267,18 @@ func (p *planner) splitLargeRanges(source *Node) {
 	sampled := slices.DeleteFunc(slices.Clone(source.ranges), func(candidate *Range) bool { return len(candidate.samples) == 0 })
 	slices.SortStableFunc(sampled, func(a, b *Range) int { return cmp.Compare(b.Load, a.Load) })
 	for _, candidate := range sampled {
-		canWait := p.isWaitingForRelief(source) || p.reason == ReasonNewNode && p.mustWaitForStage(source, p.getCheapest(), candidate.Load/2)
-		if !p.isRelieved(source) && !canWait && candidate.canBeSeed() && p.isLarge(candidate) {
+		canWait := p.isWaitingForOffload(source) || p.reason == ReasonNewNode && p.mustWaitForStage(source, p.getCheapest(), candidate.Load/2)
+		if !p.isOffloaded(source) && !canWait && candidate.canBeSeed() && p.isLarge(candidate) {
 			p.splitByLoad(candidate)
 		}
 	}
 }
 
-// relieveNode brings source down to the mean, by the moves that lower the cost. A large range moves only if the others have
+// offloadNode brings source down to the mean, by the moves that lower the cost. A large range moves only if the others have
 // not been enough, and one that adds exchanges only after those that add fewer for their load. Otherwise the hottest
 // move first, so that the fewest do.
-func (p *planner) relieveNode(source *Node) {
-	if p.isRelieved(source) {
+func (p *planner) offloadNode(source *Node) {
+	if p.isOffloaded(source) {
 		return
 	}
 	var small, large []*Range
@@ -303,7 +303,7 @@ func (p *planner) relieveNode(source *Node) {
 	})
 	var target *Node
 	for _, candidate := range slices.Concat(small, large) {
-		if p.getPrice(source) <= p.getMinSourcePrice() || p.isWaitingForRelief(source) {
+		if p.getPrice(source) <= p.getMinSourcePrice() || p.isWaitingForOffload(source) {
 			return
 		} else if !candidate.canBeSeed() {
 			continue

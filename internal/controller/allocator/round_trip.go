@@ -22,7 +22,7 @@ type delayEstimator struct {
 	recentSeconds, seconds float64
 }
 
-func (e *delayEstimator) observe(roundTrip, interval time.Duration) {
+func (e *delayEstimator) observeRoundTrip(roundTrip, interval time.Duration) {
 	if roundTrip <= 0 {
 		return
 	}

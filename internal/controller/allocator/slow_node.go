@@ -50,8 +50,8 @@ func (t *Tracker) markSlowNodes(now time.Time, nodes []*Node) {
 	}
 }
 
-// relieveSlowNodes moves the load of slow nodes, hottest ranges first, as far as the other nodes have free capacity.
-func (p *planner) relieveSlowNodes() {
+// offloadSlowNodes moves the load of slow nodes, hottest ranges first, as far as the other nodes have free capacity.
+func (p *planner) offloadSlowNodes() {
 	var totalLoad float64
 	for _, node := range p.Nodes {
 		totalLoad += node.Load

@@ -49,14 +49,14 @@ type Node struct {
 	Cores      float64
 	RangeCount int
 	IsDraining bool
-	// IsHealthy reports that the node responds, and can therefore give up and take ranges.
+	// IsHealthy reports that the node responds, and can therefore release and acquire ranges.
 	IsHealthy bool
 
 	zone         string
 	nominalCores float64
 	// age is the time since the node joined.
 	age time.Duration
-	// isSettled reports that no plan has changed the ranges of the node for reliefInterval.
+	// isSettled reports that no plan has changed the ranges of the node for offloadInterval.
 	isSettled bool
 	// isBacklogged reports a recent lasting queue, whatever its cause.
 	isSaturated, isBacklogged bool

@@ -194,12 +194,12 @@ func (t *Tracker) Observe(now time.Time, node *cluster.Node, heartbeat *cluster.
 	history.Observe(now, heartbeat)
 	history.roundTrip = time.Duration(heartbeat.RoundTripNanos)
 	if now.Sub(history.transferredAt) >= cooldown && !history.HasQueue { // the node's own backlog delays its heartbeats too
-		history.delay.observe(history.roundTrip, interval)
+		history.delay.observeRoundTrip(history.roundTrip, interval)
 	}
-	t.overload.observe(history, interval)
+	t.overload.observeReport(history, interval)
 	history.observePauses(heartbeat)
 	t.observeRanges(now, history, heartbeat)
-	t.transactions.observe(now, history, heartbeat)
+	t.transactions.addSamples(now, history, heartbeat)
 	hasBurst := t.observeBursts(now, node.Id, heartbeat.Bursts)
 	t.needsPlan = t.needsPlan || isNew || hasBurst
 	return isNew || hasBurst || history.HasQueue

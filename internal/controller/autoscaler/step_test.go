@@ -63,7 +63,7 @@ func TestDrainingBacklogIsNotTakenForSteeperRamp(t *testing.T) {
 }
 
 // On separate machines, the load of a request was 44 µs up to 18,000 requests/s, and 110 µs at 38,000.
-func TestRampOnNearlyIdleNodesIsNotUnderpriced(t *testing.T) {
+func TestCostOfRampOnNearlyIdleNodesIsNotUnderestimated(t *testing.T) {
 	start := time.Unix(0, 0)
 	autoscaler, count := New(start, defaultConfig, nil), 4
 	for elapsed := time.Duration(0); elapsed <= 10500*time.Millisecond; elapsed += DecisionInterval {

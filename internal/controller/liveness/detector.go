@@ -144,7 +144,7 @@ func (d *Detector) ObserveHeartbeat(now time.Time, heartbeat *cluster.Heartbeat)
 	if isSaturated || time.Duration(heartbeat.TimerDelayNanos) >= overloadTimerDelay || time.Duration(heartbeat.Requests.GetQueueDelayNanos()) >= overloadQueueDelay {
 		n.overloadedAt = now
 	}
-	d.endedStalls.record(now, n.log.observe(now, gap, heartbeat))
+	d.endedStalls.record(now, n.log.observeHeartbeat(now, gap, heartbeat))
 	n.observeThrottledPuts(now, heartbeat.Usage.GetThrottledPuts())
 	n.observeDelays(gap, time.Duration(heartbeat.RoundTripNanos))
 	return Requests{NeedsSlot: d.requests.NeedsSlot && n.isSentinel, Suspects: d.requests.Suspects}
@@ -240,7 +240,7 @@ func (d *Detector) listNodes(now time.Time, view *cluster.View) []*node {
 	return nodes
 }
 
-// discardEvidence restarts every timeout, after a pause in which the controller could not hear from anyone.
+// discardEvidence restarts every timeout, after a pause in which the controller could receive nothing.
 func (d *Detector) discardEvidence(now time.Time, nodes []*node) {
 	clear(d.proxies)
 	d.isolation.since = time.Time{}

@@ -275,7 +275,7 @@ func TestReportsReplaceAtMostHalfOfTheNodes(t *testing.T) {
 	require.Len(t, s.advanceTime(partialFailureMemory), 5)
 }
 
-func TestProxyIsBelievedOnlyIfItReachesHalfOfTheNodes(t *testing.T) {
+func TestProxyReportCountsOnlyIfItReachesHalfOfTheNodes(t *testing.T) {
 	s := startScript(t)
 	s.proxyReports = [][]uint64{{1, 2, 3, 4, 5, 6}, {7, 8}, {7}}
 	require.Equal(t, []uint64{7}, s.advanceTime(reportTimeout+tickInterval))

@@ -52,7 +52,7 @@ func (d *Detector) ObserveIsolationReport(now time.Time, id, sequence uint64) {
 	}
 }
 
-// isUnused reports whether unresponsive node n hears no proxy, although proxies are trying to reach it.
+// isUnused reports whether unresponsive node n receives from no proxy, although proxies are trying to reach it.
 func (d *Detector) isUnused(now time.Time, n *node) bool {
 	return now.Sub(n.heartbeatGap.isolatedAt) < isolationReportTimeout && d.IsUnreachableForAllProxies(now, n.id)
 }

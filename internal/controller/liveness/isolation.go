@@ -100,8 +100,8 @@ func (d *Detector) updateProxyLoss(now time.Time, nodes []*node) {
 	}
 }
 
-// HasLostProxies reports whether all proxies have become unresponsive in this term, although most nodes still hear one. It is
-// false for a successor that hears none either, so two such controllers do not alternate.
+// HasLostProxies reports whether all proxies have become unresponsive in this term, although most nodes still receive from one. It is
+// false for a successor that receives from none either, so two such controllers do not alternate.
 func (d *Detector) HasLostProxies() bool {
 	return !d.proxyLoss.since.IsZero() && d.checkedAt.Sub(d.proxyLoss.since) >= proxyLossTimeout
 }

@@ -46,8 +46,8 @@ type logEvidence struct {
 	series            stallSeries
 }
 
-// observe returns the length of the stall that has ended, or 0.
-func (l *logEvidence) observe(now time.Time, gap time.Duration, heartbeat *cluster.Heartbeat) (endedStall time.Duration) {
+// observeHeartbeat returns the length of the stall that has ended, or 0.
+func (l *logEvidence) observeHeartbeat(now time.Time, gap time.Duration, heartbeat *cluster.Heartbeat) (endedStall time.Duration) {
 	slotCount := max(heartbeat.DurableSlot, l.durableSlot) - l.durableSlot
 	if gap > 0 {
 		decay.UpdateAverage(&l.slotRate, float64(slotCount)/gap.Seconds(), gap, time.Second)

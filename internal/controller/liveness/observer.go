@@ -14,8 +14,8 @@ const PollInterval = 2 * cluster.HeartbeatInterval
 // value is ready. It is not safe for concurrent use.
 type Observer struct {
 	nodes map[uint64]*observedNode
-	// doubtedAt is when the standby was last paused, or lacked responses of half of the nodes.
-	checkedAt, doubtedAt time.Time
+	// unreliableAt is when the standby was last paused, or lacked responses of half of the nodes.
+	checkedAt, unreliableAt time.Time
 }
 
 type observedNode struct {
@@ -40,7 +40,7 @@ func (o *Observer) ObserveResponse(now time.Time, id, durableSlot uint64) {
 		n = &observedNode{respondedAt: now}
 		o.nodes[id] = n
 	}
-	n.log.observe(now, now.Sub(n.respondedAt), &cluster.Heartbeat{DurableSlot: durableSlot})
+	n.log.observeHeartbeat(now, now.Sub(n.respondedAt), &cluster.Heartbeat{DurableSlot: durableSlot})
 	n.respondedAt = now
 }
 
@@ -57,7 +57,7 @@ func (o *Observer) Check(now time.Time, view *cluster.View) {
 		}
 	}
 	if 2*promptCount <= liveCount || now.Sub(o.checkedAt) > PauseThreshold {
-		o.doubtedAt = now
+		o.unreliableAt = now
 	}
 	o.checkedAt = now
 }
@@ -65,7 +65,7 @@ func (o *Observer) Check(now time.Time, view *cluster.View) {
 // InheritHeartbeatGaps continues the heartbeat gaps that observer saw before this term, and returns the durable slots of those nodes.
 // After a cut at the standby, nodes return one by one, so it inherits none for a while.
 func (d *Detector) InheritHeartbeatGaps(now time.Time, view *cluster.View, observer *Observer) (durableSlots map[uint64]uint64) {
-	if observer.Check(now, view); now.Sub(observer.doubtedAt) < maxHeartbeatGap {
+	if observer.Check(now, view); now.Sub(observer.unreliableAt) < maxHeartbeatGap {
 		return nil
 	}
 	durableSlots = map[uint64]uint64{}

@@ -23,7 +23,7 @@ func TestNodesWhoseHeartbeatsStopInTurnGetLongTimeout(t *testing.T) {
 	require.Empty(t, s.advanceWithoutHeartbeats(time.Second, 4))
 }
 
-// pollNodes lets a standby hear all nodes above unresponsiveCount.
+// pollNodes lets a standby reach all nodes above unresponsiveCount.
 func (s *script) pollNodes(observer *Observer, duration time.Duration, unresponsiveCount int) {
 	for end := s.now.Add(duration); s.now.Before(end); s.now = s.now.Add(PollInterval) {
 		for _, entry := range s.view.Nodes[unresponsiveCount:] {

@@ -49,7 +49,7 @@ func TestOneDelayOfAllPathsOfNodeReplacesNoNode(t *testing.T) {
 	require.Empty(t, s.advanceTime(20*time.Second))
 }
 
-func TestProxyIsCredibleAgainOnceItsDelaysEnd(t *testing.T) {
+func TestProxyIsReliableAgainOnceItsDelaysEnd(t *testing.T) {
 	s := startScript(t)
 	for range 20 {
 		for _, report := range [][]uint64{{1, 2, 3, 4}, {1, 5, 6, 7}} {

@@ -80,8 +80,8 @@ func (d *Detector) ObserveProxy(now time.Time, name string, heartbeat *cluster.P
 	d.proxies[name] = report
 }
 
-// isCredible reports whether the proxy reaches at least half of the nodes without loss. Otherwise the fault is its own.
-func (d *Detector) isCredible(now time.Time, report proxyReport) bool {
+// isReportReliable reports whether the proxy reaches at least half of the nodes without loss. Otherwise the fault is its own.
+func (d *Detector) isReportReliable(now time.Time, report proxyReport) bool {
 	return d.reachesHalfOfNodes(now, report) && !report.isLossy
 }
 
@@ -89,7 +89,7 @@ func (d *Detector) reachesHalfOfNodes(now time.Time, report proxyReport) bool {
 	return report.isCurrent(now) && 2*len(report.unreachable) <= len(d.nodes)
 }
 
-// updateProxyLinks sets n.isLinked once every credible proxy has connected to n, and at least one that reaches any node.
+// updateProxyLinks sets n.isLinked once every reliable proxy has connected to n, and at least one that reaches any node.
 func (d *Detector) updateProxyLinks(now time.Time, n *node) {
 	if n.isLinked {
 		return
@@ -97,7 +97,7 @@ func (d *Detector) updateProxyLinks(now time.Time, n *node) {
 	for _, report := range d.proxies {
 		_, isConnecting := slices.BinarySearch(report.connecting, n.id)
 		isPending := (isConnecting || n.id > report.highestNode) && now.Sub(n.addedAt) < proxyDialTimeout
-		if d.isCredible(now, report) && (isPending || report.isReporting(now, n.id)) ||
+		if d.isReportReliable(now, report) && (isPending || report.isReporting(now, n.id)) ||
 			report.isReporting(now, n.id) && len(report.unreachable) < len(d.nodes) && d.IsUnreachableForAllProxies(now, n.id) {
 			return
 		}

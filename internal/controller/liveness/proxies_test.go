@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLocalProxyConfirmsLossOnlyIfNodesHearNoProxy(t *testing.T) {
+func TestLocalProxyConfirmsLossOnlyIfNoProxyReachesTheNodes(t *testing.T) {
 	unresponsive := []uint64{1, 2}
 	for name, test := range map[string]struct {
 		proxyCount        int

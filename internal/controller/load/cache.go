@@ -26,7 +26,7 @@ type Cache struct {
 	MissRate, RequestRate float64
 }
 
-func (c *Cache) observe(report *cluster.CacheLoad, requestRate float64, interval time.Duration) {
+func (c *Cache) observeReport(report *cluster.CacheLoad, requestRate float64, interval time.Duration) {
 	c.NodeCount, c.CapacityBytes, c.IndexBytes = 1, report.GetCapacityBytes(), report.GetIndexBytes()
 	decay.UpdateAverage(&c.MissRate, float64(report.GetCapacityMissCount())/interval.Seconds(), interval, cacheTimeConstant)
 	decay.UpdateAverage(&c.RequestRate, requestRate, interval, cacheTimeConstant)

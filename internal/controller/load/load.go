@@ -49,7 +49,7 @@ func RemoveOverhead(usedCores, cores, requestRate float64) float64 {
 // other averages, so that a flush, a compaction or a stall of the machine does not make a node's ranges look hot.
 type unitCost struct{ load, rate float64 }
 
-func (c *unitCost) observe(load, rate float64, interval time.Duration) {
+func (c *unitCost) observeLoad(load, rate float64, interval time.Duration) {
 	decay.UpdateAverage(&c.load, load, interval, 2*SlowTimeConstant)
 	decay.UpdateAverage(&c.rate, rate, interval, 2*SlowTimeConstant)
 }
@@ -133,7 +133,7 @@ func (n *Node) Observe(now time.Time, heartbeat *cluster.Heartbeat) {
 	n.ReportedAt = now
 	n.IsRefusing = requests.GetRefusedCount() > 0
 	n.HasQueue = n.IsRefusing || queueDelay >= saturatedQueueDelay
-	n.Cache.observe(heartbeat.Cache, completionRate, interval)
+	n.Cache.observeReport(heartbeat.Cache, completionRate, interval)
 	decay.UpdateAverage(&n.recentStolenShare, float64(heartbeat.StolenShare), interval, SlowTimeConstant/2)
 	decay.UpdateAverage(&n.StolenShare, n.recentStolenShare, interval, stealMemory)
 	n.StolenShare = max(n.StolenShare, n.recentStolenShare)
@@ -148,13 +148,13 @@ func (n *Node) Observe(now time.Time, heartbeat *cluster.Heartbeat) {
 		n.Waiting = max(n.Unserved, n.Served*min(queueDelay.Seconds()/FastTimeConstant.Seconds(), 1))
 	}
 	if !n.HasQueue {
-		n.arrivalCost.observe(min(n.Served, (arrivalRate+remoteRate)*MaxUnitCost.Seconds()), arrivalRate+remoteRate, interval)
+		n.arrivalCost.observeLoad(min(n.Served, (arrivalRate+remoteRate)*MaxUnitCost.Seconds()), arrivalRate+remoteRate, interval)
 	}
 	var operationCount uint64
 	for _, partition := range heartbeat.Partitions {
 		operationCount += partition.OperationCount
 	}
-	n.operationCost.observe(n.Served, float64(operationCount)/interval.Seconds(), interval)
+	n.operationCost.observeLoad(n.Served, float64(operationCount)/interval.Seconds(), interval)
 	decay.UpdateAverage(&n.Offered, n.Served+n.Waiting, interval, SlowTimeConstant)
 	weight := min(1, interval.Seconds()/cluster.HeartbeatInterval.Seconds())
 	n.ArrivalRate += (arrivalRate - n.ArrivalRate) * weight

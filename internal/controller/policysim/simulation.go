@@ -193,10 +193,10 @@ func (s *simulation) runTick(index int, rate float64) (offeredCount, delayedCoun
 			s.maxShareDelay = max(s.maxShareDelay, s.now.Sub(n.registeredAt))
 		}
 	}
-	s.scale()
+	s.runAutoscaler()
 	isUrgent := s.tracker.TakeUrgency()
 	if isUrgent || index%2 == 0 {
-		err = s.balance()
+		err = s.runBalancer()
 	}
 	return offeredCount, delayedCount, err
 }
@@ -212,7 +212,7 @@ func (s *simulation) takeSnapshot() *allocator.Snapshot {
 	return s.tracker.TakeSnapshot(s.now, s.state.State, func(uint64) bool { return true })
 }
 
-func (s *simulation) balance() error {
+func (s *simulation) runBalancer() error {
 	var intents []*cluster.Intent
 	start := time.Now()
 	reshapes := s.takeSnapshot().Plan()
@@ -236,7 +236,7 @@ func (s *simulation) balance() error {
 	return nil
 }
 
-func (s *simulation) scale() {
+func (s *simulation) runAutoscaler() {
 	var loads []*load.Node
 	for _, node := range s.state.Nodes {
 		loads = append(loads, s.tracker.GetLoad(node))

@@ -63,7 +63,7 @@ func (l *Local) Start(ctx context.Context, name string) error {
 	defer l.launchMu.Unlock()
 	zone, err := l.chooseZone(ctx)
 	if err == nil {
-		err = l.launch(name, zone)
+		err = l.startProcess(name, zone)
 	}
 	if err != nil {
 		return fmt.Errorf("start instance %s: %w", name, err)
@@ -83,7 +83,7 @@ func (l *Local) chooseZone(ctx context.Context) (string, error) {
 	return slices.MinFunc(l.Zones, func(first, second string) int { return zoneSizes[first] - zoneSizes[second] }), err
 }
 
-func (l *Local) launch(name, zone string) error {
+func (l *Local) startProcess(name, zone string) error {
 	path, err := l.getPIDPath(name)
 	if err != nil {
 		return err

@@ -295,7 +295,7 @@ func (c *cache) addLocked(b *block) bool {
 	}
 	c.entries[b.entry] = cacheEntry{block: b, generation: c.generation}
 	c.classBytes[b.class] += size
-	c.link(b)
+	c.linkBlock(b)
 	return true
 }
 
@@ -319,7 +319,7 @@ func (c *cache) evictDownTo(byteCount int64, mayEvictUsedMetadata bool) bool {
 		if uses := candidate.uses.Load(); chances > 0 && uses > 0 {
 			candidate.uses.Store(uses - 1)
 			c.unlink(candidate)
-			c.link(candidate)
+			c.linkBlock(candidate)
 			continue
 		}
 		c.removeLocked(candidate)
@@ -379,7 +379,7 @@ func (c *cache) sweepMetadata() {
 		b.uses.Store(max(b.uses.Load()-1, 0))
 	}
 	c.unlink(b)
-	c.link(b)
+	c.linkBlock(b)
 }
 
 // remove evicts b, which may be nil.
@@ -417,7 +417,7 @@ func (c *cache) removeLocked(b *block) {
 	b.entry = 0
 }
 
-func (c *cache) link(b *block) {
+func (c *cache) linkBlock(b *block) {
 	sentinel := int32(b.class)
 	last := c.entries[sentinel].previous
 	c.entries[b.entry].previous, c.entries[b.entry].next = last, sentinel

@@ -23,9 +23,9 @@ type versionCombiner struct {
 // encodedSummary is the record in versionCombiner.encoded[start:end] that precedes the version at index.
 type encodedSummary struct{ index, start, end int }
 
-// fold combines the versions up to the horizon into one. versions is last applied first and is overwritten. isBottom says that no
+// foldVersions combines the versions up to the horizon into one. versions is last applied first and is overwritten. isBottom says that no
 // older layer exists, so that a tombstone hides nothing. The result is valid until the next call.
-func (c *versionCombiner) fold(versions []Version, isBottom bool) []Version {
+func (c *versionCombiner) foldVersions(versions []Version, isBottom bool) []Version {
 	c.folded.reset()
 	kept := versions[:0]
 	for index := 0; index < len(versions) && !c.folded.isComplete(); index++ {

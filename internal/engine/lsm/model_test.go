@@ -40,7 +40,7 @@ func (r modelRow) resolve(read *Read) (value []byte) {
 		}
 		commit, proposal = max(commit, version.Commit), max(proposal, version.Proposal)
 	}
-	read.observe(commit, proposal)
+	read.observeTimestamps(commit, proposal)
 	return value
 }
 

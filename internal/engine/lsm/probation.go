@@ -96,7 +96,7 @@ func (c *cache) endProbation(b *block) {
 	c.classBytes[classProbation] -= b.getMemoryBytes()
 	c.classBytes[classStored] += b.getMemoryBytes()
 	b.class = classStored
-	c.link(b)
+	c.linkBlock(b)
 }
 
 // getOrigin returns the origin of the pages of an index.

@@ -140,11 +140,11 @@ func (w *workspace) finishKey(read *Read) (value []byte, ok bool) {
 			return nil, false
 		}
 	}
-	read.observe(w.sum.Commit, w.sum.Proposal)
+	read.observeTimestamps(w.sum.Commit, w.sum.Proposal)
 	return value, true
 }
 
-func (r *Read) observe(commit, proposal hlc.Timestamp) {
+func (r *Read) observeTimestamps(commit, proposal hlc.Timestamp) {
 	r.NewestCommit, r.NewestProposal = max(r.NewestCommit, commit), max(r.NewestProposal, proposal)
 }
 
@@ -230,7 +230,7 @@ func (w *workspace) get(p *Partition, read *Read, key []byte) (value []byte, ok 
 	}
 	w.recent.selectState(state, versionCount)
 	if found := w.recent.findRow(key, hash, read.Snapshot); found != nil {
-		read.observe(found.commit, found.proposal)
+		read.observeTimestamps(found.commit, found.proposal)
 		return found.value, true
 	}
 	layers := state.segments[findSegment(state.segments, keys.GetRoute(key))].layers

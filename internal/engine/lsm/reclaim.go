@@ -111,8 +111,8 @@ func (r *FileReference) mayRetainBlobs(routes keys.Span) bool {
 	return isWorthRewriting(int64(r.BlobBytes), int64(r.TableBytes)) && !r.isWithin(routes)
 }
 
-// isWasteful reports whether t, in a segment with routes, keeps much more storage alive than it needs.
-func (r *reclaimer) isWasteful(t *table, routes keys.Span, now time.Time) bool {
+// hasExcessGarbage reports whether t, in a segment with routes, keeps much more storage alive than it needs.
+func (r *reclaimer) hasExcessGarbage(t *table, routes keys.Span, now time.Time) bool {
 	for extent := range t.reference.listBlobExtents() {
 		if extent.hasGarbage() || r.sparseFiles[extent.file] {
 			return true
@@ -121,14 +121,14 @@ func (r *reclaimer) isWasteful(t *table, routes keys.Span, now time.Time) bool {
 	return r.sparseFiles[t.tail.file] || t.reference.mayRetainBlobs(routes) && now.Sub(r.sharedSince[t.tail]) >= reclaimDelay
 }
 
-// planSparseTables returns a job that rewrites consecutive wasteful tables of current, and no others.
+// planSparseTables returns a job that rewrites consecutive tables of current with excess garbage, and no others.
 // It returns nil if there are none.
 func (r *reclaimer) planSparseTables(view *View, current *segment, now time.Time) *job {
 	// findSparse returns the first range of such tables in run.
 	findSparse := func(run *layer) (first, end int) {
 		for index := range run.tables {
 			switch {
-			case r.isWasteful(&run.tables[index], current.routes, now):
+			case r.hasExcessGarbage(&run.tables[index], current.routes, now):
 				end = index + 1
 			case first < end:
 				return first, end

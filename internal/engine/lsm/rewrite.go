@@ -269,7 +269,7 @@ func (r *rewriter) rewriteSpan(change *replacement, span keys.Span) error {
 		if !isBottom && change.sources[0].memory != nil {
 			r.collectBaseRow(change, key)
 		}
-		kept := r.combiner.fold(r.versions, isBottom)
+		kept := r.combiner.foldVersions(r.versions, isBottom)
 		for index := range kept {
 			r.separateRow(&kept[index], index == 0 && change.sources[0].memory != nil)
 		}

@@ -218,7 +218,7 @@ func (s *scan) visitPlainRows(visit func(key, value []byte) bool) bool {
 			c.isCurrent = false // It has already advanced.
 			break
 		}
-		s.read.observe(version.Commit, version.Proposal)
+		s.read.observeTimestamps(version.Commit, version.Proposal)
 		s.lastKey, s.remainingSteps = key, s.remainingSteps-1
 		if s.remembersRows {
 			s.workspace.recent.addRow(key, hashKey(key), version.Value, &version)
@@ -284,7 +284,7 @@ func (s *scan) skipEmptyRange(key []byte) bool {
 	if known == nil || known.commit > s.read.Snapshot {
 		return false
 	}
-	s.read.observe(known.commit, known.proposal)
+	s.read.observeTimestamps(known.commit, known.proposal)
 	s.empty.commit, s.empty.proposal = max(s.empty.commit, known.commit), max(s.empty.proposal, known.proposal)
 	skipped := s.span.Intersect(keys.Span{Start: known.start, End: known.end})
 	if s.reverse {

@@ -119,7 +119,7 @@ func (a *accumulator) addOlder(version *Version) {
 		return
 	}
 	a.Kind, a.hasBlob = version.Kind, version.hasBlob
-	a.combine(version, version.Value, a.Value)
+	a.combineVersion(version, version.Value, a.Value)
 }
 
 // addNewer adds the version that follows the accumulated ones.
@@ -128,10 +128,10 @@ func (a *accumulator) addNewer(version *Version) {
 		a.Version, a.isSet, a.isBuffered = *version, true, false
 		return
 	}
-	a.combine(version, a.Value, version.Value)
+	a.combineVersion(version, a.Value, version.Value)
 }
 
-func (a *accumulator) combine(version *Version, base, delta []byte) {
+func (a *accumulator) combineVersion(version *Version, base, delta []byte) {
 	a.Commit, a.Proposal = max(a.Commit, version.Commit), max(a.Proposal, version.Proposal)
 	a.Columns |= version.Columns
 	if a.Kind == Delete {

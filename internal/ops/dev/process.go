@@ -26,8 +26,8 @@ type process struct {
 	pid atomic.Int64
 }
 
-// supervise restarts the process until the context of group ends. It then kills it, which loses nothing.
-func (c *Cluster) supervise(group *processGroup, p *process) {
+// superviseProcess restarts the process until the context of group ends. It then kills it, which loses nothing.
+func (c *Cluster) superviseProcess(group *processGroup, p *process) {
 	for ctx := group.ctx; ; {
 		err := c.runOnce(group, p)
 		if ctx.Err() != nil || !ctxtime.Sleep(ctx, restartDelay) { // A process can observe the end of its generation first.

@@ -103,7 +103,7 @@ func (c *checker) checkRoutine(oid types.OID, body []*ast.Node, creations map[st
 		c.reportUnsupported(err)
 		if sqlerr.GetCode(err) == sqlerr.UndefinedTable {
 			c.current.IsUnchecked = true
-			c.report(err)
+			c.reportError(err)
 			c.current.IsUnchecked = false
 			c.checkFunctionNames(txn, body)
 		}
@@ -152,6 +152,6 @@ func (c *checker) tryStatement(txn kv.Txn, statement *ast.Node, isKept bool) err
 		return nil
 	}
 	restoreSettings()
-	c.report(txn.RollbackTo(c.ctx, savepoint))
+	c.reportError(txn.RollbackTo(c.ctx, savepoint))
 	return err
 }

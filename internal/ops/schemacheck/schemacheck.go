@@ -111,8 +111,8 @@ func (s *sessionSettings) SaveSettings() (restore func()) {
 	return func() { *s = saved }
 }
 
-// report records err, which may be nil, once for the current statement.
-func (c *checker) report(err error) {
+// reportError records err, which may be nil, once for the current statement.
+func (c *checker) reportError(err error) {
 	problem := c.current
 	problem.Err = sqlerr.Convert(err)
 	if err != nil && !slices.ContainsFunc(c.problems, func(other Problem) bool { return other.String() == problem.String() }) {
@@ -123,7 +123,7 @@ func (c *checker) report(err error) {
 // reportUnsupported ignores other errors, which can depend on the caller of a routine or on the rows.
 func (c *checker) reportUnsupported(err error) {
 	if err != nil && sqlerr.GetCode(err) == sqlerr.FeatureNotSupported {
-		c.report(err)
+		c.reportError(err)
 	}
 }
 
@@ -177,16 +177,16 @@ func (c *checker) checkStatement(statement parser.Statement) {
 	switch node := statement.Node.Node.(type) {
 	case *ast.Node_CopyStmt, *ast.Node_InsertStmt, *ast.Node_TransactionStmt:
 	case *ast.Node_VariableSetStmt:
-		c.report(c.applySetting(node.VariableSetStmt))
+		c.reportError(c.applySetting(node.VariableSetStmt))
 	default:
 		err := c.execute(statement.Text)
 		if !isAboutAbsentObject(statement.Node, err) || len(c.problems) == 0 {
-			c.report(err)
+			c.reportError(err)
 		}
 		if err != nil {
 			c.createSubstitute(statement.Node)
 		} else if statement.Node.GetCreateFunctionStmt() != nil {
-			c.report(c.locateRoutines())
+			c.reportError(c.locateRoutines())
 		}
 		c.checkPatterns(statement.Node)
 	}

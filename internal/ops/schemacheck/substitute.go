@@ -17,7 +17,7 @@ func (c *checker) createSubstitute(statement *ast.Node) {
 		c.createTableByElement(node.CreateStmt)
 	case *ast.Node_CreateTableAsStmt:
 		node.CreateTableAsStmt.Objtype = ast.ObjectType_OBJECT_TABLE
-		c.report(c.executeNode(statement))
+		c.reportError(c.executeNode(statement))
 	case *ast.Node_CreateDomainStmt:
 		c.createSubstituteType(node.CreateDomainStmt.Domainname...)
 	case *ast.Node_CreateRangeStmt:
@@ -33,7 +33,7 @@ func newTextType() *ast.TypeName {
 }
 
 func (c *checker) createSubstituteType(names ...*ast.Node) {
-	c.report(c.executeNode(&ast.Node{Node: &ast.Node_CreateDomainStmt{CreateDomainStmt: &ast.CreateDomainStmt{Domainname: names, TypeName: newTextType()}}}))
+	c.reportError(c.executeNode(&ast.Node{Node: &ast.Node_CreateDomainStmt{CreateDomainStmt: &ast.CreateDomainStmt{Domainname: names, TypeName: newTextType()}}}))
 }
 
 func (c *checker) createTableByElement(statement *ast.CreateStmt) {
@@ -49,15 +49,15 @@ func (c *checker) createTableByElement(statement *ast.CreateStmt) {
 	for _, element := range statement.TableElts {
 		if column := element.GetColumnDef(); column != nil {
 			if err := add(ast.AlterTableType_AT_AddColumn, element); err != nil {
-				c.report(err)
+				c.reportError(err)
 				column.TypeName, column.Constraints, column.CollClause = newTextType(), nil, nil
-				c.report(add(ast.AlterTableType_AT_AddColumn, element))
+				c.reportError(add(ast.AlterTableType_AT_AddColumn, element))
 			}
 		}
 	}
 	for _, element := range statement.TableElts {
 		if element.GetConstraint() != nil {
-			c.report(add(ast.AlterTableType_AT_AddConstraint, element))
+			c.reportError(add(ast.AlterTableType_AT_AddConstraint, element))
 		}
 	}
 }

@@ -104,7 +104,7 @@ func Complete(ctx context.Context, store objstore.Store, pending *cluster.Upgrad
 			}
 			return deleteReports(ctx, store)
 		case current.Phase == cluster.Staged:
-			if reason, err = readiness.findObstacle(ctx); err == nil && reason == "" {
+			if reason, err = readiness.findBlockingReason(ctx); err == nil && reason == "" {
 				err = current.SetPhase(ctx, store, cluster.Switching)
 			} else {
 				delay = reportInterval
@@ -126,19 +126,19 @@ func Complete(ctx context.Context, store objstore.Store, pending *cluster.Upgrad
 type readiness struct {
 	store                                   objstore.Store
 	startedAt                               time.Time
-	controllers, nodes, proxies, oldProxies *roster
+	controllers, nodes, proxies, oldProxies *reportSet
 }
 
 func newReadiness(store objstore.Store, generation string) *readiness {
 	return &readiness{
-		store, time.Now(), newRoster(store, generation, stagedController), newRoster(store, generation, stagedCompute),
-		newRoster(store, generation, stagedProxy), newRoster(store, generation, retiringProxy),
+		store, time.Now(), newReportSet(store, generation, stagedController), newReportSet(store, generation, stagedCompute),
+		newReportSet(store, generation, stagedProxy), newReportSet(store, generation, retiringProxy),
 	}
 }
 
-// findObstacle returns what the switch waits for, or "".
-func (r *readiness) findObstacle(ctx context.Context) (string, error) {
-	// A report of a stopped process counts until the rosters have seen it unchanged for reportTimeout.
+// findBlockingReason returns what the switch waits for, or "".
+func (r *readiness) findBlockingReason(ctx context.Context) (string, error) {
+	// A report of a stopped process counts until the report sets have seen it unchanged for reportTimeout.
 	hasObservedEnough := time.Since(r.startedAt) > reportTimeout+reportInterval
 	view, viewErr := readView(ctx, r.store)
 	controllers, controllersErr := r.controllers.listRunning(ctx)

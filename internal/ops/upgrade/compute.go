@@ -18,7 +18,7 @@ func (m *Member) StageCompute(ctx context.Context, config *compute.Config) error
 	}
 	m.logger.Info("the node is staged, and loads its cache")
 	files, token := config.Stage()
-	warmer, nodes := &cacheWarmer{Member: m, files: files, client: cluster.NewClient(m.store, nil)}, newRoster(m.store, m.generation, stagedCompute)
+	warmer, nodes := &cacheWarmer{Member: m, files: files, client: cluster.NewClient(m.store, nil)}, newReportSet(m.store, m.generation, stagedCompute)
 	warmer.rank.Store(-1)
 	defer startSteps(ctx, warmer.warmCache)()
 	_, err := m.runUntil(ctx, m.isCurrent, func(ctx context.Context) {

@@ -57,7 +57,7 @@ func (m *Member) waitForRetirement(ctx context.Context) {
 // stageController returns once the cluster belongs to the generation of m. provisioner may be nil.
 func (m *Member) stageController(ctx context.Context, provisioner provision.Provisioner) (takeover controller.Takeover, err error) {
 	m.logger.Info("the controller is staged")
-	controllers, nodes, proxies := newRoster(m.store, m.generation, stagedController), newRoster(m.store, m.generation, stagedCompute), newRoster(m.store, m.generation, retiringProxy)
+	controllers, nodes, proxies := newReportSet(m.store, m.generation, stagedController), newReportSet(m.store, m.generation, stagedCompute), newReportSet(m.store, m.generation, retiringProxy)
 	readTokens := func(ctx context.Context) {
 		if tokens, err := nodes.readSuccessorTokens(ctx); err == nil {
 			takeover.SuccessorTokens = tokens

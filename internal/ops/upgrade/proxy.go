@@ -35,7 +35,7 @@ func (m *Member) RunProxy(ctx context.Context, listen func() (net.Listener, erro
 	}
 	serveCtx, stopServing := context.WithCancel(ctx)
 	reportCtx, stopReports := context.WithCancel(ctx)
-	var proxies *roster
+	var proxies *reportSet
 	var retirement sync.WaitGroup
 	retirement.Go(func() {
 		proxies = m.retireProxy(reportCtx, func() {
@@ -54,14 +54,14 @@ func (m *Member) RunProxy(ctx context.Context, listen func() (net.Listener, erro
 	return err
 }
 
-// retireProxy reports the proxy during each upgrade, until ctx ends. It returns a roster if it has called disconnect.
-func (m *Member) retireProxy(ctx context.Context, disconnect func()) *roster {
+// retireProxy reports the proxy during each upgrade, until ctx ends. It returns a report set if it has called disconnect.
+func (m *Member) retireProxy(ctx context.Context, disconnect func()) *reportSet {
 	for {
 		pending, err := m.WaitUntil(ctx, m.IsRetiring)
 		if err != nil {
 			return nil
 		}
-		proxies := newRoster(m.store, pending.Generation, retiringProxy)
+		proxies := newReportSet(m.store, pending.Generation, retiringProxy)
 		stopReports := startSteps(ctx, func(ctx context.Context) { proxies.writeReport(ctx, report{}) })
 		next, err := m.WaitUntil(ctx, func(u *cluster.Upgrade) bool { return u.Phase != cluster.Staged || u.Generation != pending.Generation })
 		if err == nil && next.Phase == cluster.Switching && next.Generation == pending.Generation && ctxtime.Sleep(ctx, retirementDelay) {
@@ -84,7 +84,7 @@ func (m *Member) stageProxy(ctx context.Context, listen func() (net.Listener, er
 		return nil, err
 	}
 	m.logger.Info("the proxy is staged")
-	proxies := newRoster(m.store, m.generation, stagedProxy)
+	proxies := newReportSet(m.store, m.generation, stagedProxy)
 	if _, err := m.runUntil(ctx, m.hasSwitchBegun, func(ctx context.Context) { proxies.writeReport(ctx, report{}) }); err != nil {
 		return nil, err
 	}

@@ -39,28 +39,28 @@ type report struct {
 	Token       []byte `json:"token,omitempty"`
 }
 
-// roster holds the reports of one role in the upgrade to one generation. Only one goroutine may use it.
-type roster struct {
+// reportSet holds the reports of one role in the upgrade to one generation. Only one goroutine may use it.
+type reportSet struct {
 	store  objstore.Store
 	prefix string
 	// ownName sorts by the start of the process.
 	ownName  string
 	sequence uint64
-	seen     map[string]sighting
+	seen     map[string]observedReport
 }
 
-type sighting struct {
+type observedReport struct {
 	etag      string
 	changedAt time.Time
 }
 
-func newRoster(store objstore.Store, generation string, kind role) *roster {
+func newReportSet(store objstore.Store, generation string, kind role) *reportSet {
 	prefix := fmt.Sprintf("%s%s/%s/", reportDirectory, generation, kind)
-	return &roster{store: store, prefix: prefix, ownName: fmt.Sprintf("%s%020d-%016x", prefix, time.Now().UnixNano(), rand.Uint64()), seen: map[string]sighting{}}
+	return &reportSet{store: store, prefix: prefix, ownName: fmt.Sprintf("%s%020d-%016x", prefix, time.Now().UnixNano(), rand.Uint64()), seen: map[string]observedReport{}}
 }
 
 // writeReport outlasts ctx, because a cancelled PUT could take effect after the deletion of the report.
-func (r *roster) writeReport(ctx context.Context, own report) {
+func (r *reportSet) writeReport(ctx context.Context, own report) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportInterval)
 	defer cancel()
 	r.sequence++
@@ -70,11 +70,11 @@ func (r *roster) writeReport(ctx context.Context, own report) {
 }
 
 // listRunning returns the names of the reports, ascending, except those that r has seen unchanged for reportTimeout.
-func (r *roster) listRunning(ctx context.Context) (names []string, err error) {
+func (r *reportSet) listRunning(ctx context.Context) (names []string, err error) {
 	objects, err := r.store.List(ctx, r.prefix)
 	for _, object := range objects {
 		if r.seen[object.Name].etag != object.ETag {
-			r.seen[object.Name] = sighting{object.ETag, time.Now()}
+			r.seen[object.Name] = observedReport{object.ETag, time.Now()}
 		}
 		if time.Since(r.seen[object.Name].changedAt) < reportTimeout {
 			names = append(names, object.Name)
@@ -85,13 +85,13 @@ func (r *roster) listRunning(ctx context.Context) (names []string, err error) {
 }
 
 // getRank returns the number of running processes that started before this one, or -1.
-func (r *roster) getRank(ctx context.Context) int {
+func (r *reportSet) getRank(ctx context.Context) int {
 	names, _ := r.listRunning(ctx) // The caller tries again.
 	return slices.Index(names, r.ownName)
 }
 
 // readSuccessorTokens returns controller.Takeover.SuccessorTokens.
-func (r *roster) readSuccessorTokens(ctx context.Context) (map[uint64][]byte, error) {
+func (r *reportSet) readSuccessorTokens(ctx context.Context) (map[uint64][]byte, error) {
 	names, err := r.listRunning(ctx)
 	if err != nil {
 		return nil, err

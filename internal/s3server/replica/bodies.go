@@ -77,7 +77,7 @@ func (s *shard) removeExpiredUploads() {
 func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLength int64) ([]byte, error)) (uploadEpoch uint64, err error) {
 	n := s.node
 	var isFull, isHung bool
-	isRunning := n.update(func() {
+	isRunning := n.runUnderLock(func() {
 		uploadEpoch, isFull, isHung = s.epoch, n.isFull, n.isDiskHung()
 		s.transfers[object.id]++
 		n.goroutines.Add(1) // Close must not release the directory during the write.
@@ -86,7 +86,7 @@ func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLe
 		return 0, ErrUnavailable
 	}
 	defer n.goroutines.Done()
-	defer n.update(func() {
+	defer n.runUnderLock(func() {
 		if s.transfers[object.id]--; s.transfers[object.id] == 0 {
 			delete(s.transfers, object.id)
 		}
@@ -116,7 +116,7 @@ func (s *shard) storeFile(object Object, readChunk func(encodedOffset, encodedLe
 	if errors.Is(err, syscall.ENOSPC) {
 		return 0, ErrDiskFull
 	}
-	if err == nil && !n.update(func() { s.addFile(object.id, name, uploadEpoch) }) {
+	if err == nil && !n.runUnderLock(func() { s.addFile(object.id, name, uploadEpoch) }) {
 		err = ErrUnavailable
 	}
 	return uploadEpoch, err
@@ -172,7 +172,7 @@ func (s *shard) readLocalBlocks(object Object, encodedOffset, encodedLength int6
 		err = disk.VerifyBlocks(object.id, encodedOffset, encoded)
 	}
 	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		n.update(func() { s.markDamaged(object, address, err) })
+		n.runUnderLock(func() { s.markDamaged(object, address, err) })
 	}
 	return encoded, err
 }

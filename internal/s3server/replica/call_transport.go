@@ -32,7 +32,7 @@ func (n *Node) newCallTransport(current *stream) *http.Transport {
 			watched := &callConnection{Conn: connection}
 			ctx, cancel := context.WithCancel(current.ctx)
 			context.AfterFunc(ctx, func() { _ = connection.Close() })
-			n.update(func() { current.callConnections[watched] = cancel })
+			n.runUnderLock(func() { current.callConnections[watched] = cancel })
 			return watched, nil
 		},
 		TLSClientConfig: n.handshakeTransport.TLSClientConfig.Clone(), TLSHandshakeTimeout: peerRequestTimeout,

@@ -54,7 +54,7 @@ func (s *shard) runCatchUp(p *peer, current *stream, message *raftpb.Message, cl
 		sent, size := message, countEntryBytes(message)
 		message = nil
 		_ = s.node.NewTransfer(priority.WithClass(current.ctx, class), maxAppendBytes).sendChunk(size, func() {
-			s.node.update(func() {
+			s.node.runUnderLock(func() {
 				if p.stream != current {
 					return
 				}

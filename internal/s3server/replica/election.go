@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Timeouts count ticks, not clock time, so that a node does not blame its own pause on its peers.
+// Timeouts count ticks, not clock time, so that a node does not attribute its own pause to its peers.
 // None of them affects safety.
 const (
 	tickInterval = 20 * time.Millisecond
@@ -98,8 +98,8 @@ func (s *shard) tick() {
 	} else {
 		s.tickFollower()
 	}
-	s.log.trim(neededIndex, retainedLogBytes)
-	s.log.trim(s.applied.index, maxRetainedLogBytes)
+	s.log.dropOldestEntries(neededIndex, retainedLogBytes)
+	s.log.dropOldestEntries(s.applied.index, maxRetainedLogBytes)
 }
 
 func (s *shard) failRequests() {

@@ -61,7 +61,7 @@ func (p *peer) connect() error {
 	n := p.node
 	remote, err := p.fetchIdentity(n.ctx)
 	var accepted *stream
-	n.update(func() {
+	n.runUnderLock(func() {
 		if p.identity, accepted = remote, p.stream; err == nil {
 			p.zone = &remote.Zone
 		}
@@ -145,7 +145,7 @@ func (p *peer) verifyDialer(ctx context.Context, runID uint64) error {
 	if err != nil {
 		return fmt.Errorf("its --peers has node %d at %s: %w", p.index, p.node.options.PeerAddresses[p.index], err)
 	}
-	p.node.update(func() { p.zone = &remote.Zone })
+	p.node.runUnderLock(func() { p.zone = &remote.Zone })
 	return p.checkSameStore(remote)
 }
 
@@ -193,7 +193,7 @@ func (p *peer) exchangeHellos(handshakeNumber, runID uint64, reader io.Reader, c
 	defer time.AfterFunc(handshakeTimeout, func() { _ = connection.Close() }).Stop()
 	var local hello
 	isLatest := false
-	n.update(func() {
+	n.runUnderLock(func() {
 		if isLatest = handshakeNumber > p.latestHandshake; !isLatest {
 			return
 		}

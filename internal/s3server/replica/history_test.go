@@ -134,20 +134,20 @@ func TestCopyThatNoReplicaContradictsIsAccepted(t *testing.T) {
 }
 
 // A follower could otherwise continue from an entry that no digest covers.
-func TestFounderKeepsNoAppliedEntry(t *testing.T) {
+func TestInitialMemberKeepsNoAppliedEntry(t *testing.T) {
 	n := openIdleShard(t).node
 	s := n.shards[0]
-	n.update(func() {
+	n.runUnderLock(func() {
 		s.log.append(logEntry{Entry: &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(2))}})
 		s.applyUpTo(2)
 	})
-	require.Eventually(t, func() (isFounder bool) {
-		n.update(func() { n.peers[0].identity.StoreID = storeID{1, 2, n.directoryID} })
+	require.Eventually(t, func() (isInitialMember bool) {
+		n.runUnderLock(func() { n.peers[0].identity.StoreID = storeID{1, 2, n.directoryID} })
 		err := n.joinStore()
-		n.update(func() { isFounder = len(n.storeID) > 0 })
-		return err == nil && isFounder
+		n.runUnderLock(func() { isInitialMember = len(n.storeID) > 0 })
+		return err == nil && isInitialMember
 	}, waitTimeout, tickInterval)
 	var base logPosition
-	n.update(func() { base = s.log.base })
+	n.runUnderLock(func() { base = s.log.base })
 	require.Equal(t, logPosition{2, 2}, base)
 }

@@ -54,7 +54,7 @@ func (n *Node) getIdentity() identity {
 func (p *peer) checkSameStore(remote identity) error {
 	p.node.mu.Lock()
 	local := p.node.getIdentity()
-	_, foundingErr := p.node.listFounders(local)
+	_, creationErr := p.node.listInitialMembers(local)
 	p.node.mu.Unlock()
 	switch {
 	case len(local.StoreID) > 0 && slices.Equal(local.StoreID, remote.StoreID):
@@ -63,8 +63,8 @@ func (p *peer) checkSameStore(remote identity) error {
 		if local.TrustDisk && remote.TrustDisk && !local.isUnrelated(remote.history) {
 			return nil
 		}
-		return cmp.Or(foundingErr, errStoreHasNoID)
-	case local.isPendingFounder(remote.StoreID), remote.isPendingFounder(local.StoreID):
+		return cmp.Or(creationErr, errStoreHasNoID)
+	case local.isPendingInitialMember(remote.StoreID), remote.isPendingInitialMember(local.StoreID):
 		return fmt.Errorf("this node and node %d belong to one store, whose ID one of them has not stored yet; keep both directories, "+
 			"and if this lasts, check that each node has the address of the other in --peers", p.index)
 	case len(local.StoreID) == 0 && local.IsEmpty, len(remote.StoreID) == 0 && remote.IsEmpty:
@@ -77,8 +77,8 @@ func (p *peer) checkSameStore(remote identity) error {
 	}
 }
 
-// isPendingFounder reports whether the directory has founded the store id, and has yet to join it.
-func (i identity) isPendingFounder(id storeID) bool {
+// isPendingInitialMember reports whether the directory has created the store id, and has yet to join it.
+func (i identity) isPendingInitialMember(id storeID) bool {
 	return len(i.StoreID) == 0 && slices.Contains(id, i.DirectoryID)
 }
 
@@ -93,18 +93,18 @@ func (i identity) describeDirectory() string {
 	}
 }
 
-// listFounders returns the ID of a new store, or the reason that the directories cannot found one. It requires the lock.
-func (n *Node) listFounders(local identity) (storeID, error) {
-	founders, identities := make(storeID, len(n.peers)), make([]identity, len(n.peers))
+// listInitialMembers returns the ID of a new store, or the reason that the directories cannot create one. It requires the lock.
+func (n *Node) listInitialMembers(local identity) (storeID, error) {
+	members, identities := make(storeID, len(n.peers)), make([]identity, len(n.peers))
 	for index, p := range n.peers {
 		if identities[index] = local; p != nil {
 			identities[index] = p.identity
 		}
-		if founders[index] = identities[index].DirectoryID; founders[index] == 0 || len(identities[index].StoreID) > 0 {
+		if members[index] = identities[index].DirectoryID; members[index] == 0 || len(identities[index].StoreID) > 0 {
 			return nil, errStoreHasNoID
 		}
 	}
-	return appendShardMap(founders, identities), n.checkOneHistory(identities)
+	return appendShardMap(members, identities), n.checkOneHistory(identities)
 }
 
 // chooseStoreID returns the store that the identities of the peers let this directory join, or nil. It requires the lock.
@@ -115,8 +115,8 @@ func (n *Node) chooseStoreID() storeID {
 			return p.identity.StoreID
 		}
 	}
-	if founders, err := n.listFounders(local); err == nil {
-		return founders
+	if members, err := n.listInitialMembers(local); err == nil {
+		return members
 	}
 	if !local.IsEmpty {
 		return nil
@@ -140,7 +140,7 @@ func (n *Node) chooseStoreID() storeID {
 // joinStore gives the directory a store ID if it has none and chooseStoreID finds one. No peer sees the ID before it is durable.
 func (n *Node) joinStore() error {
 	chooseNewID := func() (id storeID) {
-		n.update(func() {
+		n.runUnderLock(func() {
 			if len(n.storeID) == 0 {
 				id = n.chooseStoreID()
 			}
@@ -167,10 +167,10 @@ func (n *Node) joinStore() error {
 	if _, err := n.writeCheckpointOfStore(id); err != nil {
 		return err
 	}
-	n.update(func() {
+	n.runUnderLock(func() {
 		n.storeID = id
 		for _, s := range n.localShards {
-			s.log.trim(s.applied.index, 0) // The founders have compared no earlier entry, so a replica that lacks one gets a snapshot.
+			s.log.dropOldestEntries(s.applied.index, 0) // The initial members have compared no earlier entry, so a replica that lacks one gets a snapshot.
 		}
 	})
 	n.logger.Info("the directory has joined a store", "store", id.String())

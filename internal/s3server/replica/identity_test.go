@@ -36,7 +36,7 @@ func TestDirectoryWithDataJoinsOnlyAStoreThatItFounded(t *testing.T) {
 	n, err := openLastNode(t, fileSystem)
 	require.NoError(t, err)
 	chooseAmong := func(firstID, secondID storeID) (chosen storeID) {
-		n.update(func() {
+		n.runUnderLock(func() {
 			n.peers[0].identity = identity{DirectoryID: 1, StoreID: firstID, history: n.getHistory()}
 			n.peers[1].identity = identity{DirectoryID: 2, StoreID: secondID, history: n.getHistory()}
 			chosen = n.chooseStoreID()
@@ -82,7 +82,7 @@ func TestRequestsNeedTheSendersStream(t *testing.T) {
 func TestReportFromBeforeANewStreamGivesNoFloor(t *testing.T) {
 	s := openIdleShard(t)
 	var isVoterEarly, isVoterLater bool
-	s.node.update(func() {
+	s.node.runUnderLock(func() {
 		s.receiveReport(0, replicaReport{})
 		s.startReportRound()
 		s.receiveReport(1, replicaReport{recipientRound: 1})
@@ -95,12 +95,12 @@ func TestReportFromBeforeANewStreamGivesNoFloor(t *testing.T) {
 	require.True(t, isVoterLater)
 }
 
-func TestFounderWithoutStoreIDIsNotReportedAsForeign(t *testing.T) {
+func TestInitialMemberWithoutStoreIDIsNotReportedAsForeign(t *testing.T) {
 	n := openVersion1Directory(t, vfs.NewMem())
 	p, directoryID := n.peers[0], n.directoryID
 	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, directoryID}}), "keep both directories")
 	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1, StoreID: storeID{1, 2, 3}}), "is not of this store")
-	n.update(func() { n.storeID = storeID{1, 2, directoryID} })
+	n.runUnderLock(func() { n.storeID = storeID{1, 2, directoryID} })
 	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 1}), "keep both directories")
 	require.ErrorContains(t, p.checkSameStore(identity{DirectoryID: 4}), "is not of this store")
 }

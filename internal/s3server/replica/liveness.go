@@ -25,9 +25,9 @@ const (
 // liveness is what a node knows about a peer's reachability. The node's lock guards it.
 type liveness struct {
 	tickCount, unresponsiveTicks, suspectedTicks, longestGapTicks int
-	// A peer is alive, and otherwise suspected, while it is heard and reports that it hears this node. So a one-way cut is a failure.
-	isAlive, hearsThisNode bool
-	isCheckingStream       bool
+	// A peer is alive, and otherwise suspected, while its frames arrive and report that it receives those of this node. So a one-way cut is a failure.
+	isAlive, receivesFromThisNode bool
+	isCheckingStream              bool
 	// aliveCtx ends when the peer is suspected.
 	aliveCtx    context.Context
 	cancelAlive context.CancelFunc
@@ -119,7 +119,7 @@ func (p *peer) tick() {
 func (p *peer) checkUnresponsiveStream(current *stream) {
 	_, err := p.fetchIdentity(current.ctx)
 	ctxtime.Sleep(current.ctx, p.getRedialInterval())
-	p.node.update(func() {
+	p.node.runUnderLock(func() {
 		p.isCheckingStream = false
 		if err == nil && p.unresponsiveTicks > lostTicks {
 			current.close()

@@ -143,7 +143,7 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	n.update(func() {
+	n.runUnderLock(func() {
 		for _, s := range n.localShards {
 			if n.options.TrustDisk {
 				s.recovery = recovery{}
@@ -157,7 +157,7 @@ func (n *Node) start() error {
 			n.spawn(p.runDialer)
 		}
 	}
-	n.spawn(func() { n.runPeriodically(tickInterval, func() { n.update(n.tick) }) })
+	n.spawn(func() { n.runPeriodically(tickInterval, func() { n.runUnderLock(n.tick) }) })
 	reclaimer := &reclaimer{node: n, checkpoint: checkpoint}
 	n.spawn(func() { n.runPeriodically(reclaimInterval, func() { n.stopOnError(reclaimer.reclaimSpace()) }) })
 	n.spawn(func() { n.runPeriodically(repairInterval, n.repairBodies) })
@@ -210,9 +210,9 @@ func (n *Node) runPeriodically(interval time.Duration, task func()) {
 	}
 }
 
-// update runs change under the lock and then starts the I/O that it caused. It reports false if the node
+// runUnderLock runs change under the lock and then starts the I/O that it caused. It reports false if the node
 // has stopped. Raft panics on a message that breaks its invariants; that stops this Node, not the process.
-func (n *Node) update(change func()) (isRunning bool) {
+func (n *Node) runUnderLock(change func()) (isRunning bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.ctx.Err() != nil {
@@ -255,7 +255,7 @@ func (n *Node) runAfterNextSync(run func()) {
 }
 
 func (n *Node) finishSync(position int64, duration time.Duration) {
-	n.update(func() {
+	n.runUnderLock(func() {
 		n.slowdown.recordSync(duration)
 		n.syncedPosition, n.stalledTicks = position, 0
 		for len(n.afterSync) > 0 && n.afterSync[0].position <= position {
@@ -270,7 +270,7 @@ func (n *Node) finishSync(position int64, duration time.Duration) {
 // updateDurably runs change like update, and waits until its journal records are durable.
 func (n *Node) updateDurably(change func()) error {
 	synced := make(chan struct{})
-	n.update(func() {
+	n.runUnderLock(func() {
 		change()
 		n.runAfterSync(func() { close(synced) })
 	})

@@ -85,7 +85,7 @@ func (n *Node) replayRecord(payload []byte, location disk.Location) error {
 		s.hardState.term, s.hardState.vote = d.readUvarint(), d.readUvarint()
 		s.hardState.commit = max(s.hardState.commit, min(d.readUvarint(), s.log.getLast().index))
 		s.applyUpTo(s.hardState.commit)
-		s.log.trim(s.applied.index, retainedLogBytes)
+		s.log.dropOldestEntries(s.applied.index, retainedLogBytes)
 	case recordEntry:
 		entry := &raftpb.Entry{Term: new(d.readUvarint()), Index: new(d.readUvarint()), Data: slices.Clone(d.rest)}
 		if entry.GetIndex() > s.log.getLast().index+1 {

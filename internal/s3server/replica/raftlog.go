@@ -53,8 +53,8 @@ func (l *raftLog) append(entry logEntry) {
 	l.size += entry.getSize()
 }
 
-// trim drops the oldest entries, up to maxIndex, until the log takes at most maxSize bytes.
-func (l *raftLog) trim(maxIndex uint64, maxSize int) {
+// dropOldestEntries drops the oldest entries, up to maxIndex, until the log takes at most maxSize bytes.
+func (l *raftLog) dropOldestEntries(maxIndex uint64, maxSize int) {
 	for l.size > maxSize && l.base.index < maxIndex {
 		first := l.entries[0]
 		l.base = logPosition{first.GetTerm(), first.GetIndex()}

@@ -59,7 +59,7 @@ func (r *reclaimer) selectSegments(isFull bool) (empty []uint32, sparse map[uint
 	var candidates []candidate
 	var totalLive, totalGarbage int64
 	sizes := n.journal.GetSegmentSizes()
-	n.update(func() {
+	n.runUnderLock(func() {
 		for number, size := range sizes {
 			live := min(n.liveBytes[number], size)
 			totalLive += live
@@ -149,7 +149,7 @@ func (s *shard) getObjects() func(yield func(Object) bool) {
 
 func (n *Node) removeObsoleteFiles() error {
 	var names []string
-	n.update(func() { names, n.obsoleteFiles = n.obsoleteFiles, nil })
+	n.runUnderLock(func() { names, n.obsoleteFiles = n.obsoleteFiles, nil })
 	for _, name := range names {
 		if err := n.bodyDirectory.Remove(name); err != nil {
 			return err
@@ -172,7 +172,7 @@ func (n *Node) checkFreeSpace() (isFull bool) {
 	usage, err := n.options.FileSystem.GetDiskUsage(n.options.DataDirectory)
 	isFull = err == nil && usage.AvailBytes < uint64(n.options.MinFreeBytes)
 	n.isSpaceLow.Store(err == nil && usage.AvailBytes < uint64(n.options.MinFreeBytes)+min(usage.TotalBytes/lowSpaceDivisor, maxLowSpaceBytes))
-	n.update(func() {
+	n.runUnderLock(func() {
 		if isFull != n.isFull {
 			n.logger.Warn("free disk space crossed the limit", "refusing_puts", isFull,
 				"free_bytes", usage.AvailBytes, "min_free_bytes", n.options.MinFreeBytes)

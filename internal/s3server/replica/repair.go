@@ -30,7 +30,7 @@ func (n *Node) repairBodies() {
 }
 
 func (s *shard) takeRepairBatch() (objects []Object) {
-	s.node.update(func() {
+	s.node.runUnderLock(func() {
 		if s.node.isFull || !s.hasQuorum() {
 			return
 		}

@@ -49,7 +49,7 @@ func TestUploadIsKeptExactlyWhileItCanCommit(t *testing.T) {
 	early, late := newPut("early", MaxInlineSize+1), newPut("late", MaxInlineSize+1)
 	var earlyErr, lateErr error
 	var files map[disk.BodyID]string
-	require.True(t, s.node.update(func() {
+	require.True(t, s.node.runUnderLock(func() {
 		s.addFile(early.object.id, "early", 0)
 		s.addFile(late.object.id, "late", 0)
 		_ = s.applyOperation(&operation{kind: opAdvanceEpoch}, disk.Location{})
@@ -83,7 +83,7 @@ func TestSnapshotKeepsBodiesOfUnappliedEntries(t *testing.T) {
 func TestRecoveringReplicaVotesOnlyAboveItsFloor(t *testing.T) {
 	s := openIdleShard(t)
 	requestVote := func(term uint64, last logPosition) (vote uint64) {
-		require.True(t, s.node.update(func() {
+		require.True(t, s.node.runUnderLock(func() {
 			s.step(&raftpb.Message{
 				Type: raftpb.MsgVote.Enum(), From: new(getRaftID(0)), To: new(getRaftID(2)),
 				Term: &term, LogTerm: &last.term, Index: &last.index,
@@ -94,9 +94,9 @@ func TestRecoveringReplicaVotesOnlyAboveItsFloor(t *testing.T) {
 		return vote
 	}
 	floor := logPosition{term: 4, index: 50}
-	s.node.update(func() { s.receiveReport(0, replicaReport{term: 3, last: logPosition{3, 60}}) })
+	s.node.runUnderLock(func() { s.receiveReport(0, replicaReport{term: 3, last: logPosition{3, 60}}) })
 	require.Zero(t, requestVote(9, floor), "one report is not enough")
-	s.node.update(func() { s.receiveReport(1, replicaReport{term: 5, last: floor}) })
+	s.node.runUnderLock(func() { s.receiveReport(1, replicaReport{term: 5, last: floor}) })
 	require.NotEqual(t, getRaftID(0), requestVote(5, floor), "it may have voted in term 5")
 	require.NotEqual(t, getRaftID(0), requestVote(6, logPosition{3, 60}), "the candidate is below the floor")
 	require.Equal(t, getRaftID(0), requestVote(6, floor))

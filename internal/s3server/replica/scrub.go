@@ -24,10 +24,10 @@ func (n *Node) runScrubber() {
 			if !ctxtime.Sleep(n.ctx, tickInterval) {
 				return
 			}
-			n.update(func() { isCurrent = s.reports == nil && !s.isLagging() })
+			n.runUnderLock(func() { isCurrent = s.reports == nil && !s.isLagging() })
 		}
 		s.scrubBodies(func(int64) {})
-		n.update(func() { s.isScrubbed = true })
+		n.runUnderLock(func() { s.isScrubbed = true })
 	}
 	cost := int64(0)
 	for ctxtime.Sleep(n.ctx, scrubInterval) {

@@ -231,7 +231,7 @@ func (t Transfer) sendChunk(size int, write func()) error {
 	}
 	write()
 	if position := n.sendWindow.recordWrite(int64(size)); position > 0 {
-		n.update(func() {
+		n.runUnderLock(func() {
 			if n.markerPeer != nil {
 				n.markerPeer.sendMarker(frameMarker, marker{position, n.getUptime(), true})
 			}

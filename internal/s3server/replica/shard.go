@@ -55,7 +55,7 @@ type shard struct {
 	// isScrubbed is set once this run has read every body.
 	isScrubbed bool
 
-	// raft is nil until recovery has heard from both other replicas.
+	// raft is nil until recovery has received from both other replicas.
 	raft *raft.RawNode
 	recovery
 	election
@@ -184,7 +184,7 @@ func (s *shard) processReady() {
 			case raft.LocalApplyThread:
 				entries := message.GetEntries()
 				s.applyUpTo(entries[len(entries)-1].GetIndex())
-				s.deliver(message.GetResponses())
+				s.deliverMessages(message.GetResponses())
 			default:
 				s.send(message)
 			}
@@ -218,11 +218,11 @@ func (s *shard) persist(message *raftpb.Message) {
 	}
 	if responses := message.GetResponses(); len(responses) > 0 {
 		s.node.isFlushNeeded = s.node.isFlushNeeded || !s.isStandby
-		s.node.runAfterNextSync(func() { s.deliver(responses) })
+		s.node.runAfterNextSync(func() { s.deliverMessages(responses) })
 	}
 }
 
-func (s *shard) deliver(messages []*raftpb.Message) {
+func (s *shard) deliverMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
 		if getNodeIndex(message.GetTo()) == s.node.options.NodeIndex {
 			_ = s.raft.Step(message)

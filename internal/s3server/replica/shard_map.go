@@ -7,7 +7,7 @@ import (
 	"spate/internal/base/placement"
 )
 
-// The founders of a new store choose its shard map from their zones. A map other than the ring is part of the store's ID, so
+// The initial members of a new store choose its shard map from their zones. A map other than the ring is part of the store's ID, so
 // nodes with different maps never connect. See journal/decisions/storage-zones.md.
 
 // ErrShardMapChanged ends the run of an empty directory that has joined a store whose map gives it other shards.
@@ -15,18 +15,18 @@ import (
 var ErrShardMapChanged = errors.New("the store has its own shard map")
 
 // appendShardMap returns the ID of a store that identities found.
-func appendShardMap(founders storeID, identities []identity) storeID {
+func appendShardMap(members storeID, identities []identity) storeID {
 	var zones []string
-	for _, founder := range identities {
-		if !founder.IsEmpty || founder.TrustDisk {
-			return founders
+	for _, member := range identities {
+		if !member.IsEmpty || member.TrustDisk {
+			return members
 		}
-		zones = append(zones, founder.Zone)
+		zones = append(zones, member.Zone)
 	}
 	for _, replicas := range placement.SpreadByZone(zones) {
-		founders = append(founders, uint64(replicas[1]), uint64(replicas[2]))
+		members = append(members, uint64(replicas[1]), uint64(replicas[2]))
 	}
-	return founders
+	return members
 }
 
 // getShardMap returns nil for the ring.

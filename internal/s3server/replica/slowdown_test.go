@@ -18,7 +18,7 @@ type latencyPhase struct {
 // listSlowStates returns whether the node is slow at the end of each phase.
 func listSlowStates(t *testing.T, phases ...latencyPhase) (states []bool) {
 	n := openIdleShard(t).node
-	require.True(t, n.update(func() {
+	require.True(t, n.runUnderLock(func() {
 		for _, phase := range phases {
 			for range phase.tickCount {
 				n.slowdown.recordSync(phase.syncDuration)
@@ -64,7 +64,7 @@ func TestOnlyANodeFarBehindBothReplicasIsSlow(t *testing.T) {
 func TestIdleNodeRepeatsItsSlowMeasurements(t *testing.T) {
 	n := openIdleShard(t).node
 	countProbeBytes := func(peerLatency time.Duration) (byteCount int64) {
-		n.update(func() {
+		n.runUnderLock(func() {
 			p, position := n.peers[0], n.journal.GetPosition()
 			p.stream, p.isAlive = &stream{timing: linkTiming{lastPing: pingTiming{latency: peerLatency}}}, true
 			for range latencySampleCount {

@@ -50,7 +50,7 @@ func TestCheckpointKeepsABodyThatIsBeingRepaired(t *testing.T) {
 	require.NoError(t, err)
 	s, op, next := n.shards[0], newPut("name", 100), newState()
 	next.objects.Set(op.object)
-	n.update(func() { s.installState(next) })
+	n.runUnderLock(func() { s.installState(next) })
 
 	fileSystem.gate.Lock()
 	var writers sync.WaitGroup

@@ -57,7 +57,7 @@ type ShardStatus struct {
 	Leader       int    `json:"leader"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
-	// Recovering is true until the replica has heard from both others and has caught up.
+	// Recovering is true until the replica has received from both others and has caught up.
 	Recovering bool `json:"recovering"`
 	// Lagging is true unless the replica is known to hold every write that was acknowledged 2 s ago.
 	Lagging bool `json:"lagging"`

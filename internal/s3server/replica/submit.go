@@ -39,7 +39,7 @@ func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result
 	if delay.isPending() {
 		joined = n.joinBatch(delay.Deadline, next)
 	} else {
-		n.update(func() { n.submitAll([]submission{next}) })
+		n.runUnderLock(func() { n.submitAll([]submission{next}) })
 	}
 	select {
 	case outcome := <-reply:
@@ -78,7 +78,7 @@ func (n *Node) startBatch() {
 	n.openBatch = nil
 	n.batchMu.Unlock()
 	started.startTime = time.Now()
-	n.update(func() { n.submitAll(started.submissions) })
+	n.runUnderLock(func() { n.submitAll(started.submissions) })
 }
 
 func (n *Node) submitAll(submissions []submission) {

@@ -31,7 +31,7 @@ func StartHolder(db kv.DB, lock Lock) *Holder {
 	h := &Holder{Lock: Lock{Target: lock.Target, Token: lock.Token}, Stop: stop, db: db, done: make(chan struct{})}
 	go func() {
 		defer close(h.done)
-		for ctx.Err() == nil && h.hold(ctx) != nil {
+		for ctx.Err() == nil && h.holdGrant(ctx) != nil {
 			ctxtime.Sleep(ctx, retryDelay)
 		}
 	}()
@@ -47,8 +47,8 @@ func (h *Holder) Wait() (isLost bool) {
 	return h.isLost
 }
 
-// hold returns nil if the grant no longer exists, and otherwise the error that ended its transaction.
-func (h *Holder) hold(ctx context.Context) error {
+// holdGrant returns nil if the grant no longer exists, and otherwise the error that ended its transaction.
+func (h *Holder) holdGrant(ctx context.Context) error {
 	txn, err := h.db.Begin(ctx, kv.Options{Priority: kv.OldestPriority})
 	if err != nil {
 		return err

@@ -69,14 +69,14 @@ func (s *Set) CommitChanges(ctx context.Context) (holders []*Holder) {
 		s.owner.Generation++
 	}
 	if len(s.acquired) > 0 {
-		holders = s.releaseUnheld(ctx)
+		holders = s.releaseUnlisted(ctx)
 	}
 	s.committed, s.acquired = s.Held, nil
 	return holders
 }
 
-// releaseUnheld releases the acquired locks that are not in Held, and returns the holders of the others.
-func (s *Set) releaseUnheld(ctx context.Context) (holders []*Holder) {
+// releaseUnlisted releases the acquired locks that are not in Held, and returns the holders of the others.
+func (s *Set) releaseUnlisted(ctx context.Context) (holders []*Holder) {
 	var releases sync.WaitGroup
 	defer releases.Wait()
 	for _, holder := range s.acquired {

@@ -195,7 +195,7 @@ func (b *Binder) newFunctionCall(resolved tree.Call) *tree.Expression {
 	if function.Strict {
 		return b.foldStrict(e)
 	}
-	return b.fold(e)
+	return b.foldConstants(e)
 }
 
 // argumentMapping relates the arguments of a call to those of a stored routine.

@@ -55,7 +55,7 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 	function := &builtin.Function{Name: target.String(), Result: target, Volatility: cast.Volatility, Strict: true, Call1: b.withLabelCheck(cast.Convert, target)}
 	converted := tree.Expression{Kind: tree.CastKind, Name: function.Name, Function: function, CastContext: context, ValueType: target, Arguments: []*tree.Expression{e}}
 	if e.Kind != tree.ConstantKind || !e.IsUnknown() {
-		return b.fold(tree.NewExpression(converted))
+		return b.foldConstants(tree.NewExpression(converted))
 	}
 	// An invalid literal is an error even if it is never evaluated. A literal such as 'now' is converted
 	// again in each execution, because sessions share the plan.

@@ -55,7 +55,7 @@ func (s *scope) bindNode(syntax *ast.Node) *tree.Expression {
 	case *ast.Node_TypeCast:
 		return s.bindCast(node.TypeCast)
 	case *ast.Node_NullTest:
-		return s.fold(tree.NewNullTest(s.bind(node.NullTest.Arg), node.NullTest.Nulltesttype == ast.NullTestType_IS_NULL))
+		return s.foldConstants(tree.NewNullTest(s.bind(node.NullTest.Arg), node.NullTest.Nulltesttype == ast.NullTestType_IS_NULL))
 	case *ast.Node_BooleanTest:
 		return s.bindBooleanTest(node.BooleanTest)
 	case *ast.Node_CaseExpr:
@@ -125,11 +125,11 @@ func (s *scope) bindBoolean(operation *ast.BoolExpr) *tree.Expression {
 	arguments := collect.Map(operation.Args, func(node *ast.Node) *tree.Expression { return s.coerceArgument(s.bind(node), types.Bool, name) })
 	switch operation.Boolop {
 	case ast.BoolExprType_AND_EXPR:
-		return s.fold(tree.NewJunction(tree.AndKind, arguments))
+		return s.foldConstants(tree.NewJunction(tree.AndKind, arguments))
 	case ast.BoolExprType_OR_EXPR:
-		return s.fold(tree.NewJunction(tree.OrKind, arguments))
+		return s.foldConstants(tree.NewJunction(tree.OrKind, arguments))
 	default:
-		return s.fold(tree.NewNegation(arguments[0]))
+		return s.foldConstants(tree.NewNegation(arguments[0]))
 	}
 }
 
@@ -203,12 +203,12 @@ func (s *scope) bindCaseBranches(syntax *ast.CaseExpr, operand *tree.Expression)
 		results[0] = s.bind(syntax.Defresult)
 	}
 	results, resultType := s.coerceToCommonType("CASE", results)
-	return s.fold(tree.NewOperation(tree.CaseKind, resultType, slices.Concat(conditions, results)...))
+	return s.foldConstants(tree.NewOperation(tree.CaseKind, resultType, slices.Concat(conditions, results)...))
 }
 
 func (b *Binder) newCoalesce(arguments []*tree.Expression) *tree.Expression {
 	arguments, resultType := b.coerceToCommonType("COALESCE", arguments)
-	return b.fold(tree.NewOperation(tree.CoalesceKind, resultType, arguments...))
+	return b.foldConstants(tree.NewOperation(tree.CoalesceKind, resultType, arguments...))
 }
 
 func (s *scope) bindExtremum(syntax *ast.MinMaxExpr) *tree.Expression {
@@ -218,7 +218,7 @@ func (s *scope) bindExtremum(syntax *ast.MinMaxExpr) *tree.Expression {
 	}
 	arguments, resultType := s.coerceToCommonType(name, collect.Map(syntax.Args, s.bind))
 	s.requireOrdered(arguments[0], "ordering")
-	return s.fold(tree.NewOperation(kind, resultType, arguments...))
+	return s.foldConstants(tree.NewOperation(kind, resultType, arguments...))
 }
 
 // bindArray binds ARRAY[...]. target is the array type of an enclosing cast, or nil.
@@ -247,13 +247,13 @@ func (s *scope) bindArray(syntax *ast.A_ArrayExpr, target *types.Type) *tree.Exp
 		}
 	}
 	if isNested {
-		return s.fold(tree.NewOperation(tree.NestedArrayKind, target, elements...))
+		return s.foldConstants(tree.NewOperation(tree.NestedArrayKind, target, elements...))
 	}
 	return s.newArray(target, elements)
 }
 
 func (b *Binder) newArray(arrayType *types.Type, elements []*tree.Expression) *tree.Expression {
-	return b.fold(tree.NewOperation(tree.ArrayKind, arrayType, elements...))
+	return b.foldConstants(tree.NewOperation(tree.ArrayKind, arrayType, elements...))
 }
 
 // isTrueArray reports whether t is an array type other than int2vector and oidvector.
@@ -332,7 +332,7 @@ func (s *scope) applySubscripts(container *tree.Expression, steps []*ast.Node) *
 	if isSlice {
 		kind, resultType = tree.SliceKind, getArrayType(resultType)
 	}
-	return s.fold(tree.NewOperation(kind, resultType, slices.Concat([]*tree.Expression{container}, lowers, uppers)...))
+	return s.foldConstants(tree.NewOperation(kind, resultType, slices.Concat([]*tree.Expression{container}, lowers, uppers)...))
 }
 
 func (s *scope) bindJSONSubscript(node *ast.Node) *tree.Expression {
@@ -453,7 +453,9 @@ func getLastName(nodes []*ast.Node) string {
 	return ""
 }
 
-func (b *Binder) fold(e *tree.Expression) *tree.Expression { return b.Rewriter.FoldConstants(e) }
+func (b *Binder) foldConstants(e *tree.Expression) *tree.Expression {
+	return b.Rewriter.FoldConstants(e)
+}
 
 // foldStrict is fold for a new expression that is NULL if an argument is. As in PostgreSQL, the other
 // arguments are then not evaluated, except for their constant parts.
@@ -461,7 +463,7 @@ func (b *Binder) foldStrict(e *tree.Expression) *tree.Expression {
 	if slices.ContainsFunc(e.Arguments, func(argument *tree.Expression) bool { return argument.IsAlwaysNull || argument.IsNullConstant() }) {
 		e.IsAlwaysNull, e.HasConstantParameters = true, b.Text != ""
 	}
-	return b.fold(e)
+	return b.foldConstants(e)
 }
 
 // requireOrdered checks that values of e can be sorted or grouped, and resolves an unknown type.

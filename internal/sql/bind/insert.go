@@ -34,7 +34,7 @@ func (s *scope) bindInsert(statement *ast.InsertStmt) *tree.Query {
 		}
 		n.bindConflictClause(s, statement.OnConflictClause)
 		n.omitChecksOfCopies(n.Rows)
-		n.finish(s, q, statement.ReturningClause, n.After, nil)
+		n.finishModification(s, q, statement.ReturningClause, n.After, nil)
 		n.IsVolatileAfterSource = tree.GetEffects(slices.Concat(tree.GetValues(q.Columns), tree.GetAssignedValues(n.Assignments), []*tree.Expression{n.Condition})...).HasVolatilePart()
 	})
 }

@@ -42,7 +42,7 @@ func (s *scope) bindMerge(statement *ast.MergeStmt) *tree.Query {
 			action.Assigned = m.Assigned
 		}
 		s.mergeActionName, s.mergeLevel = m.ActionName, s.level
-		m.finish(s, q, statement.ReturningClause, m.After, sources)
+		m.finishModification(s, q, statement.ReturningClause, m.After, sources)
 		s.mergeActionName = nil
 	})
 }

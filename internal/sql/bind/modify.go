@@ -63,9 +63,9 @@ func (m *modificationBinder) newTargetRelation(source *tree.TableSource) *relati
 	return target
 }
 
-// finish binds RETURNING, in which the target's name means result, and makes the modification the FROM clause of q.
+// finishModification binds RETURNING, in which the target's name means result, and makes the modification the FROM clause of q.
 // others are the statement's other relations.
-func (m *modificationBinder) finish(s *scope, q *tree.Query, clause *ast.ReturningClause, result *tree.TableSource, others []*relation) {
+func (m *modificationBinder) finishModification(s *scope, q *tree.Query, clause *ast.ReturningClause, result *tree.TableSource, others []*relation) {
 	if len(clause.GetOptions()) > 0 {
 		panic(failure.NewUnsupported("RETURNING WITH"))
 	}
@@ -232,7 +232,7 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *tree.Query {
 		m.bindSelection(s, statement.FromClause, statement.WhereClause, tree.NoKeyUpdateLock)
 		m.bindAssignments(s, statement.TargetList)
 		m.omitChecksOfCopies(nil)
-		m.finish(s, q, statement.ReturningClause, m.After, s.relations[1:])
+		m.finishModification(s, q, statement.ReturningClause, m.After, s.relations[1:])
 	})
 }
 
@@ -240,7 +240,7 @@ func (s *scope) bindDelete(statement *ast.DeleteStmt) *tree.Query {
 	return s.bindQuery(statement, func(s *scope, q *tree.Query) {
 		m := s.newModification("DELETE", statement.Relation)
 		m.bindSelection(s, statement.UsingClause, statement.WhereClause, tree.UpdateLock)
-		m.finish(s, q, statement.ReturningClause, m.Before, s.relations[1:])
+		m.finishModification(s, q, statement.ReturningClause, m.Before, s.relations[1:])
 	})
 }
 

@@ -253,7 +253,7 @@ func (b *Binder) newDistinctTest(left, right *tree.Expression, location int32) *
 		return tree.NewOperation(tree.IsNotNullKind, types.Bool, left)
 	}
 	equality, left, right := b.resolveOperator("=", left, right, location)
-	return b.fold(tree.NewCall(tree.DistinctKind, equality, types.Bool, left, right))
+	return b.foldConstants(tree.NewCall(tree.DistinctKind, equality, types.Bool, left, right))
 }
 
 func (b *Binder) newNullIf(left, right *tree.Expression, location int32) *tree.Expression {
@@ -264,5 +264,5 @@ func (b *Binder) newNullIf(left, right *tree.Expression, location int32) *tree.E
 			return tree.NewOperation(tree.NullIfTrueKind, left.ValueType, left, b.applyOperator("=", left, right, location))
 		})
 	}
-	return b.fold(tree.NewCall(tree.NullIfKind, equality, converted.ValueType.WithoutDomain(), converted, right))
+	return b.foldConstants(tree.NewCall(tree.NullIfKind, equality, converted.ValueType.WithoutDomain(), converted, right))
 }

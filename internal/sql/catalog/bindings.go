@@ -99,7 +99,7 @@ type Join struct {
 	ConvertedTypes map[string]*types.Type
 }
 
-// JoinReference is a reference to a column of Join. InnerNames holds the relations that hide their namesakes in Join from it.
+// JoinReference is a reference to a column of Join. InnerNames holds the relations that shadow those of the same name in Join.
 type JoinReference struct {
 	Join       *ast.JoinExpr
 	InnerNames []string

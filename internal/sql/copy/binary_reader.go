@@ -17,27 +17,27 @@ type binaryReader struct {
 func (r *binaryReader) getLine() (int64, string) { return r.rowNumber, "" }
 
 func (r *binaryReader) readBytes(length int) ([]byte, error) {
-	if isAvailable, err := r.input.ensure(length); err != nil {
+	if isAvailable, err := r.input.fillBuffer(length); err != nil {
 		return nil, err
 	} else if !isAvailable {
 		return nil, newFormatError("unexpected EOF in COPY data")
 	}
-	return r.input.take(length), nil
+	return r.input.consumeBytes(length), nil
 }
 
 func (r *binaryReader) readHeader() error {
 	const headerLength = len(binarySignature) + 8
-	isAvailable, err := r.input.ensure(headerLength)
+	isAvailable, err := r.input.fillBuffer(headerLength)
 	if err != nil {
 		return err
 	}
-	if !isAvailable || string(r.input.take(len(binarySignature))) != binarySignature {
+	if !isAvailable || string(r.input.consumeBytes(len(binarySignature))) != binarySignature {
 		return newFormatError("COPY file signature not recognized")
 	}
-	if binary.BigEndian.Uint32(r.input.take(4))>>16 != 0 {
+	if binary.BigEndian.Uint32(r.input.consumeBytes(4))>>16 != 0 {
 		return newFormatError("unrecognized critical flags in COPY file header")
 	}
-	_, err = r.readBytes(int(binary.BigEndian.Uint32(r.input.take(4))))
+	_, err = r.readBytes(int(binary.BigEndian.Uint32(r.input.consumeBytes(4))))
 	return err
 }
 
@@ -48,14 +48,14 @@ func (r *binaryReader) readRecord(fields []rawField) ([]rawField, error) {
 		}
 	}
 	r.rowNumber++
-	if isAvailable, err := r.input.ensure(2); err != nil {
+	if isAvailable, err := r.input.fillBuffer(2); err != nil {
 		return fields, err
 	} else if !isAvailable {
 		return fields, io.EOF
 	}
-	count := int(int16(binary.BigEndian.Uint16(r.input.take(2))))
+	count := int(int16(binary.BigEndian.Uint16(r.input.consumeBytes(2))))
 	if count == -1 {
-		if hasMore, err := r.input.ensure(1); err != nil {
+		if hasMore, err := r.input.fillBuffer(1); err != nil {
 			return fields, err
 		} else if hasMore {
 			return fields, newFormatError("received copy data after EOF marker")

@@ -23,8 +23,8 @@ type inputBuffer struct {
 	isEOF bool
 }
 
-// ensure reads until data has length bytes, and reports false if the input ends first.
-func (b *inputBuffer) ensure(length int) (bool, error) {
+// fillBuffer reads until data has length bytes, and reports false if the input ends first.
+func (b *inputBuffer) fillBuffer(length int) (bool, error) {
 	for len(b.data) < length {
 		if b.isEOF {
 			return false, nil
@@ -44,8 +44,8 @@ func (b *inputBuffer) ensure(length int) (bool, error) {
 	return true, nil
 }
 
-// take consumes length bytes, which data must hold.
-func (b *inputBuffer) take(length int) []byte {
+// consumeBytes consumes length bytes, which data must hold.
+func (b *inputBuffer) consumeBytes(length int) []byte {
 	taken := b.data[:length:length]
 	b.data = b.data[length:]
 	return taken

@@ -89,7 +89,7 @@ func (r *textReader) readLine() (isPlain bool, err error) {
 		}
 		// A special byte is interpreted together with the one after it.
 		if offset+1 >= len(data) && !r.input.isEOF {
-			if _, err := r.input.ensure(len(data) + 1); err != nil {
+			if _, err := r.input.fillBuffer(len(data) + 1); err != nil {
 				return false, err
 			}
 			offset--
@@ -150,7 +150,7 @@ func (r *textReader) acceptLine(length int, terminator string) error {
 		}
 		return newFormatError("literal %s found in data", name).WithHint(`Use "%s" to represent %s.`, escaped, name)
 	}
-	r.line = aliasString(r.input.take(length + len(terminator))[:length])
+	r.line = aliasString(r.input.consumeBytes(length + len(terminator))[:length])
 	if err := types.ValidateEncoding(r.line); err != nil {
 		return err
 	}

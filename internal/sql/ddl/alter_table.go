@@ -233,7 +233,7 @@ func (e *editor) dropIdentity(column *catalog.Column, command *ast.AlterTableCmd
 	}
 	sequence := e.schema.GetObject(column.Sequence)
 	column.Identity, column.Sequence = catalog.NoIdentity, 0
-	if err := e.store(e.table); err != nil {
+	if err := e.storeObject(e.table); err != nil {
 		return err
 	}
 	return e.dropObjects([]catalog.Object{sequence}, false)

@@ -111,8 +111,8 @@ func (c *change) allocateOIDs(count types.OID) types.OID {
 	return c.allocations.NextOID - count
 }
 
-// store writes an object that the statement owns.
-func (c *change) store(object catalog.Object) error {
+// storeObject writes an object that the statement owns.
+func (c *change) storeObject(object catalog.Object) error {
 	if c.schema.GetObject(object.GetHeader().OID) == nil && object.GetKind() != "role" {
 		c.initializeOwner(object)
 	}
@@ -204,7 +204,7 @@ func updateObject[T catalog.Object](c *change, oid types.OID, modify func(object
 	if err := modify(object); err != nil {
 		return err
 	}
-	return c.store(object)
+	return c.storeObject(object)
 }
 
 // updateHeader is update for the header of any object, indexes included.

@@ -82,7 +82,7 @@ func canRewriteJoins(root *ast.Node, bindings *catalog.Bindings) bool {
 	for name, relation := range bindings.Relations {
 		if name.Alias != nil {
 			continue
-		} else if namesake, exists := unaliased[name.Relname]; exists && namesake != relation {
+		} else if sameName, exists := unaliased[name.Relname]; exists && sameName != relation {
 			return false
 		}
 		unaliased[name.Relname] = relation

@@ -331,7 +331,7 @@ func (e *editor) fillColumn(column *catalog.Column) error {
 		return err
 	}
 	column.Missing = column.Type.AppendField(nil, column.ID, value)
-	return e.store(e.table)
+	return e.storeObject(e.table)
 }
 
 func (e *editor) regenerateColumn(column *catalog.Column) error {

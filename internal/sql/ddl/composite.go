@@ -22,7 +22,7 @@ func (c *change) createComposite(statement *ast.CompositeTypeStmt) error {
 	if err != nil {
 		return err
 	}
-	return c.store(composite)
+	return c.storeObject(composite)
 }
 
 func (c *change) addAttribute(composite *catalog.Composite, definition *ast.ColumnDef) error {

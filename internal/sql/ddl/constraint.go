@@ -298,7 +298,7 @@ func (e *editor) checkForeignKeyTypes(foreignKey *catalog.ForeignKey) error {
 // validateForeignKey stores the table and checks the rows of the table of foreignKey, which may be another.
 func (e *editor) validateForeignKey(foreignKey *catalog.ForeignKey) error {
 	e.isAdditive = false
-	if err := e.store(e.table); err != nil || foreignKey.NotValid {
+	if err := e.storeObject(e.table); err != nil || foreignKey.NotValid {
 		return err
 	}
 	stored := findConstraint(e.schema.GetTable(foreignKey.Table.OID), foreignKey.Name).(*catalog.ForeignKey)

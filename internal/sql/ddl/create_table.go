@@ -91,7 +91,7 @@ func (c *change) createTable(statement *ast.CreateStmt) error {
 }
 
 func (e *editor) storeNewTable() error {
-	if err := e.store(e.table); err != nil {
+	if err := e.storeObject(e.table); err != nil {
 		return err
 	}
 	for _, foreignKey := range e.table.ForeignKeys {

@@ -38,7 +38,7 @@ func (c *change) createDatabase(statement *ast.CreatedbStmt) error {
 		}
 	}
 	database := &catalog.Database{Header: catalog.Header{OID: c.allocateOIDs(2), Name: statement.Dbname, Owner: owner.OID}}
-	if err := c.store(database); err != nil {
+	if err := c.storeObject(database); err != nil {
 		return err
 	}
 	public := catalog.NewPublicSchema(database.GetPublicSchemaOID(), owner.OID)

@@ -34,7 +34,7 @@ func (c *change) createDomain(statement *ast.CreateDomainStmt) error {
 			return err
 		}
 	}
-	return c.store(domain)
+	return c.storeObject(domain)
 }
 
 func findDomainCheck(domain *catalog.Domain, name string) int {

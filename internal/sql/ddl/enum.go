@@ -36,7 +36,7 @@ func (c *change) createEnum(statement *ast.CreateEnumStmt) error {
 			return err
 		}
 	}
-	return c.store(enum)
+	return c.storeObject(enum)
 }
 
 func findMember(enum *catalog.Enum, label string) int {

@@ -41,7 +41,7 @@ func (c *change) createExtension(statement *ast.CreateExtensionStmt) error {
 			return err
 		}
 	}
-	if err := c.store(extension); err != nil {
+	if err := c.storeObject(extension); err != nil {
 		return err
 	}
 	for _, member := range definition.Functions {
@@ -74,7 +74,7 @@ func (c *change) createExtensionFunction(extension *catalog.Extension, member ca
 		}
 		function.OID = existing.OID // Catalog version 1 stores the function of uuid-ossp without its extension.
 	}
-	return c.store(function)
+	return c.storeObject(function)
 }
 
 func (c *change) resolveExtension(name string) (catalog.Object, error) {

@@ -79,7 +79,7 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 
 // storeFunction stores function and validates its body. standardBody is nil if that is quoted.
 func (c *change) storeFunction(function *catalog.Function, standardBody *ast.Node) error {
-	if err := c.store(function); err != nil {
+	if err := c.storeObject(function); err != nil {
 		return err
 	}
 	if standardBody != nil {

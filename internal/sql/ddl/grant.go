@@ -58,8 +58,8 @@ func (c *change) resolvePrivilegeChange(statement *ast.GrantStmt) (*privilegeCha
 	return p, nil
 }
 
-// apply returns the changed grants of an object of kind. ON TABLE may name a sequence.
-func (p *privilegeChange) apply(grants catalog.Grants, kind string) (catalog.Grants, error) {
+// applyToGrants returns the changed grants of an object of kind. ON TABLE may name a sequence.
+func (p *privilegeChange) applyToGrants(grants catalog.Grants, kind string) (catalog.Grants, error) {
 	privileges := catalog.GetAllPrivileges(kind)
 	if invalid := p.privileges &^ privileges &^ catalog.GetAllPrivileges(p.kind); invalid != 0 {
 		return nil, sqlerr.New(sqlerr.InvalidGrantOperation, "invalid privilege type %s for %s", invalid.ListNames()[0], kind)
@@ -137,7 +137,7 @@ func (c *change) listSchemaMembers(name string, kind ast.ObjectType) ([]catalog.
 
 func (c *change) changePrivileges(object catalog.Object, p *privilegeChange) error {
 	kind := catalog.GetPrivilegeKind(object)
-	grants, err := p.apply(catalog.GetGrants(c.schema.GetObject(object.GetHeader().OID)), kind)
+	grants, err := p.applyToGrants(catalog.GetGrants(c.schema.GetObject(object.GetHeader().OID)), kind)
 	switch {
 	case err != nil:
 		return err
@@ -179,7 +179,7 @@ func (c *change) alterDefaultPrivileges(statement *ast.AlterDefaultPrivilegesStm
 		}
 		return updateObject(c, creator.OID, func(creator *catalog.Role) error {
 			for _, schema := range schemas {
-				grants, err := p.apply(c.getDefaultGrants(creator, schema, p.kind), p.kind)
+				grants, err := p.applyToGrants(c.getDefaultGrants(creator, schema, p.kind), p.kind)
 				if err != nil {
 					return err
 				}

@@ -154,7 +154,7 @@ func (e *editor) addIndex(index *catalog.Index) error {
 	if err != nil {
 		return table.ConvertBuildError(err)
 	}
-	return e.store(e.table)
+	return e.storeObject(e.table)
 }
 
 // addKeyConstraint adds a PRIMARY KEY or UNIQUE constraint.

@@ -28,7 +28,7 @@ func (c *change) createPublication(statement *ast.CreatePublicationStmt) error {
 	if err := cmp.Or(setPublicationOptions(publication, statement.Options), c.addPublicationMembers(publication, statement.Pubobjects)); err != nil {
 		return err
 	}
-	return c.store(publication)
+	return c.storeObject(publication)
 }
 
 func (c *change) checkPublicationName(name string) error {

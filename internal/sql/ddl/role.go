@@ -85,7 +85,7 @@ func (c *change) createRole(statement *ast.CreateRoleStmt) error {
 	if err := cmp.Or(c.setRoleAttributes(role, options), c.checkRoleName(role.Name)); err != nil {
 		return err
 	}
-	if err := c.store(role); err != nil {
+	if err := c.storeObject(role); err != nil {
 		return err
 	}
 	listRoles := func(option string) []*ast.Node { return options[option].GetArg().GetList().GetItems() }

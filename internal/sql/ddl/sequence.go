@@ -59,7 +59,7 @@ func (c *change) storeNewSequence(sequence *catalog.Sequence, options map[string
 	if err := c.applySequenceOptions(sequence, options); err != nil {
 		return err
 	}
-	return c.store(sequence)
+	return c.storeObject(sequence)
 }
 
 func (c *change) alterSequence(statement *ast.AlterSeqStmt) error {

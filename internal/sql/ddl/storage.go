@@ -134,7 +134,7 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 	if err := e.dropStorage(old.ListIndexes()...); err != nil {
 		return err
 	}
-	return e.store(e.table)
+	return e.storeObject(e.table)
 }
 
 // scanRows visits, as its owner, the rows of the table as edited so far, and keeps writers out until the transaction ends.

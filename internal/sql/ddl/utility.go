@@ -26,7 +26,7 @@ func (c *change) createSchema(statement *ast.CreateSchemaStmt) error {
 	if err := cmp.Or(c.access.Check(c.schema.GetDatabase(), catalog.Create), c.checkSchemaName(name)); err != nil {
 		return c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateSchema)
 	}
-	return c.store(&catalog.Schema{Header: catalog.Header{OID: c.allocateOIDs(1), Name: name, Owner: owner.OID}, Database: c.schema.GetDatabase().OID})
+	return c.storeObject(&catalog.Schema{Header: catalog.Header{OID: c.allocateOIDs(1), Name: name, Owner: owner.OID}, Database: c.schema.GetDatabase().OID})
 }
 
 func (c *change) checkSchemaName(name string) error {

@@ -39,7 +39,7 @@ func (c *change) createView(statement *ast.ViewStmt) error {
 	if err != nil {
 		return err
 	}
-	return c.store(view)
+	return c.storeObject(view)
 }
 
 func newViewColumns(fields []types.Field) ([]*catalog.Column, error) {

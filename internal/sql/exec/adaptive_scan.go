@@ -78,7 +78,7 @@ func (b *Builder) linkAdaptiveScan(o *plan.AdaptiveScanOperator, next Step) Step
 func (b *Builder) linkPreload(o *plan.PreloadOperator, next Step) Step {
 	a, key, matches := o.Scan, stateKey[adaptiveScanState](o.Scan.StateID), b.newScanner(o.Matches)
 	matches.listTuples = func(f *Frame) ([]types.Value, error) { return key.get(f).tuples.values, nil }
-	fill := newFiller(a, matches.link)
+	fill := newFiller(a, matches.buildStep)
 	addTuple := func(f *Frame) error { return key.get(f).tuples.addSlots(f, nil, a.OuterKeys...) }
 	batch := &batchLookup{saved: o.Saved, state: newState[lookupState](b)}
 	batch.appendKey = func(_ *Frame, buffer []byte) ([]byte, error) { return buffer, nil }
@@ -96,7 +96,7 @@ func (b *Builder) linkPreload(o *plan.PreloadOperator, next Step) Step {
 		state.isBatchTooLarge = !state.isPreloaded
 		return err
 	}
-	return batch.link(b, o.Outer, next)
+	return batch.buildStep(b, o.Outer, next)
 }
 
 func (f *Frame) hasBrokenEven(test *plan.BreakEvenTest, probeCount int64, freeCount int) bool {

@@ -10,8 +10,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// accumulate adds one row to aggregator, unless the function ignores it.
-func accumulate(c tree.Call, f *Frame, aggregator builtin.Aggregator, arguments []types.Value) error {
+// accumulateRow adds one row to aggregator, unless the function ignores it.
+func accumulateRow(c tree.Call, f *Frame, aggregator builtin.Aggregator, arguments []types.Value) error {
 	if c.Function.Strict && slices.ContainsFunc(arguments, types.Value.IsNull) {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (r *aggregateRunner) accumulateRow(f *Frame, a accumulator) error {
 	if a.pending != nil {
 		return a.pending.AddRow(f, values)
 	}
-	return accumulate(r.Call, f, a, values)
+	return accumulateRow(r.Call, f, a, values)
 }
 
 func (r *aggregateRunner) getResult(f *Frame, a accumulator) (types.Value, error) {
@@ -101,7 +101,7 @@ func (r *aggregateRunner) getResult(f *Frame, a accumulator) (types.Value, error
 			if r.IsDistinct && index > 0 && compareKeys(r.Order, row[count:], pending.getSorted(index - 1)[count:]) == 0 {
 				continue
 			}
-			if err := accumulate(r.Call, f, a, row[:count]); err != nil {
+			if err := accumulateRow(r.Call, f, a, row[:count]); err != nil {
 				return types.Null, err
 			}
 		}
@@ -170,7 +170,7 @@ func (b *Builder) linkAggregate(o *plan.AggregateOperator, next Step) Step {
 				f.slots[runners[index].Result.Index], err = runners[index].getResult(f, state.accumulators[group*len(runners)+index])
 			}
 			if err == nil {
-				err = f.emit(next)
+				err = f.emitRow(next)
 			}
 		}
 		return err

@@ -43,7 +43,7 @@ func NewBuilder(statement *tree.Statement, planned *plan.Statement, result *Prog
 	}
 	result.writers, result.subqueries = planned.Writers, collect.Map(planned.Subqueries, b.buildSubquery)
 	for _, modifying := range planned.ModifyingWith {
-		result.Finalizers = append(result.Finalizers, b.buildMaterialization(modifying).fill)
+		result.Finalizers = append(result.Finalizers, b.buildMaterialization(modifying).addAllRows)
 	}
 	return b
 }

@@ -28,7 +28,7 @@ func (b *Builder) newEscrowAdder(update *plan.Escrow) *escrowAdder {
 
 func (b *Builder) linkEscrow(o *plan.EscrowOperator, next Step) Step {
 	e := b.newEscrowAdder(o.Update)
-	return e.link(next, e.Build(o.Locked, next))
+	return e.buildStep(next, e.Build(o.Locked, next))
 }
 
 func (b *Builder) linkJoinedEscrow(o *plan.JoinedEscrowOperator, next Step) Step {
@@ -36,7 +36,7 @@ func (b *Builder) linkJoinedEscrow(o *plan.JoinedEscrowOperator, next Step) Step
 	needsLocks, rowCount := NewStopSignal(), e.AllocateSlots(1)
 	runLocked := e.Build(o.Locked, next)
 	e.addedRows = e.changedRows
-	add := e.link(next, func(*Frame) error { return needsLocks })
+	add := e.buildStep(next, func(*Frame) error { return needsLocks })
 	run := e.Build(o.Outer, func(f *Frame) error {
 		f.slots[rowCount] = types.NewInt(f.slots[rowCount].Int() + 1)
 		if f.slots[rowCount].Int() > plan.MaxJoinedAdditions {
@@ -52,8 +52,8 @@ func (b *Builder) linkJoinedEscrow(o *plan.JoinedEscrowOperator, next Step) Step
 	}
 }
 
-// link returns the step that adds to one row and calls next, or calls fallback if Add cannot decide.
-func (e *escrowAdder) link(next, fallback Step) Step {
+// buildStep returns the step that adds to one row and calls next, or calls fallback if Add cannot decide.
+func (e *escrowAdder) buildStep(next, fallback Step) Step {
 	run := newFilter(e.Filter, func(f *Frame) error {
 		result, err := e.addOnce(f)
 		switch {
@@ -162,7 +162,7 @@ func (e *escrowAdder) addAssignments(f *Frame, b *deltaBuilder) (needsLock bool,
 // if there is no such row, and calls upsert if Add cannot decide.
 func (n *insertionBuilder) newEscrowUpserter(update *plan.Escrow, next, upsert Step) Step {
 	e := &escrowAdder{changeBuilder: n.changeBuilder, Escrow: update, state: newState[escrowState](n.Builder)}
-	add, insert := e.link(next, upsert), n.newCandidateInserter(next)
+	add, insert := e.buildStep(next, upsert), n.newCandidateInserter(next)
 	return func(f *Frame) error {
 		existing, err := f.Batch.FindUnlockedConflict(n.writer, f.GetRange(n.Candidate.Slots), n.Arbiters)
 		if err != nil {

@@ -198,15 +198,15 @@ func (b *RowBuffer) finishRow(f *Frame, start int) error {
 func (b *RowBuffer) emitRows(f *Frame, slots tree.SlotSet, next Step) error {
 	for index := range b.RowCount {
 		f.restoreSlots(slots, b.GetRow(index))
-		if err := f.emit(next); err != nil {
+		if err := f.emitRow(next); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// emit calls next unless the statement is canceled. Every loop over rows uses it.
-func (f *Frame) emit(next Step) error {
+// emitRow calls next unless the statement is canceled. Every loop over rows uses it.
+func (f *Frame) emitRow(next Step) error {
 	if err := f.Execution.CheckCancellation(); err != nil {
 		return err
 	}

@@ -135,7 +135,7 @@ func (b *Builder) zipSources(sources []rowSource, targets []tree.SlotSet, next S
 				}
 			}
 			rowCount++
-			return f.emit(next)
+			return f.emitRow(next)
 		}
 		err := sources[0](f, emitRow)
 		for err == nil && rowCount < bufferedCount {

@@ -14,7 +14,7 @@ func (b *Builder) linkLookupJoin(o *plan.LookupJoinOperator, next Step) Step {
 		saved: o.Saved, options: o.Scan.Options,
 		demand: o.Demand, appendKey: b.newScanner(o.Scan).appendSingleKey, state: newState[lookupState](b),
 	}
-	return lookup.link(b, o.Left, b.newOuterJoin(o.IsOuter, o.Nullable, next, func(next Step) Step {
+	return lookup.buildStep(b, o.Left, b.newOuterJoin(o.IsOuter, o.Nullable, next, func(next Step) Step {
 		return lookup.newDecoder(o.Scan.Source, o.Scan.Decoder, o.Scan.DecodesTextKey, newFilter(o.Scan.Filter, next))
 	}))
 }
@@ -54,7 +54,7 @@ func (b *Builder) linkHashJoin(o *plan.HashJoinOperator, next Step) Step {
 		for index := 0; err == nil && index < len(state.isMatched); index++ {
 			if !state.isMatched[index] {
 				f.restoreSlots(o.Saved, state.rows.GetRow(index))
-				err = f.emit(next)
+				err = f.emitRow(next)
 			}
 		}
 		return err
@@ -124,7 +124,7 @@ func (h *hashState) emitMatches(f *Frame, keys []*tree.Expression, saved tree.Sl
 	if bucket, found := h.keys.find(); found {
 		for _, h.current = range h.buckets[bucket] {
 			f.restoreSlots(saved, h.rows.GetRow(h.current))
-			if err := f.emit(next); err != nil {
+			if err := f.emitRow(next); err != nil {
 				return err
 			}
 		}

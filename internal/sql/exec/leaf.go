@@ -10,7 +10,7 @@ func (b *Builder) linkSystemScan(o *plan.SystemScanOperator, next Step) Step {
 		rows, err := listRows(o.Scan, f)
 		for index := 0; err == nil && index < len(rows); index++ {
 			f.restoreSlots(o.Slots, rows[index])
-			err = f.emit(next)
+			err = f.emitRow(next)
 		}
 		return err
 	}
@@ -33,7 +33,7 @@ func (b *Builder) linkValues(o *plan.ValuesOperator, next Step) Step {
 			if err := f.EvaluateAll(row, f.GetRange(o.Slots)); err != nil {
 				return err
 			}
-			if err := f.emit(next); err != nil {
+			if err := f.emitRow(next); err != nil {
 				return err
 			}
 		}
@@ -53,7 +53,7 @@ func (b *Builder) linkLiteralRows(o *plan.LiteralRowsOperator, next Step) Step {
 				}
 			}
 			if err == nil {
-				err = f.emit(next)
+				err = f.emitRow(next)
 			}
 		}
 		return err

@@ -31,7 +31,7 @@ func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
 		},
 	}
 	if len(o.Compared) == 0 {
-		return lookup.link(b, o.Input, lookup.newDecoder(o.Source, o.Decoder, false, next))
+		return lookup.buildStep(b, o.Input, lookup.newDecoder(o.Source, o.Decoder, false, next))
 	}
 	earlier := b.AllocateSlots(len(o.Compared))
 	decode := lookup.newDecoder(o.Source, o.Decoder, false, func(f *Frame) error {
@@ -42,7 +42,7 @@ func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
 		}
 		return next(f)
 	})
-	return lookup.link(b, o.Input, func(f *Frame) error {
+	return lookup.buildStep(b, o.Input, func(f *Frame) error {
 		for index, slot := range o.Compared {
 			f.slots[earlier+index] = f.slots[slot]
 		}

@@ -79,7 +79,7 @@ func (l *lockedRowFilter) flush(f *Frame, state *lockedRowState, next Step) erro
 		values := state.rows.GetRow(index)
 		if !state.isAccepted[index] || !f.Execution.Txn.SkipLockedRow(table.AppendPrimaryKey(nil, source.Table, values)) {
 			f.restoreSlots(source.Slots, values)
-			err = f.emit(next)
+			err = f.emitRow(next)
 		}
 	}
 	state.reset(f)

@@ -59,8 +59,8 @@ func (s *lookupState) reset(f *Frame) {
 	s.buffer, s.keys, s.rowIndexes, s.current = recycleBuffer(s.buffer), recycleBuffer(s.keys), recycleBuffer(s.rowIndexes), kv.Entry{}
 }
 
-// link returns the step that runs input and calls next for each of its rows, found or not.
-func (l *batchLookup) link(b *Builder, input *plan.Node, next Step) Step {
+// buildStep returns the step that runs input and calls next for each of its rows, found or not.
+func (l *batchLookup) buildStep(b *Builder, input *plan.Node, next Step) Step {
 	run := b.Build(input, func(f *Frame) (err error) {
 		state := l.state.get(f)
 		start := len(state.buffer)
@@ -105,7 +105,7 @@ func (l *batchLookup) flush(f *Frame, state *lookupState, next Step) error {
 	emitRow := func(entry kv.Entry) error {
 		f.restoreSlots(l.saved, state.rows.GetRow(emitted))
 		state.current, emitted = entry, emitted+1
-		return f.emit(next)
+		return f.emitRow(next)
 	}
 	emitUpTo := func(end int) (err error) {
 		for err == nil && emitted < end {

@@ -33,8 +33,8 @@ func (m *materializedRows) reset(f *Frame) {
 	*m = materializedRows{RowBuffer: m.RowBuffer}
 }
 
-// advance adds one row, or all that remain if demand is nil, unless the query ends first.
-func (m *materializer) advance(f *Frame, rows *materializedRows, demand *plan.Demand) {
+// addRows adds one row, or all that remain if demand is nil, unless the query ends first.
+func (m *materializer) addRows(f *Frame, rows *materializedRows, demand *plan.Demand) {
 	if rows.demand = demand; rows.resume == nil && demand == nil {
 		rows.err, rows.isComplete = m.run(f), true
 		return
@@ -48,11 +48,11 @@ func (m *materializer) advance(f *Frame, rows *materializedRows, demand *plan.De
 	rows.resume()
 }
 
-// fill runs the query to its end.
-func (m *materializer) fill(f *Frame) error {
+// addAllRows runs the query to its end.
+func (m *materializer) addAllRows(f *Frame) error {
 	rows := m.key.get(f)
 	if !rows.isComplete {
-		m.advance(f, rows, nil)
+		m.addRows(f, rows, nil)
 	}
 	return rows.err
 }
@@ -60,20 +60,20 @@ func (m *materializer) fill(f *Frame) error {
 // emitRows restores each row of the query to slots and calls next.
 func (m *materializer) emitRows(f *Frame, slots tree.SlotSet, demand *plan.Demand, next Step) error {
 	if demand == nil {
-		if err := m.fill(f); err != nil {
+		if err := m.addAllRows(f); err != nil {
 			return err
 		}
 	}
 	rows := m.key.get(f)
 	for index := 0; ; index++ {
 		if index == rows.RowCount && !rows.isComplete {
-			m.advance(f, rows, demand)
+			m.addRows(f, rows, demand)
 		}
 		if index == rows.RowCount {
 			return rows.err
 		}
 		f.restoreSlots(slots, rows.GetRow(index))
-		if err := f.emit(next); err != nil {
+		if err := f.emitRow(next); err != nil {
 			return err
 		}
 	}

@@ -51,7 +51,7 @@ func newMemoizedStep(key stateKey[memoTable], identity, saved tree.SlotSet, link
 		}
 		for index := memo.starts[number]; err == nil && index < end; index++ {
 			f.restoreSlots(saved, memo.rows.GetRow(index))
-			err = f.emit(next)
+			err = f.emitRow(next)
 		}
 		return err
 	}

@@ -108,7 +108,7 @@ func (s *partialSort) emitFirstRows(f *Frame) error {
 			if values := state.getSorted(index); lastKeys == nil || compareKeys(s.Keys, values[len(s.Saved):], lastKeys) >= 0 {
 				lastKeys = append(lastKeys[:0], values[len(s.Saved):]...)
 				f.restoreSlots(s.Saved, values)
-				err = f.emit(s.emitRow)
+				err = f.emitRow(s.emitRow)
 			}
 		}
 		if err != nil || state.RowCount < count {

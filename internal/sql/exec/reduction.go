@@ -20,15 +20,15 @@ type reductionProgress struct {
 	isAbandoned bool
 }
 
-// minJudgedEntries is the number of entries from which a scan abandons an optional reduction that does not halve them.
-const minJudgedEntries = 100
+// minEvaluatedEntries is the number of entries from which a scan abandons an optional reduction that does not halve them.
+const minEvaluatedEntries = 100
 
 // chooseReduction accepts a nil s.
 func chooseReduction(s *plan.ReducedScan, f *Frame, progress *reductionProgress) *kv.Reduction {
 	if s == nil {
 		return nil
 	}
-	progress.isAbandoned = s.IsOptional && progress.entryCount >= int64(f.getThreshold(tuning.ReducedEntries, minJudgedEntries)) &&
+	progress.isAbandoned = s.IsOptional && progress.entryCount >= int64(f.getThreshold(tuning.ReducedEntries, minEvaluatedEntries)) &&
 		2*progress.entryCount > progress.rowCount
 	if progress.isAbandoned {
 		return nil

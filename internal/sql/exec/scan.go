@@ -54,10 +54,10 @@ func (b *Builder) linkScan(o *plan.ScanOperator, next Step) Step {
 	if s.Path.IsKnownKey() {
 		b.result.knownKeyScans = append(b.result.knownKeyScans, s)
 	}
-	return s.link(next)
+	return s.buildStep(next)
 }
 
-func (s *scanner) link(next Step) Step {
+func (s *scanner) buildStep(next Step) Step {
 	consume := s.newRowConsumer(next)
 	switch {
 	case s.Path.GetTokenSearch() != nil:
@@ -345,7 +345,7 @@ func (s *scanner) emitRow(f *Frame, value []byte, next Step) error {
 	if s.LockStamp != nil {
 		f.slots[s.LockStamp[0]] = types.NewInt(int64(kv.GetLockStamp(value)))
 	}
-	return f.emit(next)
+	return f.emitRow(next)
 }
 
 func (s *scanner) readSpans(f *Frame, state *scanState, next Step) error {

@@ -92,7 +92,7 @@ func (b *Builder) linkRecursion(o *plan.RecursionOperator, next Step) Step {
 		for err == nil && state.current.RowCount > 0 {
 			state.previous, state.current = state.current, state.previous
 			state.current.reset(f)
-			err = f.emit(runRight)
+			err = f.emitRow(runRight)
 		}
 		return err
 	}

@@ -69,7 +69,7 @@ func (b *sortBuffer) emitSorted(f *Frame, keys []tree.SortKey, saved tree.SlotSe
 	err := b.sort(f, keys, len(saved))
 	for index := 0; err == nil && index < b.RowCount; index++ {
 		f.restoreSlots(saved, b.getSorted(index))
-		err = f.emit(next)
+		err = f.emitRow(next)
 	}
 	return err
 }

@@ -136,8 +136,8 @@ func (w *windowCursor) findEnd(keys []tree.SortKey) int {
 	return end
 }
 
-// locate sets the partition, the peers and the frame of the current row.
-func (w *windowCursor) locate() {
+// locateFrame sets the partition, the peers and the frame of the current row.
+func (w *windowCursor) locateFrame() {
 	if w.current == w.end {
 		w.start, w.end, w.peerGroupCount = w.current, w.findEnd(w.Keys[:w.PartitionCount]), 0
 	}
@@ -204,7 +204,7 @@ func (w *windowCursor) computeAggregate() (_ types.Value, err error) {
 		if isIncluded := input[0].Bool(); !isIncluded {
 			continue
 		}
-		if err := cmp.Or(accumulate(w.Call, w.frame, w.aggregator, input[1:]), w.frame.Execution.CheckCancellation()); err != nil {
+		if err := cmp.Or(accumulateRow(w.Call, w.frame, w.aggregator, input[1:]), w.frame.Execution.CheckCancellation()); err != nil {
 			return types.Null, err
 		}
 	}
@@ -252,10 +252,10 @@ func (b *Builder) linkWindow(o *plan.WindowOperator, next Step) Step {
 			err = cursor.rows.sort(f, w.Keys, len(o.Saved))
 		}
 		for ; err == nil && cursor.current < cursor.rows.RowCount; cursor.current++ {
-			cursor.locate()
+			cursor.locateFrame()
 			if f.slots[w.Result.Index], err = compute(cursor); err == nil {
 				f.restoreSlots(o.Saved, cursor.rows.getSorted(cursor.current))
-				err = f.emit(next)
+				err = f.emitRow(next)
 			}
 		}
 		return err

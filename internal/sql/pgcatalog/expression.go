@@ -53,7 +53,7 @@ var precedences = map[string]int{"+": sumPrecedence, "-": sumPrecedence, "*": pr
 // operatorSyntaxFunctions are written AT TIME ZONE, OVERLAPS and IS NORMALIZED.
 var operatorSyntaxFunctions = []string{"timezone", "overlaps", "is_normalized"}
 
-func (p printer) enclose(text string, precedence, parent int) string {
+func (p printer) parenthesize(text string, precedence, parent int) string {
 	if p.isPretty && precedence > parent {
 		return text
 	}
@@ -94,20 +94,20 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 		if literal := node.TypeCast.Arg.GetAConst().GetSval(); err == nil && literal != nil && target.Modifier == types.NoModifier {
 			return p.formatLiteral(literal.Sval, target)
 		} else if err == nil {
-			return p.enclose(p.formatNode(node.TypeCast.Arg, nil, maxPrecedence), 1, 0) + "::" + p.formatType(target)
+			return p.parenthesize(p.formatNode(node.TypeCast.Arg, nil, maxPrecedence), 1, 0) + "::" + p.formatType(target)
 		}
 	case *ast.Node_BoolExpr:
 		switch arguments := node.BoolExpr.Args; node.BoolExpr.Boolop {
 		case ast.BoolExprType_AND_EXPR:
-			return p.enclose(p.formatList(arguments, nil, andPrecedence, " AND "), andPrecedence, parent)
+			return p.parenthesize(p.formatList(arguments, nil, andPrecedence, " AND "), andPrecedence, parent)
 		case ast.BoolExprType_OR_EXPR:
-			return p.enclose(p.formatList(arguments, nil, orPrecedence, " OR "), orPrecedence, parent)
+			return p.parenthesize(p.formatList(arguments, nil, orPrecedence, " OR "), orPrecedence, parent)
 		default:
-			return p.enclose("NOT "+p.formatNode(arguments[0], nil, notPrecedence), notPrecedence, parent)
+			return p.parenthesize("NOT "+p.formatNode(arguments[0], nil, notPrecedence), notPrecedence, parent)
 		}
 	case *ast.Node_AExpr:
 		if operation, precedence := p.formatOperation(node.AExpr); operation != "" {
-			return p.enclose(operation, precedence, parent)
+			return p.parenthesize(operation, precedence, parent)
 		}
 	case *ast.Node_SqlvalueFunction:
 		return strings.ToUpper(text)
@@ -125,7 +125,7 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 	case *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
 		return text
 	}
-	return p.enclose(text, comparisonPrecedence, parent)
+	return p.parenthesize(text, comparisonPrecedence, parent)
 }
 
 func (p printer) formatLiteral(text string, t *types.Type) string {
@@ -198,7 +198,7 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 		}
 	case ast.A_Expr_Kind_AEXPR_BETWEEN:
 		formatBound := func(operator string, bound *ast.Node) string {
-			return p.enclose(left+operator+p.formatNode(bound, literalType, rightParent), precedence, andPrecedence)
+			return p.parenthesize(left+operator+p.formatNode(bound, literalType, rightParent), precedence, andPrecedence)
 		}
 		return formatBound(" >= ", items[0]) + " AND " + formatBound(" <= ", items[1]), andPrecedence
 	}

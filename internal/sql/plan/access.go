@@ -255,7 +255,7 @@ func (p *accessPath) dominates(other *accessPath, request planRequest) bool {
 		len(p.residual) < len(other.residual) && collect.All(p.residual, func(e *tree.Expression) bool { return slices.Contains(other.residual, e) })
 }
 
-func (p *accessPath) enforce(conjunct *tree.Expression) {
+func (p *accessPath) removeResidual(conjunct *tree.Expression) {
 	p.residual = slices.DeleteFunc(p.residual, func(e *tree.Expression) bool { return e == conjunct })
 }
 
@@ -276,16 +276,16 @@ func (p *accessPath) matchPrefix(restrictions []tree.Restriction, list *keyList)
 		switch {
 		case equality != nil:
 			p.Prefix = append(p.Prefix, prefixElement{Value: equality.Value})
-			p.enforce(equality.Conjunct)
+			p.removeResidual(equality.Conjunct)
 		case listField >= 0:
 			p.Prefix, p.List, usedFields = append(p.Prefix, prefixElement{ListField: listField}), list, usedFields.Union(tree.SlotSet{listField})
 		default:
 			p.Prefix, hasNull = append(p.Prefix, prefixElement{IsNull: true}), true
-			p.enforce(p.residual[nullTest])
+			p.removeResidual(p.residual[nullTest])
 		}
 	}
 	if p.List != nil && list.isExact && len(usedFields) == len(list.Operands) {
-		p.enforce(list.conjunct)
+		p.removeResidual(list.conjunct)
 	}
 	// The elements of a colocated entry do not give its shard.
 	p.IsPoint = len(p.Prefix) == len(p.Index.Elements) && !hasNull && p.Index.Colocation != catalog.AllEntries
@@ -325,7 +325,7 @@ func (p *accessPath) matchBounds(source *tree.TableSource, restrictions []tree.R
 	}
 	for _, r := range restrictions {
 		if r.Operand.IsEqual(elements[0].Value) && setBound(r.Accepted, &keyBound{[]*tree.Expression{r.Value}, r.Accepted&builtin.Equal != 0, cmp.Or(r.Conjunct, r.Operand)}) {
-			p.enforce(r.Conjunct)
+			p.removeResidual(r.Conjunct)
 		}
 	}
 }

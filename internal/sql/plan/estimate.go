@@ -73,7 +73,7 @@ func (p *planner) estimateEntries(source *tree.TableSource, path *accessPath) fl
 	if tableStatistics != nil && !slices.Contains(p.result.EstimatedTables, tableStatistics) {
 		p.result.EstimatedTables = append(p.result.EstimatedTables, tableStatistics)
 	}
-	entryCount := p.assume(path.getEstimateKey(), func(values ValueSource) float64 {
+	entryCount := p.recordAssumption(path.getEstimateKey(), func(values ValueSource) float64 {
 		if values == nil {
 			return path.estimateEntries(nil, nil)
 		}
@@ -300,7 +300,7 @@ func (p *planner) estimateCount(count *tree.Expression, absent int64) float64 {
 	if count == nil {
 		return float64(absent)
 	}
-	return p.assume(fmt.Sprintf("%p", count), func(values ValueSource) float64 {
+	return p.recordAssumption(fmt.Sprintf("%p", count), func(values ValueSource) float64 {
 		if values == nil || !count.IsKnownAtStart() {
 			return limitRows
 		}
@@ -335,9 +335,9 @@ type Assumption struct {
 	rowCount float64
 }
 
-// assume returns the value of estimate, which key identifies, and makes the variant depend on it. Outside a variant,
+// recordAssumption returns the value of estimate, which key identifies, and makes the variant depend on it. Outside a variant,
 // estimate gets nil.
-func (p *planner) assume(key string, estimate func(values ValueSource) float64) float64 {
+func (p *planner) recordAssumption(key string, estimate func(values ValueSource) float64) float64 {
 	values := p.Parameters
 	if values == nil {
 		return estimate(nil)

@@ -26,7 +26,7 @@ func (n *insertionPlanner) planValues() *Node {
 	return n.planAssignments(planValues(rows, slots), assignments)
 }
 
-func (n *insertionPlanner) plan(needed tree.SlotSet) *Node {
+func (n *insertionPlanner) planInsertion(needed tree.SlotSet) *Node {
 	input := n.planValues()
 	if n.Source != nil {
 		source := n.planQuery(n.Source, tree.GetInputs(n.Rows[0]...), nil)

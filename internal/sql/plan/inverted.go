@@ -80,7 +80,7 @@ func (s *TokenSearch) Evaluate(values ValueSource) (inverted.Search, error) {
 
 func (p *planner) estimateSearch(source *tree.TableSource, s *TokenSearch) estimate {
 	tableStatistics := p.getStatistics(source)
-	rowCount := p.assume(fmt.Sprintf("%d %d %p", s.Index.ID, s.Position, s.operand), func(values ValueSource) float64 {
+	rowCount := p.recordAssumption(fmt.Sprintf("%d %d %p", s.Index.ID, s.Position, s.operand), func(values ValueSource) float64 {
 		if values == nil {
 			return prefixRows
 		}

@@ -10,7 +10,7 @@ type mergePlanner struct {
 	*tree.Merge
 }
 
-func (m *mergePlanner) plan(needed tree.SlotSet) *Node {
+func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	needed = needed.Union(m.Before.Slots, m.HasSource.Inputs)
 	for _, action := range m.Actions {
 		needed = needed.Union(tree.GetInputs(tree.SplitConjuncts(action.Condition)...), tree.GetAssignmentInputs(action.Assignments))

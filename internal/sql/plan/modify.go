@@ -25,13 +25,13 @@ func (p *planner) planModification(change *tree.Modification, needed tree.SlotSe
 	m := p.newModificationPlanner(change)
 	switch change.Command {
 	case "INSERT":
-		return (&insertionPlanner{m, change.Insertion}).plan(needed)
+		return (&insertionPlanner{m, change.Insertion}).planInsertion(needed)
 	case "UPDATE":
 		return m.planEscrow(m.planChange(needed.Union(tree.GetAssignmentInputs(m.Assignments)), "Update"), needed)
 	case "DELETE":
 		return m.planChange(needed, "Delete")
 	}
-	return (&mergePlanner{m, change.Merge}).plan(needed)
+	return (&mergePlanner{m, change.Merge}).planMerge(needed)
 }
 
 // planChange locks the rows of the selection, and changes each.

@@ -59,7 +59,7 @@ func (c *compiler) parseAssignment() action {
 	if c.isAt(":", ".") {
 		failUnsupported("assignment to an array slice or to a field of an array element")
 	}
-	c.expect(":=", "=")
+	c.expectWord(":=", "=")
 	return newAssignment(destination, c.parseExpression(";"))
 }
 

@@ -89,7 +89,7 @@ func (c *compiler) parseHandlers(body action) action {
 	for len(handlers) == 0 || c.isAt("when") {
 		var h handler
 		for separator := "when"; !c.accept("then"); separator = "or" {
-			c.expect(separator)
+			c.expectWord(separator)
 			condition := c.parseCondition()
 			if condition != otherConditions {
 				condition = must(lookupCondition(condition))
@@ -152,11 +152,11 @@ func newNoHandlerError(statement string) error {
 
 func (c *compiler) parseGetDiagnostics() action {
 	isStacked := !c.accept("current") && c.accept("stacked")
-	c.expect("diagnostics")
+	c.expectWord("diagnostics")
 	var steps []action
 	for hasMore := true; hasMore; hasMore = c.accept(",") {
 		destination := c.parseTarget()
-		c.expect("=", ":=")
+		c.expectWord("=", ":=")
 		switch option := stackedItems[c.peek().word]; {
 		case !isStacked && c.isAt("row_count"):
 			steps = append(steps, func(f *frame) error { return destination.assign(f, types.NewInt(f.rowCount), types.Int8) })

@@ -61,10 +61,10 @@ func (c *compiler) parseLoop(label string) (description string, run action) {
 	default:
 		description, run = "FOR over SELECT rows", c.parseQueryFor(l)
 	}
-	c.expect("loop")
+	c.expectWord("loop")
 	l.body = c.parseStatements()
-	c.expect("end")
-	c.expect("loop")
+	c.expectWord("end")
+	c.expectWord("loop")
 	closeScope()
 	return description, run
 }
@@ -93,11 +93,11 @@ func (c *compiler) isAtIntegerRange() bool {
 
 func (c *compiler) parseIntegerFor(l *loop) action {
 	name, direction := c.parseName(), int64(1)
-	if c.expect("in"); c.accept("reverse") {
+	if c.expectWord("in"); c.accept("reverse") {
 		direction = -1
 	}
 	bounds := []*expression{c.parseExpression("..")}
-	c.expect("..")
+	c.expectWord("..")
 	if bounds = append(bounds, c.parseExpression("by", "loop")); c.accept("by") {
 		bounds = append(bounds, c.parseExpression("loop"))
 	}
@@ -134,8 +134,8 @@ func (c *compiler) parseForEach(l *loop) action {
 		}
 		c.position++
 	}
-	c.expect("in")
-	c.expect("array")
+	c.expectWord("in")
+	c.expectWord("array")
 	source := c.parseExpression("loop")
 	return func(f *frame) error {
 		array, arrayType, err := source.evaluate(f)

@@ -30,7 +30,7 @@ type loopCursor struct {
 
 func (c *compiler) parseQueryFor(l *loop) action {
 	targets := c.parseTargetList()
-	c.expect("in")
+	c.expectWord("in")
 	return (&queryLoop{l, targets, c.parseRowSource("loop", RowUsage{IsLoop: true})}).run
 }
 

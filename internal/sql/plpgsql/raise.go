@@ -58,7 +58,7 @@ func (c *compiler) parseRaise() action {
 			c.failAtToken()
 		}
 		c.position++
-		c.expect("=", ":=")
+		c.expectWord("=", ":=")
 		raise.options = append(raise.options, raiseOption{name, c.parseExpression(",", ";")})
 	}
 	return raise.run

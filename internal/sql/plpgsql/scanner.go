@@ -107,8 +107,8 @@ func (c *compiler) accept(words ...string) bool {
 	return true
 }
 
-// expect consumes the next token, which must be one of words, and returns it.
-func (c *compiler) expect(words ...string) string {
+// expectWord consumes the next token, which must be one of words, and returns it.
+func (c *compiler) expectWord(words ...string) string {
 	word := c.peek().word
 	if !c.accept(words...) {
 		c.failAtToken()

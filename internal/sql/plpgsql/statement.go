@@ -16,12 +16,12 @@ type jumpTargets struct {
 
 func (c *compiler) parseOptions() {
 	for c.accept("#") {
-		if c.expect("variable_conflict", "print_strict_params") == "print_strict_params" {
-			c.expect("on", "off")
+		if c.expectWord("variable_conflict", "print_strict_params") == "print_strict_params" {
+			c.expectWord("on", "off")
 			continue
 		}
 		policies := []string{RaiseConflict: "error", UseVariable: "use_variable", UseColumn: "use_column"}
-		c.routine.conflictPolicy = ConflictPolicy(slices.Index(policies, c.expect(policies...)))
+		c.routine.conflictPolicy = ConflictPolicy(slices.Index(policies, c.expectWord(policies...)))
 	}
 }
 
@@ -29,7 +29,7 @@ func (c *compiler) parseOptions() {
 func (c *compiler) parseLabel() (label string) {
 	if c.accept("<<") {
 		label = c.parseName()
-		c.expect(">>")
+		c.expectWord(">>")
 	}
 	return label
 }
@@ -61,12 +61,12 @@ func (c *compiler) parseBlock(label string) action {
 			}
 		}
 	}
-	c.expect("begin")
+	c.expectWord("begin")
 	body := c.parseStatements()
 	if c.accept("exception") {
 		body = c.parseHandlers(body)
 	}
-	c.expect("end")
+	c.expectWord("end")
 	closeScope()
 	run := newSequence(append(steps, body))
 	if label == "" {
@@ -116,7 +116,7 @@ func (c *compiler) parseStatements() action {
 	for !c.isAt("end", "else", "elsif", "elseif", "when", "exception") || c.isAtAssignment() {
 		line := c.peek().line
 		description, run := c.parseStatement()
-		c.expect(";")
+		c.expectWord(";")
 		steps = append(steps, withLocation(&location{line, "at " + description}, run))
 	}
 	c.depth--
@@ -175,7 +175,7 @@ type branch struct {
 }
 
 func (c *compiler) parseBranch(condition *expression) branch {
-	c.expect("then")
+	c.expectWord("then")
 	return branch{condition, c.parseStatements()}
 }
 
@@ -184,8 +184,8 @@ func (c *compiler) parseConditionalEnd(keyword string, branches []branch, otherw
 	if c.accept("else") {
 		otherwise = c.parseStatements()
 	}
-	c.expect("end")
-	c.expect(keyword)
+	c.expectWord("end")
+	c.expectWord(keyword)
 	return func(f *frame) error {
 		for _, candidate := range branches {
 			if isTrue, err := candidate.condition.isTrue(f); err != nil {

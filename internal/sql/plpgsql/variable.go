@@ -116,14 +116,14 @@ func (c *compiler) parseDeclaration() action {
 		raiseError(sqlerr.SyntaxError, `duplicate declaration at or near "%s"`, name)
 	}
 	if c.accept("alias") {
-		c.expect("for")
+		c.expectWord("for")
 		names := c.parseQualifiedName()
 		aliased, field := c.names.resolve(names)
 		if aliased == nil || field != "" {
 			raiseError(sqlerr.UndefinedObject, `variable "%s" does not exist`, strings.Join(names, "."))
 		}
 		c.declareAlias(name, aliased)
-		c.expect(";")
+		c.expectWord(";")
 		return nil
 	}
 	isConstant := c.accept("constant")
@@ -131,14 +131,14 @@ func (c *compiler) parseDeclaration() action {
 	if c.accept("collate") {
 		failUnsupported("COLLATE on a variable")
 	}
-	isNotNull := c.accept("not") && c.expect("null") != ""
+	isNotNull := c.accept("not") && c.expectWord("null") != ""
 	var initializer *expression
 	if c.accept(":=", "=", "default") {
 		initializer = c.parseExpression(";")
 	} else if isNotNull {
 		raiseError(sqlerr.NullValueNotAllowed, `variable "%s" must have a default value, since it's declared NOT NULL`, name)
 	}
-	c.expect(";")
+	c.expectWord(";")
 	declared := c.declareVariable(name, valueType)
 	declared.isConstant, declared.isNotNull = isConstant, isNotNull
 	if initializer == nil {
@@ -166,15 +166,15 @@ func (c *compiler) parseType() *types.Type {
 	}
 	c.position = start
 	names := c.parseQualifiedName()
-	c.expect("%")
+	c.expectWord("%")
 	var referenced *types.Type
-	if c.expect("type", "rowtype") == "rowtype" {
+	if c.expectWord("type", "rowtype") == "rowtype" {
 		referenced = c.resolveRowType(names)
 	} else {
 		referenced = c.resolveReferencedType(names)
 	}
 	isArray := c.accept("array")
-	for ; c.accept("["); c.expect("]") {
+	for ; c.accept("["); c.expectWord("]") {
 		if isArray = true; !c.isAt("]") {
 			c.position++
 		}

@@ -100,7 +100,7 @@ type callerState struct {
 	savepoint kv.Savepoint
 }
 
-func (t *routine) enter(r *Runtime) (callerState, error) {
+func (t *routine) enterRoutine(r *Runtime) (callerState, error) {
 	caller := callerState{r.pathState, r.definer, r.before, r.isPinned, r.Txn.GetSavepoint()}
 	if r.callDepth++; r.callDepth > maxCallDepth {
 		return caller, sqlerr.New(sqlerr.StatementTooComplex, "function calls exceed the nesting limit of %d levels", maxCallDepth)
@@ -123,7 +123,7 @@ func (t *routine) enter(r *Runtime) (callerState, error) {
 	return caller, r.CheckCancellation()
 }
 
-func (t *routine) leave(r *Runtime, caller callerState) {
+func (t *routine) leaveRoutine(r *Runtime, caller callerState) {
 	r.callDepth--
 	r.Txn.ReleaseSavepoints(caller.savepoint)
 	r.before, r.isPinned = caller.before, caller.isPinned
@@ -140,8 +140,8 @@ func (t *routine) leave(r *Runtime, caller callerState) {
 
 func (t *routine) call(session builtin.Session, arguments []types.Value) (result types.Value, err error) {
 	r := session.(*Runtime)
-	caller, err := t.enter(r)
-	defer t.leave(r, caller)
+	caller, err := t.enterRoutine(r)
+	defer t.leaveRoutine(r, caller)
 	if err != nil {
 		return types.Null, err
 	}
@@ -182,8 +182,8 @@ func (t *routine) callSet(session builtin.Session, arguments []types.Value, emit
 }
 
 func (t *routine) collectRows(r *Runtime, arguments []types.Value, addRow func(row []types.Value) error) error {
-	caller, err := t.enter(r)
-	defer t.leave(r, caller)
+	caller, err := t.enterRoutine(r)
+	defer t.leaveRoutine(r, caller)
 	if err != nil {
 		return err
 	}
@@ -307,8 +307,8 @@ func (t *routine) compileStatement(c *compiler, p *Program, node *ast.Node, isRe
 // ValidateFunction implements ddl.Host.
 func (r *Runtime) ValidateFunction(definition *catalog.Function) error {
 	t := newUnboundRoutine(definition)
-	caller, err := t.enter(r)
-	defer t.leave(r, caller)
+	caller, err := t.enterRoutine(r)
+	defer t.leaveRoutine(r, caller)
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,8 @@ func (e *Engine) CompileRoutine(ctx context.Context, txn kv.Txn, session *Sessio
 		return []error{err}
 	}
 	t := newUnboundRoutine(version.GetObject(oid).(*catalog.Function))
-	caller, err := t.enter(r)
-	defer t.leave(r, caller)
+	caller, err := t.enterRoutine(r)
+	defer t.leaveRoutine(r, caller)
 	if err != nil {
 		return []error{err}
 	}

@@ -119,7 +119,7 @@ func (t *Table) load(ctx context.Context) error {
 		return nil
 	}
 	if stored.Histograms == nil {
-		sampled, err := t.sample(ctx, nil, maxLocalRunCount*len(t.spans))
+		sampled, err := t.sampleRows(ctx, nil, maxLocalRunCount*len(t.spans))
 		if !errors.Is(err, errTooManyRuns) {
 			t.publish(sampled)
 			return err
@@ -144,7 +144,7 @@ func (t *Table) sampleForCluster(ctx context.Context) error {
 	if err != nil || !isClaimed {
 		return err
 	}
-	sampled, samplingErr := t.sample(ctx, nil, math.MaxInt)
+	sampled, samplingErr := t.sampleRows(ctx, nil, math.MaxInt)
 	t.publish(sampled)
 	return errors.Join(samplingErr, t.updateRecord(ctx, func(stored *record) bool {
 		stored.SamplingDeadline = time.Time{}
@@ -178,7 +178,7 @@ func (c *Cache) Analyze(ctx context.Context, txn kv.Txn, tables []*Table) error 
 }
 
 func (t *Table) analyze(ctx context.Context, txn kv.Txn) error {
-	sampled, err := t.sample(ctx, txn, math.MaxInt)
+	sampled, err := t.sampleRows(ctx, txn, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -195,8 +195,8 @@ func (t *Table) analyze(ctx context.Context, txn kv.Txn) error {
 	return err
 }
 
-// sample reads the table in txn or, if that is nil, each run in a transaction of its own.
-func (t *Table) sample(ctx context.Context, txn kv.Txn, maxRunCount int) (record, error) {
+// sampleRows reads the table in txn or, if that is nil, each run in a transaction of its own.
+func (t *Table) sampleRows(ctx context.Context, txn kv.Txn, maxRunCount int) (record, error) {
 	runCount, histograms := 0, Histograms{}
 	read := func(span keys.Span, isReverse bool, limit int) (entries []kv.Entry, err error) {
 		scan := func(txn kv.Txn) (err error) {

@@ -129,7 +129,7 @@ func (s *NodeSet) Add(node uint64) { *s |= 1 << (node % 64) }
 func (s *NodeSet) Contains(node uint64) bool { return *s&(1<<(node%64)) != 0 }
 
 // IsVoteExpected reports whether a prepare, which cannot time out (I9), may be the first message to node. If node has
-// stopped, a running controller seals it, and its log then supplies the vote. Otherwise node itself must have been heard.
+// stopped, a running controller seals it, and its log then supplies the vote. Otherwise node itself must have sent a message.
 func (h *Host) IsVoteExpected(node uint64) bool {
 	peer, err := h.Cluster.GetView().FindLivePeer(node)
 	if err != nil || h.HasOutage(node) {

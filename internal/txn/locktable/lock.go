@@ -153,8 +153,8 @@ func (l *Lock) PopWrite() {
 	l.writes = l.writes[:len(l.writes)-1]
 }
 
-// attach adds l to list. Only the reservations of locks that are not superseded count.
-func (l *Lock) attach(list *[]*Lock) {
+// addToList adds l to list. Only the reservations of locks that are not superseded count.
+func (l *Lock) addToList(list *[]*Lock) {
 	l.list = list
 	l.index = len(*list)
 	*list = append(*list, l)
@@ -163,7 +163,7 @@ func (l *Lock) attach(list *[]*Lock) {
 	}
 }
 
-func (l *Lock) detach() {
+func (l *Lock) removeFromList() {
 	locks := *l.list
 	last := len(locks) - 1
 	locks[last].index = l.index
@@ -190,7 +190,7 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 		lock.owner = owner
 		lock.entry = entry
 		lock.firstPosition = owner.Position
-		lock.attach(&entry.locks)
+		lock.addToList(&entry.locks)
 		owner.locks = append(owner.locks, lock)
 	}
 	if request.Preempts {
@@ -236,7 +236,7 @@ const maxPooledCapacity = 8
 // remove removes l from its entry. The caller removes it from its owner.
 func (l *Lock) remove() {
 	entry := l.entry
-	l.detach()
+	l.removeFromList()
 	if entry.exclusive == l {
 		entry.exclusive = nil
 	}

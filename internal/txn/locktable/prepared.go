@@ -57,8 +57,8 @@ func (l *Lock) supersedePredecessors() {
 			isSuperseded = other.isExclusive || other.HasReservations() && other.retainedColumns == 0 || len(other.writes) > 0 || other.sharedColumns&l.GetWrittenColumns() != 0
 		}
 		if isSuperseded && other != l && other.owner.state == Prepared {
-			other.detach()
-			other.attach(&l.superseded)
+			other.removeFromList()
+			other.addToList(&l.superseded)
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (l *Lock) supersedePredecessors() {
 func removePrepared(lock *Lock) {
 	entry := lock.entry
 	for _, restored := range lock.superseded {
-		restored.attach(lock.list)
+		restored.addToList(lock.list)
 		entry.sharedColumns |= restored.sharedColumns
 	}
 	if entry.base == lock || entry.barrier == lock {

@@ -94,7 +94,7 @@ func (t *Table) deleteIfUnused(ranges *indexRanges) {
 // their owners meet the lock when they commit.
 func (t *Table) GrantRange(owner *Owner, granted Range) {
 	owner.assertState(Open, "GrantRange")
-	if count := len(owner.rangeLocks); count > 0 && owner.rangeLocks[count-1].absorb(granted) {
+	if count := len(owner.rangeLocks); count > 0 && owner.rangeLocks[count-1].extendToCover(granted) {
 		return
 	}
 	lock := &rangeLock{Range: granted, owner: owner, ranges: t.ensureRanges(granted.Span.Start)}
@@ -105,8 +105,8 @@ func (t *Table) GrantRange(owner *Owner, granted Range) {
 	owner.rangeLocks = append(owner.rangeLocks, lock)
 }
 
-// absorb makes l cover next if that repeats or continues it, and reports whether it did.
-func (l *rangeLock) absorb(next Range) bool {
+// extendToCover makes l cover next if that repeats or continues it, and reports whether it did.
+func (l *rangeLock) extendToCover(next Range) bool {
 	switch {
 	case l.Columns != next.Columns || l.Mode < next.Mode || l.Origin < next.Origin || l.Predicate != next.Predicate:
 		return false

@@ -38,7 +38,7 @@ func (r *Read) IsChangedBy(key []byte, write *Write) bool {
 	return changed != 0 && (changed != row.HighColumns || r.Predicate.mayChangeHighFields(key, write)) && r.Predicate.isAffectedBy(key, write)
 }
 
-// Predicate holds the conditions of a read and the keys that matched them, so that a write is judged without the old row.
+// Predicate holds the conditions of a read and the keys that matched them, so that a write is evaluated without the old row.
 type Predicate struct {
 	conditions    []row.Condition
 	keyConditions []kv.KeyCondition

@@ -60,9 +60,9 @@ func (b blocker) isTransactionWait() bool { return b.entry != nil || b.other != 
 
 // isLockWait is false for a stall, for a read that waits for no requested lock, and if op asks for no lock and awaits the outcome of a prepared transaction.
 func (b blocker) isLockWait(op *request) bool {
-	asksForLock := op.Kind == wire.Operation_WRITE || op.Kind == wire.Operation_ADD || kv.ReadMode(op.Mode) != kv.Snapshot
+	requestsLock := op.Kind == wire.Operation_WRITE || op.Kind == wire.Operation_ADD || kv.ReadMode(op.Mode) != kv.Snapshot
 	mayWait := !op.isNonblocking() && kv.ReadMode(op.Mode) != kv.Unlocked
-	return !b.isStall && mayWait && (asksForLock || b.other == nil || !b.other.isPrepared())
+	return !b.isStall && mayWait && (requestsLock || b.other == nil || !b.other.isPrepared())
 }
 
 // waitState belongs to one operation.

@@ -22,4 +22,4 @@ it as serving. The record and the 5 s are gone. The seal is still the fence, so 
 **Cost.** The seal takes 2 to 3 s, of which 1.5 s let a standby that reaches the nodes take over first. If the controller and all proxies are cut off together and no standby
 takes over in that time, healthy nodes are sealed, which no client could reach. A silent sentinel costs up to 10 GET/s, and one without a proxy up to 10 PUT/s.
 
-**Tests.** `TestTermStartedDuringCutSealsOnlyNodesWithoutProxy`, `TestLocalProxyConfirmsLossOnlyIfNodesHearNoProxy`.
+**Tests.** `TestTermStartedDuringCutSealsOnlyNodesWithoutProxy`, `TestLocalProxyConfirmsLossOnlyIfNoProxyReachesTheNodes`.

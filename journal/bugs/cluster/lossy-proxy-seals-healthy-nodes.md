@@ -14,5 +14,5 @@ Cost: a cut between a proxy and a node lasts 0.8 s longer if that proxy has just
 
 Limit: a link that stays silent for 1.2 s while the proxy has no other delay looks like a cut. At 15% loss, 1 of about 500 seeds sealed a node; in its reruns, always in the first 3 s of the loss.
 
-Tests: `sim.TestLossyProxySealsNoNode`, `liveness.TestProxyIsCredibleAgainOnceItsDelaysEnd`.
+Tests: `sim.TestLossyProxySealsNoNode`, `liveness.TestProxyIsReliableAgainOnceItsDelaysEnd`.
 `liveness.TestKnownBugFirstStallOfLossyProxyReplacesHealthyNode` shows the limit.

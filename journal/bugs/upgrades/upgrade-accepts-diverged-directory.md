@@ -33,5 +33,5 @@ during an upgrade changed nothing, before or after this fix.
 - Two copies, or a copy and an empty directory, replace a shard's only own directory if they are ahead of it.
 - A copy differs only in entries that no replica has applied, which is about the last write of each shard.
 
-**Test.** `TestDivergedOrForeignDirectoryFoundsNoStore`, `TestReplicasOfOneStoreFoundIt`, `TestFounderKeepsNoAppliedEntry`; `TestForeignDirectoryBehindBothReplicasIsOverwritten`,
+**Test.** `TestDivergedOrForeignDirectoryFoundsNoStore`, `TestReplicasOfOneStoreFoundIt`, `TestInitialMemberKeepsNoAppliedEntry`; `TestForeignDirectoryBehindBothReplicasIsOverwritten`,
 `TestCopyThatNoReplicaContradictsIsAccepted`.

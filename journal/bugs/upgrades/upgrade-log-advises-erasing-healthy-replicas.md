@@ -7,4 +7,4 @@ Found by an independent tester (a model). Nodes logged "start the node whose dir
 **Fix.** A store ID lists its founders' directories. For one of those, the message says to keep both directories and to check `--peers`.
 The rules for connecting and joining are unchanged, so the fix costs nothing.
 
-**Test.** `TestFounderWithoutStoreIDIsNotReportedAsForeign`.
+**Test.** `TestInitialMemberWithoutStoreIDIsNotReportedAsForeign`.
