@@ -20,6 +20,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 
 ## Log, fence and freshness
 
+- [double-faults-of-the-log](decisions/double-faults-of-the-log.md): Two faults of one log slot
 - [evidence-of-exit](decisions/evidence-of-exit.md): Evidence that a witness has exited
 - [hedging](decisions/hedging.md): Hedging log writes
 - [log-barrier](decisions/log-barrier.md): Durability, freshness and the lease are one wait

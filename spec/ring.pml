@@ -41,7 +41,7 @@
 // variant NO_SEGMENT_CONDITION violates sealed_segment_stops_writer
 // variant SEGMENT_EXCEEDS_RING violates every_actor_finishes
 //
-// Double faults, which the protocol does not tolerate:
+// Double faults, which the protocol does not repair; double_fault.pml shows when they are reported:
 // variant LOSS_WITH_COPY violates acknowledged_is_replayed
 // variant TWO_LOSSES violates acknowledged_is_replayed
 

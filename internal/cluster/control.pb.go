@@ -346,10 +346,12 @@ type Heartbeat struct {
 	// A proxy has recently sent the node a message.
 	HasProxy bool `protobuf:"varint,22,opt,name=has_proxy,json=hasProxy,proto3" json:"has_proxy,omitempty"`
 	// A sample of the transactions that the node coordinated.
-	Transactions  []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	Cache         *CacheLoad           `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transactions []*TransactionSample `protobuf:"bytes,40,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Cache        *CacheLoad           `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
+	// By node, the durable_slot of the last votes of the peers that are disconnected, suspected or fenced.
+	PeerDurableSlots map[uint64]uint64 `protobuf:"bytes,41,rep,name=peer_durable_slots,json=peerDurableSlots,proto3" json:"peer_durable_slots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -574,6 +576,13 @@ func (x *Heartbeat) GetTransactions() []*TransactionSample {
 func (x *Heartbeat) GetCache() *CacheLoad {
 	if x != nil {
 		return x.Cache
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetPeerDurableSlots() map[uint64]uint64 {
+	if x != nil {
+		return x.PeerDurableSlots
 	}
 	return nil
 }
@@ -2112,7 +2121,9 @@ type ProxyHeartbeat struct {
 	ProxyId uint64 `protobuf:"fixed64,15,opt,name=proxy_id,json=proxyId,proto3" json:"proxy_id,omitempty"`
 	Zone    string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The slow requests that have ended since the previous heartbeat.
-	SlowTimes     []*SlowTime `protobuf:"bytes,10,rep,name=slow_times,json=slowTimes,proto3" json:"slow_times,omitempty"`
+	SlowTimes []*SlowTime `protobuf:"bytes,10,rep,name=slow_times,json=slowTimes,proto3" json:"slow_times,omitempty"`
+	// By node, the highest durable slot in its replies. It includes the fenced nodes of the cluster state.
+	DurableSlots  map[uint64]uint64 `protobuf:"bytes,11,rep,name=durable_slots,json=durableSlots,proto3" json:"durable_slots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2220,6 +2231,13 @@ func (x *ProxyHeartbeat) GetZone() string {
 func (x *ProxyHeartbeat) GetSlowTimes() []*SlowTime {
 	if x != nil {
 		return x.SlowTimes
+	}
+	return nil
+}
+
+func (x *ProxyHeartbeat) GetDurableSlots() map[uint64]uint64 {
+	if x != nil {
+		return x.DurableSlots
 	}
 	return nil
 }
@@ -2351,7 +2369,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2381,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[33]
+	mi := &file_internal_cluster_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2436,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2448,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2494,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	" \x01(\tR\bhostName\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\x96\t\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xb9\n" +
+	"\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12!\n" +
@@ -2512,7 +2531,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x06bursts\x18\x15 \x03(\v2\x14.spate.cluster.BurstR\x06bursts\x12\x1b\n" +
 	"\thas_proxy\x18\x16 \x01(\bR\bhasProxy\x12D\n" +
 	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\x12.\n" +
-	"\x05cache\x18\x1e \x01(\v2\x18.spate.cluster.CacheLoadR\x05cache\"\x83\x01\n" +
+	"\x05cache\x18\x1e \x01(\v2\x18.spate.cluster.CacheLoadR\x05cache\x12\\\n" +
+	"\x12peer_durable_slots\x18) \x03(\v2..spate.cluster.Heartbeat.PeerDurableSlotsEntryR\x10peerDurableSlots\x1aC\n" +
+	"\x15PeerDurableSlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x83\x01\n" +
 	"\tCacheLoad\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\x02 \x01(\x03R\n" +
@@ -2624,7 +2647,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\x06deltas\x18\x01 \x03(\v2\x14.spate.cluster.DeltaR\x06deltas\x12*\n" +
 	"\x05state\x18\x03 \x01(\v2\x14.spate.cluster.StateR\x05state\x12A\n" +
-	"\x1dcontroller_response_gap_nanos\x18\x04 \x01(\x03R\x1acontrollerResponseGapNanosJ\x04\b\x02\x10\x03\"\x83\x03\n" +
+	"\x1dcontroller_response_gap_nanos\x18\x04 \x01(\x03R\x1acontrollerResponseGapNanosJ\x04\b\x02\x10\x03\"\x9a\x04\n" +
 	"\x0eProxyHeartbeat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12+\n" +
@@ -2638,7 +2661,11 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x04zone\x18\t \x01(\tR\x04zone\x126\n" +
 	"\n" +
 	"slow_times\x18\n" +
-	" \x03(\v2\x17.spate.cluster.SlowTimeR\tslowTimes\"g\n" +
+	" \x03(\v2\x17.spate.cluster.SlowTimeR\tslowTimes\x12T\n" +
+	"\rdurable_slots\x18\v \x03(\v2/.spate.cluster.ProxyHeartbeat.DurableSlotsEntryR\fdurableSlots\x1a?\n" +
+	"\x11DurableSlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\bSlowTime\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12\"\n" +
@@ -2666,7 +2693,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2703,43 +2730,47 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*ProxyHeartbeat)(nil),            // 32: spate.cluster.ProxyHeartbeat
 	(*SlowTime)(nil),                  // 33: spate.cluster.SlowTime
 	(*StorageHealth)(nil),             // 34: spate.cluster.StorageHealth
-	(*DemandHistory_Observation)(nil), // 35: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 36: spate.cluster.LookupResponse.Outcome
-	(*CheckpointReference)(nil),       // 37: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 38: spate.cluster.Intent
-	(*Range)(nil),                     // 39: spate.cluster.Range
-	(*Delta)(nil),                     // 40: spate.cluster.Delta
-	(*State)(nil),                     // 41: spate.cluster.State
+	nil,                               // 35: spate.cluster.Heartbeat.PeerDurableSlotsEntry
+	(*DemandHistory_Observation)(nil), // 36: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 37: spate.cluster.LookupResponse.Outcome
+	nil,                               // 38: spate.cluster.ProxyHeartbeat.DurableSlotsEntry
+	(*CheckpointReference)(nil),       // 39: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 40: spate.cluster.Intent
+	(*Range)(nil),                     // 41: spate.cluster.Range
+	(*Delta)(nil),                     // 42: spate.cluster.Delta
+	(*State)(nil),                     // 43: spate.cluster.State
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	37, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	39, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	11, // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	12, // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	10, // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	14, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
 	15, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
 	6,  // 6: spate.cluster.Heartbeat.cache:type_name -> spate.cluster.CacheLoad
-	17, // 7: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	35, // 8: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
-	16, // 9: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	38, // 10: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	38, // 11: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
-	22, // 12: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	39, // 13: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
-	23, // 14: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	39, // 15: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	36, // 16: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	40, // 17: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	41, // 18: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
-	10, // 19: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	33, // 20: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
-	1,  // 21: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
-	0,  // 22: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	35, // 7: spate.cluster.Heartbeat.peer_durable_slots:type_name -> spate.cluster.Heartbeat.PeerDurableSlotsEntry
+	17, // 8: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
+	36, // 9: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	16, // 10: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
+	40, // 11: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	40, // 12: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	22, // 13: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
+	41, // 14: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	23, // 15: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
+	41, // 16: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	37, // 17: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	42, // 18: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	43, // 19: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
+	10, // 20: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
+	33, // 21: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
+	38, // 22: spate.cluster.ProxyHeartbeat.durable_slots:type_name -> spate.cluster.ProxyHeartbeat.DurableSlotsEntry
+	1,  // 23: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
+	0,  // 24: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_control_proto_init() }
@@ -2754,7 +2785,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

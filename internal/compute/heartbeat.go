@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime/metrics"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -151,6 +152,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.Node = n.ID
 	heartbeat.Clock = clock.Now()
 	heartbeat.DurableSlot = log.GetDurableSlot()
+	heartbeat.PeerDurableSlots = n.collectPeerDurableSlots()
 	heartbeat.LogStallNanos = int64(log.GetStall())
 	peers := n.evidence.peers.Load()
 	heartbeat.DelayedNodes, heartbeat.UnreachableNodes = peers.delayed, peers.unreachable
@@ -179,6 +181,21 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 		log.StartProof() // only storage can fence the node, so an idle one must write to find out
 	}
 	return response
+}
+
+// collectPeerDurableSlots omits the peers that show no sign of a failure, so that heartbeats do not grow with the cluster.
+func (n *Node) collectPeerDurableSlots() map[uint64]uint64 {
+	durableSlots, suspects := map[uint64]uint64{}, n.evidence.requests.Load().GetSuspectNodes()
+	for _, peer := range n.cluster.GetView().Nodes {
+		durableSlot := n.Engine.GetPeerDurableSlot(peer.Id)
+		if durableSlot == 0 {
+			continue
+		}
+		if conn := n.Engine.Pool.FindConn(peer.GetPeer()); conn == nil || conn.Context().Err() != nil || !peer.IsLive() || slices.Contains(suspects, peer.Id) {
+			durableSlots[peer.Id] = durableSlot
+		}
+	}
+	return durableSlots
 }
 
 // adaptToLoad sets the intervals of slots and witness checks, and the sample size of bursts.

@@ -355,6 +355,8 @@ type Status struct {
 	IsTermNew bool `protobuf:"varint,16,opt,name=is_term_new,json=isTermNew,proto3" json:"is_term_new,omitempty"`
 	// Nodes whose logs stall while storage also fails the controller's requests for their entries.
 	EntryOutageNodes []uint64 `protobuf:"varint,41,rep,packed,name=entry_outage_nodes,json=entryOutageNodes,proto3" json:"entry_outage_nodes,omitempty"`
+	// Nodes whose logs this controller has found to be sealed below slots that were durable.
+	ShortenedLogNodes []uint64 `protobuf:"varint,44,rep,packed,name=shortened_log_nodes,json=shortenedLogNodes,proto3" json:"shortened_log_nodes,omitempty"`
 	// Why the caches of the compute nodes are too small, if they are.
 	CacheShortage string `protobuf:"bytes,43,opt,name=cache_shortage,json=cacheShortage,proto3" json:"cache_shortage,omitempty"`
 	// The sum over the processes that the active controller and its predecessors have heard from, ended ones included.
@@ -510,6 +512,13 @@ func (x *Status) GetIsTermNew() bool {
 func (x *Status) GetEntryOutageNodes() []uint64 {
 	if x != nil {
 		return x.EntryOutageNodes
+	}
+	return nil
+}
+
+func (x *Status) GetShortenedLogNodes() []uint64 {
+	if x != nil {
+		return x.ShortenedLogNodes
 	}
 	return nil
 }
@@ -1488,7 +1497,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12\x1b\n" +
-	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xd9\a\n" +
+	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\x89\b\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1507,7 +1516,8 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\fload_history\x18\x0e \x03(\v2\x1b.spate.controller.LoadPointR\vloadHistory\x128\n" +
 	"\x18unserved_partition_count\x18\x0f \x01(\rR\x16unservedPartitionCount\x12\x1e\n" +
 	"\vis_term_new\x18\x10 \x01(\bR\tisTermNew\x12,\n" +
-	"\x12entry_outage_nodes\x18) \x03(\x04R\x10entryOutageNodes\x12%\n" +
+	"\x12entry_outage_nodes\x18) \x03(\x04R\x10entryOutageNodes\x12.\n" +
+	"\x13shortened_log_nodes\x18, \x03(\x04R\x11shortenedLogNodes\x12%\n" +
 	"\x0ecache_shortage\x18+ \x01(\tR\rcacheShortage\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +

@@ -25,7 +25,9 @@ type loadReport struct {
 func (l *leader) handleHeartbeat(request rpc.Request, heartbeat *cluster.Heartbeat) {
 	view, now := l.client.GetView(), time.Now()
 	node := view.GetNode(heartbeat.Node)
+	l.durableSlots.observeCounts(heartbeat.PeerDurableSlots)
 	if view.IsFenced(heartbeat.Node) {
+		l.durableSlots.observeCounts(map[uint64]uint64{heartbeat.Node: heartbeat.DurableSlot})
 		request.Reply(&cluster.HeartbeatResponse{IsFenced: true})
 		return
 	} else if node == nil {
@@ -75,6 +77,7 @@ func (l *leader) handleProxyHeartbeat(request rpc.Request, heartbeat *cluster.Pr
 	l.monitor.observeProxy(key, heartbeat, heartbeat.Host == l.HostName)
 	l.reports.slowTime.addReports(heartbeat.SlowTimes)
 	l.usage.observeUsage(usageSource{process: key}, heartbeat.Usage)
+	l.durableSlots.observeCounts(heartbeat.DurableSlots)
 	request.Reply(nil)
 }
 

@@ -41,6 +41,7 @@ type leader struct {
 	probeWrites    singleflight.Group
 	recovery       *recovery.Service
 	monitor        *monitor
+	durableSlots   durableSlots
 	reports        reports
 	standbyWitness standbyWitness
 	proxyRegistry  activity.ProxyRegistry
@@ -91,8 +92,9 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		process: p, ctx: ctx, term: view.Term, electedAt: time.Now(), writer: writer, monitor: newMonitor(time.Now(), view),
 		orphans: map[uint64]draft.Final{}, tracker: allocator.NewTracker(p.Policy.GetAllocatorConfig()),
 		edits: make(chan pendingEdit), alarm: make(chan struct{}, 1),
-		loadReports: make(chan loadReport, loadReportQueueLength),
-		tasks:       taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
+		durableSlots: durableSlots{byNode: map[uint64]uint64{}},
+		loadReports:  make(chan loadReport, loadReportQueueLength),
+		tasks:        taskSet{running: map[taskKey]bool{}, finished: make(chan struct{}, 1)},
 	}
 	if loads := p.rangeLoads.Swap(nil); loads != nil {
 		l.tracker.InheritRangeLoads(time.Now(), *loads)
@@ -116,6 +118,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		func() { runPeriodically(ctx, time.Second, scaler.recordScaledCount) },
 		func() { runPeriodically(ctx, time.Second, l.recordLoadPoint) },
 		func() { runPeriodically(ctx, time.Second, l.shareRangeLoads) },
+		func() { runPeriodically(ctx, time.Second, l.reportShortenedLogs) },
 		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
 		l.runLoadReports, l.runChallengeResponses, l.runWitnessKeeper, l.runExitedInstanceDeletion,

@@ -203,7 +203,7 @@ func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 	if node.GetState() != cluster.NodeState_SEALING {
 		return nil
 	}
-	durableSlot := max(l.monitor.getHealth(node.Id).durableSlot, node.Checkpoint.GetReplaySlot())
+	durableSlot := l.getDurableSlot(node)
 	l.recovery.StartReplay(l.ctx, node, max(wal.CountArchivedSlots(durableSlot), node.Checkpoint.GetReplaySlot()))
 	if err := l.checkAtomicity(); err != nil {
 		return err
@@ -216,14 +216,20 @@ func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 	if err != nil {
 		return err
 	}
-	l.mustUpdate(func(d *draft.Draft) {
+	err = l.updateState(l.ctx, func(d *draft.Draft) error {
+		if reported := l.getDurableSlot(node); reported > end {
+			return fmt.Errorf("%w: the log ends at slot %d, but %d slots were reported during its seal", wal.ErrLostSlot, end, reported)
+		}
 		d.EditNode(node.Id, func(edited *cluster.Node) bool {
 			isSealing := edited.State == cluster.NodeState_SEALING
 			edited.State = cluster.NodeState_SEALED
 			edited.EndSlot = end
 			return isSealing
 		})
+		return nil
 	})
-	l.Logger.Info("node is sealed", "node", node.Id, "end_slot", end)
-	return nil
+	if err == nil {
+		l.Logger.Info("node is sealed", "node", node.Id, "end_slot", end)
+	}
+	return err
 }

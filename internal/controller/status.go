@@ -184,6 +184,7 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 		StartingNodeCount: l.reports.startingNodeCount.Load(), Usage: l.usage.getTotal(), IsTermNew: time.Since(l.electedAt) < processTimeout,
 	}
 	status.CacheShortage = l.describeCacheShortage(view)
+	status.ShortenedLogNodes = l.durableSlots.listShortenedLogs()
 	status.NodeFloors = removeExpiredFloors(view.NodeFloors)
 	status.History = l.describeHistory()
 	for _, node := range view.Nodes {

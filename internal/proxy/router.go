@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ type router struct {
 
 	// nodes holds the live nodes in ascending order of ID. The slice is immutable.
 	nodes atomic.Pointer[[]*node]
+	// fencedNodes holds the former live nodes that the cluster state still has. The slice is immutable.
+	fencedNodes atomic.Pointer[[]*node]
 	// changed is closed and replaced when a request that found no link should look again.
 	changed atomic.Pointer[chan struct{}]
 	// heartbeatNeeded makes the next heartbeat leave early.
@@ -55,6 +58,8 @@ type node struct {
 	peer rpc.Peer
 	stop context.CancelFunc
 	link atomic.Pointer[link]
+	// earlierDurableSlot is the highest durable slot of the links that link has replaced.
+	earlierDurableSlot atomic.Uint64
 	// isSuspected is set while the node cannot be connected to, or does not respond.
 	isSuspected atomic.Bool
 	// isStalled is set from the first sign of a failure. New requests then stay at the proxy, which can still refuse them.
@@ -68,6 +73,14 @@ type node struct {
 // GetId implements cluster.Identified.
 func (n *node) GetId() uint64 { return n.peer.Node } //nolint:revive // the name follows generated code
 
+// getDurableSlot returns a count that includes the slot of every commit that the node has acknowledged through this proxy.
+func (n *node) getDurableSlot() uint64 {
+	if l := n.link.Load(); l != nil {
+		return max(l.durableSlot.Load(), n.earlierDurableSlot.Load())
+	}
+	return 0
+}
+
 func newRouter(ctx context.Context, config Config) *router {
 	handlers := &rpc.Handlers{}
 	pool := rpc.NewPool(ctx, config.Network, handlers)
@@ -78,6 +91,7 @@ func newRouter(ctx context.Context, config Config) *router {
 	r.senders.GetShedding = r.getShedding
 	r.registerHandlers(handlers)
 	r.nodes.Store(new([]*node))
+	r.fencedNodes.Store(new([]*node))
 	r.changed.Store(new(make(chan struct{})))
 	return r
 }
@@ -123,12 +137,15 @@ func (r *router) updateNodes(view *cluster.View) {
 		}
 	}
 	r.nodes.Store(&nodes)
+	fenced := slices.DeleteFunc(slices.Clone(*r.fencedNodes.Load()), func(n *node) bool { return view.GetNode(n.peer.Node) == nil })
 	for _, n := range previous {
 		if view.IsFenced(n.peer.Node) {
 			r.outages.recordOutage(n.peer.Node, n.link.Load())
 			n.stop()
+			fenced = append(fenced, n)
 		}
 	}
+	r.fencedNodes.Store(&fenced)
 	r.outages.applyView(view)
 }
 
@@ -138,6 +155,7 @@ func (r *router) maintainLink(ctx context.Context, n *node) {
 		if r.setSuspected(n, err != nil && ctx.Err() == nil); err == nil {
 			l.sender = r.senders.GetSender(l.conn)
 			r.tasks.Go(func() { r.serveLink(ctx, l) })
+			n.earlierDurableSlot.Store(n.getDurableSlot())
 			n.link.Store(l)
 			r.setStalled(n, false)
 			r.notifyChanged()
@@ -258,6 +276,10 @@ func (r *router) sendHeartbeats() {
 		heartbeat.Usage.ClientErrors = uint64(r.counters.Errors.Load())
 		heartbeat.Usage.LatencyCounts = r.counters.Latency.GetCounts()
 		heartbeat.SlowTimes = slowTimes.takeIncreases(&r.counters.Delays)
+		heartbeat.DurableSlots = map[uint64]uint64{}
+		for _, n := range slices.Concat(*r.nodes.Load(), *r.fencedNodes.Load()) {
+			heartbeat.DurableSlots[n.peer.Node] = n.getDurableSlot()
+		}
 		var linkedCount int64
 		for _, n := range *r.nodes.Load() {
 			heartbeat.HighestNode = n.peer.Node

@@ -141,6 +141,9 @@ func runRandomFaultsWithOptions(t *testing.T, options Options, counters Counters
 			checkBranches := startRandomBranches(t, c, w, counters)
 			runWorkload(t, c, w, seed)
 			checkBranches()
+			if status, err := c.Admin.GetStatus(c.ctx); err == nil {
+				require.Empty(t, status.ShortenedLogNodes)
+			}
 			w.addCounters(counters)
 			c.AddCounters(counters)
 			fingerprint = c.GetFingerprint()

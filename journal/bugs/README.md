@@ -232,7 +232,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Logs stayed stalled after an outage that lost requests](object-storage/return-from-outage-waits-for-attempt-timeout.md)
 - fixed: [A slow leader handed over its shard, and the election never ended](object-storage/slow-and-dead-storage-nodes-elect-no-leader.md)
 - fixed: [One slow storage node stalled the commits of every log whose head it held](object-storage/slow-storage-node-stalls-commits.md)
-- **open**: [Faults of a store that no client sees](object-storage/store-faults-that-no-client-sees.md)
+- fixed: [Faults of a store that no client sees](object-storage/store-faults-that-no-client-sees.md)
 - fixed: [A disk of another deployment overwrote both healthy replicas](object-storage/store-foreign-disk-overwrites-replicas.md)
 - fixed: [One replica's hung disk blocked cold reads](object-storage/store-hung-disk-blocks-reads.md)
 - fixed: [A storage node with a stalled disk stayed ready](object-storage/store-lagging-replica-reports-ready.md)

@@ -76,18 +76,11 @@ that was paused before its first slot has none (`FORMAT_FROM_OBJECTS` in `spec/l
 | One object loses its last update, or a seal | Repaired | Repaired |
 | One server or prefix is slow | Stalls the logs whose head it holds | Bypassed; a seal waits for it, as before |
 | A lost object and an unreachable server | Detected | Repaired once the server answers |
-| Both objects of the last slot return to their previous contents | Silent (slot and head) | Silent (`TWO_LOSSES`) |
-| Both are deleted | Silent | Silent if the third entry holds the previous lap, or in the first lap before the head has counted the slot, about 0.1 s after its acknowledgement (0.5 s under a rate limit); otherwise detected |
-| Two objects of the last slots are lost, the head not among them | Detected | As the two rows above if they are copies of one slot, unless a later header counts that slot. Otherwise repaired. |
-| The store skips the conditions of two entries of a slot during its seal | Detected or rejected, unless it skips the head's too | Silent. With one entry it is repaired or rejected. |
-| A lost object and a clone | Detected, unless the head is the lost object | Silent if the clone has put another version of an acknowledged slot into its third entry, and no later header counts that slot (`LOSS_WITH_COPY`) |
+| Two faults of one slot | [Partly undetected](double-faults-of-the-log.md) | [Partly undetected](double-faults-of-the-log.md), with a shorter window |
+| Both copies are deleted | Undetected | Detected, unless the third entry holds the previous lap, or the head has not counted that slot of the first lap yet (0.1 s; 0.5 s under a rate limit). Then as the row above. |
 
 An independent tester (a model) found that the first version lacked two of these rules: one corrupt entry failed every scan, and deleted entries of the first lap looked unused. The head covers that lap.
 Creating all entries in advance would too, for 96 PUTs before a node's first commit.
-
-"Silent" holds only for slots that the sealing controller has not heard of. It passes the count from the node's last heartbeat, or from its checkpoint, to the seal, which refuses a lower end
-(`TestUndoneSlotThatAHeartbeatCountedStopsRecovery`). That leaves about the last 0.1 s of a node that crashes, and more if it was cut off from the controller or the controllers died too. The model has no heartbeats.
-Proxies could narrow that by reporting the slot of each acknowledged commit. But a failover would have to wait for their reports, a dead proxy gives none, and a count cannot expose a clone's version of a slot. That is neither modelled nor built.
 
 A sealer could proceed with two entries after a timeout. That was rejected, because a lost entry beside an unreachable one would lose a commit silently (`NO_THIRD_ENTRY`).
 

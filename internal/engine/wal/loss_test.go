@@ -98,16 +98,21 @@ func (s unconditionalStore) Put(ctx context.Context, name string, data []byte, c
 	return s.Store.Put(ctx, name, data, condition)
 }
 
+// sealDuringCommit lets the original store its next slot between the reads and the PUTs of a sealer whose store skips the conditions of name.
+func (f *forkedLog) sealDuringCommit(name string) (end uint64, err error) {
+	sealer := f.store.NewClient(func(_ context.Context, request memstore.Request) error {
+		if request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+			time.Sleep(time.Second)
+		}
+		return nil
+	})
+	time.AfterFunc(time.Second/2, func() { f.original.Append(text("concurrent")) })
+	return Seal(f.t.Context(), unconditionalStore{sealer, name}, testNode, 0)
+}
+
 func TestSealThatReplacesOneCopyLosesNoSlot(t *testing.T) {
 	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
-		sealer := f.store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
-				time.Sleep(time.Second)
-			}
-			return nil
-		})
-		time.AfterFunc(time.Second/2, func() { f.original.Append(text("record 2")) })
-		end, err := Seal(t.Context(), unconditionalStore{sealer, ListEntryNames(testNode, 2)[1]}, testNode, 0)
+		end, err := f.sealDuringCommit(ListEntryNames(testNode, 2)[1])
 		require.NoError(t, err)
 		require.EqualValues(t, 3, f.original.GetDurableSlot())
 		require.EqualValues(t, 3, end)
@@ -213,28 +218,6 @@ func TestReadOfRetiredRingFails(t *testing.T) {
 		_, err = Seal(t.Context(), f.store, testNode, 0)
 		require.ErrorIs(t, err, ErrMissingSlot)
 	})
-}
-
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/object-storage/store-faults-that-no-client-sees.md.
-func TestKnownBugLossOfBothUpdatesOfTheLastSlotIsUndetected(t *testing.T) {
-	runForkTest(t, RingSize+2, func(t *testing.T, f *forkedLog) {
-		earlier, names := readObjects(t, f.store), ListEntryNames(testNode, RingSize+2)
-		f.commitRecords(1)
-		restoreObjects(t, f.store, earlier, names[:]...)
-		end, err := Seal(t.Context(), f.store, testNode, 0)
-		require.NoError(t, err)
-		require.EqualValues(t, len(f.acknowledged)-1, end)
-	})
-}
-
-// This test is expected to fail: it passes while its bug shows. See journal/decisions/quorum-ring.md.
-func TestKnownBugStoreThatSkipsTheConditionsOfAllEntriesDoesNotFence(t *testing.T) {
-	store := memstore.New(memstore.Options{})
-	_, err := Seal(t.Context(), store, testNode, 0)
-	require.NoError(t, err)
-	log := NewLog(unconditionalStore{store, getEntryName(testNode, 0)}, testNode, hlc.NewClock(time.Now), DefaultSlotInterval)
-	go func() { _ = log.Run(t.Context()) }()
-	require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text("late"))}))
 }
 
 func TestSealCopiesASlotThatOnlyOneEntryHolds(t *testing.T) {

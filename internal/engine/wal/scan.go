@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,8 @@ func (p *position) findSuccessor(previous logPrefix) (slot encodedSlot, hasQuoru
 	return slot, false
 }
 
-func (p *position) hasCorruptQuorum() bool {
-	return len(slices.DeleteFunc(slices.Clone(p[:]), func(e entry) bool { return !e.isCorrupt })) >= objstore.QuorumSize
+func (p *position) countCorruptEntries() int {
+	return len(slices.DeleteFunc(slices.Clone(p[:]), func(e entry) bool { return !e.isCorrupt }))
 }
 
 func (p *position) isSealed() bool {
@@ -132,14 +133,14 @@ func (s *ringScan) followChain() (tail ringTail) {
 	return tail
 }
 
-// readTail returns a tail that reaches maxEnd, or has every slot that was stored before the scan began. The log probably
-// ends soon after expectedEnd.
+// readTail returns a tail that reaches maxEnd, or has every slot that was stored before the scan began. The log has at least
+// expectedEnd slots, and probably ends soon after them.
 func (s *ringScan) readTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {
 	tail, err := s.extendTail(ctx, expectedEnd, maxEnd)
-	if end := tail.getEnd(); err == nil && end < maxEnd && s.positions[end%RingSize].hasCorruptQuorum() {
+	if end := tail.getEnd(); err == nil && end < maxEnd && s.positions[end%RingSize].countCorruptEntries() >= objstore.QuorumSize {
 		err = fmt.Errorf("%w: several copies of log slot %d in %s", layout.ErrCorrupt, end, getEntryName(s.node, end))
 	}
-	return tail, err
+	return tail, cmp.Or(err, s.checkContests(tail, expectedEnd, maxEnd != UnknownEnd))
 }
 
 func (s *ringScan) extendTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -37,7 +38,7 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 	if err != nil {
 		return 0, err
 	}
-	return tail.getEnd(), scan.checkEnd(tail.getEnd(), max(first, tail.storedCount, firstLap.SlotCount))
+	return tail.getEnd(), cmp.Or(scan.checkEnd(tail.getEnd(), max(first, tail.storedCount, firstLap.SlotCount)), scan.checkHistory(tail))
 }
 
 // writeSeals tries to seal the undecided positions of tail.

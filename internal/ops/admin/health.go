@@ -123,6 +123,9 @@ func (o observation) getHealth() Health {
 		if shortage := o.source.CacheShortage; shortage != "" {
 			health.addCause(HealthDegraded, "%s: add compute nodes, or raise --memory-limit", shortage)
 		}
+		if nodes := o.source.ShortenedLogNodes; len(nodes) > 0 {
+			health.addCause(HealthDegraded, "storage has lost acknowledged commits of compute nodes %v, which were recovered without them", nodes)
+		}
 		if nodes := o.source.EntryOutageNodes; len(nodes) > 0 {
 			health.addCause(HealthDegraded, "storage fails requests for the logs of compute nodes %v, so their commits wait", nodes)
 		}

@@ -272,7 +272,7 @@ func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.T
 				db.scoreConflict(result, isConflictVisible)
 			}
 			if err == nil && result.Status == wire.Result_OK {
-				db.votes.recordVote(r.Node, proposal, result.Timestamp)
+				db.votes.recordVote(r.Node, proposal, result)
 			}
 			votes.AddReply(result, err)
 		})

@@ -39,6 +39,7 @@ func (p *participant) selectDelayField(next blocker, result *wire.Result) *int64
 func (e *Engine) sendResultWhenDurable(finished remoteOperation, barrier wal.Barrier) {
 	e.Log.Notify(barrier, func(err error) {
 		finished.result.LogNanos = finished.getUnassignedNanos()
+		finished.result.DurableSlot = e.Log.GetDurableSlot()
 		replyOrFail(finished.call, finished.result, err)
 	})
 }

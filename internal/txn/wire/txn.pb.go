@@ -1456,6 +1456,8 @@ type Result struct {
 	HasSkippedRow bool `protobuf:"varint,25,opt,name=has_skipped_row,json=hasSkippedRow,proto3" json:"has_skipped_row,omitempty"`
 	// PREPARE: the coordinator may acknowledge a commit before this participant has the outcome.
 	AllowsEarlyReply bool `protobuf:"varint,30,opt,name=allows_early_reply,json=allowsEarlyReply,proto3" json:"allows_early_reply,omitempty"`
+	// PREPARE: every slot of the participant's log below this one is durable, including that of the prepare.
+	DurableSlot uint64 `protobuf:"varint,31,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
 	// The time of the operation by delay.Cause. Only a remote participant sets node, cpu_nanos and log_nanos.
 	Node           uint64 `protobuf:"varint,40,opt,name=node,proto3" json:"node,omitempty"`
 	AdmissionNanos int64  `protobuf:"varint,41,opt,name=admission_nanos,json=admissionNanos,proto3" json:"admission_nanos,omitempty"`
@@ -1714,6 +1716,13 @@ func (x *Result) GetAllowsEarlyReply() bool {
 		return x.AllowsEarlyReply
 	}
 	return false
+}
+
+func (x *Result) GetDurableSlot() uint64 {
+	if x != nil {
+		return x.DurableSlot
+	}
+	return 0
 }
 
 func (x *Result) GetNode() uint64 {
@@ -2661,7 +2670,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\xcb\v\n" +
+	" \x01(\bR\fisAnnotation\"\xee\v\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -2697,7 +2706,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\fis_contended\x18\x16 \x01(\bR\visContended\x12.\n" +
 	"\x13has_moved_partition\x18\x17 \x01(\bR\x11hasMovedPartition\x12&\n" +
 	"\x0fhas_skipped_row\x18\x19 \x01(\bR\rhasSkippedRow\x12,\n" +
-	"\x12allows_early_reply\x18\x1e \x01(\bR\x10allowsEarlyReply\x12\x12\n" +
+	"\x12allows_early_reply\x18\x1e \x01(\bR\x10allowsEarlyReply\x12!\n" +
+	"\fdurable_slot\x18\x1f \x01(\x04R\vdurableSlot\x12\x12\n" +
 	"\x04node\x18( \x01(\x04R\x04node\x12'\n" +
 	"\x0fadmission_nanos\x18) \x01(\x03R\x0eadmissionNanos\x12\x1b\n" +
 	"\tcpu_nanos\x18* \x01(\x03R\bcpuNanos\x12\x1d\n" +

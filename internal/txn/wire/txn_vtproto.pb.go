@@ -371,6 +371,7 @@ func (m *Result) CloneVT() *Result {
 	r.HasMovedPartition = m.HasMovedPartition
 	r.HasSkippedRow = m.HasSkippedRow
 	r.AllowsEarlyReply = m.AllowsEarlyReply
+	r.DurableSlot = m.DurableSlot
 	r.Node = m.Node
 	r.AdmissionNanos = m.AdmissionNanos
 	r.CpuNanos = m.CpuNanos
@@ -2026,6 +2027,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.DurableSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurableSlot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.AllowsEarlyReply {
 		i--
 		if m.AllowsEarlyReply {
@@ -3474,6 +3482,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.AllowsEarlyReply {
 		n += 3
+	}
+	if m.DurableSlot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DurableSlot))
 	}
 	if m.Node != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Node))
@@ -7494,6 +7505,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsEarlyReply = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurableSlot", wireType)
+			}
+			m.DurableSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DurableSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)
@@ -12862,6 +12892,25 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsEarlyReply = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurableSlot", wireType)
+			}
+			m.DurableSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DurableSlot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Node", wireType)

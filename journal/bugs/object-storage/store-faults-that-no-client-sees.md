@@ -1,6 +1,6 @@
 # Faults of a store that no client sees
 
-Open, and a known limit. A store can lose what it has acknowledged, skip a condition while it lacks a quorum, or get an expiry rule later.
+An assumption, which no implementation can remove. A store can lose what it has acknowledged, skip a condition while it lacks a quorum, or get an expiry rule later.
 
 ## What the client does
 
@@ -22,4 +22,4 @@ The objects are then exactly those of a cluster that was killed at that moment, 
 objects it writes. It would need durable state outside the store, and Spate has none by design. Likewise, a store that skips every condition for a while
 answers each request as a correct store could answer it without a competitor, and a probe before or after that time passes.
 
-Since [the quorum ring](../../decisions/quorum-ring.md) replaced the head, a silent loss takes faults of two entries of one slot. `TestKnownBugLossOfBothUpdatesOfTheLastSlotIsUndetected` shows it.
+Since [the quorum ring](../../decisions/quorum-ring.md) replaced the head, a silent loss takes faults of two entries of one slot. [Counts of durable slots](../../decisions/double-faults-of-the-log.md) report most of those.

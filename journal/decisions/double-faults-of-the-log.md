@@ -1,0 +1,52 @@
+# Two faults of one log slot
+
+Subject: Log, fence and freshness
+
+## Problem
+
+[The ring](quorum-ring.md) repairs any one fault. Three pairs of faults made recovery omit acknowledged commits without an error, unless the node's own heartbeat had counted
+the slot before the seal began. Was that a regression from the head of 0.4.0, and what can be detected without a second round?
+
+## What the head did
+
+Each pair was run against the `wal` package of 0.4.0, on the in-memory store. The ring's journal entry had claimed that the head detects a lost slot beside a clone. That was wrong.
+
+| Faults | Head of 0.4.0 | Ring, before | Ring, now |
+|---|---|---|---|
+| Both writes of the last slot are undone (slot and head; two entries) | Undetected | Detected by the node's heartbeat | Detected by any count |
+| The writer's PUTs replace two seals (slot and head; two entries) | Undetected: acknowledged after the seal | Undetected | Reported by any count |
+| The sealer's PUTs replace both objects | Undetected: 3 acknowledged, end 2 | Undetected | Detected or reported by any count |
+| A slot or copy is deleted, and a clone writes that slot | Undetected: the clone's slot is replayed | Undetected, even if a later header counted the slot | Detected by a later header; by a count or a corrupt entry unless the clone has two copies |
+| An update is undone (head; entry) beside a clone | Undetected if the slot had its spare name, else repaired | As above | As above |
+
+The head detected one pair that the ring needs a count for: two faults that spare the head, such as the loss of both names of a slot. It had one copy of each slot, so one loss already stopped its recovery.
+
+## Design
+
+A *count* is the number of durable slots, as another process has seen it. No commit waits for any of this. `spec/double_fault.pml` came first.
+
+- Each reply to a proxy already had the count. A proxy's heartbeat now passes on those of all nodes, including fenced ones. It leaves at once when a connection is refused.
+- A participant's vote has the count, since no proxy hears from it. The coordinator's heartbeat passes it on once that node is disconnected, suspected or fenced. For all peers it would be 900,000 counts a second at 300 nodes.
+- The heartbeat of a fenced node counts too.
+- The controller compares the end with the counts again in the update that records it. Below a count the node stays `SEALING`, and putting the objects back continues the recovery.
+- A count that arrives later is logged as `object storage has lost acknowledged commits`, and `spate health` is degraded for the rest of that controller's term.
+- Two versions with one copy each stop a scan if the slot is known to have been stored, or the third entry is corrupt. A seal fails if a later header counts another version than the log has.
+
+## Rejected
+
+None of these was built.
+
+| Option | Why |
+|---|---|
+| The seal waits for the count of every proxy | Each failover would wait for the slowest proxy, and a dead one gives none. |
+| A late count stops the recovery | Votes and outcome lookups have used the recorded end, so restoring the objects could not change it. Stopping would only make the remaining data unavailable. |
+| Stop at every position with two single copies | Two live clones usually leave exactly that, with nothing acknowledged (`EVERY_CONTEST_STOPS`). One fault would need an operator. |
+| A checksum beside each count | It would expose a clone that fills a lost copy, for 9 bytes in each reply and a checksum in the cluster state. That takes a loss in the very position at which the clone resumes, and an original that writes no later slot. |
+| Checkpoints and history copies as evidence | The recorded checkpoint already was. Both trail a heartbeat by seconds. |
+| Seal the entries one after another | Two skipped conditions still replace both copies, and a seal takes three times as long. |
+
+## What remains
+
+If no process that knows the count reaches the active controller before the node is removed, the objects equal those of a crash before the commit (`WITHOUT_ANY_COUNT`). That takes the loss of the node and
+of the proxy within 250 ms of the acknowledgement, or of both and the controller, beside two faults of the store. A count does not tell versions apart, so beside a clone it must arrive before the seal, and
+the clone must not have two copies (`CLONE_WITH_MAJORITY`). `internal/engine/wal/double_fault_test.go` and `internal/sim/undone_slot_test.go` show both sides of each boundary.
