@@ -83,6 +83,11 @@ type Locker interface {
 	SyncWithLockHolders(ctx context.Context) error
 	// RecordSessionLock counts a lock that the session has acquired in another transaction as one of those.
 	RecordSessionLock()
+	// UseTable takes a weak lock on table. It waits only for ExcludeTableUses of another transaction, and otherwise sends no message.
+	UseTable(ctx context.Context, table ObjectID, use TableUse, wait WaitPolicy) error
+	// ExcludeTableUses waits for the other transactions with lowest or a higher use of table, and makes new ones wait. It makes every
+	// live node a participant, and does not cover one that joins later. RollbackTo releases the locks of both methods.
+	ExcludeTableUses(ctx context.Context, table ObjectID, lowest TableUse, wait WaitPolicy) error
 	// SetLockTimeout bounds each later wait for a requested lock, which then fails with ErrLockUnavailable. 0 is no bound.
 	SetLockTimeout(timeout time.Duration)
 }

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,11 +42,11 @@ func TestLockTableWaitsForWritersAndSeesTheirCommits(t *testing.T) {
 
 func TestLockTableModesConflict(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		modes := []string{"SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"}
+
 		holder, other := s.openSession(), s.openSession()
-		for _, held := range modes {
+		for _, held := range lockModes {
 			holder.requireRows("BEGIN; SAVEPOINT unlocked; LOCK counters IN " + held + " MODE")
-			for _, requested := range modes {
+			for _, requested := range lockModes {
 				if lock := "BEGIN; LOCK counters IN " + requested + " MODE NOWAIT"; held == "SHARE" && requested == held {
 					other.requireRows(lock)
 				} else {
@@ -59,20 +62,112 @@ func TestLockTableModesConflict(t *testing.T) {
 	})
 }
 
-// See journal/decisions/lock-table.md.
-func TestKnownBugLockTableAdmitsForUpdate(t *testing.T) {
+// tableUsers maps statements on row %[1]d, whose owner is their coordinator, to the weakest of lockModes that conflicts with them.
+var tableUsers = map[string]string{
+	"UPDATE counters SET total = total + 1 WHERE id = %[1]d":            "SHARE",
+	"DELETE FROM counters WHERE id = %[1]d AND total < 0":               "SHARE",
+	"UPDATE owners SET id = id + 10 WHERE id %% 10 = %[1]d":             "SHARE",
+	"LOCK counters IN ROW EXCLUSIVE MODE; SELECT %[1]d":                 "SHARE",
+	"SELECT total FROM counters WHERE id = %[1]d FOR UPDATE NOWAIT":     "EXCLUSIVE",
+	"SELECT total FROM counters WHERE id = %[1]d FOR SHARE SKIP LOCKED": "EXCLUSIVE",
+	"SELECT total FROM counters WHERE id = %[1]d FOR KEY SHARE":         "EXCLUSIVE",
+	"INSERT INTO readings VALUES (%[1]d)":                               "EXCLUSIVE",
+	"LOCK counters IN ROW SHARE MODE; SELECT %[1]d":                     "EXCLUSIVE",
+	"LOCK counters IN ACCESS SHARE MODE; SELECT %[1]d":                  "ACCESS EXCLUSIVE",
+}
+
+var lockModes = []string{"SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"}
+
+func TestLockTableConflictsWithStatements(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "LOCK counters IN EXCLUSIVE MODE")
-		s.openSession("BEGIN", "SELECT total FROM counters WHERE id = 1 FOR UPDATE NOWAIT")
+		s.client.mustRunScript(`CREATE TABLE readings (counter int REFERENCES counters);
+			CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (0), (1), (2);
+			ALTER TABLE counters ADD owner int REFERENCES owners ON UPDATE CASCADE`)
+		first, second := s.openSession(), s.openSession("SET lock_timeout = '100ms'")
+		check := func(held, requested string, conflicts bool) {
+			first.requireRows("BEGIN; " + held)
+			if conflicts {
+				second.requireSQLState("55P03", "BEGIN; "+requested)
+			} else {
+				second.requireRows("BEGIN; " + requested)
+			}
+			second.requireRows("ROLLBACK")
+			first.requireRows("ROLLBACK")
+		}
+		for _, format := range slices.Sorted(maps.Keys(tableUsers)) {
+			for index, mode := range lockModes {
+				statement, lock := fmt.Sprintf(format, index%3), "LOCK counters IN "+mode+" MODE"
+				conflicts := index >= slices.Index(lockModes, tableUsers[format])
+				check(statement, lock+" NOWAIT", conflicts)
+				check(statement, lock, conflicts)
+				check(lock, statement, conflicts)
+			}
+		}
 	})
 }
 
-// See journal/decisions/lock-table.md.
-func TestKnownBugLockTableIgnoresLockTimeoutForOpenWriter(t *testing.T) {
+func TestLockTableWaitsForLongWriterAndPrecedesLaterOnes(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)")
-		start := time.Now()
-		s.openSession("SET lock_timeout = '300ms'", "BEGIN", "LOCK counters")
-		require.Greater(t, time.Since(start), 4*time.Second)
+		writer, holder := s.openSession("BEGIN", "INSERT INTO counters VALUES (5, 0)"), s.openSession("BEGIN")
+		lock := holder.startScript("LOCK counters")
+		time.Sleep(10 * time.Second)
+		lock.requireBlocked(t)
+		later := s.openSession("BEGIN")
+		read := later.startScript("SELECT total FROM counters WHERE id = 1 FOR UPDATE")
+		read.requireBlocked(t)
+		writer.requireRows("UPDATE counters SET total = 1")
+		writer.requireRows("COMMIT")
+		require.NoError(t, lock.wait(t))
+		holder.requireRows("UPDATE counters SET total = total + 1")
+		read.requireBlocked(t)
+		holder.requireRows("COMMIT")
+		require.NoError(t, read.wait(t))
+		require.Equal(t, "[8]", later.requireRows("SELECT sum(total) FROM counters"))
+		later.requireRows("UPDATE counters SET total = 0; COMMIT")
+	})
+}
+
+func TestLockTableThatFailsOrIsRolledBackBlocksNobody(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		writer := s.openSession("BEGIN", "SAVEPOINT unlocked", "UPDATE counters SET total = 1 WHERE id = 2")
+		for _, prefix := range []string{"BEGIN", "BEGIN; SAVEPOINT unlocked"} {
+			s.openSession(prefix).requireSQLState("55P03", "LOCK counters NOWAIT")
+			s.openSession("SET lock_timeout = '100ms'", "UPDATE counters SET total = 1 WHERE id = 0", "UPDATE counters SET total = 1 WHERE id = 1")
+		}
+		writer.requireRows("ROLLBACK TO unlocked")
+		s.openSession("BEGIN", "SAVEPOINT unlocked", "LOCK counters NOWAIT", "ROLLBACK TO unlocked")
+		s.openSession("SET lock_timeout = '100ms'", "SELECT FROM counters FOR SHARE")
+	})
+}
+
+func TestLockTableDeadlocksAreDetected(t *testing.T) {
+	for name, scripts := range map[string][4]string{
+		"two writers lock":  {"DELETE FROM counters WHERE false", "DELETE FROM counters WHERE false", "LOCK counters", "LOCK counters"},
+		"two sharers write": {"LOCK counters IN SHARE MODE", "LOCK counters IN SHARE MODE", "DELETE FROM counters WHERE id = 1", "DELETE FROM counters WHERE id = 2"},
+		"advisory lock":     {"SELECT pg_advisory_xact_lock(1)", "DELETE FROM counters WHERE false", "LOCK counters", "SELECT pg_advisory_xact_lock(1)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				older, younger := s.openSession("BEGIN", scripts[0]), s.openSession("BEGIN", scripts[1])
+				survivor, victim := older.startScript(scripts[2]), younger.startScript(scripts[3])
+				require.Equal(t, "40001", getSQLState(victim.wait(t)))
+				require.NoError(t, survivor.wait(t))
+				older.requireRows("COMMIT")
+			})
+		})
+	}
+}
+
+func TestLockTableDelaysCopy(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("CREATE TABLE loaded (id int)")
+		finishLoad := s.startLoad()
+		holder.requireSQLState("55P03", "BEGIN; LOCK loaded IN SHARE MODE NOWAIT")
+		require.NoError(t, finishLoad())
+		holder.requireRows("ROLLBACK; BEGIN; LOCK loaded; ALTER TABLE loaded ADD note text")
+		load := startCall(s.startLoad())
+		load.requireBlocked(t)
+		holder.requireRows("COMMIT")
+		require.NoError(t, load.wait(t))
 	})
 }

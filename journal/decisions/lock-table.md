@@ -14,8 +14,23 @@ index, which writers meet at their own partition. One further key per table orde
 | Only the key, since transactions are serializable anyway | The holder could get 40001 from the writers that it meant to exclude |
 
 The range lock is taken by a counting scan, so its time grows with the table; see [applications](applications.md). A wrong guess was that
-`ROLLBACK TO` releases it: a test that wrote after that waited forever. Only the key is released.
+`ROLLBACK TO` releases it: a test that wrote after that waited forever. It keeps the range lock.
 
-An independent tester (a model) found two differences that remain. The range lock stops writes but not `FOR UPDATE`, so the holder can still get
-40001 from a transaction that has locked a row. The wait for open writers is that of an index build: it ignores `lock_timeout`, and ends
-without an error. `TestKnownBugLockTable...` show both.
+An independent tester (a model) found two differences in that first design. The range lock stopped writes but not `FOR UPDATE`. And the wait for
+open writers was that of an index build: it ignored `NOWAIT` and `lock_timeout`, and ended after 5 s without an error.
+
+## Weak locks at the coordinator
+
+Both had one cause: other statements took no table lock. They now take PostgreSQL's weak modes, but only in the memory of their own transaction:
+an append under an uncontended mutex and one atomic load, once per table. A strong mode publishes an exclusion on every node, and waits there for the
+transactions with a conflicting entry. That is an ordinary wait, so `NOWAIT`, `lock_timeout`, deadlock detection and `spate_lock_waits` apply.
+Data changes, `COPY FROM`, locking clauses, the checks and actions of foreign keys, and the weak modes of `LOCK TABLE` take such a lock.
+
+| Alternative | Problem |
+|---|---|
+| The gates of `ADD COLUMN` | They have timeouts because deadlock detection does not follow them, and they skip transactions of one request |
+| An exclusion held by a child transaction | Deadlock probes would end at the child |
+| No range lock | A node that joins while the lock is held has no exclusion |
+
+The cost is that the holder has a participant on every node, so the loss of any node gives it 40001. The range lock remains for the writers
+that a new node coordinates; a `FOR UPDATE` there does not wait. Plain reads and schema changes take no table lock.

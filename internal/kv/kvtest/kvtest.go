@@ -505,6 +505,14 @@ func (t *transaction) UseCatalogResult(objects []kv.ObjectID, _ func(context.Con
 
 func (*transaction) HoldCatalog(context.Context, []kv.ObjectID) error { return nil }
 
+func (*transaction) UseTable(context.Context, kv.ObjectID, kv.TableUse, kv.WaitPolicy) error {
+	return nil
+}
+
+func (*transaction) ExcludeTableUses(context.Context, kv.ObjectID, kv.TableUse, kv.WaitPolicy) error {
+	return nil
+}
+
 func (*transaction) WaitForHolders(context.Context, kv.ObjectID) error { return nil }
 
 func (t *transaction) LockCatalog(ctx context.Context) error {

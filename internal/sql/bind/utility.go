@@ -36,6 +36,7 @@ func (b *Binder) BindCopy(statement *ast.CopyStmt) {
 		relation := b.resolveRelation(statement.Relation)
 		b.requirePrivilege(b.relationAccess, relation, privilege)
 		if target, isTable := relation.(*catalog.Table); isTable && statement.IsFrom {
+			b.LoadedTables = append(b.LoadedTables, target)
 			b.holdTriggerRowType(target)
 			b.holdTablesOfLoad(target)
 		} else if isTable && len(statement.Attlist) == 0 {

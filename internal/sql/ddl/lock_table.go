@@ -16,13 +16,14 @@ import (
 
 // Some values of LockStmt.Mode.
 const (
-	accessShareMode  = 1
-	rowExclusiveMode = 3
-	shareMode        = 5
+	accessShareMode     = 1
+	rowExclusiveMode    = 3
+	shareMode           = 5
+	exclusiveMode       = 7
+	accessExclusiveMode = 8
 )
 
-// lockTables makes the transaction depend on the tables. The modes up to ROW EXCLUSIVE do no more, because other statements take no
-// table lock. See journal/decisions/lock-table.md.
+// lockTables runs LOCK TABLE. See journal/decisions/lock-table.md.
 func (c *change) lockTables(statement *ast.LockStmt) error {
 	sufficient := catalog.Update | catalog.Delete | catalog.Truncate | catalog.Maintain
 	if statement.Mode <= rowExclusiveMode {
@@ -50,8 +51,8 @@ func (c *change) lockTables(statement *ast.LockStmt) error {
 		}
 	}
 	c.host.GetTransaction().UseCatalog(collect.Map(locked, func(relation catalog.Object) kv.ObjectID { return relation.GetHeader().GetObjectID() }))
-	for index := 0; index < len(locked) && statement.Mode > rowExclusiveMode; index++ {
-		if err := c.lockRelation(locked[index], statement); err != nil {
+	for _, relation := range locked {
+		if err := c.lockRelation(relation, statement); err != nil {
 			return err
 		}
 	}
@@ -83,28 +84,33 @@ func (c *change) addLockedRelations(locked *[]catalog.Object, access *catalog.Ac
 	})
 }
 
-// lockRelation excludes the conflicting LOCK statements through one key, and from SHARE on also writers, through a lock on all rows.
+// lockRelation orders the modes above ROW EXCLUSIVE through one key. From SHARE on it also excludes the conflicting weaker modes,
+// and locks all rows against the writers whose coordinator has joined since.
 func (c *change) lockRelation(relation catalog.Object, statement *ast.LockStmt) error {
-	ctx, transaction := c.host.GetContext(), c.host.GetTransaction()
+	ctx, transaction, id := c.host.GetContext(), c.host.GetTransaction(), relation.GetHeader().GetObjectID()
 	options := kv.ReadOptions{Mode: kv.Exclusive, IsPinned: true}
-	if statement.Mode == shareMode {
-		options.Mode = kv.Shared
-	}
 	if statement.Nowait {
 		options.Wait = kv.NoWait
 	}
+	if statement.Mode <= rowExclusiveMode {
+		return transaction.UseTable(ctx, id, kv.TableUse(statement.Mode), options.Wait)
+	} else if statement.Mode == shareMode {
+		options.Mode = kv.Shared
+	}
 	key := keys.AppendInteger(keys.AppendPrefix(nil, keys.TableLockIndex, keys.SystemGroup), int64(relation.GetHeader().OID))
-	if _, err := transaction.Get(ctx, key, options); err != nil {
+	if _, err := transaction.Get(ctx, key, options); err != nil || statement.Mode < shareMode {
 		return err
 	}
-	target, isTable := relation.(*catalog.Table)
-	if !isTable || statement.Mode < shareMode {
-		return nil
+	lowestExcluded := kv.WritesRows
+	switch statement.Mode {
+	case exclusiveMode:
+		lowestExcluded = kv.LocksRows
+	case accessExclusiveMode:
+		lowestExcluded = kv.ReadsRows
 	}
-	if !statement.Nowait {
-		if err := transaction.WaitForOpenWriters(ctx, target.GetObjectID()); err != nil {
-			return err
-		}
+	target, isTable := relation.(*catalog.Table)
+	if err := transaction.ExcludeTableUses(ctx, id, lowestExcluded, options.Wait); err != nil || !isTable {
+		return err
 	}
 	if err := transaction.SyncWithLockHolders(ctx); err != nil {
 		return err

@@ -50,16 +50,18 @@ type Program struct {
 	// prefetchCredit is the number of further executions that prefetch known keys and those of foreign keys.
 	prefetchCredit atomic.Int32
 
-	namespace             *bind.Namespace
-	dependencies          []kv.ObjectID
-	heldRowTypes          []kv.ObjectID
-	heldObjects           []kv.ObjectID
-	slotCount, stateCount int
-	nodeCount             int
-	stackBytes            int64
-	writeCommand          string
-	denial                *sqlerr.Error
-	conversions           []bind.LiteralConversion
+	namespace    *bind.Namespace
+	dependencies []kv.ObjectID
+	heldRowTypes []kv.ObjectID
+	heldObjects  []kv.ObjectID
+	// writtenTables holds the targets of data changes, and rowLockedTables those of locking clauses.
+	writtenTables, rowLockedTables []kv.ObjectID
+	slotCount, stateCount          int
+	nodeCount                      int
+	stackBytes                     int64
+	writeCommand                   string
+	denial                         *sqlerr.Error
+	conversions                    []bind.LiteralConversion
 	// hasBatch is set if the program changes rows, and mayWrite also if a routine that it calls can.
 	hasBatch, mayWrite bool
 	// isPlainDelete is set for a DELETE without another modification or a volatile routine.
@@ -108,6 +110,8 @@ func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
 	p.slotCount, p.stateCount, p.nodeCount = c.SlotCount, c.StateCount, c.NodeCount
 	p.hasBatch, p.denial, p.heldRowTypes = len(c.TargetTables) > 0, c.Denial, c.HeldRowTypes
 	p.heldObjects = slices.Concat(c.HeldRowTypes, c.HeldTables)
+	p.writtenTables = collect.Map(slices.Concat(c.TargetTables, c.LoadedTables), (*catalog.Table).GetObjectID)
+	p.rowLockedTables = collect.Map(c.LockingClauseTables, (*catalog.Table).GetObjectID)
 	p.usedRelations, p.assumptions = c.UsedRelations, c.planned.Assumptions
 	p.mayWrite = p.mayWrite || p.hasBatch || c.CallsVolatileRoutine
 	p.isPlainDelete = p.command == "DELETE" && len(c.TargetTables) == 1 && !c.CallsVolatileRoutine
@@ -204,6 +208,11 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*exec.Frame, erro
 			return nil, err
 		}
 	}
+	if p.denial == nil {
+		if err := p.useTables(r); err != nil {
+			return nil, err
+		}
+	}
 	if len(p.heldRowTypes) > 0 && p.denial == nil {
 		if err := r.Txn.HoldCatalog(r.Context, p.heldObjects); err != nil {
 			return nil, err
@@ -234,6 +243,21 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*exec.Frame, erro
 		f.Batch.EnableReferenceRounds(r.engine.memoryLimit, &r.before)
 	}
 	return f, nil
+}
+
+// useTables waits for LOCK TABLE. As in PostgreSQL, NOWAIT and SKIP LOCKED apply only to rows.
+func (p *Program) useTables(r *Runtime) error {
+	for _, id := range p.writtenTables {
+		if err := r.Txn.UseTable(r.Context, id, kv.WritesRows, kv.Block); err != nil {
+			return err
+		}
+	}
+	for _, id := range p.rowLockedTables {
+		if err := r.Txn.UseTable(r.Context, id, kv.LocksRows, kv.Block); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *Program) acquireFrame(r *Runtime, parameters []types.Value) *exec.Frame {

@@ -87,10 +87,18 @@ func appendTuple(buffer, values []types.Value, positions []int) (_ []types.Value
 	return buffer, nullCount
 }
 
+// useTable takes the table lock that PostgreSQL takes for a check or an action of a foreign key.
+func useTable(host Host, target *catalog.Table, use kv.TableUse) error {
+	return host.GetTransaction().UseTable(host.GetContext(), target.GetObjectID(), use, kv.Block)
+}
+
 // findChildren calls visit for each row that references one of tuples at the savepoint before, with the index of that tuple.
 // Only the primary key and the referencing columns are set in values.
 func (r *reference) findChildren(host Host, tuples [][]types.Value, before kv.Savepoint, visit func(match int, values []types.Value) error) error {
 	child, transaction := r.Table, host.GetTransaction()
+	if err := useTable(host, child, kv.LocksRows); err != nil {
+		return err
+	}
 	transaction.UseCatalog(r.childObjects)
 	matches := make(map[string]int, len(tuples))
 	var prefixes []string

@@ -13,6 +13,9 @@ import (
 func (b *Batch) runActions(changes []parentChange, group []int) error {
 	r := changes[group[0]].reference
 	w, err := GetWriter(b.host, r.schema, r.Table)
+	if err == nil && slices.ContainsFunc(group, func(index int) bool { return changes[index].action != catalog.Restrict }) {
+		err = useTable(b.host, r.Table, kv.WritesRows)
+	}
 	for index := 0; err == nil && index < len(group) && w.HasStatementTriggers(); index++ {
 		if change := changes[group[index]]; change.action != catalog.Restrict {
 			err = b.StartChanges(w, r.Columns, change.getEvent())

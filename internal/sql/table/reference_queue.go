@@ -195,6 +195,11 @@ func (q *referenceQueue) keepOrphans(host Host) error {
 		q.lookups = q.lookups[:0]
 		options := kv.ReadOptions{Columns: row.Existence, IsExpected: true}
 		for index := range chunk {
+			if r := chunk[index].reference; index == 0 || r != chunk[index-1].reference {
+				if err := useTable(host, r.parent, kv.LocksRows); err != nil {
+					return err
+				}
+			}
 			q.lookups = append(q.lookups, chunk[index].parentKey)
 			// A parent that was deleted or changed is normally absent.
 			options.IsExpected = options.IsExpected && !chunk[index].isParentChange

@@ -168,3 +168,7 @@ func BenchmarkInsert(b *testing.B) {
 		}
 	}
 }
+
+func (*recordingTransaction) UseTable(context.Context, kv.ObjectID, kv.TableUse, kv.WaitPolicy) error {
+	return nil
+}

@@ -39,6 +39,8 @@ type Statement struct {
 	ChangedTables []*catalog.Table
 	// UpsertTables holds the targets of ON CONFLICT DO UPDATE.
 	UpsertTables []*catalog.Table
+	// LoadedTables holds the target of COPY FROM.
+	LoadedTables []*catalog.Table
 	// LockingClauseTables holds the tables of FOR UPDATE and the weaker clauses.
 	LockingClauseTables []*catalog.Table
 	// LocksAfterChange is set if a RowLock FollowsChange.

@@ -29,7 +29,9 @@ func (p *participant) runCatalogWait(wait *wire.CatalogChange, result *wire.Resu
 
 // listAwaitedTransactions returns those that must end before wait is complete.
 func (p *participant) listAwaitedTransactions(wait *wire.CatalogChange) []*participant {
-	if len(wait.HeldObjects) > 0 {
+	if wait.TableUse != 0 {
+		return p.listTableLockBlockers(wait)
+	} else if len(wait.HeldObjects) > 0 {
 		return p.listAwaitedHolders(wait)
 	}
 	e, object := p.engine, kv.ObjectID(wait.Entry)

@@ -37,7 +37,9 @@ type Engine struct {
 	catalogUnchangedSince atomic.Uint64
 	// catalogGate is the latest gate, or nil. It may have opened.
 	catalogGate atomic.Pointer[catalogGate]
-	_           cpu.CacheLinePad
+	// tableExclusions is nil if there are none. The holder of the central mutex replaces it.
+	tableExclusions atomic.Pointer[[]tableExclusion]
+	_               cpu.CacheLinePad
 	// openBytes is the sum of participant.countedBytes.
 	openBytes atomic.Int64
 

@@ -84,7 +84,7 @@ func (p *participant) latchWholeTransaction(op *request) bool {
 		}
 		p.furtherShards |= next.locks.GetShardSet()
 	}
-	return p.owner.CanEndWithoutTable() && e.catalogUnchangedSince.Load() != hlc.Max && len(p.waiters) == 0 && !p.isChild
+	return p.owner.CanEndWithoutTable() && e.catalogUnchangedSince.Load() != hlc.Max && len(p.waiters) == 0 && !p.isChild && !p.hasTableExclusions
 }
 
 // lockForStart takes some latch, preferably that of the shard with preferredIndex, or else the central mutex.

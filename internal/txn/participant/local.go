@@ -33,6 +33,7 @@ type Local struct {
 	participant
 	coordinator Coordinator
 	catalog     *catalog.Use
+	tableUses   tableUses
 	// isShortLived is kv.Options.IsRerunnable. Unlike participant.isRerunnable, any goroutine may read it.
 	isShortLived bool
 	// The central mutex guards the next five.

@@ -25,10 +25,13 @@ func (p *participant) mustNotWaitForOutcomes() bool { return p.rankLimit != 0 &&
 
 // mayBlockOthers reports whether the transaction holds, on any node, something for which an older one can wait.
 func (p *participant) mayBlockOthers() bool {
-	return p.hasLocksElsewhere || p.hasLocks() || p.catalogChanges != nil || p.local != nil && len(p.local.catalog.ListHeld()) > 0
+	return p.hasLocksElsewhere || p.hasLocks() || p.catalogChanges != nil || p.local != nil && len(p.local.catalog.ListHeld()) > 0 ||
+		slices.ContainsFunc(p.engine.listTableExclusions(), p.isExcludedBy)
 }
 
-func (p *participant) hasLocks() bool { return p.owner.HasLocks() || p.spill != nil }
+func (p *participant) hasLocks() bool {
+	return p.owner.HasLocks() || p.spill != nil || p.hasTableExclusions
+}
 
 // getLockRequest returns the lock that a GET takes on each key, if any.
 func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest locktable.Request, isLocking bool) {

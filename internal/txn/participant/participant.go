@@ -94,6 +94,8 @@ type participant struct {
 	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
 	countedBytes int64
 	exceedsShare bool
+	// hasTableExclusions is set while p is a holder in Engine.tableExclusions.
+	hasTableExclusions bool
 
 	// proposal is nonzero once the participant is prepared.
 	proposal   hlc.Timestamp
@@ -242,6 +244,7 @@ func (p *participant) release(failure *kv.RetryError) {
 	if p.catalogGate != nil {
 		p.catalogGate.open()
 	}
+	p.releaseTableExclusions(0)
 	if e.catalogWriter == p {
 		e.catalogWriter = nil
 		e.catalogUnchangedSince.Store(e.catalog.LastChange)
@@ -404,6 +407,7 @@ func (p *participant) runStep(op *request, result *wire.Result) blocker {
 	case wire.Operation_ROLLBACK_TO:
 		p.rollBackTo(op.Before, op.DiscardsReads)
 		p.rollBackLocks(op)
+		p.rollBackTableLocks(op)
 	case wire.Operation_TRACK_SKIPPING_SCAN:
 		return p.trackSkippingScan(op, result)
 	case wire.Operation_CONFIRM:
@@ -416,6 +420,9 @@ func (p *participant) runStep(op *request, result *wire.Result) blocker {
 		return p.waitForDependencies(op, result)
 	case wire.Operation_JOIN:
 	case wire.Operation_CHANGE_CATALOG:
+		if len(op.CatalogChanges) == 1 && op.CatalogChanges[0].TableUse != 0 {
+			return p.lockTable(op, op.CatalogChanges[0], result)
+		}
 		return p.announceCatalogChanges(op.CatalogChanges, result)
 	case wire.Operation_READ_CATALOG:
 		return p.readCatalog(op, result)

@@ -1297,9 +1297,12 @@ type CatalogChange struct {
 	// With gate_nanos: delays only transactions without locks, and awaits only those from before wait_start.
 	AdmitsLockHolders bool `protobuf:"varint,9,opt,name=admits_lock_holders,json=admitsLockHolders,proto3" json:"admits_lock_holders,omitempty"`
 	// Set, with is_additive, by AnnotateCatalog.
-	IsAnnotation  bool `protobuf:"varint,10,opt,name=is_annotation,json=isAnnotation,proto3" json:"is_annotation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsAnnotation bool `protobuf:"varint,10,opt,name=is_annotation,json=isAnnotation,proto3" json:"is_annotation,omitempty"`
+	// With is_wait: if not 0, the kv.TableUse of UseTable for entry, or with excludes_table_use that of ExcludeTableUses.
+	TableUse         uint32 `protobuf:"varint,11,opt,name=table_use,json=tableUse,proto3" json:"table_use,omitempty"`
+	ExcludesTableUse bool   `protobuf:"varint,12,opt,name=excludes_table_use,json=excludesTableUse,proto3" json:"excludes_table_use,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
@@ -1398,6 +1401,20 @@ func (x *CatalogChange) GetAdmitsLockHolders() bool {
 func (x *CatalogChange) GetIsAnnotation() bool {
 	if x != nil {
 		return x.IsAnnotation
+	}
+	return false
+}
+
+func (x *CatalogChange) GetTableUse() uint32 {
+	if x != nil {
+		return x.TableUse
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetExcludesTableUse() bool {
+	if x != nil {
+		return x.ExcludesTableUse
 	}
 	return false
 }
@@ -2654,7 +2671,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\acolumns\x18\x02 \x03(\rR\acolumns\x12\x18\n" +
 	"\afactors\x18\x03 \x03(\x12R\afactors\x12\x17\n" +
 	"\asum_min\x18\x04 \x01(\x12R\x06sumMin\x12\x17\n" +
-	"\asum_max\x18\x05 \x01(\x12R\x06sumMax\"\xc8\x02\n" +
+	"\asum_max\x18\x05 \x01(\x12R\x06sumMax\"\x93\x03\n" +
 	"\rCatalogChange\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -2670,7 +2687,9 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"gate_nanos\x18\b \x01(\x03R\tgateNanos\x12.\n" +
 	"\x13admits_lock_holders\x18\t \x01(\bR\x11admitsLockHolders\x12#\n" +
 	"\ris_annotation\x18\n" +
-	" \x01(\bR\fisAnnotation\"\xee\v\n" +
+	" \x01(\bR\fisAnnotation\x12\x1b\n" +
+	"\ttable_use\x18\v \x01(\rR\btableUse\x12,\n" +
+	"\x12excludes_table_use\x18\f \x01(\bR\x10excludesTableUse\"\xee\v\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +

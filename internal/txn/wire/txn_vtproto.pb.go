@@ -320,6 +320,8 @@ func (m *CatalogChange) CloneVT() *CatalogChange {
 	r.GateNanos = m.GateNanos
 	r.AdmitsLockHolders = m.AdmitsLockHolders
 	r.IsAnnotation = m.IsAnnotation
+	r.TableUse = m.TableUse
+	r.ExcludesTableUse = m.ExcludesTableUse
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1793,6 +1795,21 @@ func (m *CatalogChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcludesTableUse {
+		i--
+		if m.ExcludesTableUse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.TableUse != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableUse))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsAnnotation {
 		i--
@@ -3379,6 +3396,12 @@ func (m *CatalogChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsAnnotation {
+		n += 2
+	}
+	if m.TableUse != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TableUse))
+	}
+	if m.ExcludesTableUse {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6809,6 +6832,45 @@ func (m *CatalogChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAnnotation = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableUse", wireType)
+			}
+			m.TableUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesTableUse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesTableUse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12200,6 +12262,45 @@ func (m *CatalogChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAnnotation = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableUse", wireType)
+			}
+			m.TableUse = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableUse |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesTableUse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesTableUse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
