@@ -6,21 +6,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
-
-// version is set by scripts/release.
-var version string
-
-func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
-}
 
 func main() {
 	root := &cobra.Command{
@@ -31,7 +20,7 @@ func main() {
 		newDemoCommand(), newDevCommand(), newInitCommand(),
 		newStorageCommand(), newComputeCommand(), newControllerCommand(), newProxyCommand(), newAgentCommand(),
 		newStatusCommand(), newHealthCommand(), newDashboardCommand(), newScaleCommand(), newPartitionsCommand(), newBenchCommand(), newCheckCommand(),
-		newBranchCommand(), newBackupCommand(), newRestoreCommand(), newUpgradeCommand(), newCheckSchemaCommand(),
+		newBranchCommand(), newBackupCommand(), newRestoreCommand(), newUpgradeCommand(), newCheckSchemaCommand(), newVersionCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)

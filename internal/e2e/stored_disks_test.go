@@ -13,7 +13,7 @@ import (
 	"spate/internal/ops/datadir"
 )
 
-var diskArchivePath = flag.String("write-disks", "", "file that TestWriteDiskArchive creates, such as testdata/disks/e172df4.zip")
+var diskArchivePath = flag.String("write-disks", "", "file that TestWriteDiskArchive creates, such as testdata/disks/0.3.0.zip")
 
 const (
 	archivedBackupURL = "s3://backups/archived"

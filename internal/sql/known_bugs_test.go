@@ -99,7 +99,7 @@ func listRestoredIndexes(t *testing.T, key, fields string) []string {
 	return c.mustRun(t, "SELECT indisvalid FROM pg_index WHERE indrelid = 'seats'::regclass")
 }
 
-// Releases up to f724672 store no IsBuilding.
+// Releases before 0.4.0 store no IsBuilding.
 func TestUnfinishedColumnIndexOfOldBackupIsDropped(t *testing.T) {
 	assert.Empty(t, listRestoredIndexes(t, "(id)", `"WriteOnly":true,`))
 	assert.Equal(t, []string{"t"}, listRestoredIndexes(t, "(id)", ""))

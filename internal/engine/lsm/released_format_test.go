@@ -28,8 +28,8 @@ func makeArchivedRow(number int, commit uint64) []byte {
 	return row.AppendBytes(row.AppendInteger(nil, 1, int64(number*number)*int64(commit)), 3, make([]byte, paddingBytes))
 }
 
-func openArchivedPartition(t *testing.T, build string) (*harness, *Partition) {
-	file, err := os.Open("testdata/" + build + ".json.gz")
+func openArchivedPartition(t *testing.T, release string) (*harness, *Partition) {
+	file, err := os.Open("testdata/" + release + ".json.gz")
 	require.NoError(t, err)
 	defer file.Close()
 	reader, err := gzip.NewReader(file)
@@ -46,8 +46,8 @@ func openArchivedPartition(t *testing.T, build string) (*harness, *Partition) {
 }
 
 func TestFilesOfReleasedBuildsAreReadAndRewritten(t *testing.T) {
-	for _, build := range []string{"bd62fbc", "571fcb9", "f32a0160"} { // e172df4 writes the same bytes as f32a0160.
-		h, p := openArchivedPartition(t, build)
+	for _, release := range []string{"0.1.0", "0.2.0", "0.4.0"} { // 0.3.0 writes the same bytes as 0.4.0.
+		h, p := openArchivedPartition(t, release)
 		requireRows := func() {
 			latest := make([][]byte, archivedKeyCount)
 			for snapshot := hlc.Timestamp(1); snapshot <= 3; snapshot++ {
@@ -56,12 +56,12 @@ func TestFilesOfReleasedBuildsAreReadAndRewritten(t *testing.T) {
 					if written := makeArchivedRow(number, snapshot); written != nil {
 						latest[number] = written
 					}
-					require.Equal(t, latest[number], h.get(p, &Read{Snapshot: snapshot}, makeKey(1, number)), build)
+					require.Equal(t, latest[number], h.get(p, &Read{Snapshot: snapshot}, makeKey(1, number)), release)
 					if latest[number] != nil {
 						expected = append(expected, entry{makeKey(1, number), latest[number]})
 					}
 				}
-				require.Equal(t, expected, h.scan(p, &Read{Snapshot: snapshot}, makeSpan(1, 0, archivedKeyCount), false, 100), build)
+				require.Equal(t, expected, h.scan(p, &Read{Snapshot: snapshot}, makeSpan(1, 0, archivedKeyCount), false, 100), release)
 			}
 		}
 		requireRows()

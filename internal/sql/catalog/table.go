@@ -138,7 +138,7 @@ func (i *Index) IsEnforcedByScan() bool {
 	return i.WriteOnly && !i.IsBuilding && i.IsDeclaredUnique() && len(i.ListExpressions()) > 0
 }
 
-// IsUnfinished reports whether the build of i has not completed. Releases up to f724672 store no IsBuilding, but an upgrade
+// IsUnfinished reports whether the build of i has not completed. Releases before 0.4.0 store no IsBuilding, but an upgrade
 // sets WriteOnly only on an index with an expression.
 func (i *Index) IsUnfinished() bool {
 	return i.IsBuilding || i.WriteOnly && len(i.ListExpressions()) == 0
