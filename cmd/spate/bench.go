@@ -120,12 +120,14 @@ func (f *benchRunFlags) addRun(result fmt.Stringer, summary *driver.Summary) err
 type benchOutput struct {
 	command         *cobra.Command
 	isJSON, isQuiet bool
+	jsonPath        string
 	document        map[string]any
 }
 
 func (o *benchOutput) addFlags(command *cobra.Command) {
 	o.command, o.document = command, map[string]any{}
 	command.Flags().BoolVar(&o.isJSON, "json", false, "print the results as one JSON object")
+	command.Flags().StringVar(&o.jsonPath, "json-file", "", "also write that object to this file")
 	command.Flags().BoolVarP(&o.isQuiet, "quiet", "q", false, "print no progress")
 }
 
@@ -144,11 +146,10 @@ func (o *benchOutput) logProgress(progress driver.Progress) {
 		progress.Elapsed/time.Second, progress.Offered, progress.Goodput, progress.Failed, progress.P50, progress.P99, cluster)
 }
 
-// add prints one section of the results, or keeps it under key for the JSON object.
+// add prints one section of the results, and keeps it under key for the JSON object.
 func (o *benchOutput) add(key string, section fmt.Stringer) {
-	if o.isJSON {
-		o.document[key] = section
-	} else {
+	o.document[key] = section
+	if !o.isJSON {
 		fmt.Fprintln(o.command.OutOrStdout(), strings.TrimSuffix(section.String(), "\n"))
 	}
 }
@@ -167,12 +168,19 @@ func (o *benchOutput) addVerdict(verdict *check.Report, err error) error {
 
 // printResult prints the JSON object and returns err, the command's result.
 func (o *benchOutput) printResult(err error) error {
-	if !o.isJSON {
+	if !o.isJSON && o.jsonPath == "" {
 		return err
 	}
 	o.document["ok"] = err == nil
 	if err != nil {
 		o.document["error"] = err.Error()
+	}
+	if o.jsonPath != "" {
+		encoded, encodingErr := json.Marshal(o.document)
+		err = errors.Join(err, encodingErr, os.WriteFile(o.jsonPath, encoded, 0o644))
+	}
+	if !o.isJSON {
+		return err
 	}
 	encoder := json.NewEncoder(o.command.OutOrStdout())
 	encoder.SetIndent("", "  ")

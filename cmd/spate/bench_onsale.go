@@ -68,6 +68,7 @@ request fails with an unexpected error, or the run is void. See docs/reference/b
 
 	flags.IntVar(&c.config.Ageing.SaleCount, "earlier-sales", 0, "unmeasured runs of the profile before the measured one; adds age to the default steps")
 	flags.DurationVar(&c.config.Ageing.NightDuration, "night", 0, "time at the base rate after the earlier sales; adds night to the default steps")
+	flags.DurationVar(&c.config.Ageing.ScanDuration, "night-scan", 0, "time after which the night's scan ends (default: once it has read all tickets)")
 
 	sizes := &c.config.Sizes
 	flags.IntVar(&sizes.ShowCount, "shows", 0, "shows to load (default: by the planned request count)")
@@ -194,7 +195,9 @@ func (c *onSaleCommand) ageDatabase(ctx context.Context) error {
 		}
 	}
 	if c.hasStep("night") {
-		return onsale.RunNight(ctx, c.config, logResult)
+		byteCount, err := onsale.RunNight(ctx, c.config, logResult)
+		c.output.logf("the scan read %d MB of tickets", byteCount/1e6)
+		return err
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/bench/stats"
 )
 
 func TestNodeBelowAThirdOfTheMeanIsNotLoaded(t *testing.T) {
@@ -30,4 +32,11 @@ func TestClusterFigures(t *testing.T) {
 	text = formatPhases(samples, Profile{Lead: 2 * time.Second, Hold: 2 * time.Second})
 	require.Contains(t, text, "lead, from 0 s: 4.0 nodes, load 0.0 cores, 100 PUT/s")
 	require.Contains(t, text, "peak, from 2 s: 230.0 nodes, load 0.0 cores, 1000 PUT/s")
+
+	timeline := []stats.Second{{Max: stats.Infinite}, {Offered: 9}, {Offered: 5, Goodput: 5, P99: 7000}, {Offered: 5, Goodput: 4, Max: stats.Infinite}}
+	profile := Profile{Hold: 2 * time.Second, Tail: time.Minute}
+	require.Equal(t, "after the peak: back to 4 nodes after 3 s; 1 of 10 requests failed or took over 1 s; 1 seconds had a failure; highest p99 of a second 7.0 ms\n",
+		formatTail(samples, timeline, profile))
+	require.Contains(t, formatTail(samples[:5], timeline, profile), "still 230 nodes after 2 s")
+	require.Empty(t, formatTail(samples[:2], timeline, profile))
 }

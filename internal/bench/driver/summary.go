@@ -108,5 +108,5 @@ func (s *Summary) Format(classes ...stats.Summary) string {
 	for _, code := range slices.Sorted(maps.Keys(s.Errors)) {
 		fmt.Fprintf(&text, "error %s: %d requests, the first with: %s\n", code, s.Errors[code].Count, s.Errors[code].Example)
 	}
-	return text.String() + formatClusterChange(s.Cluster) + formatPhases(s.Cluster, s.Options.Profile)
+	return text.String() + formatClusterChange(s.Cluster) + formatPhases(s.Cluster, s.Options.Profile) + formatTail(s.Cluster, s.Timeline, s.Options.Profile)
 }

@@ -31,13 +31,18 @@ func TestAgedDatabasePassesCheck(t *testing.T) {
 		runCount := 0
 		countRun := func(*Result) { runCount++ }
 		require.NoError(t, RunEarlierSales(t.Context(), config, countRun))
-		require.NoError(t, RunNight(t.Context(), config, countRun))
+		byteCount, err := RunNight(t.Context(), config, countRun)
+		require.NoError(t, err)
+		require.EqualValues(t, 300*config.Sizes.TicketBytes, byteCount)
 		require.Equal(t, 3, runCount)
 		report, err := Check(t.Context(), config)
 		require.NoError(t, err)
 		require.True(t, report.Passed(), report.String())
 
 		require.NoError(t, config.Endpoints.RunScript(t.Context(), "UPDATE tickets SET document = 'x'"))
-		require.ErrorContains(t, scanTickets(t.Context(), config.Endpoints), "have 300 bytes")
+		_, err = scanTickets(t.Context(), config.Endpoints, 0)
+		require.ErrorContains(t, err, "have 300 bytes")
+		_, err = scanTickets(t.Context(), config.Endpoints, time.Nanosecond)
+		require.NoError(t, err, "the scan ends before its first statement")
 	}
 }

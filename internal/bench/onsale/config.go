@@ -178,7 +178,7 @@ func (c Config) Validate() error {
 	require(s.MinRowCount >= 0 && s.MinRowCount <= 1<<40, "rows=%d: expected 0 to %d", s.MinRowCount, 1<<40)
 	require(c.BatchBytes >= 1 && c.BatchBytes <= 1<<28, "batch_bytes=%d: expected 1 to %d", c.BatchBytes, 1<<28)
 	require(c.Ageing.SaleCount >= 0 && c.Ageing.SaleCount <= 1000, "earlier_sales=%d: expected 0 to 1000", c.Ageing.SaleCount)
-	require(c.Ageing.NightDuration >= 0, "night=%v: expected at least 0", c.Ageing.NightDuration)
+	require(min(c.Ageing.NightDuration, c.Ageing.ScanDuration) >= 0, "night=%v night_scan=%v: expected at least 0", c.Ageing.NightDuration, c.Ageing.ScanDuration)
 	require(c.ClockSkew >= 0, "clock_skew=%v: expected at least 0", c.ClockSkew)
 	options := c.Driver
 	options.Seed, options.StartAt = 1, time.Now() // only Run needs the shards to agree on these

@@ -8,12 +8,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 
 	"spate/internal/ops/datadir"
 )
 
-// readMachine returns the machine's CPU and network counters, and the CPU time of each process with a pid file in directory.
+// readMachine returns the machine's CPU and network counters, its free disk and memory, and the CPU time of each process with a pid file in directory.
 func readMachine(directory datadir.Directory) (map[string]float64, error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -33,6 +34,12 @@ func readMachine(directory datadir.Directory) (map[string]float64, error) {
 		values["network_sent_packets_total{device="+name+"}"] = float64(device.TxPackets)
 		values["network_received_bytes_total{device="+name+"}"] = float64(device.RxBytes)
 		values["network_dropped_packets_total{device="+name+"}"] = float64(device.RxDropped + device.TxDropped)
+	}
+	if usage, err := vfs.Default.GetDiskUsage(directory.Join()); err == nil {
+		values["disk_free_bytes"] = float64(usage.AvailBytes)
+	}
+	if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
+		values["memory_available_bytes"] = float64(*memory.MemAvailableBytes)
 	}
 	if self, err := proc.Self(); err == nil {
 		if snmp, err := self.Snmp(); err == nil && snmp.RetransSegs != nil {

@@ -33,7 +33,7 @@ func newRecordCommand() *cobra.Command {
 	r := &recorder{}
 	command := &cobra.Command{
 		Use:   "record FILE",
-		Short: "Write samples to FILE each second, for 15 minutes or until the process is killed",
+		Short: "Write samples to FILE each second, for an hour or until the process is killed",
 		Args:  cobra.ExactArgs(1),
 		RunE:  func(command *cobra.Command, arguments []string) error { return r.run(command.Context(), arguments[0]) },
 	}
@@ -49,19 +49,17 @@ func newRecordCommand() *cobra.Command {
 }
 
 func (r *recorder) run(ctx context.Context, path string) error {
-	const maxDuration, requestTimeout, maxIdleConnections = 15 * time.Minute, 3 * time.Second, 64
+	const maxDuration, requestTimeout = time.Hour, 3 * time.Second
 	directory := datadir.Directory(r.directory)
-	secrets, secretsErr := directory.ReadSecrets()
-	clientTLS, tlsErr := directory.ReadClientTLS()
+	client, clientErr := newAdminClient(r.directory, "", requestTimeout)
 	file, err := os.Create(path)
-	if err := errors.Join(secretsErr, tlsErr, err); err != nil {
+	if err := errors.Join(clientErr, err); err != nil {
 		return err
 	}
 	defer file.Close()
 	r.writer = newSampleWriter(file)
-	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: clientTLS, MaxIdleConnsPerHost: maxIdleConnections}}
-	r.monitor.HTTP, r.monitor.Token = client, secrets.AdminToken
-	r.admin.HTTP, r.admin.Token = client, secrets.AdminToken
+	r.monitor.HTTP, r.monitor.Token = client.HTTP, client.Token
+	r.admin.HTTP, r.admin.Token = client.HTTP, client.Token
 	r.status.Store(&admin.Status{})
 	ctx, cancel := context.WithTimeout(ctx, maxDuration)
 	defer cancel()

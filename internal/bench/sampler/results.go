@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -32,7 +33,7 @@ func readResults(directory string) (*results, error) {
 	r := &results{samplesByTime: map[int64][]sample{}}
 	reportCount := 0
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() != "report.json" && entry.Name() != "samples.gz" {
+		if err != nil || entry.Name() != "report.json.gz" && entry.Name() != "samples.gz" {
 			return err
 		}
 		contents, err := os.ReadFile(path)
@@ -40,9 +41,9 @@ func readResults(directory string) (*results, error) {
 			return err
 		}
 		var samples []sample
-		if entry.Name() == "report.json" {
+		if entry.Name() == "report.json.gz" {
 			reportCount++
-			err = json.Unmarshal(contents, r)
+			err = r.decodeReport(contents)
 		} else {
 			samples, err = readSamples(bytes.NewReader(contents))
 		}
@@ -50,14 +51,24 @@ func readResults(directory string) (*results, error) {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		for _, s := range samples {
-			r.samplesByTime[s.UnixSecond] = append(r.samplesByTime[s.UnixSecond], s)
+			for second := s.UnixSecond; second < s.UnixSecond+s.countSeconds(); second++ {
+				r.samplesByTime[second] = append(r.samplesByTime[second], s)
+			}
 		}
 		return nil
 	})
 	if err == nil && (reportCount != 1 || len(r.Run.Timeline) == 0) {
-		err = fmt.Errorf("%s has %d files named report.json: expected one, with the figures of a run", directory, reportCount)
+		err = fmt.Errorf("%s has %d files named report.json.gz: expected one, with the figures of a run", directory, reportCount)
 	}
 	return r, err
+}
+
+func (r *results) decodeReport(compressed []byte) error {
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return err
+	}
+	return json.NewDecoder(reader).Decode(r)
 }
 
 // selector selects the series whose "KIND/SERIES" starts with a match of a regular expression.

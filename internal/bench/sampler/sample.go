@@ -16,11 +16,21 @@ import (
 // sample describes one source in the second that starts at UnixSecond. A file of samples is gzipped JSON lines.
 type sample struct {
 	UnixSecond int64 `json:"time"`
+	// SecondCount, if above 1, makes Values the means of that many seconds.
+	SecondCount int64 `json:"seconds,omitempty"`
 	// Kind is "node" for a compute node, "cluster", a machine's role for its server, or that role plus "-machine".
 	Kind string `json:"kind"`
 	Name string `json:"name"`
 	// Values has gauges, and the rates per second of counters. It omits zeros.
 	Values map[string]float64 `json:"values"`
+}
+
+func (s *sample) countSeconds() int64 { return max(s.SecondCount, 1) }
+
+func roundValue(value float64) float64 {
+	const significantDigits = 4
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', significantDigits, 64), 64)
+	return rounded
 }
 
 var (
@@ -79,12 +89,11 @@ func (w *sampleWriter) addReading(kind, name string, current reading) error {
 			value = max(value-previous.values[series], 0) / float64(current.time.Unix()-previous.time.Unix())
 		}
 		if value != 0 {
-			const significantDigits = 4
-			values[series], _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', significantDigits, 64), 64)
+			values[series] = roundValue(value)
 		}
 	}
 	for second := previous.time.Unix(); second < current.time.Unix(); second++ {
-		if err := json.NewEncoder(w.output).Encode(sample{second, kind, name, values}); err != nil {
+		if err := json.NewEncoder(w.output).Encode(sample{UnixSecond: second, Kind: kind, Name: name, Values: values}); err != nil {
 			return err
 		}
 	}
