@@ -19,6 +19,8 @@ var (
 	headingPattern         = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	nonAnchorCharsPattern  = regexp.MustCompile(`[^\pL\pN _-]`)
 	repositoryPathsPattern = regexp.MustCompile(`\b(?:docs|journal)/[\w/-]+\.md\b`)
+	testDefinitionPattern  = regexp.MustCompile(`func Test\w+`)
+	testNamePattern        = regexp.MustCompile(`\bTest[A-Z]\w+`)
 )
 
 func readWithoutCodeBlocks(t *testing.T, path string) string {
@@ -73,6 +75,27 @@ func TestSourceFilesReferToExistingPages(t *testing.T) {
 		require.NoError(t, err)
 		for _, page := range repositoryPathsPattern.FindAllString(string(source), -1) {
 			assert.FileExists(t, filepath.Join("..", page), "%s refers to %s", path, page)
+		}
+	}
+}
+
+func TestManualNamesExistingTests(t *testing.T) {
+	var definitions strings.Builder
+	for _, path := range listRepositoryFiles(t, ".go") {
+		if strings.HasSuffix(path, "_test.go") {
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			definitions.WriteString(strings.Join(testDefinitionPattern.FindAllString(string(source), -1), "\n"))
+		}
+	}
+	for _, page := range listRepositoryFiles(t, ".md") {
+		if !strings.HasPrefix(page, "../docs/") {
+			continue
+		}
+		text, err := os.ReadFile(page)
+		require.NoError(t, err)
+		for _, prefix := range testNamePattern.FindAllString(string(text), -1) {
+			assert.True(t, strings.Contains(definitions.String(), "func "+prefix), "%s names %s, with which no test's name starts", page, prefix)
 		}
 	}
 }

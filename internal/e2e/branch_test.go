@@ -2,10 +2,8 @@ package e2e
 
 import (
 	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -40,33 +38,6 @@ func runManualSection(t *testing.T, directory, heading string, replacer *strings
 		}
 		runManualCommand(t, directory, line)
 	}
-}
-
-// readManualCommands returns the indented lines in a section of a page in docs.
-func readManualCommands(t *testing.T, pageName, heading string) (lines []string) {
-	page, err := os.ReadFile("../../docs/" + pageName)
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
-	section, _, _ = strings.Cut(strings.ReplaceAll(section, "|\n", "|"), "\n## ")
-	for _, match := range regexp.MustCompile(`(?m)^    (\S.*)$`).FindAllStringSubmatch(section, -1) {
-		lines = append(lines, match[1])
-	}
-	require.NotEmpty(t, lines)
-	return lines
-}
-
-func runManualCommand(t *testing.T, directory, line string) {
-	command := exec.CommandContext(t.Context(), "bash", "-o", "pipefail", "-c", `spate() { "$0" "$@"; }; `+line, executable)
-	command.Dir = directory
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s\n%s", line, output)
-}
-
-func startManualCluster(t *testing.T) (parent *Cluster, directory string) {
-	parent = NewCluster(t, smallClusterArguments...)
-	directory, parent.Directory = string(parent.Directory), datadir.Directory(parent.Directory.Join("spate-data"))
-	parent.Start()
-	return parent, directory
 }
 
 func TestManualUndoesDelete(t *testing.T) {

@@ -204,7 +204,7 @@ func TestCost(t *testing.T) {
 }
 
 // TestBulkLoad reports the latency of small PUTs, and the throughput of large ones, while many clients upload
-// without a break. It shows most on a link that the uploads saturate; see docs/internals/storage.md.
+// without a break. It shows most on a link that the uploads saturate; see journal/decisions/storage-throttle.md.
 func TestBulkLoad(t *testing.T) {
 	const duration, fileSize, uploaderCount = 12 * time.Second, 5 << 20, 36
 	cluster := startProcessCluster(t, defaultMinLatency, defaultMaxLatency)

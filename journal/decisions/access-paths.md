@@ -46,3 +46,20 @@ That gained nothing measurable on one node; on several, each probe is a round tr
   into remote partitions is slow.
 - A correlated subquery, or a lateral one that cannot merge, runs once per outer row. Four of
   PostgreSQL's regression queries of that kind, over tables of 10,000 rows, exceed 5 s.
+
+## Plan caching and merging rules of 0.5.0
+
+Queries and data changes of up to 4 KiB that differ only in numbers and quoted strings share a plan, if they have
+no parameters. A literal stays part of the plan where its value matters: in `ORDER BY 1`, type modifiers, `regclass`
+names, patterns that start with `%` or `_`, volatile or set-returning keys of `GROUP BY`, `ORDER BY` and `DISTINCT ON`, and
+if a partial or expression index of a table that is read contains a literal. Such a statement is compiled for each value; pass parameters instead.
+A longer `INSERT ... VALUES` is about three times cheaper if it holds only plain literals, without casts.
+
+Simple views, subqueries and `WITH` queries merge into the enclosing query. A `WITH` query with several references runs once
+instead if one of its subqueries depends on row order (`ORDER BY`, `LIMIT`, `DISTINCT`, windows, `array_agg`) or several readers have `LIMIT`
+without `ORDER BY`, unless it is `NOT MATERIALIZED`. Comparisons on the columns of
+a set operation, or on the keys of a grouping, a window or `DISTINCT ON`, also reach the indexes inside it. A scan per outer row
+becomes one hash table once that is cheaper, if an equality ties it to that row and the table fits in a quarter of the
+statement's memory. A partial index serves a query whose conditions imply its predicate through `AND`, `OR`, `NOT`, `IN`
+and comparisons with constants. While a statement's rows are cold, those whose keys its parameters give, and those that its
+foreign keys reference, load in parallel. So do rows of two tables with a common key prefix that transactions keep missing one after the other.

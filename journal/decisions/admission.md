@@ -147,3 +147,46 @@ mutexes of `admission`, `session` and `rpc` about 1% (one profile, shared machin
 
 Polling the sockets after every 2.5 ms of short requests, instead of Go's 10 ms, was tried again with that change. It lowered an exact hot counter across nodes from
 26,100, 35,400 and 36,800/s to 22,700, 31,500 and 31,200/s. The saturated on-sale went from 35,700, 42,500 and 41,200/s to 25,600, 47,900 and 42,400/s. It was not kept.
+
+## Rules and thresholds of 0.5.0
+
+| Work | Starts |
+|---|---|
+| Later requests of open transactions | First. They are never refused. |
+| First operations of transactions that other nodes coordinate | Seven for each new transaction, while both wait |
+| New transactions | Round-robin by partition. One partition takes at most about half of the starts from the others. Cores work on different partitions where they can. |
+| Lock waiters that wake while the node has 256 or more | Together, like the new transactions of one partition |
+| Statements that have run for over 1 ms | In slices of 1 ms on an idle processor, or one slice every 8 ms on a busy node. Those that have run least go first. |
+
+A partition that keeps 16 statements of a few milliseconds waiting for slices queues its new ones. A statement yields, and can be canceled, between rows, between calls, and within sorts and searches. A call that only passes over its arguments runs to its end.
+While statements wait for slices, scans read batches of 512 rows instead of 4,096.
+
+### Memory
+
+| Bound | Share of `--memory-limit` | At 2 GiB | Beyond it |
+|---|---|---|---|
+| Requests in progress, at 32 KiB each or four times their largest value from 256 KiB | 1/8 | 8,000 requests | New ones queue |
+| Those of one partition, or those whose partition is unknown | Three times what is free | 6,000 requests | Only those queue. If large values fill the share, four other requests run at a time while a third of the memory is free. |
+| Requests of 256 KiB or more, reserved before their proxies send them | 1/16, at most 64 MiB, and one more | 64 MiB | They wait at their proxies. While none ends, one more starts every 50 ms if a third of the memory is free. |
+| Lock waiters | 1/5 | 12,800 waiters | `40001` after 500 ms |
+| Statements of 10 KiB or more that are being compiled, and JSON documents of 43 KiB or more that are being parsed | 1/8, and one more | | Further ones wait |
+| Plans of running statements of 43 KiB or more; JSON documents that they expand to rows | 1/8 each, and one more | 10 MiB of text | One more starts every 50 ms while a third of the memory is free. Transactions that hold locks go first. |
+| Locks, reads and writes of open transactions of 32 KiB or more | 1/2 | 1,000 MiB | One that grows beyond three times what is free gets `54000` |
+
+A request that waits for a lock on another node, sleeps, or waits for its client counts as in progress.
+
+A proxy with 2 GiB or more holds 64 MiB of messages, pipelines and syntax trees beyond 128 KiB per connection, and up to 256 MiB while none of them ends. Further
+ones stay with their clients, oldest transaction first. On proxy and node, `statement_timeout` and cancellation end such a wait, 30 s without progress
+give `53200`, and a transaction that may hold locks passes those that make none. One whose locks others wait for goes first after about 3 s. Messages under 1 MiB have a further 16 MiB (less on a small node or proxy), of which each
+takes less than a sixteenth of what is free, so statements that wait for a lock leave memory for smaller ones.
+
+A proxy's memory is 88% of its machine or container, or `GOMEMLIMIT` if that is less.
+
+| At a proxy | Bound | Beyond it |
+|---|---|---|
+| Messages | 1/16, at most 64 MiB; while none ends, 1/8, at most 256 MiB | They wait |
+| Requests that a node has admitted, such as lock waiters | A quarter of the memory in use | They count toward the bound on messages |
+| Rows that wait for a fetch | 1/8, at most 64 MiB | They go to unnamed files, together up to 8 GiB per process and half the free disk space, in the data directory, or in `TMPDIR` if that is read-only. Without room there, they stay in memory. |
+| Prepared statements, portals and cursors | Two thirds of the memory in use | `53200` for more than 128 KiB of statements on a connection, for a named portal or cursor after 128 KiB of portals, and for rows that the files cannot take. Transaction commands, `FETCH`, `MOVE`, `CLOSE`, `DEALLOCATE` and `DISCARD` still run. |
+
+When a partition moves, its lock waiters start their statements again at the new owner. With 10,000 waiters and one-core nodes, other requests take up to about 0.3 s meanwhile.

@@ -156,3 +156,65 @@ Skipping it for later scale-outs too started 34 nodes on the recorded spike, aga
 
 Unchanged: the same run forecast 726,000 and 871,000/s at a steady 367,000, each about 1.5 s after a hot shift had saturated one node. The 15 and 22 starts were cancelled within 2.4 s, before any served. Treating one
 saturated node as an outage was rejected, because it would hide slow ramps for 13 s each time.
+
+## Rules and thresholds of 0.5.0
+
+The autoscaler extends the trend of arrivals over the measured node start time plus 3 s, and starts nodes when that forecast exceeds
+the target by a tenth. After 6.4 s of a ramp it starts them at the target, and for a third more growth. A trend is a rise in each quarter of a window of 0.4 to 6.4 s, beyond noise and above the rates of the last
+50 s. Large steps, backlogs, the end of an outage and the start of a load on an idle cluster are not extrapolated. On nearly idle nodes, the requests
+of a steep ramp count as at least 165 µs each. A trend is extended no further than it has been observed, or than twice the start time.
+Load that rises without more requests counts after 3 s. If a step fills the clients' connection pools, its first peak counts as the demand. A standby controller copies the last 50 s of demand
+four times a second, and continues the forecast when it takes over.
+
+If the rise has ended for 2 s, the starts that are no longer needed are cancelled, but not during an outage or while failed nodes are being replaced.
+For 13 s after an outage, the cluster grows by at most a quarter unless arrivals nearly double. A new controller keeps the node count of its predecessor, unless the cluster was stopped for longer than the scale-in delay. If new nodes have not raised completions by a
+tenth, no more are added for one scale-in delay. An instance that has not registered after twice the start time plus 5 s gets a
+substitute, and is stopped after a minute or more. Each such stop doubles that time, up to 16 minutes, until a start succeeds.
+
+The caches also set a least node count: the indexes of the sorted files may take a third of them. If full caches miss more than once per request
+and 500 times per second and node for a minute, half as many nodes are added. They stay for an hour or until the request rate halves,
+unless they fail to lower the misses by a tenth.
+
+It removes nodes after 1.1 times the scale-in delay, down to what the peak of that period needed. They drain
+together, finish every transaction that has not been idle for 5 minutes, and are sealed and stopped, about six a second. No drain starts while load
+rises or a node is unhealthy, and draining nodes resume if load returns.
+
+### Simulated figures
+
+The policy simulator models CPU load, queues, bursts, remote operations and one contended row, but no caches or storage. *Delayed* is
+the share of requests that waited 50 ms for a queue, a handoff or that row. The peak load needs 30 one-core nodes, which start in 10 s:
+
+    go run ./internal/controller/policysim -nodes 30 -partitions 1024
+
+| Trace | Delayed | In the worst 5 s | Nodes, peak / final | Moves | Returns within 60 s |
+|---|---|---|---|---|---|
+| Steady, 10 min | 0% | 0% | 30 / 30 | 0 | 0 |
+| 133 times in 90 s and back, shifting hot show | 0.27% | 1.8% | 32 / 4 | 2,497 | 0 |
+| 37 times in 24 s | 0.17% | 4.0% | 34 / 34 | 958 | 0 |
+| 1 s of that ramp, then quiet | 0% | 0% | 4 / 4 | 0 | 0 |
+| Hot show shifting every 5 s | 1.6% | 1.7% | 30 / 30 | 870 | 0 |
+| A stall and its backlog every 20 s | 0% | 0% | 30 / 30 | 0 | 0 |
+| Nine times the load at `--max-nodes` | 100% | 100% | 30 / 30 | 0 | 0 |
+| Twice the load at `--max-nodes`, node speeds varying by 30% | 5.3% | 14% | 30 / 30 | 109 | 0 |
+| Three small tables with a contended row, on three nodes | 0.92% | 11% | 4 / 4 | 3 | 0 |
+
+In 600 simulated ramps from 3,000 requests/s with random arrivals, nodes were requested within 0.5 s in 598, and within 0.6 s in all. The rise of 1 s cost 23
+cancelled starts. A rise that lasts until its nodes have started keeps them for the scale-in delay. `scripts/ablate-policy` runs the simulator and the unit tests
+without each of the main mechanisms.
+
+Larger simulated clusters, with 8,192 partitions; one run each, and plan times from a busy machine:
+
+| Flags of `policysim` | Result | Heartbeats at most | Plan, median / longest |
+|---|---|---|---|
+| `-trace spike -nodes 110 -max-nodes 300 -target-utilization 0.07 -duration 100s` | At 400,000/s, 300 nodes have a third of the mean load 39 s into the ramp. With that target, the quiet load already needs more than 4. | 3.7 MB/s | 4 / 47 ms |
+| `-trace spike -nodes 300 -duration 17m` | 309 nodes at 1,000,000/s, and 4 again 11.3 min after the load falls | 12 MB/s | 5 / 62 ms |
+| `-trace ramp -nodes 1000` | 1,034 nodes for 3,500,000/s after 27 s | 68 MB/s | 5 / 72 ms |
+
+The last two ramps overload the first nodes before new ones start.
+
+This test pins a cluster on one machine to 300 processes, with 8,192 partitions and 300 checked requests/s. It then kills 30 of them and pins the count to 4:
+
+    go test -tags faults ./internal/e2e -run TestMeasureScaleOutAndIn -v -timeout 40m -scale-nodes 300 \
+      -scale-start-delay 2s -scale-kill-count 30 -scale-in-at-once
+
+In one run on a busy 32-core machine, which precedes the current log protocol, all nodes served after 4 s and had their share after 7 s. The 30 failovers took 1.4 s. No request failed, and the worst 5 s window had a p99 of 744 ms.

@@ -59,3 +59,49 @@ shows that change's effect.
 
 Owner-driven handoff to spare nodes granted in advance. It would save the update that records the intent
 (one storage round) and part of the wait for a heartbeat, out of about 250 ms. See [hot-shift](hot-shift.md).
+
+## Rules and thresholds of 0.5.0
+
+A node is *saturated* once it has queued requests for 10 ms, or refused them, for about 0.3 s while using 60% of its cores. Of a
+node with more than two cores, 1.2 are enough. Its load then includes the arrivals that it could not serve; they are divided evenly
+among its partitions unless one has a quarter of the operations. A queue with less CPU
+time waits for locks or storage, and adds no load.
+
+### Balancing
+
+The allocator makes the moves and splits that lower one cost:
+
+| Term | Cost |
+|---|---|
+| Node | The square of its load, and of its size. Each 64 MB and each boundary set by hand is one unit of size, so small tables have none. |
+| Exchange | The cluster samples the keys of about 1,300 transactions a second, and the allocator replays them against each candidate. A transaction with *n* keys on another node makes √*n* exchanges with it. Each costs both nodes 60 µs, or 15 µs in a move for load. It also costs the measured round trip while they are below the target, or as far as other transactions wait for a row that it has locked. |
+| Handoff | A fifth of the load and size that it pauses |
+
+A partition, or a part of one, moves with its *followers*: the parts of other partitions that mostly its transactions use, such as a tenant's rows in
+other tables or the same shard of an index. Followers are cut only between shards, or between values of the first key column.
+
+| Occasion | Candidates |
+|---|---|
+| A node joins | Its whole share, from all nodes above the mean, hottest partitions first; under load, over 2 to 6 s unless the older nodes are all busy. A source above 1.2 times the target first sheds only its excess. During a failover it first waits for the failed node's partitions. |
+| Burst: partitions get 48 requests beyond four times their mean count, at a rate that would overload their node, except in the first second of load on an idle cluster | A split into up to 128 children that move in the same step; over most nodes if the partition was never hot. Other moves wait for 0.5 s. A partition in transit is split when it arrives, and a child that saturates its node is split again. |
+| A node is overloaded | Splits of large partitions and moves of the others, down to the mean, for all nodes that are above the target and a fifth above the mean |
+| A node's host steals over a third of its CPU time, and more than most others do; or somewhat more, and it queues; or its round trips have grown by 6 ms more than most | It counts with fewer cores, and sheds load down to the mean per core. The autoscaler replaces up to 15% of all cores and prefers other agents that run no more nodes. |
+| A node is paused for 15% of a second, unlike three quarters of the nodes | Nearly all of its load, as far as others have room. It gets none until 10 s after the pauses. |
+| A node of a quiet cluster has far more data than another | Moves |
+| Followers are on other nodes | Bringing them together, on one node or by tenant on several |
+
+A node's *limit* is 1.2 times the mean load, and at least 1.2 to 1.6 times the target, rising over the minute after a node has joined. During a ramp the
+target is divided by the expected growth, so that moves happen while nodes have free capacity. A node is *overloaded* once its relative excess over the limit,
+summed over time, reaches 0.5 s: after 0.5 s at twice the limit, or 5 s at a tenth above it. Each rebalancing adds 0.5 s to that threshold for about a minute; a saturated node that refuses requests needs only 0.1 s, and counts with 1.5 times the mean or the target.
+A node is also overloaded after about 3 s above both the target and 1.2 times the mean, unless one partition has three quarters of its operations.
+
+A node with a lasting queue takes partitions only as followers, or, if most nodes have one, from a burst or from a saturated node while it is not saturated itself. So uniform overload causes no move. Except in a burst, a partition does not
+return to its last three nodes within 60 s, and one that a command has placed stays for 15 s unless its node is saturated or slow. Splits that do not help
+are repeated after 1, 4, 16 and 60 s.
+
+While a quarter of the nodes, and at least three, refuse requests, a queue lowers no node's capacity, only a new hot partition counts as a burst, and new nodes fill over 4.4 s.
+
+Split boundaries come from a sample of transactions: short key prefixes that few transactions cross. A single hot row and
+ever-increasing keys are not split. A sharded table is split between its shards, and inside one only if that alone exceeds the target. A partition is split in place if it exceeds 256 MB or holds several partition groups. Neighbours
+that have been cold for the scale-in delay are merged up to 128 MB, but not across a boundary set with `spate_split` or
+`spate partitions split`.

@@ -85,3 +85,14 @@ In six runs of 26 s on a quiet machine (`e5d58a9`), at least one node was almost
 - Credits for remote operations that go first to transactions which hold locks. On three one-core nodes, the ORM schema completed 4,600 requests/s with 300 connections and
   7,200/s with 5,000, but its p99 rose from 0.16 to 3.5 s (one run each, busy machine).
 - Standing hash placement of a hot table, as the alternative to splitting it.
+
+## Rules and thresholds of 0.5.0
+
+While a hot partition is being split, the proxies hold its requests. The old owner sends them all new partitions in one message.
+
+| Overload | Held requests |
+|---|---|
+| A burst | In order. A request that a client repeats through the same proxy within 4 s keeps its position. |
+| Refusals for 8 s | First attempts get 15 of 16 credits, so most completed requests are on time. Repeated ones wait longer. |
+| A quarter of a proxy's connections are held, within 5 s of a refusal after 500 ms or for an outage | At nodes with more than their share, first attempts go first, and repeated ones are refused after 50 ms. So are first attempts, if they alone hold that quarter. |
+| One partition has had most of its node's starts for 1 s | Refused beyond about 30 ms of work, so that they do not occupy a shared connection pool |

@@ -86,3 +86,45 @@ controller gets at most 4,000 pings a second.
 | Nodes replaced within 30 s at 0.5%, 1% and 3% loss, of 8 | 1, 1, 1 | 0, 3, 8 |
 
 So a node that loses a few percent of its packets is now replaced too. This has not run on separate machines.
+
+## Rules and thresholds of 0.5.0
+
+| Symptom | Evidence | Replaced after |
+|---|---|---|
+| The process has exited | Its connection closed, and a new one is refused. Unless it ran on the controller's machine, most nodes are still heard, or proxies have lost it too. | At once |
+| No heartbeat | Storage answers the controller, and the node's log does not grow | 0.6 s; 1.5 s if the node was overloaded, or more than a tenth of the nodes are unresponsive |
+| Several nodes, but under half, become unresponsive together | All others are prompt, and a proxy has lost them too | 0.8 s |
+| No heartbeat, but it serves | Its log grows, and most proxies reach it | 2.3 s |
+| Its log stalls | Other logs advance, storage does not throttle its writes, and storage answers promptly that none of its later slots exists, or the node has no response for them | 1.2 s; without that evidence, 10 s in which another log or the controller could write, and the controller could read two entries of the stalled slot and write beside them |
+| It is cut off from other nodes | All nodes ping both ends. Those with the most broken paths are sealed until none is left. | 0.8 s of reports; 1.2 s if the evidence against both ends is equal |
+| It is cut off from proxies | Those proxies reach at least half of the nodes. A lossy one has had no other delay for 1.6 s. | 0.8 s of reports; 1.6 s if they are a minority, or have had other delays in the last 2 s |
+| The controller cannot connect to it | It sends heartbeats, and most nodes answer the controller's pings | Two failed dials, 0.8 s or more apart |
+| Its network is slow or lossy | Its round trips or log writes take over four times the median, plus 25 or 200 ms, or its paths to other nodes are lossy, and it has CPU time to spare | Drained after 3 s, sealed 2 s later |
+| Its log stalls again and again | Stalls of 0.3 s or more follow each other within 2 s and a few slots. Storage does not throttle the node, it answers the controller promptly for those slots, and half of the logs that write have no stall. | Drained 3 s after the second stall, sealed 2 s later |
+| Its engine is deadlocked | Nothing gets the engine's mutex, and its log does not advance | It exits after 5 s |
+
+- A delay that ends by itself shows overload. It extends the timeouts of all nodes to three times its length, which halves every 5 s.
+- While over a third of the logs stall, and more than advance, the rules for peers, proxies and pings need 10 s of reports.
+- A node or proxy is lossy if most of its paths have had a delay of 200 ms within 10 s, and one such delay ended in the last 2 s, on a path to a node that has had fewer.
+- A node gets partitions only once the controller and the proxies have connected to it, and it has loaded the catalog.
+- The rules for peers, proxies, pings and slow networks together replace at most half of the nodes in 30 s. A node that starts in that time gets partitions
+  only once the others have pinged it, and until then does not count toward that half. These rules pause for 1.5 s after a takeover or a cut at the controller.
+- For 5 minutes after a node has failed other than by exiting, or has not started, its agent is the last choice for new nodes.
+- A connection between two processes that answers nothing for 10 s is dialled anew.
+- A controller that cannot reach storage seals nobody for missing heartbeats. Nor does one that has lost most nodes while their logs grow. Up to eight
+  nodes write empty slots for that purpose while no controller answers. It seals them if most proxies have lost them too, one of which runs on another
+  machine, or if its proxies have lost them and they report through storage that they hear none. That takes up to 3 s.
+
+A failed node's partitions go to at most 8 successors, or by their load to all nodes if it or the cluster was busy. A standby copies those loads once a second. Its process is left running for 60 s.
+
+A standby controller takes over after 0.15 s of refused connections or 0.8 s without a response. It polls every node five times a second, so their heartbeat gap counts from its start.
+A controller whose storage requests stall for 4 s yields only to a standby whose own succeed, or steps down if it has lost most nodes too. One that has lost most nodes for 1 s yields to a standby that reaches them. So does one that has lost
+all proxies for 3 s while most nodes hear one. Transactions continue meanwhile.
+
+Meanwhile, the standby writes a challenge to storage. An active controller that still hears most nodes deletes it and keeps its
+term; with exactly half of the nodes, it also needs half of the proxies. Such a standby repeats its challenge, and takes over if one remains for 2 s,
+or once most nodes tell it that the controller has been unresponsive for 0.8 s.
+
+In the simulator, an unresponsive zone with 33 of 99 nodes fails over in 1.1 s, or 1.3 s if it has the active controller:
+
+    go test ./internal/sim -run TestUnresponsiveZoneFailsOverLikeOneNode -v -zone-nodes 99

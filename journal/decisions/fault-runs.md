@@ -2,7 +2,7 @@
 
 Subject: Testing
 
-[guarantees.md](../../docs/reference/guarantees.md#the-fault-runner) describes the runner. All runs were on one 32-core VM that other jobs
+[guarantees.md](../../docs/internals/testing.md#the-fault-runner) describes the runner. All runs were on one 32-core VM that other jobs
 kept at a load average of 25 to 70, so they say nothing about latency.
 
     go test -tags faults ./internal/e2e -run TestRandomFaults -v -timeout 90m -fault-duration 1h -fault-seed 20270107
@@ -61,3 +61,14 @@ No process lived long, so the run cannot show a slow leak.
   The hour ran without this fix, and the 8 minutes with it.
 - **A gap in the simulator's check**, found by reading it. It discarded real-time cycles, and stale reads with them. They
   have their own rule now, and seeds 1 to 600 pass with it.
+
+## Faults of the runner
+
+| Role | Faults, which overlap at random |
+|---|---|
+| Compute | SIGKILL, SIGTERM, 15 s SIGSTOP; SIGKILL during a move; all nodes at once |
+| Controller | SIGKILL or 15 s SIGSTOP of the active one; SIGKILL of both |
+| Proxy | SIGKILL, 15 s SIGSTOP |
+| Storage, one replica at a time | SIGKILL, 15 s SIGSTOP; a wiped, rolled back or corrupt disk |
+| Every storage request | 1% each: up to 500 ms of delay, 503, 409; 0.5% lost replies |
+| Reconfiguration | Moves, splits, merges, scaling from 3 to 8 nodes, added and dropped columns and indexes |

@@ -51,3 +51,30 @@ A reader that shared its statement with failed writers [still failed](../bugs/lo
 
 `TestColumnsBeyond62ConflictOnlyWithThemselves` repeats a conflict, so its reads began to lock. A read under an implicit lock was validated for all columns beyond the 62nd,
 not for those that it used. That had also been true of retries.
+
+## Rules and thresholds of 0.5.0
+
+A counter update whose result depends on the outcome of others waits for them. After 100 ms, later updates of that column queue behind it. Once
+a transaction that holds the row has been idle for 1 s, they proceed until it ends; they then queue for at least 1 s, doubling each time, or until the update is decided.
+
+Under a contended lock, the server predicts reads by key and forward scans of up to 128 rows, and verifies them at commit. That works while the
+rows are changed mostly by holders of the same lock. A wrong prediction runs the request again.
+
+`SKIP LOCKED` claims an index entry at its owner, in the scan itself. An index on a timestamp or a serial ID is sharded; while its shards are on
+several nodes, claims in its order take one round trip each, however many claimers there are.
+
+| After | The transaction |
+|---|---|
+| Two conflicts, if it writes or locks rows | Locks what it reads: for update in the indexes that it changes, and otherwise shared |
+| Two conflicts, if it only reads | Fixes its snapshot, as `READ ONLY` does |
+| Eight conflicts of one statement in any transactions on a node, at most 1 s apart, on rows that they went on to change | Locks that statement's rows for update, while the locks are contended and mostly followed by a write |
+| One conflict that a client has seen, in any interactive transaction | Locks what the failed statement reads, and for 10 s that row in other statements, while the locks are contended and their transactions write. The locks are shared, or for update if the rows are mostly changed next. A transaction whose earlier requests have only read takes none. |
+
+So an ORM's read-then-update of a busy row queues instead of failing. Locks of the last two kinds are only an optimization:
+they last at most 1 s, and a plain read waits at most 1 s for any one transaction. Locks of the first kind wait at most
+1 s for an idle transaction, and an interactive transaction that is idle for 1 s loses them, except for reads beyond the 16 MiB above. Until its 32nd conflict, they
+also yield to an interactive transaction that has locked the first row for which its first request waits.
+
+After two conflicts, `FOR KEY SHARE` also queues behind an older transaction that waits to delete the row, to change its keys or to lock it `FOR UPDATE`.
+A first attempt queues behind such a deletion or lock once only transactions that overtook it still block it.
+Foreign key checks do not, and neither do `NOWAIT` and `SKIP LOCKED`.

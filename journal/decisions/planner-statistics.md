@@ -85,3 +85,12 @@ The medians of 10 to 24 ms are not those of the plans. Of 50 consecutive executi
 One query of go-tpc's consistency check ran for over 100 s after a fresh load, and for 0.5 s when repeated. Sampling had taken more than the 100 ms that a
 statement waits, and the plan by rule scanned 30,000 rows for each of 30,000 customers. A longer wait would delay every first statement, and other rules
 would fail on other schemas. A query without side effects that has returned no row now starts again when the statistics arrive.
+
+## Rules and thresholds of 0.5.0
+
+| Event | Effect |
+|---|---|
+| A statement first needs a table's statistics | One node samples the table, with about 1,000 short scans per index of 200,000 rows, and stores the result. Statements wait up to 100 ms, and then plan by fixed rules until it is there. A query without side effects then starts again, if it has returned no row yet. |
+| The sample is older than 100 ms per scan that it took, and still in use | It is renewed in the background. Other nodes have the new one within 30 s. |
+| A scan reads over four times its estimate | That node plans the statement with the actual count until the next sample. |
+| `ANALYZE` | Samples now the named tables, or all, that the role owns. |

@@ -48,3 +48,35 @@ below. The others came from more seeds and from PostgreSQL's regression scripts.
   test that counts calls caught it.
 - A cached statement keeps its catalog version alive, so a long migration would have kept every version.
   The cache now empties when the version changes.
+
+## Speed and sqllogictest
+
+The engine's own time, with the transaction layer replaced by recorded results. Each figure is the median of
+three runs on a shared 32-core AMD EPYC machine with a load average near 45. The allocations of the routines
+are those of array values. The last two rows are single runs.
+
+    go test ./internal/sql -run '^$' -bench .
+
+| Statement | Time | Allocations |
+|---|---|---|
+| Read of one row by key | 0.6 µs | 0 |
+| Left join of two rows | 1.2 µs | 0 |
+| Scan of 58 rows | 4.3 µs | 0 |
+| `hold_seats`, three seats | 9.1 µs | 10 |
+| `pay_hold` | 6.3 µs | 7 |
+| `release_hold` | 6.2 µs | 7 |
+| Compiling that read; a counter update | 58 µs; 123 µs | 258; 542 |
+| Preparing them with new literals | 3.8 µs; 4.9 µs | 12; 13 |
+
+Without routine calls, of the 400 seeds from 1000 of `-run MatchPostgres` only 1211 differs: there PostgreSQL's index scan disagrees with its own sequential scan, and Spate
+agrees with the latter. These are the results of sqllogictest, which is not part of the
+repository, on the engine over the in-memory database, before the planner used statistics. Its expected results are SQLite's, so PostgreSQL 18
+decided where they differ.
+
+| Files | As expected | As in PostgreSQL only | Wrong rows | Errors that PostgreSQL avoids |
+|---|---|---|---|---|
+| `select1` to `select5` | 8,884 | 0 | 0 | 0 |
+| 179 files of `index` | 1,577,408 | 6,771 | 0 | 5 |
+| 40 files of `random` | 371,043 | 19 | 0 | 2 |
+
+The errors are overflows and divisions by zero in expressions that PostgreSQL does not evaluate.

@@ -53,3 +53,31 @@ before the change. Now it succeeds with `AWS_CA_BUNDLE`, as does a backup to a p
 | A checksum header on every PUT | MD5 is a second hash of each log slot. `x-amz-checksum-sha256` would be free, but I could not check which other stores accept it. |
 | Follow the `Location` of a 307 | It sends signed requests to a host that the operator did not name. A 307 within the region is retried at the same endpoint; Amazon says that programs must support redirects, so this remains a difference. |
 | `AWS_ENDPOINT_URL` | Nodes with different environments would use different stores |
+
+## The client's rules in 0.5.0
+
+| Response | Meaning |
+|---|---|
+| 412; 404 to `If-Match` | The condition failed, possibly against the caller's own earlier attempt. `objstore.Create` reads the object back. |
+| 404 `NoSuchKey` | The object is absent |
+| 307, 408, 409, 499, 5xx but 501, an exceeded quota, a network error, an expired or replaced key, a damaged upload, 200 with an error body | Retried, with a back-off that doubles from 2 ms to 1 s |
+| 503 `SlowDown`, 429, a throttling code | Retried, with a back-off that quadruples. A delete continues in smaller requests. |
+| 301, 307 or 400 that names another region | The client changes to that region. It never leaves a `--store-endpoint`, so a 301 from one is `ErrRejected`. |
+| 307 to another host of Amazon S3 | Followed, unless `--store-endpoint` is set |
+| `RequestTimeTooSkewed` | Later requests to that endpoint are signed with its time |
+| 400 that asks for `Content-MD5` (Object Lock) | Later PUTs have that header |
+| Any other error | Returned at once as `ErrRejected`. A log retries it, so a refusal stalls a compute node and does not end it. |
+
+- **Connections.** Each carries one request at a time, and closes after 15 s without one. The endpoints share 32 concurrent handshakes, with at least two each,
+  and a quarter of that while a handshake takes 250 ms. A starting compute node opens 64 TLS connections, one at a time.
+- **TLS.** The client resumes sessions where the server allows it. It offers the key exchanges P-256, P-384 and P-521, and no post-quantum one, which
+  would make a handshake cost 70% more.
+- **Timeouts.** An attempt gets 1 s plus 2 s per MiB, or 5 s if its size is unknown. The timeout doubles each time it expires.
+  From the third attempt on, further ones with the first timeout run beside it.
+- **Hedging.** A PUT, GET or HEAD that outlasts the 97th percentile of its operation and size class is sent again, at most twice.
+  Hedges add at most 5% to the requests. An operation has none for 1 s after a `SlowDown`.
+- **Several endpoints.** A key's hash selects the endpoint, and a retry takes the next. One that is unresponsive for 120 ms (or four times its usual
+  latency) while a probe is pending is marked down, unless all are unresponsive. While most are unresponsive at times, that takes up to 1 s. Its requests continue, and are also sent to the other replicas (on other stores, the next two endpoints), which get its keys until it answers.
+  That time is 10 ms per endpoint from 12 to 40 endpoints, and doubles, up to twice, for 10 s after a false alarm.
+- **A slow endpoint.** After three slow requests the client sends HEADs for the same key to two endpoints. If the key's own repeatedly takes 1.5 times as long
+  plus 15 ms, its requests below 1 MiB go to the others, until it has been fast for 10 s.

@@ -105,3 +105,28 @@ These runs do not separate the two thresholds. In one, half of the remaining mar
 With all 32 cores the regression does not show: 0.7 s before this change, against 4.6 s for f32a0160.
 
 `TestResponseGapOfAllEndpointsInTurnStartsNoFailover` counts 338 failovers without the rule. `e2e.TestSaleRecoversFromStorageBrownOut` asserts recovery and checks the history; it does not starve storage, so it does not measure the regression.
+
+## Rules and thresholds of 0.5.0
+
+| Priority | Requests |
+|---|---|
+| `control` | The cluster state, seals, probes |
+| `log` | Logs and checkpoints |
+| `read` | Reads of files for which a client waits |
+| `background` | Warming, flushes, compaction, deletes; a replica's repair and catching up |
+
+On every store, the client limits the bytes in flight of the last two. An endpoint's limits halve while it refuses requests, or takes twice its usual time plus 20 ms.
+A store that stays slow at a low load gets its concurrency back within seconds. Each priority may retry a fifth of its requests promptly; further retries wait up to 50, 100, 250 and 500 ms.
+
+A node of the built-in store also keeps bodies from queueing on its link for more than about 10 ms, and sends them by priority; `background` keeps an eighth beside `read`.
+It answers with `SlowDown` if a `read` would wait 300 ms, a `background` read 500 ms, or it has 3,072 (`background`) to 8,192 (`control`) requests. Other S3 clients have `read`.
+
+### Under a write rate limit
+
+| Writes, by priority | After a `SlowDown` |
+|---|---|
+| Cluster state and seals | Retried within 100 ms |
+| Logs and checkpoints | Retried within 250 ms. Each refusal lengthens a node's slot interval by a sixth, up to 400 ms. That excess halves every 7 s. |
+| Files | Retried within 1 s, down to one upload at a time for each endpoint |
+| Collection | For 30 s after a refusal in any process, it deletes one object for every five accepted PUTs. That share doubles with every 20 s of backlog. |
+| Probes | Not retried |

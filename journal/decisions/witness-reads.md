@@ -66,3 +66,14 @@ Sending the check with other traffic was not built. The only other traffic to a 
 Some of the queries of `benchmarks/planner` took 10 to 20 ms, a different one in each run, with good plans. They follow a load or a long query, which had raised
 the node's utilization and so the gap. Utilization now counts only up to 3 ms per transaction, so a node with under 100 a second and core checks at once.
 That costs it at most about 4% of a core.
+
+## Spacing of checks in 0.5.0
+
+A check costs four messages, however many reads it serves. A node spaces its checks out, which delays reads by up to the gap:
+
+| Condition | Mean gap between checks |
+|---|---|
+| Up to 30% of its cores in use or 100 transactions/s per core, and up to 4 nodes | None |
+| Higher utilization | Rising to 20 ms at 42% |
+| More nodes | 0.5 ms for each further node |
+| From 70% utilization, or 52 nodes | No checks; storage proves freshness |

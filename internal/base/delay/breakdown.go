@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Cause is what a request spends time on. docs/guides/operations.md defines each.
+// Cause is what a request spends time on. docs/reference/monitoring.md defines each.
 type Cause uint8
 
 // Causes. Their values are part of the protocol between processes.

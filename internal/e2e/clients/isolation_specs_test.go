@@ -99,7 +99,7 @@ var lockProbe = regexp.MustCompile(`(?i)SKIP LOCKED|pg_try_advisory`)
 
 func getSortedLines(h history) []string { return slices.Sorted(strings.Lines(h.String())) }
 
-// knownDifferences are the permutations that do not pass. docs/reference/sql.md explains each.
+// knownDifferences are the permutations that do not pass. docs/internals/testing.md names the causes.
 var knownDifferences = map[string][]int{
 	"insert-conflict-specconflict": {1},             // depends on how often an index expression is evaluated
 	"multixact-no-forget":          {0},             // shows default_transaction_isolation
