@@ -1,7 +1,6 @@
 package bind
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -269,80 +268,6 @@ func getArrayType(element *types.Type) *types.Type {
 	return element.GetArrayType()
 }
 
-// applyIndirection applies subscripts and field selections to e.
-func (s *scope) applyIndirection(e *tree.Expression, steps []*ast.Node) *tree.Expression {
-	for len(steps) > 0 {
-		count := slices.IndexFunc(steps, func(node *ast.Node) bool { return node.GetAIndices() == nil })
-		switch {
-		case count == 0 && steps[0].GetAStar() != nil:
-			panic(failure.NewUnsupported(`row expansion via "*" here`))
-		case count == 0:
-			s.recordFieldSelection(e.ValueType, steps[0].GetString_())
-			e, steps = selectField(e, steps[0].GetString_().GetSval()), steps[1:]
-		case count < 0:
-			return s.applySubscripts(e, steps)
-		default:
-			e, steps = s.applySubscripts(e, steps[:count]), steps[count:]
-		}
-	}
-	return e
-}
-
-func selectField(record *tree.Expression, name string) *tree.Expression {
-	index := record.ValueType.FindField(name)
-	switch {
-	case record.ValueType.Kind != types.KindRecord:
-		panic(failure.New(sqlerr.WrongObjectType, "column notation .%s applied to type %s, which is not a composite type",
-			name, record.ValueType.GetSQLName()))
-	case index < 0:
-		panic(failure.New(sqlerr.UndefinedColumn, `column "%s" not found in data type %s`, name, record.ValueType.GetSQLName()))
-	}
-	return tree.NewFieldSelection(record, index)
-}
-
-func (s *scope) bindSubscript(node *ast.Node, omitted int64) *tree.Expression {
-	if node == nil {
-		return tree.NewConstant(types.NewInt(omitted), types.Int8)
-	}
-	return s.coerceArgument(s.bind(node), types.Int4, "an array subscript")
-}
-
-func (s *scope) applySubscripts(container *tree.Expression, steps []*ast.Node) *tree.Expression {
-	isSlice := slices.ContainsFunc(steps, func(node *ast.Node) bool { return node.GetAIndices().IsSlice })
-	switch {
-	case container.ValueType.Is(types.JSONB) && !isSlice:
-		path := collect.Map(steps, func(node *ast.Node) *tree.Expression { return s.bindJSONSubscript(node.GetAIndices().Uidx) })
-		return s.applyOperator("#>", container, s.newArray(types.Text.GetArrayType(), path), -1)
-	case container.ValueType.Is(types.Name) && !isSlice && len(steps) == 1:
-		return tree.NewOperation(tree.NameElementKind, types.Char, container, s.bindSubscript(steps[0].GetAIndices().Uidx, 0))
-	case container.ValueType.Element == nil:
-		panic(failure.New(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", container.ValueType.GetSQLName()))
-	}
-	var lowers, uppers []*tree.Expression
-	for _, node := range steps {
-		indices := node.GetAIndices()
-		if indices.IsSlice {
-			lowers = append(lowers, s.bindSubscript(indices.Lidx, math.MinInt64))
-		} else if isSlice {
-			lowers = append(lowers, s.bindSubscript(nil, 1))
-		}
-		uppers = append(uppers, s.bindSubscript(indices.Uidx, math.MaxInt64))
-	}
-	kind, resultType := tree.ElementKind, container.ValueType.Element
-	if isSlice {
-		kind, resultType = tree.SliceKind, getArrayType(resultType)
-	}
-	return s.foldConstants(tree.NewOperation(kind, resultType, slices.Concat([]*tree.Expression{container}, lowers, uppers)...))
-}
-
-func (s *scope) bindJSONSubscript(node *ast.Node) *tree.Expression {
-	subscript := s.resolveUnknown(s.bind(node))
-	if !builtin.CanCast(subscript.ValueType, types.Int4, builtin.Implicit) && !builtin.CanCast(subscript.ValueType, types.Text, builtin.Implicit) {
-		panic(failure.New(sqlerr.DatatypeMismatch, "subscript type %s is not supported", subscript.ValueType.GetSQLName()))
-	}
-	return s.coerce(subscript, types.Text, builtin.Assignment)
-}
-
 // getValueFunctionName returns the keyword of a function such as CURRENT_DATE.
 func getValueFunctionName(syntax *ast.SQLValueFunction) string {
 	return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(syntax.Op.String(), "SVFOP_"), "_N"))
@@ -365,92 +290,6 @@ func (s *scope) bindValueFunction(syntax *ast.SQLValueFunction) *tree.Expression
 		return s.callBuiltin("current_database")
 	}
 	return s.callBuiltin(name)
-}
-
-// getColumnName returns the name that PostgreSQL gives to an entry of a select list without an alias.
-// isStrong is false for a name that an enclosing cast or CASE replaces.
-func getColumnName(node *ast.Node) (name string, isStrong bool) {
-	switch node := node.GetNode().(type) {
-	case *ast.Node_MergeSupportFunc:
-		return "merge_action", true
-	case *ast.Node_ColumnRef:
-		return getLastName(node.ColumnRef.Fields), true
-	case *ast.Node_AIndirection:
-		if name = getLastName(node.AIndirection.Indirection); name != "" {
-			return name, true
-		}
-		return getColumnName(node.AIndirection.Arg)
-	case *ast.Node_FuncCall:
-		return getLastName(node.FuncCall.Funcname), true
-	case *ast.Node_AExpr:
-		if node.AExpr.Kind == ast.A_Expr_Kind_AEXPR_NULLIF {
-			return "nullif", true
-		}
-	case *ast.Node_TypeCast:
-		if name, isStrong = getColumnName(node.TypeCast.Arg); isStrong {
-			return name, true
-		}
-		return getLastName(node.TypeCast.TypeName.Names), false
-	case *ast.Node_CollateClause:
-		return getColumnName(node.CollateClause.Arg)
-	case *ast.Node_CaseExpr:
-		if name, isStrong = getColumnName(node.CaseExpr.Defresult); isStrong {
-			return name, true
-		}
-		return "case", false
-	case *ast.Node_SubLink:
-		return getSubqueryName(node.SubLink)
-	case *ast.Node_AArrayExpr:
-		return "array", true
-	case *ast.Node_RowExpr:
-		return "row", true
-	case *ast.Node_CoalesceExpr:
-		return "coalesce", true
-	case *ast.Node_MinMaxExpr:
-		return strings.ToLower(strings.TrimPrefix(node.MinMaxExpr.Op.String(), "IS_")), true
-	case *ast.Node_SqlvalueFunction:
-		return getValueFunctionName(node.SqlvalueFunction), true
-	}
-	return "?column?", false
-}
-
-func getSubqueryName(link *ast.SubLink) (name string, isStrong bool) {
-	switch link.SubLinkType {
-	case ast.SubLinkType_EXISTS_SUBLINK:
-		return "exists", true
-	case ast.SubLinkType_ARRAY_SUBLINK:
-		return "array", true
-	case ast.SubLinkType_EXPR_SUBLINK:
-		statement := link.Subselect.GetSelectStmt()
-		for statement.GetLarg() != nil {
-			statement = statement.Larg
-		}
-		if len(statement.GetTargetList()) == 0 {
-			return "column1", true
-		}
-		return getTargetName(statement.TargetList[0].GetResTarget()), true
-	}
-	return "?column?", false
-}
-
-func getTargetName(target *ast.ResTarget) string {
-	if target.Name != "" {
-		return target.Name
-	}
-	if name, _ := getColumnName(target.Val); name != "" {
-		return name
-	}
-	return "?column?"
-}
-
-// getLastName returns the last String node of nodes, or "".
-func getLastName(nodes []*ast.Node) string {
-	for _, node := range slices.Backward(nodes) {
-		if name := node.GetString_(); name != nil {
-			return name.Sval
-		}
-	}
-	return ""
 }
 
 func (b *Binder) foldConstants(e *tree.Expression) *tree.Expression {
