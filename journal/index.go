@@ -18,6 +18,7 @@ import (
 const decisionsHeader = `# Journal
 
 An entry describes the code at the time of writing, in the terms of that time; [docs/](../docs) describes it now.
+[CHANGELOG.md](../CHANGELOG.md) has the release of each commit that an entry uses as a version name.
 
 - [decisions/](decisions) has one file per design decision: the problem, the options with their numbers, and what failed. They are listed below.
 - [bugs/](bugs/README.md) has one file per bug: who found it, how it showed, its cause, the fix with its cost, and its test.
@@ -43,7 +44,7 @@ var (
 	titlePattern   = regexp.MustCompile(`^# (.+)`)
 	subjectPattern = regexp.MustCompile(`(?m)^Subject: (.+)`)
 	openPattern    = regexp.MustCompile(`\n\n(\*\*|## )?Open[.,:\n]|TestKnownBug`)
-	fixPattern     = regexp.MustCompile(`\n\n(\*\*|## )?Fix(es)?[.,:\n]`)
+	fixPattern     = regexp.MustCompile(`\n\n(\*\*|## )?Fix(es)?\b`)
 )
 
 type entry struct {

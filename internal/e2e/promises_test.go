@@ -114,6 +114,12 @@ func TestScalingAndNodeFailuresKeepConnections(t *testing.T) {
 			waitUntilConverged(c, 4)
 		}
 	})
+	checkUninterruptedSale(t, c, s, result, probes)
+}
+
+// checkUninterruptedSale stops probes. It requires that no connection was dropped, that every request completed, that probes
+// got only retryable errors, and that the database matches both histories.
+func checkUninterruptedSale(t *testing.T, c *Cluster, s *sale, result saleResult, probes *prober) {
 	probes.stop()
 	t.Logf("\n%s", probes.formatResults())
 	assert.Zero(t, *result.DroppedConnectionCount)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"spate/internal/bench/pgclient"
 	"spate/internal/ops/admin"
 )
 
@@ -49,13 +48,5 @@ func TestSaleSurvivesUnresponsiveZone(t *testing.T) {
 		requireService()
 		assert.EqualValues(t, zoneNodeCount, c.GetStatus().Counters["seals"])
 	})
-	probes.stop()
-	t.Logf("\n%s", probes.formatResults())
-	assert.Zero(t, *result.DroppedConnectionCount)
-	assert.Equal(t, result.All.RequestCount, result.All.CompletedCount)
-	for _, attempt := range probes.listProbes() {
-		assert.True(t, attempt.err == nil || pgclient.IsRetryable(attempt.err), "probe %d: %v", attempt.id, attempt.err)
-	}
-	s.check()
-	probes.check(t, c.Connect())
+	checkUninterruptedSale(t, c, s, result, probes)
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"spate/internal/s3server/s3api"
 )
 
 // Config describes one node. Every bucket name is valid and exists.
@@ -65,14 +67,4 @@ type Config struct {
 }
 
 // Faults gives the share of S3 requests that suffer each injected fault.
-type Faults struct {
-	// TailProbability adds up to TailLatency to a request.
-	TailProbability float64
-	TailLatency     time.Duration
-	// SlowDownProbability responds with 503 without effect.
-	SlowDownProbability float64
-	// ConflictProbability responds to a conditional PUT with 409 without effect.
-	ConflictProbability float64
-	// LostReplyProbability closes the connection after the request has taken effect.
-	LostReplyProbability float64
-}
+type Faults = s3api.Faults

@@ -102,7 +102,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 
 	s3Handler := s3api.NewHandler(s3api.Options{
 		AccessKeyID: config.AccessKeyID, SecretAccessKey: config.SecretAccessKey,
-		MinLatency: config.MinLatency, MaxLatency: config.MaxLatency, Faults: s3api.Faults(config.Faults),
+		MinLatency: config.MinLatency, MaxLatency: config.MaxLatency, Faults: config.Faults,
 		GetNode: s.node.Load, Counters: &s.Counters,
 	})
 	peerTLS := config.PeerTLS

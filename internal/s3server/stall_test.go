@@ -32,13 +32,19 @@ func corruptLargeBodies(t *testing.T, disk *s3servertest.Disk) {
 	}
 }
 
-func TestNodeIsReadyOnlyAfterReadingItsBodies(t *testing.T) {
-	t.Parallel()
+// stopNodeWithCorruptBodies returns a new cluster whose node 0 is stopped, and the disk of that node.
+func stopNodeWithCorruptBodies(t *testing.T) (*s3servertest.Cluster, *s3servertest.Disk) {
 	cluster := s3servertest.NewCluster(t, 3, nil)
 	waitForFullCopy(cluster, 0, len(putObjects(t, cluster, "object/", 50)))
 	cluster.StopNode(0)
 	disk := cluster.Disks[0]
 	corruptLargeBodies(t, disk)
+	return cluster, disk
+}
+
+func TestNodeIsReadyOnlyAfterReadingItsBodies(t *testing.T) {
+	t.Parallel()
+	cluster, disk := stopNodeWithCorruptBodies(t)
 	resume := disk.BlockBodyReads()
 	defer resume()
 	cluster.StartNode(0)
@@ -100,11 +106,7 @@ func TestRequestsAreRelayedAroundACutLink(t *testing.T) {
 // Without its checkpoint the node knows no object until the leaders send them.
 func TestFirstScrubCoversBodiesThatRecoveryAdopts(t *testing.T) {
 	t.Parallel()
-	cluster := s3servertest.NewCluster(t, 3, nil)
-	waitForFullCopy(cluster, 0, len(putObjects(t, cluster, "object/", 50)))
-	cluster.StopNode(0)
-	disk := cluster.Disks[0]
-	corruptLargeBodies(t, disk)
+	cluster, disk := stopNodeWithCorruptBodies(t)
 	require.NoError(t, disk.FlipByte("/data/checkpoint", 0))
 	cluster.StartNode(0)
 	cluster.WaitUntilRebuilt()

@@ -17,6 +17,7 @@ import (
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 // The ledger fills several chunks. Transfers keep the sum of its balances at 0.
@@ -70,7 +71,7 @@ func backUpLedger(t *testing.T, disturb func(*testing.T, *Cluster)) (objects map
 		creator.ReportRestart = func(cause error) { restartCount++; t.Log(cause) }
 		_, err := creator.Create(t.Context())
 		require.NoError(t, err)
-		objects = readObjects(t, store)
+		objects = objstoretest.ReadObjects(t, store)
 		_, err = creator.Create(t.Context())
 		require.ErrorIs(t, err, backup.ErrExists)
 	})
@@ -140,7 +141,7 @@ func TestBackupsUnderRandomFaultsAreConsistent(t *testing.T) {
 				creator.ReportProgress = func(backup.Progress) { time.Sleep(500 * time.Millisecond) }
 				_, err := creator.Create(t.Context())
 				require.NoError(t, err, "seed %d", seed)
-				backups = append(backups, readObjects(t, store))
+				backups = append(backups, objstoretest.ReadObjects(t, store))
 			}
 		})
 		for _, objects := range backups {

@@ -7,6 +7,7 @@ import (
 
 	"spate/internal/history/backup"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 func TestBackupHasBothGroupsOfAnIndex(t *testing.T) {
@@ -18,7 +19,7 @@ func TestBackupHasBothGroupsOfAnIndex(t *testing.T) {
 		store := memstore.New(StoreOptions)
 		_, err := newBackupClient(c, store).Create(t.Context())
 		require.NoError(t, err)
-		objects = readObjects(t, store)
+		objects = objstoretest.ReadObjects(t, store)
 	})
 	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
 		_, err := restorer.Restore(t.Context())

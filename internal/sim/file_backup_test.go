@@ -18,6 +18,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 // newRestorer returns a client that restores from store into target.
@@ -36,7 +37,7 @@ func (c *Cluster) runRestoredCluster(t *testing.T, store objstore.Store, at time
 }
 
 func listFileNames(t *testing.T, store *memstore.Store) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(readObjects(t, store))), func(name string) bool { return !strings.HasPrefix(name, "files/") })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(objstoretest.ReadObjects(t, store))), func(name string) bool { return !strings.HasPrefix(name, "files/") })
 }
 
 func TestIncrementalBackupCopiesNewFilesAndDeletesExpiredOnes(t *testing.T) {
@@ -134,7 +135,7 @@ func TestBackupStartsAgainAfterLosingAFileAndLeavesNoUnusedObject(t *testing.T) 
 		list := &backup.FileList{}
 		require.NoError(t, cluster.ReadObject(t.Context(), store, "snapshots/"+snapshot.Id+"/files", list))
 		const manifestAndListCount = 2
-		require.Len(t, readObjects(t, store), manifestAndListCount+len(list.Files)+int(snapshot.CheckpointCount))
+		require.Len(t, objstoretest.ReadObjects(t, store), manifestAndListCount+len(list.Files)+int(snapshot.CheckpointCount))
 		s.runRestoredCluster(t, store, time.Time{}, func(t *testing.T, c *Cluster) { (&scenario{Cluster: c, t: t}).requireAmounts(amount, 0, 0) })
 	})
 }
@@ -215,7 +216,7 @@ func TestRestoreOfRowsContinuesAfterALaterSnapshot(t *testing.T) {
 			client.mustRunScript(statement)
 			snapshot, err := creator.Create(t.Context())
 			require.NoError(t, err)
-			objects[index], times[index] = readObjects(t, store), time.Unix(0, snapshot.UnixNanos)
+			objects[index], times[index] = objstoretest.ReadObjects(t, store), time.Unix(0, snapshot.UnixNanos)
 		}
 	})
 	runWithBackup(t, objects[0], func(t *testing.T, c *Cluster, restorer *backup.Client) {

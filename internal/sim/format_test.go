@@ -26,6 +26,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 var storeArchivePath = flag.String("write-store", "", "file that TestWriteStoreArchive creates, such as testdata/stores/2.json.gz")
@@ -162,17 +163,6 @@ func startSQLClient(t *testing.T, c *Cluster) *sqlClient {
 	return newSQLClient(t, c, rand.New(rand.NewPCG(1, 1)))
 }
 
-func readObjects(t *testing.T, store objstore.Store) map[string][]byte {
-	listed, err := store.List(t.Context(), "")
-	require.NoError(t, err)
-	objects := map[string][]byte{}
-	for _, object := range listed {
-		objects[object.Name], _, err = store.Get(t.Context(), object.Name)
-		require.NoError(t, err)
-	}
-	return objects
-}
-
 // moveShow gives the partition that starts at a show to another node than its owner and that of show 1.
 func moveShow(t *testing.T, c *Cluster, show int64) {
 	locate := func(show int64) *cluster.Range {
@@ -232,7 +222,7 @@ func TestWriteStoreArchive(t *testing.T) {
 		}
 		c.KillNodes()
 		time.Sleep(time.Second)
-		archive.Objects, archive.Backup = readObjects(t, c.Store), readObjects(t, backupStore)
+		archive.Objects, archive.Backup = objstoretest.ReadObjects(t, c.Store), objstoretest.ReadObjects(t, backupStore)
 	})
 	requireFormats(t, archive.Objects, requiredFormats+" COPY_HOLDERS witnesses")
 	writeArchive(t, *storeArchivePath, archive)
@@ -323,7 +313,7 @@ func TestStoresOfEarlierBuildsOpen(t *testing.T) {
 func TestNewerClusterStateIsRefused(t *testing.T) {
 	store := memstore.New(memstore.Options{})
 	require.NoError(t, cluster.Initialize(t.Context(), store))
-	root := readObjects(t, store)[cluster.RootName]
+	root := objstoretest.ReadObjects(t, store)[cluster.RootName]
 	root = binary.LittleEndian.AppendUint32(bytes.Clone(root[:len(root)-8]), layout.FormatVersion+1)
 	root = binary.LittleEndian.AppendUint32(root, crc32.Checksum(append([]byte(cluster.RootName), root...), crc32.MakeTable(crc32.Castagnoli)))
 	putObjects(t, store, map[string][]byte{cluster.RootName: root})

@@ -22,6 +22,7 @@ import (
 	"spate/internal/controller/provision"
 	"spate/internal/objstore"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 	"spate/internal/ops/upgrade"
 	"spate/internal/proxy"
 )
@@ -146,7 +147,7 @@ func runUpgradableCluster(t *testing.T, seed uint64, test func(*testing.T, *sqlW
 	store := memstore.New(memstore.Options{})
 	require.NoError(t, cluster.Initialize(t.Context(), store))
 	require.NoError(t, cluster.NewClient(store, nil).Upgrade(t.Context(), cluster.NewIdentity("s3://simulated", nil)))
-	Run(t, Options{Seed: seed, NodeCount: 3, OmitsWitnesses: seed%2 == 0, Objects: readObjects(t, store)}, func(t *testing.T, c *Cluster) {
+	Run(t, Options{Seed: seed, NodeCount: 3, OmitsWitnesses: seed%2 == 0, Objects: objstoretest.ReadObjects(t, store)}, func(t *testing.T, c *Cluster) {
 		w := newSQLWorkload(t, c)
 		for _, p := range c.ListControllers() {
 			p.Terminate()

@@ -22,6 +22,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 var killedStorePath = flag.String("write-killed-store", "", "file that TestWriteKilledStoreArchive creates, such as testdata/killed/5.json.gz")
@@ -93,7 +94,7 @@ func TestWriteKilledStoreArchive(t *testing.T) {
 		clients.Wait()
 		c.Store.SetOptions(StoreOptions)
 		time.Sleep(time.Second)
-		archive.Objects = readObjects(t, c.Store)
+		archive.Objects = objstoretest.ReadObjects(t, c.Store)
 		for index, count := range acknowledgedCounts {
 			require.Positive(t, count)
 			query := fmt.Sprintf("SELECT count(DISTINCT number) FILTER (WHERE number < %d), max(number) <= %[1]d FROM sales WHERE client = %d", count, index)

@@ -12,6 +12,7 @@ import (
 
 	"spate/internal/history/backup"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 // backUpScript returns a backup that is taken while the session that ran script is connected.
@@ -21,7 +22,7 @@ func backUpScript(t *testing.T, script string) (objects map[string][]byte) {
 		store := memstore.New(StoreOptions)
 		_, err := newBackupClient(c, store).Create(t.Context())
 		require.NoError(t, err)
-		objects = readObjects(t, store)
+		objects = objstoretest.ReadObjects(t, store)
 	})
 	return objects
 }
@@ -260,7 +261,7 @@ func TestRestoreOmitsUnfinishedIndex(t *testing.T) {
 		store := memstore.New(StoreOptions)
 		_, err := newBackupClient(s.Cluster, store).Create(t.Context())
 		require.NoError(t, err)
-		objects = readObjects(t, store)
+		objects = objstoretest.ReadObjects(t, store)
 		writer.requireRows("COMMIT")
 	})
 	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {

@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/history/backup"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 func TestOpenTransactionUsesCounterOfCommittedSetval(t *testing.T) {
@@ -124,7 +125,7 @@ func TestBackupCoversSequenceValuesAllocatedAboveItsSnapshot(t *testing.T) {
 		client.mustRunScript("SELECT nextval('numbers')")
 		verification.release()
 		require.NoError(t, backup.wait(t))
-		objects = readObjects(t, store)
+		objects = objstoretest.ReadObjects(t, store)
 	})
 	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
 		_, err := restorer.Restore(t.Context())

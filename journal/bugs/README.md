@@ -26,12 +26,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A burst of jsonb reads got a healthy node sealed](cluster/burst-of-jsonb-reads-seals-healthy-node.md)
 - fixed: [Concurrent seals stall the logs of live nodes](cluster/concurrent-seals-stall-live-logs.md)
 - fixed: [A controller that reached no node kept its term](cluster/controller-cut-from-nodes-blocks-failover.md)
-- **open**: [Two controllers kept deposing each other](cluster/controllers-depose-each-other.md)
+- **partly fixed**: [Two controllers kept deposing each other](cluster/controllers-depose-each-other.md)
 - fixed: [A cut just after another node's interruption sealed both nodes](cluster/cut-after-brief-loss-seals-healthy-node.md)
 - fixed: [Cut-off nodes were not replaced if the only proxy ran beside the controller](cluster/cut-off-nodes-never-replaced-with-local-proxy.md)
 - fixed: [The batches of a failover were warmed in turn](cluster/failover-batches-warm-in-turn.md)
 - fixed: [A failover took 42 s because of an earlier cut](cluster/failover-waits-for-controller-tcp-backoff.md)
-- **open**: [Failovers waited for unreachable witnesses](cluster/failovers-wait-for-unreachable-witnesses.md)
+- **partly fixed**: [Failovers waited for unreachable witnesses](cluster/failovers-wait-for-unreachable-witnesses.md)
 - fixed: [A handoff continued after its flush had failed](cluster/handoff-continues-after-failed-flush.md)
 - fixed: [No node started for 50 s after a cut had healed](cluster/healed-cut-waits-for-agent-tcp-backoff.md)
 - fixed: [An idle transaction with a large cursor kept a drained node running](cluster/idle-streaming-cursor-blocks-scale-in.md)
@@ -40,7 +40,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An isolated controller sealed the majority](cluster/isolated-controller-seals-the-majority.md)
 - fixed: [A stalled provisioner blocked drains](cluster/kubernetes-api-stall-blocks-drain.md)
 - **partly fixed**: [A node with lossy links to its peers got healthy nodes sealed](cluster/lossy-peer-links-seal-healthy-node.md)
-- **open**: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
+- **partly fixed**: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
 - **partly fixed**: [A node whose path to storage loses packets was never replaced](cluster/lossy-storage-link-never-replaced.md)
 - fixed: [A move did not wait for some interactive transactions](cluster/move-does-not-wait-for-some-transactions.md)
 - fixed: [A new term seals a healthy node after a storage outage](cluster/new-term-seals-node-after-storage-outage.md)
@@ -50,7 +50,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Partitions moved to a node that no proxy reached](cluster/partitions-move-to-node-without-proxy-path.md)
 - fixed: [An outage of the provisioner counted as the start time of a node](cluster/provisioner-outage-counts-as-start-time.md)
 - fixed: [A cut from a proxy that had just been interrupted lasted over 3 s](cluster/proxy-cut-after-brief-loss-exceeds-3-seconds.md)
-- **open**: [A proxy without storage missed a takeover](cluster/proxy-without-storage-misses-takeover.md)
+- **partly fixed**: [A proxy without storage missed a takeover](cluster/proxy-without-storage-misses-takeover.md)
 - **open**: [A READ ONLY transaction with only quick statements does not survive its node](cluster/quick-reader-is-lost-with-its-node.md)
 - **partly fixed**: [A rolling restart fails READ ONLY transactions](cluster/read-only-fails-in-rolling-restart.md)
 - fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
@@ -217,7 +217,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [A running reader retains every later version](log-and-files/running-reader-retains-every-version.md)
 - fixed: [Slots under spare names outlived their collection](log-and-files/spare-slots-outlive-collection.md)
 - fixed: [Stale reads through witnesses](log-and-files/stale-reads-through-witnesses.md)
-- **open**: [One throttled prefix stops a node's commits](log-and-files/throttled-head-prefix-seals-healthy-node.md)
+- fixed: [One throttled prefix stops a node's commits](log-and-files/throttled-head-prefix-seals-healthy-node.md)
 - fixed: [`CREATE UNIQUE INDEX` on unordered keys stalls beyond the cache](log-and-files/unique-index-on-random-keys-stalls.md)
 
 ## object-storage
@@ -254,7 +254,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## operations
 
 - fixed: [Admin requests delayed the SQL of their proxy](operations/admin-connections-delay-sql.md)
-- **open**: [The commit counters fell after a takeover](operations/commit-counters-fall-after-takeover.md)
+- **partly fixed**: [The commit counters fell after a takeover](operations/commit-counters-fall-after-takeover.md)
 - fixed: [A process with its own endpoint list accepted a copy while the store was unreachable](operations/copy-made-during-outage-replaces-store.md)
 - fixed: [A copy's proxy deletes the original's rows](operations/copy-reaches-original-cluster.md)
 - fixed: [The steps for copying a cluster failed on the same built-in store](operations/copy-steps-omit-store-key.md)

@@ -62,7 +62,7 @@ Warm reads in `BenchmarkAgedSale` did not differ beyond the noise of a busy mach
 
 ## Limits
 
-- The rate is not scaled: per core it is four and nine times that of the night on four two-core nodes. No ramp or scale-out was run on aged data.
+- The rate is not scaled: per core it is four and nine times that of the full-scale sale on four two-core nodes. No ramp or scale-out was run on aged data.
 - An aged request still costs 1.6 to 1.7 times the CPU time, so the first nodes of a spike saturate sooner. At 9,000/s, on a busy machine, the model's did.
 - The night lasts 90,000 requests, which stand for two hours. Its merges wrote 130 MB, 33 GB by extrapolation.
 - Random keys, such as the payment's idempotency key, still need filters. A counter whose newest page is missing takes a second round for the older ones.

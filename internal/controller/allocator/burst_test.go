@@ -90,7 +90,7 @@ func TestBurstOfMovingRangeIsSplitWhenItArrives(t *testing.T) {
 	require.GreaterOrEqual(t, len(plan[0].Subranges), 7)
 }
 
-// On separate machines, a show with 33,000 requests/s was reported so early that it was divided among 3 to 5 of 16 nodes.
+// An early report shows only a small part of the rate that a burst reaches.
 func TestEarlyReportOfBurstIsDividedWidely(t *testing.T) {
 	c := newUniformCluster(t, 16, 1)
 	burst := &cluster.Burst{RangeId: 1, RequestRate: 3000}

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/base/hlc"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 // These tests show the boundary of the assumption that the store keeps its contract: what a seal reports after two faults, with
@@ -25,7 +26,7 @@ func (f *forkedLog) requireLossNeedsCount(end uint64) {
 
 func TestOnlyACountShowsThatBothCopiesOfTheLastSlotWereUndone(t *testing.T) {
 	runForkTest(t, RingSize+2, func(t *testing.T, f *forkedLog) {
-		earlier, names := readObjects(t, f.store), ListEntryNames(testNode, RingSize+2)
+		earlier, names := objstoretest.ReadObjects(t, f.store), ListEntryNames(testNode, RingSize+2)
 		f.commitRecords(1)
 		restoreObjects(t, f.store, earlier, names[:]...)
 		f.requireLossNeedsCount(RingSize + 2)
@@ -57,7 +58,7 @@ func runContestTest(t *testing.T, slotCount int, test func(t *testing.T, f *fork
 		refuseReplicas(f.originalStore, 0)
 		f.commitRecords(slotCount)
 		require.Error(t, f.runReverted(slotCount))
-		objects, name := readObjects(t, f.store), ListEntryNames(testNode, 2)[1]
+		objects, name := objstoretest.ReadObjects(t, f.store), ListEntryNames(testNode, 2)[1]
 		test(t, f, func(remaining []byte) func() {
 			restoreObjects(t, f.store, map[string][]byte{name: remaining}, name)
 			return func() { restoreObjects(t, f.store, objects, name) }

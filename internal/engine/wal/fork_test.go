@@ -14,6 +14,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 // forkedLog is a writer and its memory snapshot. Their clocks are stopped.
@@ -109,7 +110,7 @@ func refuseReplicas(store *memstore.Client, replicas ...int) {
 
 // collectLog deletes the segments, and with isEnded also retires the entries.
 func (f *forkedLog) collectLog(isEnded bool) {
-	for name := range readObjects(f.t, f.store) {
+	for name := range objstoretest.ReadObjects(f.t, f.store) {
 		if _, _, isEntry := layout.Slot.ParseName(name); !isEntry {
 			require.NoError(f.t, f.store.Delete(f.t.Context(), []string{name}))
 		} else if isEnded {

@@ -17,18 +17,8 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
-
-func readObjects(t *testing.T, store objstore.Store) map[string][]byte {
-	listed, err := store.List(t.Context(), "")
-	require.NoError(t, err)
-	objects := map[string][]byte{}
-	for _, object := range listed {
-		objects[object.Name], _, err = store.Get(t.Context(), object.Name)
-		require.NoError(t, err)
-	}
-	return objects
-}
 
 // restoreObjects gives names the contents that they have in objects.
 func restoreObjects(t *testing.T, store objstore.Store, objects map[string][]byte, names ...string) {
@@ -51,9 +41,9 @@ func TestLossOfAnyOneObjectOrUpdateIsRepairedOrReported(t *testing.T) {
 	for _, slotCount := range []int{1, SlotsPerSegment, RingSize + 5} {
 		runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 			f.commitRecords(max(slotCount-SlotsPerSegment, 0))
-			earlier := readObjects(t, f.store)
+			earlier := objstoretest.ReadObjects(t, f.store)
 			f.commitRecords(slotCount - len(f.acknowledged))
-			objects := readObjects(t, f.store)
+			objects := objstoretest.ReadObjects(t, f.store)
 			for name := range objects {
 				for _, remaining := range []map[string][]byte{nil, earlier, {name: objects[name][1:]}} {
 					store := memstore.New(memstore.Options{})
@@ -144,7 +134,7 @@ func TestSlotsWithoutAnyCopyAreReportedUntilTheyAreRestored(t *testing.T) {
 	} {
 		runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 			f.commitRecords(int(c.slotCount))
-			objects := readObjects(t, f.store)
+			objects := objstoretest.ReadObjects(t, f.store)
 			var lostNames []string
 			for offset := range c.lostCount {
 				lostNames = append(lostNames, deleteEntries(t, f.store, c.firstLost+offset)...)

@@ -13,6 +13,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/objstore/objstoretest"
 )
 
 // refuseFirstObject makes store fail the requests for both names of the first segment or body.
@@ -46,7 +47,7 @@ func TestEntriesAreNotWrittenBeforeTheirBody(t *testing.T) {
 		payload := make([]byte, 2*maxInlineBodyBytes)
 		_, _ = rand.Read(payload)
 		requireBlocked(t, f.original, Barrier{Stamp: f.original.Append(text(payload))})
-		require.Empty(t, readObjects(t, f.store))
+		require.Empty(t, objstoretest.ReadObjects(t, f.store))
 	})
 }
 
@@ -91,7 +92,7 @@ func TestEntryWithUnacknowledgedPutGivesNoVoteInCheck(t *testing.T) {
 		f.commitRecords(1)
 		f.originalStore.SetHook(nil)
 		f.commitRecords(RingSize - 1)
-		objects := readObjects(t, f.store)
+		objects := objstoretest.ReadObjects(t, f.store)
 		f.requireAcknowledgedLog(0)
 		restoreObjects(t, f.store, objects, ListEntryNames(testNode, 0)[1])
 		refuseReplicas(f.originalStore, 2)

@@ -3,9 +3,7 @@ package wal
 import (
 	"context"
 	"net/http"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,16 +20,7 @@ import (
 // measureP99 appends a record every 2 ms for duration, and returns the 99th percentile of their latency.
 func measureP99(log *Log, duration time.Duration) time.Duration {
 	const recordInterval = 2 * time.Millisecond
-	latencies := make([]time.Duration, duration/recordInterval)
-	var waiters sync.WaitGroup
-	waiters.Add(len(latencies))
-	for index := range latencies {
-		start := time.Now()
-		log.Notify(Barrier{Stamp: log.Append(text("record"))}, func(error) { latencies[index] = time.Since(start); waiters.Done() })
-		time.Sleep(recordInterval)
-	}
-	waiters.Wait()
-	slices.Sort(latencies)
+	latencies := measureRecordLatencies(log, int(duration/recordInterval), recordInterval)
 	return latencies[len(latencies)*99/100]
 }
 

@@ -47,12 +47,16 @@ type Counters [priority.ClassCount]struct {
 	Latency                   latency.Histogram
 }
 
-// Faults gives the share of requests that suffer each injected fault. s3server.Faults documents the fields.
+// Faults gives the share of requests that suffer each injected fault.
 type Faults struct {
-	TailProbability      float64
-	TailLatency          time.Duration
-	SlowDownProbability  float64
-	ConflictProbability  float64
+	// TailProbability adds up to TailLatency to a request.
+	TailProbability float64
+	TailLatency     time.Duration
+	// SlowDownProbability responds with 503 without effect.
+	SlowDownProbability float64
+	// ConflictProbability responds to a conditional PUT with 409 without effect.
+	ConflictProbability float64
+	// LostReplyProbability closes the connection after the request has taken effect.
 	LostReplyProbability float64
 }
 

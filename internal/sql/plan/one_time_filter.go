@@ -16,7 +16,7 @@ func splitOneTimeFilters(n *tree.FromNode, conditions []*tree.Expression) (oneTi
 		own, nested := listRequiredConditions(n)
 		return collect.Filter(slices.Concat(own, nested), n.IsOneTimeFilter), others
 	}
-	// A one-time filter now only keeps a function or a subquery from failing. In NOT EXISTS and outer joins, PostgreSQL tests a condition
+	// Without side effects, a one-time filter only keeps a function or a subquery from failing. In NOT EXISTS and outer joins, PostgreSQL tests a condition
 	// on the outer row only for matches, and it may fail for other rows. So it is a one-time filter only if an operand reads that row too.
 	readsOuterRow := n.ContainsNode(func(node *tree.FromNode) bool { return len(node.Requires.Subtract(n.Provides)) > 0 })
 	if n.HasOnlyTables() || !readsOuterRow && len(tree.GetInputs(oneTimeFilters...)) > 0 {

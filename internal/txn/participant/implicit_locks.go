@@ -11,7 +11,7 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// A Snapshot read takes a lock for one of two reasons. An adaptive lock (sites.go) only saves retries, so it must not
+// A Snapshot read takes a lock for one of two reasons. An adaptive lock (package interceptor) only saves retries, so it must not
 // cause a long wait. A retry lock (kv.Options.LockReads) prevents starvation, so it lasts while its transaction is active.
 // Neither changes a result (wait_policy.go).
 

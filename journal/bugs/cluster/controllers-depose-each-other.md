@@ -3,7 +3,7 @@
 A known limit, reproduced by an independent tester (a model). With only the link between the controllers cut, there were 9 takeovers in 75 s,
 and each restarted the scale-in delay. The standby judged the active controller by its own connection alone.
 
-After 0.35 s of silence, the standby writes a challenge to storage, the one place that both reach. The active controller deletes it if most nodes have
+**Fix.** After 0.35 s of silence, the standby writes a challenge to storage, the one place that both reach. The active controller deletes it if most nodes have
 just sent heartbeats. The standby takes over if the challenge is still there 0.4 s later, so a dead controller is replaced as fast as before.
 The compare-and-swap still elects and fences; the challenge only withholds an attempt, so no model changes.
 

@@ -5,7 +5,7 @@ Found by an independent tester (a model). With 25% loss at one proxy, one or two
 A proxy was credible if its latest report named at most half of the nodes. Under loss, TCP's backoff stalls one link at a time, so it always was. Its heartbeats stall too,
 and a report that was up to 1 s old could complete the timeout.
 
-Proxies now have the same [history of delayed paths](lossy-peer-links-seal-healthy-node.md) as nodes, and a lossy proxy is not credible. Its late heartbeats count as one delayed path.
+**Fix.** Proxies now have the same [history of delayed paths](lossy-peer-links-seal-healthy-node.md) as nodes, and a lossy proxy is not credible. Its late heartbeats count as one delayed path.
 No seal rests on a report whose successor is overdue, and a proxy with any other recent delay must report a node for 1.6 s, in which the history fills.
 
 In the simulator, with one proxy, 40 of 40 seeds sealed a node before, and 0 of 300 now. With the history alone, 6 of 40 did; those examined were in the first seconds of the loss, on stale reports.

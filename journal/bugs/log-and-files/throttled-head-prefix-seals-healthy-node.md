@@ -5,12 +5,12 @@ committed nothing, and was sealed after 10 s. The stall remained until [the quor
 
 **Cause.** A head has no spare name, and the controller tested only whether it could read the head and write elsewhere.
 
-**Fix of the seal.** The controller also writes an object beside the head of a stalled log, and blames storage if that fails. `TestKnownBugRefusedPrefixOfHeadStallsItsLog` asserts
+**Fix of the seal.** The controller also writes an object beside the head of a stalled log, and blames storage if that fails. A test asserted
 that the node stays.
 
 **Fix of the diagnosis.** `spate health` names storage and the node once that probe fails, about 6 s into the stall.
 
-**Open.** The log waits for that prefix, as the same test shows.
+**Until the quorum ring,** the log waited for that prefix.
 
 **Rejected: a spare head**, where either name confirms. A slot has two names as well, so a reverted machine need not meet the slots of its other history, and each
 confirms under one head.
