@@ -127,13 +127,3 @@ func (s Statement) formatWithParameters(firstNumber int) string {
 }
 
 func (s Statement) isCopy() bool { return strings.HasPrefix(s.Text, "COPY") }
-
-// CountStatements returns the number of statements of all clients.
-func (s *Script) CountStatements() (count int) {
-	for _, transactions := range s.Clients {
-		for _, transaction := range transactions {
-			count += len(transaction.Statements)
-		}
-	}
-	return count
-}
