@@ -116,6 +116,27 @@ func (s *Store) visitStatistics(run *layer, routes keys.Span, visit func(keys.In
 	return isComplete
 }
 
+// VisitIndexSizes calls visit with the estimated bytes of each index in each table of view. It does no I/O, and so omits the tables
+// that were not ingested and whose tails are not cached.
+func (s *Store) VisitIndexSizes(view *View, visit func(index keys.IndexID, byteCount int64)) {
+	for _, current := range view.segments {
+		for _, run := range current.listRuns() {
+			if !run.isIngested() {
+				s.visitStatistics(&run, current.routes, func(index keys.IndexID, statistics indexStatistics) { visit(index, statistics.bytes) })
+				continue
+			}
+			var totalBytes int64
+			for position := range run.tables {
+				totalBytes += run.tables[position].reference.getDataBytes()
+			}
+			for position := range run.tables {
+				reference := run.tables[position].reference
+				visit(keys.GetIndex(reference.FirstKey), scaleBytes(run.bytes, reference.getDataBytes(), totalBytes))
+			}
+		}
+	}
+}
+
 // planGarbage returns a job that frees the dropped indexes, deleted rows or superseded versions of current, or nil if
 // they are too few. Its inputBytes omits dropped indexes, which it does not read.
 func (s *Store) planGarbage(view *View, current *segment, retention Retention) *job {

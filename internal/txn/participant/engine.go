@@ -45,7 +45,7 @@ type Engine struct {
 
 	shards         [locktable.ShardCount]shard
 	unflushedBytes atomic.Int64
-	// supersededBytes sums historyEstimate.getSupersededBytes over the logged transactions.
+	// supersededBytes sums historyEstimate.getSupersededBytes over the logged transactions, and the results of countRetainedDrops.
 	supersededBytes atomic.Int64
 	_               cpu.CacheLinePad
 

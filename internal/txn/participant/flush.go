@@ -46,7 +46,7 @@ func (e *Engine) GetLastRecord() hlc.Timestamp {
 }
 
 const (
-	// An idle transaction loses its snapshot once commits have superseded MaxIdleHistoryBytes of versions, and minIdleRetention has passed.
+	// An idle transaction loses its snapshot once commits have superseded or dropped MaxIdleHistoryBytes of versions, and minIdleRetention has passed.
 	minIdleRetention = 10 * time.Second
 	historyMarkCount = 16
 )
@@ -132,6 +132,41 @@ func (e *Engine) getRetention() lsm.Retention {
 	return lsm.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return isDropped[index] }}
 }
 
+// listRetainedDrops returns the dropped indexes that only a snapshot at horizon still needs. It requires the exclusive level.
+func (e *Engine) listRetainedDrops(horizon hlc.Timestamp) (indexes []keys.IndexID) {
+	now := e.Clock.Now()
+	for entry, changedAt := range e.catalog.ChangedAt {
+		if entry >= catalog.DroppedIndexBase && changedAt > horizon && changedAt+versionRetention < now {
+			indexes = append(indexes, keys.IndexID(entry-catalog.DroppedIndexBase))
+		}
+	}
+	return indexes
+}
+
+// countRetainedDrops adds the size of indexes in views to supersededBytes, except what countedBytes holds, and returns the next
+// countedBytes. The size of a dropped index still grows while its last writes are flushed.
+func (e *Engine) countRetainedDrops(views []*lsm.View, indexes []keys.IndexID, countedBytes map[keys.IndexID]int64) map[keys.IndexID]int64 {
+	if len(indexes) == 0 {
+		return nil
+	}
+	sizes := make(map[keys.IndexID]int64, len(indexes))
+	for _, index := range indexes {
+		sizes[index] = 0
+	}
+	for _, view := range views {
+		e.Files.VisitIndexSizes(view, func(index keys.IndexID, byteCount int64) {
+			if _, isDropped := sizes[index]; isDropped {
+				sizes[index] += byteCount
+			}
+		})
+	}
+	for index, size := range sizes {
+		sizes[index] = max(size, countedBytes[index])
+		e.supersededBytes.Add(sizes[index] - countedBytes[index])
+	}
+	return sizes
+}
+
 // Flush writes everything applied so far to files, and returns it as a checkpoint of durable records. The
 // caller assigns the reference's sequence. Calls must not overlap.
 func (e *Engine) Flush(ctx context.Context) (*nodestate.Checkpoint, *cluster.CheckpointReference, error) {
@@ -209,11 +244,14 @@ func (e *Engine) RunCompactions(ctx context.Context, onResult func(error)) {
 			ctxtime.Sleep(ctx, compactionInterval)
 		}
 	}
+	var countedBytes map[keys.IndexID]int64
 	for ctx.Err() == nil {
 		running := large.Load() // If it ends after this, views may still have its inputs.
 		e.mu.Lock()
 		retention, views := e.getRetention(), e.listViews()
+		retainedDrops := e.listRetainedDrops(retention.Horizon)
 		e.mu.Unlock()
+		countedBytes = e.countRetainedDrops(views, retainedDrops, countedBytes)
 		if e.removeDroppedTables(views, retention) {
 			onResult(nil)
 			continue

@@ -18,3 +18,15 @@ in one critical section. Aborting an idle transaction with a spill was rejected:
 in the checkpoint.
 
 `TestIdleTransactionRetainsBoundedStorageAcrossIngests` shows both.
+
+## Dropped tables
+
+The tester's script failed again once [the history](../../decisions/history.md) was on by default: 397 MiB remained. The wrong guess was a regression of the estimate. Its control, without a transaction,
+keeps the same 398 MiB, and `spate status` counts them as history, because a bulk commit's files are its log. With `--history 0`, 4 MiB remain after 40 s (one run each; one further control passed at 252 MiB, which was not explained).
+
+A variant that loads and truncates the table did show a bug: 431 MiB remained with `--history 0`. A drop supersedes no version, so neither count saw it.
+
+**Fix.** While a snapshot holds back a dropped index, each pass of the compaction loop adds the index's size in the node's tables to the second count. It reads only cached tails and references.
+Counting every byte written before a drop was rejected: a load beside temporary tables would take snapshots that retain nothing.
+
+**Tests.** `TestIdleTransactionRetainsBoundedStorageOfDroppedTables`, `TestIdleTransactionKeepsSnapshotBesideLoadAndDropsOfSmallTables`.
