@@ -252,3 +252,19 @@ func TestAddColumnAbortsNoStreamingReaderThatUsesAllColumnsLate(t *testing.T) {
 		reader.requireRows("COMMIT")
 	})
 }
+
+func TestUnrelatedSchemaChangeAbortsNoWriterThatReadIntervalDefault(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession("CREATE TABLE holds (duration interval DEFAULT '15 minutes')")
+		writer := s.openSession("SET IntervalStyle = iso_8601")
+		for _, query := range []string{
+			"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'holds'::regclass",
+			"SELECT column_default FROM information_schema.columns WHERE table_name = 'holds'",
+		} {
+			writer.requireRows("BEGIN; UPDATE counters SET total = total + 1")
+			require.Equal(t, "['PT15M'::interval]", writer.requireRows(query))
+			migrator.requireRows("COMMENT ON TABLE counters IS $$" + query + "$$")
+			writer.requireRows("COMMIT")
+		}
+	})
+}

@@ -33,7 +33,7 @@ type Host interface {
 	// UseWholeCatalog declares a dependency on kv.WholeCatalog.
 	UseWholeCatalog()
 	// UseCatalogResult is UseWholeCatalog for a result that isUnchanged computes again, with a host that has a later catalog, the
-	// same role and search path, and no other settings.
+	// same role, search path and IntervalStyle, and no other settings.
 	UseCatalogResult(isUnchanged func(later Host) bool)
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role, and GetSessionRole the role that has logged in.

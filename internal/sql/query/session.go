@@ -78,6 +78,8 @@ type Session struct {
 	Locks advisory.Set
 
 	transaction *transactionState
+	// fixedIntervalStyle, if not empty, is the IntervalStyle of a session without Settings.
+	fixedIntervalStyle string
 }
 
 // transactionState holds what the statements of one transaction share.
@@ -119,6 +121,9 @@ func (s *Session) GetSetting(name string) (value string, found bool) {
 		return s.User, true
 	}
 	if s.Settings == nil {
+		if name == intervalStyleSetting {
+			return s.fixedIntervalStyle, s.fixedIntervalStyle != ""
+		}
 		return "", false
 	}
 	if value, found = s.Settings.GetSetting(name); name == roleSetting {

@@ -10,8 +10,8 @@ and so omitted an explicit nil from its `INSERT`. `schema.rb` lost the defaults.
 **Fix.** A string constant of a known type has plain quotes. Decimal numbers and intervals have the output format of their
 type. `IntervalStyle` is part of the cache key of the system tables.
 
-**Cost.** The check of an open writer's catalog reads uses the default `IntervalStyle`. A writer that has read an interval
-constant under `iso_8601` can get 40001 after an unrelated schema change.
+**Second fix.** The check of an open writer's catalog reads used the default `IntervalStyle`, so one that had read an interval constant under `iso_8601` got 40001 after an
+unrelated schema change. It now uses the writer's (`sim.TestUnrelatedSchemaChangeAbortsNoWriterThatReadIntervalDefault`).
 
 **Open.** Other quoted constants (dates, `uuid`, `jsonb`), casts with a modifier, and the arguments of calls keep their
 spelling. No fix was tried; one must preserve the meaning of `'now'`.
