@@ -49,9 +49,13 @@ func TestKnownBugDateDefaultIsPrintedAsTyped(t *testing.T) {
 		"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'accounts'::regclass")
 }
 
-// See journal/bugs/sessions/drizzle-push-fails-with-view.md.
-func TestKnownBugKeywordListIsUnsupported(t *testing.T) {
-	assertKnownDifference(t, "0A000", "1", "SELECT count(*) FROM pg_get_keywords() WHERE word = 'select'")
+// The JDBC driver calls pg_get_keywords in getSQLKeywords.
+func TestKeywordsAreListedAsInPostgres(t *testing.T) {
+	const query = `SELECT count(*), md5(string_agg((word, catcode, catdesc)::text, ',')),
+		string_agg((barelabel, baredesc)::text, ' ') FILTER (WHERE word IN ('select', 'year')) FROM pg_get_keywords()`
+	expected := []string{`494|7a54ac01d77502b46edf473c2016d3d9|(t,"can be bare label") (f,"requires AS")`}
+	assert.Equal(t, expected, newClient(t, sql.Options{}).run(query).rows)
+	t.Run("postgres", func(t *testing.T) { assert.Equal(t, expected, connectPostgres(t).run(query).rows) })
 }
 
 // See journal/bugs/schema-changes/hash-index-reported-as-btree.md.

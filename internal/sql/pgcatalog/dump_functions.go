@@ -20,9 +20,14 @@ func (r registry) defineDumpFunctions() {
 		types.Field{Name: "is_called", Type: types.Bool})
 }
 
+// defineSet adds a set-returning function with one argument, or with none if argument is nil.
 func (r registry) defineSet(name string, argument *types.Type, implement builtin.SetFunction, fields ...types.Field) {
+	var arguments []*types.Type
+	if argument != nil {
+		arguments = append(arguments, argument)
+	}
 	r[name] = append(r[name], &builtin.Function{
-		Name: name, Arguments: []*types.Type{argument}, Result: types.NewRecordType(fields), Columns: fields, Strict: true,
+		Name: name, Arguments: arguments, Result: types.NewRecordType(fields), Columns: fields, Strict: true,
 		Volatility: builtin.Stable, CallSet: implement,
 	})
 }

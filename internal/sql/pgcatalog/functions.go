@@ -136,6 +136,7 @@ var getRegistry = sync.OnceValue(func() registry {
 	r.defineSizeFunctions()
 	r.defineSessionFunctions()
 	r.defineDumpFunctions()
+	r.defineKeywordFunction()
 	r.definePublicationFunctions()
 	r.defineReplicationFunctions()
 	return r
