@@ -160,3 +160,18 @@ func TestSkipLockedDoesNotSkipRowOfVisibleCommit(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/locks/skip-locked-write-skew.md. This test passes while its bug shows.
+func TestKnownBugClaimsThatJoinFunctionConflictOnSkippedRows(t *testing.T) {
+	for _, query := range []string{"tickets, generate_series(1, 1) WHERE", "tickets WHERE nextval('calls') + id > 0 AND"} {
+		t.Run(query, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				claim := "SELECT id FROM " + query + " NOT is_sold(id) AND id < 3 ORDER BY id LIMIT 2 FOR UPDATE OF tickets SKIP LOCKED"
+				first, second := s.openSession(createTickets, createSales, "CREATE SEQUENCE calls", "BEGIN", claim), s.openSession("BEGIN")
+				require.Equal(t, "[2]", second.requireRows(claim))
+				first.requireRows("INSERT INTO sales VALUES (0), (1); COMMIT")
+				second.requireSQLState("40001", "INSERT INTO sales VALUES (2); COMMIT")
+			})
+		})
+	}
+}

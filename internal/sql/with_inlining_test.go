@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -40,4 +41,12 @@ func TestWithQueryThatShadowsItsTableIsInlined(t *testing.T) {
 		require.Nil(t, result.err)
 		assert.NotContains(t, strings.Join(result.rows, "\n"), "Seq Scan on seats", text)
 	}
+}
+
+// See journal/bugs/queries/inlined-cte-yields-different-rows.md. PostgreSQL writes such rows to disk.
+func TestKnownBugMaterializedWithQueryExceedsMemory(t *testing.T) {
+	const query = "WITH queued AS %s (SELECT * FROM (SELECT DISTINCT id, due FROM jobs) s) SELECT count(*) FROM queued a, queued b WHERE a.id = 1 AND b.id = 2"
+	c := newJobQueue(t)
+	requireCode(t, "54000", c.run(fmt.Sprintf(query, "")), query)
+	assert.Equal(t, []string{"1"}, c.mustRun(t, fmt.Sprintf(query, "NOT MATERIALIZED")))
 }

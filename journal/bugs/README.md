@@ -183,7 +183,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An exclusive lock was granted before the shared holder had committed](locks/shared-lock-released-before-commit.md)
 - fixed: [A transaction of one request committed after losing its lock](locks/single-request-commits-after-losing-lock.md)
 - fixed: [SKIP LOCKED returned a row with another row's join partner](locks/skip-locked-returns-row-with-wrong-join-partner.md)
-- fixed: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
+- **partly fixed**: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
 - fixed: [A rollback dropped a spilled catalog lock, and a committed table was overwritten](locks/spilled-catalog-lock-lost-at-rollback.md)
 - fixed: [Overlapping locking scans starved a large commit](locks/spilled-commit-starves-behind-scans.md)
 - fixed: [A statement after a lock missed the previous holder's commit](locks/stale-read-after-lock.md)
@@ -319,7 +319,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [GROUP BY 1 returned extra rows](queries/group-by-position-with-shared-literals.md)
 - fixed: [A grouped column was rejected in the form (row).column](queries/grouped-field-of-whole-row-rejected.md)
 - fixed: [PL/pgSQL handlers caught other errors of RETURN than in PostgreSQL](queries/handler-catches-wrong-return-errors.md)
-- fixed: [Two references to a WITH query saw different rows](queries/inlined-cte-yields-different-rows.md)
+- **partly fixed**: [Two references to a WITH query saw different rows](queries/inlined-cte-yields-different-rows.md)
 - fixed: [INSERT ... SELECT evaluated its list in the order of the table](queries/insert-select-evaluates-in-column-order.md)
 - fixed: [Some keywords could not be names](queries/keyword-as-name.md)
 - fixed: [A lazy optional group that matches no characters captured NULL](queries/lazy-empty-group-captures-null.md)
@@ -507,7 +507,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Describe reported no parameters for DECLARE](sessions/declare-cursor-describes-no-parameters.md)
 - fixed: [DISCARD ALL committed the statements of an open pipeline](sessions/discard-all-commits-unsynced-execute.md)
 - fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
-- **partly fixed**: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
+- fixed: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
 - fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
 - fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
 - fixed: [CREATE INDEX CONCURRENTLY failed if Flush preceded Sync](sessions/flush-makes-standalone-statement-fail.md)

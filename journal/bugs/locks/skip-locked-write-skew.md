@@ -82,4 +82,7 @@ deletes the row or makes it fail the plain conditions, as a claim does.
 The generator had missed the bug twice: its claims had one spelling, and its check accepted any lock as the reason for a skipped seat. A lock now counts only if the seat was free under it.
 That alone found nothing in 100 seeds, because concurrent claims could explain every missed seat. With sections of one seat, one release and one claim, 6 of 25 seeds fail without the fix.
 
+**Open.** A claim that joins a function or a subquery, or has a condition with side effects, gets no such test, and so conflicts with the holders of its skipped rows
+(`TestKnownBugClaimsThatJoinFunctionConflictOnSkippedRows`).
+
 **Tests.** `internal/sim/rejected_locked_row_test.go`, `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.
