@@ -106,7 +106,8 @@ func TestReconnectingVictimsDoNotStarveOldestTransaction(t *testing.T) {
 	})
 }
 
-func TestKnownBugKeyShareWithNowaitStarvesDeletion(t *testing.T) {
+// PostgreSQL grants these locks too.
+func TestKeyShareWithNowaitBypassesWaitingDeletion(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder := s.openSession("BEGIN", shareCounterKey)
 		deletion := s.openSession().startScript(deleteCounter)

@@ -242,8 +242,7 @@ func TestRestoreUsesPublicSchemaOfBackup(t *testing.T) {
 	})
 }
 
-// This test passes while its bug shows. See journal/bugs/backup-and-replication/restore-refused-after-create-role.md.
-func TestKnownBugRestoreRefusesClusterWithFunction(t *testing.T) {
+func TestRestoreRefusesClusterWithFunction(t *testing.T) {
 	runWithBackup(t, backUpScript(t, "CREATE TABLE seats (id int)"), func(t *testing.T, c *Cluster, restorer *backup.Client) {
 		startSQLClient(t, c).mustRunScript("CREATE FUNCTION get_one() RETURNS int RETURN 1")
 		_, err := restorer.Restore(t.Context())

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestValidationLoadsAtMostHalfOfTheMemory(t *testing.T) {
+// The limit on what a validation loads causes the needless 40001. This test passes while that shows.
+func TestKnownBugValidationOfManyUncachedRowsFails(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		writer := s.openSession("CREATE TABLE documents (id serial PRIMARY KEY, rank int, body text)", "CREATE TABLE reports (id int)")
 		reader := s.openSession()

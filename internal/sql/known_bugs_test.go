@@ -154,3 +154,23 @@ func TestKnownBugUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
 	assertKnownDifference(t, "1", "0", "CREATE TABLE holds AS SELECT 1 AS quantity",
 		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")
 }
+
+// See journal/bugs/sessions/drizzle-push-fails-with-view.md.
+func TestKnownBugInfixKeywordNeedsAsBeforeLabel(t *testing.T) {
+	for _, keyword := range []string{"at", "like"} {
+		assertKnownDifference(t, "42601", "1", "SELECT 1 "+keyword)
+	}
+}
+
+// See journal/bugs/resource-limits/rewrite-of-own-rows-exceeds-memory.md.
+func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
+	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
+		const insert = "INSERT INTO documents SELECT generate_series(1, 600), repeat('x', 10000)"
+		c := openClient(t, cluster.PickNode().Engine, sql.Options{})
+		c.mustRun(t, "CREATE TABLE documents (id int PRIMARY KEY, body text)")
+		c.mustRun(t, "DO $$BEGIN DELETE FROM documents; "+insert+"; END$$")
+		result := c.run("DO $$BEGIN DELETE FROM documents; " + insert + "; END$$")
+		requireCode(t, "54000", result, "6 MB in a transaction of at most 4 MiB")
+		assert.Contains(t, result.err.Message, "the size of a transaction")
+	})
+}

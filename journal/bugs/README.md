@@ -16,7 +16,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A restore kept the cluster's version of `public`](backup-and-replication/restore-keeps-renamed-public-schema.md)
 - **partly fixed**: [A restore kept an index that was still being built](backup-and-replication/restore-keeps-unfinished-index.md)
 - **partly fixed**: [Wide rows exceeded the memory limit of a small node](backup-and-replication/restore-of-wide-rows-exceeds-memory.md)
-- **partly fixed**: [A restore refuses a cluster that ever had a role](backup-and-replication/restore-refused-after-create-role.md)
+- fixed: [A restore refuses a cluster that ever had a role](backup-and-replication/restore-refused-after-create-role.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
 - fixed: [A subscription changed another row if the key had a generated column](backup-and-replication/subscription-generated-key.md)
 
@@ -402,6 +402,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A domain whose CHECK cast to itself ended every node](resource-limits/recursive-domain-check-overflows-node-stack.md)
 - fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
 - fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
+- **open**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
 - fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
 - fixed: [Semicolons in literals exhaust a proxy's message memory](resource-limits/semicolons-in-literals-exhaust-proxy-message-memory.md)
 - **open**: [Lock waiters block large messages sooner on a small proxy](resource-limits/small-proxy-lock-waiters-refuse-other-statements.md)
@@ -507,7 +508,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Describe reported no parameters for DECLARE](sessions/declare-cursor-describes-no-parameters.md)
 - fixed: [DISCARD ALL committed the statements of an open pipeline](sessions/discard-all-commits-unsynced-execute.md)
 - fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
-- fixed: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
+- **partly fixed**: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
 - fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
 - fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
 - fixed: [CREATE INDEX CONCURRENTLY failed if Flush preceded Sync](sessions/flush-makes-standalone-statement-fail.md)

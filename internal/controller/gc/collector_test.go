@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -104,4 +105,44 @@ func TestEveryCycleDeletesTruncatedSlotsUnderBothNames(t *testing.T) {
 	for _, name := range wal.ListObjectNames(2, 2) {
 		require.True(t, exists(t, store, name))
 	}
+}
+
+// This test passes while its bug shows. See journal/decisions/quorum-ring.md.
+func TestKnownBugEntriesOfResumedWriterAreNeverCollected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, clock := memstore.New(memstore.Options{}), hlc.NewClock(time.Now)
+		writerStore := store.NewClient(nil)
+		log := wal.NewLog(writerStore, 1, clock, wal.DefaultSlotInterval)
+		go func() { _ = log.Run(t.Context()) }()
+		require.NoError(t, log.Wait(t.Context(), wal.Barrier{Stamp: clock.Now()}))
+		const pause = time.Second
+		writerStore.SetHook(func(_ context.Context, request memstore.Request) error {
+			if request.Phase == memstore.BeforeEffect {
+				time.Sleep(pause)
+			}
+			return nil
+		})
+		for range 3 {
+			log.Append(&nodestate.Record{Result: []byte("unacknowledged")})
+			time.Sleep(2 * wal.DefaultSlotInterval)
+		}
+		end, err := wal.Seal(t.Context(), store, 1, 0)
+		require.NoError(t, err)
+		node := &cluster.Node{Id: 1, HasRing: true, State: cluster.NodeState_RECOVERED, TruncatedSlot: end, EndSlot: end}
+		require.NoError(t, newCollector(store, &cluster.State{Version: 1, NextNodeId: 2, Nodes: []*cluster.Node{node}}).Collect(t.Context(), false))
+		countEntries := func() (entryCount int) {
+			require.NoError(t, objstore.VisitObjects(t.Context(), store, layout.Slot, func(_, _ uint64, object objstore.Object) {
+				if !wal.IsSeal(object) {
+					entryCount++
+				}
+			}))
+			return entryCount
+		}
+		require.Zero(t, countEntries())
+
+		require.ErrorIs(t, log.Wait(t.Context(), wal.Barrier{Stamp: clock.Now()}), wal.ErrFenced)
+		time.Sleep(time.Minute)
+		require.NoError(t, newCollector(store, &cluster.State{Version: 2, NextNodeId: 2}).Collect(t.Context(), true))
+		require.Positive(t, countEntries())
+	})
 }

@@ -17,4 +17,4 @@ is complete. It stays an error, because it does not undo later writes.
 A session knows its role by OID, and would become the restored role with that OID. Both steps therefore ask the proxies for such sessions
 and refuse. Cost: if the cluster ever had an object, a restore needs an answer from every proxy.
 
-`TestRestoreKeepsExistingRoles` and `TestRestoreKeepsExistingSchemas` show it. `TestKnownBugRestoreRefusesClusterWithFunction` shows the refusal that remains.
+`TestRestoreKeepsExistingRoles` and `TestRestoreKeepsExistingSchemas` show it. `TestRestoreRefusesClusterWithFunction` shows the refusal that remains.
