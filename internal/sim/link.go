@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"spate/internal/base/ctxtime"
+	"spate/internal/objstore"
 )
 
 // minRetransmissionTimeout is that of Linux. It doubles with each loss of the same segment.
@@ -51,13 +52,22 @@ func (p *Process) drawLinkDelay(receiver *Process) time.Duration {
 	return delay
 }
 
-func (p *Process) waitForLinkDelay() {
+func (p *Process) waitForLinkDelay(ctx context.Context, operation objstore.Operation) error {
 	p.network.mu.Lock()
 	delay := p.drawLinkDelay(nil)
 	p.network.mu.Unlock()
-	if delay > 0 {
-		ctxtime.Sleep(p.ctx, delay) // A process that is killed awaits no retransmission.
+	if delay == 0 {
+		return nil
 	}
+	if operation == objstore.OpPut || operation == objstore.OpDelete {
+		ctx = context.WithoutCancel(ctx) // It may take effect after its caller has given up.
+	}
+	select {
+	case <-time.After(delay):
+	case <-p.ctx.Done(): // A process that is killed awaits no retransmission.
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 // delayUntilRetransmission postpones the overdue bytes from sender to receiver. It requires n.mu.

@@ -25,7 +25,11 @@ type sqlScenario struct {
 }
 
 func runSQLScenario(t *testing.T, test func(*testing.T, *sqlScenario)) {
-	runScenario(t, func(t *testing.T, base *scenario) {
+	runSQLScenarioWithOptions(t, getScenarioOptions(), test)
+}
+
+func runSQLScenarioWithOptions(t *testing.T, options Options, test func(*testing.T, *sqlScenario)) {
+	runScenarioWithOptions(t, options, func(t *testing.T, base *scenario) {
 		s := &sqlScenario{scenario: base, proxy: base.StartProxy(), client: newSQLClient(t, base.Cluster, rand.New(rand.NewPCG(1, 1)))}
 		// The table may get the ID of the scenario's own partition group, but not the IDs of its indexes.
 		s.client.mustRunScript("CREATE TABLE counters (id int PRIMARY KEY, total int); INSERT INTO counters VALUES (0, 0), (1, 0), (2, 0)")

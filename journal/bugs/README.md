@@ -58,7 +58,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Resets at the controller sealed every node](cluster/resetting-firewall-seals-healthy-nodes.md)
 - fixed: [A rolling restart failed a request that was older than 400 ms](cluster/rolling-restart-fails-slow-single-request.md)
 - **open**: [Most nodes cut off at once are sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
-- fixed: [A seal outlasted overlapping faults (open)](cluster/seal-outlasts-overlapping-faults.md)
+- fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
 - fixed: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
 - fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)

@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 	"spate/internal/txn/wire"
 )
@@ -134,7 +135,9 @@ func (p *participant) rollBackLocks(op *request) {
 	for _, key := range p.pinnedKeys {
 		isPinned[string(key)] = true
 	}
-	if !isRestart && !op.LocksReads && e.locks.UndoReservations(&p.owner, op.Before) {
+	// Writes that never commit can violate an undone reservation. Only a retry that keeps its reservations ends such a livelock.
+	mayUndoReservations := !isRestart && !op.LocksReads && e.Switches.IsEnabled(tuning.RetryLocks)
+	if mayUndoReservations && e.locks.UndoReservations(&p.owner, op.Before) {
 		p.hasUndoneReservations = true
 	}
 	p.undoLocksSince(op.Before, func(key []byte, columns row.Mask) locktable.UndoAction {

@@ -20,4 +20,9 @@ The younger one then lost a deadlock, and took the lock again before the next pr
 
 Such a prepare of a retry now aborts a younger reader that runs again unnoticed, or that waits. First attempts still refuse, so a passing conflict aborts no bystander. Seed 1 then passed 365 runs.
 
-`TEST=TestGeneratedSQL scripts/simulate 920179 1 -features counters` still fails its progress check. It has retry locks switched off, which only tests do.
+## A third cause: undone reservations without retry locks
+
+Seed 920179 with `-features counters` committed nothing for 85 s. The two oldest transactions failed validation in every attempt, although nobody committed: each had rolled back a counter reservation in an `EXCEPTION` block,
+and the other's write, itself rolled back later, marked its invariant as violated. A retry that locks its reads keeps such reservations, so only the test switch `NoRetryLocks` allowed this.
+
+Under that switch reservations are now always kept (`TestUndoneReservationCausesNoLivelock`). With that change from 100 s on, the same run committed again 0.3 s later, and passed.
