@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"path"
@@ -176,15 +178,21 @@ func TestLostSlotsStopRecoveryUntilTheyAreRestored(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(t *testing.T, s *scenario) {
+			var log bytes.Buffer // It is read after every process has ended.
+			var lostNames []string
+			options := getScenarioOptions()
+			options.LogHandler = slog.NewTextHandler(&log, nil)
+			runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
 				old, lastSlot := s.commitAndKill(lastAmount)
-				lostObjects := s.loseObjects(loss.listNames(old.ID, lastSlot)...)
+				lostNames = loss.listNames(old.ID, lastSlot)
+				lostObjects := s.loseObjects(lostNames...)
 				s.StartController()
 				time.Sleep(15 * time.Second)
 				require.Equal(t, loss.expectedState, s.getView().GetNode(old.ID).GetState())
 				putObjects(t, s.Store, lostObjects)
 				s.requireAmounts(lastAmount)
 			})
+			require.Regexp(t, `task keeps failing.*object storage has lost a log slot.*: (`+strings.Join(lostNames, "|")+`) is gone`, log.String())
 		})
 	}
 }
