@@ -14,7 +14,13 @@ func (p *participant) scanSpans(op *request, result *wire.Result) (next blocker)
 		op.hasScannedFirstSpan = next.isZero() && len(op.FurtherBounds) > 0
 	}
 	bounds := op.FurtherBounds[2*len(result.Further):]
-	for next.isZero() && len(bounds) > 0 && result.Status == wire.Result_OK && !p.isReplyFull(op, result) {
+	if len(bounds) == 0 {
+		return next
+	}
+	var size replySize
+	size.addParts(result)
+	size.addParts(result.Further...)
+	for next.isZero() && len(bounds) > 0 && result.Status == wire.Result_OK && !p.isReplyFull(op, size) {
 		further := &wire.Result{}
 		op.SpanStart = bounds[0]
 		op.SpanEnd = bounds[1]
@@ -27,6 +33,7 @@ func (p *participant) scanSpans(op *request, result *wire.Result) (next blocker)
 		}
 		result.PartitionCount += further.PartitionCount
 		result.Further = append(result.Further, further)
+		size.addParts(further)
 		bounds = bounds[2:]
 	}
 	if next.isMiss { // One fetch then loads the first blocks of all spans.
@@ -39,13 +46,20 @@ func (p *participant) scanSpans(op *request, result *wire.Result) (next blocker)
 	return next
 }
 
-func (p *participant) isReplyFull(op *request, result *wire.Result) bool {
-	rowCount, byteCount := int64(0), 0
-	for _, part := range append([]*wire.Result{result}, result.Further...) {
-		rowCount += part.Count
+type replySize struct {
+	rowCount  int64
+	byteCount int
+}
+
+func (s *replySize) addParts(parts ...*wire.Result) {
+	for _, part := range parts {
+		s.rowCount += part.Count
 		for index, key := range part.Keys {
-			byteCount += len(key) + len(part.Values[index])
+			s.byteCount += len(key) + len(part.Values[index])
 		}
 	}
-	return rowCount >= int64(p.scaleBatchBound(op, 2*p.engine.GetMaxScanEntries())) || byteCount >= p.engine.getScanBytes()
+}
+
+func (p *participant) isReplyFull(op *request, size replySize) bool {
+	return size.rowCount >= int64(p.scaleBatchBound(op, 2*p.engine.GetMaxScanEntries())) || size.byteCount >= p.engine.getScanBytes()
 }
