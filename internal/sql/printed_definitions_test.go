@@ -43,12 +43,6 @@ func TestDefaultTablespaceHasEmptyLocation(t *testing.T) {
 	t.Run("postgres", func(t *testing.T) { assert.Equal(t, []string{"1"}, connectPostgres(t).run(query).rows) })
 }
 
-// See journal/bugs/schema-changes/default-literal-spelling-drops-rails-null.md.
-func TestKnownBugDateDefaultIsPrintedAsTyped(t *testing.T) {
-	assertKnownDifference(t, "'epoch'::date", "'1970-01-01'::date", "CREATE TABLE accounts (opened date DEFAULT 'epoch')",
-		"SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'accounts'::regclass")
-}
-
 // The JDBC driver calls pg_get_keywords in getSQLKeywords.
 func TestKeywordsAreListedAsInPostgres(t *testing.T) {
 	const query = `SELECT count(*), md5(string_agg((word, catcode, catdesc)::text, ',')),
@@ -56,12 +50,6 @@ func TestKeywordsAreListedAsInPostgres(t *testing.T) {
 	expected := []string{`494|7a54ac01d77502b46edf473c2016d3d9|(t,"can be bare label") (f,"requires AS")`}
 	assert.Equal(t, expected, newClient(t, sql.Options{}).run(query).rows)
 	t.Run("postgres", func(t *testing.T) { assert.Equal(t, expected, connectPostgres(t).run(query).rows) })
-}
-
-// See journal/bugs/schema-changes/hash-index-reported-as-btree.md.
-func TestKnownBugHashIndexIsReportedAsBtree(t *testing.T) {
-	assertKnownDifference(t, "btree", "hash", "CREATE TABLE accounts (email text)", "CREATE INDEX emails ON accounts USING hash (email)",
-		"SELECT amname FROM pg_class JOIN pg_am ON pg_am.oid = relam WHERE pg_class.oid = 'emails'::regclass")
 }
 
 // See journal/decisions/old-definitions.md.

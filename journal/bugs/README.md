@@ -432,7 +432,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Plain CREATE INDEX aborted open writers](schema-changes/create-index-aborts-open-writer.md)
 - fixed: [Names in PL/pgSQL declarations and in reg* casts were not validated](schema-changes/declared-types-and-reg-casts-not-validated.md)
 - fixed: [A default ignored a user-defined nextval](schema-changes/default-ignores-user-function-named-nextval.md)
-- **partly fixed**: [Rails stored a column's default in place of nil](schema-changes/default-literal-spelling-drops-rails-null.md)
+- fixed: [Rails stored a column's default in place of nil](schema-changes/default-literal-spelling-drops-rails-null.md)
 - fixed: [A valid query with a repeated literal conflicted with every schema change](schema-changes/discarded-compilation-conflicts-with-schema-changes.md)
 - fixed: [ON CONFLICT DO NOTHING gave 23505 during a concurrent build of a unique index](schema-changes/do-nothing-fails-during-concurrent-unique-index.md)
 - fixed: [A new domain constraint also validated NOT VALID checks](schema-changes/domain-change-validates-not-valid-check.md)
@@ -444,7 +444,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A dependency on a dropped index broke renames](schema-changes/dropped-index-dependency-breaks-renames.md)
 - fixed: [Renaming an empty enum label added a label](schema-changes/empty-enum-label-rename-adds-label.md)
 - fixed: [Renaming an enum label left an index stale](schema-changes/enum-rename-leaves-text-index-stale.md)
-- **open**: [A hash index is reported as a B-tree](schema-changes/hash-index-reported-as-btree.md)
+- fixed: [A hash index is reported as a B-tree](schema-changes/hash-index-reported-as-btree.md)
 - fixed: [One type change made the catalog undecodable](schema-changes/identity-column-of-domain-type-corrupts-catalog.md)
 - fixed: [An implicit regclass literal resolved in public](schema-changes/implicit-regclass-literal-not-bound.md)
 - fixed: [The definition of an index omitted COLLATE](schema-changes/index-definition-omits-collation.md)

@@ -92,8 +92,9 @@ type IndexMethod string
 const (
 	// GIN has an entry for each token of a row; see package inverted. Each of its keys is an Expression.
 	GIN IndexMethod = "gin"
-	// BRIN is stored like a B-tree.
+	// BRIN and Hash are stored like a B-tree.
 	BRIN IndexMethod = "brin"
+	Hash IndexMethod = "hash"
 )
 
 // Index is a primary or secondary index.

@@ -125,9 +125,7 @@ func (e *editor) runCommand(command *ast.AlterTableCmd) error {
 	case ast.AlterTableType_AT_SetLogged, ast.AlterTableType_AT_SetUnLogged:
 		return e.setLogged(command.Subtype == ast.AlterTableType_AT_SetLogged)
 	case ast.AlterTableType_AT_ReplicaIdentity:
-		identity := command.Def.GetReplicaIdentityStmt().IdentityType
-		e.table.HasFullIdentity = identity == "f" || identity == "i"
-		return nil
+		return e.setReplicaIdentity(command.Def.GetReplicaIdentityStmt())
 	case ast.AlterTableType_AT_EnableRowSecurity, ast.AlterTableType_AT_DisableRowSecurity:
 		e.table.HasRowSecurity = command.Subtype == ast.AlterTableType_AT_EnableRowSecurity
 		return nil

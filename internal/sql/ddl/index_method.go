@@ -13,7 +13,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// methodOptions lists the storage parameters of each method other than B-tree.
+// methodOptions lists the storage parameters that only one method has, other than B-tree.
 var methodOptions = map[catalog.IndexMethod][]string{
 	catalog.GIN: {"fastupdate", "gin_pending_list_limit"}, catalog.BRIN: {"autosummarize", "pages_per_range"},
 }
@@ -26,9 +26,11 @@ func resolveIndexMethod(statement *ast.IndexStmt) (catalog.IndexMethod, error) {
 		return node.GetIndexElem().Ordering > ast.SortByDir_SORTBY_DEFAULT || node.GetIndexElem().NullsOrdering > ast.SortByNulls_SORTBY_NULLS_DEFAULT
 	}
 	switch {
-	case name == "btree" || name == "hash" && !statement.Unique:
+	case name == "btree":
 		method = ""
-	case methodOptions[method] == nil:
+	case method == catalog.Hash && len(statement.IndexParams) > 1:
+		return "", sqlerr.New(sqlerr.FeatureNotSupported, `access method "hash" does not support multicolumn indexes`)
+	case method != catalog.Hash && methodOptions[method] == nil:
 		return "", sqlerr.NewUnsupported(`index access method "%s"`, name)
 	case statement.Unique || len(statement.IndexIncludingParams) > 0 || slices.ContainsFunc(statement.IndexParams, isOrdered):
 		return "", sqlerr.New(sqlerr.FeatureNotSupported, `access method "%s" does not support unique indexes, included columns or an order`, name)
@@ -65,7 +67,7 @@ func (e *editor) resolveOperatorClass(method catalog.IndexMethod, element *ast.I
 	case name == "":
 	case len(element.Opclassopts) > 0:
 		return sqlerr.NewUnsupported(`operator class "%s" with options`, name)
-	case method == "" && getOperatorClassType(name) != nil, method == catalog.GIN && class != nil && class.Extension == "":
+	case (method == "" || method == catalog.Hash) && getOperatorClassType(name) != nil, method == catalog.GIN && class != nil && class.Extension == "":
 		key.OperatorClass = name
 	case method == catalog.GIN && class != nil && e.schema.FindExtension(class.Extension) != nil:
 		key.OperatorClass, key.Extension = name, e.schema.FindExtension(class.Extension).GetHeader().OID

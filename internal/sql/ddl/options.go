@@ -44,7 +44,7 @@ func checkIndexOption(method catalog.IndexMethod, option *ast.DefElem) error {
 		}
 	}
 	switch bounds, isNumeric := optionRanges[name]; {
-	case optionMethod != method:
+	case optionMethod != method && (method != catalog.Hash || name != "fillfactor"):
 		return newUnknownOptionError(name)
 	case isNumeric:
 		if number, err := strconv.ParseFloat(value, 64); err != nil || math.IsNaN(number) || number < bounds[0] || number > bounds[1] {

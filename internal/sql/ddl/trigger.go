@@ -24,6 +24,9 @@ func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
 	} else if statement.Row && events&catalog.OnTruncate != 0 {
 		return sqlerr.NewUnsupported("a TRUNCATE trigger FOR EACH ROW")
 	}
+	if relation, err := c.resolveRelation(statement.Relation); err == nil && relation.GetKind() == "view" && !statement.Row && events&catalog.OnTruncate == 0 {
+		return sqlerr.NewUnsupported("a trigger on a view")
+	}
 	owner, err := c.resolveTable(statement.Relation, catalog.Trigger)
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-var indexMethodOIDs = map[catalog.IndexMethod]types.OID{"": btreeOID, catalog.GIN: 2742, catalog.BRIN: 3580}
+var indexMethodOIDs = map[catalog.IndexMethod]types.OID{"": btreeOID, catalog.Hash: 405, catalog.GIN: 2742, catalog.BRIN: 3580}
 
 func getMethodName(method catalog.IndexMethod) string { return cmp.Or(string(method), "btree") }
 
@@ -31,7 +31,7 @@ func getInvertedClassOID(class *inverted.Class) types.OID {
 	return firstDerivedOID - 1 - types.OID(len(patternClasses)+slices.Index(inverted.Classes, class))
 }
 
-// getOperatorClass returns the OID of the class of key. A BRIN index has those of a B-tree.
+// getOperatorClass returns the OID of the class of key. A BRIN or hash index has those of a B-tree.
 func getOperatorClass(method catalog.IndexMethod, key *catalog.IndexKey) types.OID {
 	if method == catalog.GIN {
 		return getInvertedClassOID(inverted.FindClass(key.OperatorClass, key.Type))

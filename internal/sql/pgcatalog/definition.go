@@ -102,7 +102,7 @@ func (r Resolver) formatConstraint(c *constraint, isPretty bool) string {
 	case "n":
 		text = "NOT NULL " + types.QuoteIdentifier(c.notNull.Name)
 	case "c":
-		text = "CHECK (" + printer{r, c.table, isPretty}.formatExpression(&c.check.Expression, nil) + ")" + includeIf(c.check.NoInherit, " NO INHERIT")
+		text = "CHECK (" + printer{Resolver: r, table: c.table, isPretty: isPretty}.formatExpression(&c.check.Expression, nil) + ")" + includeIf(c.check.NoInherit, " NO INHERIT")
 	case "f":
 		text = "FOREIGN KEY " + formatColumns(c.table, c.columns) + " REFERENCES " + r.formatName(key.Parent) +
 			formatColumns(r.Catalog.GetTable(key.Parent), key.ParentColumns) + includeIf(key.MatchFull, " MATCH FULL") +
@@ -131,7 +131,7 @@ func (r Resolver) formatIndexColumn(index *catalog.Index, position int, isPretty
 	}
 	key := index.Keys[position]
 	stored := key.GetDeclaredExpression()
-	text := printer{r, index.Table, isPretty}.formatExpression(stored, nil)
+	text := printer{Resolver: r, table: index.Table, isPretty: isPretty}.formatExpression(stored, nil)
 	if node, err := parser.ParseExpression(stored.Text); err == nil && (node.GetFuncCall() != nil || node.GetCoalesceExpr() != nil || key.IsOperatorClassCast && node.GetColumnRef() != nil) {
 		return text
 	}
@@ -166,7 +166,7 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	text := "CREATE " + includeIf(index.IsDeclaredUnique(), "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
 		" USING " + getMethodName(index.Method) + " (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
 	if index.Predicate != nil {
-		text += " WHERE " + printer{r, index.Table, isPretty}.formatExpression(index.Predicate, nil)
+		text += " WHERE " + printer{Resolver: r, table: index.Table, isPretty: isPretty}.formatExpression(index.Predicate, nil)
 	}
 	return text
 }

@@ -3,7 +3,6 @@ package pgcatalog
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -20,21 +19,53 @@ type printer struct {
 	// table may be nil.
 	table    *catalog.Table
 	isPretty bool
+	// literals holds the types that the quoted constants of the expression have been converted to.
+	literals map[*ast.String]catalog.Literal
 }
 
 // formatExpression prints stored, which is assigned to target unless that is nil.
 func (p printer) formatExpression(stored *catalog.Expression, target *types.Type) string {
-	return p.formatText(p.host.QualifyNames(p.Catalog, catalog.Definition{Expression: stored, Table: p.table, Type: target}), target)
-}
-
-// formatText returns text if it is no scalar expression. literalType, which may be nil, is the type
-// of text if that is a quoted literal.
-func (p printer) formatText(text string, literalType *types.Type) string {
-	node, err := parser.ParseExpression(text)
-	if err != nil || node.GetRowExpr() != nil {
+	definition := catalog.Definition{Expression: stored, Table: p.table, Type: target}
+	text := p.host.QualifyNames(p.Catalog, definition)
+	node := parseScalar(text)
+	if node == nil {
 		return text
 	}
-	return p.formatNode(node, literalType, 0)
+	if operand := cmp.Or(node.GetTypeCast().GetArg(), node); operand.GetAConst() == nil && strings.Contains(text, "'") {
+		p.literals = p.bindLiterals(definition, node)
+	}
+	return p.formatNode(node, target, 0)
+}
+
+// bindLiterals returns nil for an expression with citext, whose overloads convert constants to other types than they declare.
+func (p printer) bindLiterals(definition catalog.Definition, root *ast.Node) map[*ast.String]catalog.Literal {
+	bindings, err := p.host.BindDefinition(p.Catalog, definition, root)
+	if err != nil {
+		return nil
+	}
+	for _, t := range bindings.ValueTypes {
+		if cmp.Or(t.Element, t).Is(types.Citext) {
+			return nil
+		}
+	}
+	return bindings.Literals
+}
+
+// formatText prints a result of formatExpression again.
+func (p printer) formatText(text string) string {
+	if node := parseScalar(text); node != nil {
+		return p.formatNode(node, nil, 0)
+	}
+	return text
+}
+
+// parseScalar returns nil if text is no scalar expression.
+func parseScalar(text string) *ast.Node {
+	node, err := parser.ParseExpression(text)
+	if err != nil || node.GetRowExpr() != nil {
+		return nil
+	}
+	return node
 }
 
 // Precedences. Pretty output puts an operand in parentheses unless it binds more tightly than its parent.
@@ -72,30 +103,14 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 	text, _ := catalog.DeparseExpression(node)
 	switch node := node.Node.(type) {
 	case *ast.Node_AConst:
-		// The parser also reports an integer beyond int4, in any base, as Fval.
-		if number := node.AConst.GetFval().GetFval(); strings.ContainsAny(number, ".eE") && !strings.ContainsAny(number, "xX") {
-			if value, err := types.Numeric.ParseText(number, nil); err == nil {
-				if text = types.Numeric.FormatText(value, nil); !strings.Contains(text, ".") {
-					return p.formatLiteral(text, types.Numeric)
-				}
-			}
-		}
-		switch {
-		case node.AConst.GetSval() != nil && literalType != nil:
-			return p.formatLiteral(node.AConst.GetSval().Sval, literalType)
-		case node.AConst.GetIval().GetIval() < 0:
-			return "'" + text + "'::integer"
-		case strings.HasPrefix(text, "-") && parent == maxPrecedence && p.isPretty:
-			return "(" + text + ")"
-		}
-		return text
+		return p.formatConstant(node.AConst, text, literalType)
 	case *ast.Node_TypeCast:
-		target, err := p.Catalog.ResolveType(p.Path.WithoutTemporarySchema(), node.TypeCast.TypeName)
-		if literal := node.TypeCast.Arg.GetAConst().GetSval(); err == nil && literal != nil && target.Modifier == types.NoModifier {
-			return p.formatLiteral(literal.Sval, target)
-		} else if err == nil {
-			return p.parenthesize(p.formatNode(node.TypeCast.Arg, nil, maxPrecedence), 1, 0) + "::" + p.formatType(target)
+		if target, err := p.Catalog.ResolveType(p.Path.WithoutTemporarySchema(), node.TypeCast.TypeName); err == nil {
+			return p.formatCast(node.TypeCast.Arg, target)
 		}
+	case *ast.Node_NullTest:
+		test := chooseValue(node.NullTest.Nulltesttype == ast.NullTestType_IS_NULL, " IS NULL", " IS NOT NULL").(string)
+		return p.parenthesize(p.formatNode(node.NullTest.Arg, nil, maxPrecedence)+test, comparisonPrecedence, parent)
 	case *ast.Node_BoolExpr:
 		switch arguments := node.BoolExpr.Args; node.BoolExpr.Boolop {
 		case ast.BoolExprType_AND_EXPR:
@@ -117,28 +132,58 @@ func (p printer) formatNode(node *ast.Node, literalType *types.Type, parent int)
 		}
 		return text
 	case *ast.Node_FuncCall:
-		_, name := catalog.SplitName(parser.GetNames(node.FuncCall.Funcname))
-		if node.FuncCall.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX && slices.Contains(operatorSyntaxFunctions, name) {
-			return "(" + text + ")"
-		}
-		return text
-	case *ast.Node_CoalesceExpr, *ast.Node_AArrayExpr:
-		return text
+		return p.formatCall(node.FuncCall, text)
+	case *ast.Node_CoalesceExpr:
+		return "COALESCE(" + p.formatList(node.CoalesceExpr.Args, nil, 0, ", ") + ")"
+	case *ast.Node_AArrayExpr:
+		return "ARRAY[" + p.formatList(node.AArrayExpr.Elements, nil, 0, ", ") + "]"
 	}
 	return p.parenthesize(text, comparisonPrecedence, parent)
 }
 
-func (p printer) formatLiteral(text string, t *types.Type) string {
-	switch value, err := t.ParseText(text, nil); {
-	case err == nil && t.Is(types.Bool):
-		return strconv.FormatBool(value.Bool())
-	case err == nil && t.Is(types.Int4) && value.Int() >= 0:
-		return strconv.FormatInt(value.Int(), 10)
-	case err == nil && t.Is(types.Interval):
-		text = t.FormatText(value, p.host)
+// formatCall prints call, which the deparser spells as text.
+func (p printer) formatCall(call *ast.FuncCall, text string) string {
+	_, name := catalog.SplitName(parser.GetNames(call.Funcname))
+	switch isSyntax := call.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX; {
+	case isSyntax && name == "timezone" && len(call.Args) == 2:
+		return "(" + p.formatNode(call.Args[1], nil, maxPrecedence) + " AT TIME ZONE " + p.formatNode(call.Args[0], nil, maxPrecedence) + ")"
+	case isSyntax && slices.Contains(operatorSyntaxFunctions, name):
+		return "(" + text + ")"
+	case isSyntax || call.FuncVariadic || slices.ContainsFunc(call.Args, func(node *ast.Node) bool { return node.GetNamedArgExpr() != nil }):
+		return text
 	}
-	// Clients do not parse the escape string syntax of types.QuoteLiteral.
-	return "'" + strings.ReplaceAll(text, "'", "''") + "'::" + p.FormatLiteralType(t)
+	withoutArguments, err := catalog.DeparseExpression(&ast.Node{Node: &ast.Node_FuncCall{FuncCall: &ast.FuncCall{Funcname: call.Funcname, Funcformat: call.Funcformat}}})
+	if err != nil {
+		return text
+	}
+	return strings.TrimSuffix(withoutArguments, ")") + p.formatList(call.Args, nil, 0, ", ") + ")"
+}
+
+func (p printer) formatCast(operand *ast.Node, target *types.Type) string {
+	literal, suffix := operand.GetAConst().GetSval(), "::"+p.formatType(target)
+	switch {
+	case operand.GetAConst().GetIsnull() && !target.HasDomain():
+		return "NULL" + suffix
+	case operand.GetAArrayExpr() != nil:
+		return p.formatNode(operand, nil, 0) + includeIf(!p.hasElementType(operand.GetAArrayExpr(), target), suffix)
+	case literal == nil:
+		return p.parenthesize(p.formatNode(operand, nil, maxPrecedence), 1, 0) + suffix
+	case target.HasDomain():
+		return p.parenthesize(p.formatLiteral(literal.Sval, target), 1, 0) + suffix
+	case target.Modifier != types.NoModifier:
+		text, _ := p.spellLiteral(literal.Sval, target)
+		return text + suffix
+	}
+	return p.formatLiteral(literal.Sval, target)
+}
+
+// hasElementType reports whether the printed elements of array make a cast to target redundant.
+func (p printer) hasElementType(array *ast.A_ArrayExpr, target *types.Type) bool {
+	return len(array.Elements) > 0 && target.Element != nil && target.Modifier == types.NoModifier && !target.HasDomain() &&
+		!slices.ContainsFunc(array.Elements, func(element *ast.Node) bool {
+			literal, isConverted := p.literals[element.GetAConst().GetSval()]
+			return !isConverted || !literal.Type.Is(target.Element)
+		})
 }
 
 // FormatLiteralType returns the type that parses a quoted constant which is converted to t. It has no domain, and no modifier
@@ -168,7 +213,7 @@ func (p printer) isArrayEquivalent(items []*ast.Node, t *types.Type) bool {
 
 func isPlainText(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) }
 
-// formatOperation returns "" unless operation is a binary operator, IN or BETWEEN.
+// formatOperation returns "" unless operation is a binary operator, ANY, ALL, IN or BETWEEN.
 func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence int) {
 	if operation.Lexpr == nil || len(operation.Name) > 1 {
 		return "", 0
@@ -187,10 +232,17 @@ func (p printer) formatOperation(operation *ast.A_Expr) (text string, precedence
 	if precedence == comparisonPrecedence {
 		leftParent, rightParent = maxPrecedence, maxPrecedence
 	}
-	left, items := p.formatNode(operation.Lexpr, nil, leftParent), operation.Rexpr.GetList().GetItems()
+	items := operation.Rexpr.GetList().GetItems()
+	if items != nil { // The left operand is converted for each item.
+		delete(p.literals, operation.Lexpr.GetAConst().GetSval())
+	}
+	left := p.formatNode(operation.Lexpr, nil, leftParent)
 	switch operation.Kind {
 	case ast.A_Expr_Kind_AEXPR_OP, ast.A_Expr_Kind_AEXPR_LIKE, ast.A_Expr_Kind_AEXPR_ILIKE:
 		return left + " " + operator + " " + p.formatNode(operation.Rexpr, literalType, rightParent), precedence
+	case ast.A_Expr_Kind_AEXPR_OP_ANY, ast.A_Expr_Kind_AEXPR_OP_ALL:
+		quantifier := chooseValue(operation.Kind == ast.A_Expr_Kind_AEXPR_OP_ANY, " ANY (", " ALL (").(string)
+		return left + " " + operator + quantifier + p.formatNode(operation.Rexpr, nil, 0) + ")", notPrecedence - 1
 	case ast.A_Expr_Kind_AEXPR_IN:
 		if p.isArrayEquivalent(items, literalType) {
 			quantifier := chooseValue(operator == "=", " ANY", " ALL").(string)

@@ -148,7 +148,7 @@ func (r registry) defineDefinitions() {
 		if !c.getArgument(2).Bool() {
 			return c.arguments[0].Text()
 		}
-		return printer{c.Resolver, c.Catalog.GetTable(c.getOID(1)), true}.formatText(c.arguments[0].Text(), nil)
+		return printer{Resolver: c.Resolver, table: c.Catalog.GetTable(c.getOID(1)), isPretty: true}.formatText(c.arguments[0].Text())
 	}, "text oid", "text oid bool")
 	r.define("pg_get_indexdef", types.Text, withObject(func(c call, index *catalog.Index) any {
 		if column := c.getArgument(1); !column.IsNull() && column.Int() != 0 {

@@ -55,7 +55,7 @@ func (b *builder) fillStandardColumns() {
 		}
 		owner, _ := r.object.(*catalog.Table)
 		for _, column := range r.columns {
-			expression, isGenerated := getOptional(printer{b.Resolver, owner, false}.formatDefault(column)), column.Generated != nil
+			expression, isGenerated := getOptional(printer{Resolver: b.Resolver, table: owner}.formatDefault(column)), column.Generated != nil
 			domain, isDomain := b.Catalog.GetObject(column.Type.Domain).(*catalog.Domain)
 			isNotNull := column.NotNull || isDomain && domain.NotNullName != ""
 			b.addRow(b.getNameColumns("table", r.Schema, r.Name), b.getNameColumns("udt", b.getTypeSchema(column.Type.WithoutDomain()), column.Type.Name),
@@ -193,7 +193,7 @@ func (b *builder) fillCheckConstraints() {
 	for _, c := range b.listConstraints() {
 		name := b.getNameColumns("constraint", c.table.Schema, c.name)
 		if c.check != nil {
-			b.addRow(name, columns{"check_clause": printer{b.Resolver, c.table, false}.formatExpression(&c.check.Expression, nil)})
+			b.addRow(name, columns{"check_clause": printer{Resolver: b.Resolver, table: c.table}.formatExpression(&c.check.Expression, nil)})
 		} else if c.notNull != nil {
 			b.addRow(name, columns{"check_clause": c.notNull.Name + " IS NOT NULL"})
 		}

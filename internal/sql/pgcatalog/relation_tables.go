@@ -114,7 +114,7 @@ func (r Resolver) listDefaults() (all []columnDefault) {
 
 func (b *builder) fillDefaults() {
 	for _, d := range b.listDefaults() {
-		b.addRow(columns{"oid": d.oid, "adrelid": d.table.OID, "adnum": d.column.ID, "adbin": printer{b.Resolver, d.table, false}.formatDefault(d.column)})
+		b.addRow(columns{"oid": d.oid, "adrelid": d.table.OID, "adnum": d.column.ID, "adbin": printer{Resolver: b.Resolver, table: d.table}.formatDefault(d.column)})
 	}
 }
 
@@ -123,7 +123,7 @@ func (b *builder) fillIndexes() {
 		var collations, classes []types.OID
 		var options []int
 		var expressions []string
-		format := printer{b.Resolver, index.Table, false}.formatExpression
+		format := printer{Resolver: b.Resolver, table: index.Table}.formatExpression
 		for _, key := range index.Keys {
 			collations, classes = append(collations, getCollation(getCollatedKeyType(key))), append(classes, getOperatorClass(index.Method, key))
 			options = append(options, chooseValue(key.Descending, 1, 0).(int)|chooseValue(key.Descending != key.NullsReversed, 2, 0).(int))
@@ -158,7 +158,7 @@ func (b *builder) fillConstraints() {
 		case c.index != nil:
 			details = columns{"conindid": c.index.OID}
 		case c.check != nil:
-			details = columns{"conbin": printer{b.Resolver, c.table, false}.formatExpression(&c.check.Expression, nil)}
+			details = columns{"conbin": printer{Resolver: b.Resolver, table: c.table}.formatExpression(&c.check.Expression, nil)}
 		case key != nil:
 			details = columns{
 				"condeferrable": key.Deferrable, "condeferred": key.InitiallyDeferred, "conindid": key.ParentIndex, "confrelid": key.Parent,

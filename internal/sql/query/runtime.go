@@ -86,10 +86,17 @@ type pathState struct {
 }
 
 func (r *Runtime) checkWritable(command string) error {
+	if err := r.checkVolatileCaller(command); err != nil {
+		return err
+	}
+	return r.checkReadOnly(command)
+}
+
+func (r *Runtime) checkVolatileCaller(command string) error {
 	if r.isPinned {
 		return sqlerr.New(sqlerr.FeatureNotSupported, "%s is not allowed in a non-volatile function", command)
 	}
-	return r.checkReadOnly(command)
+	return nil
 }
 
 func (r *Runtime) checkReadOnly(command string) error {

@@ -34,7 +34,29 @@ func (c *compiler) compileUtility(p *Program, node *ast.Node) bool {
 	default:
 		return false
 	}
+	if run, command := p.run, getUtilityCommand(p, node); command != "" {
+		p.run = func(f *exec.Frame) error {
+			if err := getRuntime(f).checkVolatileCaller(command); err != nil {
+				return err
+			}
+			return run(f)
+		}
+	}
 	return true
+}
+
+// getUtilityCommand names node, which p runs, for the error in a routine that is not volatile. It is empty for a schema change,
+// which checkWritable refuses there.
+func getUtilityCommand(p *Program, node *ast.Node) string {
+	switch {
+	case node.GetLockStmt() != nil:
+		return "LOCK TABLE"
+	case node.GetVacuumStmt() != nil:
+		return "ANALYZE"
+	case node.GetConstraintsSetStmt() != nil:
+		return "SET CONSTRAINTS"
+	}
+	return p.command
 }
 
 func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {

@@ -35,7 +35,11 @@ func (recordCodec) parseText(t *Type, text string, environment Environment) (Val
 			rest = rest[length:]
 		}
 	}
-	if rest != ")" {
+	if len(fields) == 0 {
+		if rest != "()" {
+			return Null, malformed.WithDetail(`Expected "()" for a type without columns.`)
+		}
+	} else if rest != ")" {
 		return Null, malformed.WithDetail(`Expected ")" after column %d.`, len(fields))
 	}
 	return NewRecord(t, fields), nil

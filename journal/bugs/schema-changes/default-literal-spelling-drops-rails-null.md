@@ -13,7 +13,9 @@ type. `IntervalStyle` is part of the cache key of the system tables.
 **Second fix.** The check of an open writer's catalog reads used the default `IntervalStyle`, so one that had read an interval constant under `iso_8601` got 40001 after an
 unrelated schema change. It now uses the writer's (`sim.TestUnrelatedSchemaChangeAbortsNoWriterThatReadIntervalDefault`).
 
-**Open.** Other quoted constants (dates, `uuid`, `jsonb`), casts with a modifier, and the arguments of calls keep their
-spelling. No fix was tried; one must preserve the meaning of `'now'`.
+**Other constants.** Every constant now has the output format of its type, unless it depends on the session, as `'now'` in a definition of an early
+version does. A `timestamptz` is printed in UTC. The types of operands and arguments come from binding the expression again. Printing those
+for `citext` made a dump unrestorable, because its overloads convert a constant to `text`, so such expressions keep their constants untyped.
+Implicit casts of columns and numbers are not printed.
 
-**Tests.** `TestDefaultConstantsArePrintedAsInPostgres`, `TestKnownBugDateDefaultIsPrintedAsTyped`.
+**Tests.** `TestDefaultConstantsArePrintedAsInPostgres`, `internal/sql/testdata/printed_constants.sql`.
