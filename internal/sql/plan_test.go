@@ -98,7 +98,7 @@ func TestExplain(t *testing.T) {
 	}, c.mustRun(t, "EXPLAIN "+update))
 	assert.Equal(t, []string{"0"}, c.mustRun(t, "SELECT count(note) FROM seats"))
 
-	analyzed := c.mustRun(t, "EXPLAIN (ANALYZE) "+update)
+	analyzed := c.mustRun(t, "EXPLAIN (ANALYZE, TIMING OFF) "+update)
 	assert.Equal(t, "Update on seats (actual rows=3 loops=1)", analyzed[0])
 	assert.Contains(t, analyzed, "Transaction: nodes=1 partitions=1")
 	assert.Equal(t, []string{"3"}, c.mustRun(t, "SELECT count(note) FROM seats"))

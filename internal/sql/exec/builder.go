@@ -28,6 +28,7 @@ type Builder struct {
 	result *Program
 	// OperatorCount is the number of operators built.
 	OperatorCount int
+	analysis      Analysis
 	// counters is nil except in EXPLAIN ANALYZE.
 	counters      map[*plan.Node]stateKey[planCounters]
 	materializers map[*plan.Materialization]*materializer
@@ -35,10 +36,10 @@ type Builder struct {
 	changedRows *stateKey[keyTable]
 }
 
-// NewBuilder links all of planned but its root into result. countsRows is set for EXPLAIN ANALYZE.
-func NewBuilder(statement *tree.Statement, planned *plan.Statement, result *Program, countsRows bool) *Builder {
-	b := &Builder{Statement: statement, result: result}
-	if countsRows {
+// NewBuilder links all of planned but its root into result.
+func NewBuilder(statement *tree.Statement, planned *plan.Statement, result *Program, analysis Analysis) *Builder {
+	b := &Builder{Statement: statement, result: result, analysis: analysis}
+	if analysis != NoAnalysis {
 		b.counters = map[*plan.Node]stateKey[planCounters]{}
 	}
 	result.writers, result.subqueries = planned.Writers, collect.Map(planned.Subqueries, b.buildSubquery)
@@ -53,16 +54,7 @@ func (b *Builder) Build(node *plan.Node, next Step) Step {
 	if b.OperatorCount++; b.counters == nil {
 		return b.linkOperator(node, next)
 	}
-	key := newState[planCounters](b)
-	b.counters[node] = key
-	run := b.linkOperator(node, func(f *Frame) error {
-		key.get(f).rowCount++
-		return next(f)
-	})
-	return func(f *Frame) error {
-		key.get(f).loopCount++
-		return run(f)
-	}
+	return b.linkCounted(node, next)
 }
 
 func (b *Builder) linkOperator(node *plan.Node, next Step) Step {

@@ -19,8 +19,8 @@ type compiler struct {
 	rowUsage plpgsql.RowUsage
 	// optimizesAllRows is set if the demand comes from rowUsage. As in PostgreSQL, the plan is then still the cheapest for all rows.
 	optimizesAllRows bool
-	// countsRows is set by EXPLAIN ANALYZE.
-	countsRows bool
+	// analysis is set by EXPLAIN ANALYZE.
+	analysis exec.Analysis
 	// planningParameters and ReadSites are set for a variant.
 	planningParameters plan.ValueSource
 	readSites          map[plan.ReadSiteKey]kv.ReadSite
@@ -42,5 +42,5 @@ func (c *compiler) planStatement(q *tree.Query, demand *plan.Demand) {
 		Host: c.runtime, Definitions: &c.Binder, Rewriter: &c.Rewriter, Catalog: c.Namespace.Catalog,
 		AbbreviationConflict: c.runtime.session.GetAbbreviationConflict(), Parameters: c.planningParameters,
 	}, c.readSites)
-	c.builder = exec.NewBuilder(&c.Statement, c.planned, &c.program.linked, c.countsRows)
+	c.builder = exec.NewBuilder(&c.Statement, c.planned, &c.program.linked, c.analysis)
 }

@@ -14,8 +14,9 @@ import (
 	"spate/internal/sql/types"
 )
 
-// parseExplainOptions reports whether the options include ANALYZE.
-func parseExplainOptions(nodes []*ast.Node) (isAnalyzed bool) {
+// parseExplainOptions interprets ANALYZE, TIMING and SUMMARY.
+func parseExplainOptions(nodes []*ast.Node) (analysis exec.Analysis, hasSummary bool) {
+	isAnalyzed, analysis, hasSummary := false, exec.MeasuresTimes, true
 	for _, node := range nodes {
 		option := node.GetDefElem()
 		value := strings.ToLower(option.Arg.GetString_().GetSval())
@@ -23,20 +24,28 @@ func parseExplainOptions(nodes []*ast.Node) (isAnalyzed bool) {
 		switch {
 		case option.Defname == "analyze":
 			isAnalyzed = !isOff
+		case option.Defname == "timing" && isOff:
+			analysis = exec.CountsRows
+		case option.Defname == "summary":
+			hasSummary = !isOff
 		case option.Defname == "format":
 			if value != "text" {
 				panic(failure.NewUnsupported("EXPLAIN format %s", value))
 			}
-		case !slices.Contains(strings.Fields("verbose costs settings generic_plan buffers serialize wal timing summary memory"), option.Defname):
+		case !slices.Contains(strings.Fields("verbose costs settings generic_plan buffers serialize wal timing memory"), option.Defname):
 			panic(failure.New(sqlerr.SyntaxError, `unrecognized EXPLAIN option "%s"`, option.Defname))
 		}
 	}
-	return isAnalyzed
+	if !isAnalyzed {
+		return exec.NoAnalysis, false
+	}
+	return analysis, hasSummary
 }
 
 func (c *compiler) compileExplain(p *Program, statement *ast.ExplainStmt) {
-	isAnalyzed := parseExplainOptions(statement.Options)
-	c.countsRows = isAnalyzed
+	analysis, hasSummary := parseExplainOptions(statement.Options)
+	isAnalyzed := analysis != exec.NoAnalysis
+	c.analysis = analysis
 	c.compileQuery(p, c.BindRoot(statement.Query), nil)
 	if !isAnalyzed {
 		c.WriteCommand = ""
@@ -59,7 +68,9 @@ func (c *compiler) compileExplain(p *Program, statement *ast.ExplainStmt) {
 				fmt.Sprintf("Execution Time: %.3f ms", float64(time.Since(start))/float64(time.Millisecond)),
 			}
 		}
-		f.RowCount = 0
+		if f.RowCount = 0; !hasSummary {
+			summary = nil
+		}
 		for _, line := range append(linker.FormatPlan(f, planned), summary...) {
 			if f.RowCount++; sink == nil {
 				continue
