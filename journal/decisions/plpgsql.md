@@ -18,7 +18,7 @@ assignment took 127 ns without allocation (`BenchmarkLoopIteration`, on a busy s
 |---|---|---|
 | How SQL sees variables | Pass the whole frame; copy the ones that it mentions | Copy. It costs 32 bytes per variable, turns record fields into plain parameters, and a loop body cannot change what its query reads. |
 | When SQL is planned | At compilation; at first execution | First execution, since a body may create a table and a record's type is unknown before. A plan is kept per catalog version and record shape. |
-| Query loops | Run the body inside the scan; read all rows first | Read first, up to 256 MiB. The executor need not be re-entrant. `EXIT` does not shorten the query, and cursors are unsupported. |
+| Query loops | Run the body inside the scan; read all rows first | Read first, up to 256 MiB. The executor need not be re-entrant. `EXIT` does not shorten the query. |
 | `EXIT`, `CONTINUE`, `RETURN` | A status result; sentinel errors | Sentinel errors, so each statement has one result to test. |
 
 A handler catches only errors of SQL, and the few `kv` errors that concern one statement. If `WHEN OTHERS`
@@ -29,3 +29,13 @@ swallowed a conflict, the function would go on in a transaction that must restar
 The program generator first put divisions inside larger expressions. At program 1,704, PostgreSQL folded
 `NULL + 1 / 0` to NULL from a parameter's value, and Spate raised 22012. SQL leaves that order undefined,
 so the generator now emits divisions only on their own. 5,000 programs then agreed.
+
+## Cursors
+
+The executor pushes rows, so a query cannot pause between two `FETCH` statements without a goroutine and a runtime of its own. `OPEN` therefore
+reads all rows, within the limit that a `FOR` loop has, and every direction is an index into them. That is invisible only for a query without side
+effects, so any other gives 0A000; a `FOR` loop over a bound cursor is an ordinary query loop, and allows them. A data exception waits for the `FETCH`
+that would reach its row. A cursor ends with its call, because the portals that a client can name are in the proxy.
+
+1,000 random sequences of `FETCH` and `MOVE` were compared with PostgreSQL 18. They found one wrong guess: `MOVE BACKWARD ALL` before the first row is
+valid in a `NO SCROLL` cursor.

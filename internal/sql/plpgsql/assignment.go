@@ -31,7 +31,9 @@ func (c *compiler) parseTarget() *target {
 		}
 		raiseError(sqlerr.SyntaxError, `"%s" is not a known variable`, strings.Join(names, "."))
 	}
-	if found.isConstant {
+	if found.cursor != nil {
+		failUnsupported("assignment to a cursor variable")
+	} else if found.isConstant {
 		raiseError(sqlerr.ErrorInAssignment, `variable "%s" is declared CONSTANT`, found.name)
 	}
 	return newTarget(found, field)

@@ -135,6 +135,8 @@ func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
 	found, field := s.names.resolve(names)
 	if found == nil {
 		return Parameter{}, false, nil
+	} else if found.cursor != nil {
+		return Parameter{}, false, sqlerr.NewUnsupported(`cursor variable "%s" as a value`, found.name)
 	}
 	source, valueType := reference{variable: found, field: wholeVariable}, found.getType(s.frame)
 	if found.hasRowType() {

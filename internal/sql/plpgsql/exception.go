@@ -101,6 +101,7 @@ func (c *compiler) parseHandlers(body action) action {
 	}
 	return func(f *frame) error {
 		savepoint, restoreSettings := f.host.CreateSavepoint(), f.host.SaveSettings()
+		openCount := f.openCount
 		err := body(f)
 		_, isJump := err.(*jump) //nolint:errorlint // A jump is never wrapped.
 		if err := f.host.LeaveExceptionBlock(err == nil || isJump); err != nil {
@@ -115,6 +116,7 @@ func (c *compiler) parseHandlers(body action) action {
 			return err
 		}
 		restoreSettings()
+		f.closeCursorsSince(openCount)
 		if err := f.host.RollbackTo(f.host.GetContext(), savepoint); err != nil {
 			return err
 		}

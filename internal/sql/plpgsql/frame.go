@@ -46,6 +46,9 @@ type frame struct {
 	rows rowBuffer
 	// cursor is the state of the FOR loop whose query is running.
 	cursor loopCursor
+	// cursors holds the states of cursor variables, and openCount counts how often one was opened.
+	cursors   map[*variable]*cursorState
+	openCount int
 	// output holds the rows of RETURN NEXT and RETURN QUERY.
 	output rowBuffer
 	// result is the value of RETURN as resultSource has produced it, in resultType.

@@ -92,6 +92,8 @@ type Expression interface {
 type Statement interface {
 	// GetColumns describes the result rows. It is nil for a statement that returns none.
 	GetColumns() []types.Field
+	// HasSideEffects reports whether running the statement earlier or further than PostgreSQL does could be observed.
+	HasSideEffects() bool
 	// IsIncremental reports whether Run needs a LoopSink.
 	IsIncremental() bool
 	// Run executes the statement as a new command, which sees the writes of earlier ones, and returns the

@@ -56,6 +56,8 @@ func (c *compiler) parseLoop(label string) (description string, run action) {
 		description, run = "FOREACH over array", c.parseForEach(l)
 	case !c.accept("for"):
 		description, run = "LOOP", l.newWhile(nil)
+	case c.isAtCursorFor():
+		description, run = "FOR over cursor", c.parseCursorFor(l)
 	case c.isAtIntegerRange():
 		description, run = "FOR with integer loop variable", c.parseIntegerFor(l)
 	default:

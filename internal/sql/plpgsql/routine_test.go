@@ -76,7 +76,8 @@ func TestCompileRefusals(t *testing.T) {
 		"BEGIN " + strings.Repeat("IF true THEN ", 100000):   sqlerr.StatementTooComplex,
 		"BEGIN PERFORM " + nestParentheses(100000) + "; END": sqlerr.StatementTooComplex,
 		strings.Repeat(" ", plpgsql.MaxBodyBytes+1):          sqlerr.ProgramLimitExceeded,
-		"DECLARE c CURSOR FOR SELECT 1; BEGIN END":           sqlerr.FeatureNotSupported,
+		"DECLARE c refcursor := 'a'; BEGIN END":              sqlerr.FeatureNotSupported,
+		"DECLARE c refcursor; BEGIN c := 'a'; END":           sqlerr.FeatureNotSupported,
 		"BEGIN COMMIT; END":                                  sqlerr.FeatureNotSupported,
 		"DECLARE a _int4; BEGIN a[1:2] := a; END":            sqlerr.FeatureNotSupported,
 	} {

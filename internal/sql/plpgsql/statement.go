@@ -139,8 +139,14 @@ func (c *compiler) parseStatement() (description string, run action) {
 		c.failAtToken()
 	case c.isAtAssignment():
 		return "assignment", c.parseAssignment()
-	case c.isAt("open", "fetch", "move", "close"):
-		failUnsupported("a cursor")
+	case c.accept("open"):
+		return "OPEN", c.parseOpen()
+	case c.accept("fetch"):
+		return "FETCH", c.parseFetch(false)
+	case c.accept("move"):
+		return "MOVE", c.parseFetch(true)
+	case c.accept("close"):
+		return "CLOSE", c.parseClose()
 	case c.isAt("commit", "rollback"):
 		failUnsupported("transaction control")
 	case c.accept("null"):

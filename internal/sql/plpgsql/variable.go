@@ -14,6 +14,8 @@ type variable struct {
 	valueType  *types.Type
 	isConstant bool
 	isNotNull  bool
+	// cursor is set for a cursor variable, which has no value.
+	cursor *cursorDeclaration
 }
 
 // isDynamic reports whether v is of type record, so that only its value knows its fields.
@@ -126,6 +128,9 @@ func (c *compiler) parseDeclaration() action {
 		c.expectWord(";")
 		return nil
 	}
+	if c.isAtCursorType() {
+		return c.parseCursorDeclaration(name)
+	}
 	isConstant := c.accept("constant")
 	valueType := c.parseType()
 	if c.accept("collate") {
@@ -152,11 +157,11 @@ func (c *compiler) parseDeclaration() action {
 }
 
 func (c *compiler) parseType() *types.Type {
-	if c.isAt("cursor", "scroll", "no", "refcursor") {
-		failUnsupported("a cursor")
+	if c.isAtCursorType() {
+		failUnsupported("a cursor as a constant or an argument")
 	}
 	start := c.position
-	text := c.readText(";", "collate", "not", ":=", "=", "default", "%")
+	text := c.readText(";", "collate", "not", ":=", "=", "default", "%", ",", ")")
 	if !c.isAt("%") {
 		resolved := must(c.resolver.ResolveType(text))
 		if resolved.Category == types.CategoryPseudo && resolved.Kind != types.KindRecord {
@@ -206,6 +211,8 @@ func (c *compiler) resolveReferencedType(names []string) *types.Type {
 	last := len(names) - 1
 	var rowType *types.Type
 	switch {
+	case found != nil && found.cursor != nil:
+		failUnsupported("%TYPE of a cursor variable")
 	case found != nil && field == "":
 		return found.valueType
 	case found != nil:
