@@ -156,6 +156,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [FOR UPDATE returned a row that a routine in its select list changed](locks/lock-returns-row-changed-by-its-output.md)
 - fixed: [FOR UPDATE returned a row that its own WITH query had changed](locks/lock-returns-row-changed-by-with-query.md)
 - fixed: [lock_timeout failed a plain SELECT](locks/lock-timeout-fails-plain-select.md)
+- fixed: [A waiter past its lock timeout spun on an undone reservation](locks/lock-timeout-spins-on-undone-reservation.md)
 - fixed: [lock_timeout summed the waits for several holders of FOR KEY SHARE](locks/lock-timeout-sums-key-share-holders.md)
 - fixed: [A failed check of advisory locks restarted an open transaction from its start](locks/lock-verification-restarts-whole-transaction.md)
 - fixed: [A locking read waited a second for each row of one writer](locks/locking-reads-wait-per-row.md)

@@ -81,8 +81,9 @@ func (l *Lock) recordUpgrade(request Request) uint32 {
 	return cmp.Or(request.Position, l.owner.Position)
 }
 
+// hasImplicitMode is false after ReleaseImplicitLocks, also for a lock that remains with an implicit origin.
 func (l *Lock) hasImplicitMode() bool {
-	return l.origin.IsImplicit() || l.isExclusive && l.exclusiveOrigin.IsImplicit() || l.sharedColumns != l.explicitColumns|l.retainedColumns
+	return l.isExclusive && l.exclusiveOrigin.IsImplicit() || l.sharedColumns != l.explicitColumns|l.retainedColumns
 }
 
 // narrowLocks calls narrow for each lock of open owner on a single key that has changed from position on, and releases those that it
