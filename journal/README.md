@@ -223,6 +223,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [full-scale-tail](decisions/full-scale-tail.md): The tail at 400,000 requests/s
 - [full-scale](decisions/full-scale.md): From 100,000 to 400,000 requests/s
 - [load-generator](decisions/load-generator.md): The load generator's CPU cost
+- [night-rehearsal](decisions/night-rehearsal.md): Rehearsing the whole night
 - [onsale-workload](decisions/onsale-workload.md): The on-sale's schema and checker
 - [orm-scaling](decisions/orm-scaling.md): Why the ORM's on-sale did not scale
 - [orm-workload](decisions/orm-workload.md): The on-sale on an ORM's schema
