@@ -27,6 +27,8 @@ const (
 	readConcurrency = 32
 	// decisionTimeout exceeds a failover.
 	decisionTimeout = 30 * time.Second
+	// resolutionDelay is how long Latest waits for the cluster to decide its transactions.
+	resolutionDelay = 3 * time.Second
 	roundDelay      = 50 * time.Millisecond
 	// maxFailedRoundCount allows for logs that are archived and deleted while they are read.
 	maxFailedRoundCount = 3
@@ -37,11 +39,19 @@ const (
 // ErrOutsideHistory reports an instant that the history does not cover.
 var ErrOutsideHistory = errors.New("the time is outside the history")
 
+var errUndecided = errors.New("a transaction has no outcome")
+
 // OpenCut returns the result of the transactions with a commit timestamp up to instant, which may be Latest. Only the rows
 // within routes are valid. Its partitions belong to files. The caller must keep the collector from deleting what it reads.
 func OpenCut(ctx context.Context, store objstore.Store, files *lsm.Store, instant hlc.Timestamp, routes keys.Span) (*Cut, error) {
+	readCut := func(countsVotes bool) (*Cut, error) {
+		return (&cutReader{store: store, client: cluster.NewClient(store, nil), instant: instant, routes: routes, countsVotes: countsVotes}).readCut(ctx, files)
+	}
 	for attempt := 1; ; attempt++ {
-		cut, err := (&cutReader{store: store, client: cluster.NewClient(store, nil), instant: instant, routes: routes}).readCut(ctx, files)
+		cut, err := readCut(false)
+		if errors.Is(err, errUndecided) {
+			cut, err = readCut(true)
+		}
 		// Without a history, a slow reader loses the logs of its version. Latest can start from a later one.
 		if instant != Latest || !isLost(err) || attempt == maxFailedRoundCount {
 			return cut, err
@@ -61,6 +71,9 @@ func (r *cutReader) readCut(ctx context.Context, files *lsm.Store) (*Cut, error)
 	if err != nil {
 		return nil, err
 	}
+	if r.countsVotes {
+		resolvePrepared(r.logs)
+	}
 	return newCut(files, r.instant, base, checkpoints, r.logs)
 }
 
@@ -70,6 +83,8 @@ type cutReader struct {
 	client  *cluster.Client
 	instant hlc.Timestamp
 	routes  keys.Span
+	// countsVotes makes Latest decide the transactions that have no outcome.
+	countsVotes bool
 	// logs has a reader for each node of the base, and for each later one below nextNodeID.
 	logs       []*logReader
 	nextNodeID uint64
@@ -114,6 +129,9 @@ func findBaseEntry(ctx context.Context, store objstore.Store, instant hlc.Timest
 
 func (r *cutReader) addLog(node uint64) *logReader {
 	log := &logReader{store: r.store, node: node, routes: r.routes, instant: r.instant, prepared: map[vote.TransactionID]*nodestate.Prepared{}}
+	if r.countsVotes {
+		log.votes = &logVotes{State: nodestate.NewState(node, nil)}
+	}
 	r.logs = append(r.logs, log)
 	return log
 }
@@ -140,6 +158,9 @@ func (r *cutReader) readCheckpoints(ctx context.Context, base *cluster.State) ([
 				for _, prepared := range checkpoints[index].GetPrepared() {
 					log.addPrepared(prepared)
 				}
+				if err == nil && r.countsVotes {
+					err = log.votes.Restore(&nodestate.Checkpoint{Prepared: checkpoints[index].Prepared, Decisions: checkpoints[index].Decisions})
+				}
 				return err
 			})
 		}
@@ -151,9 +172,10 @@ func (r *cutReader) readCheckpoints(ctx context.Context, base *cluster.State) ([
 // readLogs repeats rounds until one finds nothing new. A node with a slow clock can still commit below the instant, but what
 // was read is then all that the logs held at the start of that round, so it includes whatever its transactions depend on.
 func (r *cutReader) readLogs(ctx context.Context) error {
-	var deadline time.Time
+	var waitStart time.Time
+	isLatest := r.instant == Latest
 	for failedCount, previousCount := 0, -1; ; {
-		if err := r.readRound(ctx, r.instant != Latest && previousCount < 0 || failedCount > 0); err != nil {
+		if err := r.readRound(ctx, !isLatest && previousCount < 0 || failedCount > 0 && !r.countsVotes); err != nil {
 			if failedCount++; failedCount == maxFailedRoundCount {
 				return err
 			}
@@ -165,16 +187,21 @@ func (r *cutReader) readLogs(ctx context.Context) error {
 		count := 0
 		for _, log := range r.logs {
 			count += len(log.commits) + len(log.ownershipEntries)
+			if r.countsVotes {
+				count += log.votes.changeCount
+			}
 		}
-		undecided := slices.IndexFunc(r.logs, func(log *logReader) bool { return !log.isDecided() })
+		undecided := slices.IndexFunc(r.logs, func(log *logReader) bool { return !log.isDecided() && !r.countsVotes })
 		if count == previousCount && undecided < 0 {
 			return nil
 		}
-		previousCount, deadline = count, cmp.Or(deadline, time.Now().Add(decisionTimeout))
-		switch {
-		case time.Now().After(deadline) && undecided < 0:
+		previousCount, waitStart = count, cmp.Or(waitStart, time.Now())
+		switch waited := time.Since(waitStart); {
+		case waited > resolutionDelay && undecided >= 0 && isLatest:
+			return errUndecided
+		case waited > decisionTimeout && undecided < 0:
 			return fmt.Errorf("transactions before %v were still committing after %v; check the clocks, or choose an earlier time", getTime(r.instant), decisionTimeout)
-		case time.Now().After(deadline):
+		case waited > decisionTimeout:
 			return fmt.Errorf("a transaction in the log of node %d stayed undecided for %v; start the cluster, or choose an earlier time", r.logs[undecided].node, decisionTimeout)
 		case undecided >= 0 && !ctxtime.Sleep(ctx, roundDelay):
 			return context.Cause(ctx)

@@ -1,9 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"spate/internal/base/hlc"
@@ -40,6 +42,8 @@ type logReader struct {
 	hasUndecidedSlot bool
 	// newestClock is the highest clock of such slots.
 	newestClock hlc.Timestamp
+	// votes is nil unless the cut decides transactions itself. It then reads no packs, which lack votes, and accepts undecided slots as a seal would.
+	votes *logVotes
 
 	// A read ends once readBytes, the size of the writes that it has visited, reaches maxReadBytes, unless that is 0.
 	readBytes, maxReadBytes int
@@ -49,7 +53,14 @@ type logReader struct {
 	ownershipEntries []*Entry
 }
 
-func (r *logReader) isDecided() bool { return len(r.prepared) == 0 && !r.hasUndecidedSlot }
+func (r *logReader) isDecided() bool {
+	return len(r.prepared) == 0 && !r.hasUndecidedSlot && (r.votes == nil || len(r.votes.Prepared) == 0)
+}
+
+// listPrepared puts each transaction after its dependencies.
+func (r *logReader) listPrepared() []*nodestate.Prepared {
+	return slices.SortedFunc(maps.Values(r.prepared), func(a, b *nodestate.Prepared) int { return cmp.Compare(a.Proposal, b.Proposal) })
+}
 
 func (r *logReader) isComplete() bool {
 	return r.nextSlot == logEnd || r.clock >= r.instant && r.isDecided() || r.maxReadBytes > 0 && r.readBytes >= r.maxReadBytes
@@ -178,7 +189,11 @@ func (r *logReader) visitSlot(slot *wal.Slot) error {
 	if err != nil {
 		return err
 	}
-	if slot.IsUndecided {
+	if r.votes != nil {
+		if err := r.votes.addSlot(slot, r.clock, r.instant); err != nil {
+			return err
+		}
+	} else if slot.IsUndecided {
 		r.newestClock = max(r.newestClock, slot.Clock)
 		r.hasUndecidedSlot = r.hasUndecidedSlot || slices.ContainsFunc(entries, func(entry *Entry) bool {
 			return entry.Stamp > r.clock && (r.isNeeded(entry.Stamp, entry.Record) || entry.Stamp <= r.instant && len(entry.Record.Handoffs) > 0)

@@ -237,18 +237,3 @@ func TestRestoreOfRowsContinuesAfterALaterSnapshot(t *testing.T) {
 		require.Equal(t, "1\n", queryText(startSQLClient(t, c), "SELECT total FROM probe"))
 	})
 }
-
-// See journal/bugs/backup-and-replication/backup-fails-on-undecided-transaction.md.
-func TestKnownBugBackupFailsWhileATransactionStaysUndecided(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		s.pauseAllControllers()
-		writes := s.holdRequests(func(p *Process, request memstore.Request) bool {
-			return p == s.nodes[1].Process && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect
-		})
-		defer writes.release()
-		startCall(s.begin(s.nodes[0]).put(0, -1).put(1, 1).commit)
-		time.Sleep(time.Second)
-		_, err := newBackupClient(s.Cluster, memstore.New(StoreOptions)).Create(t.Context())
-		require.ErrorContains(t, err, "stayed undecided")
-	})
-}

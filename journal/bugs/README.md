@@ -5,7 +5,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## backup-and-replication
 
 - fixed: [A backup could be written to the cluster's own prefix](backup-and-replication/backup-accepts-cluster-prefix.md)
-- **open**: [A backup fails while a transaction stays undecided](backup-and-replication/backup-fails-on-undecided-transaction.md)
+- fixed: [A backup failed while a transaction stayed undecided](backup-and-replication/backup-fails-on-undecided-transaction.md)
 - fixed: [A backup held rows whose sequence values its counter had not issued](backup-and-replication/backup-misses-sequence-advance-under-skew.md)
 - fixed: [A restored cluster has the session locks and temporary tables of the original](backup-and-replication/backup-restores-session-locks.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
