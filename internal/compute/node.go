@@ -192,7 +192,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,
-		ObserveCommit: config.ObserveCommit,
+		ObserveCommit: config.ObserveCommit, Switches: config.Switches,
 	})
 	n.Engine.Files.IsOverloaded = n.isQueueing
 	if config.DiskCache != nil {

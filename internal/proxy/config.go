@@ -12,6 +12,7 @@ import (
 	"spate/internal/base/delay"
 	"spate/internal/base/latency"
 	"spate/internal/cluster"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/rpc"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	Counters *Counters
 	// ObserveSessionEnd, if not nil, is called once the rollback of a closed connection has been sent. It serves tests.
 	ObserveSessionEnd func(sessionPID uint32)
+	// Switches is for tests.
+	Switches tuning.Switches
 }
 
 // Counters holds the metrics of a proxy. All but OpenConnections, LinkedNodes and Storage only rise.

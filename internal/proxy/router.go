@@ -15,6 +15,7 @@ import (
 	"spate/internal/base/ctxtime"
 	"spate/internal/base/wakeup"
 	"spate/internal/cluster"
+	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
@@ -88,7 +89,9 @@ func newRouter(ctx context.Context, config Config) *router {
 		ctx: ctx, address: config.Listener.Addr().String(), zone: config.Zone, logger: config.Logger, pool: pool, store: config.Store, counters: config.Counters,
 		cluster: cluster.NewClient(config.Store, pool), heartbeatNeeded: make(chan struct{}, 1), outages: outageSet{byNode: map[uint64]outage{}},
 	}
-	r.senders.GetShedding = r.getShedding
+	if config.Switches.IsEnabled(tuning.EarlyRefusal) {
+		r.senders.GetShedding = r.getShedding
+	}
 	r.registerHandlers(handlers)
 	r.nodes.Store(new([]*node))
 	r.fencedNodes.Store(new([]*node))

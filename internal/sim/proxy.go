@@ -48,6 +48,7 @@ func (c *Cluster) StartProxy() *Proxy {
 	config := proxy.Config{
 		Listener: listener, Store: objstore.NewReliable(p.Store), Network: p.Process, Verifier: getVerifier(),
 		Logger: c.logger.With("process", p.Name), Counters: &p.Counters, ObserveSessionEnd: c.options.ObserveSessionEnd,
+		Switches: c.options.Switches,
 	}
 	c.tasks.Go(func() { _ = proxy.Run(p.ctx, config) }) // fails only on an invalid verifier
 	return p

@@ -6,6 +6,7 @@ import (
 	"spate/internal/admission"
 	"spate/internal/base/cpu"
 	"spate/internal/base/delay"
+	"spate/internal/kv/tuning"
 )
 
 const (
@@ -46,7 +47,7 @@ func (t *transaction) prefetch() {
 // recycleTransaction follows the last reply of t, which has ended. A statement timer that fires late still finds t, with another
 // ctx. So t stays with l, whose mutex that timer takes.
 func (l *link) recycleTransaction(t *transaction) {
-	if t.requestNumber > 1 || t.cursors != nil || t.continuations != nil {
+	if t.requestNumber > 1 || t.cursors != nil || t.continuations != nil || !l.server.config.Switches.IsEnabled(tuning.ObjectPools) {
 		return
 	}
 	spareReply := t.deferred.encoded[:0]

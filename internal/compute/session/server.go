@@ -15,6 +15,7 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/cluster/activity"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
 	"spate/internal/sql"
@@ -50,6 +51,8 @@ type Config struct {
 	Proxies *activity.ProxyDirectory
 	// ObserveCommit, which is for tests and may be nil, precedes each attempt to commit a client's transaction.
 	ObserveCommit func(sessionPID uint32, requestID []byte)
+	// Switches is for tests.
+	Switches tuning.Switches
 }
 
 // Counters holds the metrics of a server. They only rise.

@@ -41,6 +41,9 @@ const (
 	RelatedReads
 	RecentRows
 	PipelinedBackfill
+	ObjectPools
+	RowLockSpinning
+	EarlyRefusal
 
 	SubqueryMerging
 	WithInlining
@@ -120,6 +123,7 @@ var optimizationNames = [optimizationCount]string{
 	DelegatedReplay: "DelegatedReplay", EarlyReply: "EarlyReply", RedundantSlots: "RedundantSlots", Blobs: "Blobs", ConcurrentCompactions: "ConcurrentCompactions", CacheProbation: "CacheProbation",
 	SequenceSurplus: "SequenceSurplus", HavingPushdown: "HavingPushdown", OuterJoinReduction: "OuterJoinReduction",
 	ElementRanges: "ElementRanges", MissCompactions: "MissCompactions", RelatedReads: "RelatedReads", RecentRows: "RecentRows", PipelinedBackfill: "PipelinedBackfill",
+	ObjectPools: "ObjectPools", RowLockSpinning: "RowLockSpinning", EarlyRefusal: "EarlyRefusal",
 }
 
 var thresholds = [thresholdCount]struct {

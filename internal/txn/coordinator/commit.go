@@ -276,7 +276,9 @@ func (t *Txn) collectVotes(ctx context.Context, op *wire.Request, proposal hlc.T
 			}
 			votes.AddReply(result, err)
 		})
-		wire.ReleaseBuffered(op.Preceding)
+		if t.db.Switches.IsEnabled(tuning.ObjectPools) {
+			wire.ReleaseBuffered(op.Preceding)
+		}
 	}
 	t.releaseScratch()
 	votes.AddOwnVote(mustPassLocks, t.interceptors.PublishWrites)

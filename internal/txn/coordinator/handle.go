@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 )
 
 // DeclareChild implements kv.DB.
@@ -23,7 +24,7 @@ type handle struct {
 // Release implements kv.Txn.
 func (h *handle) Release() {
 	t := h.Txn
-	if !t.isFinished || !t.local.IsUnreferenced() {
+	if !t.isFinished || !t.local.IsUnreferenced() || !t.db.Switches.IsEnabled(tuning.ObjectPools) {
 		return
 	}
 	*h = handle{log: t.db.Log, barrier: t.deferral.barrier}

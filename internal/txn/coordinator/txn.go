@@ -137,7 +137,9 @@ func (t *Txn) acquireScratch() {
 func (t *Txn) releaseScratch() {
 	if t.scratch != nil {
 		t.local.SaveHints(&t.participantScratch)
-		scratchPool.Put(t.scratch)
+		if t.db.Switches.IsEnabled(tuning.ObjectPools) {
+			scratchPool.Put(t.scratch)
+		}
 		t.scratch = nil
 	}
 }

@@ -211,7 +211,7 @@ func (p *participant) runLatchOnlySteps(op *request, result *wire.Result) blocke
 // isLockedBriefly reports whether the holder of entry, which may be nil, is probably running on another core and about to commit.
 func (p *participant) isLockedBriefly(entry *locktable.Entry) bool {
 	owner := entry.GetExclusiveOwner()
-	if owner == nil || owner.GetState() != locktable.Open || !p.shard.isContended() {
+	if owner == nil || owner.GetState() != locktable.Open || !p.shard.isContended() || !p.engine.Switches.IsEnabled(tuning.RowLockSpinning) {
 		return false
 	}
 	holder := getParticipant(owner).local

@@ -4,6 +4,7 @@ import (
 	sync "sync"
 
 	"spate/internal/base/slab"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/locktable"
 )
 
@@ -30,7 +31,9 @@ func (p *participant) acquireBuffers() {
 func (p *participant) releaseBuffers() {
 	if p.buffers != nil {
 		p.buffers.slab, p.slab = p.slab, slab.Slab{}
-		bufferPool.Put(p.buffers)
+		if p.engine.Switches.IsEnabled(tuning.ObjectPools) {
+			bufferPool.Put(p.buffers)
+		}
 		p.buffers = nil
 	}
 }

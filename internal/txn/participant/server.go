@@ -8,6 +8,7 @@ import (
 	"spate/internal/engine/vote"
 	"spate/internal/engine/wal"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/rpc"
 	"spate/internal/txn/wire"
 )
@@ -134,7 +135,9 @@ func (p *participant) replyAndUnlock(finished remoteOperation) {
 	if !isPrepare {
 		e.sendResult(finished, barrier)
 	}
-	finished.op.release()
+	if e.Switches.IsEnabled(tuning.ObjectPools) {
+		finished.op.release()
+	}
 }
 
 func (p *participant) replyToPrepare(finished remoteOperation) {
