@@ -17,7 +17,7 @@ const (
 	// maxRefusalsPerCredit bounds the CPU time that clients cause which retry at once. Further requests wait.
 	maxRefusalsPerCredit = 3
 	// Requests that were refused before go first, which gives a burst the least worst latency. Once a gate has refused
-	// requests for lastingOverload, or sheds them, that order would make every request late, so they get one credit in retryShareDivisor.
+	// them again for lastingOverload, or sheds requests, that order would make every request late, so they get one credit in retryShareDivisor.
 	lastingOverload   = 8 * time.Second
 	retryShareDivisor = 16
 	maxReportedRoutes = 256
@@ -45,6 +45,8 @@ type Waiter struct {
 	IsRetry bool
 	// FirstArrival is set if the client repeats a request that was refused.
 	FirstArrival time.Time
+	// KeepsConnection exempts the request from a Shedding, because its client would repeat it on the same connection.
+	KeepsConnection bool
 	// Done is for the gate's owner, which calls it once the waiter has left the gate.
 	Done func(error)
 
@@ -91,7 +93,7 @@ type Gate struct {
 	demand     Demand
 	// retries holds the waiters that have a FirstArrival, in its order. waiters holds the others.
 	retries []*Waiter
-	// firstExpiryAt and lastExpiryAt bound the current series of expiries.
+	// firstExpiryAt and lastExpiryAt bound the current series of early refusals and expiries of retries.
 	firstExpiryAt, lastExpiryAt time.Time
 	// hasShed reports an early refusal in that series.
 	hasShed  bool
@@ -192,9 +194,10 @@ func (g *Gate) ApplyGrant(grant Grant, now time.Time) (admitted []*Waiter, isCon
 func (g *Gate) TakeExpired(now time.Time, shedding Shedding) (expired []*Waiter) {
 	hasExpired := func(w *Waiter, minShedding Shedding) bool {
 		delay := now.Sub(w.arrival)
-		return delay >= MaxDelay || delay >= shedDelay && shedding >= minShedding
+		return delay >= MaxDelay || delay >= shedDelay && shedding >= minShedding && !w.KeepsConnection
 	}
 	expired = g.takeRetries(func(w *Waiter) bool { return hasExpired(w, ShedRetries) })
+	hasRefusedRetry := len(expired) > 0
 	for g.waiters.Len() > 0 && hasExpired(g.waiters.Peek(), ShedAll) {
 		w := g.waiters.Pop()
 		if w.isHeld {
@@ -206,7 +209,7 @@ func (g *Gate) TakeExpired(now time.Time, shedding Shedding) (expired []*Waiter)
 		w.HeldDelay = now.Sub(w.arrival)
 		g.countRefusal(w)
 	}
-	if len(expired) > 0 {
+	if hasRefusedRetry || len(expired) > 0 && shedding != ShedNone {
 		if now.Sub(g.lastExpiryAt) > 2*MaxDelay {
 			g.firstExpiryAt, g.hasShed = now, false
 		}

@@ -190,3 +190,32 @@ func TestLastingOverloadFavorsFirstAttemptsAndStarvesNoRetry(t *testing.T) {
 	assert.Greater(t, timelyShare, 0.9)
 	assert.Less(t, maxLatency, 30*time.Second)
 }
+
+func TestRetryThatKeepsItsConnectionIsNotRefusedEarly(t *testing.T) {
+	start := time.Unix(1, 0)
+	gate := NewGate(NodeKey, start)
+	gate.Admit(&Waiter{FirstArrival: start, KeepsConnection: true}, start)
+	assert.Empty(t, gate.TakeExpired(start.Add(shedDelay), ShedAll))
+	assert.Len(t, gate.TakeExpired(start.Add(MaxDelay), ShedAll), 1)
+}
+
+func TestLastingBacklogStaysInOrderWhileNoRetryIsRefused(t *testing.T) {
+	// 700 connections repeat refused requests. The node completes 1,000 requests per second.
+	start := time.Unix(1, 0)
+	gate := NewGate(NodeKey, start)
+	for range 700 {
+		gate.Admit(&Waiter{}, start)
+	}
+	var maxLatency time.Duration
+	for now := start; now.Sub(start) < 3*lastingOverload; now = now.Add(10 * time.Millisecond) {
+		for _, w := range gate.TakeExpired(now, ShedNone) {
+			gate.Admit(&Waiter{FirstArrival: cmp.Or(w.FirstArrival, w.arrival)}, now)
+		}
+		admitted, _ := gate.ApplyGrant(Grant{CreditCount: 10}, now)
+		for _, w := range admitted {
+			maxLatency = max(maxLatency, now.Sub(cmp.Or(w.FirstArrival, w.arrival)))
+			gate.Admit(&Waiter{}, now)
+		}
+	}
+	assert.Less(t, maxLatency, 750*time.Millisecond)
+}

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -52,7 +51,10 @@ func (l *link) isOutdated(r *router, w *admission.Waiter) bool {
 // sendWithCredit sends a first request once its node has granted a credit. notifyDone follows.
 func (c *client) sendWithCredit() {
 	e, l, r := &c.exchange, c.transaction.link, c.proxy.router
-	w := &admission.Waiter{Route: e.request.Route, ByteCount: c.batch.size, IsRetry: e.request.IsRetry, FirstArrival: e.firstStart}
+	w := &admission.Waiter{
+		Route: e.request.Route, ByteCount: c.batch.size, IsRetry: e.request.IsRetry,
+		FirstArrival: e.attempts.firstStart, KeepsConnection: e.attempts.keepsConnection,
+	}
 	if len(w.Route) > 0 {
 		w.Key = r.cluster.Locate(w.Route).Id
 	}
@@ -65,7 +67,7 @@ func (c *client) sendWithCredit() {
 		case errors.Is(err, credit.ErrOverloaded):
 			err = protocol.ErrOverloaded
 			if w.HeldDelay >= admission.MaxDelay {
-				r.held.allowShedding(time.Now())
+				e.attempts.timedOutAt = time.Now()
 			}
 		case errors.Is(err, rpc.ErrClosed):
 			err = errNodeLost
@@ -100,13 +102,6 @@ func (c *client) sendAdmitted(l *link, w *admission.Waiter) {
 	c.sendOnLink(l)
 	if e.isCancelled.Load() {
 		l.conn.Send(protocol.MethodCancel, &protocol.TransactionID{Transaction: e.transaction})
-	}
-}
-
-// recordRefusal lets the proxy recognize a retry of the current request, whose present attempt began at start.
-func (c *client) recordRefusal(start time.Time) {
-	if c.batch.firstExecute > 0 {
-		c.proxy.router.refusals.addRefusal(c.hashFirstStatement(), cmp.Or(c.exchange.firstStart, start), time.Now())
 	}
 }
 

@@ -62,8 +62,7 @@ type exchange struct {
 	// lostResponseGap is link.responseGapNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
 	lostResponseGap time.Duration
 	isReplayOfLoss  bool
-	// firstStart is start of the first refused attempt of the current request, or zero.
-	firstStart time.Time
+	attempts        attemptHistory
 
 	// Other goroutines set isCancelled, and then send to cancelled, which wakes a request that waits for a node.
 	isCancelled atomic.Bool
@@ -106,6 +105,7 @@ func (c *client) sendAhead() bool {
 	if t.link == nil {
 		l := c.proxy.router.findLink(&e.request)
 		if l == nil {
+			e.attempts.isMatched = c.batch.firstExecute > 0
 			return false
 		}
 		c.beginTransaction(l)
@@ -148,11 +148,8 @@ func (c *client) buildRequest(isLast bool) {
 		e.request.SavepointCount = 0
 		e.request.Placement = protocol.Placement_ANY_NODE
 	default:
-		e.firstStart = time.Time{}
-		if refusals := &c.proxy.router.refusals; refusals.isUsed.Load() {
-			e.firstStart = refusals.takeRefusal(c.hashFirstStatement(), e.start)
-		}
-		e.request.IsRetry = !e.firstStart.IsZero()
+		c.matchRefusal()
+		e.request.IsRetry = !e.attempts.firstStart.IsZero()
 		e.request.IsReported = e.request.IsRetry // a backlog is no burst
 		e.request.RetryState = e.retryState
 		if t.isExplicit {

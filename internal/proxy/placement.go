@@ -85,7 +85,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 				request.WaitedNanos = int64(waited)
 			}
 			continue
-		} else if errors.Is(err, protocol.ErrOverloaded) {
+		} else if errors.Is(err, protocol.ErrOverloaded) || bytes.Equal(reply.GetError(), encodedRefusal) {
 			c.recordRefusal(start)
 		}
 		request.IsRetry = true
@@ -180,6 +180,6 @@ func (c *client) waitForLink(start time.Time) (*link, error) {
 	}
 	c.proxy.Counters.UnavailableErrors.Add(1)
 	c.recordRefusal(start)
-	r.held.allowShedding(time.Now())
+	e.attempts.timedOutAt = time.Now()
 	return nil, c.proxy.getUnavailableError()
 }

@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/sql/sqlerr"
 )
 
 func TestSaturatedNodeLeavesConnectionsForOtherNodes(t *testing.T) {
@@ -25,7 +30,7 @@ func TestSaturatedNodeLeavesConnectionsForOtherNodes(t *testing.T) {
 }
 
 func TestZoneLossAtHighLoadRestoresGoodput(t *testing.T) {
-	const nodeCount, peakRate = 6, 5 * nodeRequestRate / 2
+	const nodeCount, peakRate = 6, 3 * nodeRequestRate
 	load := zoneLoad{requestRate: peakRate, connectionCount: 200, retryTimeout: 20 * time.Second}
 	runZonedCluster(t, Options{NodeCount: nodeCount, RequestCost: expensiveRequestCost}, load, func(t *testing.T, c *zonedCluster) {
 		require.NoError(t, c.Admin.Scale(c.ctx, nodeCount))
@@ -40,5 +45,41 @@ func TestZoneLossAtHighLoadRestoresGoodput(t *testing.T) {
 		require.Greater(t, summary.goodCount, summary.count*9/10)
 		c.requireNormalService(start.Add(11*time.Second), time.Now())
 		require.EqualValues(t, len(c.listZoneNodes()), c.getView().Counters.Seals)
+	})
+}
+
+// Each client repeats a refused request on its own connection, which an early refusal would therefore not free.
+func TestClosedLoopIsNotRefusedEarly(t *testing.T) {
+	const clientCount = nodeRequestRate * 6 / 10
+	load := zoneLoad{requestRate: 1, connectionCount: 1}
+	runZonedCluster(t, Options{NodeCount: 2, RequestCost: expensiveRequestCost, IsPlacementManual: true}, load, func(t *testing.T, c *zonedCluster) {
+		require.NoError(t, c.Admin.Scale(c.ctx, 2))
+		const query = "SELECT total, $2::int FROM totals WHERE id = $1"
+		pool, end := c.openPool(clientCount), time.Now().Add(6*time.Second)
+		defer pool.Close()
+		var clients sync.WaitGroup
+		var requestCount, refusalCount atomic.Int64
+		for index := range clientCount {
+			clients.Go(func() {
+				conn, err := pool.Acquire(c.ctx)
+				if !assert.NoError(t, err) {
+					return
+				}
+				defer conn.Release()
+				time.Sleep(time.Duration(index) * expensiveRequestCost)
+				_, err = conn.Conn().Prepare(c.ctx, query, query)
+				time.Sleep(time.Duration(clientCount-index) * expensiveRequestCost)
+				for assert.NoError(t, err) && time.Now().Before(end) {
+					start, arguments := time.Now(), []any{2 + 2*(index%4), requestCount.Add(1)}
+					for _, err = conn.Exec(c.ctx, query, arguments...); getSQLState(err) == sqlerr.SerializationFailure; refusalCount.Add(1) {
+						_, err = conn.Exec(c.ctx, query, arguments...)
+					}
+					assert.Less(t, time.Since(start), 2*time.Second)
+				}
+			})
+		}
+		clients.Wait()
+		require.Positive(t, refusalCount.Load())
+		require.LessOrEqual(t, refusalCount.Load(), requestCount.Load())
 	})
 }
