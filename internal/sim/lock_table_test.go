@@ -128,12 +128,14 @@ func TestLockTableWaitsForLongWriterAndPrecedesLaterOnes(t *testing.T) {
 }
 
 func TestLockTableThatFailsOrIsRolledBackBlocksNobody(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		writer := s.openSession("BEGIN", "SAVEPOINT unlocked", "UPDATE counters SET total = 1 WHERE id = 2")
 		for _, prefix := range []string{"BEGIN", "BEGIN; SAVEPOINT unlocked"} {
 			s.openSession(prefix).requireSQLState("55P03", "LOCK counters NOWAIT")
 			s.openSession("SET lock_timeout = '100ms'", "UPDATE counters SET total = 1 WHERE id = 0", "UPDATE counters SET total = 1 WHERE id = 1")
 		}
+		_, err := s.openSession("BEGIN").fetchRows("LOCK counters NOWAIT")
+		require.ErrorContains(t, err, `could not obtain lock on relation "counters"`)
 		writer.requireRows("ROLLBACK TO unlocked")
 		s.openSession("BEGIN", "SAVEPOINT unlocked", "LOCK counters NOWAIT", "ROLLBACK TO unlocked")
 		s.openSession("SET lock_timeout = '100ms'", "SELECT FROM counters FOR SHARE")
@@ -169,5 +171,21 @@ func TestLockTableDelaysCopy(t *testing.T) {
 		load.requireBlocked(t)
 		holder.requireRows("COMMIT")
 		require.NoError(t, load.wait(t))
+	})
+}
+
+// See journal/decisions/lock-table.md.
+func TestKnownBugLockTableAdmitsForUpdateThroughNewNode(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession("BEGIN", "LOCK counters")
+		require.NoError(t, s.Admin.Scale(s.ctx, 4))
+		WaitUntil(t, "a fourth node is live", func() bool { return len(s.ListNodes()) == 4 })
+		s.client.mustRunScript("CREATE TABLE notes (name text PRIMARY KEY); INSERT INTO notes VALUES ('b')")
+		s.client.mustRunScript("SELECT spate_split('notes', 'a')")
+		view, err := s.State.Refresh(s.ctx)
+		require.NoError(t, err)
+		s.move(view.Ranges[len(view.Ranges)-1].Start, s.ListNodes()[3])
+		time.Sleep(convergenceDelay)
+		s.openSession("SET lock_timeout = '100ms'", "BEGIN", "SELECT FROM notes WHERE name = 'b' FOR UPDATE", "SELECT FROM counters WHERE id = 1 FOR UPDATE")
 	})
 }

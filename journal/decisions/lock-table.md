@@ -33,4 +33,5 @@ Data changes, `COPY FROM`, locking clauses, the checks and actions of foreign ke
 | No range lock | A node that joins while the lock is held has no exclusion |
 
 The cost is that the holder has a participant on every node, so the loss of any node gives it 40001. The range lock remains for the writers
-that a new node coordinates; a `FOR UPDATE` there does not wait. Plain reads and schema changes take no table lock.
+that a new node coordinates; a `FOR UPDATE` there does not wait (`TestKnownBugLockTableAdmitsForUpdateThroughNewNode`). Plain reads and schema
+changes take no table lock. Ten statements on five tables pay 140 to 146 ns in all (`BenchmarkUseTables`, 5 runs on a busy machine).

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant/ast"
@@ -52,7 +53,9 @@ func (c *change) lockTables(statement *ast.LockStmt) error {
 	}
 	c.host.GetTransaction().UseCatalog(collect.Map(locked, func(relation catalog.Object) kv.ObjectID { return relation.GetHeader().GetObjectID() }))
 	for _, relation := range locked {
-		if err := c.lockRelation(relation, statement); err != nil {
+		if err := c.lockRelation(relation, statement); errors.Is(err, kv.ErrLockUnavailable) {
+			return sqlerr.New(sqlerr.LockNotAvailable, `could not obtain lock on relation "%s"`, relation.GetHeader().Name)
+		} else if err != nil {
 			return err
 		}
 	}
