@@ -552,6 +552,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## transactions
 
 - fixed: [A grouped aggregate over a column beyond the 62nd allowed write skew](transactions/abandoned-reduction-misses-high-column-conflict.md)
+- fixed: [A timeout during the rollback of an EXCEPTION block doomed the transaction](transactions/cancelled-exception-rollback-dooms-transaction.md)
 - fixed: [A cancelled ordered operation stopped its compute node](transactions/cancelled-ordered-operation-stops-node.md)
 - fixed: [Lookups of whole keys in a colocated index missed rows](transactions/colocated-index-lookup-misses-rows.md)
 - fixed: [Columns from the 63rd on conflict with each other](transactions/columns-beyond-62-conflict-with-each-other.md)

@@ -56,14 +56,18 @@ func (t *Txn) waitForReply(ctx context.Context, done <-chan error) error {
 // requireRollback follows a cancelled operation that carried buffered ones. The caller takes those for applied, so the
 // transaction can continue only from a savepoint before them.
 func (t *Txn) requireRollback(buffered []*wire.Operation) {
-	if len(buffered) == 0 {
-		return
+	if len(buffered) > 0 {
+		t.requireRollbackTo(buffered[0].Position)
 	}
+}
+
+// requireRollbackTo fails every operation until the transaction returns to a savepoint at or before position.
+func (t *Txn) requireRollbackTo(position uint32) {
 	if t.conflict == nil {
 		t.conflict = errCancelledBuffer
-		t.cancelledPosition = buffered[0].Position
+		t.cancelledPosition = position
 	}
-	t.cancelledPosition = min(t.cancelledPosition, buffered[0].Position)
+	t.cancelledPosition = min(t.cancelledPosition, position)
 }
 
 // recoverFromCancellation undoes requireRollback if savepoint precedes its operations.

@@ -409,7 +409,11 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsRe
 		op := t.newRequest(wire.Operation_ROLLBACK_TO)
 		op.Before = uint32(savepoint)
 		op.DiscardsReads = discardsReads
-		if _, err := t.runAt(ctx, node, op); err != nil {
+		_, err := t.runAt(ctx, node, op)
+		if err != nil && ctx.Err() != nil && !discardsReads && t.conflict == nil {
+			t.requireRollbackTo(uint32(savepoint)) // It completes this one on every node.
+			return err
+		} else if err != nil {
 			t.failure = cmp.Or(t.failure, t.conflict, err)
 			return err
 		}
