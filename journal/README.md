@@ -114,6 +114,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 
 - [admission](decisions/admission.md): Admission
 - [credits](decisions/credits.md): Credits at the sender
+- [early-refusal](decisions/early-refusal.md): When an early refusal helps
 - [long-statements](decisions/long-statements.md): The on-sale beside scans and lock waiters
 - [node-memory](decisions/node-memory.md): The memory of a compute node
 - [pool-exhaustion](decisions/pool-exhaustion.md): Goodput after the loss of a zone

@@ -26,7 +26,7 @@ Early refusal is allowed only for 5 s after a refusal that would have happened a
 the saturated nodes serve within 500 ms never gets early refusals.
 
 First attempts are refused early too once they alone hold that quarter. `934a6d3d` spared them under uniform overload, where that seemed to protect nobody. The backlog then waits in the pool, in front of
-every request. In the simulator, at 1.15 times the capacity with retrying clients, goodput was 0 in place of 68 to 80% (two runs each), so it was reverted.
+every request. In the simulator, at 1.15 times the capacity with retrying clients, goodput was 0 in place of 68 to 80% (two runs each), so it was reverted. [early-refusal.md](early-refusal.md) has the later limits of both rules.
 
 ## Second run, `e6c1518d`
 

@@ -71,7 +71,7 @@ The gain did not appear on 32 idle AMD EPYC cores. The builds ran in turn, and `
 The saturated on-sale is worse, and the cause was not isolated. The generator's CPU time rose too, which would fit retries after refusals.
 
 `7c71980f`, which added early refusal, then ran in turn with its parent for 30 s on uniform shows, 256 partitions and the default rows. They took 139, 121 and 128 µs against 127, 123 and 125, and no request took over 0.4 s.
-That load had no refusal, so it does not test the guess. Bisect with the skewed load above.
+That load had no refusal, so it does not test the guess. The skewed load later [confirmed it](early-refusal.md).
 
 ### On separate machines
 

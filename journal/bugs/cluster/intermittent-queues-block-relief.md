@@ -15,6 +15,13 @@
 | `dd265235` alone, which raises the load of a refusing node | 3 of 160 |
 | Both | 1 of 283 |
 
-**Open.** In that one run, 2 of the last second's 600 requests took over 1 s; the cause is unknown. So the test has its original bound again, but keeps 500 requests/s, at which 0 of 391 runs failed.
+**The remaining failure.** It recurred in 1 of 196 runs of `eef9761c`. With the changes of [early-refusal.md](../../decisions/early-refusal.md), 0 of 1,500 runs failed, and 0 of 2,590 without the fifth change.
+So the test has 600 requests/s again. One failure is weak evidence of the earlier rate: 800 seeds of the deterministic build had none.
+
+**Open.** In 34 of those 1,500 runs, a request took over 1 s although it began 5 s or more after the cut. In the five traces that were read, a replacement got 8 or 9 of the 30 ranges, because the orphans' loads predate the outage and
+the survivors' include their backlogs. The mean load then stayed near 1.0 in place of 0.55, probably because pgx prepares its statement again after each refusal. So the replacement lost only one range every 1 to 2 s.
+Responding to such a `Parse` at the proxy was not built, since the description could be outdated.
+
+**What failed.** Reserving empty nodes for orphans for 4 s, even against an overload. The orphans were often placed before the second replacement was ready, so the first got still more; 1 of 317 runs failed.
 
 **Wrong guess.** That the failures needed manual placement. Those have a cause of their own: a replacement that registers after the recovery stays empty for good, so that variant was not restored.
