@@ -64,9 +64,3 @@ func (p *participant) findEarlyReplier(span keys.Span) (found *participant) {
 func (p *participant) isEarlyReplier() bool {
 	return p.isPrepared() && p.allowsEarlyReply && time.Since(p.preparedAt) < wire.ReleaseTimeout
 }
-
-// isBlockedOnlyByEarlyRepliers requires the latches of all shards.
-func (p *participant) isBlockedOnlyByEarlyRepliers() bool {
-	blockers := p.listBlockers()
-	return len(blockers) > 0 && !slices.ContainsFunc(blockers, func(other *participant) bool { return !other.allowsEarlyReply })
-}

@@ -108,6 +108,16 @@ func (p *participant) startResolving() {
 	}()
 }
 
+// isOrphan reports whether p has lost its coordinator, so that the next sweep ends or resolves it. It needs no lock.
+func (p *participant) isOrphan() bool {
+	if p.conn == nil {
+		return false
+	}
+	view := p.engine.Cluster.GetView()
+	coordinator := view.GetNode(p.id.Coordinator)
+	return p.conn.Context().Err() != nil || p.id.Coordinator < view.NextNodeId && (coordinator == nil || !coordinator.IsLive())
+}
+
 // RunSweeper ends the transactions of lost coordinators and unresponsive participants until ctx ends.
 func (e *Engine) RunSweeper(ctx context.Context) {
 	for ctxtime.Sleep(ctx, wire.SweepInterval) {
@@ -118,11 +128,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 			if done := p.takeOverdueCompletion(); done != nil {
 				overdue = append(overdue, done)
 			}
-			isOrphan := false
-			if p.conn != nil {
-				coordinator := view.GetNode(p.id.Coordinator)
-				isOrphan = p.conn.Context().Err() != nil || p.id.Coordinator < view.NextNodeId && (coordinator == nil || !coordinator.IsLive())
-			}
+			isOrphan := p.isOrphan()
 			if p.isPrepared() && (isOrphan || time.Since(p.preparedAt) > resolveDelay) {
 				p.startResolving()
 			} else if isOrphan {

@@ -19,7 +19,7 @@ func (r *request) isNonblocking() bool {
 	return kv.WaitPolicy(r.Wait) == kv.NoWait || kv.WaitPolicy(r.Wait) == kv.Skip
 }
 
-// applyReadWaitPolicy is applyWaitPolicy, except that it waits for internal transactions and for commits that may have been acknowledged.
+// applyReadWaitPolicy is applyWaitPolicy, except that it waits for internal and orphaned transactions, and for commits that may have been acknowledged.
 func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wire.Result) blocker {
 	if !op.isNonblocking() || p.rank != 0 || p.owner.IsInternal {
 		return applyWaitPolicy(op, next, result)
@@ -27,7 +27,7 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 	holder := next.other
 	isNewMatch := hasPreparedInsert(next.entry) || hasPreparedMatch(op, next.entry)
 	isAwaited := func() bool {
-		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || isNewMatch && holder.isPrepared())
+		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || holder.isOrphan() || isNewMatch && holder.isPrepared())
 	}
 	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
 		holder = getParticipant(owner)
@@ -98,11 +98,17 @@ func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *
 	}
 }
 
+// isBlockedOnlyByEndingHolders requires the latches of all shards.
+func (p *participant) isBlockedOnlyByEndingHolders() bool {
+	blockers := p.listBlockers()
+	return len(blockers) > 0 && !slices.ContainsFunc(blockers, func(other *participant) bool { return !other.allowsEarlyReply && !other.isOrphan() })
+}
+
 // isBlockedByClient reports whether p.blocker is a lock that a client has requested.
 func (p *participant) isBlockedByClient() bool {
 	p.engine.mu.latchAllShards()
 	switch next := p.blocker; {
-	case p.isBlockedOnlyByEarlyRepliers():
+	case p.isBlockedOnlyByEndingHolders():
 		return false
 	case next.entry != nil:
 		return next.entry.IsBlockedByClient(&p.owner, next.request)
