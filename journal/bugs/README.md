@@ -132,6 +132,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
 - fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
 - fixed: [The cause of an abort on another node was lost](locks/deadlock-reported-as-conflict.md)
+- **open**: [Deadlock victims that retry at once slow the oldest writer](locks/deadlock-victims-slow-the-oldest-writer.md)
 - fixed: [Retried deadlock victims starved the oldest transaction](locks/deadlock-victims-starve-oldest-transaction.md)
 - fixed: [ON CONFLICT DO NOTHING starved a writer of the row](locks/do-nothing-holders-starve-row-writer.md)
 - fixed: [ON CONFLICT DO NOTHING locks the existing row](locks/do-nothing-locks-existing-row.md)

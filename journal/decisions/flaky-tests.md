@@ -52,8 +52,19 @@ Later that rate fell further, so that eight runs usually missed it. One passing 
 | `read-after-lock` | `TestGeneratedLocks` | 11 of 20 |
 | `select-into-limit`, `do-nothing-lock`, `sequence-order` | Their generated tests | All of 10 or more each |
 
-`skipped-retry-lock` now names the scripted test, so CI no longer shows that the generator finds it. That gap in the generator is open, and the cause of the
-lower rate is unknown. The others get up to 20 runs, which lowers the computed chance to miss `read-after-lock` from 0.2% to about one in ten million.
+For a while `skipped-retry-lock` named the scripted test, and the others got up to 20 runs. Both are undone.
+
+The checker was not the cause: with or without its last change, none of 120 seeds found the mutation. The mutated branch ran in only 8 of them, because a retry hardly ever held a lock on a free seat that another client claimed.
+Which change had made that rare was not bisected. Two productions now create these cases on purpose, in sections whose few requested locks cannot explain a missed seat: recounts that conflict with each other, and statements that must leave no lock behind.
+The first alone diluted the others (`handler-unlock`: 9 of 12 runs).
+
+| Mutation | Single runs that detect it |
+|---|---|
+| `skipped-retry-lock`, `select-into-limit`, `do-nothing-lock`, `handler-unlock` | 20 of 20 each, within the first 10 of 24 seeds |
+| `read-after-lock` | 12 of 12, within the first 10 of 32 seeds (6 before); one seed in seven finds it |
+| `sequence-order`, `stale-gin-entry` | 12 of 12 each |
+
+A change of the grammar changes the scripts of these seeds, so measure again after one. The last mutation is new: the generator now compares the entries of each GIN index with those of a fresh build from the rows.
 
 ## Tests that need CPU time
 

@@ -95,6 +95,45 @@ func addClaims(g *grammar) {
 		return g.newTransaction(slices.Concat(statements, g.drawPause("0.2"), g.drawFragments(g.shape.IntN(2)))...)
 	})
 	addWaitingList(g, sectionCount)
+	addRecounts(g, sectionCount+transactionCount)
+	addUnheldSeats(g, sectionCount+3*transactionCount)
+}
+
+// addRecounts adds sections with one free seat and one claim each, and recounts that read the next of those seats and update one
+// shared row. Recounts conflict with each other, so their retries lock the seats, which no client has requested.
+func addRecounts(g *grammar, totalSection int) {
+	g.addSetup("INSERT INTO seats SELECT %d + n, 0, CASE WHEN n = 0 THEN 1 END FROM generate_series(0, %d) n", totalSection, transactionCount/2)
+	section := totalSection
+	drawTransaction := func() Transaction {
+		if g.values.IntN(2) == 0 {
+			section++
+			return g.newTransaction(g.drawClaim(section))
+		}
+		return g.newTransaction(
+			newStatement("SELECT count(*), sum(holder) FROM seats WHERE section IN (?, ?, ?, ?) AND id = 0", totalSection, section+1, section+2, section+3),
+			newStatement("SELECT pg_sleep(0.1)"), newStatement("UPDATE seats SET holder = holder % 99 + 1 WHERE section = ? AND id = 0", totalSection))
+	}
+	g.transactions = append(g.transactions, drawTransaction, drawTransaction) // Conflicts need several at once.
+}
+
+// addUnheldSeats adds sections with three free seats and two claims each, so that few requested locks can explain a missed seat.
+// Other transactions stay open after a statement that has used the seats of the next claims, and must not hold them.
+func addUnheldSeats(g *grammar, firstSection int) {
+	g.addSetup("INSERT INTO seats SELECT %d + n / 3, n %% 3 FROM generate_series(0, %d) n", firstSection, transactionCount)
+	claimCount, pause := 0, newStatement("SELECT pg_sleep(0.1)")
+	g.transactions = append(g.transactions, func() Transaction {
+		section := firstSection + claimCount/2
+		switch g.values.IntN(4) {
+		case 0:
+			return g.newTransaction(newStatement("INSERT INTO seats (section, id) SELECT ?, generate_series(0, 2) ON CONFLICT DO NOTHING", section), pause)
+		case 1:
+			return g.newTransaction(newStatement("SELECT try_section(?)", section).withAnnotation(seatLock{section: section, lastID: 2, endsWithStatement: true}), pause)
+		}
+		if claimCount++; claimCount%4 == 1 {
+			return g.newTransaction(newRoutineClaim(section, 1), pause)
+		}
+		return g.newTransaction(append([]Statement{g.drawClaim(section)}, g.drawPause("0.1")...)...)
+	})
 }
 
 // addWaitingList adds sections with one seat, each of which gets one release and one claim, so that no other lock explains a missed seat.
@@ -155,10 +194,18 @@ func (g *grammar) drawClaim(section int) (s Statement) {
 		s = newStatement("WITH free AS (SELECT id "+scan+") UPDATE seats SET holder = ? FROM free WHERE section = ? AND seats.id = free.id RETURNING seats.id",
 			section, claim.holder, section)
 	default:
-		s, claim.limit, claim.isOrdered = newStatement("SELECT claim_seat(?, ?)", section, claim.holder), 1, true
+		return newRoutineClaim(section, claim.holder)
 	}
-	s.replay = claim.replay
-	return s.withAnnotation(claim)
+	return claim.annotateStatement(s)
+}
+
+func newRoutineClaim(section, holder int) Statement {
+	return seatClaim{section: section, limit: 1, holder: holder, isOrdered: true}.annotateStatement(newStatement("SELECT claim_seat(?, ?)", section, holder))
+}
+
+func (c seatClaim) annotateStatement(s Statement) Statement {
+	s.replay = c.replay
+	return s.withAnnotation(c)
 }
 
 // replay verifies that the claimed seats were free, and that the claim had a reason to skip each other one.
