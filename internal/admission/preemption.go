@@ -14,6 +14,8 @@ const (
 	// maxCheckGap bounds the time between two calls of Yield that counts as running. A longer gap is usually a wait.
 	// It does not apply to a task that is known to be long, or many of those would run at once after their waits.
 	maxCheckGap = quantum / 4
+	// maxLongTaskGap is the bound for such a task. Without it, a wait would postpone the task by agingRatio times its length.
+	maxLongTaskGap = 10 * quantum
 	// A preempted task is due after agingRatio times its total running time, so short ones go first and none starves.
 	agingRatio = 16
 	// busyResumeInterval gives long tasks a share of a processor that is never idle, because they may hold locks.
@@ -59,7 +61,7 @@ func (s *Scheduler) HasPreemptedTasks() bool { return s.preempted.isResuming.Loa
 func Yield(ctx context.Context) error {
 	if t := findTask(ctx); t != nil {
 		now := time.Since(t.scheduler.createdAt)
-		gap := now - t.lastYieldCheck
+		gap := min(now-t.lastYieldCheck, maxLongTaskGap)
 		if t.totalTime == 0 {
 			gap = min(gap, maxCheckGap)
 		}

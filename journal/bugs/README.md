@@ -417,6 +417,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The temporary files of a node had no bound in sum](resource-limits/temporary-files-have-no-total-bound.md)
 - fixed: [statement_timeout did not end a statement with few, slow rows](resource-limits/timeout-checked-every-256-rows.md)
 - fixed: [The commit of an unsorted load into many partitions ends the node](resource-limits/unsorted-load-references-exceed-memory.md)
+- fixed: [On a busy node, a short wait postponed a request by many seconds](resource-limits/wait-counted-as-run-time.md)
 - fixed: [Wide rows cannot be read through an index](resource-limits/wide-row-batch-exceeds-message-limit.md)
 - fixed: [A scan of wide rows exceeds the memory limit of a small node](resource-limits/wide-row-scan-exceeds-memory-limit.md)
 

@@ -1,0 +1,32 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestWaitOfPreemptedTaskAddsLittleRunTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(Config{WaitForIdle: func() {}})
+		defer s.Close()
+		increase := make(chan time.Duration)
+		job := &testJob{run: func(j *testJob) {
+			for GetRunTime(j) == 0 {
+				time.Sleep(maxCheckGap)
+				assert.NoError(t, Yield(j))
+			}
+			before := GetRunTime(j)
+			time.Sleep(time.Second)
+			assert.NoError(t, Yield(j))
+			increase <- GetRunTime(j) - before
+		}}
+		job.Initialize(t.Context(), s, job)
+		job.Submit(Ticket{Key: 1, Arrival: time.Now()})
+		actual := <-increase
+		assert.Positive(t, actual, "the task must be preempted after its wait")
+		assert.Less(t, agingRatio*actual, MaxDelay)
+	})
+}
