@@ -57,6 +57,9 @@ type Options struct {
 	// IsInternal says that no client has requested the transaction's row locks, so NoWait, Skip and a lock timeout wait for
 	// them (I16). The transaction must be short, and must not wait for a row while it holds a lock.
 	IsInternal bool
+	// SessionID is 0, or unique to a client that runs one transaction at a time. NoWait, Skip and a lock timeout wait for the
+	// locks of its earlier transactions and attempts, whose aborts can be late.
+	SessionID uint64
 	// LockReads makes every Snapshot read take an implicit lock: an update lock in UpdateIndexes, and otherwise a shared
 	// one. Set it after repeated conflicts. An implicit lock does not wait for an idle transaction.
 	LockReads bool

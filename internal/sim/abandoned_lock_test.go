@@ -2,10 +2,9 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"spate/internal/kv"
 )
 
 func TestLockOfDisconnectedCoordinatorChangesNoResult(t *testing.T) {
@@ -36,18 +35,23 @@ func TestTableLockOfDisconnectedCoordinatorDoesNotFailNowait(t *testing.T) {
 	})
 }
 
-// See journal/bugs/locks/lock-of-abandoned-attempt.md.
-func TestKnownBugRetrySkipsLockWhoseAbortIsDelayed(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		first := s.begin(s.nodes[0])
-		first.read(1, kv.Exclusive)
-		s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
-		first.Rollback()
-
-		retry := s.beginWith(s.nodes[2], kv.Options{Priority: first.GetPriority()})
-		value, err := retry.Get(s.ctx, getAccountKey(1), kv.ReadOptions{Mode: kv.Exclusive, Wait: kv.Skip})
-		require.NoError(t, err)
-		require.Nil(t, value, "the retry has locked the row, so the bug is fixed")
-		s.nodes[0].Process.SetCut(s.nodes[1].Process, false)
-	})
+func TestSessionDoesNotMeetLocksOfItsEarlierTransaction(t *testing.T) {
+	const lockRow = "SELECT id FROM counters WHERE id = 1 FOR UPDATE"
+	for _, test := range []struct{ lock, probe, expected string }{
+		{lockRow, lockRow + " NOWAIT", "[1]"},
+		{lockRow, lockRow + " SKIP LOCKED", "[1]"},
+		{lockRow, "SET LOCAL lock_timeout = 1; " + lockRow, "[1]"},
+		{"LOCK TABLE counters", "LOCK TABLE counters IN ROW SHARE MODE NOWAIT", ""},
+	} {
+		t.Run(test.probe, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				session := s.openSession("BEGIN; SELECT FROM counters WHERE id = 0 FOR UPDATE; " + test.lock)
+				s.nodes[0].Process.SetCut(s.nodes[1].Process, true)
+				session.requireRows("ROLLBACK")
+				time.AfterFunc(200*time.Millisecond, func() { s.nodes[0].Process.SetCut(s.nodes[1].Process, false) })
+				session.requireRows("BEGIN; SELECT FROM counters WHERE id = 1")
+				require.Equal(t, test.expected, session.requireRows(test.probe))
+			})
+		})
+	}
 }

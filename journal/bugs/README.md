@@ -154,7 +154,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Overlapping FOR KEY SHARE locks starve a deletion](locks/key-share-stream-starves-delete.md)
 - fixed: [A large `UPDATE` never commits beside foreign key checks](locks/large-write-starves-behind-foreign-key-checks.md)
 - fixed: [Learned read locks failed transactions that only read](locks/learned-locks-fail-readers.md)
-- **partly fixed**: [A retry skipped the row that its own earlier attempt had locked](locks/lock-of-abandoned-attempt.md)
+- fixed: [A retry skipped the row that its own earlier attempt had locked](locks/lock-of-abandoned-attempt.md)
 - fixed: [FOR UPDATE returned a row that a routine in its select list changed](locks/lock-returns-row-changed-by-its-output.md)
 - fixed: [FOR UPDATE returned a row that its own WITH query had changed](locks/lock-returns-row-changed-by-with-query.md)
 - fixed: [lock_timeout failed a plain SELECT](locks/lock-timeout-fails-plain-select.md)

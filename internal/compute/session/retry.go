@@ -45,6 +45,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
 		MayYieldLocks:    true,
 		IsInteractive:    !w.request.IsLast,
+		SessionID:        w.request.LockOwner,
 		LocksAllSites:    w.settings.LocksReads,
 		// The input of COPY, which runs on any node, cannot be read again.
 		IsRerunnable: w.request.IsFirst && w.request.IsLast && w.request.Placement != protocol.Placement_ANY_NODE,

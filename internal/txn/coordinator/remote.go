@@ -62,7 +62,7 @@ func (t *Txn) fillHeader(op *wire.Request) {
 	op.LocksReads = t.options.LockReads
 	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites && !t.hasConfirmed
 	op.HasLocks = t.hasLocks
-	op.IsInternal = t.options.IsInternal
+	op.IsInternal, op.SessionId = t.options.IsInternal, t.options.SessionID
 	op.LockEpoch, op.LockClock = t.lockEpoch.number, t.lockEpoch.clock
 	if scans := &t.skippingScans; scans.openCount > 0 {
 		op.SkippingScan, op.LocksSkippingScan = scans.number, t.options.LockReads || scans.conflictCount >= lockingConflictCount

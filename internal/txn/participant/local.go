@@ -85,7 +85,7 @@ func (l *Local) Start(e *Engine, coordinator Coordinator, use *catalog.Use, opti
 	l.allowLatchOnlySteps()
 	l.snapshot = l.observedTimestamp
 	l.id = vote.TransactionID{Coordinator: e.Node, Start: l.observedTimestamp}
-	l.owner.IsInternal = options.IsInternal
+	l.owner.IsInternal, l.sessionID = options.IsInternal, options.SessionID
 	l.owner.Priority = cmp.Or(options.Priority, l.observedTimestamp)
 	isCatalogCurrent = e.isCatalogCurrent()
 	use.AdvanceTo(&e.catalog, l.observedTimestamp)

@@ -54,6 +54,8 @@ type participant struct {
 	// local is set on the coordinator's node, conn elsewhere.
 	local *Local
 	conn  *rpc.Conn
+	// sessionID is kv.Options.SessionID.
+	sessionID uint64
 
 	snapshot hlc.Timestamp
 	// observedTimestamp is this node's clock at the first contact in lockEpoch (I10).

@@ -62,7 +62,7 @@ func (e *Engine) startOperation(call rpc.Request, decoded *decodedRequest) *remo
 	id, next := vote.TransactionID{Coordinator: op.Coordinator, Start: op.Start}, remoteOperation{call, decoded, &wire.Result{Node: e.Node}, call.Conn.GetReadTime()}
 	var added *participant
 	if op.IsFirst {
-		added = &participant{engine: e, id: id, conn: call.Conn}
+		added = &participant{engine: e, id: id, conn: call.Conn, sessionID: op.SessionId}
 	}
 	e.mu.LockCentral()
 	p := e.distributed[id]

@@ -95,7 +95,7 @@ func (p *participant) listTableLockBlockers(wait *wire.CatalogChange) []*partici
 	return p.engine.filterActive(func(other *participant) bool { return other.isExcludedBy(tableExclusion{lock, p}) })
 }
 
-// lockTable is the step of kv.Txn.UseTable and ExcludeTableUses. kv.NoWait waits for prepared and orphaned transactions, which end by themselves.
+// lockTable is the step of kv.Txn.UseTable and ExcludeTableUses. kv.NoWait waits for prepared and abandoned transactions, which end by themselves.
 func (p *participant) lockTable(op *request, wait *wire.CatalogChange, result *wire.Result) blocker {
 	lock := tableLock{table: kv.ObjectID(wait.Entry), position: op.Position, use: kv.TableUse(wait.TableUse)}
 	if !wait.ExcludesTableUse && p.local.TryUseTable(lock.table, lock.use, lock.position) {
@@ -106,7 +106,7 @@ func (p *participant) lockTable(op *request, wait *wire.CatalogChange, result *w
 		p.engine.tableExclusions.Store(new(append(slices.Clip(exclusions), added)))
 	}
 	blockers := p.listTableLockBlockers(wait)
-	if index := slices.IndexFunc(blockers, func(other *participant) bool { return other.isOpen() && !other.isOrphan() }); index >= 0 {
+	if index := slices.IndexFunc(blockers, func(other *participant) bool { return other.isOpen() && !p.isAbandoned(other) }); index >= 0 {
 		return applyWaitPolicy(op, blocker{other: blockers[index], catalogWait: wait}, result)
 	} else if len(blockers) > 0 {
 		return blocker{other: blockers[0], catalogWait: wait}

@@ -19,7 +19,7 @@ func (r *request) isNonblocking() bool {
 	return kv.WaitPolicy(r.Wait) == kv.NoWait || kv.WaitPolicy(r.Wait) == kv.Skip
 }
 
-// applyReadWaitPolicy is applyWaitPolicy, except that it waits for internal and orphaned transactions, and for commits that may have been acknowledged.
+// applyReadWaitPolicy is applyWaitPolicy, except that it waits for internal and abandoned transactions, and for commits that may have been acknowledged.
 func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wire.Result) blocker {
 	if !op.isNonblocking() || p.rank != 0 || p.owner.IsInternal {
 		return applyWaitPolicy(op, next, result)
@@ -27,7 +27,7 @@ func (p *participant) applyReadWaitPolicy(op *request, next blocker, result *wir
 	holder := next.other
 	isNewMatch := hasPreparedInsert(next.entry) || hasPreparedMatch(op, next.entry)
 	isAwaited := func() bool {
-		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || holder.isOrphan() || isNewMatch && holder.isPrepared())
+		return holder != nil && (holder.owner.IsInternal || holder.mayBeAcknowledged() || p.isAbandoned(holder) || isNewMatch && holder.isPrepared())
 	}
 	next.entry.VisitConflicts(&p.owner, next.request, func(owner *locktable.Owner) bool {
 		holder = getParticipant(owner)
@@ -69,6 +69,12 @@ func (p *participant) mayBeAcknowledged() bool {
 	return p.isPrepared() && p.conn != nil && (p.allowsEarlyReply || time.Since(p.preparedAt) >= wire.ReleaseTimeout || p.conn.Context().Err() != nil)
 }
 
+// isAbandoned reports whether no client can use the locks of holder any more, because its session has gone on to p or its
+// coordinator is lost. The latch of any lock of holder suffices.
+func (p *participant) isAbandoned(holder *participant) bool {
+	return holder != p && p.sessionID != 0 && holder.sessionID == p.sessionID || holder.isOrphan()
+}
+
 // applyWaitPolicy returns next if op waits for locks.
 func applyWaitPolicy(op *request, next blocker, result *wire.Result) blocker {
 	switch kv.WaitPolicy(op.Wait) {
@@ -101,7 +107,7 @@ func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *
 // isBlockedOnlyByEndingHolders requires the latches of all shards.
 func (p *participant) isBlockedOnlyByEndingHolders() bool {
 	blockers := p.listBlockers()
-	return len(blockers) > 0 && !slices.ContainsFunc(blockers, func(other *participant) bool { return !other.allowsEarlyReply && !other.isOrphan() })
+	return len(blockers) > 0 && !slices.ContainsFunc(blockers, func(other *participant) bool { return !other.allowsEarlyReply && !p.isAbandoned(other) })
 }
 
 // isBlockedByClient reports whether p.blocker is a lock that a client has requested.

@@ -16,7 +16,7 @@ var omittedFields = strings.Fields(
 	// The operation that carries the buffered one supplies the header.
 	"coordinator start priority is_first is_deferrable snapshot lock_timeout_nanos is_internal lock_epoch skipping_scan locks_skipping_scan " +
 		"yields_locks preceding may_take_over is_large locks_reads has_locks reads_latest observed_timestamp is_interactive confirms_result " +
-		"is_rerunnable is_parallel is_ordered buffered_since has_credit held_nanos is_reported run_nanos lock_clock proof_start " +
+		"is_rerunnable is_parallel is_ordered buffered_since has_credit held_nanos is_reported run_nanos lock_clock proof_start session_id " +
 		// These belong to operations that are no access.
 		"target discards_reads order_terms catalog_changes participants proves_locks rank chain_id releases_locks is_provisional reports_prepare " +
 		// These only tune an access.
@@ -27,7 +27,7 @@ var omittedFields = strings.Fields(
 func setNonzeroValue(message protoreflect.Message, field protoreflect.FieldDescriptor) {
 	values := map[protoreflect.Kind]any{
 		protoreflect.BoolKind: true, protoreflect.Uint32Kind: uint32(1), protoreflect.Uint64Kind: uint64(1), protoreflect.Int64Kind: int64(1),
-		protoreflect.BytesKind: []byte{1}, protoreflect.EnumKind: Operation_SCAN.Number(),
+		protoreflect.Fixed64Kind: uint64(1), protoreflect.BytesKind: []byte{1}, protoreflect.EnumKind: Operation_SCAN.Number(),
 	}
 	if field.IsList() {
 		list := message.Mutable(field).List()

@@ -286,6 +286,8 @@ type Operation struct {
 	Scope uint32 `protobuf:"varint,47,opt,name=scope,proto3" json:"scope,omitempty"`
 	// kv.Options.IsInternal
 	IsInternal bool `protobuf:"varint,49,opt,name=is_internal,json=isInternal,proto3" json:"is_internal,omitempty"`
+	// kv.Options.SessionID
+	SessionId uint64 `protobuf:"fixed64,54,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// Rises with each statement that follows a lock request. The participant then renews its observed timestamp.
 	LockEpoch uint32 `protobuf:"varint,50,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
 	// If not 0, no earlier holder of the transaction's locks has committed above it.
@@ -608,6 +610,13 @@ func (x *Operation) GetIsInternal() bool {
 		return x.IsInternal
 	}
 	return false
+}
+
+func (x *Operation) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
 }
 
 func (x *Operation) GetLockEpoch() uint32 {
@@ -2522,7 +2531,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc3\x17\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe2\x17\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2559,6 +2568,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\x05scope\x18/ \x01(\rR\x05scope\x12\x1f\n" +
 	"\vis_internal\x181 \x01(\bR\n" +
 	"isInternal\x12\x1d\n" +
+	"\n" +
+	"session_id\x186 \x01(\x06R\tsessionId\x12\x1d\n" +
 	"\n" +
 	"lock_epoch\x182 \x01(\rR\tlockEpoch\x12\x1e\n" +
 	"\n" +

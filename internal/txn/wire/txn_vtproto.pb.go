@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -48,6 +49,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.DiscardsReads = m.DiscardsReads
 	r.Scope = m.Scope
 	r.IsInternal = m.IsInternal
+	r.SessionId = m.SessionId
 	r.LockEpoch = m.LockEpoch
 	r.LockClock = m.LockClock
 	r.ProofStart = m.ProofStart
@@ -958,6 +960,14 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.SessionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SessionId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb1
 	}
 	if len(m.OrderTerms) > 0 {
 		for iNdEx := len(m.OrderTerms) - 1; iNdEx >= 0; iNdEx-- {
@@ -3152,6 +3162,9 @@ func (m *Operation) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SessionId != 0 {
+		n += 10
+	}
 	if m.HasCredit {
 		n += 3
 	}
@@ -5121,6 +5134,16 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			m.SessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCredit", wireType)
@@ -10564,6 +10587,16 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			m.SessionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasCredit", wireType)

@@ -7,11 +7,10 @@ transactions while connections between nodes were reset, and never without that.
 50 ms later, and reported them like those of any open transaction. The same held for the locks of any other transaction that had lost its coordinator.
 
 **Fix.** `NOWAIT`, `SKIP LOCKED`, `lock_timeout` and `LOCK TABLE ... NOWAIT` wait for a holder whose connection has ended or whose coordinator is fenced.
+On a cut link the participant notices neither, so each operation also has its session's random ID, and they wait for a holder of their own session. That covers the retries of the node,
+of the proxy and of the client, for 10 bytes per operation.
 
 **Rejected.** Waiting also for a holder with the requester's priority, as an earlier attempt has. Priorities are clock values, so two nodes can issue the same one, and
-`sim.TestLargeBatchIsLockedOnAllOwnersAtOnce` then turned `NOWAIT` into a deadlock. It needs an identity that is unique in the cluster and that survives the proxy's reruns.
-
-**Open.** While the link from a coordinator is cut and its participant has not noticed, the locks of an aborted attempt still count as requested, also for its own retry.
-`sim.TestKnownBugRetrySkipsLockWhoseAbortIsDelayed` shows that.
+`sim.TestLargeBatchIsLockedOnAllOwnersAtOnce` then turned `NOWAIT` into a deadlock.
 
 **Tests.** `internal/sim/abandoned_lock_test.go`.
