@@ -24,5 +24,7 @@ func TestExplainAnalyzeTimesIncludeInputsButNotConsumers(t *testing.T) {
 			"time=6000.000..6000.000 rows=1 loops=1)", "time=1000.000..6000.000 rows=3 loops=1)", "time=0.000..0.000 rows=3 loops=1)",
 		}, times)
 		require.NotContains(t, fmt.Sprint(c.mustRun(t, "EXPLAIN (ANALYZE, TIMING OFF) "+query)), "time=")
+		const repeatedQuery = "SELECT (SELECT count(*) FROM generate_series(1, n) i WHERE pg_sleep(i)::text = '') FROM generate_series(1, 2) n"
+		require.Contains(t, fmt.Sprint(c.mustRun(t, "EXPLAIN ANALYZE "+repeatedQuery)), "time=2000.000..4000.000 rows=3 loops=2)", "each loop has a startup time")
 	})
 }

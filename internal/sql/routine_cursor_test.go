@@ -18,6 +18,7 @@ func TestUnsupportedUsesOfRoutineCursors(t *testing.T) {
 		declarations + "OPEN bound; RAISE NOTICE '%', bound; END $$",
 		declarations + "FOR r IN bound LOOP MOVE bound; END LOOP; END $$",
 		declarations + "FOR r IN bound LOOP DELETE FROM items WHERE CURRENT OF bound; END LOOP; END $$",
+		declarations + "DECLARE copied unbound%TYPE; BEGIN END; END $$",
 		"CREATE FUNCTION open_items() RETURNS refcursor LANGUAGE plpgsql AS 'BEGIN END'",
 	} {
 		result := c.run(statement)

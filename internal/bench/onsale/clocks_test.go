@@ -74,6 +74,8 @@ func TestMeasuredClocksGiveTheVerdictOfOneClock(t *testing.T) {
 	}{
 		"concurrent read on a late clock":        {-45 * time.Millisecond, 0, afterHold, true},
 		"concurrent read on an early clock":      {45 * time.Millisecond, 0, beforeHold, true},
+		"read that overlaps the reply by 0.5 ms": {45 * time.Millisecond, 29500 * time.Microsecond, beforeHold, true},
+		"hold that overlaps the reply by 0.5 ms": {-45 * time.Millisecond, -29500 * time.Microsecond, afterHold, true},
 		"read that is stale by 4 ms":             {-45 * time.Millisecond, 34 * time.Millisecond, beforeHold, false},
 		"read of a hold that is sent 4 ms later": {45 * time.Millisecond, -34 * time.Millisecond, afterHold, false},
 	} {
@@ -91,4 +93,23 @@ func TestMeasuredClocksGiveTheVerdictOfOneClock(t *testing.T) {
 			require.Contains(t, unmeasured.String(), "assumes that their clocks are within --clock-skew=0s")
 		})
 	}
+}
+
+func TestConversionReportsUnreliableClocks(t *testing.T) {
+	convertRuns := func(clockURLs ...string) ([]string, error) {
+		var manifests []*runManifest
+		var requests []sales.Request
+		for _, clockURL := range clockURLs {
+			// The reference clock stands still between the probes.
+			probes := []refclock.Probe{{SentAt: 0, DoneAt: 1}, {SentAt: 1000, DoneAt: 1001}}
+			measurements := &driver.Measurements{Options: driver.Options{ClockURL: clockURL}, ClockProbes: probes}
+			manifests, requests = append(manifests, &runManifest{RequestCount: 1, Measurements: measurements}), append(requests, sales.Request{})
+		}
+		return convertToReferenceClock(manifests, requests, 0)
+	}
+	notes, err := convertRuns("http://first/clock")
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(notes), "1 clocks exceeded")
+	_, err = convertRuns("http://first/clock", "http://second/clock")
+	require.ErrorContains(t, err, "expected one reference clock")
 }

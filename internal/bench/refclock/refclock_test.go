@@ -70,6 +70,9 @@ func TestProbesEncloseTheTimeUntilStop(t *testing.T) {
 	probes := prober.ListProbes(start)
 	require.LessOrEqual(t, probes[0].DoneAt, start.UnixNano())
 	require.GreaterOrEqual(t, probes[len(probes)-1].SentAt, start.UnixNano())
+	for _, probe := range probes {
+		require.Less(t, probe.SentAt, probe.DoneAt)
+	}
 	require.InDelta(t, start.UnixNano(), probes[0].ReferenceTime, float64(time.Minute))
 }
 
@@ -78,4 +81,12 @@ func TestURLWithoutClockIsAnError(t *testing.T) {
 	defer server.Close()
 	_, err := StartProber(t.Context(), server.URL)
 	require.ErrorContains(t, err, "404")
+}
+
+func TestBoundsOutsideTheProbesAllowForDrift(t *testing.T) {
+	bounds, err := NewBounds([]Probe{{}})
+	require.NoError(t, err)
+	const fastSecond = second + second/1100
+	require.LessOrEqual(t, bounds.GetEarliest(-second), -fastSecond)
+	require.GreaterOrEqual(t, bounds.GetLatest(second), fastSecond)
 }

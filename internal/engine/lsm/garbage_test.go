@@ -109,3 +109,28 @@ func TestFewWideRowsAmongNarrowOnesAreReclaimed(t *testing.T) {
 		})
 	}
 }
+
+func TestSizesOfIngestedIndexesNeedNoCachedTail(t *testing.T) {
+	const rowCount, paddingBytes = 2000, 100
+	source := newHarness(t, 0)
+	bulk, err := source.store.WriteBulk(t.Context(), func(yield func(key, value []byte) bool) {
+		for index := keys.IndexID(1); index <= 2; index++ {
+			for number := range rowCount {
+				if !yield(makeKey(index, number), makeRandomRow(number, int(index*index)*paddingBytes)) {
+					return
+				}
+			}
+		}
+	})
+	require.NoError(t, err)
+	for _, ownedCount := range []int{rowCount, rowCount / 2} {
+		written := source.openEmpty(0, ownedCount)
+		written.Ingest(bulk.Files, 10, 10)
+		h, sizes := source.newPeer(0), map[keys.IndexID]int64{}
+		h.store.VisitIndexSizes(h.open(written.Export()).GetView(), func(index keys.IndexID, byteCount int64) { sizes[index] += byteCount })
+		require.Len(t, sizes, 2)
+		for index, byteCount := range sizes {
+			require.InEpsilon(t, ownedCount*int(index*index)*paddingBytes, byteCount, 0.3, "index=%d ownedCount=%d", index, ownedCount)
+		}
+	}
+}
