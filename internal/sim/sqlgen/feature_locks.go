@@ -16,7 +16,7 @@ type lockGrant struct{ id int }
 
 const sessionLockText = "SELECT pg_advisory_lock(1, ?)"
 
-// addLocks adds critical sections: a client takes an advisory lock or locks a row, and then uses a row of another table.
+// addLocks adds critical sections: a client takes an advisory lock, or locks a row or its table, and then uses a row of another table.
 func addLocks(g *grammar) {
 	g.addSetup("CREATE TABLE mutexes (id int PRIMARY KEY, owner int)")
 	g.addSetup("CREATE TABLE documents (id int PRIMARY KEY, version int NOT NULL DEFAULT 0)")
@@ -42,7 +42,12 @@ func addLocks(g *grammar) {
 	g.transactions = append(g.transactions, func() Transaction {
 		id := g.drawKey()
 		statements := g.drawFragments(pickRandom(g.shape, 0, 0, 1))
-		statements = append(statements, newStatement(g.pickText(lockTexts...), id).withAnnotation(lockGrant{id}), readVersion(id))
+		lock := newStatement(g.pickText(lockTexts...), id)
+		// A node that joins during a LOCK TABLE admits FOR UPDATE. See journal/decisions/lock-table.md.
+		if strings.Contains(lock.Text, "mutexes") && g.Faults != AllFaults && g.values.IntN(8) == 0 {
+			lock, g.needsBlock = newStatement("LOCK mutexes IN "+pickRandom(g.values, "EXCLUSIVE", "ACCESS EXCLUSIVE")+" MODE"), true
+		}
+		statements = append(statements, lock.withAnnotation(lockGrant{id}), readVersion(id))
 		if !g.isChosen(4) {
 			write := newStatement("UPDATE documents SET version = version + 1 WHERE id = ? RETURNING version", id)
 			statements = append(statements, write.withAnnotation(versionAccess{id: id, isWrite: true}))

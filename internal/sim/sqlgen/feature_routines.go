@@ -25,7 +25,7 @@ func addTriggers(g *grammar) {
 	g.addQueries(newProduction("SELECT total, change_count FROM summaries WHERE id = ?", g.drawKey), newProduction("SELECT sum(total) FROM summaries"))
 }
 
-// addRoutines wraps statements in PL/pgSQL functions that return all their results, with and without exception handlers.
+// addRoutines wraps statements in PL/pgSQL functions that return all their results, with and without cursors and exception handlers.
 func addRoutines(g *grammar) {
 	for index := range routineCount {
 		bodySeed := g.shape.Uint64()
@@ -83,9 +83,16 @@ func (b *routineBody) addStatement(g *grammar) {
 	text := statement.formatWithParameters(len(b.arguments) + 1)
 	b.arguments = append(b.arguments, statement.Arguments...)
 	b.statementCount++
-	if strings.HasPrefix(text, "SELECT") || strings.HasPrefix(text, "WITH") || strings.Contains(text, "RETURNING") {
-		fmt.Fprintf(&b.text, "  FOR result IN %s LOOP RETURN NEXT '%d:' || result::text; END LOOP;\n", text, b.statementCount)
-	} else {
+	returnRow, usesCursor := fmt.Sprintf("RETURN NEXT '%d:' || result::text;", b.statementCount), b.statementCount%2 == 1
+	switch {
+	case usesCursor && statement.isQuery: // MOVE FIRST sets FOUND as a FOR loop does.
+		fmt.Fprintf(&b.text, "  DECLARE source refcursor; BEGIN OPEN source SCROLL FOR %s;\n"+
+			"    LOOP FETCH source INTO result; EXIT WHEN NOT FOUND; %s END LOOP; MOVE FIRST FROM source; CLOSE source; END;\n", text, returnRow)
+	case usesCursor && strings.HasPrefix(text, "SELECT"):
+		fmt.Fprintf(&b.text, "  DECLARE source CURSOR FOR %s; BEGIN FOR result IN source LOOP %s END LOOP; END;\n", text, returnRow)
+	case strings.HasPrefix(text, "SELECT") || strings.HasPrefix(text, "WITH") || strings.Contains(text, "RETURNING"):
+		fmt.Fprintf(&b.text, "  FOR result IN %s LOOP %s END LOOP;\n", text, returnRow)
+	default:
 		fmt.Fprintf(&b.text, "  %s; GET DIAGNOSTICS changed_count = ROW_COUNT; RETURN NEXT '%d:' || changed_count;\n", text, b.statementCount)
 	}
 	if g.isChosen(6) {

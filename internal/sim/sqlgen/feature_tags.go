@@ -1,5 +1,7 @@
 package sqlgen
 
+import "slices"
+
 // addTags adds GIN indexes on expressions over items, their searches, and statements that notify or lock the table.
 func addTags(g *grammar) {
 	const tags, text = "ARRAY[category, price % 5]", "('c' || category::text || 'p' || (price % 5)::text)"
@@ -17,7 +19,8 @@ func addTags(g *grammar) {
 	g.addChanges(newSearch("UPDATE items SET price = price % 7 + 1 WHERE "), newProduction("SELECT 1 FROM pg_notify('items', ?::int::text)", g.drawKey))
 	g.rareTransactions = append(g.rareTransactions, func() Transaction {
 		g.needsBlock = true
-		lock := newStatement("LOCK items IN " + g.pickText("SHARE", "EXCLUSIVE") + " MODE")
-		return g.newTransaction(append([]Statement{lock}, g.drawFragments(2)...)...)
+		mode := pickRandom(g.values, "ROW EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE")
+		// A lock that follows other statements can deadlock with their locks.
+		return g.newTransaction(slices.Concat(g.drawFragments(g.shape.IntN(2)), []Statement{newStatement("LOCK items IN " + mode + " MODE")}, g.drawFragments(2))...)
 	})
 }
