@@ -68,3 +68,9 @@ CREATE INDEX ON checked ((document ->> 'a'), coalesce(name, '')) WHERE name <> '
 SELECT indexdef FROM pg_indexes WHERE tablename = 'checked'
     SELECT 1: indexdef text
     CREATE INDEX checked_expr_coalesce_idx ON public.checked USING btree (((document ->> 'a'::text)), COALESCE(name, ''::text)) WHERE ((name <> 'x'::text) AND (day IS NULL))
+CREATE TABLE names (a text DEFAULT 'numbers'::regclass::text, b text DEFAULT 'mood'::regtype::text)
+    CREATE TABLE
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'names'::regclass ORDER BY adnum
+    SELECT 2: pg_get_expr text
+    ('numbers'::regclass)::text
+    ('mood'::regtype)::text
