@@ -212,7 +212,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [flaky-tests](decisions/flaky-tests.md): Flaky tests and the duration of CI
 - [generated-concurrent-sql](decisions/generated-concurrent-sql.md): Generated concurrent SQL
 - [generated-sessions](decisions/generated-sessions.md): Generated sessions for state that outlives a statement
-- [review-of-changed-tests](decisions/review-of-changed-tests.md): Review of six tests that were changed after they failed
+- [review-of-changed-tests](decisions/review-of-changed-tests.md): Reviews of changed tests
 - [simulator](decisions/simulator.md): Simulator
 
 ## Benchmarks and spikes

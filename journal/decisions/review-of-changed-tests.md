@@ -1,8 +1,8 @@
-# Review of six tests that were changed after they failed
+# Reviews of changed tests
 
 Subject: Testing
 
-The reviewer (a model) wrote none of them, and compared each with its history. Three had lost strictness, and two of those failed once it was restored.
+The first review covered six tests that were changed after they failed. The reviewer (a model) wrote none of them, and compared each with its history. Three had lost strictness, and two of those failed once it was restored.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -66,14 +66,14 @@ Another independent tester (a model) read the changed and removed lines of these
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestZoneLossAtHighLoadRestoresGoodput` | `8b9f71d3`: 500 requests/s from 600, and 90% goodput from normal service | Weakened, which hid [a bug](../bugs/cluster/intermittent-queues-block-relief.md). The bound is restored; the rate and manual placement are not. |
+| `TestZoneLossAtHighLoadRestoresGoodput` | `8b9f71d3`: 500 requests/s from 600, and 90% goodput from normal service | Weakened, which hid [a bug](../bugs/cluster/intermittent-queues-block-relief.md). The bound and the rate are restored; manual placement is not (see below). |
 | `TestLostSlotsStopRecoveryUntilTheyAreRestored` | Accepted two states | Weakened; each loss requires its own state |
 | The checker of claims | `158e9524`: a disconnected client's locks count until its session ends | Weaker for a reason, and only for unknown outcomes. A session that the proxy never ends would excuse its seats for the rest of the run. |
-| `scripts/check-mutations` | `cf09f325`: eight runs for generated tests | Weaker, [as recorded](flaky-tests.md); not restored |
+| `scripts/check-mutations` | `cf09f325`: eight runs for generated tests | Weaker, [as recorded](flaky-tests.md); restored by `3b1ab5e0` |
 | `TestOverloadedNodeIsOffloadedAlthoughEveryMoveAddsExchanges` | 4 plans from 3, and a highest load of 0.6 from 0.8 | One more plan for a stricter result |
 | `TestSlowAgentIsChosenOnlyWhenOthersRunMoreInstances` | Other counts | As strict, for a new rule |
-| `backup_test.go` | Backups of files | Stricter: no error and no restart is allowed. Nothing checks any more that a backup has only the objects that it needs. |
-| The generator's check of indexes | Omits GIN indexes, which are new | Only their searches are compared, so a surplus entry can pass |
+| `backup_test.go` | Backups of files | Stricter: no error and no restart is allowed. `TestBackupStartsAgainAfterLosingAFileAndLeavesNoUnusedObject` counts the objects. |
+| The generator's check of indexes | Omits GIN indexes, which are new | Only their searches are compared, so a surplus entry could pass until `3b1ab5e0` |
 | `TestTwoRefusedPrefixesStallALogWithoutASeal` | Other nodes may report the outage | Justified: all three logs use those prefixes |
 | `TestConcurrentSealsShareABoundOnListings` | Uses the store of format 4 | The same bound. `TestStoresOfEarlierBuildsOpen` checks the rows. |
 | `TestPrefetchOfWideRowsIsBounded` | Turns blobs off | As strict; it would otherwise fetch nothing |
@@ -84,3 +84,58 @@ Another independent tester (a model) read the changed and removed lines of these
 | `.ci/run` | Steps run concurrently | Every step remains, and one that fails still fails the run |
 | Lists of refused SQL | Lost the forms that are implemented now | As strict |
 | `backlog_test.go`, `format_test.go`, `slow_test.go`, `kubernetes_test.go`, and the others since `05bd33bc` | New formats and signatures, more cases | As strict |
+
+## A third review, of what the second omitted and of the changes from `eef9761c` on
+
+A further independent tester (a model) read every removed line of these tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `pool_exhaustion_test.go` | `cbcecf07`: the zone loss has 600 requests/s again | The original rate and bounds; 210 of 210 runs passed. **Still weaker in one way:** the balancer is on, so the failover alone need not place the ranges well. |
+| `storage_test.go`, lost slots | A lost slot became a lost segment; lost last slots follow two laps of the ring | As strict for one lost object, with more cases. The loss of both copies in the first lap needs a reported count, as the guarantees state; with a head, storage alone showed it. |
+| `storage_test.go`, the reverted node | Requires the whole log to be collected, not one slot | Stricter |
+| `storage_test.go`, slow servers and refused prefixes | All entries are slow, not one head; a known bug became `TestOneRefusedPrefixStallsNoLog` | Stricter |
+| `known_transaction_bugs_test.go` | Five tests deleted | Each has a successor that requires the correct result. That of `SKIP LOCKED` heals its link after 100 ms, because the read now waits. |
+| `sequence_change_test.go` | Pauses the backup at another read | As strict: it fails if the counters are taken from the rows' cut |
+| `backup_test.go` | Damages the largest file, not chunk 2, and also deletes it; waits 3 s for a flush | Stricter |
+| `file_backup_test.go` | `312cc6b8`: a known bug deleted | Stricter: a backup must equal the recovery of the killed cluster |
+| `TestMalformedRequestsGetErrors` | Repeats a request after 503 | Slightly weaker, for [a reason](flaky-tests.md). A lasting 503 still fails, but one that a malformed request causes only once would pass. |
+| `TestOnlyBlocksThatAreReadOftenAreUnpacked` | Turns `RecentRows` off | As strict; repeated reads of one row would otherwise not reach its block |
+| `replica/history_test.go` | Two known bugs became assumptions | The same assertions, and the guarantees state the assumption. The behavior is not fixed. |
+| `wal/loss_test.go` | `b7a1628e`: two known bugs moved to `double_fault_test.go` | Stricter: they also require the error, or the count that reveals the loss. Without a count the loss remains undetected. |
+| `undone_slot_test.go` | Shares its setup with four new tests | The same assertions |
+| `lock_table_test.go` | Two known bugs became a matrix of conflicts | Stricter |
+| `scripts/check-mutations` | Up to 20 runs, and a scripted test for `skipped-retry-lock` | Was weaker; `3b1ab5e0` restored one run and the generated test. Two mutations were renamed, and none was dropped. `seal` names another test than before. |
+| The simulator's lossy link | `bbf9c8ae`: a canceled read ends at once | Justified, since an HTTP request does. A canceled write still takes effect. |
+| The sales checker | `b6766681`: measured clocks | No condition of a rule changed. A request is widened by its measured error, and the report says by how much. |
+| `eb641977`, `5d6b2438`, `4009f336`, `3a8c2dcb`, `6991a1b9` | Shared helpers, names and signatures | The same assertions |
+| `TestExplain`, `TestCompileRefusals`, `printed_definitions_test.go` | `TIMING OFF`; forms that are implemented now | As strict |
+| `5f8644bf`, `3d205127` | Renames in 99 and 27 test files | The sequence of numbers, operators and kinds of assertion is the same in each file |
+
+The zone loss with manual placement failed 3 of 60 runs, and 1 of 60 on the parent of `8b9f71d3`, which dropped it. So it never held reliably, and the counts do not show a regression.
+It was not restored: with `--balance=false` new nodes stay empty by design, and the test cannot control when a replacement registers.
+
+### New tests that had never failed
+
+Each mutation of the product ran against the test that should detect it.
+
+| Test | Mutations | Survived | Added; all mutations are now detected |
+|---|---|---|---|
+| The gap of several segments | 3 | 0 | |
+| The controller's log line for a lost slot | 3 | 0 | |
+| Measured clocks | 15 | 5 | Reads that overlap a hold by 0.5 ms, since bounds that narrowed a request passed; drift outside the probes; a probe's duration; the note on drift; two reference clocks |
+| `printed_constants.sql` | 5 | 1 | Constants that name a table or type |
+| `utility_checks.sql` | 6 | 0 | |
+| Triggers on views | 2 | 0 | |
+| `EXPLAIN ANALYZE` | 5 | 1 | The startup time of a second loop |
+| `cursors.sql` | 9 | 2 | Two rules of `NO SCROLL`, recorded from PostgreSQL |
+| Refused uses of cursors | 3 | 1 | `%TYPE` of a cursor |
+| The size of ingested tables | 3 | 3 | `lsm.TestSizesOfIngestedIndexesNeedNoCachedTail` |
+
+One further mutation, which ignores that a constant read the transaction's time, survives. `CREATE TABLE` replaces `'now'` with its value, so the test would need a definition of an early version.
+
+### Generated SQL
+
+Routines now read through cursors, and a critical section may lock its table while others lock one of its rows. The latter is omitted under all faults, where a new node admits `FOR UPDATE`.
+No bug was found in seeds 1 to 150, 200 seeds each of `locks` and `items`, and 60 replays on PostgreSQL. Without weak table locks, `TestGeneratedLocks` failed 6 of 7 runs, too few for
+`scripts/check-mutations`. The replay on PostgreSQL detects a wrong `FOUND` after `FETCH`. `NOWAIT` on a table lock is not generated.
