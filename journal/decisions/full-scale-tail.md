@@ -183,3 +183,20 @@ Hosts vary more than builds do. The next comparison should run both builds on on
 
 Is the spike faster than in 0.4.0 at all? No two builds have run on the same hosts, and hosts differ more than builds do. One machine reaches only a quarter of the rate.
 Both builds get their own store on one cluster of the seventh's size, and the same generator. They run three spikes each, in turn, with a check of each build's histories at the end.
+
+## Eighth cluster, `5d6b2438` and 0.4.0
+
+[The manual](../../docs/reference/full-scale.md) has the six runs. These hosts were the worst so far: they withheld 11 to 17% of the compute machines' time at the peak, over 20% of the storage machines', and about 60% of one client machine's.
+The cluster stood idle for about 18 minutes between the loads, while we were interrupted.
+
+- The new build was better in each pair, and both were far from 250 ms. 0.4.0 had reached 1.3 to 2.0 s on other hosts, and here it never completed a spike.
+- We reused each load, to save time. That was a mistake for the comparison with earlier clusters: the second and third runs started with up to 12,800 partitions and the files of earlier sales, and each was worse than the one before.
+  In the third, the first four nodes queued from 10,000 requests/s on, and reached a p99 of 6.8 s before new nodes came.
+- All failed requests of the new build's third run were those of the starved generator.
+- The generators' clocks ended up to 216 ms from each other. With measured offsets, both checks of 198 million requests passed, with a bound of 5 to 6 ms per request in place of the former 50.
+
+## Questions for a ninth cluster
+
+No run has held the peak for 5 minutes, returned to four nodes, or met the three failures of the design at 400,000 requests/s, and none of the current file format had more data than its caches.
+One night on 200 GB and one further peak answer that. 200 GB needs 45 storage machines for their disks. 2 TB would need 345, and is left out because the tail misses its bound on far less data.
+The same machines then show whether the autoscaler reaches 300 nodes and returns, which one machine cannot do under this load.
