@@ -29,6 +29,9 @@ const (
 	demoCooldown = 3 * time.Second
 	// demoShrinkTimeout bounds the wait for the cluster to return to its minimum.
 	demoShrinkTimeout = 30 * time.Second
+	// demoRequestCost times the peak rate is the target utilization. A request's measured load is 21 to 31 µs, so the peak needs
+	// more nodes than the minimum on a machine of any size. See journal/bugs/operations/demo-does-not-grow.md.
+	demoRequestCost = 4 * time.Microsecond
 )
 
 // demo runs one on-sale on a temporary cluster.
@@ -60,10 +63,9 @@ func newDemo(output io.Writer, directory string, cores int) *demo {
 		BaseRate: 100, PeakRate: peakRate, Lead: 5 * time.Second, Ramp: 20 * time.Second, Hold: 35 * time.Second, Tail: 35 * time.Second,
 	}}
 	d.flags = devFlags{config: dev.Config{Directory: datadir.Directory(directory)}, latency: defaultStorageLatency}
-	d.flags.scaling.policy = controller.Policy{MinNodes: 4, MaxNodes: 16, TargetUtilization: 0.1, ScaleInDelay: 10 * time.Second}
+	d.flags.scaling.policy = controller.Policy{MinNodes: 4, MaxNodes: 16, TargetUtilization: peakRate * demoRequestCost.Seconds(), ScaleInDelay: 10 * time.Second}
 	if cores < 16 {
 		d.flags.scaling.policy.MinNodes, d.flags.scaling.policy.MaxNodes = 2, 2+cores
-		d.flags.scaling.policy.TargetUtilization = 0.025
 	}
 	return d
 }

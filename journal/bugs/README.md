@@ -261,6 +261,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A process with its own endpoint list accepted a copy while the store was unreachable](operations/copy-made-during-outage-replaces-store.md)
 - fixed: [A copy's proxy deletes the original's rows](operations/copy-reaches-original-cluster.md)
 - fixed: [The steps for copying a cluster failed on the same built-in store](operations/copy-steps-omit-store-key.md)
+- fixed: [The demo's cluster did not grow on 2 or 16 cores](operations/demo-does-not-grow.md)
 - fixed: [`spate dev` on a deployed machine destroyed commits](operations/dev-on-deployed-directory-loses-commits.md)
 - fixed: [One failed `spate dev --store` destroyed the recorded location](operations/dev-overwrites-store-location.md)
 - fixed: [`spate dev` never became ready with `PGSERVICE` set](operations/dev-readiness-uses-libpq-variables.md)
