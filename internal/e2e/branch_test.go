@@ -62,7 +62,8 @@ func TestManualRehearsesSale(t *testing.T) {
 	runManualSection(t, directory, "Rehearse a sale", strings.NewReplacer("--rate 3000", "--rate 50 --duration 3s"), func(created *Cluster) {
 		require.Positive(t, countBranchRows(t, created, "holds"))
 	})
-	require.Zero(t, countBranchRows(t, parent, "holds"))
+	_, err := parent.Connect().Exec(t.Context(), "SELECT FROM holds")
+	require.ErrorContains(t, err, `relation "holds" does not exist`)
 }
 
 func TestBranchCommands(t *testing.T) {
