@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"spate/internal/base/hlc"
@@ -39,12 +40,18 @@ func describeHistory(status admin.History) string {
 	if !status.Start.IsZero() {
 		// Rounding up keeps the printed time within the history.
 		start := status.Start.Add(time.Second - 1).Local().Format(time.RFC3339)
-		text = fmt.Sprintf("history since %s takes %s in %d objects", start, humanize.IBytes(uint64(status.SizeBytes)), status.ObjectCount)
+		text = "history since " + start
+		if status.ObjectCount > 0 {
+			text += fmt.Sprintf(" takes %s in %d objects", humanize.IBytes(uint64(status.SizeBytes)), status.ObjectCount)
+		}
 	} else if status.PeriodSeconds > 0 {
 		text = "no history is available; see the controller's log"
 	}
 	if status.BranchCount > 0 {
-		text += fmt.Sprintf("; %d branches keep %s of replaced files", status.BranchCount, humanize.IBytes(uint64(status.BranchPinnedBytes)))
+		text += "; " + english.Plural(status.BranchCount, "branch", "branches")
+		if status.BranchPinnedBytes > 0 {
+			text += fmt.Sprintf(", with %s of replaced files", humanize.IBytes(uint64(status.BranchPinnedBytes)))
+		}
 	}
 	return text
 }

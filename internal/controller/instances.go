@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
@@ -104,7 +105,7 @@ func (s *instanceSet) cancelStarts(names []string) {
 	if len(names) == 0 {
 		return
 	}
-	s.recordDecision(fmt.Sprintf("cancel the start of %d nodes", len(names)), "the load has stopped rising")
+	s.recordDecision("cancel the start of "+english.Plural(len(names), "node", ""), "the load has stopped rising")
 	for _, name := range names {
 		delete(s.instances, name)
 	}
@@ -215,7 +216,7 @@ func (s *instanceSet) startInstances(count int, reason string) {
 	if count <= 0 || time.Now().Before(s.nextStartAt) && !s.hasRegainedCapacity() {
 		return
 	}
-	s.recordDecision(fmt.Sprintf("start %d nodes", count), reason)
+	s.recordDecision("start "+english.Plural(count, "node", ""), reason)
 	names := make([]string, count)
 	for index := range names {
 		names[index] = fmt.Sprintf("compute-%d-%08x", s.term, s.random.Uint32())

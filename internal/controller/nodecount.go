@@ -47,18 +47,18 @@ func (l *leader) addNodeFloor(ctx context.Context, floor *cluster.NodeFloor) err
 		return err
 	}
 	if floor.Until <= max(floor.From, time.Now().Unix()) {
-		return fmt.Errorf("the floor lasts from %s until %s, but must end in the future and after its start",
+		return fmt.Errorf("the period lasts from %s until %s, but must end in the future and after its start",
 			time.Unix(floor.From, 0).UTC(), time.Unix(floor.Until, 0).UTC())
 	}
 	return l.updateState(ctx, func(d *draft.Draft) error {
 		if d.PinnedNodeCount != 0 {
-			return fmt.Errorf("the node count is pinned at %d, which overrides a floor; run `spate scale auto` first", d.PinnedNodeCount)
+			return fmt.Errorf("the node count is pinned at %d, which overrides --min; run `spate scale auto` first", d.PinnedNodeCount)
 		}
 		floors := slices.DeleteFunc(removeExpiredFloors(d.NodeFloors), func(old *cluster.NodeFloor) bool {
 			return old.From == floor.From && old.Until == floor.Until
 		})
 		if len(floors) >= maxNodeFloorCount {
-			return fmt.Errorf("the cluster already has the maximum of %d floors", maxNodeFloorCount)
+			return fmt.Errorf("the cluster already has the maximum of %d periods", maxNodeFloorCount)
 		}
 		floors = append(floors, floor)
 		if err := checkSpreadPrefixes(floors); err != nil {

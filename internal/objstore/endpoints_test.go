@@ -1,8 +1,11 @@
 package objstore
 
 import (
+	"bytes"
 	"context"
+	"log"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -94,4 +97,18 @@ func TestResponseGapOfAllEndpointsInTurnStartsNoFailover(t *testing.T) {
 		isFirstStopped.Store(true)
 		require.Positive(t, countFailovers(200*time.Millisecond), "a stopped endpoint after the brown-out")
 	})
+}
+
+func TestRecoveryIsLoggedOnlyAfterLoggedFailure(t *testing.T) {
+	var output bytes.Buffer
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&output)
+	e := &endpoint{host: "recovering"}
+	set := newEndpointSet([]*endpoint{e}, nil)
+	for expectedCount := range 2 {
+		set.setDown(e, "a connection failed")
+		e.meanLatency = time.Millisecond
+		set.setDown(e, "")
+		require.Equal(t, expectedCount, strings.Count(output.String(), "responds again endpoint=recovering"))
+	}
 }

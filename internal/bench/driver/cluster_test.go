@@ -30,8 +30,8 @@ func TestClusterFigures(t *testing.T) {
 	require.Contains(t, text, "$0.011")
 	require.Contains(t, text, "100 at 2 s, 200 at 3 s, 230 at 3 s\n")
 	text = formatPhases(samples, Profile{Lead: 2 * time.Second, Hold: 2 * time.Second})
-	require.Contains(t, text, "lead, from 0 s: 4.0 nodes, load 0.0 cores, 100 PUT/s")
-	require.Contains(t, text, "peak, from 2 s: 230.0 nodes, load 0.0 cores, 1000 PUT/s")
+	require.Contains(t, text, "lead, from 0 s: 4.0 nodes, load 0.000 cores, 100 PUT/s")
+	require.Contains(t, text, "peak, from 2 s: 230.0 nodes, load 0.000 cores, 1000 PUT/s")
 
 	timeline := []stats.Second{{Max: stats.Infinite}, {Offered: 9}, {Offered: 5, Goodput: 5, P99: 7000}, {Offered: 5, Goodput: 4, Max: stats.Infinite}}
 	profile := Profile{Hold: 2 * time.Second, Tail: time.Minute}

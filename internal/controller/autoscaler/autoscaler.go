@@ -198,8 +198,8 @@ func (d *decision) scaleOut() {
 			servingCount := d.NodeCount - d.StartingCount
 			d.beforeScaleOut = &scaleOutBaseline{d.present, min(d.floor, servingCount+servingCount/4+1)}
 		}
-		d.FloorReason = fmt.Sprintf("offered load is %.1f cores at %.0f requests/s, and expected to be %.1f at %.0f in %s",
-			d.present.load, d.present.requestRate, d.forecast, d.ExpectedGrowth*d.present.requestRate, d.horizon.Round(time.Second))
+		d.FloorReason = fmt.Sprintf("offered load is %s cores at %.0f requests/s, and expected to be %s at %.0f in %s",
+			formatLoad(d.present.load), d.present.requestRate, formatLoad(d.forecast), d.ExpectedGrowth*d.present.requestRate, d.horizon.Round(time.Second))
 	}
 }
 
@@ -240,8 +240,17 @@ func (d *decision) scaleIn() {
 	} else if now.Sub(d.neededAt) >= delay/10 {
 		d.floor = min(d.floor, ceiling)
 		d.Ceiling = ceiling
-		d.CeilingReason = fmt.Sprintf("offered load stayed at or below %.1f cores for %s", peak.load, delay)
+		d.CeilingReason = fmt.Sprintf("offered load stayed at or below %s cores for %s", formatLoad(peak.load), delay)
 	}
+}
+
+// formatLoad prints load, in cores, with two significant digits down to 0.001.
+func formatLoad(load float64) string {
+	decimalCount := 1
+	for threshold := 1.0; load < threshold && decimalCount < 4; threshold /= 10 {
+		decimalCount++
+	}
+	return fmt.Sprintf("%.*f", decimalCount, load)
 }
 
 func (a *Autoscaler) recordDemand(now time.Time, demand Demand) (present observation) {

@@ -120,3 +120,9 @@ func TestSpikeGrowsClusterInProportionAndShrinksIt(t *testing.T) {
 	require.InDelta(t, 14, peakCount, 2)
 	require.Equal(t, 4, count)
 }
+
+func TestReasonHasSignificantDigitsOfSmallLoad(t *testing.T) {
+	start, config := time.Unix(0, 0), Config{MinNodes: 1, MaxNodes: 6, TargetUtilization: 0.002, ScaleInDelay: time.Minute}
+	bounds := New(start, config, nil).Decide(start, Demand{OfferedLoad: 0.0123, RequestRate: 100, CompletionRate: 100, CoresPerNode: 1, NodeCount: 1})
+	require.Contains(t, bounds.FloorReason, "offered load is 0.012 cores")
+}

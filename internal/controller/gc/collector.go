@@ -103,9 +103,14 @@ func (c *Collector) updateHistory(ctx context.Context) (*cluster.View, error) {
 }
 
 func (c *Collector) reportHistory() {
-	if c.config.ReportHistory != nil {
-		c.config.ReportHistory(c.getHistoryStatus())
+	if c.config.ReportHistory == nil {
+		return
 	}
+	status := c.getHistoryStatus()
+	if c.listedView == nil { // The totals lack the objects of earlier collectors.
+		status.ByteCount, status.ObjectCount, status.BranchByteCount = 0, 0, 0
+	}
+	c.config.ReportHistory(status)
 }
 
 // collectBetweenCycles deletes the truncated slots. If storage is full, it also discards the history at once.

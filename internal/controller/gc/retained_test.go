@@ -74,3 +74,15 @@ func TestLowSpaceDiscardsOldestHistoryFirst(t *testing.T) {
 	require.True(t, exists(t, f.store, layout.FileName(versionCount-1, 0)))
 	require.Less(t, f.getHistoryStatus().ByteCount, int64(minShortenedBytes))
 }
+
+func TestCollectorReportsNoSizeBeforeFirstListing(t *testing.T) {
+	f := newHistoryFixture(t)
+	var reported HistoryStatus
+	f.config.ReportHistory = func(status HistoryStatus) { reported = status }
+	_, err := f.updateHistory(t.Context())
+	require.NoError(t, err)
+	require.NotZero(t, reported.Start)
+	require.Zero(t, reported.ObjectCount, "the count of the objects that this collector wrote is not the total")
+	f.collectNewVersion(1, 1)
+	require.Positive(t, reported.ObjectCount)
+}

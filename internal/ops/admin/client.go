@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -56,6 +57,9 @@ func (c *Client) Send(ctx context.Context, method, path string, body []byte, rea
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
+		if method == http.MethodPost { // The path of a command can differ from its name in the CLI.
+			return errors.New(string(bytes.TrimSpace(message)))
+		}
 		return fmt.Errorf("%s: %s", strings.TrimPrefix(path, "/v1/"), bytes.TrimSpace(message))
 	}
 	return read(response.Body)

@@ -7,7 +7,8 @@ import (
 	"spate/internal/ops/metrics"
 )
 
-// History describes what storage holds only for the history and for branches.
+// History describes what storage holds only for the history and for branches. The sizes and ObjectCount are 0 until
+// the active controller has listed the objects.
 type History struct {
 	PeriodSeconds float64 `json:"period_seconds"`
 	// Start is the earliest instant from which a branch can start. It is absent if there is no history.
