@@ -28,6 +28,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [quorum-ring](decisions/quorum-ring.md): One storage round per commit
 - [sealing](decisions/sealing.md): Finding the end of a log
 - [slot-cost](decisions/slot-cost.md): The fixed cost of a slot
+- [slow-replica-groups](decisions/slow-replica-groups.md): Two slow replica groups, and the other stalls of the eighth cluster
 - [spare-slots](decisions/spare-slots.md): One slow storage server, and request rate limits
 - [steady-tail](decisions/steady-tail.md): The steady tail at the peak
 - [witness-reads](decisions/witness-reads.md): Freshness without a storage round

@@ -184,6 +184,17 @@ func (o *QuorumObject) chooseReserve(domains [ReplicaCount]string, states *[Repl
 	return reserve
 }
 
+// canBypassReserve reports whether the reserve's failure domain is the only avoided one. If another is avoided too, the quorum
+// needs one of the two, and only a request to both finds the faster. See journal/decisions/slow-replica-groups.md.
+func (o *QuorumObject) canBypassReserve(domains [ReplicaCount]string, reserve int) bool {
+	for index, domain := range domains {
+		if o.store.domains.isAvoided(domain) != (index == reserve) {
+			return false
+		}
+	}
+	return true
+}
+
 // runQuorum returns once send has succeeded for QuorumSize replicas, or has failed for one.
 func (o *QuorumObject) runQuorum(
 	ctx context.Context, op Operation, size int, usesAllReplicas bool, states *[ReplicaCount]replicaState, send func(context.Context, int) error,
@@ -223,7 +234,7 @@ func (o *QuorumObject) runQuorum(
 			recordLatency(index, false)
 		}
 	}
-	if usesAllReplicas && !r.domains.isAvoided(domains[reserve]) {
+	if usesAllReplicas && !o.canBypassReserve(domains, reserve) {
 		round.useReserve()
 		defer time.AfterFunc(time.Duration(window.outlierLatency.Load()), recordPending) // the last request is no outlier yet
 	} else {

@@ -4,6 +4,7 @@ package s3server_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -44,6 +45,39 @@ func TestLogLatencyPerFault(t *testing.T) {
 			}
 			runOpenLoop(t, 500, 2*time.Second, commit)
 			time.AfterFunc(500*time.Millisecond, func() { c.fault(cluster) })
+			latencies := runOpenLoop(t, 500, 5*time.Second, commit)
+			t.Logf("p50 %v, p99 %v, max %v", getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
+		})
+	}
+}
+
+// TestLogLatencyWithSlowReplicaGroups reports the latency of a busy log while all replicas of some shards have slow disks.
+// Its 18 nodes form 6 groups of 3, each with one node per zone. See journal/decisions/slow-replica-groups.md.
+func TestLogLatencyWithSlowReplicaGroups(t *testing.T) {
+	const nodeCount, groupCount = 18, 6
+	for name, syncDelays := range map[string][groupCount]time.Duration{
+		"none": {},
+		"one":  {4: 200 * time.Millisecond},
+		"two":  {4: 200 * time.Millisecond, 5: 50 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := s3servertest.NewCluster(t, nodeCount, func(config *s3server.Config) {
+				config.MinLatency, config.MaxLatency = defaultMinLatency, defaultMaxLatency
+				config.Zone = strconv.Itoa(config.NodeIndex / groupCount)
+			})
+			log := wal.NewLog(objstore.NewReliable(cluster.OpenClient()), 1, hlc.NewClock(time.Now), wal.DefaultSlotInterval)
+			pace := wal.ChoosePace(47)
+			pace.RedundantRecordRate = 0 // A log without records counts as busy.
+			log.SetPace(pace)
+			go func() { _ = log.Run(t.Context()) }()
+			commit := func(ctx context.Context) error {
+				proof, _ := log.StartProof()
+				return log.Wait(ctx, wal.Barrier{Stamp: proof})
+			}
+			runOpenLoop(t, 500, 4*time.Second, commit)
+			for index, disk := range cluster.Disks {
+				disk.SyncDelay.Store(int64(syncDelays[index%groupCount]))
+			}
 			latencies := runOpenLoop(t, 500, 5*time.Second, commit)
 			t.Logf("p50 %v, p99 %v, max %v", getPercentile(latencies, 50), getPercentile(latencies, 99), getPercentile(latencies, 100))
 		})

@@ -65,6 +65,25 @@ func TestSlowServerOfAThirdOfTheEntriesDoesNotDelayTheLog(t *testing.T) {
 	}
 }
 
+// With two slow entries a slot has to wait for one of them, which must be the faster one.
+func TestBusyLogWaitsForTheFasterOfTwoSlowServers(t *testing.T) {
+	const shortDelay, longDelay = 80 * time.Millisecond, 400 * time.Millisecond
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+		log.SetPace(Pace{Shortest: 15 * time.Millisecond, Longest: 25 * time.Millisecond, Redundant: 22 * time.Millisecond, RedundantRecordRate: 100})
+		measureP99(log, 5*time.Second)
+		delays := map[string]time.Duration{"_spare": longDelay, "_spare2": shortDelay}
+		store.SetHook(func(ctx context.Context, request memstore.Request) error {
+			if directory, _, _ := strings.Cut(request.Name, "/"); request.Phase == memstore.BeforeEffect {
+				ctxtime.Sleep(ctx, delays[directory])
+			}
+			return ctx.Err()
+		})
+		p99 := measureP99(log, 5*time.Second)
+		t.Logf("p99 %v", p99)
+		require.Less(t, p99, shortDelay+2*maxTestLatency)
+	})
+}
+
 func TestSlotInTwoEntriesOutranksSealInThird(t *testing.T) {
 	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
 		name := getEntryName(testNode, 0)
