@@ -24,6 +24,8 @@ const (
 	backupLocationHelp = "URL is s3://bucket/prefix. By default it is on the servers of the cluster's own store."
 	// minBackupInterval leaves the collector time between two snapshots, each of which suspends it briefly.
 	minBackupInterval = 5 * time.Second
+	// endpointPollInterval is how often a running snapshot reads the recorded endpoints.
+	endpointPollInterval = time.Second
 )
 
 // backupFlags locates a cluster and a backup.
@@ -119,20 +121,32 @@ func newBackupClient(command *cobra.Command, progressFormat string) *backup.Clie
 	}
 }
 
+// cancelOnEndpointChange calls cancel when the cluster's store no longer has endpoints. It also returns when ctx ends.
+func (f *backupFlags) cancelOnEndpointChange(ctx context.Context, cancel context.CancelCauseFunc, endpoints []string) {
+	for ctxtime.Sleep(ctx, endpointPollInterval) {
+		if location, err := f.node.directory.ResolveStore(f.node.store.Store); err == nil && !slices.Equal(location.Endpoints, endpoints) {
+			cancel(fmt.Errorf("the store's endpoints changed from %v to %v during the snapshot", endpoints, location.Endpoints))
+		}
+	}
+}
+
 // createSnapshot locates both stores anew, because those of `spate dev` change their ports at each start.
 func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Client, url string) error {
-	ctx, start := command.Context(), time.Now()
+	start := time.Now()
 	location, err := f.node.directory.ResolveStore(f.node.store.Store)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancelCause(command.Context())
+	defer cancel(nil)
+	go f.cancelOnEndpointChange(ctx, cancel, location.Endpoints)
 	if !slices.Equal(location.Endpoints, f.openedEndpoints) || client.Store == nil {
 		if client.ClusterStore, err = f.node.directory.OpenOwnStore(ctx, location); err == nil && len(f.node.store.Endpoints) > 0 {
 			client.ClusterStore, _, err = f.node.connect(ctx) // which refuses the endpoints of a copy
 		}
 		if err != nil {
 			client.Store = nil
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		if client.Store, err = f.openStore(ctx, url); err != nil {
 			return err
@@ -142,7 +156,7 @@ func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Clie
 	snapshot, err := client.Create(ctx)
 	if err != nil {
 		client.Store = nil
-		return fmt.Errorf("backup %s: %w", url, err)
+		return fmt.Errorf("backup %s: %w", url, cmp.Or(context.Cause(ctx), err))
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Stored the snapshot of %s in %.1f s: %s, of which %s were copied.\n",
 		snapshot.FormatTime(), time.Since(start).Seconds(), humanize.IBytes(snapshot.SizeBytes), humanize.IBytes(snapshot.CopiedBytes))

@@ -1,8 +1,17 @@
 package main
 
 import (
+	"context"
 	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -40,4 +49,40 @@ func TestBackupRefusesPrefixOfClusterOnlyOnItsServers(t *testing.T) {
 	require.NoError(t, flags.checkTarget(t.Context(), "s3://spate/backups/monday"))
 	flags.endpoints = otherEndpoints
 	require.NoError(t, flags.checkTarget(t.Context(), "s3://spate"))
+}
+
+func TestSnapshotEndsWhenTheRecordedEndpointsChange(t *testing.T) {
+	endpoint := s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints[0]
+	target, err := url.Parse(endpoint)
+	require.NoError(t, err)
+	directory := datadir.Directory(t.TempDir())
+	recordNewEndpoint := sync.OnceFunc(func() {
+		store, err := directory.ReadStore()
+		assert.NoError(t, err)
+		store.Endpoints = []string{endpoint}
+		assert.NoError(t, directory.WriteStore(store))
+	})
+	var isStopped atomic.Bool
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	oldServer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isStopped.Load() && strings.HasPrefix(r.URL.Path, "/backups") {
+			recordNewEndpoint()
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer oldServer.Close()
+	require.NoError(t, prepareInit(t)(string(directory), oldServer.URL))
+	isStopped.Store(true)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	command := newBackupCommand()
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	command.SetContext(ctx)
+	flags, client := backupFlags{node: nodeFlags{directory: directory}}, newBackupClient(command, "%d of %d")
+	require.ErrorContains(t, flags.createSnapshot(command, client, "s3://backups/a"), "endpoints changed")
+	require.NoError(t, flags.createSnapshot(command, client, "s3://backups/a"))
 }
