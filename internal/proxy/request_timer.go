@@ -14,8 +14,9 @@ import (
 // requestTimer divides the time until a request's first reply by cause. Only the worker that runs the client uses it.
 type requestTimer struct {
 	breakdown delay.Breakdown
-	// node is that of the last call.
-	node uint64
+	// node is that of the longest call, so that the wait for a paused node is not charged to its successor.
+	node                uint64
+	longestCallDuration time.Duration
 	// intervalStart ends the time that breakdown covers. It is zero between two requests.
 	intervalStart time.Time
 	// runQueueDelay is how long the client has waited for its worker. It is cleared once a request has counted it.
@@ -23,7 +24,7 @@ type requestTimer struct {
 }
 
 func (t *requestTimer) startRequest(now time.Time) {
-	t.breakdown, t.node, t.intervalStart = delay.Breakdown{}, 0, now
+	t.breakdown, t.node, t.longestCallDuration, t.intervalStart = delay.Breakdown{}, 0, 0, now
 	t.breakdown.Durations[delay.Proxy], t.runQueueDelay = t.runQueueDelay, 0
 }
 
@@ -63,9 +64,13 @@ func (t *requestTimer) endCall(node uint64, creditDelay time.Duration, reply *pr
 		remainder = delay.Credit
 	}
 	call.Durations[delay.Credit], call.Durations[delay.Proxy] = creditDelay, t.runQueueDelay
-	call.FitTo(t.takeInterval(), remainder)
+	duration := t.takeInterval()
+	call.FitTo(duration, remainder)
 	t.breakdown.Add(&call)
-	t.node, t.runQueueDelay = node, 0
+	t.runQueueDelay = 0
+	if duration >= t.longestCallDuration {
+		t.node, t.longestCallDuration = node, duration
+	}
 }
 
 func (t *requestTimer) endRequest(totals *delay.Totals) {

@@ -93,3 +93,23 @@ func TestFailoverIsChargedToMoveAndRetry(t *testing.T) {
 		assert.Greater(t, durations[delay.Move]+durations[delay.Retry], elapsed/2, durations.Describe())
 	})
 }
+
+func TestWaitForPausedNodeIsChargedToThatNode(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		const update = "UPDATE counters SET total = total + 1 WHERE id = $1"
+		conn := p.connect(t)
+		createSpreadTable(t, p, conn)
+		for id := range 100 {
+			execute(t, conn, update, id)
+		}
+		_, before := p.counters.Delays.GetSums()
+		owner := findOwner(t, p, 99)
+		owner.Process.Pause(false)
+		start := time.Now()
+		execute(t, conn, update, 99)
+		elapsed := time.Since(start)
+		_, after := p.counters.Delays.GetSums()
+		durations := sumIncreases(before, map[uint64]delay.Sum{owner.ID: after[owner.ID]})
+		assert.Greater(t, durations.GetTotal(), elapsed/2, durations.Describe())
+	})
+}

@@ -275,6 +275,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [`spate init` redirected a running cluster to other servers](operations/init-with-other-endpoint-redirects-cluster.md)
 - fixed: [A node's own endpoints could mix a store and its copy](operations/node-endpoints-mix-store-and-copy.md)
 - fixed: [A partition that moves after DROP TABLE keeps its old size](operations/partition-size-stale-after-drop-and-move.md)
+- fixed: [The wait for a paused node was charged to its successors](operations/paused-node-time-charged-to-successors.md)
 - fixed: [A pinned node count outlived a lower maximum](operations/pin-exceeds-lowered-maximum.md)
 - fixed: [The proxy reran a statement on four nodes that it ended in turn](operations/rerun-ends-every-node.md)
 - fixed: [A period beyond the year 9999 disabled `spate status`](operations/scale-period-after-year-9999-breaks-status.md)

@@ -38,7 +38,7 @@ type Totals struct {
 	nodes map[uint64]*nodeSum
 }
 
-// Record adds a request that was last sent to coordinator, which is 0 if it reached no node.
+// Record adds a request whose longest call went to coordinator, which is 0 if it reached no node.
 func (t *Totals) Record(request *Breakdown, coordinator uint64) {
 	total, band := request.GetTotal(), len(Bands)-1
 	for band > 0 && total < Bands[band].LowerBound {
