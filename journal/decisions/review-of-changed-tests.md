@@ -110,6 +110,9 @@ A further independent tester (a model) read every removed line of these tests.
 | The sales checker | `b6766681`: measured clocks | No condition of a rule changed. A request is widened by its measured error, and the report says by how much. |
 | `eb641977`, `5d6b2438`, `4009f336`, `3a8c2dcb`, `6991a1b9` | Shared helpers, names and signatures | The same assertions |
 | `TestExplain`, `TestCompileRefusals`, `printed_definitions_test.go` | `TIMING OFF`; forms that are implemented now | As strict |
+| `abandoned_lock_test.go` | `52a1a2e7`: a known bug became a test of its fix | Stricter: four statements in place of one read. It heals its link after 200 ms, because they now wait. |
+| `TestManualRehearsesSale` | `4d809bff`: the parent must lack the table, not its rows | As strict, for the changed guide |
+| `TestClusterFigures` | `36442d01`: three decimals | As strict |
 | `5f8644bf`, `3d205127` | Renames in 99 and 27 test files | The sequence of numbers, operators and kinds of assertion is the same in each file |
 
 The zone loss with manual placement failed 3 of 60 runs, and 1 of 60 on the parent of `8b9f71d3`, which dropped it. So it never held reliably, and the counts do not show a regression.
@@ -133,6 +136,11 @@ Each mutation of the product ran against the test that should detect it.
 | The size of ingested tables | 3 | 3 | `lsm.TestSizesOfIngestedIndexesNeedNoCachedTail` |
 
 One further mutation, which ignores that a constant read the transaction's time, survives. `CREATE TABLE` replaces `'now'` with its value, so the test would need a definition of an early version.
+
+### Votes in a backup
+
+`history/votes.go` was compared with the participant's code, and no fault was found. It treats a dependency that is no longer prepared as committed, which holds because the aborts of dependents are logged first.
+Its tests detect five of six mutations. The sixth counts prepares above the instant. Such a transaction is omitted either way, so that should only keep the rounds on a running cluster from ending; no test has load during this path.
 
 ### Generated SQL
 
