@@ -111,7 +111,7 @@ A further independent tester (a model) read every removed line of these tests.
 | `eb641977`, `5d6b2438`, `4009f336`, `3a8c2dcb`, `6991a1b9` | Shared helpers, names and signatures | The same assertions |
 | `TestExplain`, `TestCompileRefusals`, `printed_definitions_test.go` | `TIMING OFF`; forms that are implemented now | As strict |
 | `abandoned_lock_test.go` | `52a1a2e7`: a known bug became a test of its fix | Stricter: four statements in place of one read. It heals its link after 200 ms, because they now wait. |
-| `TestManualRehearsesSale` | `4d809bff`: the parent must lack the table, not its rows | As strict, for the changed guide |
+| `TestManualRehearsesSale` | `4d809bff`: the parent must lack the table, not its rows | Follows the changed guide, and no longer writes to an inherited table; `sim.TestBranchAndParentAreIndependent` is the test of that isolation |
 | `TestClusterFigures` | `36442d01`: three decimals | As strict |
 | `5f8644bf`, `3d205127` | Renames in 99 and 27 test files | The sequence of numbers, operators and kinds of assertion is the same in each file |
 
