@@ -213,6 +213,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [flaky-tests](decisions/flaky-tests.md): Flaky tests and the duration of CI
 - [generated-concurrent-sql](decisions/generated-concurrent-sql.md): Generated concurrent SQL
 - [generated-sessions](decisions/generated-sessions.md): Generated sessions for state that outlives a statement
+- [independent-check](decisions/independent-check.md): An independent check of the promises under faults
 - [review-of-changed-tests](decisions/review-of-changed-tests.md): Reviews of changed tests
 - [simulator](decisions/simulator.md): Simulator
 
