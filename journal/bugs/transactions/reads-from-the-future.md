@@ -15,3 +15,6 @@ That is not proof: a product fault of a few reads in 66 million is not excluded.
 **Change.** The generators probe one reference clock ten times a second (`--clock-url`), and the checker converts each request to the earliest and latest reference time that the probes allow.
 It prints the offsets and the widening: 0.6 ms on loopback, where the guess was 50 ms. The bounds assume that rates differ by at most 0.1%; if the probes contradict that, only their order is used, and the verdict says so.
 A wrong read is now printed with the 16 nearest writes. `TestMeasuredClocksGiveTheVerdictOfOneClock` reproduces the false alarm with clocks 90 ms apart, and finds a read that is stale by 4 ms.
+
+**Later checks.** With measured clocks, a check of 198 million requests on 14 client machines passed, with a mean bound of 5 ms per request. Their clocks drifted up to 185 ms apart within an hour, so a fixed 50 ms could not have held.
+The known issues no longer list this. The lost histories still cannot be examined.
