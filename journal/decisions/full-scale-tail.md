@@ -80,7 +80,7 @@ One spike answers each. It has 14 client machines, since 12 saturated on slow ho
 
 ## Third cluster, `d8a62b28`
 
-Both runs shared one load. The check of their 114 million requests passed after every compute node was killed. [docs/reference/full-scale.md](../../docs/reference/full-scale.md) has the figures.
+Both runs shared one load. The check of their 114 million requests passed after every compute node was killed.
 
 One of the first four nodes again lost up to half of its machine. It was relieved before the ramp, and the worst window was 515 ms in place of 5,017. These are single runs on different hosts.
 Moves rose from 11,146 to 16,044, where the policy simulator had predicted fewer; they now continue at the peak, 25 a second. The windows above 350 ms had three causes:
@@ -151,7 +151,18 @@ With shorter sweeps and level nodes, is every window below 250 ms in three check
 
 ## Sixth cluster, `595e7e3c`
 
-Its hosts were slower: 217 µs per request against 180, and 13 to 17% stolen time against 8%. [docs/reference/full-scale.md](../../docs/reference/full-scale.md) has the figures.
+Its hosts were slower: 217 µs per request against 180, and 13 to 17% stolen time against 8%. The table has the seventh cluster as run 3.
+
+| | Run 1 | Run 2 | Run 3, until its zone cut |
+|---|---|---|---|
+| Compute machines; nodes | 48; 55 | 64; 51 | 57; 50 |
+| Completed | 100% | 100% | 99.999%, the cut included |
+| Worst 5 s p99 of any class, ms | 2,801 | 2,105 | 3,592 |
+| Its likely cause | Two nodes on one machine | A stalled node was replaced | One load generator fell behind |
+| Median window at the peak, ms | 444 | 190 | 229 |
+| Server CPU per request at the peak, µs | 217 | 216 | 224, the cut included |
+| PUT/s at 3,000/s; at the peak | 687; 5,537 | 684; 5,666 | 666; 5,184 |
+| Check, after every compute node was killed | Not run | [Failed, probably from clock skew](../bugs/transactions/reads-from-the-future.md) | Passed |
 
 - The first run grew to 55 nodes on 48 machines. The nodes with most of the waiting time were about as many as those that shared a machine, and those machines were under 20% idle. The worst window began as the 49th node started.
 - We added 16 machines and loaded again. The median window fell from 444 to 190 ms. In second 113 one node's log stalled, for an unknown reason, and its seal took 2 s; that made the worst window 2,105 ms.
@@ -200,3 +211,16 @@ The cluster stood idle for about 18 minutes between the loads, while we were int
 No run has held the peak for 5 minutes, returned to four nodes, or met the three failures of the design at 400,000 requests/s, and none of the current file format had more data than its caches.
 One night on 200 GB and one further peak answer that. 200 GB needs 45 storage machines for their disks. 2 TB would need 345, and is left out because the tail misses its bound on far less data.
 The same machines then show whether the autoscaler reaches 300 nodes and returns, which one machine cannot do under this load.
+
+## Ninth cluster, `0c8c1a66`
+
+[The manual](../../docs/reference/full-scale.md#a-whole-night) has the figures. These hosts withheld about 7% of the time. It had 487 cores, and the eighth 442.
+
+- The worst window, 980 ms, came 167 s into the peak. One node, 67, had 42% of the slow time, as waits for its credit, before a hot shift added moves. It had such waits in the next run too. We did not find out why.
+- The windows of 540 to 730 ms, at seconds 187 and 207, had almost no slow time at the proxies. One client machine was then losing 4.6 to 4.9 of its 8 cores.
+- The first four nodes again queued from 40,000 requests/s on: 464 ms. After the night, their caches were worse and it was 1,052 ms.
+- The paused owner cost 3.6 s, against about 1 s on one machine: 1.5 s of heartbeat timeout, which is the value for a busy node, 0.5 s for the seal, and 1.5 s for the recovery. All three grow with load.
+- The storage machines ran low on disk, so the controller shortened the history, as designed.
+
+We had expected 200 GB to be worse than 22 GiB, and it was the best checked run of these builds. The hosts again mattered more than the data.
+What remains, by size: the 3.6 s of a failover at the peak; one node that queues and is offloaded late; the first four nodes; a request's 211 µs.

@@ -5,7 +5,7 @@ Subject: Benchmarks and spikes
 ## Problem
 
 Four cold nodes served 40,000 requests/s, and help took load 16 s into a ramp that was then at 74,000/s. Three rehearsals on 21 machines had worst windows of 4.3, 6.2 and 8.0 s.
-[docs/reference/full-scale.md](../../docs/reference/full-scale.md) has the setup.
+The last section has the setup.
 
 ## Steps
 
@@ -46,3 +46,36 @@ The last row is not explained. Its median windows were 233, 311 and 501 ms, and 
 the same data also had 150 ms at 3,000/s, a median window of 186 ms and seconds of 700 ms, so the burst change is not the only cause. That run is void, because too many sections had sold out,
 and it wrote less, so it does not clear that change either. The storage disks were 61% full. The candidates are nearly empty sections, aged files and the hosts, which withheld up to 9% of the CPU time.
 Three runs on a fresh load would separate them from the code.
+
+## Set-up and runs on 21 machines
+
+The spike's first 24 s, from 3,000 to 110,000 requests/s, then 40 s at that rate, with the shifting hot show. There are 102 million rows in 8,192 partitions. Each run starts
+from four new nodes. Their caches hold only what they load by themselves in about 20 s without requests. The 21 machines are one for the controllers (4 cores), 9 for storage (6),
+7 agents (8), and 4 with a proxy and a generator (8).
+
+    --steps create --profile spike --rate 110000 --ramp 24s --duration 50s --occupancy 0.15 --rows 100000000 --customers 10000000 \
+        --tickets 1 --ticket-bytes 1500 --partitions 8192
+    --steps run --profile spike --rate 110000 --ramp 24s --duration 40s --tail 2s --connections 12000
+
+These runs share one load. The first three are of `0e48784`, and the other two of `3503c77`. Every request completed, and the check passed after every compute node was killed.
+
+| | Run 1 | Run 2 | Run 3 | One of the four nodes killed 7 s into the ramp | The active controller killed then |
+|---|---|---|---|---|---|
+| Worst 5 s p99 of any class, ms | 493 | 250 | 492 | 2,531 | 268 |
+| Median window at the peak, ms | 98 | 82 | 84 | 93 | 80 |
+| Time after each hot shift until the show's p99 is below 100 ms, ms | 80, 60 | 100, 50 | 3,420, 2,560 | 1,870, 130 | 0, 0 |
+| Nodes at the end | 17 | 16 | 14 | 15 | 15 |
+| PUT/s at 3,000/s; at the peak | 351; 1,629 | 350; 1,601 | 350; 1,502 | 360; 1,548 | 350; 1,552 |
+
+Runs 1 to 3 requested nodes 0.3 to 0.4 s after the ramp's start. `bd62fbc` had worst windows of 4.3, 6.2 and 8.0 s on other machines of the same kind.
+
+Three later runs of `22aa3e8`, after 33 million requests on that load and with sections selling out, were slower: worst windows of 849, 902 and 1,328 ms, and median windows of
+233 to 501 ms. They passed the same check. [The cause is not known](#with-the-multi-core-engine).
+
+| Limit | Evidence |
+|---|---|
+| The first nodes | Pinned, four nodes saturate near 90,000/s. In two runs, the p99 of every second was below 250 ms up to 81,000 and 50,000/s. |
+| Handoff | The worst windows of runs 1 and 2 are those in which thousands of ranges move to the new nodes |
+| Hot shifts | 33,000 requests/s arrive at one node until the show is spread. In run 3 that began after 1 to 2 s. |
+
+The logs slow their pace to stay near 6,200 PUT/s up to 145 nodes.
