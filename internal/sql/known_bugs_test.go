@@ -174,3 +174,11 @@ func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
 		assert.Contains(t, result.err.Message, "the size of a transaction")
 	})
 }
+
+// See journal/bugs/types/stored-in-list-of-columns.md.
+func TestKnownBugStoredListOfColumnsUsesCommonType(t *testing.T) {
+	assertKnownDifference(t, "0", "1", "CREATE TABLE seats (code char(2), first_label text, second_label text)", "INSERT INTO seats VALUES ('a', 'a ', 'x')",
+		"CREATE INDEX ON seats ((code IN (first_label, second_label)))", "SELECT count(*) FROM seats WHERE (code IN (first_label, second_label)) = false")
+	assertKnownDifference(t, "23514", "1", "CREATE TABLE prices (price real, low numeric, high numeric, CHECK (price NOT IN (low, high)))",
+		"INSERT INTO prices VALUES (0.1, 0.1, 0.2) RETURNING 1")
+}

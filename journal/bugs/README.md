@@ -609,6 +609,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
+- **open**: [A stored IN list of columns compares in their common type](types/stored-in-list-of-columns.md)
 - **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
 - fixed: [A timestamp with a stray T was accepted](types/stray-time-separator-accepted.md)
 - fixed: [A trigram index missed rows that ILIKE matches](types/trigram-unicode-version.md)

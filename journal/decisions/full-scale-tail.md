@@ -224,3 +224,11 @@ The same machines then show whether the autoscaler reaches 300 nodes and returns
 
 We had expected 200 GB to be worse than 22 GiB, and it was the best checked run of these builds. The hosts again mattered more than the data.
 What remains, by size: the 3.6 s of a failover at the peak; one node that queues and is offloaded late; the first four nodes; a request's 211 µs.
+
+### 300 nodes
+
+Growth was fast, but the hot shift at second 60 left node 171 with 99% of the slow time for 12 s, nearly all of it waiting for credit. Why it was not offloaded is unknown.
+
+The second half of the run failed. Its `restart-controllers` event was to restore the default target, but on both control machines a restarted controller exited with `address already in use` for its monitor port.
+That had not happened on loopback, and we did not find the cause. The cluster still had 300 nodes 8 minutes later, when we ended the run, and the check then timed out after 95 s without output.
+So neither the scale-in nor the answers of this run are verified. We should have read the event's log at once instead of waiting.
