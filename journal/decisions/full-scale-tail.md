@@ -227,8 +227,8 @@ What remains, by size: the 3.6 s of a failover at the peak; one node that queues
 
 ### 300 nodes
 
-Growth was fast, but the hot shift at second 60 left node 171 with 99% of the slow time for 12 s, nearly all of it waiting for credit. Why it was not offloaded is unknown.
+Growth was fast, but the hot shift at second 60 left node 171 with 99% of the slow time for 12 s, nearly all of it waiting for credit. Why it was not offloaded is unknown, and so is why the controllers took over from each other twice near the peak.
 
 The second half of the run failed. Its `restart-controllers` event was to restore the default target, but on both control machines a restarted controller exited with `address already in use` for its monitor port.
-That had not happened on loopback, and we did not find the cause. The cluster still had 300 nodes 8 minutes later, when we ended the run, and the check then timed out after 95 s without output.
+That had not happened on loopback. Probably `kill_processes` returns once a process's command line is gone, which precedes the closing of its sockets; the script is not fixed. So no controller ran. The cluster still had 300 nodes 8 minutes later, when we ended the run, and the check then timed out after 95 s without output.
 So neither the scale-in nor the answers of this run are verified. We should have read the event's log at once instead of waiting.

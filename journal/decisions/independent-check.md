@@ -75,3 +75,8 @@ all 11 such errors of two further runs overlapped one, and there was none in 1,2
 - Agents, Kubernetes, several machines, and high rates: the load was about 1,000 transactions/s on small tables.
 - Schema changes and `TRUNCATE` in replicated tables, faults of PostgreSQL, privileges, and the SQL language itself.
 - `--witness`, long `READ ONLY` transactions, cursors and session state had one earlier run, of `52a1a2e7`, without a violation of theirs.
+
+## Repeated on the last product change
+
+On `53b3d49f`, the same check passed with another seed and 303,081 transactions. Another tester's 47 cases of released data and upgrades ran too, and 35 passed.
+The other 12 open old data, and each reported one difference only: an index that an earlier build stored for `USING hash` is still printed as `USING btree`, while a new one is printed as `hash`. The changelog says so.
