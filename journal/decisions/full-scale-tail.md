@@ -198,7 +198,7 @@ Both builds get their own store on one cluster of the seventh's size, and the sa
 ## Eighth cluster, `5d6b2438` and 0.4.0
 
 [The manual](../../docs/reference/full-scale.md) has the six runs. These hosts were the worst so far: they withheld 11 to 17% of the compute machines' time at the peak, over 20% of the storage machines', and about 60% of one client machine's.
-The cluster stood idle for about 18 minutes between the loads, while we were interrupted.
+The cluster stood idle for about 20 minutes between the loads, while we were interrupted.
 
 - The new build was better in each pair, and both were far from 250 ms. 0.4.0 had reached 1.3 to 2.0 s on other hosts, and here it never completed a spike.
 - We reused each load, to save time. That was a mistake for the comparison with earlier clusters: the second and third runs started with up to 12,800 partitions and the files of earlier sales, and each was worse than the one before.
