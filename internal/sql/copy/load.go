@@ -83,6 +83,9 @@ func (l *loader) insertRecords() (err error) {
 	var fields []rawField
 	for isHeader := l.hasHeader; ; isHeader = false {
 		if fields, err = l.reader.readRecord(fields[:0]); errors.Is(err, io.EOF) {
+			if isHeader && l.matchesHeader {
+				return newFormatError("missing header line: HEADER MATCH expects %d column names, but the input is empty", len(l.fields))
+			}
 			return l.batch.Flush()
 		}
 		switch {

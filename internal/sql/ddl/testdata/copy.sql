@@ -96,6 +96,17 @@ COPY t FROM STDIN CSV <<< "30,\"open,1"
 COPY t FROM STDIN CSV <<< "30,a,\"1,5\"\n"
     error 22P02
     COPY t, line 1, column score
+COPY t FROM STDIN (FORMAT csv, HEADER match) <<< ""
+    error 22P04
+    COPY t, line 1
+COPY t FROM STDIN (HEADER match) <<< ""
+    error 22P04
+    COPY t, line 1
+COPY t FROM STDIN (HEADER match) <<< "\\.\n"
+    error 22P04
+    COPY t, line 1
+COPY t FROM STDIN (FORMAT csv, HEADER) <<< ""
+    COPY 0
 COPY t FROM STDIN (FORMAT csv, HEADER match) <<< "id,title,score\n"
     error 22P04
     COPY t, line 1
