@@ -45,9 +45,7 @@ type relation struct {
 // scopeLevel is a QueryLevel that is being bound.
 type scopeLevel struct {
 	*tree.QueryLevel
-	parent *scopeLevel
-	// firstSlot is above every slot of an enclosing query that this one can read.
-	firstSlot  int
+	parent     *scopeLevel
 	references referenceCounts
 	// subqueries holds those that can be, or be part of, a key of GROUP BY, ORDER BY or DISTINCT.
 	subqueries   map[subqueryKey]*tree.Query
@@ -87,12 +85,12 @@ type scope struct {
 }
 
 func (b *Binder) newRootScope() *scope {
-	return &scope{Binder: b, level: &scopeLevel{QueryLevel: &tree.QueryLevel{}, firstSlot: b.SlotCount}}
+	return &scope{Binder: b, level: &scopeLevel{QueryLevel: &tree.QueryLevel{}}}
 }
 
 // newLevel returns the empty scope of a query inside s.
 func (s *scope) newLevel() *scope {
-	level := &scopeLevel{QueryLevel: &tree.QueryLevel{}, parent: s.level, firstSlot: s.SlotCount, targetSyntax: map[*tree.Expression]*ast.Node{}}
+	level := &scopeLevel{QueryLevel: &tree.QueryLevel{}, parent: s.level, targetSyntax: map[*tree.Expression]*ast.Node{}}
 	return &scope{Binder: s.Binder, parent: s, level: level}
 }
 

@@ -96,7 +96,7 @@ func (b *Binder) newSubquery(added *tree.Subquery, valueType *types.Type) *tree.
 		return e
 	}
 	var outermost *scopeLevel // of those during whose run the inputs are constant
-	for level := b.parentLevels[q]; level != nil && level.firstSlot > slices.Max(e.Inputs); level = level.parent {
+	for level := b.parentLevels[q]; level != nil && len(e.Inputs.Subtract(level.OuterInputs)) == 0; level = level.parent {
 		outermost = level
 	}
 	if outermost != nil {

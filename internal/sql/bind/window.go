@@ -113,10 +113,11 @@ func (s *scope) bindWindowDefinition(w *tree.Window, syntax *ast.WindowDef) {
 	w.Keys = append(w.Keys, s.bindSortExpressions(syntax.OrderClause)...)
 	for index, node := range []*ast.Node{syntax.StartOffset, syntax.EndOffset} {
 		w.Offsets[index] = tree.NewConstant(types.NewInt(0), types.Int8)
+		ownCount := s.level.references.own
 		if node != nil {
 			w.Offsets[index] = s.coerceArgument(s.inClause("window ROWS", 0).bind(node), types.Int8, "ROWS")
 		}
-		if inputs := w.Offsets[index].Inputs; len(inputs) > 0 && inputs[len(inputs)-1] >= s.level.firstSlot {
+		if s.level.references.own > ownCount {
 			panic(failure.New(sqlerr.InvalidColumnReference, "argument of ROWS must not contain variables"))
 		}
 	}

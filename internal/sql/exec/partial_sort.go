@@ -19,6 +19,8 @@ const (
 	spareSortedRows  = 128
 	spareSampledRows = 12
 	passGrowthFactor = 8
+	// maxEstimatedRowCount keeps the first sample positive, and so bounds the number of passes.
+	maxEstimatedRowCount = 1 << 40
 )
 
 // rowSelection says which rows the owners return in one pass of a partial sort.
@@ -63,7 +65,7 @@ func (b *Builder) linkPartialSort(o *plan.PartialSortOperator, next Step) Step {
 		}
 	}
 	if o.Scan.IsSampled {
-		s.estimatedRowCount.Store(int64(o.EstimatedRowCount))
+		s.estimatedRowCount.Store(int64(min(o.EstimatedRowCount, maxEstimatedRowCount)))
 		return s.emitSamples
 	}
 	return s.emitFirstRows
@@ -77,11 +79,14 @@ func (s *partialSort) emitSamples(f *Frame) error {
 	*sample = kv.Sample{Seed: rand.Uint64(), End: min(1, sampledCount/float64(s.estimatedRowCount.Load()+1))}
 	for ; sample.Start < 1; sample.Start, sample.End = sample.End, min(1, sample.End*passGrowthFactor) {
 		state.sortBuffer.reset(f)
+		if err := f.Execution.Context.Err(); err != nil {
+			return err
+		}
 		if err := s.runInput(f); err != nil {
 			return err
 		}
 		if sample.Start == 0 {
-			s.estimatedRowCount.Store(int64(float64(state.RowCount+1) / sample.End))
+			s.estimatedRowCount.Store(int64(min(float64(state.RowCount+1)/sample.End, maxEstimatedRowCount)))
 		}
 		if err := state.emitSorted(f, s.Keys, s.Saved, s.emitRow); err != nil {
 			return err

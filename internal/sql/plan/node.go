@@ -17,7 +17,7 @@ type Node struct {
 	IsSingleRow bool
 	// applied holds the volatile conjuncts that the result of planLeaf has tested, and that must not run again.
 	applied []*tree.Expression
-	// scan is set if the operator is a TableScan.
+	// scan is set if the rows are those of one TableScan. With adaptive, they can come from a hash table instead.
 	scan     *TableScan
 	adaptive *AdaptiveScan
 }

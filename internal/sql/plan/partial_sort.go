@@ -28,7 +28,8 @@ type PartialSortOperator struct {
 // planPartialSort returns the sort of q above input, which is its FROM clause, or nil if all rows must be sorted.
 func (p *planner) planPartialSort(q *tree.Query, input *Node, needed tree.SlotSet, demand *Demand) *Node {
 	scan := input.scan
-	if scan == nil || demand == nil || q.Limit == nil || q.WithTies || q.From.GetEffects().HasVolatilePart() || q.From.GetEffects().HasSideEffects() ||
+	// The hash table of an adaptive scan ignores the selection of a pass, so each pass would return all rows again.
+	if scan == nil || input.adaptive != nil || demand == nil || q.Limit == nil || q.WithTies || q.From.GetEffects().HasVolatilePart() || q.From.GetEffects().HasSideEffects() ||
 		scan.Path.IsPoint || scan.Demand != nil || scan.Reduced != nil || scan.Classifier != nil || !p.isEnabled(tuning.PartialSorts) {
 		return nil
 	}
