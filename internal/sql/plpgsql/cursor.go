@@ -12,9 +12,10 @@ import (
 
 // cursorDeclaration is the part of a cursor variable that its declaration fixes. query is nil for a refcursor.
 type cursorDeclaration struct {
-	query         *embeddedSQL
-	arguments     []*variable
-	isForwardOnly bool
+	// loopQuery is query as a FOR loop runs it.
+	query, loopQuery *embeddedSQL
+	arguments        []*variable
+	isForwardOnly    bool
 }
 
 // cursorState exists from the first OPEN of a variable until its block starts again.
@@ -58,7 +59,8 @@ func (c *compiler) parseCursorDeclaration(name string) action {
 		}
 		c.expectWord("for", "is")
 		declaration.query, _ = c.newStatement(c.readText(";"))
-		declaration.query.usage, c.names = RowUsage{IsLoop: true}, outerNames
+		declaration.loopQuery = &embeddedSQL{text: declaration.query.text, names: c.names, isStatement: true, usage: RowUsage{IsLoop: true, IsCursor: true}}
+		c.names = outerNames
 	} else if !c.isAt(";") {
 		failUnsupported("a refcursor with a name")
 	}
@@ -203,7 +205,7 @@ func (c *compiler) parseCursorFor(l *loop) action {
 		raiseError(sqlerr.SyntaxError, "cursor FOR loop must use a bound cursor variable")
 	}
 	assignArguments := c.parseCursorArguments(v)
-	rows := &queryLoop{l, targetList{newTarget(c.declareVariable(name, types.AnyRecord), "")}, v.cursor.query}
+	rows := &queryLoop{loop: l, targets: targetList{newTarget(c.declareVariable(name, types.AnyRecord), "")}, source: v.cursor.loopQuery, isCursor: true}
 	return newSequence([]action{func(f *frame) error { return f.checkCursorClosed(v) }, assignArguments, func(f *frame) error {
 		defer func(previous *cursorState) {
 			if f.cursors[v] = previous; previous == nil {

@@ -107,6 +107,8 @@ type RowUsage struct {
 	Limit int64
 	// IsLoop is set for the query of a FOR loop, which may then be incremental.
 	IsLoop bool
+	// IsCursor is also set if that loop is over a cursor, which never runs ahead of the body.
+	IsCursor bool
 }
 
 // LoopSink is a RowSink that takes rows in batches.

@@ -133,7 +133,7 @@ func (c *compiler) parseSQLStatement() action {
 }
 
 func (c *compiler) parseExecute() action {
-	dynamic := &dynamicSQL{text: c.parseExpression("into", "using", ";")}
+	dynamic := &dynamicSQL{text: c.parseExpression("into", "using", ";"), runEarlier: runAndDiscardRows}
 	into := &command{source: dynamic}
 	for {
 		switch {
@@ -196,6 +196,14 @@ type dynamicSQL struct {
 	text      *expression
 	arguments []*expression
 	usage     RowUsage
+	// runEarlier runs each statement of the text but the last, with f.parameters. It is nil for a cursor, which takes only one.
+	runEarlier func(f *frame, prepared *preparedSQL) error
+}
+
+// runAndDiscardRows runs prepared with f.parameters.
+func runAndDiscardRows(f *frame, prepared *preparedSQL) error {
+	_, err := prepared.statement.Run(f.host, f.parameters, discardingSink{})
+	return err
 }
 
 // prepare runs all statements of the text but the last, and compiles that one.
@@ -217,10 +225,14 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(statements) > 1 && d.runEarlier == nil {
+		return nil, sqlerr.New(sqlerr.InvalidCursorDefinition, "cannot open multi-query plan as cursor")
+	}
 	prepared := new(preparedSQL)
 	for index, statement := range statements {
 		if prepared.statement != nil {
-			if _, err := prepared.statement.Run(f.host, values, discardingSink{}); err != nil {
+			f.parameters = values
+			if err := d.runEarlier(f, prepared); err != nil {
 				return nil, err
 			}
 		}

@@ -13,6 +13,8 @@ type queryLoop struct {
 	*loop
 	targets targetList
 	source  rowSource
+	// isCursor is set for a loop over a cursor, which fetches one row at a time.
+	isCursor bool
 }
 
 // loopCursor is the LoopSink of one run of a queryLoop. Its batch lies in frame.rows, above start.
@@ -31,7 +33,7 @@ type loopCursor struct {
 func (c *compiler) parseQueryFor(l *loop) action {
 	targets := c.parseTargetList()
 	c.expectWord("in")
-	return (&queryLoop{l, targets, c.parseRowSource("loop", RowUsage{IsLoop: true})}).run
+	return (&queryLoop{loop: l, targets: targets, source: c.parseRowSource("loop", RowUsage{IsLoop: true})}).run
 }
 
 func (l *queryLoop) run(f *frame) error {
@@ -45,7 +47,7 @@ func (l *queryLoop) run(f *frame) error {
 	*cursor = loopCursor{queryLoop: l, frame: f, rowType: prepared.resultType, start: f.rows.getMark(), batchSize: unlimitedRows}
 	defer f.rows.truncate(cursor.start)
 	if prepared.statement.IsIncremental() {
-		if cursor.batchSize = 1; f.host.IsAtomic() {
+		if cursor.batchSize = 1; !l.isCursor && f.host.IsAtomic() {
 			cursor.batchSize = firstBatchRows
 		}
 	}

@@ -119,11 +119,7 @@ func (c *compiler) parseReturnNext() action {
 
 func (c *compiler) parseReturnQuery() action {
 	source, columns := c.parseRowSource(";", RowUsage{}), c.routine.getColumns()
-	return func(f *frame) error {
-		prepared, err := source.prepare(f)
-		if err != nil {
-			return err
-		}
+	appendRows := func(f *frame, prepared *preparedSQL) (err error) {
 		if prepared.resultType == nil {
 			return sqlerr.New(sqlerr.SyntaxError, "query does not return tuples")
 		}
@@ -132,10 +128,25 @@ func (c *compiler) parseReturnQuery() action {
 		}
 		f.output.remainingCount = unlimitedRows
 		start := len(f.output.values)
-		if f.rowCount, err = prepared.statement.Run(f.host, f.parameters, &f.output); err != nil {
+		if _, err = prepared.statement.Run(f.host, f.parameters, &f.output); err != nil {
 			return err
 		}
-		f.setFound(f.rowCount > 0)
 		return f.checkConvertedNulls(f.output.values[start:], prepared.resultType.Fields, columns)
+	}
+	if dynamic, isDynamic := source.(*dynamicSQL); isDynamic {
+		dynamic.runEarlier = appendRows
+	}
+	return func(f *frame) error {
+		start := len(f.output.values)
+		prepared, err := source.prepare(f)
+		if err == nil {
+			err = appendRows(f, prepared)
+		}
+		if err != nil {
+			return err
+		}
+		f.rowCount = int64((len(f.output.values) - start) / max(1, len(columns)))
+		f.setFound(f.rowCount > 0)
+		return nil
 	}
 }

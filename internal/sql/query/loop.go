@@ -13,6 +13,9 @@ import (
 func (c *compiler) applyRowUsage(p *Program, q *tree.Query) *plan.Demand {
 	switch {
 	case !q.HasSideEffects():
+		if c.rowUsage.IsCursor { // The body can change what a later row evaluates, such as a setting, or end the loop before its error.
+			p.isLoop, p.mayWrite = true, true
+		}
 	case c.rowUsage.Limit > 0:
 		c.optimizesAllRows = true
 		return plan.NewFixedDemand(c.rowUsage.Limit)
