@@ -74,6 +74,8 @@ type Binder struct {
 	// LiteralRows, if not nil, replaces the VALUES list of the statement, which is an INSERT.
 	LiteralRows *parser.LiteralRows
 
+	// storedWithResults is the latest value of Stored that belongs to an index or a generated column.
+	storedWithResults *catalog.Expression
 	// slotColumns maps the slots of the tables that bindings reports to their columns.
 	slotColumns map[int]catalog.ColumnUse
 	// projectedFields holds the columns of the projections that are bound so far.

@@ -189,7 +189,7 @@ func (b *Binder) applyFunction(function *builtin.Function, arguments []*tree.Exp
 
 // newFunctionCall returns the call of a scalar function.
 func (b *Binder) newFunctionCall(resolved tree.Call) *tree.Expression {
-	function := resolved.Function
+	function := b.keepImmutable(resolved.Function)
 	b.CallsSetConfig = b.CallsSetConfig || function.Name == "set_config"
 	e := tree.NewCall(tree.CallKind, function, function.Result, resolved.Arguments...)
 	if function.Strict {

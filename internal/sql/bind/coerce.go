@@ -52,7 +52,10 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 	if b.Template != nil && e.Kind == tree.ParameterKind && e.IsUnknown() && e.Index < len(b.Template.Literals) {
 		return b.Template.convertLiteral(e, target, context, cast.Convert)
 	}
-	function := &builtin.Function{Name: target.String(), Result: target, Volatility: cast.Volatility, Strict: true, Call1: b.withLabelCheck(cast.Convert, target)}
+	function := b.keepImmutable(&builtin.Function{
+		Name: target.String(), Arguments: []*types.Type{e.ValueType}, Result: target, Volatility: cast.Volatility, WasImmutable: cast.WasImmutable,
+		Strict: true, Call1: b.withLabelCheck(cast.Convert, target),
+	})
 	converted := tree.Expression{Kind: tree.CastKind, Name: function.Name, Function: function, CastContext: context, ValueType: target, Arguments: []*tree.Expression{e}}
 	if e.Kind != tree.ConstantKind || !e.IsUnknown() {
 		return b.foldConstants(tree.NewExpression(converted))

@@ -17,7 +17,9 @@ import (
 
 func (b *Binder) BindStoredExpression(definition catalog.Definition, root *ast.Node) *tree.Expression {
 	s := b.newRootScope().inClause("a default, constraint, index expression or trigger condition", 0)
-	s.isStored = true
+	if s.isStored = true; b.hasStoredResults(definition) {
+		b.storedWithResults = definition.Expression
+	}
 	if owner := definition.Table; definition.Kind == catalog.ConditionDefinition {
 		s.relations = []*relation{newRecordRelation("new", tree.NewParameter(0, owner.RowType)), newRecordRelation("old", tree.NewParameter(1, owner.RowType))}
 	} else if owner != nil {

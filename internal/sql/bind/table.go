@@ -41,7 +41,9 @@ func (b *Binder) GetResultFields(columns []tree.Column) []types.Field {
 func (b *Binder) BindStored(source *tree.TableSource, stored *catalog.Expression) (e *tree.Expression) {
 	b.WithStoredNames(stored, func() {
 		s := b.newRootScope().withRelations(b.newTableRelation(source))
-		s.isStored = true
+		if s.isStored = true; b.hasStoredResults(catalog.Definition{Expression: stored, Table: source.Table}) {
+			b.storedWithResults = stored
+		}
 		e = s.bind(failure.Must(parser.ParseExpression(stored.Text)))
 	})
 	return e

@@ -20,7 +20,7 @@ var casts = map[[2]types.OID]castEntry{}
 func defineCast(sources, targets string, context CastContext, volatility Volatility, convert Unary) {
 	for source := range strings.FieldsSeq(sources) {
 		for target := range strings.FieldsSeq(targets) {
-			casts[[2]types.OID{getTypeByName(source).OID, getTypeByName(target).OID}] = castEntry{Cast{convert, volatility}, context}
+			casts[[2]types.OID{getTypeByName(source).OID, getTypeByName(target).OID}] = castEntry{Cast{Convert: convert, Volatility: volatility}, context}
 		}
 	}
 }
@@ -100,7 +100,7 @@ func ResolveCast(source, target *types.Type, context CastContext) (Cast, error) 
 	if target.Modifier == types.NoModifier || source.Is(target) && source.Modifier == target.Modifier {
 		return cast, nil
 	}
-	return Cast{Volatility: cast.Volatility, Convert: func(session Session, input value) (value, error) {
+	return Cast{Volatility: cast.Volatility, WasImmutable: cast.WasImmutable, Convert: func(session Session, input value) (value, error) {
 		converted, err := cast.Apply(session, input)
 		if err != nil {
 			return null, err
@@ -137,7 +137,23 @@ func findCast(source, target *sqlType, context CastContext) (Cast, bool) {
 	return Cast{}, false
 }
 
-// getTextVolatility says whether the text format of t depends on the session or the catalog.
+// getInputVolatility returns the volatility of the input function of t in PostgreSQL.
+func getInputVolatility(t *sqlType) Volatility {
+	if t.Element != nil || t.Is(types.Interval) {
+		return Stable
+	}
+	return getTextVolatility(t)
+}
+
+// getOutputVolatility returns the volatility of the output function of t in PostgreSQL.
+func getOutputVolatility(t *sqlType) Volatility {
+	if t.Is(types.Time) {
+		return Immutable
+	}
+	return getInputVolatility(t)
+}
+
+// getTextVolatility says whether the parsing of a literal of t depends on the session or the catalog.
 func getTextVolatility(t *sqlType) Volatility {
 	switch {
 	case t.Element != nil:
@@ -162,7 +178,9 @@ func newTextCast(source, target *sqlType) Cast {
 		target = target.WithModifier(types.NoModifier)
 	}
 	parse := newParseCast(target)
-	return Cast{Volatility: max(parse.Volatility, getTextVolatility(source)), Convert: func(session Session, input value) (value, error) {
+	volatility := max(getInputVolatility(target), getOutputVolatility(source))
+	wasImmutable := volatility != Immutable && max(parse.Volatility, getTextVolatility(source)) == Immutable
+	return Cast{Volatility: volatility, WasImmutable: wasImmutable, Convert: func(session Session, input value) (value, error) {
 		return parse.Convert(session, types.NewText(source.FormatText(input, session)))
 	}}
 }
@@ -171,7 +189,7 @@ func newArrayCast(elementCast Cast) Cast {
 	if elementCast.Convert == nil {
 		return elementCast
 	}
-	return Cast{Volatility: elementCast.Volatility, Convert: func(session Session, array value) (value, error) {
+	return Cast{Volatility: elementCast.Volatility, WasImmutable: elementCast.WasImmutable, Convert: func(session Session, array value) (value, error) {
 		return array.Array().MapElements(func(element value) (value, error) { return elementCast.Convert(session, element) })
 	}}
 }

@@ -21,6 +21,7 @@ func init() {
 	})
 	bindQuotation := func(resolved *Function) any {
 		cast, _ := findCast(resolved.Arguments[0], types.Text, Explicit)
+		resolved.Volatility = cast.Volatility
 		return composeFunctions(cast.Apply, quoteNullable)
 	}
 	define("quote_literal(anyelement) text stable", bindQuotation)

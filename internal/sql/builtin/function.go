@@ -86,6 +86,8 @@ type Function struct {
 	// or the empty set.
 	Strict     bool
 	Volatility Volatility
+	// WasImmutable is that of the casts that the function applies.
+	WasImmutable bool
 	// IsRandom marks a Volatile function that has no side effects, and whose result does not depend on the time of the call.
 	IsRandom bool
 
@@ -143,6 +145,9 @@ type Cast struct {
 	// Convert must not be called with NULL. It is nil if the value needs no change.
 	Convert    Unary
 	Volatility Volatility
+	// WasImmutable marks a Stable conversion through text that releases up to 0.5.0 accepted in indexes and generated columns. It
+	// depends on nothing but IntervalStyle.
+	WasImmutable bool
 }
 
 // Apply converts value, which may be NULL.

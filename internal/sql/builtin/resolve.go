@@ -56,7 +56,7 @@ func resolveCastFunction(name string, arguments []*sqlType) *Function {
 	if err != nil {
 		return nil
 	}
-	function := &Function{Name: name, Arguments: slices.Clone(arguments), Result: target, Strict: true, Volatility: cast.Volatility}
+	function := &Function{Name: name, Arguments: slices.Clone(arguments), Result: target, Strict: true, Volatility: cast.Volatility, WasImmutable: cast.WasImmutable}
 	function.setImplementation(cast.Apply)
 	return function
 }

@@ -76,7 +76,7 @@ func concatenateStrings(_ Session, left, right value) (value, error) {
 func bindMixedConcatenation(resolved *Function) any {
 	leftCast, _ := findCast(resolved.Arguments[0], types.Text, Explicit)
 	rightCast, _ := findCast(resolved.Arguments[1], types.Text, Explicit)
-	resolved.Volatility = max(leftCast.Volatility, rightCast.Volatility)
+	resolved.Volatility, resolved.WasImmutable = max(leftCast.Volatility, rightCast.Volatility), leftCast.WasImmutable || rightCast.WasImmutable
 	return convertLeft(leftCast.Apply, swapOperands(convertLeft(rightCast.Apply, swapOperands(concatenateStrings))))
 }
 

@@ -90,6 +90,9 @@ type Expression struct {
 	// HasExactDependencies is false in formats up to 3, which list unused overloads, and omit primary keys and the objects that
 	// most literals name.
 	HasExactDependencies bool `json:",omitempty"`
+	// BindingVersion selects the rules that give Text its types and overloads. It is the CurrentBindingVersion of the release in which
+	// the user wrote Text, so that a corrected rule does not change stored results.
+	BindingVersion uint8 `json:",omitempty"`
 	// IsUncertain refuses the query of a view whose meaning an earlier version may have changed.
 	IsUncertain bool `json:",omitempty"`
 	// SearchPath replaces StoredSearchPath in a routine body of formats up to 3.
@@ -101,6 +104,9 @@ type Expression struct {
 	// HasUnverifiedEntries is HasOutdatedEntries for an index that stays valid if the upgrade cannot evaluate it.
 	HasUnverifiedEntries bool `json:",omitempty"`
 }
+
+// CurrentBindingVersion is the Expression.BindingVersion of new text. Releases up to 0.5.0 have 0.
+const CurrentBindingVersion = 1
 
 // MarkUpgraded records that the stored results of e need no upgrade.
 func (e *Expression) MarkUpgraded() {

@@ -151,7 +151,7 @@ func (e *editor) retypeExpressions(changes []typeChange) error {
 		if err := cmp.Or(qualifyTree(e.schema, root, bindings), e.castLiterals(root, bindings)); err != nil {
 			return err
 		}
-		scope := &catalog.Expression{HasExactDependencies: true}
+		scope := &catalog.Expression{HasExactDependencies: true, BindingVersion: definition.BindingVersion}
 		for _, function := range bindings.Calls {
 			for _, overload := range listOverloads(e.schema, function) {
 				scope.Dependencies = append(scope.Dependencies, overload.OID)

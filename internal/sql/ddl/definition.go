@@ -22,7 +22,11 @@ func (c *change) defineText(definition catalog.Definition, root *ast.Node) (*cat
 	if err != nil {
 		return nil, nil, err
 	}
-	definition.Expression = &catalog.Expression{}
+	stored := &catalog.Expression{BindingVersion: catalog.CurrentBindingVersion}
+	if definition.Expression != nil {
+		stored.BindingVersion = definition.BindingVersion
+	}
+	definition.Expression = stored
 	if err := c.setText(definition, root, bindings); err != nil {
 		return nil, nil, err
 	}

@@ -32,6 +32,8 @@ func forEachTarget(t *testing.T, statements []string, check func(t *testing.T, t
 func storeOldExpressions(t *testing.T, session *spateSession, query, original, replacement string) {
 	storeModifiedObject(t, session, query, func(object catalog.Object) {
 		for _, definition := range catalog.ListDefinitions(object) {
+			// Only text of those versions can convert an interval to text in an index.
+			definition.Text, definition.BindingVersion = strings.ReplaceAll(definition.Text, "as_text(", "text("), 0
 			definition.Text = strings.ReplaceAll(definition.Text, original, replacement)
 		}
 		if function, isFunction := object.(*catalog.Function); isFunction {
@@ -65,9 +67,10 @@ func TestUpgradeRecomputesResultsOfCitextArguments(t *testing.T) {
 
 func TestUpgradeRecomputesResultsOfIntervalDomains(t *testing.T) {
 	for _, value := range []string{
-		"format_days('5 seconds')", `format_days('5 seconds' COLLATE "C")`, "('{5 seconds}'::whole_days[])[1]::text", "(array_append(list, '5 seconds'))[1]::text", "get_label()",
+		"format_days('5 seconds')", `format_days('5 seconds' COLLATE "C")`, "as_text(('{5 seconds}'::whole_days[])[1])", "as_text((array_append(list, '5 seconds'))[1])", "get_label()",
 	} {
 		session := newTestSession(t, "CREATE DOMAIN whole_days AS interval day", "CREATE FUNCTION format_days(whole_days) RETURNS text IMMUTABLE RETURN $1::text",
+			"CREATE FUNCTION as_text(interval) RETURNS text IMMUTABLE RETURN $1::text",
 			"CREATE FUNCTION get_label() RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN format_days('5 seconds'); END$$",
 			"CREATE TABLE holds (code text, list whole_days[], label text GENERATED ALWAYS AS ("+value+") STORED)",
 			"CREATE UNIQUE INDEX ON holds ((code || "+value+"))", "INSERT INTO holds VALUES ('a', '{}')")

@@ -5,12 +5,11 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/bind"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
-
-const intervalStyleSetting = "intervalstyle"
 
 // catalogReader is the transaction of a read that is repeated in another catalog. Such a read uses no other method.
 type catalogReader struct {
@@ -31,7 +30,7 @@ func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) 
 	}
 	engine, path, role, current := r.engine, names.DeclaredPath, names.Access.Role.OID, r.session
 	session := &Session{User: current.User, UserOID: current.UserOID, Database: current.Database, DatabaseOID: current.DatabaseOID, ProcessID: current.ProcessID}
-	session.fixedIntervalStyle, _ = current.GetSetting(intervalStyleSetting)
+	session.fixedIntervalStyle, _ = current.GetSetting(builtin.IntervalStyleSetting)
 	r.Txn.UseCatalogResult(r.listWholeCatalog(), func(ctx context.Context, source *kv.Catalog) bool {
 		defer sqlerr.RecoverPanic(new(error)) // a commit calls this, and ends the process on a panic
 		later := engine.acquireRuntime(ctx, catalogReader{catalog: source}, session)

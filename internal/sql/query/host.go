@@ -130,31 +130,6 @@ func (c *compiler) compileNestedStatement(p *Program, node *ast.Node) {
 	}
 }
 
-func (r *Runtime) compileInnerQuery(node *ast.Node) (*Program, error) {
-	return r.compile(nil, func(c *compiler, p *Program) {
-		c.Context, p.mayWrite = r.getCompilationContext(), true
-		c.compileQuery(p, c.BindRoot(node), nil)
-	})
-}
-
-// DescribeQuery implements ddl.Host.
-func (r *Runtime) DescribeQuery(node *ast.Node) ([]types.Field, error) {
-	p, err := r.compileInnerQuery(node)
-	if err != nil {
-		return nil, err
-	}
-	return p.Columns, nil
-}
-
-// RunQuery implements ddl.Host.
-func (r *Runtime) RunQuery(node *ast.Node, emit func(row []types.Value) error) error {
-	p, err := r.compileInnerQuery(node)
-	if err == nil {
-		_, err = p.Run(r, nil, functionSink(emit))
-	}
-	return err
-}
-
 // functionSink is a plpgsql.RowSink that takes every row.
 type functionSink func(row []types.Value) error
 

@@ -10,6 +10,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/bind"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/exec"
@@ -44,6 +45,8 @@ type statementState struct {
 	command      string
 	splitRoutes  table.SplitRoutes
 	schemaChange ddl.Progress
+	// innerQueryScope belongs to the running schema change.
+	innerQueryScope innerQueryScope
 
 	// namespace belongs to catalogSource and the search path. It is nil until it is needed.
 	namespace     *bind.Namespace
@@ -194,7 +197,9 @@ func (r *Runtime) GetDatabaseName() string { return r.session.Database }
 
 // GetSetting implements builtin.Session.
 func (r *Runtime) GetSetting(name string) (value string, found bool) {
-	if name = strings.ToLower(name); name != "search_path" {
+	if name = strings.ToLower(name); name == builtin.IntervalStyleSetting && r.isInImmutableExpression {
+		return builtin.DefaultIntervalStyle, true
+	} else if name != "search_path" {
 		return r.session.GetSetting(name)
 	}
 	if r.routinePath != nil {

@@ -6,6 +6,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/advisory"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/notify"
 	"spate/internal/sql/pgcatalog"
@@ -121,7 +122,7 @@ func (s *Session) GetSetting(name string) (value string, found bool) {
 		return s.User, true
 	}
 	if s.Settings == nil {
-		if name == intervalStyleSetting {
+		if name == builtin.IntervalStyleSetting {
 			return s.fixedIntervalStyle, s.fixedIntervalStyle != ""
 		}
 		return "", false

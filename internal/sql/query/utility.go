@@ -65,8 +65,10 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		c.effects = tree.WriteEffects
 	}
 	p.IsStandalone = ddl.IsStandalone(node)
+	scope := c.declareInnerQuery(node)
 	p.run = func(f *exec.Frame) (err error) {
 		r := getRuntime(f)
+		defer r.enterInnerQueryScope(scope, f.Parameters)()
 		if err := r.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
 			return err
 		}
