@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -65,4 +66,41 @@ func TestClientThatOnlyStopsSendingGetsItsReplies(t *testing.T) {
 	results := conn.Exec(t.Context(), "SELECT pg_sleep(2.5)")
 	require.NoError(t, conn.Conn().(*net.TCPConn).CloseWrite())
 	require.NoError(t, results.Close())
+}
+
+func TestRequestOfClosedSocketWithUnsentPipelineIsCancelled(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0")
+	observer, conn := c.Connect(), c.Connect().PgConn()
+	require.NoError(t, conn.Exec(t.Context(), "BEGIN; SELECT pg_advisory_xact_lock(1)").Close())
+	query, err := (&pgproto3.Query{String: "SELECT pg_sleep(600)"}).Encode(nil)
+	require.NoError(t, err)
+	for pipeline := bytes.Repeat(query, 1000); err == nil; { // until the buffers of both sockets are full
+		require.NoError(t, conn.Conn().SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
+		_, err = conn.Conn().Write(pipeline)
+	}
+	require.NoError(t, conn.Conn().Close())
+	WaitUntil(t, 20*time.Second, "the lock is free", func() (isFree bool) {
+		require.NoError(t, observer.QueryRow(t.Context(), "SELECT pg_try_advisory_xact_lock(1)").Scan(&isFree))
+		return isFree
+	})
+}
+
+func TestSlowReaderNeitherBlocksNorLeaksAdvisoryLocks(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0")
+	observer, reader := c.Connect(), c.Connect().PgConn()
+	tryLock := func(call string) (isGranted bool) {
+		require.NoError(t, observer.QueryRow(t.Context(), "SELECT "+call).Scan(&isGranted))
+		return isGranted
+	}
+	require.NoError(t, observer.PgConn().Exec(t.Context(), "CREATE TABLE exports (id int); SET statement_timeout = '20s'").Close())
+	require.NoError(t, reader.Exec(t.Context(), "SELECT pg_advisory_lock_shared(1)").Close())
+	reader.Frontend().Send(&pgproto3.Query{String: "INSERT INTO exports VALUES (1); SELECT repeat('x', 15000000); SELECT pg_advisory_lock(2)"})
+	require.NoError(t, reader.Frontend().Flush())
+	WaitUntil(t, 20*time.Second, "the last statement has run", func() bool { return !tryLock("pg_try_advisory_xact_lock(2)") })
+	time.Sleep(200 * time.Millisecond) // The grant commits.
+	require.True(t, tryLock("pg_try_advisory_lock_shared(1)"))
+	require.NoError(t, reader.Conn().Close())
+	WaitUntil(t, 20*time.Second, "the lock is free", func() bool { return tryLock("pg_try_advisory_xact_lock(2)") })
 }

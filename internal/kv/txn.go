@@ -167,6 +167,8 @@ type SnapshotPinner interface {
 	// FixSnapshot moves the snapshot above the clocks of all nodes, and makes them keep its versions, so that no later
 	// Snapshot read has a conflict (I14). It does nothing if the transaction has locked or written.
 	FixSnapshot(ctx context.Context) error
+	// TryFixSnapshot is FixSnapshot that keeps the present snapshot if an earlier read has changed.
+	TryFixSnapshot(ctx context.Context) error
 	// GetFixedSnapshot returns the value for Options.Resumes, if the snapshot is fixed and the transaction has no locks.
 	GetFixedSnapshot() (snapshot FixedSnapshot, ok bool)
 	// ExportSnapshot returns a global snapshot for Options.Resumes of other transactions, whose versions stay while this one is open.

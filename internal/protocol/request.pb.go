@@ -184,7 +184,7 @@ func (CursorState) EnumDescriptor() ([]byte, []int) {
 type Reply_State int32
 
 const (
-	// The transaction has ended. Unless error_code is 40003, it did not and will not commit.
+	// The transaction has ended. Unless error_code is 40003 without is_raised_error, it did not and will not commit.
 	Reply_ABORTED   Reply_State = 0
 	Reply_COMMITTED Reply_State = 1
 	// The request is complete and the transaction stays open.
@@ -1529,7 +1529,9 @@ type Reply struct {
 	// The node would have run the transaction again after the error, had it been one request.
 	IsRerunnable bool `protobuf:"varint,14,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
 	// An encoded delay.Breakdown of the time since the request arrived.
-	Delays        []byte `protobuf:"bytes,15,opt,name=delays,proto3" json:"delays,omitempty"`
+	Delays []byte `protobuf:"bytes,15,opt,name=delays,proto3" json:"delays,omitempty"`
+	// A routine has raised the error, so its code says nothing about the transaction.
+	IsRaisedError bool `protobuf:"varint,16,opt,name=is_raised_error,json=isRaisedError,proto3" json:"is_raised_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1688,6 +1690,13 @@ func (x *Reply) GetDelays() []byte {
 		return x.Delays
 	}
 	return nil
+}
+
+func (x *Reply) GetIsRaisedError() bool {
+	if x != nil {
+		return x.IsRaisedError
+	}
+	return false
 }
 
 type Result struct {
@@ -2355,7 +2364,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x0f \x01(\aR\tprocessId\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xd8\x06\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\x80\a\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -2377,7 +2386,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\tmay_write\x18\f \x01(\bR\bmayWrite\x12\"\n" +
 	"\ris_bind_error\x18\r \x01(\bR\visBindError\x12#\n" +
 	"\ris_rerunnable\x18\x0e \x01(\bR\fisRerunnable\x12\x16\n" +
-	"\x06delays\x18\x0f \x01(\fR\x06delays\"i\n" +
+	"\x06delays\x18\x0f \x01(\fR\x06delays\x12&\n" +
+	"\x0fis_raised_error\x18\x10 \x01(\bR\risRaisedError\"i\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +

@@ -433,6 +433,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.MayWrite = m.MayWrite
 	r.IsBindError = m.IsBindError
 	r.IsRerunnable = m.IsRerunnable
+	r.IsRaisedError = m.IsRaisedError
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1936,6 +1937,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.IsRaisedError {
+		i--
+		if m.IsRaisedError {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Delays) > 0 {
 		i -= len(m.Delays)
 		copy(dAtA[i:], m.Delays)
@@ -3139,6 +3152,9 @@ func (m *Reply) SizeVT() (n int) {
 	l = len(m.Delays)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRaisedError {
+		n += 3
 	}
 	if m.Locks != nil {
 		l = m.Locks.SizeVT()
@@ -6831,6 +6847,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.Delays = []byte{}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRaisedError", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRaisedError = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Locks", wireType)
@@ -11619,6 +11655,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Delays = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRaisedError", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRaisedError = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Locks", wireType)

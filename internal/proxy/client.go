@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,13 +54,16 @@ type client struct {
 	isCounted  bool
 	// isSlotReleased undoes isCounted.
 	isSlotReleased, hasSentTerminate, needsProbe atomic.Bool
-	// proxy.mu guards isAbandoned and hangUpCount, the checks that found the end of the client's input.
+	// proxy.mu guards isAbandoned, hangUpCount, the consecutive checks at which the client may have hung up, and unreadBytes of the last.
 	isAbandoned bool
 	hangUpCount uint32
+	unreadBytes int32
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
 	// isIdle is set from ReadyForQuery until the next message.
 	isIdle bool
+	// hasStartedSeries is set from a message that can start a transaction until ReadyForQuery.
+	hasStartedSeries bool
 
 	settings settings.State
 	// RESET returns to initialSettings, and a rollback to committedSettings.
@@ -95,6 +99,8 @@ type nodeError struct {
 	isConflict bool
 	// isRerunnable is as in protocol.Reply.
 	isRerunnable bool
+	// isRaised is protocol.Reply.IsRaisedError.
+	isRaised bool
 }
 
 func (e *nodeError) Error() string { return "node reported SQLSTATE " + e.code }
@@ -104,6 +110,14 @@ func getErrorCode(err error) sqlerr.Code {
 		return encoded.code
 	}
 	return sqlerr.GetCode(err)
+}
+
+// getOutcomeCode is getErrorCode for a decision about the state of the transaction. It is empty for an error that a routine has raised.
+func getOutcomeCode(err error) sqlerr.Code {
+	if encoded, ok := errors.AsType[*nodeError](err); ok && encoded.isRaised {
+		return ""
+	}
+	return getErrorCode(err)
 }
 
 func newClient(p *proxy, socket net.Conn) *client {
@@ -229,7 +243,7 @@ func (c *client) getIdleTimeout() time.Duration {
 // waitForMessage returns the header of the next message, or sets fatalErr.
 func (c *client) waitForMessage() (messageType byte, size int, err error) {
 	var timeout time.Duration
-	isListening := c.isIdle && c.isListening()
+	isListening := c.isListening()
 	if c.isIdle {
 		c.isIdle = false
 		c.input.releaseBuffer()
@@ -290,6 +304,7 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 	c.endSnapshotExport()
 	c.logMessage(messageType, body)
 	c.transaction.isSameMessage = false
+	c.hasStartedSeries = c.hasStartedSeries || strings.IndexByte("QFPBDE", messageType) >= 0
 	c.queueBindingCheck(messageType, body)
 	var err error
 	switch {

@@ -243,12 +243,14 @@ func (c *client) runDiscard(target ast.DiscardMode) (tag string, err error) {
 			return "", sqlerr.New(sqlerr.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
 		// No rollback undoes it, and the next statement of a pipeline starts a new transaction.
+		if err := c.addChannelChange(channelChange{}); err != nil {
+			return "", err
+		}
 		if err := c.commitTransaction(); err != nil {
 			return "", err
 		}
 		c.removeNamedStatements()
 		c.releaseLocks()
-		c.setChannels(nil)
 		c.dropTemporarySchema()
 		c.portals.removeFunc(func(*portal) bool { return true })
 		c.restoreSessionSettings(c.initialSettings)

@@ -21,6 +21,8 @@ const (
 	// A client counts as gone once it has closed its socket for hangUpCheckCount checks. Until then, what it sent last can finish.
 	hangUpCheckInterval = 500 * time.Millisecond
 	hangUpCheckCount    = 3
+	// minStalledInputBytes is below the contents of any full receive buffer.
+	minStalledInputBytes = 16 << 10
 )
 
 // setConnectionLimits sets maxSocketCount, and lowers MaxConnections to what MaxDescriptors allows.
@@ -47,7 +49,10 @@ func (p *proxy) canAddClient() bool {
 func (p *proxy) closeAbandonedSockets() {
 	for ctxtime.Sleep(p.router.ctx, hangUpCheckInterval) {
 		p.forEachClient(func(c *client) {
-			if !c.isPolled || !c.polled.IsHungUp() && !c.hasSentTerminate.Load() || c.isAbandoned {
+			if !c.isPolled || c.isAbandoned {
+				return
+			} else if !c.mayHaveHungUp() {
+				c.hangUpCount = 0
 				return
 			}
 			c.hangUpCount++
@@ -60,6 +65,13 @@ func (p *proxy) closeAbandonedSockets() {
 			}
 		})
 	}
+}
+
+// mayHaveHungUp requires proxy.mu. The end of a client's input cannot arrive while the input before it fills the socket's buffer.
+func (c *client) mayHaveHungUp() bool {
+	previousBytes := c.unreadBytes
+	c.unreadBytes = int32(c.polled.CountUnreadBytes())
+	return c.polled.IsHungUp() || c.hasSentTerminate.Load() || c.unreadBytes >= minStalledInputBytes && c.unreadBytes == previousBytes
 }
 
 // closeAbandonedSocket requires proxy.mu.

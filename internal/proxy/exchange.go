@@ -181,7 +181,7 @@ func (c *client) sendRequest(isLast bool) (*protocol.Reply, error) {
 		return c.sendLaterRequest()
 	}
 	reply, err := c.sendFirstRequest()
-	if len(e.request.ResumeToken) > 0 && (reply.GetErrorCode() == sqlerr.SerializationFailure || errors.As(err, new(*kv.RetryError))) {
+	if len(e.request.ResumeToken) > 0 && (isRetryableFailure(reply) || errors.As(err, new(*kv.RetryError))) {
 		c.loseTransaction()
 		return nil, sqlerr.Convert(kv.ErrInDoubt).WithDetail("The statement was interrupted after it had committed some of its transactions.")
 	}
@@ -333,10 +333,18 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 		c.loseTransaction()
 	}
 	if len(reply.Error) > 0 {
-		isRetryable := reply.ErrorCode == sqlerr.SerializationFailure
-		return &nodeError{code: reply.ErrorCode, message: reply.Error, isConflict: isRetryable && reply.RetryState != nil, isRerunnable: isRetryable && reply.IsRerunnable}
+		isRetryable := isRetryableFailure(reply)
+		return &nodeError{
+			code: reply.ErrorCode, message: reply.Error, isRaised: reply.IsRaisedError,
+			isConflict: isRetryable && reply.RetryState != nil, isRerunnable: isRetryable && reply.IsRerunnable,
+		}
 	}
 	return nil
+}
+
+// isRetryableFailure accepts a nil reply.
+func isRetryableFailure(reply *protocol.Reply) bool {
+	return reply.GetErrorCode() == sqlerr.SerializationFailure && !reply.GetIsRaisedError()
 }
 
 // abandonRequest rolls back a transaction whose output cannot be delivered because of err.

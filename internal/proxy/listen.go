@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 
 	"spate/internal/cluster"
 	"spate/internal/kv"
@@ -40,6 +41,7 @@ func (c *client) addChannelChange(change channelChange) error {
 }
 
 // commitWithChannelChanges is runBatch for the commit. It subscribes first, so that the client gets its own notifications.
+// Before it unsubscribes, it delivers those that were acknowledged earlier.
 func (c *client) commitWithChannelChanges() error {
 	if err := c.runBatch(false); err != nil {
 		return err
@@ -59,34 +61,41 @@ func (c *client) commitWithChannelChanges() error {
 	if len(final) > maxChannelCount {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "connection exceeds the limit of %d channels", maxChannelCount)
 	}
-	var end *protocol.NotificationPosition
-	for name, position := range final {
-		if position != unknownPosition {
-			continue
-		} else if end == nil {
-			end = &protocol.NotificationPosition{}
-			if err := c.findNotificationEnd(end); err != nil {
-				return err
-			}
-		}
-		final[name] = end.Position
-	}
 	union := maps.Clone(final)
 	maps.Copy(union, previous)
+	hasNewChannel, hasRemovedChannel := len(union) > len(previous), len(union) > len(final)
+	var end protocol.NotificationPosition
+	if hasNewChannel || hasRemovedChannel {
+		if err := c.findNotificationEnd(&end, hasRemovedChannel); err != nil {
+			return err
+		}
+	}
+	for name, position := range final {
+		if position == unknownPosition {
+			final[name], union[name] = end.Position, end.Position
+		}
+	}
 	c.setChannels(union)
 	err := c.runBatch(true)
 	if err != nil {
 		final = previous
+	} else if hasRemovedChannel {
+		c.deliverNotificationsBefore(end.Position)
 	}
 	c.setChannels(final)
 	return err
 }
 
-func (c *client) findNotificationEnd(end *protocol.NotificationPosition) error {
+// findNotificationEnd also waits for the feed to reach end, with waitsForFeed.
+func (c *client) findNotificationEnd(end *protocol.NotificationPosition, waitsForFeed bool) error {
 	return c.runInterruptibly(func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, listenTimeout, &kv.RetryError{Cause: kv.Move, Detail: "the partition of the notifications is unavailable"})
 		defer cancel()
-		return c.proxy.notifications.callNode(ctx, protocol.MethodFindNotificationEnd, &cluster.Empty{}, end)
+		feed := &c.proxy.notifications
+		if err := feed.callNode(ctx, protocol.MethodFindNotificationEnd, &cluster.Empty{}, end); err != nil || !waitsForFeed {
+			return err
+		}
+		return feed.waitForPosition(ctx, end.Position)
 	})
 }
 
@@ -110,14 +119,19 @@ func (c *client) setChannels(channels channelSet) {
 	c.channels = channels
 }
 
-// isListening reports whether c, which is idle, receives notifications now.
-func (c *client) isListening() bool { return len(c.channels) > 0 && !c.transaction.isExplicit }
+// isListening reports whether c, which waits for a message, receives notifications now.
+func (c *client) isListening() bool {
+	return len(c.channels) > 0 && !c.transaction.isExplicit && !c.hasStartedSeries
+}
 
 // deliverNotifications writes all that have arrived. notificationFeed.stopWaiting must follow.
-func (c *client) deliverNotifications() {
+func (c *client) deliverNotifications() { c.deliverNotificationsBefore(math.MaxInt64) }
+
+// deliverNotificationsBefore is deliverNotifications for the batches that precede endPosition.
+func (c *client) deliverNotificationsBefore(endPosition int64) {
 	database := cmp.Or(c.settings.Current.DatabaseID, catalog.DatabaseOID)
 	for c.checkTermination() == nil {
-		batch := c.proxy.notifications.takeBatch(c.listener)
+		batch := c.proxy.notifications.takeBatch(c.listener, endPosition)
 		if batch == nil {
 			return
 		}

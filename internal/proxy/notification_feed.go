@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -35,6 +36,9 @@ type notificationFeed struct {
 	stopReading context.CancelFunc
 	// last is the latest batch with a message for a listener.
 	last *feedBatch
+	// position is that of the next batch to read. advanced, which may be nil, is closed when it changes.
+	position int64
+	advanced chan struct{}
 }
 
 // feedBatch holds those notifications of a batch that had a listener. It lives until all listeners have passed it.
@@ -76,7 +80,7 @@ func (f *notificationFeed) subscribe(l *listener, channel notify.Channel, positi
 	if f.stopReading == nil {
 		var ctx context.Context
 		ctx, f.stopReading = context.WithCancel(f.router.ctx)
-		f.last = &feedBatch{}
+		f.last, f.position = &feedBatch{}, position
 		go f.readBatches(ctx, position)
 	}
 }
@@ -123,6 +127,10 @@ func (f *notificationFeed) distributeBatches(ctx context.Context, position int64
 	for index, contents := range reply.Batches {
 		f.appendBatch(position+int64(index), contents)
 	}
+	if f.position = position + int64(len(reply.Batches)); f.advanced != nil {
+		close(f.advanced)
+		f.advanced = nil
+	}
 	endBytes := f.last.endBytes
 	for l := range f.listeners {
 		switch {
@@ -134,6 +142,26 @@ func (f *notificationFeed) distributeBatches(ctx context.Context, position int64
 		case l.isWaiting:
 			l.isWaiting = false
 			_ = l.client.socket.SetReadDeadline(time.Now())
+		}
+	}
+}
+
+// waitForPosition returns once the batches before position have been distributed. The caller must have a subscription.
+func (f *notificationFeed) waitForPosition(ctx context.Context, position int64) error {
+	for {
+		f.mu.Lock()
+		if f.advanced == nil {
+			f.advanced = make(chan struct{})
+		}
+		isReached, advanced := f.position >= position, f.advanced
+		f.mu.Unlock()
+		if isReached {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 }
@@ -168,14 +196,16 @@ func (f *notificationFeed) terminateListener(l *listener, detail string) {
 	l.client.terminate(sqlerr.New(sqlerr.AdminShutdown, "terminating connection because notifications were lost").WithDetail("%s", detail))
 }
 
-// takeBatch returns the next batch for l. If there is none, the feed interrupts the client's next read for one, until stopWaiting.
-func (f *notificationFeed) takeBatch(l *listener) *feedBatch {
+// takeBatch returns the next batch for l that precedes endPosition, or nil. If there is none and endPosition is math.MaxInt64,
+// the feed interrupts the client's next read for one, until stopWaiting.
+func (f *notificationFeed) takeBatch(l *listener, endPosition int64) *feedBatch {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	batch := l.undelivered
-	if l.isWaiting = batch == nil; batch != nil {
-		l.undelivered = batch.next
+	if l.isWaiting = batch == nil && endPosition == math.MaxInt64; batch == nil || batch.position >= endPosition {
+		return nil
 	}
+	l.undelivered = batch.next
 	return batch
 }
 

@@ -22,7 +22,7 @@ func (c *client) reportError(err error) {
 	if earlier := c.runBatch(false); earlier != nil {
 		err = earlier
 	}
-	if c.proxy.isShutdownOverdue.Load() && getErrorCode(err) != sqlerr.StatementCompletionUnknown {
+	if c.proxy.isShutdownOverdue.Load() && getOutcomeCode(err) != sqlerr.StatementCompletionUnknown {
 		c.fatalErr = newTerminationError()
 		return
 	}
@@ -35,7 +35,7 @@ func (c *client) reportError(err error) {
 		c.output = pgwire.AppendError(c.output, sqlerr.Convert(err))
 	}
 	c.proxy.Counters.Errors.Add(1)
-	switch getErrorCode(err) {
+	switch getOutcomeCode(err) {
 	case sqlerr.SerializationFailure:
 		c.proxy.Counters.RetryableErrors.Add(1)
 	case sqlerr.StatementCompletionUnknown:
@@ -63,7 +63,7 @@ func (c *client) sendReady() {
 	}
 	c.output = append(c.output, pgwire.ReadyForQuery, 0, 0, 0, 5, status)
 	c.flushOutput()
-	c.isIdle = true
+	c.isIdle, c.hasStartedSeries = true, false
 	c.releaseBuffers()
 }
 

@@ -141,7 +141,7 @@ func (c *client) commitTransaction() error {
 			return !p.isHeld || p.isClosed
 		})
 	}
-	if err == nil || !c.transaction.hasSkippedSteps || getErrorCode(err) == sqlerr.StatementCompletionUnknown {
+	if err == nil || !c.transaction.hasSkippedSteps || getOutcomeCode(err) == sqlerr.StatementCompletionUnknown {
 		c.endTransaction()
 	}
 	return err
@@ -353,7 +353,7 @@ func (c *client) rollBackTo(name string) error {
 
 // deferLoss reports whether the transaction is lost, and then leaves err, which may be nil, to its next statement or commit.
 func (t *transaction) deferLoss(err error) bool {
-	if t.isLost && getErrorCode(err) == sqlerr.SerializationFailure {
+	if t.isLost && getOutcomeCode(err) == sqlerr.SerializationFailure {
 		t.unreportedErr = err
 	}
 	return t.isLost

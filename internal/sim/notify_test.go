@@ -7,14 +7,17 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/base/collect"
 	"spate/internal/controller"
+	"spate/internal/objstore/memstore"
 	"spate/internal/sql/notify"
 )
 
@@ -99,6 +102,74 @@ func TestNotificationsFollowTransactions(t *testing.T) {
 		sender.requireSQLState("22023", "SELECT pg_notify('jobs', repeat('a', 8000))")
 		sender.requireSQLState("54000", "SELECT pg_notify('jobs', n || repeat('a', 7000)) FROM generate_series(1, 3000) n")
 		sender.requireSQLState("0A000", "BEGIN READ ONLY; NOTIFY jobs")
+	})
+}
+
+func TestUnlistenFollowsEarlierNotifications(t *testing.T) {
+	for _, command := range []string{"UNLISTEN jobs", "UNLISTEN *", "DISCARD ALL", "NOTIFY jobs, 'later'; UNLISTEN jobs"} {
+		t.Run(command, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				l := startListener(t, s.Cluster, s.proxy, "LISTEN jobs; LISTEN other")
+				l.mustRun(t, "NOTIFY jobs, 'earlier'")
+				l.mustRun(t, command)
+				require.Equal(t, []string{"earlier"}, l.payloads)
+				s.openSession("NOTIFY jobs, 'last'")
+				l.requirePayloads(t, "earlier")
+			})
+		})
+	}
+}
+
+func TestListenerReceivesAfterMessagesThatStartNoTransaction(t *testing.T) {
+	for _, message := range []pgproto3.FrontendMessage{&pgproto3.CopyDone{}, &pgproto3.Flush{}, &pgproto3.Close{ObjectType: 'S', Name: "absent"}} {
+		t.Run(fmt.Sprintf("%T", message), func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				l := startListener(t, s.Cluster, s.proxy, "LISTEN jobs")
+				l.Frontend().Send(message)
+				require.NoError(t, l.Frontend().Flush())
+				s.openSession("NOTIFY jobs, 'a'")
+				l.requirePayloads(t, "a")
+			})
+		})
+	}
+}
+
+func TestNotificationsAreRefusedOnlyDuringBacklog(t *testing.T) {
+	markParallel(t)
+	notifyBytes := func(byteCount int) string {
+		return fmt.Sprintf("SELECT count(pg_notify('jobs', g || repeat('x', 7000))) FROM generate_series(1, %d) g, counters WHERE id = 1", byteCount/7000)
+	}
+	t.Run("without listener", func(t *testing.T) {
+		runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+			sender := s.openSession()
+			for start := time.Now(); time.Since(start) < 13*time.Second; {
+				sender.requireRows(notifyBytes(170_000))
+			}
+		})
+	})
+	t.Run("overload", func(t *testing.T) {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			sender, isSlow := s.openSession(notifyBytes(6<<20)), atomic.Bool{}
+			isSlow.Store(true)
+			s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+				if isSlow.Load() && request.Phase == memstore.BeforeEffect && len(request.Data) > 0 {
+					time.Sleep(600 * time.Millisecond)
+				}
+				return nil
+			})
+			var err error
+			start := time.Now()
+			for ; err == nil && time.Since(start) < time.Minute; time.Sleep(100 * time.Millisecond) {
+				_, err = sender.fetchRows(notifyBytes(7000))
+			}
+			require.Greater(t, time.Since(start), 9*time.Second)
+			require.Equal(t, "54000", getSQLState(err))
+			isSlow.Store(false)
+			time.Sleep(10 * time.Second)
+			for id := range 3 {
+				sender.requireRows(fmt.Sprint("SELECT pg_notify('jobs', '') FROM counters WHERE id = ", id))
+			}
+		})
 	})
 }
 

@@ -49,9 +49,11 @@ func TestReadOnlyTransactionContinuesOnAnotherNode(t *testing.T) {
 func TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges(t *testing.T) {
 	markParallel(t)
 	for name, test := range map[string]struct{ script, concurrentScript, statement, expectedState string }{
-		"commit":        {"SELECT", "SELECT", "COMMIT", ""},
-		"advisory lock": {"SELECT pg_advisory_xact_lock(1)", "SELECT", "COMMIT", "40001"},
-		"schema change": {"SELECT", "TRUNCATE counters", "TABLE counters", "40001"},
+		"commit":            {"SELECT", "SELECT", "COMMIT", ""},
+		"advisory lock":     {"SELECT pg_advisory_xact_lock(1)", "SELECT", "COMMIT", "40001"},
+		"table lock":        {"LOCK TABLE counters IN ACCESS SHARE MODE", "BEGIN; LOCK TABLE counters NOWAIT; COMMIT", "COMMIT", "40001"},
+		"undone table lock": {"LOCK TABLE counters IN ACCESS SHARE MODE; ROLLBACK TO nested", "SELECT", "COMMIT", ""},
+		"schema change":     {"SELECT", "TRUNCATE counters", "TABLE counters", "40001"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
@@ -64,6 +66,17 @@ func TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges(t *testing
 			})
 		})
 	}
+}
+
+func TestTransactionWithNotificationDoesNotContinueOnAnotherNode(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		sender := s.openSession("BEGIN", "SELECT pg_notify('jobs', 'a'), repeat('x', 300000) FROM counters WHERE id = 0", "SET TRANSACTION READ ONLY")
+		time.Sleep(time.Second) // its clock round is verified
+		sender.requireRows("SELECT")
+		s.nodes[0].Leave()
+		WaitUntil(t, "the node has left", s.nodes[0].Process.IsDead)
+		sender.requireSQLState("40001", "COMMIT")
+	})
 }
 
 func TestIdleReadOnlyTransactionKeepsVersionsWithoutItsNode(t *testing.T) {

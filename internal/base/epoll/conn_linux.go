@@ -45,6 +45,17 @@ func (c *Conn) IsHungUp() bool { return c.isHungUp.Load() }
 // IsReset reports whether the peer receives no more either.
 func (c *Conn) IsReset() bool { return c.isReset.Load() }
 
+// CountUnreadBytes returns the number of bytes that the socket has received and Read has not returned. Any goroutine may call it.
+func (c *Conn) CountUnreadBytes() int {
+	if !c.isReadable.Load() {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	byteCount, _ := unix.IoctlGetInt(c.descriptor, unix.SIOCINQ) // a closed socket has none
+	return byteCount
+}
+
 func (c *Conn) notify(events uint32) {
 	const endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&(unix.EPOLLOUT|endEvents) != 0 {

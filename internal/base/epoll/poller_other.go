@@ -33,3 +33,6 @@ func (*Conn) IsHungUp() bool { return false }
 
 // IsReset returns false.
 func (*Conn) IsReset() bool { return false }
+
+// CountUnreadBytes returns 0.
+func (*Conn) CountUnreadBytes() int { return 0 }

@@ -162,6 +162,8 @@ func (c *cursor) runOn(w *worker) (isSuspended bool) {
 	defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
 	w.output.columns, w.output.formats = c.statement.Columns, c.formats
 	c.session, c.output = w.session, &w.output
+	w.runningCursor = c
+	defer func() { w.runningCursor = nil }()
 	_, isSuspended = c.resume()
 	w.session, c.session = c.session, sql.Session{}
 	return isSuspended

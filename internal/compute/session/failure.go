@@ -19,6 +19,8 @@ const cancelledConfirmTimeout = 500 * time.Millisecond
 func (w *worker) newFailureReply(err error) *protocol.Reply {
 	if isTransactionError(err) || !w.isCancelled() {
 		w.session.Locks.Held = w.statementLocks
+	} else if w.nextStep == len(w.request.Steps) { // the client cannot tell that the statement had completed
+		w.session.Locks.UndoAcquisitions(w.statementLocks)
 	}
 	_ = w.output.waitForCall() // an aborted transaction's reply is not awaited
 	if isTransactionError(err) {
@@ -66,6 +68,7 @@ func (w *worker) setError(reply *protocol.Reply, err error) *protocol.Reply {
 	}
 	report.Severity = ""
 	reply.Error, reply.ErrorCode = pgwire.AppendError(nil, report), cmp.Or(report.Code, sqlerr.InternalError)
+	reply.IsRaisedError = report.Routine == sqlerr.RaiseRoutine
 	reply.IsBindError = w.isBinding && w.output.resultCount > 0 && !w.output.getCurrentResult().IsComplete
 	w.isFailed = true
 	// As in PostgreSQL, the failed subtransaction ends at once. After an error, ROLLBACK TO gets the same one.

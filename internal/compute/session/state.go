@@ -19,7 +19,21 @@ func (w *worker) SetSetting(name, value string, isLocal bool) error {
 	if err := w.state.SetAfterQuery(name, value, isLocal); err != nil {
 		return err
 	}
+	w.applySettings()
 	return w.output.addSettingChange(&protocol.SettingChange{Name: name, Value: value, IsLocal: isLocal})
+}
+
+// applySettings updates the state that is derived from w.state. It must follow each change of that.
+func (w *worker) applySettings() {
+	current, session := w.state.Current, &w.session
+	if w.runningCursor != nil {
+		session = &w.runningCursor.session
+	}
+	session.ReadOnly, session.Locks.Timeout = current.IsReadOnly, current.LockTimeout
+	w.txn.SetLockTimeout(current.LockTimeout)
+	if current.LockTimeout > 0 {
+		w.txn.Speculate(false) // see configureTransaction
+	}
 }
 
 // SetTemporarySchema implements sql.Settings.
@@ -33,6 +47,7 @@ func (w *worker) SaveSettings() (restore func()) {
 	state, changeCount := w.state, w.output.countSettingChanges()
 	return func() {
 		w.state = state
+		w.applySettings()
 		w.output.truncateSettingChanges(changeCount)
 	}
 }

@@ -52,10 +52,12 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 	for _, id := range step.ClosedCursors {
 		w.closeCursor(id)
 	}
-	current := w.state.Current
-	w.session.ReadOnly = current.IsReadOnly
-	w.txn.SetLockTimeout(current.LockTimeout)
-	w.session.Locks.Timeout = current.LockTimeout
+	w.applySettings()
+	if w.state.Current.IsReadOnly && (!w.request.IsFirst || !w.request.IsLast) { // it may have been declared after the first query
+		if err := w.txn.TryFixSnapshot(w.ctx); err != nil {
+			return err
+		}
+	}
 	result := w.output.beginResult()
 	if step.FetchCount > 0 {
 		if err := w.fetchFromCursor(step); err != nil {

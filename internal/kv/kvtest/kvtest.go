@@ -188,6 +188,8 @@ func (t *transaction) validateCatalog() error {
 
 // One node without storage never speculates, redirects or defers.
 
+func (*transaction) TryFixSnapshot(context.Context) error { return nil }
+
 func (*transaction) SyncWithLockHolders(context.Context) error { return nil }
 
 func (*transaction) FinishSkippingScan(context.Context, bool) error { return nil }

@@ -62,6 +62,18 @@ func (s *Set) IsChanged() bool { return !slices.Equal(s.Held, s.committed) }
 // Revert undoes the changes since the last Load or CommitChanges.
 func (s *Set) Revert() { s.Held = s.committed }
 
+// UndoAcquisitions undoes the calls of Acquire since Held was earlier, and keeps those of Release.
+func (s *Set) UndoAcquisitions(earlier []Lock) {
+	var kept []Lock
+	for _, lock := range earlier {
+		if index := s.findHeld(lock.Target); index >= 0 {
+			lock.Count = min(lock.Count, s.Held[index].Count)
+			kept = append(kept, lock)
+		}
+	}
+	s.Held = kept
+}
+
 // CommitChanges makes the changes final, and returns the holders of the new locks. The caller stops each of them
 // eventually, and releases the earlier locks that are no longer in Held.
 func (s *Set) CommitChanges(ctx context.Context) (holders []*Holder) {
@@ -171,6 +183,9 @@ func (s *Set) Acquire(ctx context.Context, request Request) (bool, error) {
 		}
 		s.acquired, lock.Token = append(s.acquired, holder), holder.Lock.Token
 		s.DeclareWaiters(request.DB, request.Txn)
+		if err := context.Cause(ctx); err != nil { // the commit of the grant has outlasted a cancellation
+			return false, err
+		}
 	}
 	s.Held = append(slices.Clip(s.Held), lock)
 	return true, nil

@@ -120,6 +120,9 @@ func (p *Pending) Add(n Notification, position kv.Savepoint) error {
 	return nil
 }
 
+// IsEmpty reports whether p holds no notification.
+func (p *Pending) IsEmpty() bool { return len(p.entries) == 0 }
+
 // RollBackTo removes the notifications since savepoint.
 func (p *Pending) RollBackTo(savepoint kv.Savepoint) {
 	for last := len(p.entries) - 1; last >= 0 && p.entries[last].position >= savepoint; last-- {

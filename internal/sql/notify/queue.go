@@ -28,7 +28,7 @@ const (
 	pollTimeout  = time.Second
 	// cleanupDelay is the time after which the node of a notifying transaction dispatches, in case no proxy does.
 	cleanupDelay = time.Second
-	// maxBacklogDuration is how long the dispatches of a node may fail to empty the outbox before it refuses notifications.
+	// maxBacklogDuration is the age of the oldest row of a full outbox from which notifications are refused.
 	maxBacklogDuration = 10 * time.Second
 )
 
@@ -41,8 +41,9 @@ type Queue struct {
 	// background ends the cleanup. If it is nil, there is none.
 	background       context.Context
 	isCleanupPending atomic.Bool
-	// backlogStart is the time of the first of consecutive dispatches that left rows in the outbox, or nil.
-	backlogStart atomic.Pointer[time.Time]
+	// overdueAt is the time of the latest listing, if that has exceeded maxBacklogDuration, and otherwise nil. Another node may empty
+	// the outbox, so it counts only for cleanupDelay.
+	overdueAt atomic.Pointer[time.Time]
 	// semaphore admits one dispatch, and guards latest.
 	semaphore chan struct{}
 	latest    batch
@@ -64,9 +65,9 @@ func (q *Queue) Publish(ctx context.Context, txn kv.Txn, pending *Pending) error
 		return nil
 	}
 	q.scheduleCleanup()
-	if start := q.backlogStart.Load(); start != nil && time.Since(*start) > maxBacklogDuration {
+	if overdueAt := q.overdueAt.Load(); overdueAt != nil && time.Since(*overdueAt) <= cleanupDelay {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "too many notifications in the NOTIFY queue").
-			WithDetail("Notifications have arrived faster than they are delivered for %v.", maxBacklogDuration)
+			WithDetail("Notifications arrive faster than they are delivered, and the oldest has waited for %v.", maxBacklogDuration)
 	}
 	return pending.writeToOutbox(ctx, txn)
 }
@@ -214,10 +215,11 @@ func (q *Queue) listOutbox(ctx context.Context) (listed outboxListing, _ error) 
 			listed.isFull = byteCount >= maxBatchBytes || len(listed.rowKeys) == maxBatchRows
 		}
 	}
-	if listed.end = getKey(outboxKind, int64(txn.ReadClock())); listed.isFull {
-		q.backlogStart.CompareAndSwap(nil, new(time.Now()))
+	now := int64(txn.ReadClock())
+	if listed.end = getKey(outboxKind, now); listed.isFull && bytes.Compare(listed.rowKeys[0], getKey(outboxKind, now-int64(maxBacklogDuration))) < 0 {
+		q.overdueAt.Store(new(time.Now()))
 	} else {
-		q.backlogStart.Store(nil)
+		q.overdueAt.Store(nil)
 	}
 	return listed, nil
 }

@@ -28,6 +28,11 @@ func (c *compiler) compileNotify(p *Program, statement *ast.NotifyStmt) {
 	}
 }
 
+// HasPendingNotifications reports whether the commit of the open transaction would publish a notification.
+func (s *Session) HasPendingNotifications() bool {
+	return s.transaction != nil && !s.transaction.notifications.IsEmpty()
+}
+
 func (r *Runtime) addNotification(channel, payload string) error {
 	if r.session.ReadOnly { // Another node can continue such a transaction, and would lack the notification.
 		return sqlerr.NewUnsupported("NOTIFY in a read-only transaction")

@@ -71,7 +71,8 @@ func (t *Txn) getLossError(r *remote, sentAt time.Time) *kv.RetryError {
 
 // GetFixedSnapshot implements kv.Txn.
 func (t *Txn) GetFixedSnapshot() (kv.FixedSnapshot, bool) {
-	if !t.isFixedReader() || t.hasLocks || t.lockEpoch.hasNewLock || t.failure != nil || t.conflict != nil || !t.local.HasLatestCatalog() {
+	if !t.isFixedReader() || t.hasLocks || t.lockEpoch.hasNewLock || t.local.HasTableUses() ||
+		t.failure != nil || t.conflict != nil || !t.local.HasLatestCatalog() {
 		return kv.FixedSnapshot{}, false
 	}
 	snapshot := kv.FixedSnapshot{Timestamp: t.snapshot, CatalogHash: t.db.hashCatalog(t.catalog.Committed), IsGlobal: t.isSnapshotGlobal}

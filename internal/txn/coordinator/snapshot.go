@@ -11,6 +11,7 @@ import (
 	"spate/internal/base/delay"
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
+	"spate/internal/kv/tuning"
 	"spate/internal/txn/clockround"
 	"spate/internal/txn/wire"
 )
@@ -79,6 +80,19 @@ func (t *Txn) FixSnapshot(ctx context.Context) error {
 		return nil
 	}
 	return t.advanceToNewRound(ctx)
+}
+
+// TryFixSnapshot implements kv.Txn.
+func (t *Txn) TryFixSnapshot(ctx context.Context) error {
+	hasConflict := t.conflict != nil
+	if t.round != nil || t.hasFailedToFixSnapshot || hasConflict || !t.db.Switches.IsEnabled(tuning.FixedSnapshots) {
+		return nil
+	}
+	err := t.FixSnapshot(ctx)
+	if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Conflict && t.failure == nil {
+		err, t.conflict, t.hasFailedToFixSnapshot = nil, nil, true // the transaction has read nothing above its snapshot
+	}
+	return err
 }
 
 func (t *Txn) advanceToNewRound(ctx context.Context) error {

@@ -49,10 +49,12 @@ type Txn struct {
 	// pinnedLockPosition is the highest position of a read with kv.ReadOptions.IsPinned.
 	pinnedLockPosition uint32
 	// ownerWaitBudget is what remains for the waits that start before options.OwnerDeadline.
-	ownerWaitBudget  time.Duration
-	lockEpoch        lockEpoch
-	skippingScans    skippingScans
-	lockRequestCount int
+	ownerWaitBudget time.Duration
+	lockEpoch       lockEpoch
+	skippingScans   skippingScans
+	// hasFailedToFixSnapshot is set once TryFixSnapshot has found a changed read.
+	hasFailedToFixSnapshot bool
+	lockRequestCount       int
 	// hasOperated is set once an operation has had an effect.
 	hasOperated bool
 	isFinished  bool

@@ -164,3 +164,6 @@ func (l *Local) CountLockWaiters() (count int) {
 	})
 	return count
 }
+
+// HasTableUses reports whether the transaction holds a weak table lock, which ends with this node.
+func (l *Local) HasTableUses() bool { return len(l.tableUses.locks) > 0 }
