@@ -84,9 +84,10 @@ func (t *Txn) FixSnapshot(ctx context.Context) error {
 
 // TryFixSnapshot implements kv.Txn.
 func (t *Txn) TryFixSnapshot(ctx context.Context) error {
-	hasConflict := t.conflict != nil
-	if t.round != nil || t.hasFailedToFixSnapshot || hasConflict || !t.db.Switches.IsEnabled(tuning.FixedSnapshots) {
+	if t.round != nil || t.hasFailedToFixSnapshot || !t.db.Switches.IsEnabled(tuning.FixedSnapshots) {
 		return nil
+	} else if t.conflict != nil {
+		return t.conflict
 	}
 	err := t.FixSnapshot(ctx)
 	if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Cause == kv.Conflict && t.failure == nil {
