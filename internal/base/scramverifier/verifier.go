@@ -2,6 +2,7 @@
 package scramverifier
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/xdg-go/scram"
+	"github.com/xdg-go/stringprep"
 )
 
 // Parameters of new verifiers.
@@ -22,9 +24,12 @@ const (
 
 // New returns a salted SCRAM-SHA-256 verifier of password, in the format of PostgreSQL's pg_authid.
 func New(password string) (string, error) {
+	if password == "" {
+		return "", errors.New("the password is empty")
+	}
 	client, err := scram.SHA256.NewClient("", password, "")
-	if err != nil {
-		// Clients use the raw bytes of a password that SASLprep rejects. That error would also quote the password.
+	if prepared, _ := stringprep.SASLprep.Prepare(password); err != nil || prepared == "" {
+		// Clients use the raw bytes of a password that SASLprep rejects or empties. That error would also quote the password.
 		client, err = scram.SHA256.NewClientUnprepped("", password, "")
 	}
 	if err != nil {
@@ -61,4 +66,17 @@ func Parse(verifier string) (scram.StoredCredentials, error) {
 	credentials.KeyFactors = scram.KeyFactors{Salt: string(salt), Iters: iterations}
 	credentials.StoredKey, credentials.ServerKey = storedKey, serverKey
 	return credentials, nil
+}
+
+// maxCheckedIterations bounds the CPU time of IsOfEmptyPassword.
+const maxCheckedIterations = 1_000_000
+
+// IsOfEmptyPassword reports whether credentials accept the empty password. It is false beyond maxCheckedIterations.
+func IsOfEmptyPassword(credentials scram.StoredCredentials) bool {
+	client, err := scram.SHA256.NewClientUnprepped("", "", "")
+	if err != nil || credentials.Iters > maxCheckedIterations {
+		return false
+	}
+	empty, err := client.GetStoredCredentialsWithError(credentials.KeyFactors)
+	return err == nil && bytes.Equal(empty.StoredKey, credentials.StoredKey)
 }

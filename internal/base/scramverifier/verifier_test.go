@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/xdg-go/scram"
 )
 
 // FuzzParse requires that no text panics, and that every password has a verifier.
@@ -19,4 +20,21 @@ func FuzzParse(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, Iterations, credentials.Iters)
 	})
+}
+
+func TestNoVerifierAcceptsEmptyPassword(t *testing.T) {
+	_, err := New("")
+	require.ErrorContains(t, err, "empty")
+	for _, password := range []string{"\u00ad", "secret"} { // SASLprep removes the soft hyphen.
+		verifier, err := New(password)
+		require.NoError(t, err)
+		credentials, err := Parse(verifier)
+		require.NoError(t, err)
+		require.False(t, IsOfEmptyPassword(credentials), password)
+	}
+	client, err := scram.SHA256.NewClientUnprepped("", "", "")
+	require.NoError(t, err)
+	credentials, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: "salt", Iters: Iterations})
+	require.NoError(t, err)
+	require.True(t, IsOfEmptyPassword(credentials))
 }

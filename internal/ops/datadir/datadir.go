@@ -29,6 +29,14 @@ type Secrets struct {
 	AdminToken string `json:"admin_token"`
 }
 
+// CheckPassword returns an error if anyone could log in as the superuser. Processes that serve no SQL need no password.
+func (s Secrets) CheckPassword() error {
+	if s.Password == "" {
+		return fmt.Errorf(`%s/%s needs a value for "password"`, credentialsDirectory, secretsFile)
+	}
+	return nil
+}
+
 // StoreKey is a static S3 credential.
 type StoreKey struct {
 	AccessKeyID     string `json:"access_key_id"`
@@ -90,7 +98,10 @@ func (d Directory) ReadSecrets() (secrets Secrets, err error) {
 
 // ReadStoreKey returns the credential of the built-in store.
 func (d Directory) ReadStoreKey() (key StoreKey, err error) {
-	err = readJSON(d.Join(credentialsDirectory, storeKeyFile), &key)
+	path := d.Join(credentialsDirectory, storeKeyFile)
+	if err = readJSON(path, &key); err == nil && (key.AccessKeyID == "" || key.SecretAccessKey == "") {
+		err = fmt.Errorf(`%s needs values for "access_key_id" and "secret_access_key"`, path)
+	}
 	return key, err
 }
 
