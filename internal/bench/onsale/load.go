@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"spate/internal/bench/pgclient"
 )
@@ -80,24 +79,6 @@ func Fill(ctx context.Context, config Config) (*Dataset, error) {
 	return dataset, endpoints.RunTasks(ctx, 1, func(conn *pgclient.Conn, _ bool) error {
 		return conn.Bind(insertFilledShard).Int4(int32(shardIndex)).Int4(int32(shardCount)).Exec()
 	})
-}
-
-// createSchema drops the tables only if onsale_datasets exists. That table is created after the
-// others, so an application's own "orders" or "customers" is never dropped.
-func createSchema(ctx context.Context, endpoints *pgclient.Endpoints, dataset *Dataset) error {
-	tables := dataset.getStatements().library
-	statements := slices.Concat(tables.GetDefinitions("sql/schema.sql"), library.GetDefinitions("sql/bookkeeping.sql"), tables.GetDefinitions("sql/functions.sql"))
-	err := endpoints.RunTasks(ctx, 1, func(conn *pgclient.Conn, _ bool) error { return conn.Bind(getDataset).Exec() })
-	if err == nil {
-		statements = append([]string{library.GetStatement("drop_tables").SQL}, statements...)
-	} else if pgclient.GetSQLState(err) != pgclient.UndefinedTable {
-		return err
-	}
-	err = endpoints.RunScript(ctx, statements...)
-	if pgclient.GetSQLState(err) == pgclient.DuplicateTable {
-		return fmt.Errorf("%w; no completed schema of the benchmark owns it: drop it or use another database", err)
-	}
-	return err
 }
 
 // readDataset returns the definition of a data set whose shards have all been filled.

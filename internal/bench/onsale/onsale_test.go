@@ -210,6 +210,23 @@ func TestLoadKeepsAnApplicationsTables(t *testing.T) {
 	require.NoError(t, config.Endpoints.RunScript(t.Context(), "SELECT own_column FROM orders"))
 }
 
+func TestLoadKeepsObjectsThatReplacedThoseOfAnEarlierRun(t *testing.T) {
+	for replacement, check := range map[string]string{
+		"DROP TABLE tickets; CREATE TABLE tickets (own_column int)":                                                         "SELECT own_column FROM tickets",
+		"DROP FUNCTION release_hold; CREATE FUNCTION release_hold(int, int, bigint, text) RETURNS point RETURN point(1, 2)": "SELECT (release_hold(1, 1, 1, ''))[0]",
+	} {
+		config := NewConfig(pgtest.NewEndpoints(t), t.TempDir())
+		dataset, err := planDataset(config)
+		require.NoError(t, err)
+		for range 2 {
+			require.NoError(t, createSchema(t.Context(), config.Endpoints, dataset))
+		}
+		require.NoError(t, config.Endpoints.RunScript(t.Context(), replacement))
+		require.ErrorContains(t, createSchema(t.Context(), config.Endpoints, dataset), "already exists")
+		require.NoError(t, config.Endpoints.RunScript(t.Context(), check, "SELECT FROM orders"))
+	}
+}
+
 func TestChainsCoverEveryRowOnce(t *testing.T) {
 	for _, partitionCount := range []int{0, 7, 4000} {
 		config := NewConfig(nil, "")

@@ -28,6 +28,7 @@ const (
 // The statements of the benchmark's own tables, which both schemas have.
 var (
 	insertDataset     = library.GetStatement("insert_dataset", bigint, text)
+	listOwnObjects    = library.GetStatement("list_own_objects", text)
 	getDataset        = library.GetStatement("get_dataset")
 	insertFilledShard = library.GetStatement("insert_filled_shard", integer, integer)
 	scanFilledShards  = library.GetStatement("scan_filled_shards")

@@ -19,6 +19,7 @@ const (
 	UniqueViolation      = "23505"
 	UndefinedTable       = "42P01"
 	DuplicateTable       = "42P07"
+	DuplicateFunction    = "42723"
 )
 
 var (
