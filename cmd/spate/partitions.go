@@ -33,10 +33,16 @@ func newListCommand() *cobra.Command {
 		}
 		table := newTable(command.OutOrStdout(), "ID\tSTART\tEND\tOWNER\tLOAD\tDATA\tPINNED\tTABLES")
 		for _, p := range partitions {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%.3f\t%s\t%t\t%s\n", p.ID, p.Start, p.End, p.Owner, p.Load, humanize.IBytes(uint64(p.SizeBytes)), p.IsPinned, strings.Join(p.Tables, ", "))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%.3f\t%s\t%t\t%s\n", p.ID, p.Start, p.End, p.Owner, p.Load, humanize.IBytes(uint64(p.SizeBytes)), p.IsPinned, escapeUnprintable(strings.Join(p.Tables, ", ")))
 		}
 		return table.Flush()
 	})
+}
+
+// escapeUnprintable writes the control characters and invalid bytes of text as Go escapes, so that a name cannot add or erase lines.
+func escapeUnprintable(text string) string {
+	quoted := strconv.QuoteToGraphic(text)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
 }
 
 func newSplitCommand() *cobra.Command {
