@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -65,7 +66,7 @@ func (c *proxyCommand) run(ctx context.Context) error {
 		}
 	}
 	if config.Verifier, err = scramverifier.New(secrets.Password); err != nil {
-		return err
+		return cmp.Or(secrets.CheckPassword(), err)
 	}
 	c.node.joinOptions.MayBeStaged = true
 	if config.Store, config.Network, err = c.node.connect(ctx); err != nil {
@@ -82,7 +83,10 @@ func (c *proxyCommand) run(ctx context.Context) error {
 	c.node.monitor.WatchProxy(config.Counters)
 	return c.node.runAsMember(ctx, config.Store, func(ctx context.Context, member *upgrade.Member) error {
 		listenAdmin := func() (net.Listener, error) { return metrics.Listen(c.adminAddress, newAdminTLS(config.TLS, nodeTLS)) }
-		if listen := listenAdmin; member.IsStaged(member.GetUpgrade()) {
+		if listen := listenAdmin; c.adminAddress != "" && member.IsStaged(member.GetUpgrade()) {
+			if err := upgrade.CheckListen(listen); err != nil {
+				return fmt.Errorf("--admin-listen: %w", err)
+			}
 			listenAdmin = func() (net.Listener, error) { return upgrade.ListenWhenFree(ctx, listen) }
 		}
 		return member.RunProxy(ctx, c.listenForClients, func(ctx context.Context, listener net.Listener) error {

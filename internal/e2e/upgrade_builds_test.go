@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -116,4 +117,14 @@ func TestManualUpgradesAgentsToAnotherVersion(t *testing.T) {
 	output, err := exec.Command(next, "proxy", "--data-dir", string(oldDirectory)).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "which an upgrade has replaced")
+}
+
+func TestStagedProxyWithUnusableAdminAddressExits(t *testing.T) {
+	d, _ := newDeployment(t)
+	staged := filepath.Join(t.TempDir(), "staged")
+	d.Run("upgrade", "prepare", "--output-dir", staged)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := RunCommand(ctx, "proxy", "--data-dir", staged, "--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:99999")
+	require.ErrorContains(t, err, "--admin-listen")
 }

@@ -78,9 +78,7 @@ func (m *Member) retireProxy(ctx context.Context, disconnect func()) *reportSet 
 }
 
 func (m *Member) stageProxy(ctx context.Context, listen func() (net.Listener, error)) (net.Listener, error) {
-	if listener, err := listen(); err == nil {
-		_ = listener.Close()
-	} else if !errors.Is(err, syscall.EADDRINUSE) {
+	if err := CheckListen(listen); err != nil {
 		return nil, err
 	}
 	m.logger.Info("the proxy is staged")
@@ -99,6 +97,17 @@ func (m *Member) stageProxy(ctx context.Context, listen func() (net.Listener, er
 	defer cancel()
 	_ = waitForService(ctx, m.store) // The clients then get the errors of an unavailable partition.
 	return listener, nil
+}
+
+// CheckListen returns the error of listen that the end of the old generation would not remove.
+func CheckListen(listen func() (net.Listener, error)) error {
+	listener, err := listen()
+	if err == nil {
+		return listener.Close()
+	} else if errors.Is(err, syscall.EADDRINUSE) {
+		return nil
+	}
+	return err
 }
 
 // ListenWhenFree repeats listen while a process of the old generation may still have its address.
