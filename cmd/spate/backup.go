@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,7 +15,6 @@ import (
 	"spate/internal/cluster"
 	"spate/internal/history/backup"
 	"spate/internal/objstore"
-	"spate/internal/objstore/layout"
 	"spate/internal/ops/datadir"
 )
 
@@ -49,7 +47,7 @@ func (f *backupFlags) addFlags(command *cobra.Command) {
 func (f *backupFlags) openStore(ctx context.Context, url string) (_ objstore.Store, err error) {
 	location := datadir.Store{Endpoints: f.endpoints}
 	if f.directory != "" {
-		location, err = f.directory.ReadStore()
+		location, err = f.directory.ResolveStore(datadir.Store{})
 	} else if len(f.endpoints) == 0 {
 		location, err = f.node.directory.ResolveStore(f.node.store.Store)
 	}
@@ -78,31 +76,10 @@ func (f *backupFlags) checkTarget(ctx context.Context, url string) error {
 		}
 		clusterURLs = append(clusterURLs, location.URL)
 	}
-	for _, clusterURL := range clusterURLs {
-		if !overlapsClusterObjects(url, clusterURL) {
-			continue
-		}
-		// Other servers can have a bucket of the same name, and the same servers can have other addresses.
-		store, err := f.openStore(ctx, clusterURL)
-		if err != nil {
-			return err
-		}
-		if _, err := store.Head(ctx, cluster.RootName); err == nil {
-			return fmt.Errorf("backup URL %s overlaps the objects of the cluster in %s: use another prefix or bucket", url, clusterURL)
-		} else if !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, objstore.ErrRejected) {
-			return fmt.Errorf("check whether backup URL %s overlaps the cluster in %s: %w", url, clusterURL, err)
-		}
+	if err := datadir.CheckNoOverlap(ctx, url, clusterURLs, f.openStore); err != nil {
+		return fmt.Errorf("backup URL %w", err)
 	}
 	return nil
-}
-
-// overlapsClusterObjects reports whether url is clusterURL, contains it, or has a prefix under which that cluster stores objects.
-func overlapsClusterObjects(url, clusterURL string) bool {
-	bucket, prefix := objstore.SplitURL(url)
-	clusterBucket, clusterPrefix := objstore.SplitURL(clusterURL)
-	relativePrefix, isNested := strings.CutPrefix(prefix, clusterPrefix)
-	return bucket == clusterBucket && (strings.HasPrefix(clusterPrefix, prefix) ||
-		isNested && (layout.MayStartName(relativePrefix) || strings.HasPrefix(relativePrefix, objstore.ProbePrefix)))
 }
 
 // newBackupClient returns a client that prints its progress every second.

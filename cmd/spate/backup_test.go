@@ -26,7 +26,7 @@ func TestOverlapsClusterObjects(t *testing.T) {
 		"s3://live/a/3f/log/7": true, "s3://live/a/_spare": true, "s3://live/a/probe": true,
 		"s3://live/ab": false, "s3://live/b": false, "s3://lives/a": false, "s3://live/a/backups/monday": false, "s3://live/a/clusters": false,
 	} {
-		assert.Equal(t, expected, overlapsClusterObjects(url, "s3://live/a"), url)
+		assert.Equal(t, expected, datadir.OverlapsClusterObjects(url, "s3://live/a"), url)
 	}
 }
 
@@ -45,6 +45,16 @@ func TestBackupRefusesPrefixOfClusterOnlyOnItsServers(t *testing.T) {
 		command.SetArgs(append(arguments, "--data-dir", directory))
 		require.ErrorContains(t, command.ExecuteContext(t.Context()), "overlaps the objects of the cluster", arguments)
 	}
+	const branchURL = "s3://spate/_branch/copy-0123456789abcdef"
+	branchFlags := backupFlags{node: nodeFlags{directory: datadir.Directory(t.TempDir())}}
+	branchFlags.endpoints = endpoints
+	require.NoError(t, branchFlags.node.directory.WriteStore(datadir.Store{URL: branchURL, Endpoints: endpoints}))
+	for _, url := range []string{branchURL + "/backups", "s3://spate/cluster/backups"} {
+		require.ErrorContains(t, branchFlags.checkTarget(t.Context(), url), "overlaps the objects of the cluster in s3://spate:", url)
+	}
+	require.NoError(t, branchFlags.checkTarget(t.Context(), "s3://spate/backups"))
+	require.ErrorContains(t, runInit(t.TempDir(), otherEndpoints[0], "--store", "s3://other/cluster/_branch/nested"), "overlaps the objects of the cluster")
+
 	flags := backupFlags{node: nodeFlags{directory: datadir.Directory(directory)}}
 	require.NoError(t, flags.checkTarget(t.Context(), "s3://spate/backups/monday"))
 	flags.endpoints = otherEndpoints

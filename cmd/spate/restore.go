@@ -43,7 +43,7 @@ func (f *backupFlags) restoreFiles(ctx context.Context, client *backup.Client, u
 	}
 	if target.URL != "" {
 		f.node.directory = output
-		if overlapsClusterObjects(url, target.URL) {
+		if datadir.OverlapsClusterObjects(url, target.URL) {
 			return nil, fmt.Errorf("--store %s overlaps the backup: use another prefix or bucket", target.URL)
 		}
 	}

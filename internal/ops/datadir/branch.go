@@ -42,11 +42,20 @@ func (d Directory) OpenOwnStore(ctx context.Context, store Store) (*objstore.Rel
 	return reliable, err
 }
 
+// withParentEndpoints returns s with the endpoints that its ParentDirectory, if any, now records.
+func (s Store) withParentEndpoints() Store {
+	if s.ParentDirectory == "" {
+		return s
+	}
+	if parent, err := s.ParentDirectory.ReadStore(); err == nil {
+		s.Endpoints = parent.Endpoints
+	}
+	return s
+}
+
 // FollowParent returns the store of a branch with the endpoints that its parent's directory now records.
 func (d Directory) FollowParent(ctx context.Context, store Store) (Store, error) {
-	if parent, err := store.ParentDirectory.ReadStore(); err == nil {
-		store.Endpoints = parent.Endpoints
-	}
+	store = store.withParentEndpoints()
 	// JoinCluster checks the identity, after an interrupted upgrade has been ended.
 	if _, err := d.OpenOwnStore(ctx, store); err != nil && !errors.Is(err, cluster.ErrNotUpgraded) && !errors.Is(err, cluster.ErrForeignState) {
 		return store, fmt.Errorf("this branch uses the storage of `spate dev --data-dir %s`: %w", store.ParentDirectory, err)

@@ -161,9 +161,15 @@ func (d Directory) AdoptCluster(ctx context.Context, store objstore.Store, store
 	if err != nil {
 		return err
 	}
-	// After ErrForeignState, the recorded processes have another location or other credentials. Adopt reports any other error.
-	if id, err := m.client.ReadID(ctx, m.expected); err == nil || errors.Is(err, cluster.ErrNotUpgraded) {
-		network, view, err := m.openNetwork(ctx, id, nil)
+	root, err := cluster.ReadRoot(ctx, store)
+	if err != nil {
+		return err
+	}
+	// The processes that a copy records belong to its original.
+	if stored := root.Identity; stored == nil || stored.Location == m.expected.Location {
+		current := *m
+		current.expected = &cluster.Identity{Generation: stored.GetGeneration()}
+		network, view, err := current.openNetwork(ctx, stored.GetId(), nil)
 		if err != nil {
 			return err
 		}
@@ -173,6 +179,13 @@ func (d Directory) AdoptCluster(ctx context.Context, store objstore.Store, store
 				return fmt.Errorf("the process at %s is running on %s; stop the cluster before adopting it", addresses[index], storeURL)
 			}
 		}
+	}
+	if view, err := m.client.Refresh(ctx); err != nil {
+		return err
+	} else if view.IsBranch() && !isBranchURL(storeURL) {
+		return fmt.Errorf("%s holds a copy of a branch, which lacks the files of its parent; back the branch up, and restore that into a new cluster", storeURL)
+	} else if !view.IsBranch() && isBranchURL(storeURL) {
+		return newBranchURLError(storeURL)
 	}
 	return m.client.Adopt(ctx, m.expected)
 }

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -245,4 +246,36 @@ func TestUpgradeNeedsEveryEarlierProcessStopped(t *testing.T) {
 	setProtocolVersion(t, store, rpc.ProtocolVersion+1)
 	_, err = directory.JoinCluster(t.Context(), store, productionURL, asController)
 	require.ErrorContains(t, err, "upgrade Spate")
+}
+
+func TestRunningClusterIsNotAdoptedByAnotherGeneration(t *testing.T) {
+	directory, store := createProduction(t)
+	startController(t, directory, store)
+	require.NoError(t, os.WriteFile(directory.Join(credentialsDirectory, generationFile), []byte("replaced"), 0o600))
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), "is running on")
+}
+
+func TestOnlyBranchIsAtLocationOfBranch(t *testing.T) {
+	const branchURL = productionURL + "/_branch/copy-0123456789abcdef"
+	directory, production := createProduction(t)
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), production, branchURL), "location of a branch")
+	require.ErrorContains(t, directory.checkNotNested(t.Context(), Store{URL: branchURL}), "location of a branch")
+
+	branch, state := newStore(), cluster.NewClient(production, nil)
+	view, err := state.Refresh(t.Context())
+	require.NoError(t, err)
+	branchState := view.Copy()
+	branchState.Version, branchState.NextNodeId = 1, layout.FirstBranchNode
+	require.NoError(t, cluster.InitializeWithState(t.Context(), branch, branchState, cluster.NewIdentity(branchURL, nil)))
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), branch, stagingURL), "copy of a branch")
+	require.NoError(t, directory.AdoptCluster(t.Context(), branch, branchURL))
+}
+
+func TestBranchFollowsEndpointsOfParent(t *testing.T) {
+	parent, branch := newDirectory(t), newDirectory(t)
+	require.NoError(t, parent.WriteStore(Store{URL: productionURL, Endpoints: []string{"http://127.0.0.1:2"}}))
+	require.NoError(t, branch.WriteStore(Store{URL: stagingURL, Endpoints: []string{"http://127.0.0.1:1"}, ParentDirectory: parent}))
+	store, err := branch.ResolveStore(Store{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"http://127.0.0.1:2"}, store.Endpoints)
 }

@@ -71,6 +71,8 @@ func (d Directory) ResolveStore(requested Store) (Store, error) {
 		return recorded, fmt.Errorf("no --store given: %w", err)
 	case len(requested.Endpoints) > 0:
 		recorded.Endpoints = requested.Endpoints
+	default:
+		recorded = recorded.withParentEndpoints()
 	}
 	recorded.IsBuiltInStore = recorded.IsBuiltInStore || requested.IsBuiltInStore
 	return recorded, nil
@@ -245,6 +247,9 @@ func (d Directory) prepareStore(ctx context.Context, store Store) (*objstore.Rel
 	}
 	// An existing cluster must be able to change its endpoints whatever its bucket keeps.
 	if _, err := reliable.Head(ctx, cluster.RootName); errors.Is(err, objstore.ErrNotFound) {
+		if err := d.checkNotNested(ctx, store); err != nil {
+			return nil, err
+		}
 		if err := errors.Join(client.CheckVersionCleanup(ctx), objstore.CheckKeyRate(ctx, client)); err != nil {
 			return nil, fmt.Errorf("use %s at %v: %w", store.URL, store.Endpoints, err)
 		}
