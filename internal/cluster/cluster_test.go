@@ -169,3 +169,23 @@ func BenchmarkCommit(b *testing.B) {
 	b.ReportMetric(float64(rootBytes)/float64(b.N), "root-bytes")
 	b.ReportMetric(float64(view.SizeVT()), "state-bytes")
 }
+
+func TestOverwrittenObjectsDiscardTheirVersions(t *testing.T) {
+	objects := memstore.New(memstore.Options{})
+	require.NoError(t, Initialize(t.Context(), objects))
+	discardsByName := map[string]bool{}
+	store := objects.NewClient(func(_ context.Context, request memstore.Request) error {
+		if request.Operation == objstore.OpPut {
+			discardsByName[request.Name] = request.Condition.DiscardsReplaced
+		}
+		return nil
+	})
+	writer, view := openWriter(t, store, 1)
+	_, err := writer.Commit(t.Context(), view.Copy())
+	require.NoError(t, err)
+	require.NoError(t, WriteObject(t.Context(), store, "cluster/written", &Usage{}))
+	require.NoError(t, UpdateObject(t.Context(), store, "cluster/updated", &Usage{}, &Usage{}, func() bool { return false }))
+	_, err = OpenChallenge(t.Context(), store, "")
+	require.NoError(t, err)
+	require.Equal(t, map[string]bool{RootName: true, "cluster/written": true, "cluster/updated": true, ChallengeName: true}, discardsByName)
+}

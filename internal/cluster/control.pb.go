@@ -350,8 +350,10 @@ type Heartbeat struct {
 	Cache        *CacheLoad           `protobuf:"bytes,30,opt,name=cache,proto3" json:"cache,omitempty"`
 	// By node, the durable_slot of the last votes of the peers that are disconnected, suspected or fenced.
 	PeerDurableSlots map[uint64]uint64 `protobuf:"bytes,41,rep,name=peer_durable_slots,json=peerDurableSlots,proto3" json:"peer_durable_slots,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Storage refuses a write of the node for lack of space.
+	IsStoreFull   bool `protobuf:"varint,35,opt,name=is_store_full,json=isStoreFull,proto3" json:"is_store_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -585,6 +587,13 @@ func (x *Heartbeat) GetPeerDurableSlots() map[uint64]uint64 {
 		return x.PeerDurableSlots
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetIsStoreFull() bool {
+	if x != nil {
+		return x.IsStoreFull
+	}
+	return false
 }
 
 type CacheLoad struct {
@@ -2494,7 +2503,7 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	" \x01(\tR\bhostName\x12\x12\n" +
 	"\x04zone\x18\v \x01(\tR\x04zone\"&\n" +
 	"\x10RegisterResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x04R\x04node\"\xb9\n" +
+	"\x04node\x18\x01 \x01(\x04R\x04node\"\xdd\n" +
 	"\n" +
 	"\tHeartbeat\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x14\n" +
@@ -2532,7 +2541,8 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\thas_proxy\x18\x16 \x01(\bR\bhasProxy\x12D\n" +
 	"\ftransactions\x18( \x03(\v2 .spate.cluster.TransactionSampleR\ftransactions\x12.\n" +
 	"\x05cache\x18\x1e \x01(\v2\x18.spate.cluster.CacheLoadR\x05cache\x12\\\n" +
-	"\x12peer_durable_slots\x18) \x03(\v2..spate.cluster.Heartbeat.PeerDurableSlotsEntryR\x10peerDurableSlots\x1aC\n" +
+	"\x12peer_durable_slots\x18) \x03(\v2..spate.cluster.Heartbeat.PeerDurableSlotsEntryR\x10peerDurableSlots\x12\"\n" +
+	"\ris_store_full\x18# \x01(\bR\visStoreFull\x1aC\n" +
 	"\x15PeerDurableSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x83\x01\n" +

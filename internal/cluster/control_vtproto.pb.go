@@ -110,6 +110,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Usage = m.Usage.CloneVT()
 	r.HasProxy = m.HasProxy
 	r.Cache = m.Cache.CloneVT()
+	r.IsStoreFull = m.IsStoreFull
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionLoad, len(rhs))
 		for k, v := range rhs {
@@ -1099,6 +1100,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
+	}
+	if m.IsStoreFull {
+		i--
+		if m.IsStoreFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.StolenShare != 0 {
 		i -= 4
@@ -3276,6 +3289,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.StolenShare != 0 {
 		n += 6
 	}
+	if m.IsStoreFull {
+		n += 3
+	}
 	if len(m.Transactions) > 0 {
 		for _, e := range m.Transactions {
 			l = e.SizeVT()
@@ -5075,6 +5091,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.StolenShare = float32(math.Float32frombits(v))
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreFull = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
@@ -10565,6 +10601,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.StolenShare = float32(math.Float32frombits(v))
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreFull = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)

@@ -77,7 +77,7 @@ func (c *Client) FetchStorageHealth(ctx context.Context) *StorageHealth {
 func (c *Client) ProbeStorageHealth(ctx context.Context) *StorageHealth {
 	ctx, cancel := context.WithTimeout(ctx, storageSampleTimeout)
 	defer cancel()
-	_, _ = c.store.Put(ctx, objstore.ProbePrefix+"health", []byte{0}, objstore.Condition{}) // the store records a failure
+	_, _ = c.store.Put(ctx, objstore.ProbePrefix+"health", []byte{0}, objstore.Condition{DiscardsReplaced: true}) // the store records a failure
 	return NewStorageHealth(c.store)
 }
 

@@ -75,7 +75,7 @@ func (n *storeNetwork) Dial(ctx context.Context, address string) (net.Conn, erro
 
 func (n *storeNetwork) verifyServer(ctx context.Context, stream net.Conn, address string) error {
 	if !n.isWritten.Load() {
-		if _, err := n.store.Put(ctx, n.own.getName(), []byte{0}, objstore.Condition{}); err != nil {
+		if _, err := n.store.Put(ctx, n.own.getName(), []byte{0}, objstore.Condition{DiscardsReplaced: true}); err != nil {
 			return fmt.Errorf("write %s: %w", n.own.getName(), err)
 		}
 		n.isWritten.Store(true)

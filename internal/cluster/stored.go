@@ -16,10 +16,6 @@ import (
 // RootName is the name of the object that holds the cluster state.
 const RootName = "cluster/state"
 
-// ChallengeName is the object by which another process asks whether an unresponsive controller still works. The active controller
-// deletes it if it reaches most of the cluster. Safety does not depend on it.
-const ChallengeName = "cluster/takeover"
-
 const snapshotPrefix = "cluster/snapshot/"
 
 var (
@@ -157,7 +153,7 @@ func DeleteOldSnapshots(ctx context.Context, store objstore.Store) error {
 
 // WriteObject stores message under name, with a checksum.
 func WriteObject(ctx context.Context, store objstore.Store, name string, message rpc.Message) error {
-	_, err := store.Put(ctx, name, encodeObject(name, message), objstore.Condition{})
+	_, err := store.Put(ctx, name, encodeObject(name, message), objstore.Condition{DiscardsReplaced: true})
 	return err
 }
 
@@ -169,7 +165,7 @@ func UpdateObject(ctx context.Context, store objstore.Store, name string, existi
 		if !isAbsent && (err != nil || isCurrent()) {
 			return err
 		}
-		_, err = store.Put(ctx, name, encodeObject(name, replacement), objstore.Condition{IfAbsent: isAbsent, IfMatch: etag})
+		_, err = store.Put(ctx, name, encodeObject(name, replacement), objstore.Condition{IfAbsent: isAbsent, IfMatch: etag, DiscardsReplaced: true})
 		if !errors.Is(err, objstore.ErrPreconditionFailed) {
 			return err
 		}

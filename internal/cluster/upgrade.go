@@ -67,7 +67,7 @@ func ReadUpgrade(ctx context.Context, store objstore.Store, clusterID string) (*
 // Replace stores next, unless the object has changed since ReadUpgrade returned u. That gives objstore.ErrPreconditionFailed.
 func (u *Upgrade) Replace(ctx context.Context, store objstore.Store, next Upgrade) error {
 	data, _ := json.Marshal(next) // No field can fail.
-	_, err := objstore.Swap(ctx, store, UpgradeName, data, objstore.Condition{IfAbsent: u.etag == "", IfMatch: u.etag})
+	_, err := objstore.Swap(ctx, store, UpgradeName, data, objstore.Condition{IfAbsent: u.etag == "", IfMatch: u.etag, DiscardsReplaced: true})
 	return err
 }
 

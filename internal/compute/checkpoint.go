@@ -3,11 +3,13 @@ package compute
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"spate/internal/base/hlc"
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
 	"spate/internal/objstore"
@@ -28,6 +30,22 @@ type checkpointer struct {
 	// isOutdated is set when a new checkpoint would release objects although no record was written.
 	isOutdated atomic.Bool
 	sequence   uint64
+	// compactionCount counts the changes of RunCompactions. coveredReleaseCount is Node.getReleaseCount at the start of the last complete checkpoint.
+	compactionCount, coveredReleaseCount atomic.Uint64
+}
+
+// getReleaseCount returns a number that rises whenever the next checkpoint may turn files into garbage.
+func (n *Node) getReleaseCount() uint64 {
+	return n.checkpoints.compactionCount.Load() + n.Engine.Files.GetReleaseCount()
+}
+
+func (n *Node) hasReleasedFiles() bool {
+	return n.getReleaseCount() != n.checkpoints.coveredReleaseCount.Load()
+}
+
+// withReserve lets writes use the reserve of a full store while a checkpoint that frees space waits for them.
+func (n *Node) withReserve(ctx context.Context) context.Context {
+	return priority.WithReserveIf(ctx, func() bool { return len(n.checkpoints.lock) > 0 && n.hasReleasedFiles() })
 }
 
 func (n *Node) runCheckpoints() {
@@ -46,7 +64,7 @@ func (n *Node) runCheckpoints() {
 			return
 		}
 		latest := n.checkpoints.latest.Load()
-		if n.Engine.GetLastRecord() > latest.GetTimestamp() || n.checkpoints.isOutdated.Load() ||
+		if n.Engine.GetLastRecord() > latest.GetTimestamp() || n.checkpoints.isOutdated.Load() || n.hasReleasedFiles() ||
 			n.GetDurableSlot() > latest.GetReplaySlot()+maxEmptyReplaySlots {
 			if err := n.writeCheckpoint(n.ctx, n.Engine.Clock.Now(), func(error) {}); err != nil && n.ctx.Err() == nil {
 				n.logger.Error("checkpoint failed", "error", err)
@@ -70,6 +88,7 @@ func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlu
 		return nil
 	}
 	c.isOutdated.Store(false)
+	ctx, releaseCount := n.withReserve(ctx), n.getReleaseCount()
 	checkpoint, reference, err := n.Engine.Flush(ctx)
 	onFlushed(err)
 	if err != nil {
@@ -84,14 +103,15 @@ func (n *Node) writeCheckpoint(ctx context.Context, through hlc.Timestamp, onFlu
 		c.isOutdated.Store(true)
 	}
 	c.latest.Store(reference)
+	c.coveredReleaseCount.Store(releaseCount)
 	return nil
 }
 
 func (n *Node) runCompactions() {
 	n.Engine.RunCompactions(n.ctx, func(err error) {
 		if err == nil {
-			n.checkpoints.isOutdated.Store(true)
-		} else if n.ctx.Err() == nil {
+			n.checkpoints.compactionCount.Add(1)
+		} else if n.ctx.Err() == nil && !errors.Is(err, objstore.ErrFull) {
 			n.logger.Warn("compaction failed", "error", err)
 		}
 	})

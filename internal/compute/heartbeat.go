@@ -13,6 +13,7 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
 	"spate/internal/kv/tuning"
+	"spate/internal/objstore"
 )
 
 const (
@@ -154,6 +155,7 @@ func (n *Node) sendHeartbeat(heartbeat *cluster.Heartbeat) *cluster.HeartbeatRes
 	heartbeat.DurableSlot = log.GetDurableSlot()
 	heartbeat.PeerDurableSlots = n.collectPeerDurableSlots()
 	heartbeat.LogStallNanos = int64(log.GetStall())
+	heartbeat.IsStoreFull = heartbeat.LogStallNanos > 0 && objstore.NewReliable(n.Store).IsFull()
 	peers := n.evidence.peers.Load()
 	heartbeat.DelayedNodes, heartbeat.UnreachableNodes = peers.delayed, peers.unreachable
 	heartbeat.TimerDelayNanos = n.evidence.timerDelayNanos.Load()

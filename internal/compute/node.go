@@ -224,7 +224,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		request.Reply(cluster.NewStorageHealth(n.Store))
 	})
 
-	n.tasks.Go(func() { n.stop(log.Run(n.ctx)) })
+	n.tasks.Go(func() { n.stop(log.Run(n.withReserve(n.ctx))) })
 	n.tasks.Go(func() {
 		log.RunWitnessChecks(n.ctx, n.witnesses, func() bool { return n.cluster.GetView().Witnesses != nil })
 	})

@@ -1,10 +1,7 @@
 package controller
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
-	"errors"
 	"math"
 	"os"
 	"slices"
@@ -17,7 +14,6 @@ import (
 	"spate/internal/controller/allocator"
 	"spate/internal/controller/autoscaler"
 	"spate/internal/controller/liveness"
-	"spate/internal/objstore"
 )
 
 const (
@@ -129,11 +125,7 @@ func (s *standby) waitForResponseTimeout(ctx context.Context) (term uint64) {
 
 // challengeController reports whether the active controller deletes a challenge within timeout. Standbys share one challenge.
 func (s *standby) challengeController(ctx context.Context, timeout time.Duration) (isDeleted bool) {
-	challenge, _, err := s.Store.Get(ctx, cluster.ChallengeName)
-	if errors.Is(err, objstore.ErrNotFound) {
-		challenge = []byte(rand.Text())
-		_, err = s.Store.Put(ctx, cluster.ChallengeName, challenge, objstore.Condition{})
-	}
+	challenge, err := cluster.OpenChallenge(ctx, s.Store, "")
 	deadline := time.Now().Add(timeout)
 	if err != nil {
 		ctxtime.Sleep(ctx, timeout)
@@ -142,8 +134,7 @@ func (s *standby) challengeController(ctx context.Context, timeout time.Duration
 	// The next challenge follows the deletion, so that a death just after it does not take two timeouts to notice.
 	for isLast := false; !isDeleted && !isLast && ctxtime.Sleep(ctx, min(time.Until(deadline), minResponseTimeout)); {
 		isLast = !time.Now().Before(deadline)
-		current, _, err := s.Store.Get(ctx, cluster.ChallengeName)
-		isDeleted = errors.Is(err, objstore.ErrNotFound) || err == nil && !bytes.Equal(current, challenge)
+		isDeleted, _ = challenge.IsDeleted(ctx) // A takeover is safe after an error too.
 	}
 	return isDeleted
 }

@@ -72,7 +72,7 @@ func (s *standby) canUseStorage(ctx context.Context) bool {
 	defer cancel()
 	_, err := s.client.Refresh(ctx)
 	if err == nil {
-		_, err = s.Store.Put(ctx, objstore.ProbePrefix+"standby", []byte{0}, objstore.Condition{})
+		_, err = s.Store.Put(ctx, objstore.ProbePrefix+"standby", []byte{0}, objstore.Condition{DiscardsReplaced: true})
 	}
 	return err == nil && ctx.Err() == nil
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -78,10 +79,14 @@ func (k *Keeper) Update(ctx context.Context, view *cluster.View, isSpaceLow bool
 	if k.Period == 0 || k.Store.IsFull() || isSpaceLow && len(index.Bases) <= 1 {
 		err = k.discardHistory(ctx, etag != "")
 	} else {
-		err = k.Store.RunUnlessFull(ctx, func(ctx context.Context) (err error) {
-			view, err = k.extendHistory(ctx, index, etag, isSpaceLow)
+		err = k.Store.RunUnlessFull(ctx, func(ctx context.Context) error {
+			later, err := k.extendHistory(ctx, index, etag, isSpaceLow)
+			view = cmp.Or(later, view)
 			return err
 		})
+		if errors.Is(err, objstore.ErrFull) {
+			err = k.discardHistory(ctx, true)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/objstore"
@@ -89,8 +90,8 @@ func (b *Branch) SetState(state Branch_State) {
 
 func (b *Branch) getStateAge() time.Duration { return time.Since(time.Unix(0, b.ChangedUnixNanos)) }
 
-// DeleteBranchObjects requires that the branch is DELETED, unless keepsPins is set. It returns how many objects it found.
-func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string, keepsPins bool) (int, error) {
+// DeleteBranchObjects requires that the branch is DELETED. It returns how many objects it found.
+func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string) (int, error) {
 	prefix := layout.GetBranchPrefix(id)
 	objects, err := store.List(ctx, prefix)
 	if err != nil || len(objects) == 0 {
@@ -102,9 +103,7 @@ func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string, k
 	}
 	var names []string
 	for _, object := range objects {
-		if !keepsPins || object.Name != getInheritedFilesName(id) {
-			names = append(names, object.Name)
-		}
+		names = append(names, object.Name)
 	}
 	return len(names), store.Delete(ctx, names)
 }
@@ -118,8 +117,10 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 	inherited, isSuspended, branchCount := map[string]map[objectID]bool{}, false, 0
 	for _, branch := range branches {
 		if branch.State != Branch_READY || branch.IsBackup() && branch.getStateAge().Abs() >= CreationTimeout {
-			isSuspended = isSuspended || branch.State == Branch_CREATING
-			if err := k.Store.RunUnlessFull(ctx, func(ctx context.Context) error { return k.cleanUpBranch(ctx, branch) }); err != nil && ctx.Err() == nil {
+			// A backup starts again if it misses a file, so its entry can lose its effect without a write.
+			isIgnored := branch.IsBackup() && (k.Store.IsFull() || branch.getStateAge().Abs() >= CreationTimeout)
+			isSuspended = isSuspended || branch.State == Branch_CREATING && !isIgnored
+			if err := k.Store.RunUnlessFull(priority.WithReserve(ctx), func(ctx context.Context) error { return k.cleanUpBranch(ctx, branch) }); err != nil && ctx.Err() == nil {
 				k.Logger.Warn("the deletion of a branch is postponed", "branch", branch.Name, "error", err)
 			}
 		} else if inherited[branch.Id] = k.inheritedFiles[branch.Id]; inherited[branch.Id] == nil {
@@ -156,7 +157,7 @@ func (k *Keeper) cleanUpBranch(ctx context.Context, branch *Branch) error {
 			return nil
 		})
 	}
-	if objectCount, err := DeleteBranchObjects(ctx, k.Store, branch.Id, false); err != nil || objectCount > 0 || branch.getStateAge() < deletionDuration {
+	if objectCount, err := DeleteBranchObjects(ctx, k.Store, branch.Id); err != nil || objectCount > 0 || branch.getStateAge() < deletionDuration {
 		return err
 	}
 	return UpdateRegistry(ctx, k.Store, func(registry *Registry) error {

@@ -13,6 +13,8 @@ var (
 	ErrLockUnavailable = errors.New("lock is not available")
 	// ErrUnknownSnapshot reports an imported snapshot that no transaction can have exported.
 	ErrUnknownSnapshot = errors.New("the snapshot does not exist")
+	// ErrStoreFull reports that the files of a large write have waited too long for space.
+	ErrStoreFull = errors.New("object storage has no space for the writes of this transaction")
 	// ErrInDoubt reports that this node cannot determine the outcome of a commit, because it is fenced or
 	// stopping. The outcome must be looked up; the transaction must never be rerun blindly.
 	ErrInDoubt = errors.New("transaction outcome is unknown")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/priority"
 )
 
 const (
@@ -48,16 +49,24 @@ func (r *Reliable) CheckHealth() error {
 }
 
 // IsFull reports whether CheckHealth returns ErrFull.
-func (r *Reliable) IsFull() bool { return errors.Is(r.failures.getError(), ErrFull) }
+func (r *Reliable) IsFull() bool { return r.failures.hasSpaceRefusal(false) }
 
-// RunUnlessFull cancels run, and returns ErrFull, once the store is full. It is for writes that must not wait for space.
+// RunUnlessFull cancels run, and returns ErrFull, once the store is full. It is for writes that must not wait for space. If ctx may
+// use the store's reserve, only the refusal of such a write counts.
 func (r *Reliable) RunUnlessFull(ctx context.Context, run func(context.Context) error) error {
+	return r.RunWithSpaceTimeout(ctx, 0, run)
+}
+
+// RunWithSpaceTimeout is RunUnlessFull for a store that has been full for timeout.
+func (r *Reliable) RunWithSpaceTimeout(ctx context.Context, timeout time.Duration, run func(context.Context) error) error {
 	const checkInterval = 250 * time.Millisecond
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for ctxtime.Sleep(ctx, checkInterval) {
-			if r.IsFull() {
+		for hadSpaceAt := time.Now(); ctxtime.Sleep(ctx, checkInterval); {
+			if !r.failures.hasSpaceRefusal(priority.UsesReserve(ctx)) {
+				hadSpaceAt = time.Now()
+			} else if time.Since(hadSpaceAt) >= timeout {
 				cancel(ErrFull)
 			}
 		}
@@ -106,6 +115,8 @@ type failingRequest struct {
 	op                               Operation
 	startedAt, failedAt, abandonedAt time.Time
 	lastErr                          error
+	// usedReserve describes the last attempt.
+	usedReserve bool
 }
 
 func (f *failingRequest) isRefusedAsFull() bool {
@@ -129,21 +140,22 @@ type failureSet struct {
 
 // recordFailure records an attempt that began at start. request is nil for a first attempt, and otherwise the
 // previous result.
-func (s *failureSet) recordFailure(op Operation, request *failingRequest, start time.Time, err error) *failingRequest {
+func (s *failureSet) recordFailure(op Operation, request *failingRequest, start time.Time, usedReserve bool, err error) *failingRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if request == nil {
 		request = &failingRequest{op: op, startedAt: start}
 		s.retrying[request] = struct{}{}
 	}
-	request.lastErr, request.failedAt = err, time.Now()
+	request.lastErr, request.failedAt, request.usedReserve = err, time.Now(), usedReserve
 	return request
 }
 
 // recordResponse ends a request. request is nil if no attempt failed.
-func (s *failureSet) recordResponse(op Operation, request *failingRequest) {
+func (s *failureSet) recordResponse(op Operation, request *failingRequest, usedReserve bool) {
 	s.respondedAt[op].Store(new(time.Now()))
-	if s.abandoned[op].Load() != nil {
+	// A write into the reserve does not show that there is space for others.
+	if abandoned := s.abandoned[op].Load(); abandoned != nil && (!usedReserve || abandoned.usedReserve || !abandoned.isRefusedAsFull()) {
 		s.abandoned[op].Store(nil)
 	}
 	if request != nil {
@@ -168,15 +180,30 @@ func (s *failureSet) hasResponseSince(op Operation, start time.Time) bool {
 	return respondedAt != nil && respondedAt.After(start)
 }
 
-func (s *failureSet) getError() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// listRequests requires s.mu.
+func (s *failureSet) listRequests() []*failingRequest {
 	requests := slices.Collect(maps.Keys(s.retrying))
 	for op := range s.abandoned {
 		if request := s.abandoned[op].Load(); request != nil && time.Since(request.abandonedAt) < abandonmentMemory {
 			requests = append(requests, request)
 		}
 	}
+	return requests
+}
+
+// hasSpaceRefusal reports whether a request is refused as full. With isReserveOnly, only those that may use the reserve count.
+func (s *failureSet) hasSpaceRefusal(isReserveOnly bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.listRequests(), func(request *failingRequest) bool {
+		return request.isRefusedAsFull() && (request.usedReserve || !isReserveOnly)
+	})
+}
+
+func (s *failureSet) getError() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	requests := s.listRequests()
 	slices.SortFunc(requests, func(a, b *failingRequest) int { return a.startedAt.Compare(b.startedAt) })
 	if index := slices.IndexFunc(requests, (*failingRequest).isRefusedAsFull); index >= 0 {
 		return fmt.Errorf("%w: %s", ErrFull, requests[index].lastErr.Error())

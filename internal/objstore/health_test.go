@@ -14,12 +14,12 @@ func TestAbandonedRequestIsReportedOnlyWithoutAResponseSinceItsFailure(t *testin
 	for hasLaterResponse, expected := range map[bool]error{false: ErrFull, true: nil} {
 		synctest.Test(t, func(t *testing.T) {
 			failures := &NewReliable(nil).failures
-			failures.recordResponse(OpPut, nil)
+			failures.recordResponse(OpPut, nil, false)
 			time.Sleep(time.Millisecond)
-			request := failures.recordFailure(OpPut, nil, time.Now(), &ResponseError{StatusCode: http.StatusInsufficientStorage})
+			request := failures.recordFailure(OpPut, nil, time.Now(), false, &ResponseError{StatusCode: http.StatusInsufficientStorage})
 			time.Sleep(time.Millisecond)
 			if hasLaterResponse {
-				failures.recordResponse(OpPut, nil)
+				failures.recordResponse(OpPut, nil, false)
 			}
 			failures.recordAbandonment(OpPut, request)
 			require.ErrorIs(t, failures.getError(), expected)

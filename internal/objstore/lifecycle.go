@@ -41,7 +41,11 @@ func (r *lifecycleRule) mayApply(storePrefix string) bool {
 
 // checkLifecycle finds the expiry rules whose size or prefix filter spares the objects of Probe, and the rules that archive objects.
 func (s *S3) checkLifecycle(ctx context.Context) error {
-	for _, rule := range s.listLifecycleRules(ctx) {
+	rules, err := runWithRetries(ctx, NewReliable(s), OpGet, 0, s.listLifecycleRules)
+	if err != nil {
+		return err
+	}
+	for _, rule := range rules {
 		switch {
 		case !rule.mayApply(s.prefix):
 		case slices.ContainsFunc(rule.StorageClasses, isArchiveClass):
@@ -54,14 +58,15 @@ func (s *S3) checkLifecycle(ctx context.Context) error {
 	return nil
 }
 
-// listLifecycleRules returns none after an error: the request needs a permission of its own, and not every store has it.
-func (s *S3) listLifecycleRules(ctx context.Context) []lifecycleRule {
-	ctx, cancel := context.WithTimeout(ctx, unsizedAttemptTimeout)
-	defer cancel()
-	var configuration struct{ Rule []lifecycleRule }
+// listLifecycleRules makes one attempt. A rejection means no rules: the request needs a permission of its own, and not every store has it.
+func (s *S3) listLifecycleRules(ctx context.Context) ([]lifecycleRule, error) {
 	reply, err := s.send(ctx, request{method: http.MethodGet, query: url.Values{"lifecycle": {""}}})
-	if err != nil || xml.Unmarshal(reply.body, &configuration) != nil {
-		return nil
+	if IsTransient(err) {
+		return nil, err
 	}
-	return configuration.Rule
+	var configuration struct{ Rule []lifecycleRule }
+	if err == nil {
+		_ = xml.Unmarshal(reply.body, &configuration) // A store that ignores the query returns another document.
+	}
+	return configuration.Rule, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,5 +39,35 @@ func TestLifecycleRulesThatMatchSomeObjectsAreRefused(t *testing.T) {
 		})
 		client.prefix = "main/"
 		require.Equal(t, isRefused, errors.Is(client.checkLifecycle(t.Context()), ErrUnsupportedStore), rule)
+	}
+}
+
+func TestLifecycleRequestIsRetriedUnlessRejected(t *testing.T) {
+	for status, isRetried := range map[int]bool{
+		http.StatusServiceUnavailable: true, http.StatusInternalServerError: true, http.StatusTooManyRequests: true,
+		http.StatusForbidden: false, http.StatusNotImplemented: false, http.StatusNotFound: false,
+	} {
+		var requestCount atomic.Int32
+		client := openTestClient(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("lifecycle") && requestCount.Add(1) <= 2 {
+				w.WriteHeader(status)
+				return
+			}
+			fmt.Fprint(w, "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+		})
+		if err := client.checkLifecycle(t.Context()); isRetried {
+			require.ErrorIs(t, err, ErrUnsupportedStore, status)
+		} else {
+			require.NoError(t, err, status)
+		}
+	}
+}
+
+func TestFailedHealthCheckOfMinIOIsNoEvidence(t *testing.T) {
+	for status, isTransient := range map[int]bool{http.StatusServiceUnavailable: true, http.StatusBadGateway: true, http.StatusForbidden: false, http.StatusOK: false} {
+		client := openTestClient(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+		isSingleDrive, err := client.isSingleDriveMinIO(t.Context())
+		require.False(t, isSingleDrive)
+		require.Equal(t, isTransient, IsTransient(err), status)
 	}
 }

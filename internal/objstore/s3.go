@@ -80,7 +80,11 @@ func (s *S3) sendToObject(ctx context.Context, name string, r request) (response
 func (s *S3) isSingleDriveMinIO(ctx context.Context) (bool, error) {
 	e := s.location.Load().endpoints.endpoints[0]
 	reply, err := s.transport.doRoundTrip(ctx, e, []byte("HEAD /minio/health/cluster HTTP/1.1\r\nhost: "+e.host+"\r\n\r\n"), nil)
-	return reply.header.Get("X-Minio-Write-Quorum") == "1", err
+	quorum := reply.header.Get("X-Minio-Write-Quorum")
+	if failure := (&ResponseError{StatusCode: reply.status}); err == nil && quorum == "" && IsTransient(failure) {
+		err = failure // A gateway has responded in place of the store.
+	}
+	return quorum == "1", err
 }
 
 // Put implements Store.

@@ -113,6 +113,9 @@ func (w *requestEncoder) encodeRequestLine(r *request, e *endpoint) {
 		w.head = appendStrings(w.head, "?", query)
 	}
 	w.head = appendStrings(w.head, " HTTP/1.1\r\nuser-agent: spate\r\n", priority.Header, ": ", r.class.String(), "\r\n") // A proxy may remove it, so it is unsigned.
+	if r.usesReserve {
+		w.head = appendStrings(w.head, priority.ReserveHeader, ": 1\r\n")
+	}
 }
 
 // addSignedHeader omits a header without a value.

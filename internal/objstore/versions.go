@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -39,8 +41,11 @@ func (s *S3) countVersionedPut(name, versionID string) {
 	if !isUniqueVersion(versionID) {
 		return
 	}
-	entry, _ := s.versionCleanups.LoadOrStore(name, &versionCleanup{})
+	entry, isLoaded := s.versionCleanups.LoadOrStore(name, &versionCleanup{})
 	cleanup := entry.(*versionCleanup)
+	if !isLoaded { // With a random phase, short-lived processes also do their share.
+		cleanup.putCount.Add(mathrand.Uint64N(putsPerVersionCleanup))
+	}
 	if cleanup.putCount.Add(1)%putsPerVersionCleanup != 0 || cleanup.isRunning.Swap(true) {
 		return
 	}
@@ -90,8 +95,8 @@ func (s *S3) deleteNoncurrentVersions(ctx context.Context, name string) error {
 		return err
 	}
 	var page struct {
-		XMLName xml.Name `xml:"ListVersionsResult"`
-		Version []struct {
+		XMLName               xml.Name `xml:"ListVersionsResult"`
+		Version, DeleteMarker []struct {
 			objectIdentifier
 			IsLatest string
 		}
@@ -100,7 +105,7 @@ func (s *S3) deleteNoncurrentVersions(ctx context.Context, name string) error {
 		return fmt.Errorf("parse the versions of object %q: %w", name, err)
 	}
 	var noncurrent []objectIdentifier
-	for _, version := range page.Version {
+	for _, version := range slices.Concat(page.Version, page.DeleteMarker) {
 		if version.Key == key && version.IsLatest == "false" && isUniqueVersion(version.VersionID) {
 			noncurrent = append(noncurrent, version.objectIdentifier)
 		}

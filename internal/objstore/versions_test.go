@@ -34,6 +34,7 @@ func TestAllNoncurrentVersionsAndNoOthersAreDiscarded(t *testing.T) {
 				<Version><Key>`+key+`</Key><VersionId>unmarked</VersionId></Version>
 				<Version><Key>`+key+`</Key><IsLatest>false</IsLatest></Version>
 				<Version><Key>`+key+`-probe</Key><VersionId>other-key</VersionId><IsLatest>false</IsLatest></Version>
+				<DeleteMarker><Key>`+key+`</Key><VersionId>marker</VersionId><IsLatest>false</IsLatest></DeleteMarker>
 				</ListVersionsResult>`)
 		case http.MethodPost:
 			var document struct{ Object []version }
@@ -48,7 +49,7 @@ func TestAllNoncurrentVersionsAndNoOthersAreDiscarded(t *testing.T) {
 	}
 	select {
 	case versions := <-deleted:
-		require.Equal(t, []version{{client.prefix + "name", "lost-response"}}, versions)
+		require.Equal(t, []version{{client.prefix + "name", "lost-response"}, {client.prefix + "name", "marker"}}, versions)
 	case <-time.After(time.Minute):
 		require.Fail(t, "no version was deleted")
 	}

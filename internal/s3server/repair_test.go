@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/base/priority"
 	"spate/internal/objstore"
 	"spate/internal/s3server"
 	"spate/internal/s3server/s3servertest"
@@ -198,6 +199,34 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 
 	cluster.Disks[1].FreeBytes.Store(1 << 40)
 	requireObjects(t, client, putObjects(t, cluster, "later/", 20))
+}
+
+func TestFullDiskAcceptsPutsIntoHalfOfItsReserve(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 5, nil)
+	ctx, client := newTimeoutContext(t), cluster.OpenClient()
+	// countResults writes small and large objects to every shard.
+	countResults := func(ctx context.Context) (storedCount, refusedCount int) {
+		for index := range 20 {
+			_, err := client.Put(ctx, fmt.Sprint("object/", index), make([]byte, 1+index%2<<19), objstore.Condition{})
+			if err == nil {
+				storedCount++
+			} else if hasStatusCode(err, http.StatusInsufficientStorage) {
+				refusedCount++
+			}
+		}
+		return storedCount, refusedCount
+	}
+	setFreeBytes := func(byteCount uint64) {
+		for _, index := range []int{1, 3} { // Each shard has one of them, and most have another leader.
+			cluster.Disks[index].FreeBytes.Store(byteCount)
+		}
+	}
+	setFreeBytes(400 << 20)
+	cluster.WaitUntil("ordinary PUTs are refused", func() bool { _, refusedCount := countResults(ctx); return refusedCount == 20 })
+	cluster.WaitUntil("PUTs use the reserve", func() bool { storedCount, _ := countResults(priority.WithReserve(ctx)); return storedCount == 20 })
+	setFreeBytes(200 << 20)
+	cluster.WaitUntil("every PUT is refused", func() bool { _, refusedCount := countResults(priority.WithReserve(ctx)); return refusedCount == 20 })
 }
 
 // One object in 25 outlives its segment, as seals do, so reclaiming the rest needs compaction.

@@ -303,26 +303,6 @@ func TestHistoryContinuesAfterLostSegment(t *testing.T) {
 	})
 }
 
-func TestBranchDeletionFreesFullStore(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		s.mustCreateBranch("copy", history.Latest)
-		operator := s.NewProcess("operator")
-		var hasSpace atomic.Bool
-		s.AddStoreHook(func(p *Process, request memstore.Request) error {
-			if p == operator && request.Operation == objstore.OpDelete {
-				hasSpace.Store(true)
-			} else if p == operator && request.Operation == objstore.OpPut && !hasSpace.Load() {
-				return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
-			}
-			return nil
-		})
-		_, err := s.createBranch(operator, "second", history.Latest)
-		require.ErrorIs(t, err, objstore.ErrFull)
-		require.NoError(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"))
-		require.Empty(t, s.listNames(layout.BranchDirectory))
-	})
-}
-
 func TestBranchSkipsEmptyLogThatWasRemovedBeforeItWasArchived(t *testing.T) {
 	runScenarioWithHistory(t, history.DefaultPeriod, func(t *testing.T, s *scenario) {
 		expected, active := s.readSnapshot(), s.getActiveController()

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/engine/wal"
 	"spate/internal/objstore"
@@ -86,7 +87,12 @@ func (c *Collector) deleteTruncatedSlots(ctx context.Context, view *cluster.View
 }
 
 func (c *Collector) recordCollected(ctx context.Context, slots map[uint64]uint64) error {
-	return c.keeper.Store.RunUnlessFull(ctx, func(ctx context.Context) error { return c.config.RecordCollected(ctx, slots) })
+	return c.runWrites(ctx, func(ctx context.Context) error { return c.config.RecordCollected(ctx, slots) })
+}
+
+// runWrites runs PUTs that let the collector delete objects. They use the store's reserve, and never wait for space.
+func (c *Collector) runWrites(ctx context.Context, write func(context.Context) error) error {
+	return c.keeper.Store.RunUnlessFull(priority.WithReserve(ctx), write)
 }
 
 // retireRing removes the records from the entries of a log.
@@ -111,7 +117,9 @@ func (c *Collector) retireRing(ctx context.Context, node uint64) error {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
-	return c.writeWithinBudget(ctx, names, 1, func(ctx context.Context, batch []string) error { return wal.RetireEntry(ctx, c.config.Store, batch[0]) })
+	return c.runWrites(ctx, func(ctx context.Context) error {
+		return c.writeWithinBudget(ctx, names, 1, func(ctx context.Context, batch []string) error { return wal.RetireEntry(ctx, c.keeper.Store, batch[0]) })
+	})
 }
 
 // deleteSpareObjects lists the spare names, since few objects use theirs and each deleted name counts as a write.

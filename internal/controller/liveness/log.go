@@ -64,6 +64,9 @@ func (l *logEvidence) observeHeartbeat(now time.Time, gap time.Duration, heartbe
 	if l.stall >= lateThreshold {
 		l.stalledAt = now
 	}
+	if heartbeat.IsStoreFull { // The node reaches storage, and no seal could replace the refused entries.
+		l.entryOutageAt, l.slowEntriesAt, l.throttledAt = now, now, now
+	}
 	return endedStall
 }
 

@@ -163,3 +163,17 @@ func TestThrottledPutsShowThatNodeReachesStorage(t *testing.T) {
 		require.Equal(t, []uint64{1}, s.advanceTime(tickInterval), name)
 	}
 }
+
+func TestNodeWhoseShardsAreFullIsNotSealed(t *testing.T) {
+	s := startScript(t)
+	s.stallLogs(1)
+	s.setWriteResult(true)
+	stallLog, isFull := s.editHeartbeat, true
+	s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
+		stallLog(heartbeat)
+		heartbeat.IsStoreFull = isFull && heartbeat.Node == 1
+	}
+	require.Empty(t, s.advanceTime(time.Minute))
+	isFull = false
+	require.Equal(t, []uint64{1}, s.advanceTime(time.Minute), "a stall that outlasts the refusals counts")
+}

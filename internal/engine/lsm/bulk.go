@@ -21,7 +21,7 @@ type Bulk struct {
 }
 
 // Finish lets the upload watermark pass the files. Call it once they are ingested or abandoned.
-func (b *Bulk) Finish() { b.store.finishFiles(b.files) }
+func (b *Bulk) Finish() { b.store.releaseFiles(b.files, true) }
 
 // WriteVersions writes puts and deletes with strictly ascending keys to sorted files, in bounded memory. It ignores their
 // timestamps. Keys and values are copied.

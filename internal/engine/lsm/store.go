@@ -56,6 +56,8 @@ type Store struct {
 	uploadMutex  sync.Mutex
 	lastSequence uint64
 	unfinished   map[uint64]struct{}
+	// lastReleased is the highest sequence that releaseFiles has got for a stored file, and releaseCount the result of GetReleaseCount.
+	lastReleased, releaseCount uint64
 	// pending holds the files of Bulk.MarkPending.
 	pending map[uint64]struct{}
 
@@ -213,4 +215,26 @@ func (s *Store) finishFiles(files []FileID) {
 		delete(s.unfinished, file.Sequence)
 		delete(s.pending, file.Sequence)
 	}
+}
+
+// releaseFiles is finishFiles for files that may be garbage. isStored is false if no upload of them has succeeded.
+func (s *Store) releaseFiles(files []FileID, isStored bool) {
+	s.finishFiles(files)
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	for _, file := range files {
+		if isStored {
+			s.lastReleased = max(s.lastReleased, file.Sequence)
+		}
+		if file.Sequence <= s.lastReleased { // An absent file may have held the watermark below a stored one.
+			s.releaseCount++
+		}
+	}
+}
+
+// GetReleaseCount returns a number that rises whenever the next checkpoint may turn files of a bulk, or of a failed write, into garbage.
+func (s *Store) GetReleaseCount() uint64 {
+	s.uploadMutex.Lock()
+	defer s.uploadMutex.Unlock()
+	return s.releaseCount
 }

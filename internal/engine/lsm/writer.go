@@ -3,15 +3,18 @@ package lsm
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/base/hlc"
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
@@ -39,6 +42,7 @@ type writer struct {
 	ctx            context.Context
 	uploads        *errgroup.Group
 	runningUploads sync.WaitGroup
+	hasStoredFile  atomic.Bool
 	fileBytes      int
 	// expectedBytes estimates what is still to be written, to size the buffers, and runBytes the size of the current run.
 	expectedBytes, runBytes int64
@@ -221,6 +225,24 @@ func (w *writer) finishFile() {
 	w.startUpload(&w.file)
 }
 
+// bulkSpaceTimeout is how long the upload of a bulk waits in a full store. It exceeds the time in which the collector frees what it can,
+// so the transaction's own files may be what fills the store.
+const bulkSpaceTimeout = time.Minute
+
+func (w *writer) createFile(name string, data []byte) (existing []byte, err error) {
+	if !w.isBulk {
+		return objstore.Create(w.ctx, w.store.objects, name, data)
+	}
+	err = objstore.NewReliable(w.store.objects).RunWithSpaceTimeout(w.ctx, bulkSpaceTimeout, func(ctx context.Context) (err error) {
+		existing, err = objstore.Create(ctx, w.store.objects, name, data)
+		return err
+	})
+	if errors.Is(err, objstore.ErrFull) {
+		err = kv.ErrStoreFull
+	}
+	return existing, err
+}
+
 func (w *writer) startUpload(file *outputFile) {
 	name, data := layout.FileName(file.id.Node, file.id.Sequence), file.data
 	file.data = nil
@@ -229,13 +251,14 @@ func (w *writer) startUpload(file *outputFile) {
 	w.uploads.Go(func() error {
 		defer w.runningUploads.Done()
 		// A machine that was reverted to a memory snapshot reuses names, and must not replace a live file.
-		existing, err := objstore.Create(w.ctx, w.store.objects, name, data)
+		existing, err := w.createFile(name, data)
 		if existing != nil {
 			err = objstore.ErrPreconditionFailed
 		}
 		if err != nil {
 			return fmt.Errorf("write sorted file %s: %w", name, err)
 		}
+		w.hasStoredFile.Store(true)
 		return nil
 	})
 }
@@ -251,7 +274,7 @@ func (w *writer) finish(err error) error {
 		err = uploadErr
 	}
 	if err != nil {
-		w.store.finishFiles(w.files)
+		w.store.releaseFiles(w.files, w.hasStoredFile.Load())
 	}
 	return err
 }

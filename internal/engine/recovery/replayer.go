@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
@@ -91,6 +92,7 @@ func (l *replayedLog) writeFinalCheckpoint(ctx context.Context, store objstore.S
 	if err := l.applyResolution(request.Resolution); err != nil {
 		return nil, err
 	}
+	ctx = priority.WithReserve(ctx) // The files that the node has abandoned become garbage only by its recovery.
 	checkpoint, err := l.newCheckpoint(ctx, request.Sequence)
 	if err != nil {
 		return nil, err

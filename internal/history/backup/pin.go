@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/priority"
 	"spate/internal/engine/lsm"
 	"spate/internal/history"
 	"spate/internal/history/branch"
@@ -38,7 +39,7 @@ func (p *pin) runUnlessFull(ctx context.Context, write func(context.Context) err
 	if p.isSkipped {
 		return nil
 	}
-	err := p.store.RunUnlessFull(ctx, write)
+	err := p.store.RunUnlessFull(priority.WithReserve(ctx), write)
 	if p.isSkipped = errors.Is(err, objstore.ErrFull); p.isSkipped {
 		return nil
 	}
@@ -78,7 +79,7 @@ func (p *pin) startRenewals(ctx context.Context) (stop func()) {
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
 		for !p.isSkipped && ctxtime.Sleep(ctx, renewalInterval) {
-			_ = p.setState(ctx, history.Branch_READY) // The next renewal repeats it.
+			_ = p.setState(priority.WithReserve(ctx), history.Branch_READY) // The next renewal repeats it.
 		}
 	})
 	return func() { cancel(); renewals.Wait() }
@@ -88,8 +89,8 @@ func (p *pin) startRenewals(ctx context.Context) (stop func()) {
 func (p *pin) release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	_ = p.runUnlessFull(ctx, func(ctx context.Context) error {
-		if _, err := history.DeleteBranchObjects(ctx, p.store, p.id, false); err != nil {
+	_ = p.store.RunUnlessFull(priority.WithReserve(ctx), func(ctx context.Context) error {
+		if _, err := history.DeleteBranchObjects(ctx, p.store, p.id); err != nil {
 			return err
 		}
 		return history.UpdateRegistry(ctx, p.store, func(registry *history.Registry) error {

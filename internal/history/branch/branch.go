@@ -12,6 +12,7 @@ import (
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/base/hlc"
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/history"
 	"spate/internal/objstore"
@@ -22,8 +23,12 @@ const (
 	// MaxCount bounds the branches of a cluster, whose collector holds the file list of each in memory.
 	MaxCount       = 100
 	cleanupTimeout = 30 * time.Second
-	// challengeTimeout covers two checks of an active controller for cluster.ChallengeName.
-	challengeTimeout = 1500 * time.Millisecond
+	// challengeTimeout covers a takeover, the back-off of the controller's storage requests, and its checks for cluster.ChallengeName.
+	challengeTimeout      = 4 * time.Second
+	challengePollInterval = 250 * time.Millisecond
+	// After a read that takes longer than maxChallengeLatency, challengeTimeout starts again, until maxChallengeDuration has passed.
+	maxChallengeLatency  = time.Second
+	maxChallengeDuration = time.Minute
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -55,14 +60,18 @@ func Create(ctx context.Context, parent objstore.Store, request Request) error {
 	} else if view.IsBranch() {
 		return errors.New("this cluster is a branch, and a branch cannot have branches; create one from its parent, or restore a backup of it into a new cluster")
 	}
-	err := objstore.NewReliable(parent).RunUnlessFull(ctx, func(ctx context.Context) error { return registerBranch(ctx, parent, request) })
-	if err == nil {
-		err = completeBranch(ctx, parent, request)
-	}
-	if err != nil && !errors.Is(err, objstore.ErrFull) {
+	store := objstore.NewReliable(parent)
+	// While it is being created, a branch pins every file, so it must not wait for space.
+	err := store.RunUnlessFull(ctx, func(ctx context.Context) error {
+		if err := registerBranch(ctx, store, request); err != nil {
+			return err
+		}
+		return objstore.NewReliable(request.Store).RunUnlessFull(ctx, func(ctx context.Context) error { return completeBranch(ctx, store, request) })
+	})
+	if err != nil {
 		cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 		defer cancel()
-		_ = deleteByID(cleanupCtx, parent, request.ID) // The parent's collector repeats it.
+		_ = deleteByID(cleanupCtx, store, request.ID) // The parent's collector repeats it.
 	}
 	return err
 }
@@ -127,45 +136,53 @@ func Delete(ctx context.Context, parent objstore.Store, name string) error {
 	return fmt.Errorf("%w: %.80q; see `spate branch list`", ErrNotFound, name)
 }
 
-func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *history.Branch) error {
-	err := parent.RunUnlessFull(ctx, func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
-	if errors.Is(err, objstore.ErrFull) && entry.State == history.Branch_READY {
-		// No branch can commit now, and the update of the registry needs the space.
-		_, err = history.DeleteBranchObjects(ctx, parent, entry.Id, true)
-	}
-	if err != nil {
-		return err
-	}
-	return deleteByID(ctx, parent, entry.Id)
-}
-
 // checkStopped fails if the branch has a working controller. Its nodes would go on acknowledging commits after the deletion.
 func checkStopped(ctx context.Context, parent objstore.Store, entry *history.Branch) error {
-	name := layout.GetBranchPrefix(entry.Id) + cluster.ChallengeName
-	if _, err := parent.Put(ctx, name, []byte(entry.Id), objstore.Condition{}); err != nil {
-		return err
+	ctx, cancel := context.WithTimeout(ctx, maxChallengeDuration)
+	defer cancel()
+	challenge, err := cluster.OpenChallenge(ctx, parent, layout.GetBranchPrefix(entry.Id))
+	// Only the time in which storage responds counts, since no controller could answer otherwise.
+	for responsiveSince := time.Now(); err == nil && time.Since(responsiveSince) < challengeTimeout; {
+		start, isRunning := time.Now(), false
+		ctxtime.Sleep(ctx, challengePollInterval)
+		if isRunning, err = challenge.IsDeleted(ctx); isRunning {
+			return fmt.Errorf("branch %q is running, or another command is deleting it; stop its processes, then delete it", entry.Name)
+		} else if time.Since(start) > challengePollInterval+maxChallengeLatency {
+			responsiveSince = time.Now()
+		}
 	}
-	ctxtime.Sleep(ctx, challengeTimeout)
-	_, err := parent.Head(ctx, name)
-	if errors.Is(err, objstore.ErrNotFound) {
-		return fmt.Errorf("branch %q is running; stop its processes, then delete it", entry.Name)
+	if err != nil {
+		return fmt.Errorf("check whether branch %q is running: %w", entry.Name, err)
+	}
+	return nil
+}
+
+func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *history.Branch) error {
+	err := parent.RunUnlessFull(priority.WithReserve(ctx), func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
+	if err == nil {
+		err = deleteByID(ctx, parent, entry.Id)
+	}
+	if errors.Is(err, objstore.ErrFull) {
+		return fmt.Errorf("%w, and the deletion of branch %q must first write two small objects; add space or raise the quota", err, entry.Name)
 	}
 	return err
 }
 
-func deleteByID(ctx context.Context, parent objstore.Store, id string) error {
+func deleteByID(ctx context.Context, parent *objstore.Reliable, id string) error {
 	updateCtx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
-	err := history.UpdateRegistry(updateCtx, parent, func(registry *history.Registry) error {
-		entry := registry.FindBranch(id)
-		if entry == nil {
-			return ErrNotFound
-		}
-		entry.SetState(history.Branch_DELETED)
-		return nil
+	err := parent.RunUnlessFull(priority.WithReserve(updateCtx), func(ctx context.Context) error {
+		return history.UpdateRegistry(ctx, parent, func(registry *history.Registry) error {
+			entry := registry.FindBranch(id)
+			if entry == nil {
+				return ErrNotFound
+			}
+			entry.SetState(history.Branch_DELETED)
+			return nil
+		})
 	})
 	if err == nil {
-		_, err = history.DeleteBranchObjects(ctx, parent, id, false)
+		_, err = history.DeleteBranchObjects(ctx, parent, id)
 	}
 	return err
 }

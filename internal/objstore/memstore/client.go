@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/priority"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 )
@@ -32,6 +33,8 @@ type Request struct {
 	Names     []string
 	Data      []byte
 	Condition objstore.Condition
+	// UsesReserve is priority.UsesReserve for a Put.
+	UsesReserve bool
 	// Err is the result of the effect, in the AfterEffect phase.
 	Err error
 }
@@ -68,7 +71,7 @@ func (c *Client) SetHook(hook Hook) {
 // Put implements objstore.Store.
 func (c *Client) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
 	next := newObject(data)
-	request := Request{Operation: objstore.OpPut, Name: name, Data: data, Condition: condition}
+	request := Request{Operation: objstore.OpPut, Name: name, Data: data, Condition: condition, UsesReserve: priority.UsesReserve(ctx)}
 	name = c.location.Prefix + name
 	if condition.IfAbsent && c.store.passesEarlyCheck(name) {
 		condition.IfAbsent = false

@@ -78,7 +78,7 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 		err         error
 	}
 	n.mu.Lock()
-	isFull := n.hasFullReplica(shardIndex)
+	isFull := n.getShardSpace(shardIndex).refusesPut(priority.UsesReserve(ctx))
 	n.mu.Unlock()
 	if isFull { // The leader would refuse the entry, and each retry would leave a file on the other replicas.
 		release()
@@ -86,6 +86,9 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 	}
 	start, outcomes := time.Now(), make(chan outcome, replicaCount)
 	uploadCtx, cancel := context.WithTimeout(priority.WithClass(n.ctx, priority.GetClass(ctx, priority.Background)), bulkTransferTimeout)
+	if priority.UsesReserve(ctx) {
+		uploadCtx = priority.WithReserve(uploadCtx)
+	}
 	cancelWithRequest := context.AfterFunc(ctx, cancel)
 	defer cancelWithRequest()
 	var uploads sync.WaitGroup

@@ -97,7 +97,7 @@ type Node struct {
 	afterSync      []syncCallback
 	isFlushNeeded  bool // The current update must start an fsync.
 	stalledTicks   int  // Ticks since the journal last made progress on a waiting write.
-	isFull         bool
+	space          spaceLevel
 	slowdown       slowdown
 	markerPeer     *peer
 	suspicionCount int64

@@ -67,7 +67,7 @@ func (n *Node) newPeerHandler() http.Handler {
 				refuseRequest(w, err)
 				return
 			}
-			r = r.WithContext(priority.WithClass(r.Context(), priority.ParseClass(r.Header.Get(priority.Header))))
+			r = r.WithContext(NewRequestContext(r))
 			reply, err := handle(n.shards[shardIndex], w, r)
 			switch {
 			case errors.Is(err, ErrDiskFull):
@@ -151,7 +151,7 @@ func (s *shard) handleUpload(w http.ResponseWriter, r *http.Request) ([]byte, er
 		return nil, errMalformed
 	}
 	chunk := make([]byte, disk.GetEncodedSize(min(size, transferChunkSize)))
-	uploadEpoch, err := s.storeFile(Object{Size: size, id: disk.BodyID(id)}, func(_, length int64) ([]byte, error) {
+	uploadEpoch, err := s.storeFile(Object{Size: size, id: disk.BodyID(id)}, priority.UsesReserve(r.Context()), func(_, length int64) ([]byte, error) {
 		// The upload of a paused sender must end, since repair waits for it.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(peerRequestTimeout))
 		// The sender has already received this body, so it precedes those of clients.

@@ -157,27 +157,3 @@ func (n *Node) removeObsoleteFiles() error {
 	}
 	return nil
 }
-
-// Space is low within 1/lowSpaceDivisor of the disk, or maxLowSpaceBytes if that is less, of the limit at which PUTs are refused.
-const (
-	lowSpaceDivisor  = 5
-	maxLowSpaceBytes = 8 << 30
-)
-
-// IsSpaceLow reports whether clients should delete what they can do without.
-func (n *Node) IsSpaceLow() bool { return n.isSpaceLow.Load() }
-
-// checkFreeSpace updates isFull. The space below MinFreeBytes is for deletes, checkpoints and compaction.
-func (n *Node) checkFreeSpace() (isFull bool) {
-	usage, err := n.options.FileSystem.GetDiskUsage(n.options.DataDirectory)
-	isFull = err == nil && usage.AvailBytes < uint64(n.options.MinFreeBytes)
-	n.isSpaceLow.Store(err == nil && usage.AvailBytes < uint64(n.options.MinFreeBytes)+min(usage.TotalBytes/lowSpaceDivisor, maxLowSpaceBytes))
-	n.runUnderLock(func() {
-		if isFull != n.isFull {
-			n.logger.Warn("free disk space crossed the limit", "refusing_puts", isFull,
-				"free_bytes", usage.AvailBytes, "min_free_bytes", n.options.MinFreeBytes)
-		}
-		n.isFull = isFull
-	})
-	return isFull
-}

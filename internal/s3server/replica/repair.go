@@ -31,7 +31,7 @@ func (n *Node) repairBodies() {
 
 func (s *shard) takeRepairBatch() (objects []Object) {
 	s.node.runUnderLock(func() {
-		if s.node.isFull || !s.hasQuorum() {
+		if s.node.space.isFull() || !s.hasQuorum() {
 			return
 		}
 		now, inlineBytes, visitedCount := time.Now(), int64(0), 0
@@ -70,7 +70,7 @@ func (s *shard) repairObjects(objects []Object) (repairedCount int) {
 			if object.isInline() {
 				encoded, err = fetchChunk(0, object.getEncodedSize())
 			} else {
-				_, err = s.storeFile(object, fetchChunk)
+				_, err = s.storeFile(object, false, fetchChunk)
 			}
 			mu.Lock()
 			defer mu.Unlock()

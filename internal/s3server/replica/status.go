@@ -73,7 +73,7 @@ func (n *Node) GetStatus() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := Status{
-		NodeIndex: n.options.NodeIndex, Serving: n.ctx.Err() == nil && !n.isDiskHung(), DiskFull: n.isFull, Slow: n.slowdown.IsSlow(),
+		NodeIndex: n.options.NodeIndex, Serving: n.ctx.Err() == nil && !n.isDiskHung(), DiskFull: n.space.isFull(), Slow: n.slowdown.IsSlow(),
 		ForwardedRequests: n.forwardedRequests.Load(), CorruptBodies: n.corruptBodies.Load(), RepairedBodies: n.repairedBodies.Load(),
 		Suspicions: n.suspicionCount,
 	}

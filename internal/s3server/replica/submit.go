@@ -5,15 +5,18 @@ import (
 	"encoding/binary"
 	"time"
 
+	"spate/internal/base/priority"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // submission is an operation that waits for the node's lock, or for its start time.
 type submission struct {
-	shard     *shard
-	op        *operation
-	entryData []byte
-	reply     chan<- result // Receives exactly one result, and has room for it.
+	shard       *shard
+	op          *operation
+	entryData   []byte
+	usesReserve bool
+	reply       chan<- result // Receives exactly one result, and has room for it.
 }
 
 // batch holds submissions that take one Raft round and one fsync together. It starts at the earliest of their
@@ -33,7 +36,7 @@ func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result
 	}
 	next := submission{shard: s, op: op, reply: reply}
 	if !op.isRead() {
-		next.entryData = newEntryData(op)
+		next.entryData, next.usesReserve = newEntryData(op), priority.UsesReserve(ctx)
 	}
 	var joined *batch
 	if delay.isPending() {
@@ -91,7 +94,7 @@ func (n *Node) submitAll(submissions []submission) {
 				next.reply <- result{err: errNotLeader}
 			case next.op.isRead():
 				s.queuedReads = append(s.queuedReads, pendingRead{op: next.op, reply: next.reply})
-			case next.op.kind == opPut && n.hasFullReplica(s.index):
+			case next.op.kind == opPut && n.getShardSpace(s.index).refusesPut(next.usesReserve):
 				next.reply <- result{err: ErrDiskFull}
 			default:
 				writes = append(writes, next)
@@ -121,16 +124,6 @@ func (s *shard) propose(writes []submission) {
 			s.proposals[firstRequestID+uint64(i)] = proposal{term: s.hardState.term, reply: write.reply}
 		}
 	}
-}
-
-// hasFullReplica reports whether a live replica of a shard is short of disk space. The caller holds the lock.
-func (n *Node) hasFullReplica(shardIndex int) bool {
-	for _, nodeIndex := range n.getReplicas(shardIndex) {
-		if p := n.peers[nodeIndex]; (p == nil && n.isFull) || (p != nil && p.isAlive && p.isFull) {
-			return true
-		}
-	}
-	return false
 }
 
 // Delay postpones an operation until Deadline, or until that of another waiting operation. A Delay serves

@@ -119,8 +119,9 @@ type response struct {
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	defer h.requestCount.Add(-1)
-	class := priority.ParseClass(httpRequest.Header.Get(priority.Header))
-	r, counters := &request{Request: httpRequest, ctx: priority.WithClass(httpRequest.Context(), class), class: class, w: w}, &h.options.Counters[class]
+	ctx := replica.NewRequestContext(httpRequest)
+	class := priority.GetClass(ctx, priority.Read)
+	r, counters := &request{Request: httpRequest, ctx: ctx, class: class, w: w}, &h.options.Counters[class]
 	counters.Requests.Add(1)
 	defer counters.Latency.RecordSince(time.Now())
 	var err error = errSlowDown

@@ -120,6 +120,8 @@ func classifyError(err error) *Error {
 			WithHint("Check whether the transaction committed before running it again.")
 	case errors.Is(err, kv.ErrUnknownSnapshot):
 		return New(UndefinedObject, "%s", err)
+	case errors.Is(err, kv.ErrStoreFull):
+		return New(DiskFull, "%s", kv.ErrStoreFull)
 	case errors.Is(err, kv.ErrLockUnavailable):
 		return New(LockNotAvailable, "could not obtain lock on row")
 	case errors.Is(err, quota.ErrExhausted):

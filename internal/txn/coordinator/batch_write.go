@@ -124,7 +124,7 @@ func (t *Txn) writeInParallel(ctx context.Context, mutations []kv.Mutation) (pen
 		t.recordWriteResult(nil, &call.result)
 		pending = append(pending, indexesByOwner[call.node][call.result.DoneCount:]...)
 		advanceTo = max(advanceTo, call.result.AdvanceTo)
-		if status := call.result.Status; status == wire.Result_RETRY || status == wire.Result_FAILED {
+		if status := call.result.Status; status == wire.Result_RETRY || status == wire.Result_FAILED || status == wire.Result_STORE_FULL {
 			err = t.convertStatus(&call.result)
 		}
 	}

@@ -230,6 +230,8 @@ func (t *Txn) convertStatus(result *wire.Result) error {
 		return &kv.KeyExistsError{Index: int(result.DoneCount)}
 	case wire.Result_LOCK_UNAVAILABLE:
 		return kv.ErrLockUnavailable
+	case wire.Result_STORE_FULL:
+		return kv.ErrStoreFull
 	case wire.Result_TOO_LARGE:
 		return &kv.LimitError{Name: result.Detail, Limit: result.Count}
 	case wire.Result_RETRY:

@@ -61,8 +61,7 @@ func (r *remoteTask) Run() {
 	r.result.Node, r.result.AdmissionNanos = p.engine.Node, int64(start.Sub(r.arrival))
 	next := p.stepAndLock(&r.op.request, r.result)
 	if err := p.runOperation(&r.task, &r.op.request, r.result, next); err != nil {
-		r.result.Status = wire.Result_FAILED
-		r.result.Detail = err.Error()
+		setResultError(r.result, err)
 	}
 	if r.op.Kind == wire.Operation_SCAN && r.result.StorageReads == 0 {
 		p.scanNanos.Add(int64(time.Since(start)))

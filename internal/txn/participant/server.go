@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"errors"
 	sync "sync"
 	"time"
 
@@ -116,10 +117,16 @@ func (e *Engine) startOperation(call rpc.Request, decoded *decodedRequest) *remo
 func (p *participant) completeOperation(current remoteOperation, isMiss bool) {
 	p.engine.mu.LockCentral()
 	if err := p.runOperation(current.call.Conn.Context(), &current.op.request, current.result, blocker{isMiss: isMiss, needsCentral: !isMiss}); err != nil {
-		current.result.Status = wire.Result_FAILED
-		current.result.Detail = err.Error()
+		setResultError(current.result, err)
 	}
 	p.replyAndUnlock(current)
+}
+
+func setResultError(result *wire.Result, err error) {
+	result.Status, result.Detail = wire.Result_FAILED, err.Error()
+	if errors.Is(err, kv.ErrStoreFull) {
+		result.Status = wire.Result_STORE_FULL
+	}
 }
 
 // replyAndUnlock ends an operation, and releases the central mutex and finished.op. Rows are encoded outside the mutex.

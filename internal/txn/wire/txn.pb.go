@@ -187,6 +187,8 @@ const (
 	Result_FAILED Result_Status = 7
 	// The coordinator has sent a Cancellation.
 	Result_CANCELLED Result_Status = 8
+	// FAILED with kv.ErrStoreFull.
+	Result_STORE_FULL Result_Status = 9
 )
 
 // Enum value maps for Result_Status.
@@ -201,6 +203,7 @@ var (
 		6: "TOO_LARGE",
 		7: "FAILED",
 		8: "CANCELLED",
+		9: "STORE_FULL",
 	}
 	Result_Status_value = map[string]int32{
 		"OK":               0,
@@ -212,6 +215,7 @@ var (
 		"TOO_LARGE":        6,
 		"FAILED":           7,
 		"CANCELLED":        8,
+		"STORE_FULL":       9,
 	}
 )
 
@@ -2700,7 +2704,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\ris_annotation\x18\n" +
 	" \x01(\bR\fisAnnotation\x12\x1b\n" +
 	"\ttable_use\x18\v \x01(\rR\btableUse\x12,\n" +
-	"\x12excludes_table_use\x18\f \x01(\bR\x10excludesTableUse\"\xee\v\n" +
+	"\x12excludes_table_use\x18\f \x01(\bR\x10excludesTableUse\"\xfe\v\n" +
 	"\x06Result\x120\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x18.spate.txn.Result.StatusR\x06status\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\x12\x16\n" +
@@ -2748,7 +2752,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"miss_nanos\x18- \x01(\x03R\tmissNanos\x12\x1d\n" +
 	"\n" +
 	"move_nanos\x18. \x01(\x03R\tmoveNanos\x12\x1b\n" +
-	"\tlog_nanos\x18/ \x01(\x03R\blogNanos\"\x90\x01\n" +
+	"\tlog_nanos\x18/ \x01(\x03R\blogNanos\"\xa0\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\r\n" +
 	"\tNOT_OWNER\x10\x01\x12\x14\n" +
@@ -2760,7 +2764,9 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\tTOO_LARGE\x10\x06\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\a\x12\r\n" +
-	"\tCANCELLED\x10\b\"l\n" +
+	"\tCANCELLED\x10\b\x12\x0e\n" +
+	"\n" +
+	"STORE_FULL\x10\t\"l\n" +
 	"\aOutcome\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12)\n" +

@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"spate/internal/base/priority"
+	"spate/internal/objstore"
+)
+
+// ChallengeName is the object by which another process asks whether an unresponsive controller still works. The active controller
+// deletes it if it reaches most of the cluster. Safety does not depend on it.
+const ChallengeName = "cluster/takeover"
+
+// Challenge is one ChallengeName object. Its random contents tell it from the next.
+type Challenge struct {
+	store    objstore.Store
+	name     string
+	contents []byte
+}
+
+// OpenChallenge returns the unanswered challenge of the cluster under prefix, or else writes one. So concurrent callers share it.
+func OpenChallenge(ctx context.Context, store objstore.Store, prefix string) (challenge *Challenge, err error) {
+	challenge = &Challenge{store: store, name: prefix + ChallengeName}
+	if challenge.contents, _, err = store.Get(ctx, challenge.name); errors.Is(err, objstore.ErrNotFound) {
+		challenge.contents = []byte(rand.Text())
+		_, err = store.Put(priority.WithReserve(ctx), challenge.name, challenge.contents, objstore.Condition{DiscardsReplaced: true})
+	}
+	return challenge, err
+}
+
+// IsDeleted reports whether c has been deleted or replaced.
+func (c *Challenge) IsDeleted(ctx context.Context) (bool, error) {
+	current, _, err := c.store.Get(ctx, c.name)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return true, nil
+	}
+	return err == nil && !bytes.Equal(current, c.contents), err
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"context"
+	"net/http"
+
+	"spate/internal/base/priority"
+)
+
+// spaceLevel says which PUTs a disk accepts.
+type spaceLevel int
+
+const (
+	spaceAvailable spaceLevel = iota
+	// spaceReserved is below MinFreeBytes, where only PUTs with priority.ReserveHeader are accepted.
+	spaceReserved
+	// spaceExhausted is below half of MinFreeBytes. The rest is for the store's own deletes, checkpoints and compaction.
+	spaceExhausted
+)
+
+// Space is low within 1/lowSpaceDivisor of the disk, or maxLowSpaceBytes if that is less, of the limit at which PUTs are refused.
+const (
+	lowSpaceDivisor  = 5
+	maxLowSpaceBytes = 8 << 30
+)
+
+func (l spaceLevel) isFull() bool { return l > spaceAvailable }
+
+func (l spaceLevel) refusesPut(usesReserve bool) bool {
+	return l == spaceExhausted || l == spaceReserved && !usesReserve
+}
+
+// NewRequestContext returns the context of r with the class and the use of the reserve that its headers name.
+func NewRequestContext(r *http.Request) context.Context {
+	ctx := priority.WithClass(r.Context(), priority.ParseClass(r.Header.Get(priority.Header)))
+	if r.Header[priority.ReserveHeader] != nil {
+		return priority.WithReserve(ctx)
+	}
+	return ctx
+}
+
+// IsSpaceLow reports whether clients should delete what they can do without.
+func (n *Node) IsSpaceLow() bool { return n.isSpaceLow.Load() }
+
+// checkFreeSpace updates n.space.
+func (n *Node) checkFreeSpace() (isFull bool) {
+	usage, err := n.options.FileSystem.GetDiskUsage(n.options.DataDirectory)
+	level, minFreeBytes := spaceAvailable, uint64(n.options.MinFreeBytes)
+	if err == nil && usage.AvailBytes < minFreeBytes/2 {
+		level = spaceExhausted
+	} else if err == nil && usage.AvailBytes < minFreeBytes {
+		level = spaceReserved
+	}
+	n.isSpaceLow.Store(err == nil && usage.AvailBytes < minFreeBytes+min(usage.TotalBytes/lowSpaceDivisor, maxLowSpaceBytes))
+	n.runUnderLock(func() {
+		if level != n.space {
+			n.logger.Warn("free disk space crossed the limit", "refusing_puts", level.isFull(), "is_reserve_exhausted", level == spaceExhausted,
+				"free_bytes", usage.AvailBytes, "min_free_bytes", minFreeBytes)
+		}
+		n.space = level
+	})
+	return level.isFull()
+}
+
+// getShardSpace returns the level of the fullest live replica of a shard. The caller holds the lock.
+func (n *Node) getShardSpace(shardIndex int) (level spaceLevel) {
+	for _, nodeIndex := range n.getReplicas(shardIndex) {
+		if p := n.peers[nodeIndex]; p == nil {
+			level = max(level, n.space)
+		} else if p.isAlive {
+			level = max(level, p.space)
+		}
+	}
+	return level
+}
