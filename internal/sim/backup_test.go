@@ -177,6 +177,7 @@ func TestRestoreShowsNothingUntilItIsComplete(t *testing.T) {
 		corrupt[len(corrupt)/2] ^= 1
 		putObjects(t, restorer.Store, map[string][]byte{largestName: corrupt})
 		requireRestoreError(restorer.Store, "checksum mismatch")
+		requireRestoreError(restorer.Store, largestName)
 		require.Equal(t, "0\n", queryText(startSQLClient(t, c), "SELECT count(*) FROM pg_class WHERE relname = 'ledger'"))
 		requireRestoreError(otherStore, "not new")
 

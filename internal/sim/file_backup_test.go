@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -235,5 +236,89 @@ func TestRestoreOfRowsContinuesAfterALaterSnapshot(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, times[0].UnixNano(), snapshot.UnixNanos)
 		require.Equal(t, "1\n", queryText(startSQLClient(t, c), "SELECT total FROM probe"))
+	})
+}
+
+// backUpTwice returns a backup with two snapshots, in which probe.total is 1 and 2.
+func backUpTwice(t *testing.T) (objects map[string][]byte, snapshots []*backup.Snapshot) {
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		client, store := startSQLClient(t, c), memstore.New(StoreOptions)
+		creator := newBackupClient(c, store)
+		creator.IsIncremental = true
+		for _, statement := range []string{"CREATE TABLE probe AS SELECT 1 AS total", "UPDATE probe SET total = 2"} {
+			client.mustRunScript(statement)
+			time.Sleep(5 * time.Second) // The row is then in a file.
+			snapshot, err := creator.Create(t.Context())
+			require.NoError(t, err)
+			snapshots = append(snapshots, snapshot)
+		}
+		objects = objstoretest.ReadObjects(t, store)
+	})
+	return objects, snapshots
+}
+
+func TestRestoreOfLastSnapshotDoesNotContinueEarlierOne(t *testing.T) {
+	objects, snapshots := backUpTwice(t)
+	runWithBackup(t, objects, func(t *testing.T, _ *Cluster, rowRestorer *backup.Client) {
+		fileRestorer := newRestorer(rowRestorer.Store, memstore.New(StoreOptions))
+		for restorer, restore := range map[*backup.Client]func(context.Context) (*backup.Snapshot, error){
+			rowRestorer:  rowRestorer.Restore,
+			fileRestorer: func(ctx context.Context) (*backup.Snapshot, error) { return fileRestorer.RestoreFiles(ctx, nil) },
+		} {
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			restorer.At, restorer.ReportProgress = time.Unix(0, snapshots[0].UnixNanos), func(backup.Progress) { interrupt() }
+			_, err := restore(ctx)
+			require.ErrorIs(t, err, context.Canceled)
+			restorer.At = time.Time{}
+			_, err = restore(t.Context())
+			require.ErrorContains(t, err, "part of another")
+			restorer.At = time.Unix(0, snapshots[0].UnixNanos)
+			snapshot, err := restore(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, snapshots[0].Id, snapshot.Id)
+		}
+	})
+}
+
+func TestRestoreAtSkipsSnapshotThatWasStillBeingRead(t *testing.T) {
+	objects, snapshots := backUpTwice(t)
+	runWithBackup(t, objects, func(t *testing.T, _ *Cluster, client *backup.Client) {
+		last := snapshots[1]
+		for nanos, expected := range map[int64]*backup.Snapshot{
+			last.UnixNanos: last, last.UnixNanos + int64(2*time.Millisecond): snapshots[0], last.UnixNanos + int64(5*time.Second): last,
+		} {
+			restorer := newRestorer(client.Store, memstore.New(StoreOptions))
+			restorer.At = time.Unix(0, nanos)
+			snapshot, err := restorer.RestoreFiles(t.Context(), nil)
+			require.NoError(t, err)
+			require.Equal(t, expected.Id, snapshot.Id)
+		}
+	})
+}
+
+func TestRestoreOfRowsKeepsNotificationsOfTarget(t *testing.T) {
+	store := memstore.New(StoreOptions)
+	var objects map[string][]byte
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		listener := startListener(t, c, c.StartProxy(), "CREATE TABLE probe (id int); LISTEN jobs")
+		listener.mustRun(t, "NOTIFY jobs, 'source'")
+		listener.requirePayloads(t, "source")
+		_, err := newBackupClient(c, store).Create(t.Context())
+		require.NoError(t, err)
+		objects = objstoretest.ReadObjects(t, store)
+	})
+	runWithBackup(t, objects, func(t *testing.T, c *Cluster, restorer *backup.Client) {
+		listener := startListener(t, c, c.StartProxy(), "LISTEN jobs")
+		notify := func(payload string) {
+			listener.mustRun(t, "NOTIFY jobs, '"+payload+"'")
+			listener.requirePayloads(t, payload)
+		}
+		for index := range 3 {
+			notify(fmt.Sprint("before ", index))
+		}
+		_, err := restorer.Restore(t.Context())
+		require.NoError(t, err)
+		notify("after")
 	})
 }

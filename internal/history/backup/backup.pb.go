@@ -137,8 +137,10 @@ type Snapshot struct {
 	CheckpointCount uint64 `protobuf:"varint,3,opt,name=checkpoint_count,json=checkpointCount,proto3" json:"checkpoint_count,omitempty"`
 	Floor           uint64 `protobuf:"fixed64,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The size of all its objects, and of those that no earlier snapshot had stored.
-	SizeBytes     uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	CopiedBytes   uint64 `protobuf:"varint,6,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	SizeBytes   uint64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,6,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// It includes no transaction that began after this time. Absent up to 0.5.0, where floor is such a bound.
+	EndUnixNanos  int64 `protobuf:"varint,7,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 func (x *Snapshot) GetCopiedBytes() uint64 {
 	if x != nil {
 		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *Snapshot) GetEndUnixNanos() int64 {
+	if x != nil {
+		return x.EndUnixNanos
 	}
 	return 0
 }
@@ -351,7 +360,7 @@ const file_internal_history_backup_backup_proto_rawDesc = "" +
 	"entryBytes\x1a:\n" +
 	"\fCatalogEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x06\x10\a\"\xe2\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -360,7 +369,8 @@ const file_internal_history_backup_backup_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x06R\x05floor\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fcopied_bytes\x18\x06 \x01(\x04R\vcopiedBytes\"4\n" +
+	"\fcopied_bytes\x18\x06 \x01(\x04R\vcopiedBytes\x12$\n" +
+	"\x0eend_unix_nanos\x18\a \x01(\x03R\fendUnixNanos\"4\n" +
 	"\bFileList\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.spate.backup.FileR\x05files\"g\n" +
 	"\x04File\x12\x12\n" +

@@ -77,6 +77,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.Floor = m.Floor
 	r.SizeBytes = m.SizeBytes
 	r.CopiedBytes = m.CopiedBytes
+	r.EndUnixNanos = m.EndUnixNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -260,6 +261,11 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndUnixNanos))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.CopiedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedBytes))
@@ -468,6 +474,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.CopiedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedBytes))
+	}
+	if m.EndUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1006,6 +1015,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopiedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndUnixNanos", wireType)
+			}
+			m.EndUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

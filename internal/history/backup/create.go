@@ -120,7 +120,7 @@ func (c *Client) swapManifest(ctx context.Context, manifest *Manifest, etag stri
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	encoded, _ := manifest.MarshalVT() // proto3 marshalling cannot fail
-	_, err := objstore.Swap(ctx, c.Store, manifestName, layout.Wrap(manifestName, encoded), objstore.Condition{IfAbsent: etag == "", IfMatch: etag})
+	_, err := objstore.Swap(ctx, c.Store, manifestName, layout.Wrap(manifestName, encoded), objstore.Condition{IfAbsent: etag == "", IfMatch: etag, DiscardsReplaced: true})
 	if errors.Is(err, objstore.ErrPreconditionFailed) {
 		return errConcurrentBackup
 	}
@@ -170,7 +170,7 @@ func (c *Client) pinInstant(ctx context.Context, pin *pin, snapshot *Snapshot) (
 	if err != nil {
 		return nil, nil, err
 	}
-	snapshot.Floor = floor
+	snapshot.Floor, snapshot.EndUnixNanos = floor, time.Now().UnixNano()
 	ids := map[lsm.FileID]bool{}
 	for _, batch := range branch.SplitIntoBatches(cut.Partitions) {
 		checkpoint := &nodestate.Checkpoint{}

@@ -18,7 +18,7 @@ import (
 	"spate/internal/objstore/layout"
 )
 
-// restoreMarkerName holds the ID of the snapshot whose objects are under a cluster's prefix.
+// restoreMarkerName holds the marker of the snapshot whose objects are under a cluster's prefix.
 const restoreMarkerName = "cluster/restore"
 
 const rowRestoreRemedy = "start a new cluster, and restore into it with --data-dir in place of --output-dir"
@@ -31,19 +31,38 @@ func (c *Client) chooseSnapshot(manifest *Manifest) (*Snapshot, error) {
 		snapshots = []*Snapshot{{Id: manifest.Id, UnixNanos: manifest.UnixNanos, SizeBytes: manifest.EntryBytes}}
 	}
 	for _, snapshot := range slices.Backward(snapshots) {
-		if c.At.IsZero() || !time.Unix(0, snapshot.UnixNanos).Truncate(time.Millisecond).After(c.At) {
+		if c.At.IsZero() || snapshot.isSelectedBy(c.At) {
 			return snapshot, nil
 		}
 	}
 	return nil, fmt.Errorf("no snapshot is that old: the backup has %d, from %s to %s", len(snapshots), snapshots[0].FormatTime(), snapshots[len(snapshots)-1].FormatTime())
 }
 
-// findInterruptedSnapshot returns the snapshot with id, which an earlier call has begun to restore, or nil if c.At selects another.
-func (c *Client) findInterruptedSnapshot(manifest *Manifest, chosen *Snapshot, id string) *Snapshot {
-	for _, snapshot := range manifest.Snapshots {
-		if snapshot.Id == id && (c.At.IsZero() || snapshot == chosen) {
-			return snapshot
-		}
+// isSelectedBy reports whether at is the printed time of s, or s includes no transaction that began after at.
+func (s *Snapshot) isSelectedBy(at time.Time) bool {
+	end := time.Unix(0, max(s.UnixNanos, cmp.Or(s.EndUnixNanos, int64(s.Floor))))
+	return time.Unix(0, s.UnixNanos).Truncate(time.Millisecond).Equal(at.Truncate(time.Millisecond)) || !end.After(at)
+}
+
+// latestSuffix follows the snapshot's ID in the marker of a restore that asked for the last snapshot.
+const latestSuffix = "/latest"
+
+// newMarker returns the text by which a target records that the restore of snapshot has begun.
+func (c *Client) newMarker(snapshot *Snapshot) string {
+	if c.At.IsZero() {
+		return snapshot.Id + latestSuffix
+	}
+	return snapshot.Id
+}
+
+// findInterruptedSnapshot returns the snapshot of marker, or nil unless it is chosen or both calls have asked for the last one.
+func (c *Client) findInterruptedSnapshot(manifest *Manifest, chosen *Snapshot, marker string) *Snapshot {
+	id, wasLatest := strings.CutSuffix(marker, latestSuffix)
+	if id == chosen.Id {
+		return chosen
+	}
+	if index := slices.IndexFunc(manifest.Snapshots, func(snapshot *Snapshot) bool { return snapshot.Id == id }); index >= 0 && wasLatest && c.At.IsZero() {
+		return manifest.Snapshots[index]
 	}
 	return nil
 }
@@ -88,7 +107,7 @@ func (c *Client) findRestoredSnapshot(ctx context.Context, manifest *Manifest, e
 	if snapshot := c.findInterruptedSnapshot(manifest, chosen, string(id)); snapshot != nil {
 		return snapshot, nil
 	}
-	return nil, errors.Join(errors.New("the store of the new cluster holds all or part of another snapshot; use an empty prefix"), err)
+	return nil, errors.Join(errors.New("the store of the new cluster holds all or part of another snapshot; pass its time as --at to continue, or use an empty prefix"), err)
 }
 
 // checkNeverStarted returns an error unless the cluster state is the first one, with the certificate authority of identity. An earlier
@@ -130,9 +149,9 @@ func (c *Client) writeCluster(ctx context.Context, snapshot *Snapshot, existing 
 	if err != nil {
 		return nil, err
 	}
-	if other, err := objstore.Create(ctx, c.ClusterStore, restoreMarkerName, []byte(snapshot.Id)); err != nil {
+	if other, err := objstore.Create(ctx, c.ClusterStore, restoreMarkerName, []byte(c.newMarker(snapshot))); err != nil {
 		return nil, err
-	} else if other != nil {
+	} else if other != nil && strings.TrimSuffix(string(other), latestSuffix) != snapshot.Id {
 		return nil, errors.New("another restore has begun to use the store of the new cluster")
 	}
 	missing := slices.DeleteFunc(list.Files, func(file *File) bool { return existing[file.getOriginalName()] == file.SizeBytes })

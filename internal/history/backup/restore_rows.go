@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"spate/internal/compute/restore"
 	"spate/internal/engine/lsm"
@@ -12,6 +13,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/statistics"
 	storedcatalog "spate/internal/txn/catalog"
 )
 
@@ -27,10 +29,10 @@ func (c *Client) Restore(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = c.importSnapshot(ctx, manifest, snapshot)
+	err = c.importSnapshot(ctx, manifest, snapshot, c.newMarker(snapshot))
 	if other, isOther := errors.AsType[restore.OtherSourceError](err); isOther {
 		if interrupted := c.findInterruptedSnapshot(manifest, snapshot, other.ID); interrupted != nil {
-			snapshot, err = interrupted, c.importSnapshot(ctx, manifest, interrupted)
+			snapshot, err = interrupted, c.importSnapshot(ctx, manifest, interrupted, other.ID)
 		}
 	}
 	if err != nil {
@@ -39,19 +41,24 @@ func (c *Client) Restore(ctx context.Context) (*Snapshot, error) {
 	return snapshot, nil
 }
 
-func (c *Client) importSnapshot(ctx context.Context, manifest *Manifest, snapshot *Snapshot) (err error) {
+func (c *Client) importSnapshot(ctx context.Context, manifest *Manifest, snapshot *Snapshot, marker string) (err error) {
 	source := c.newChunkSource(manifest)
 	if len(manifest.Snapshots) > 0 {
-		if source, err = c.newFileSource(ctx, snapshot); err != nil {
+		var store renamingStore
+		defer func() { err = store.renameFilesIn(err) }()
+		if store, err = c.openFiles(ctx, snapshot); err != nil {
+			return err
+		} else if source, err = c.newFileSource(ctx, snapshot, lsm.NewStore(store, 0, cacheBytes)); err != nil {
 			return err
 		}
 	}
+	source.ID = marker
 	return restore.Import(ctx, c.ClusterStore, c.Network, source, func(doneCount int) { c.ReportProgress(Progress{doneCount, source.PartCount}) })
 }
 
 // newChunkSource reads a backup of rows.
 func (c *Client) newChunkSource(manifest *Manifest) *restore.Source {
-	source := &restore.Source{ID: manifest.Id, Catalog: manifest.Catalog, Boundaries: manifest.Boundaries, PartCount: int(manifest.ChunkCount)}
+	source := &restore.Source{Catalog: manifest.Catalog, Boundaries: manifest.Boundaries, PartCount: int(manifest.ChunkCount)}
 	source.ReadPart = func(ctx context.Context, index int, write func(*restore.Chunk) error) error {
 		data, _, err := readPayload(ctx, c.Store, fmt.Sprintf("chunks/%s/%d", manifest.Id, index))
 		if err != nil {
@@ -79,38 +86,59 @@ func (s renamingStore) GetRange(ctx context.Context, name string, offset, length
 	return s.Store.GetRange(ctx, s.files[lsm.FileID{Node: node, Sequence: sequence}].getName(), offset, length)
 }
 
+var fileNamePattern = regexp.MustCompile(`\w+/` + string(layout.File) + `/\d+/\d+`)
+
+// renamedError is an error whose text has the names of a backup's files.
+type renamedError struct {
+	error
+	text string
+}
+
+func (e renamedError) Error() string { return e.text }
+func (e renamedError) Unwrap() error { return e.error }
+
+// renameFilesIn makes err name the objects of the backup. The original cluster may still need the files of the other names.
+func (s renamingStore) renameFilesIn(err error) error {
+	if err == nil {
+		return nil
+	}
+	return renamedError{err, fileNamePattern.ReplaceAllStringFunc(err.Error(), func(name string) string {
+		node, sequence, _ := layout.File.ParseName(name)
+		if file := s.files[lsm.FileID{Node: node, Sequence: sequence}]; file != nil {
+			return file.getName()
+		}
+		return name
+	})}
+}
+
 // openFiles fails unless every file of snapshot exists with its size.
-func (c *Client) openFiles(ctx context.Context, snapshot *Snapshot) (*lsm.Store, error) {
+func (c *Client) openFiles(ctx context.Context, snapshot *Snapshot) (renamingStore, error) {
 	list, store := &FileList{}, renamingStore{c.Store, map[lsm.FileID]*File{}}
 	if err := c.readMessage(ctx, snapshot.getFileListName(), list); err != nil {
-		return nil, err
+		return store, err
 	}
 	sizes, err := listSizes(ctx, c.Store, fileDirectory)
 	if err != nil {
-		return nil, err
+		return store, err
 	}
 	for _, file := range list.Files {
 		if size, exists := sizes[file.getName()]; !exists {
-			return nil, fmt.Errorf("%s: %w", file.getName(), objstore.ErrNotFound)
+			return store, fmt.Errorf("%s: %w", file.getName(), objstore.ErrNotFound)
 		} else if expected := file.SizeBytes + layout.TrailerLength; size != expected {
-			return nil, fmt.Errorf("%w: %s has %d bytes, expected %d", layout.ErrCorrupt, file.getName(), size, expected)
+			return store, fmt.Errorf("%w: %s has %d bytes, expected %d", layout.ErrCorrupt, file.getName(), size, expected)
 		}
 		store.files[file.getID()] = file
 	}
-	return lsm.NewStore(store, 0, cacheBytes), nil
+	return store, nil
 }
 
 // newFileSource reads each partition of snapshot as one part.
-func (c *Client) newFileSource(ctx context.Context, snapshot *Snapshot) (*restore.Source, error) {
-	files, err := c.openFiles(ctx, snapshot)
-	if err != nil {
-		return nil, err
-	}
+func (c *Client) newFileSource(ctx context.Context, snapshot *Snapshot, files *lsm.Store) (*restore.Source, error) {
 	cut, err := c.openSnapshot(ctx, snapshot, files)
 	if err != nil {
 		return nil, err
 	}
-	source := &restore.Source{ID: snapshot.Id, Catalog: map[uint32][]byte{}, PartCount: len(cut.Partitions)}
+	source := &restore.Source{Catalog: map[uint32][]byte{}, PartCount: len(cut.Partitions)}
 	entries, err := branch.ScanSystemIndex(ctx, files, cut, keys.CatalogIndex)
 	if err != nil {
 		return nil, err
@@ -138,10 +166,9 @@ func listSpans(objects map[uint32][]byte) (spans []keys.Span, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for index := keys.CatalogIndex + 1; index < keys.FirstUserID; index++ {
-		if index != restore.MarkerIndex {
-			spans = append(spans, keys.GetIndexSpan(index, keys.SystemGroup))
-		}
+	// The other system indexes hold the locks and notifications of the original cluster's sessions, and the marker of its own restore.
+	for _, index := range []keys.IndexID{keys.SequenceCounterIndex, statistics.RecordIndex, keys.SubscriptionIndex} {
+		spans = append(spans, keys.GetIndexSpan(index, keys.SystemGroup))
 	}
 	for _, table := range catalog.List[*catalog.Table](schema) {
 		for _, index := range table.ListIndexes() {

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// recordIndex holds one row per table. Its only column is a record in JSON.
-	recordIndex  keys.IndexID = 9
+	// RecordIndex holds one row per table. Its only column is a record in JSON.
+	RecordIndex  keys.IndexID = 9
 	recordColumn row.ColumnID = 1
 
 	// lifetimePerRun makes statistics last in proportion to their cost, so a cluster reads 10 runs per second and table in use.
@@ -51,7 +51,7 @@ func (r record) needsSampling(spans []keys.Span) bool {
 
 // GetRecordKey returns the key of the statistics of the table with a primary index. Delete it with the index.
 func GetRecordKey(primary keys.IndexID) []byte {
-	return keys.AppendInteger(keys.AppendPrefix(nil, recordIndex, keys.SystemGroup), int64(primary))
+	return keys.AppendInteger(keys.AppendPrefix(nil, RecordIndex, keys.SystemGroup), int64(primary))
 }
 
 func (t *Table) getRecordKey() []byte { return GetRecordKey(keys.GetIndex(t.spans[0].Start)) }
