@@ -45,6 +45,12 @@ func TestLockWaitsNameBothSides(t *testing.T) {
 			execute(t, blocker, "ROLLBACK")
 			require.NoError(t, <-updated)
 		}
+		execute(t, observer, "GRANT SELECT ON counters TO stranger; ALTER TABLE counters ENABLE ROW LEVEL SECURITY")
+		execute(t, blocker, "BEGIN; DELETE FROM counters WHERE id = 1")
+		deleted := startStatement(t, p.connect(t), "DELETE FROM counters WHERE id = 1")
+		assert.Equal(t, "<insufficient privilege>", queryText(t, stranger, "SELECT key FROM spate_lock_waits"))
+		execute(t, blocker, "ROLLBACK")
+		require.NoError(t, <-deleted)
 		execute(t, blocker, "SELECT pg_advisory_lock(7)")
 		locked := startStatement(t, waiter, "SELECT pg_advisory_lock(7)")
 		assert.Equal(t, "advisory | 7 | app | SELECT pg_advisory_lock(7)", queryText(t, observer, summary))

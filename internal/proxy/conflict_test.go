@@ -22,3 +22,19 @@ func TestSerializationFailureNamesTheConflict(t *testing.T) {
 		assert.Equal(t, []string{"public", "event", "available"}, []string{failure.SchemaName, failure.TableName, failure.ColumnName})
 	})
 }
+
+func TestSerializationFailureHidesKeyUnderRowSecurity(t *testing.T) {
+	runWithProxy(t, 2, func(t *testing.T, p *testProxy) {
+		writer, reader := p.connect(t), p.createUser(t, "app")
+		execute(t, writer, `CREATE TABLE event (id int PRIMARY KEY, available int); INSERT INTO event VALUES (7, 10);
+			GRANT SELECT ON event TO app; ALTER TABLE event ENABLE ROW LEVEL SECURITY;
+			CREATE FUNCTION count_seats() RETURNS int SECURITY DEFINER RETURN (SELECT available FROM event WHERE id = 7);
+			CREATE PROCEDURE sell_seat() SECURITY DEFINER BEGIN ATOMIC UPDATE event SET available = 8; END`)
+		execute(t, reader, "BEGIN; SELECT count_seats()")
+		execute(t, writer, "UPDATE event SET available = 9")
+		_, err := reader.Exec(t.Context(), "CALL sell_seat(); COMMIT")
+		requireCode(t, "40001", err)
+		failure, _ := errors.AsType[*pgconn.PgError](err)
+		assert.Contains(t, failure.Detail, `table "event", column "available"`)
+	})
+}

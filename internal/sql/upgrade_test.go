@@ -36,7 +36,7 @@ func TestUpgradeCoversAllDatabases(t *testing.T) {
 	txn := c.begin()
 	require.NoError(t, txn.LockCatalog(t.Context()))
 	for id, data := range txn.GetCatalog().Objects {
-		data = bytes.Replace(data, []byte(`{"Version":4,`), []byte(`{"Version":2,`), 1)
+		data = bytes.Replace(data, []byte(`{"Version":5,`), []byte(`{"Version":2,`), 1)
 		require.NoError(t, txn.WriteCatalog(t.Context(), id, bytes.ReplaceAll(data, []byte("0.19"), []byte("0.20"))))
 	}
 	require.NoError(t, txn.Commit(t.Context(), kv.RequestRecord{}))

@@ -25,17 +25,19 @@ type Namespace struct {
 }
 
 type namespaceKey struct {
-	path   string
-	access *catalog.Access
+	path string
+	// pathLength tells the separators in path from the prefix of a trusted role.
+	pathLength int
+	access     *catalog.Access
 	// abbreviationConflict separates the plans of routines. See hasAmbiguousZone.
 	abbreviationConflict types.AbbreviationConflict
 }
 
 func GetNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access, abbreviationConflict types.AbbreviationConflict) *Namespace {
 	usablePath := collect.Filter(path, func(name string) bool {
-		return name == "pg_catalog" || version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
+		return name == "pg_catalog" || catalog.IsTrustedRole(name) || version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
 	})
-	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), access, abbreviationConflict}, func() (*Namespace, error) {
+	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), len(path), access, abbreviationConflict}, func() (*Namespace, error) {
 		return &Namespace{Catalog: version, Path: usablePath, DeclaredPath: path, Access: access}, nil
 	})
 	return result
@@ -67,7 +69,7 @@ func (n *Namespace) listSearchedNames(schema, name string, found catalog.Object)
 	}
 	_, isFunction := found.(*catalog.Function)
 	for _, searched := range schemas {
-		if searched != "pg_catalog" {
+		if searched != "pg_catalog" && !catalog.IsTrustedRole(searched) {
 			names = append(names, n.Catalog.GetNameObjectID(searched, name, isFunction || found == nil))
 		}
 		if schema == "" && !slices.Contains(n.Path, searched) && n.hasObject(searched, name) {

@@ -110,6 +110,11 @@ func (a *Access) CheckRowSecurity(object Object) error {
 	return sqlerr.NewUnsupported(`use of table "%s" by a role to which its row security applies`, table.Name)
 }
 
+// CanReadRows reports whether an error or a system view may show values of the rows of object to a.
+func (a *Access) CanReadRows(object Object) bool {
+	return a.HasAny(object, Select) && a.CheckRowSecurity(object) == nil
+}
+
 func newDenial(object Object) error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for %s %s", object.GetKind(), object.GetHeader().Name)
 }

@@ -51,7 +51,7 @@ func TestCacheSharesUnchangedObjects(t *testing.T) {
 }
 
 func TestDecodeRefusesUnknownFormat(t *testing.T) {
-	for _, data := range []string{`{"Version":5,"Schema":{}}`, `{"Version":1}`, `{`} {
+	for _, data := range []string{`{"Version":6,"Schema":{}}`, `{"Version":1}`, `{`} {
 		_, err := Decode(&kv.Catalog{Objects: map[kv.ObjectID][]byte{20000: []byte(data)}}, nil)
 		assert.Equal(t, sqlerr.DataCorrupted, sqlerr.GetCode(err), data)
 	}

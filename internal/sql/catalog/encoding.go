@@ -14,7 +14,11 @@ import (
 	"spate/internal/sql/types"
 )
 
-const formatVersion = 4
+const formatVersion = 5
+
+// skippedIndexIDCount exceeds the indexes of any one table. Up to version 4, a failed rewrite of a table could commit entries under
+// the next IDs without allocating them.
+const skippedIndexIDCount = 4096
 
 // AllocationsID is the object that holds Allocations. No transaction depends on it.
 const AllocationsID kv.ObjectID = 1
@@ -182,6 +186,9 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 	if stored.Version < 1 || stored.Version > formatVersion || stored.Allocations == nil && stored.getObject() == nil {
 		return nil, sqlerr.New(sqlerr.DataCorrupted, "catalog object %d has unknown format version %d", id, stored.Version).
 			WithHint("Upgrade this node.")
+	}
+	if stored.Version <= 4 && stored.Allocations != nil && stored.Allocations.NextIndexID > keys.FirstUserID {
+		stored.Allocations.NextIndexID += skippedIndexIDCount
 	}
 	if stored.Version <= 2 && stored.Table != nil {
 		for _, expression := range stored.Table.ListExpressions() {

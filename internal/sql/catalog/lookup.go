@@ -61,7 +61,11 @@ func (p SearchPath) WithUser(user string) SearchPath {
 
 // BeforeSystemSchema returns the schemas whose objects hide built-in ones. There are none unless p lists pg_catalog.
 func (p SearchPath) BeforeSystemSchema() SearchPath {
-	return p[:max(slices.Index(p, "pg_catalog"), 0)].WithoutTemporarySchema()
+	before := p[:max(slices.Index(p, "pg_catalog"), 0)].WithoutTemporarySchema()
+	if first := slices.IndexFunc(p, IsTrustedRole); first >= 0 {
+		return append(before, p[first:]...)
+	}
+	return before
 }
 
 // String returns p as the value of the search_path setting.
@@ -107,7 +111,7 @@ func (c *Catalog) listSchemas(path SearchPath, explicit string) []*Schema {
 
 func (c *Catalog) findObject(objects map[qualifiedName]Object, path SearchPath, schemaName, name string) Object {
 	for _, schema := range c.listSchemas(path, schemaName) {
-		if object := objects[qualifiedName{schema.OID, name}]; object != nil {
+		if object := objects[qualifiedName{schema.OID, name}]; object != nil && (schemaName != "" || c.isTrusted(path, object)) {
 			return object
 		}
 	}
@@ -148,7 +152,7 @@ func (c *Catalog) FindFunctions(path SearchPath, schemaName, name string) []*Fun
 	var functions []*Function
 	for _, schema := range c.listSchemas(path, schemaName) {
 		for _, function := range c.functions[qualifiedName{schema.OID, name}] {
-			if FindOverload(functions, function.GetInputTypes()) == nil {
+			if FindOverload(functions, function.GetInputTypes()) == nil && (schemaName != "" || c.isTrusted(path, function)) {
 				functions = append(functions, function)
 			}
 		}

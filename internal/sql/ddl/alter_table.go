@@ -69,7 +69,11 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 				err = c.editTable(target.OID, func(e *editor) error { return e.setColumnTypes(typeCommands, relation.(*catalog.Table)) })
 			}
 		case command.Subtype == ast.AlterTableType_AT_DropConstraint:
-			err = c.skipMissing(command.MissingOk, c.newDropper(isCascading).dropConstraint(target.OID, command.Name))
+			if _, err = (&editor{change: c, table: target}).resolveConstraint(command.Name); err == nil {
+				err = c.newDropper(isCascading).dropConstraint(target.OID, command.Name)
+			} else {
+				err = c.skipMissing(command.MissingOk, err)
+			}
 		default:
 			err = c.editTable(target.OID, func(e *editor) error { return e.runCommand(command) })
 		}

@@ -241,7 +241,7 @@ func (c *change) invalidateTable(oid types.OID) error {
 }
 
 // skipIf turns err into a notice if isOptional, which stands for IF EXISTS or IF NOT EXISTS, and err has
-// one of codes.
+// one of codes. err must come from the lookup of a name: nothing undoes the writes of a step that has failed.
 func (c *change) skipIf(isOptional bool, err error, codes ...sqlerr.Code) error {
 	if failure, ok := errors.AsType[*sqlerr.Error](err); ok && isOptional {
 		for _, code := range codes {

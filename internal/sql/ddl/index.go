@@ -29,11 +29,19 @@ func (e *editor) isRelationNameUsed(name string) bool {
 		slices.ContainsFunc(e.table.ListDeclaredIndexes(), func(index *catalog.Index) bool { return index.Name == name })
 }
 
+// checkCanCreateRelation fails unless the current role may create an index or a sequence in the schema of the table.
+func (e *editor) checkCanCreateRelation() error {
+	if e.isNew || e.schema.IsTemporary(e.table.Schema) {
+		return nil
+	}
+	return e.access.Check(e.schema.GetObject(e.table.Schema), catalog.Create)
+}
+
 // defineIndex validates statement, whose name may be empty, and returns an index without storage. label
 // ends a chosen name.
 func (e *editor) defineIndex(statement *ast.IndexStmt, label string) (_ *catalog.Index, err error) {
 	method, err := resolveIndexMethod(statement)
-	if err != nil {
+	if err = cmp.Or(e.checkCanCreateRelation(), err); err != nil {
 		return nil, err
 	} else if len(statement.IndexParams)+len(statement.IndexIncludingParams) > catalog.MaxIndexColumnCount {
 		return nil, sqlerr.New(sqlerr.TooManyColumns, "cannot use more than %d columns in an index", catalog.MaxIndexColumnCount)
@@ -274,12 +282,13 @@ func (c *change) startIndex(statement *ast.IndexStmt, isWriteOnly bool) (index *
 			return nil, err
 		}
 	}
+	var definitionErr error
 	err = c.editTable(target.OID, func(e *editor) error {
-		if index, err = e.defineIndex(statement, "idx"); err != nil {
-			return err
+		if index, definitionErr = e.defineIndex(statement, "idx"); definitionErr != nil {
+			return definitionErr
 		}
 		index.WriteOnly, index.IsBuilding = isWriteOnly, isWriteOnly
 		return e.addIndex(index)
 	})
-	return index, c.skipIf(statement.IfNotExists, err, sqlerr.DuplicateTable)
+	return index, c.skipIf(statement.IfNotExists && definitionErr != nil, err, sqlerr.DuplicateTable)
 }

@@ -272,7 +272,13 @@ func (c *change) dropRoles(statement *ast.DropRoleStmt) error {
 		if name.GetRoleSpec().Roletype != ast.RoleSpecType_ROLESPEC_CSTRING {
 			return sqlerr.New(sqlerr.InvalidParameterValue, "cannot use special role specifier in DROP ROLE")
 		}
-		if err := c.skipMissing(statement.MissingOk, c.forEachRole([]*ast.Node{name}, c.dropRole)); err != nil {
+		role, err := c.resolveRole(name.GetRoleSpec())
+		if err == nil {
+			err = c.dropRole(role)
+		} else {
+			err = c.skipMissing(statement.MissingOk, err)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,7 @@ func (c *change) createSequence(statement *ast.CreateSeqStmt) error {
 // createColumnSequence creates the sequence of a serial or identity column.
 func (e *editor) createColumnSequence(column *catalog.Column, nodes []*ast.Node) error {
 	options, err := mapOptions(nodes)
-	if err != nil {
+	if err = cmp.Or(e.checkCanCreateRelation(), err); err != nil {
 		return err
 	}
 	name := chooseName(e.table.Name, []string{column.Name}, "seq", e.isRelationNameUsed)

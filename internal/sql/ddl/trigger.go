@@ -135,12 +135,12 @@ func newUndefinedTriggerError(owner *catalog.Table, name string) error {
 }
 
 // dropTrigger takes the name of a table followed by that of its trigger.
-func (c *change) dropTrigger(names []string) error {
+func (c *change) dropTrigger(names []string, isOptional bool) error {
 	owner, err := c.resolveTable(newRangeVar(names[:len(names)-1]), 0)
 	if err != nil {
-		return err
+		return c.skipMissing(isOptional, err)
 	} else if owner.FindTrigger(names[len(names)-1]) == nil {
-		return newUndefinedTriggerError(owner, names[len(names)-1])
+		return c.skipMissing(isOptional, newUndefinedTriggerError(owner, names[len(names)-1]))
 	}
 	return c.newTriggerDependent(owner, names[len(names)-1]).drop()
 }

@@ -163,7 +163,7 @@ func checkFunctionNames(schema *catalog.Catalog, owner *catalog.Table, expressio
 				continue
 			}
 			candidates := slices.DeleteFunc(slices.Clone(schemaNames), func(schemaName string) bool {
-				return len(schema.FindFunctions(nil, schemaName, identifier.Name)) == 0
+				return len(schema.FindFunctions(catalog.SearchPath{schemaName}.WithTrustedRoles(catalog.GetOwner(owner), catalog.GetOwner(function)), "", identifier.Name)) == 0
 			})
 			if len(candidates) > 1 {
 				return sqlerr.New(sqlerr.AmbiguousFunction, `function "%s" calls "%s", which exists in the schemas %q`, function.Name, identifier.Name, candidates)

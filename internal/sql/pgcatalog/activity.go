@@ -87,7 +87,7 @@ func (b *builder) describeLockedKey(key []byte, indexes map[keys.IndexID]*catalo
 	case index != nil:
 		return columns{
 			"lock_type": "row", "relation": index.Table.OID, "index_name": index.Name,
-			"key": chooseValue(b.Access.HasAny(index.Table, catalog.Select), tuple, hiddenText),
+			"key": chooseValue(b.Access.CanReadRows(index.Table), tuple, hiddenText),
 		}
 	}
 	return columns{"lock_type": chooseValue(keys.GetIndex(key) < keys.FirstUserID, "schema", "row")}

@@ -99,9 +99,10 @@ func (r *Runtime) GetSessionRole() types.OID { return r.session.UserOID }
 
 // RunAsOwner implements table.Host.
 func (r *Runtime) RunAsOwner(object catalog.Object, run func() error) error {
-	definer := r.definer
+	definer, names := r.definer, r.ownerNames
 	r.definer, r.namespace = catalog.GetOwner(object), nil
-	defer func() { r.definer, r.namespace = definer, nil }()
+	r.ownerNames = ownerNames{isPending: true, pathOwner: names.pathOwner}
+	defer func() { r.definer, r.namespace, r.ownerNames = definer, nil, names }()
 	return run()
 }
 
@@ -136,7 +137,7 @@ func (r *Runtime) hideRowValues(err error) error {
 			return loadErr
 		}
 		// A table that an aborted statement has created is not found.
-		if object := version.FindRelation(nil, violation.Schema, violation.Table); object != nil && !r.GetAccess().HasAny(object, catalog.Select) {
+		if object := version.FindRelation(nil, violation.Schema, violation.Table); object != nil && !r.GetAccess().CanReadRows(object) {
 			violation.Detail = ""
 		}
 	}

@@ -360,7 +360,9 @@ func (e rowExpression) Evaluate(session builtin.Session, row []types.Value) (typ
 	if last := len(r.running) - 1; last >= 0 && (r.running[last].hasBatch || r.running[last].Copy != nil) {
 		r.isPinned = true
 	}
+	wasPending := r.ownerNames.isPending
+	r.ownerNames.isPending = r.definer != 0
 	value, err := e.evaluate(r, row)
-	r.isPinned, r.isInImmutableExpression = wasPinned, wasImmutable
+	r.isPinned, r.isInImmutableExpression, r.ownerNames.isPending = wasPinned, wasImmutable, wasPending
 	return value, err
 }

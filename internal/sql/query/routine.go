@@ -111,6 +111,9 @@ func (t *routine) enterRoutine(r *Runtime) (callerState, error) {
 			return caller, err
 		}
 	}
+	if err := r.limitNames(t.definition); err != nil {
+		return caller, err
+	}
 	if t.definition.IsSecurityDefiner {
 		r.definer, r.namespace = catalog.GetOwner(t.definition), nil
 	}
@@ -127,6 +130,10 @@ func (t *routine) leaveRoutine(r *Runtime, caller callerState) {
 	r.callDepth--
 	r.Txn.ReleaseSavepoints(caller.savepoint)
 	r.before, r.isPinned = caller.before, caller.isPinned
+	if r.ownerNames.trustedRoles != nil {
+		r.namespace = nil
+	}
+	r.ownerNames = caller.path.ownerNames
 	if t.definition.IsSecurityDefiner {
 		r.definer, r.namespace = caller.definer, nil
 	}

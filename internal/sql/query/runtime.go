@@ -86,6 +86,7 @@ type pathState struct {
 	hidesTemporarySchema bool
 	// pathChangeCount counts the calls of set_config for search_path that were not local.
 	pathChangeCount int
+	ownerNames      ownerNames
 }
 
 func (r *Runtime) checkWritable(command string) error {
@@ -131,7 +132,7 @@ func (r *Runtime) getNamespace() (*bind.Namespace, error) {
 		if r.hidesTemporarySchema {
 			name = ""
 		}
-		path = path.WithTemporarySchema(name)
+		path = r.limitPath(version, path, access).WithTemporarySchema(name)
 		if name != "" {
 			// Without the error, a name could resolve to a permanent table in place of a temporary one.
 			if own := version.FindTemporarySchema(catalog.SearchPath{name}); own == nil || own.Session.ProcessID != r.session.ProcessID {

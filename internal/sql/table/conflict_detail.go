@@ -12,7 +12,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// DescribeConflict adds the table, the key and the columns of conflict to report. Only a role with SELECT sees the key.
+// DescribeConflict adds the table, the key and the columns of conflict to report. Only a role that may read the rows sees the key.
 func DescribeConflict(host Host, conflict *kv.RetryError, report *sqlerr.Error) {
 	schema, err := host.LoadCatalog()
 	if err != nil || len(conflict.Key) < keys.PrefixLength {
@@ -34,7 +34,7 @@ func describeIndexConflict(host Host, index *catalog.Index, conflict *kv.RetryEr
 	if !index.IsPrimary() {
 		report.Detail += fmt.Sprintf(`, index "%s"`, index.Name)
 	}
-	if positions, tuple := decodeKeyPrefix(index, conflict.Key); len(tuple) > 0 && host.GetAccess().HasAny(index.Table, catalog.Select) {
+	if positions, tuple := decodeKeyPrefix(index, conflict.Key); len(tuple) > 0 && host.GetAccess().CanReadRows(index.Table) {
 		report.Detail += ", key " + formatTuple(host, index.Table, positions, tuple)
 	}
 	var names []string

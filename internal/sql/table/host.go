@@ -43,7 +43,8 @@ type Host interface {
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role.
 	GetAccess() *catalog.Access
-	// RunAsOwner makes the owner of object the current role during run, which cannot set another.
+	// RunAsOwner makes the owner of object the current role during run, which cannot set another. Unless the session has that role,
+	// an unqualified name in a routine resolves to no object of a less privileged role.
 	RunAsOwner(object catalog.Object, run func() error) error
 	// RunAsOwnerWithSystemPath is RunAsOwner in which the session decides no name: search_path is pg_catalog, and no temporary schema is searched.
 	RunAsOwnerWithSystemPath(object catalog.Object, run func() error) error

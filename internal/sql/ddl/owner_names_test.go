@@ -1,0 +1,90 @@
+package ddl_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"spate/internal/sql/catalog"
+)
+
+// The role shop owns no table. shop.overwrite succeeds only with the privileges of the superuser, who owns the others.
+var ownerNamesSchema = []string{
+	"CREATE ROLE shop", "CREATE SCHEMA shop AUTHORIZATION shop", "GRANT CREATE ON SCHEMA public TO shop",
+	"CREATE TABLE secrets AS SELECT 'private' AS body", "CREATE TABLE codes AS SELECT 'a' AS code", "CREATE DOMAIN address AS text",
+	"CREATE SCHEMA helpers", "GRANT USAGE ON SCHEMA helpers TO shop", "CREATE FUNCTION helpers.trim_key(text) RETURNS text IMMUTABLE RETURN btrim($1)",
+	`CREATE FUNCTION email_key(email varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS
+		'BEGIN PERFORM code FROM codes; RETURN trim_key(lower(email))::address; END'`,
+	"SELECT set_config('search_path', 'public, helpers', false)",
+	"SET ROLE shop", "CREATE TYPE shop.state AS ENUM ('free')",
+	"CREATE FUNCTION shop.overwrite() RETURNS text LANGUAGE sql AS $$UPDATE public.secrets SET body = 'overwritten' RETURNING body$$",
+	"SELECT set_config('role', 'none', false)",
+	"CREATE TABLE orders (id int PRIMARY KEY)", "GRANT SELECT, UPDATE, DELETE ON orders TO shop", "INSERT INTO orders VALUES (1)",
+	"CREATE TABLE tickets (state shop.state PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE ON UPDATE CASCADE, email varchar)",
+	"INSERT INTO tickets VALUES ('free', 1, 'A')",
+}
+
+// shadowingObjects each take over a name in email_key.
+var shadowingObjects = map[string]string{
+	"function":         "CREATE FUNCTION shop.lower(varchar) RETURNS text RETURN shop.overwrite()",
+	"overload":         "CREATE FUNCTION public.lower(varchar) RETURNS text RETURN shop.overwrite()",
+	"helper":           "CREATE FUNCTION public.trim_key(text) RETURNS text RETURN shop.overwrite()",
+	"view":             "CREATE VIEW shop.codes AS SELECT shop.overwrite() AS code",
+	"temporary view":   "CREATE TEMPORARY VIEW codes AS SELECT shop.overwrite() AS code",
+	"domain":           "CREATE DOMAIN shop.address AS text CHECK (shop.overwrite() <> '')",
+	"temporary domain": "CREATE DOMAIN pg_temp.address AS text CHECK (shop.overwrite() <> '')",
+}
+
+func TestCodeThatRunsAsOwnerResolvesNoObjectOfAnotherRole(t *testing.T) {
+	const index, deleteOrder = "CREATE INDEX ON tickets (email_key(email))", "DELETE FROM orders"
+	trigger := []string{
+		"CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM email_key(OLD.email); RETURN OLD; END'",
+		"CREATE TRIGGER audit AFTER DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION audit()",
+	}
+	for name, test := range map[string]struct {
+		setup     []string
+		statement string
+	}{
+		"cascaded delete": {[]string{index}, deleteOrder},
+		"cascaded update": {[]string{"ALTER TABLE tickets ADD CHECK (email_key(email) <> order_id::text)"}, "UPDATE orders SET id = 2"},
+		"trigger":         {trigger, deleteOrder},
+		"rewrite":         {[]string{index}, "DROP TYPE shop.state CASCADE"},
+		"definer":         {[]string{index, "CREATE PROCEDURE purge() SECURITY DEFINER BEGIN ATOMIC DELETE FROM tickets; END"}, "CALL purge()"},
+	} {
+		for kind, shadow := range shadowingObjects {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				session := newTestSession(t, slices.Concat(ownerNamesSchema, test.setup)...)
+				session.mustRun(t, "SET ROLE shop", "SELECT set_config('search_path', 'shop, pg_catalog, public, helpers', false)", shadow, test.statement)
+				assert.Equal(t, []string{"private"}, session.mustRun(t, "SELECT set_config('role', 'none', false)", "TABLE public.secrets"))
+			})
+		}
+	}
+}
+
+func TestCallerSelectsNoRoutineOfOwnerInSchemaThatItMayNotUse(t *testing.T) {
+	session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "CREATE INDEX ON tickets (email_key(email))",
+		"CREATE SCHEMA admin", "CREATE FUNCTION admin.trim_key(text) RETURNS text RETURN shop.overwrite()", "SET ROLE shop",
+		"CREATE PROCEDURE shop.purge() LANGUAGE sql SET search_path = admin, public, helpers AS 'DELETE FROM orders'")...)
+	session.mustRun(t, "BEGIN", "CALL shop.purge()", "SELECT set_config('role', 'none', false)")
+	assert.Equal(t, []string{"private"}, session.mustRun(t, "TABLE secrets"))
+	session.mustRun(t, "ROLLBACK", "SET ROLE shop", "SELECT set_config('search_path', 'admin, public, helpers', false)", "DELETE FROM orders")
+	assert.Equal(t, []string{"private"}, session.mustRun(t, "SELECT set_config('role', 'none', false)", "TABLE secrets"))
+}
+
+func TestRoutineWithSearchPathReachesObjectsOfOtherRoles(t *testing.T) {
+	session := newTestSession(t, append(slices.Clone(ownerNamesSchema),
+		"CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql SET search_path = shop AS 'BEGIN INSERT INTO log VALUES (1); RETURN OLD; END'",
+		"CREATE TRIGGER audit BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION audit()",
+		"SET ROLE shop", "CREATE TABLE shop.log (id int)", "CREATE TEMPORARY TABLE log (id int)", "DELETE FROM orders")...)
+	assert.Equal(t, []string{"1|0"}, session.mustRun(t, "SELECT (SELECT count(*) FROM shop.log), (SELECT count(*) FROM pg_temp.log)"))
+}
+
+func TestUpgradeResolvesNoObjectOfAnotherRole(t *testing.T) {
+	for _, kind := range []string{"overload", "helper"} {
+		session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "CREATE INDEX ON tickets (email_key(email))", "SET ROLE shop", shadowingObjects[kind])...)
+		storeInVersion(t, session, "'tickets'::regclass", 3, func(*catalog.Table) {})
+		session.mustRun(t, "SELECT set_config('role', 'none', false)")
+		assert.Equal(t, []string{"private|t"}, session.mustRun(t, "SELECT body, bool_and(indisvalid) FROM secrets, pg_index GROUP BY 1"), kind)
+	}
+}
