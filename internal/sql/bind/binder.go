@@ -69,6 +69,9 @@ type Binder struct {
 	Bindings *catalog.Bindings
 	// IsInspecting is set if stored text is compiled only for its bindings. It may use the temporary tables of another session.
 	IsInspecting bool
+	// ComparedCatalog is set if stored text is bound for its digest, to the catalog after the schema change. Every default is then a
+	// node of tree.DefaultKind.
+	ComparedCatalog *catalog.Catalog
 	// Template is set if literals become parameters.
 	Template *Template
 	// LiteralRows, if not nil, replaces the VALUES list of the statement, which is an INSERT.
@@ -82,6 +85,8 @@ type Binder struct {
 	projectedFields map[projectionKey][]projectedField
 	// projections holds the subqueries that stand for tables in stored text. See catalog.ProjectionAlias.
 	projections map[*tree.TableSource]*ast.RangeSubselect
+	// viewLeaves holds the view that each subquery stands for, if ComparedCatalog is set.
+	viewLeaves map[*tree.FromNode]*catalog.View
 	// quotedLiterals holds the syntax of the quoted constants of a definition. The ID of such a constant is its index plus 1.
 	quotedLiterals []*ast.String
 	// parentLevels holds the level around each correlated query.

@@ -261,6 +261,8 @@ func (b *Binder) bindRoutineCall(mapping *argumentMapping, resolved tree.Call, s
 		index := slices.Index(mapping.positions, position)
 		switch {
 		case !declared.IsInput():
+		case index < 0 && b.ComparedCatalog != nil:
+			arguments = append(arguments, tree.NewOperation(tree.DefaultKind, declared.Type))
 		case index < 0:
 			b.WithStoredNames(declared.Default, func() {
 				value := b.newRootScope().inClause("DEFAULT expressions", 0).bind(failure.Must(parser.ParseExpression(declared.Default.Text)))

@@ -227,6 +227,9 @@ func (b *Binder) bindView(view *catalog.View, isNullable bool) (result *relation
 		}
 		result = b.newSubqueryRelation(q, isNullable)
 	})
+	if b.ComparedCatalog != nil {
+		collect.SetEntry(&b.viewLeaves, result.node, view)
+	}
 	b.activeViews, b.relationAccess = b.activeViews[:len(b.activeViews)-1], readerAccess
 	result.schema, result.rowType = b.Namespace.Catalog.GetSchemaName(view.Schema), view.RowType
 	return result

@@ -95,11 +95,10 @@ func (n *insertionBinder) completeRow(targets []*catalog.Column, values []*tree.
 	}
 	row := make([]*tree.Expression, len(n.writer.Table.Columns))
 	for index, value := range values {
-		if value == nil {
+		target, override := targets[index], n.syntax.Override
+		if n.recordColumnUse(n.writer.Table, target.Name); value == nil {
 			continue
 		}
-		target, override := targets[index], n.syntax.Override
-		n.recordColumnUse(n.writer.Table, target.Name)
 		value = n.coerceAssignment(value, target.Type, target.Name)
 		switch {
 		case target.Identity != catalog.NoIdentity && override == ast.OverridingKind_OVERRIDING_USER_VALUE:

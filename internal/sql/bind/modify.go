@@ -117,7 +117,7 @@ func (m *modificationBinder) findColumn(target *ast.ResTarget) *catalog.Column {
 }
 
 func (m *modificationBinder) newDefault(target *catalog.Column) *tree.Expression {
-	if m.Namespace.Catalog.GetDefault(target) == nil && target.Sequence == 0 {
+	if m.Namespace.Catalog.GetDefault(target) == nil && target.Sequence == 0 && m.ComparedCatalog == nil {
 		return tree.NewConstant(types.Null, target.Type)
 	}
 	m.CallsVolatileRoutine = m.CallsVolatileRoutine || m.writer.DefaultHasVolatileAccess(target.Position)

@@ -33,45 +33,67 @@ type Definition struct {
 	Function *Function
 	// Type, if not nil, is the type to which an expression is assigned.
 	Type *types.Type
+	// Part is set by ListDefinitions, and so is Name for a constraint or a trigger.
+	Part DefinitionPart
+	Name string
+}
+
+// DefinitionPart identifies a definition among those of its object, in every catalog version.
+type DefinitionPart struct {
+	Kind string
+	// OID is that of a constraint, an index or a trigger.
+	OID types.OID
+	// Number is the ID of a column, or counts the arguments of a routine or the keys of an index from 1.
+	Number int
+}
+
+// Meaning holds digests that are equal in two catalog versions if a definition means the same in both.
+type Meaning struct {
+	Statements string
+	// Result covers the columns that a view or a body returns. It is empty if they do not match the result type of the routine.
+	Result string
 }
 
 // ListDefinitions returns every Expression of object. Those of an index belong to its table.
 func ListDefinitions(object Object) (definitions []Definition) {
-	add := func(definition Definition) {
-		if definition.Expression != nil {
+	add := func(definition Definition, part DefinitionPart) {
+		if definition.Part = part; definition.Expression != nil {
 			definitions = append(definitions, definition)
+		}
+	}
+	addChecks := func(checks []*Check, owner *Table) {
+		for _, check := range checks {
+			add(Definition{Expression: &check.Expression, Table: owner, Type: types.Bool, Name: check.Name}, DefinitionPart{Kind: "constraint", OID: check.OID})
 		}
 	}
 	switch object := object.(type) {
 	case *Table:
 		for _, column := range object.Columns {
-			add(Definition{Expression: column.Default, Type: column.Type})
-			add(Definition{Expression: column.Generated, Table: object, Type: column.Type})
+			add(Definition{Expression: column.Default, Type: column.Type}, DefinitionPart{Kind: "default", Number: int(column.ID)})
+			add(Definition{Expression: column.Generated, Table: object, Type: column.Type}, DefinitionPart{Kind: "generated", Number: int(column.ID)})
 		}
-		for _, check := range object.Checks {
-			add(Definition{Expression: &check.Expression, Table: object, Type: types.Bool})
-		}
+		addChecks(object.Checks, object)
 		for _, index := range object.Indexes {
-			for _, key := range index.Keys {
-				add(Definition{Expression: key.Expression, Table: object})
+			for position, key := range index.Keys {
+				add(Definition{Expression: key.Expression, Table: object}, DefinitionPart{Kind: "index", OID: index.OID, Number: position + 1})
 			}
-			add(Definition{Expression: index.Predicate, Table: object, Type: types.Bool})
+			add(Definition{Expression: index.Predicate, Table: object, Type: types.Bool}, DefinitionPart{Kind: "index", OID: index.OID})
 		}
 		for _, trigger := range object.Triggers {
-			add(trigger.GetCondition(object))
+			condition := trigger.GetCondition(object)
+			condition.Name = trigger.Name
+			add(condition, DefinitionPart{Kind: "trigger", OID: trigger.OID})
 		}
 	case *Domain:
-		add(Definition{Expression: object.Default, Type: object.Base.Type})
-		for _, check := range object.Checks {
-			add(Definition{Expression: &check.Expression, Table: object.GetValueTable(), Type: types.Bool})
-		}
+		add(Definition{Expression: object.Default, Type: object.Base.Type}, DefinitionPart{Kind: "domain default"})
+		addChecks(object.Checks, object.GetValueTable())
 	case *View:
-		add(object.GetQuery())
+		add(object.GetQuery(), DefinitionPart{Kind: "body"})
 	case *Function:
-		for _, argument := range object.Arguments {
-			add(Definition{Expression: argument.Default, Type: argument.Type})
+		for position, argument := range object.Arguments {
+			add(Definition{Expression: argument.Default, Type: argument.Type}, DefinitionPart{Kind: "argument", Number: position + 1})
 		}
-		add(object.GetStandardBody())
+		add(object.GetStandardBody(), DefinitionPart{Kind: "body"})
 	}
 	return definitions
 }

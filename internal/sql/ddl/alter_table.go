@@ -80,9 +80,6 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 		if err != nil {
 			return err
 		}
-		if err := c.checkResolutions(); err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func (q *storedQuery) expandInputStars(keepsTables bool) {
 	}
 	// The argument of a star is copied, so the stars inside it come first.
 	for _, input := range q.listInputs() {
-		if keepsTables || q.callsFunctionOfRowType() {
+		if keepsTables || q.usesRowType() {
 			expandStars(input, bindings)
 		}
 		for _, message := range slices.Backward(listNodes[proto.Message](input)) {

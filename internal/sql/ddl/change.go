@@ -45,16 +45,16 @@ type change struct {
 	changedNames []kv.ObjectID
 	// suppressesNotices suppresses notices.
 	suppressesNotices bool
-	// adaptedBodies lists the routines that checkAdaptedBodies compiles at the end of the statement.
-	adaptedBodies []types.OID
 	// storedQueries lists the views and routines that checkPrintable prints at the end of the statement.
 	storedQueries []types.OID
-	// expectedResolutions holds what checkResolutions compares, by the OID of the routine.
-	expectedResolutions map[types.OID]bodyResolutions
+	// definedTexts holds the definitions that the statement has created, whose meaning checkMeaningsKept does not compare.
+	definedTexts map[string]bool
+	// isUpgrade is set in the upgrade, which no existing definition may fail.
+	isUpgrade bool
 }
 
 func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
-	c := &change{host: host, expectedResolutions: map[types.OID]bodyResolutions{}}
+	c := &change{host: host, definedTexts: map[string]bool{}}
 	if needsLock {
 		progress := host.GetProgress()
 		if progress.isRunning {
@@ -78,11 +78,10 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	if err := run(c); err != nil || c.schema == before {
 		return err
 	}
-	if err := cmp.Or(c.checkAdaptedBodies(), c.checkResolutions()); err != nil {
-		return err
-	}
-	if err := c.checkPrintable(before); err != nil {
-		return err
+	if !c.isUpgrade {
+		if err := cmp.Or(c.checkMeaningsKept(before), c.checkPrintable(before)); err != nil {
+			return err
+		}
 	}
 	if c.hasPermanentChange {
 		scope := kv.WholeCatalog

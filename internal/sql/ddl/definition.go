@@ -30,6 +30,7 @@ func (c *change) defineText(definition catalog.Definition, root *ast.Node) (*cat
 	if err := c.setText(definition, root, bindings); err != nil {
 		return nil, nil, err
 	}
+	c.definedTexts[definition.Text] = true
 	return definition.Expression, bindings, c.checkMeaning(definition, root, bindings)
 }
 

@@ -285,12 +285,14 @@ func (c *change) setResultType(function *catalog.Function, declared *ast.TypeNam
 }
 
 func checkReplacement(old, replacement *catalog.Function) error {
-	isSameField := func(a, b types.Field) bool { return a.Name == b.Name && a.Type.Is(b.Type) }
+	isSameField := func(a, b types.Field) bool {
+		return a.Name == b.Name && a.Type.GetDeclaredOID() == b.Type.GetDeclaredOID()
+	}
 	hint := "Use DROP " + strings.ToUpper(old.GetKind()) + " " + formatSignature(old.Name, old.GetInputTypes()) + " first."
 	switch {
 	case old.IsProcedure != replacement.IsProcedure:
 		return sqlerr.New(sqlerr.WrongObjectType, "cannot change routine kind")
-	case !old.Result.Type.Is(replacement.Result.Type) || old.ReturnsSet != replacement.ReturnsSet ||
+	case old.Result.Type.GetDeclaredOID() != replacement.Result.Type.GetDeclaredOID() || old.ReturnsSet != replacement.ReturnsSet ||
 		!slices.EqualFunc(old.Result.Type.Fields, replacement.Result.Type.Fields, isSameField):
 		return newFunctionError("cannot change return type of existing function").WithHint("%s", hint)
 	}

@@ -199,5 +199,7 @@ func expandListItems(message proto.Message, expandItem func(node *ast.Node) []*a
 		message.Args = expandList(message.Args)
 	case *ast.List:
 		message.Items = expandList(message.Items)
+	case *ast.MergeWhenClause:
+		message.Values = expandList(message.Values)
 	}
 }

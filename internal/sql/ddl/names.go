@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
@@ -216,20 +217,35 @@ func (w *nameWriter) rewriteLiterals() {
 	environment := resolvingEnvironment{Resolver: pgcatalog.Resolver{Catalog: w.target, Path: w.path}}
 	for syntax, literal := range w.bindings.Literals {
 		if len(listNamedObjects(w.target, literal)) > 0 || literal.Type.Is(types.RegClass) {
-			syntax.Sval = w.target.GetType(literal.Type.GetDeclaredOID()).FormatText(literal.Value, environment)
+			current := w.target.GetType(literal.Type.GetDeclaredOID())
+			syntax.Sval = current.FormatText(retypeRecords(current, literal.Value), environment)
 		} else if literal.Type.Is(types.Bool) {
 			syntax.Sval = strconv.FormatBool(literal.Value.Bool()) // The deparser does not preserve 't'::boolean.
 		}
 	}
 }
 
-// resolvingEnvironment formats the names of objects, which need neither a time zone nor a clock.
+// retypeRecords returns value, or its elements, as records of t. A record is formatted with the labels of the type that it holds.
+func retypeRecords(t *types.Type, value types.Value) types.Value {
+	switch {
+	case value.IsNull() || cmp.Or(t.Element, t).Fields == nil:
+		return value
+	case t.Element != nil:
+		value, _ = value.Array().MapElements(func(element types.Value) (types.Value, error) { return retypeRecords(t.Element, element), nil })
+		return value
+	}
+	return types.NewRecord(t, value.Elements())
+}
+
+// resolvingEnvironment formats the names of objects, which needs no clock.
 type resolvingEnvironment struct {
 	types.Environment
 	pgcatalog.Resolver
 }
 
-// listNamedObjects returns the enum of literal, or the objects that it names through a type such as regclass.
+func (resolvingEnvironment) GetTimeZone() *time.Location { return time.UTC }
+
+// listNamedObjects returns the enums of literal and of its fields, and the objects that they name through a type such as regclass.
 func listNamedObjects(schema *catalog.Catalog, literal catalog.Literal) (objects []catalog.Object) {
 	t, values := cmp.Or(literal.Type.Element, literal.Type), []types.Value{literal.Value}
 	if literal.Type.Element != nil {
@@ -238,6 +254,10 @@ func listNamedObjects(schema *catalog.Catalog, literal catalog.Literal) (objects
 	for _, value := range values {
 		switch {
 		case value.IsNull():
+		case t.Fields != nil:
+			for index, field := range value.Elements() {
+				objects = append(objects, listNamedObjects(schema, catalog.Literal{Type: t.Fields[index].Type, Value: field})...)
+			}
 		case t.Category == types.CategoryEnum:
 			objects = append(objects, schema.GetObject(t.OID))
 		case t.Is(types.RegClass), t.Is(types.RegProc), t.Is(types.RegProcedure), t.Is(types.RegNamespace):

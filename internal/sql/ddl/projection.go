@@ -206,16 +206,14 @@ func (c *change) hideColumnName(relation catalog.Object, oldName, name string) e
 		function := q.definition.Function
 		keepsTables := function != nil && q.returnsRowType(function) && !isNamed
 		if keepsTables && (!isAdded || !q.hasInputStar()) {
-			q.recordResolutions(oldName, name)
 			return nil
 		}
-		if q.requireValidBody(); !keepsTables {
+		if !keepsTables {
 			q.projectRelation()
 		}
 		if isAdded {
 			q.expandInputStars(keepsTables)
 		}
-		q.recordResolutions(oldName, name)
 		return q.storeQuery()
 	})
 }
@@ -253,10 +251,8 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		if err := q.checkRowTypeUnused(); err != nil {
 			return err
 		}
-		q.requireValidBody()
 		bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
 		projections := q.projectRelation()
-		q.recordResolutions(oldName, newName)
 		if err == nil { // Otherwise every use of the query reports the error.
 			q.renameFieldSelections(bindings, oldName, newName)
 			q.renameTargetReferences(bindings, oldName, newName)
@@ -310,33 +306,6 @@ func keepOutputNames[T proto.Message](bindings *catalog.Bindings, isChanged func
 			target.Name = name
 		}
 	}
-}
-
-// requireValidBody makes checkAdaptedBodies compile the query again, if it is a body that compiles at present.
-func (q *storedQuery) requireValidBody() {
-	if function := q.definition.Function; function != nil {
-		if _, err := q.host.BindDefinition(q.schema, q.definition, q.root); err == nil {
-			q.adaptedBodies = append(q.adaptedBodies, function.OID)
-		}
-	}
-}
-
-// checkAdaptedBodies refuses a change of columns that has invalidated a body. No projection covers the target of a data change or
-// an argument of a row type.
-func (c *change) checkAdaptedBodies() error {
-	for _, oid := range c.adaptedBodies {
-		if function, exists := c.schema.GetObject(oid).(*catalog.Function); exists {
-			if _, _, err := bindText(c.host, c.schema, function.GetStandardBody()); err != nil {
-				return c.newInvalidatedBodyError(function, err.Error())
-			}
-		}
-	}
-	return nil
-}
-
-func (c *change) newInvalidatedBodyError(function *catalog.Function, detail string) error {
-	return sqlerr.NewUnsupported("a change of columns that invalidates the body of %s", c.describeObject(function)).
-		WithDetail("%s", detail).WithHint("Drop the routine first, and create it again afterwards.")
 }
 
 // hideDroppedColumn removes a column that no stored query uses from the projections and the alias lists of owner.

@@ -85,7 +85,7 @@ func (u *Upgrader) Run(runTransaction func(step func(UpgradeHost) error) error) 
 						u.state.remaining = table.GetSpan(owner.Primary)
 					}
 				}
-				next = u.state
+				next, c.isUpgrade = u.state, true
 				host.SetSearchPath(getUpgradePath(c.schema, task.owner))
 				return task.run(c, &next)
 			})
@@ -334,6 +334,9 @@ func (c *change) upgradeGeneratedColumns(owner *catalog.Table, state *upgradeSta
 		return c.editTable(owner.OID, func(e *editor) error {
 			for _, column := range e.table.Columns {
 				if column.Generated != nil {
+					if column.Generated.HasOutdatedResults && !state.cannotEvaluate {
+						slog.Warn("the upgrade has computed a generated column again", "schema", c.schema.GetSchemaName(owner.Schema), "table", owner.Name, "column", column.Name)
+					}
 					column.Generated.MarkUpgraded()
 				}
 			}
@@ -341,7 +344,7 @@ func (c *change) upgradeGeneratedColumns(owner *catalog.Table, state *upgradeSta
 		})
 	}
 	for _, column := range owner.Columns {
-		if column.Generated != nil {
+		if column.Generated != nil && column.Generated.HasOutdatedResults {
 			if err := checkFunctionNames(c.schema, owner, column.Generated); err != nil {
 				return err
 			}

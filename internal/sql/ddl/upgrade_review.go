@@ -7,9 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/kv/row"
-	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
-	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
 )
 
@@ -46,7 +44,7 @@ func (c *change) reviewObjects(objects []catalog.Object) error {
 				c.reviewTable(object)
 			case *catalog.Domain:
 				for _, check := range object.Checks {
-					check.Expression.HasOutdatedResults = mayHaveNewResults(c.schema, object.GetValueTable(), &check.Expression)
+					check.Expression.HasOutdatedResults = c.hasNewResults(catalog.Definition{Expression: &check.Expression, Table: object.GetValueTable(), Type: types.Bool})
 				}
 			}
 			return nil
@@ -54,7 +52,6 @@ func (c *change) reviewObjects(objects []catalog.Object) error {
 			return err
 		}
 	}
-	c.storedQueries = nil // No existing definition may make the upgrade fail.
 	return nil
 }
 
@@ -66,8 +63,12 @@ func hasVersion2Origin(object catalog.Object) bool {
 }
 
 func (c *change) reviewTable(owner *catalog.Table) {
-	for _, expression := range owner.ListExpressions() {
-		isChanged := mayHaveNewResults(c.schema, owner, expression)
+	for _, definition := range catalog.ListDefinitions(owner) {
+		expression := definition.Expression
+		if !slices.Contains(owner.ListExpressions(), expression) {
+			continue
+		}
+		isChanged := c.hasNewResults(definition)
 		expression.HasOutdatedResults = isChanged || expression.HasOutdatedResults && dependsOnCollation(c.schema, expression)
 		expression.HasOutdatedEntries = isChanged || expression.HasOutdatedEntries
 		expression.HasUnverifiedEntries = c.schema.CallsRoutine(expression) // Versions up to 3 kept them when a routine was replaced.
@@ -81,30 +82,6 @@ func (c *change) reviewTable(owner *catalog.Table) {
 			c.refuseGeneratedColumn(owner, column)
 		}
 	}
-}
-
-// mayHaveNewResults reports whether versions up to 3 may have evaluated expression differently. They matched case in a call with a
-// later argument of type citext, and ignored the interval fields of a domain in arguments and arrays.
-func mayHaveNewResults(schema *catalog.Catalog, owner *catalog.Table, expression *catalog.Expression) bool {
-	hasCitext := schema.GetTypeOwner(types.Citext) != nil
-	hasIntervalFields := func(domain *catalog.Domain) bool { return domain.Type.HasIntervalDomain() }
-	hasIntervalDomain := slices.ContainsFunc(catalog.List[*catalog.Domain](schema), hasIntervalFields)
-	if !hasCitext && !hasIntervalDomain {
-		return false
-	}
-	return slices.ContainsFunc(expression.Columns, func(id row.ColumnID) bool { return owner.GetColumn(id).Type.HasIntervalDomain() }) ||
-		slices.ContainsFunc(schema.ListReachable(expression.Text), func(source any) bool {
-			switch source := source.(type) {
-			case *catalog.Domain:
-				return hasIntervalFields(source)
-			case string:
-				return schema.CallsRoutine(expression) && schema.MayRunDynamicSQL(source) ||
-					hasCitext && slices.ContainsFunc(parser.ListCallsOnUntypedLiterals(source), builtin.HasCaselessOverload)
-			}
-			return false
-		}) || slices.ContainsFunc(owner.Columns, func(column *catalog.Column) bool {
-		return column.Generated == expression && column.Type.HasIntervalDomain()
-	})
 }
 
 // refuseGeneratedColumn makes column, whose expression no restore accepts, an ordinary one. A check, which is dropped with the

@@ -89,8 +89,10 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 			}
 		} else if before := old.Columns[position]; before.Name != column.Name {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`, before.Name, column.Name)
-		} else if before.Type.String() != column.Type.String() {
+		} else if before.Type.GetDeclaredOID() != column.Type.GetDeclaredOID() || before.Type.Modifier != column.Type.Modifier {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`, column.Name, before.Type, column.Type)
+		} else if from, to := before.Type.Collation.GetDefinition().Name, column.Type.Collation.GetDefinition().Name; from != to {
+			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change collation of view column "%s" from "%s" to "%s"`, column.Name, from, to)
 		}
 	}
 	return nil

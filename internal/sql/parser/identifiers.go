@@ -65,6 +65,20 @@ func ListCallsOnUntypedLiterals(text string) (names []string) {
 	return names
 }
 
+// ListStringConstants returns the values of the quoted constants in SQL or PL/pgSQL text.
+func ListStringConstants(text string) (values []string) {
+	tokens, _ := scanTokens(text)
+	for _, token := range tokens {
+		if token.Token != ast.Token_SCONST && token.Token != ast.Token_USCONST {
+			continue
+		}
+		if node, err := ParseExpression(text[token.Start:token.End]); err == nil {
+			values = append(values, node.GetAConst().GetSval().GetSval())
+		}
+	}
+	return values
+}
+
 // scanTokens returns the tokens of text, without its comments.
 func scanTokens(text string) ([]*ast.ScanToken, error) {
 	scanned, err := oliphant.Scan(text)

@@ -5,9 +5,12 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv/tuning"
 	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
+	"spate/internal/sql/failure"
+	"spate/internal/sql/rewrite"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -66,6 +69,50 @@ func (r *Runtime) BindDefinition(version *catalog.Catalog, definition catalog.De
 		}
 	}
 	return bindings, nil
+}
+
+// DescribeMeaning implements ddl.Host. It adds no dependency to the transaction, and plans nothing.
+func (r *Runtime) DescribeMeaning(version *catalog.Catalog, definition catalog.Definition) (meaning catalog.Meaning, _ error) {
+	root, err := definition.ParseText()
+	if err != nil {
+		return meaning, err
+	}
+	current, err := r.LoadCatalog()
+	if err != nil {
+		return meaning, err
+	}
+	newBinder := func() *bind.Binder {
+		b := bind.NewBinder(r, bind.GetStoredNamespace(version, definition.Expression))
+		// These rewrites depend on the volatility of routines, and folding also on the clock.
+		b.Rewriter = rewrite.NewRewriter(tuning.DisableAll(), r)
+		b.Stored, b.Bindings, b.IsInspecting, b.ComparedCatalog = definition.Expression, catalog.NewBindings(), true, current
+		return &b
+	}
+	err = failure.Catch(func() {
+		switch b := newBinder(); definition.Kind {
+		case catalog.QueryDefinition:
+			q := b.BindRoot(root)
+			meaning = catalog.Meaning{Statements: b.DescribeQuery(q), Result: b.DescribeColumns(q)}
+		case catalog.BodyDefinition:
+			statements := root.GetList().GetItems()
+			for index, statement := range statements {
+				b = newBinder()
+				b.DeclareArguments(definition.Function)
+				if call := statement.GetCallStmt(); call != nil {
+					meaning.Statements += b.DescribeExpression(definition, b.BindProcedureCall(call.Funccall))
+					continue
+				}
+				q := b.BindRoot(statement)
+				meaning.Statements += b.DescribeQuery(q)
+				if index == len(statements)-1 && !definition.Function.Result.Type.Is(types.Void) && failure.Catch(func() { b.CoerceResult(definition.Function, q) }) == nil {
+					meaning.Result = b.DescribeColumns(q)
+				}
+			}
+		default:
+			meaning.Statements = b.DescribeExpression(definition, b.BindStoredExpression(definition, root))
+		}
+	})
+	return meaning, err
 }
 
 // QualifyNames implements pgcatalog.Host.

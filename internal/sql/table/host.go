@@ -43,6 +43,8 @@ type Host interface {
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role.
 	GetAccess() *catalog.Access
+	// DescribeMeaning binds definition in schema, for a comparison with its meaning in the catalog of LoadCatalog.
+	DescribeMeaning(schema *catalog.Catalog, definition catalog.Definition) (catalog.Meaning, error)
 	// RunAsOwner makes the owner of object the current role during run, which cannot set another. Unless the session has that role,
 	// an unqualified name in a routine resolves to no object of a less privileged role.
 	RunAsOwner(object catalog.Object, run func() error) error

@@ -9,8 +9,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// RecomputeRows updates, without their triggers, the generated columns of up to limit rows from the start of span, which holds
-// keys of the primary index. It returns the rest of span. If skipsRow accepts the error of a row, that row keeps its values.
+// RecomputeRows updates, without their triggers, the outdated generated columns of up to limit rows from the start of span,
+// which holds keys of the primary index. It returns the rest of span. If skipsRow accepts the error of a row, that row keeps its values.
 func RecomputeRows(host Host, w *Writer, span keys.Span, limit int, skipsRow func(error) bool) (keys.Span, error) {
 	if err := host.GetDeferredChecks().SetMode(host, nil, false); err != nil {
 		return span, err
@@ -22,6 +22,9 @@ func RecomputeRows(host Host, w *Writer, span keys.Span, limit int, skipsRow fun
 		return span, err
 	}
 	w = w.withValidatedChecks()
+	w.generated = slices.DeleteFunc(slices.Clone(w.generated), func(generated generatedColumn) bool {
+		return !w.Table.Columns[generated.position].Generated.HasOutdatedResults
+	})
 	var batch Batch
 	values, mayHaveCascaded := make([]types.Value, len(w.Table.Columns)), false
 	for _, entry := range entries {
