@@ -246,3 +246,75 @@ func TestSubscriptionRefusesInvalidRequests(t *testing.T) {
 		require.Equal(f, "55006", getSQLState(err))
 	})
 }
+
+func TestSubscriptionStopsWhileItsOwnerLacksAPrivilege(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.mustRun("CREATE USER contractor SUPERUSER; CREATE ROLE keeper; ALTER TABLE items OWNER TO keeper")
+		f.mustRun(createSubscription)
+		f.mustRun("ALTER SUBSCRIPTION mirror OWNER TO contractor")
+		for index, step := range []struct{ revocation, code, grant string }{
+			{"ALTER ROLE contractor NOLOGIN", "28000", "ALTER ROLE contractor LOGIN"},
+			{"ALTER ROLE contractor NOSUPERUSER", "42501", "GRANT keeper TO contractor"},
+			{"REVOKE UPDATE ON items FROM keeper", "42501", "GRANT UPDATE ON items TO keeper"},
+			{"ALTER TABLE items ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY", "0A000", "ALTER TABLE items DISABLE ROW LEVEL SECURITY"},
+		} {
+			f.requireEqualTables("items")
+			f.waitForValue(statusQuery, "none")
+			f.mustRun(step.revocation)
+			f.source.mustRunScript("UPDATE items SET amount = amount + 1")
+			f.waitForValue(statusQuery, step.code)
+			require.Equal(f, fmt.Sprint(index), string(f.mustRun("SELECT max(amount) FROM items").Rows[0][0]), step.revocation)
+			f.mustRun(step.grant)
+		}
+		f.requireEqualTables("items")
+	})
+}
+
+func TestDropSubscriptionLeavesTheSlotOfAnotherSubscription(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		const createCopy = "CREATE SUBSCRIPTION copy CONNECTION '" + connectionString + "' PUBLICATION changes WITH (slot_name = mirror, "
+		const senderQuery = "SELECT active_pid FROM pg_replication_slots"
+		f.mustRun(createSubscription + " WITH (enabled = false)")
+		f.mustRun(createCopy + "connect = false)")
+		f.mustRun("DROP SUBSCRIPTION copy")
+		f.mustRun("ALTER SUBSCRIPTION mirror ENABLE")
+		f.requireEqualTables("items")
+
+		sender := queryText(f.source, senderQuery)
+		f.mustRun(createCopy + "enabled = false, create_slot = false, copy_data = false)")
+		_, err := f.run("DROP SUBSCRIPTION copy")
+		require.Equal(f, "55006", getSQLState(err))
+		require.Equal(f, sender, queryText(f.source, senderQuery))
+
+		f.mustRun("DROP SUBSCRIPTION mirror")
+		require.Empty(f, queryText(f.source, senderQuery))
+	})
+}
+
+// A node of 32 MiB applies these rows in many parts, and their transaction exceeds its lock table.
+func TestSubscriptionAppliesALargeChangeOfATableWithoutAKey(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1, MemoryBytes: 32 << 20}, func(f *mirrorFixture) {
+		f.mustRun("ALTER TABLE events ADD note text DEFAULT repeat('x', 20000)")
+		f.mustRun(createSubscription)
+		f.requireEqualTables("items")
+		for start := 0; start < 600; start += 100 {
+			f.source.mustRunScript(fmt.Sprintf("INSERT INTO events SELECT generate_series(%d, %d), 0", start, start+99))
+		}
+		f.source.mustRunScript("UPDATE events SET amount = account % 7")
+		f.requireEqualTables("(SELECT account, amount FROM events) AS published")
+	})
+}
+
+func TestSubscriptionRefusesATemporaryTableInADefault(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.mustRun("CREATE FUNCTION get_rank() RETURNS int LANGUAGE plpgsql AS 'BEGIN CREATE TEMPORARY TABLE scratch (id int); RETURN 1; END'")
+		f.mustRun("ALTER TABLE items ADD rank int DEFAULT get_rank()")
+		f.mustRun(createSubscription)
+		f.waitForValue(statusQuery, ": ")
+		require.NotContains(f, string(f.mustRun(statusQuery).Rows[0][0]), "XX000")
+	})
+}

@@ -18,3 +18,6 @@ func (e *Engine) RunWithHost(ctx context.Context, txn kv.Txn, database types.OID
 	defer sqlerr.RecoverPanic(&err)
 	return e.queries.RunWithHost(ctx, txn, database, run)
 }
+
+// GetMemoryLimit returns the bytes that one statement may use for buffered rows.
+func (e *Engine) GetMemoryLimit() int64 { return e.queries.GetMemoryLimit() }

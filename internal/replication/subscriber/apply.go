@@ -10,6 +10,7 @@ import (
 	"spate/internal/base/ctxtime"
 	"spate/internal/kv"
 	"spate/internal/protocol/pgoutput"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/subscription"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
@@ -33,15 +34,16 @@ func (w *worker) applyStream(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	publisher, err := w.Connector.Connect(ctx, w.subscription, true)
+	publisher, err := w.connect(ctx, true)
 	if err != nil {
 		return err
 	}
 	defer publisher.Disconnect()
-	if err := w.startStream(ctx, publisher, tables); err != nil {
+	slotPosition, err := w.startStream(ctx, publisher, tables)
+	if err != nil {
 		return err
 	}
-	r := &receiver{conn: publisher.Conn(), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
+	r := &receiver{conn: publisher.Conn(), getBatchBytes: w.getBatchBytes, slotPosition: slotPosition, filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
 	r.confirmed.Store(w.progress.Position)
 	a := &applier{worker: w, receiver: r, starts: map[types.OID]uint64{}}
 	for _, state := range tables {
@@ -71,7 +73,7 @@ func (a *applier) commitBatches(ctx context.Context) error {
 		committedAt = time.Now()
 		progress := a.progress
 		apply := func(host table.Host) (err error) {
-			if err = a.checkGeneration(host, kv.Snapshot); err == nil {
+			if err = a.checkAuthority(host); err == nil {
 				err = a.applyBatch(host, next)
 			}
 			for err == nil && next.position == 0 {
@@ -106,13 +108,17 @@ type tableMessages struct {
 
 // applyBatch applies each table's messages in their order. The tables are independent, since no foreign key is checked.
 func (a *applier) applyBatch(host table.Host, current batch) error {
+	// A scan creates a savepoint, which would keep the writes of a large transaction from going to files.
+	defer host.GetTransaction().ReleaseSavepoints(host.GetTransaction().GetSavepoint())
 	runs, err := a.groupMessages(host, current.messages)
 	for index := 0; err == nil && index < len(runs); index++ {
 		if messages := runs[index].messages; messages[0].Kind == pgoutput.Truncate {
-			err = writeTarget(host, runs[index].table, nil, (*target).deleteAllRows)
+			err = a.writeTable(host, runs[index].table, catalog.Truncate, nil, (*target).deleteAllRows)
 		} else {
 			names := collect.Map(messages[0].Relation.Columns, func(column pgoutput.Column) string { return column.Name })
-			err = writeTarget(host, runs[index].table, names, func(t *target) error { return t.applyMessages(messages) })
+			err = a.writeTable(host, runs[index].table, listRequiredPrivileges(messages), names, func(t *target) error {
+				return t.applyMessages(messages, a.getBatchBytes())
+			})
 		}
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/protocol/pgoutput"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/subscription"
@@ -23,7 +24,9 @@ import (
 )
 
 const (
-	copyConnectionCount = 8
+	// A copy has up to maxCopyConnectionCount connections, and one for each copyConnectionBytes of its worker's memory.
+	maxCopyConnectionCount = 8
+	copyConnectionBytes    = 4 << 20
 	// chunkPages is the number of a PostgreSQL table's pages that one query reads.
 	chunkPages = 2048
 	// A copy commits after copyBatchBytes of values, each counted with valueOverheadBytes.
@@ -36,8 +39,12 @@ const (
 type tableCopy struct {
 	*subscription.PublishedTable
 	state subscription.TableState
+	// storageQuery is true if the table still has the files of the snapshot. It is empty for Spate, whose snapshots keep their files.
+	storageQuery string
 	// remainingCount counts the chunks that have not committed.
 	remainingCount atomic.Int64
+	// isOutdated is set once storageQuery was false.
+	isOutdated atomic.Bool
 }
 
 type copyChunk struct {
@@ -46,34 +53,18 @@ type copyChunk struct {
 }
 
 // copyTables copies the tables that are not ready from the snapshot of a temporary slot, whose position becomes their start.
-// An interrupted table starts again from a later snapshot.
+// An interrupted or outdated table starts again from a later snapshot.
 func (w *worker) copyTables(ctx context.Context) error {
 	tables, schema, err := w.readTables(ctx)
 	if tables = slices.DeleteFunc(tables, func(state subscription.TableState) bool { return state.Phase == subscription.Ready }); err != nil || len(tables) == 0 {
 		return err
 	}
-	exporter, err := w.Connector.Connect(ctx, w.subscription, true)
+	exporter, err := w.connect(ctx, true)
 	if err != nil {
 		return err
 	}
 	defer exporter.Disconnect()
-	published, err := exporter.ListTables(ctx)
-	if err != nil {
-		return err
-	}
-	copies := make([]*tableCopy, len(tables))
-	for index, state := range tables {
-		local := schema.GetTable(state.Table)
-		source := slices.IndexFunc(published, func(t *subscription.PublishedTable) bool {
-			return t.Name == local.Name && t.Schema == schema.GetSchemaName(local.Schema)
-		})
-		if source < 0 {
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `table "%s" is no longer published; refresh the subscription`, local.Name)
-		} else if err := w.prepareTable(ctx, state); err != nil {
-			return err
-		}
-		copies[index] = &tableCopy{PublishedTable: published[source], state: state}
-	}
+	// The slot waits for the publisher's open transactions, so it precedes every lock and every query of the tables' definitions.
 	slot, err := exporter.QueryRow(ctx, fmt.Sprintf("CREATE_REPLICATION_SLOT spate_copy_%x TEMPORARY LOGICAL pgoutput (SNAPSHOT 'export')", rand.Uint64()), 3)
 	if err != nil {
 		return err
@@ -82,10 +73,59 @@ func (w *worker) copyTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	copies, chunks, err := w.planCopies(ctx, slot[2], schema, tables)
+	if err != nil {
+		return err
+	}
 	for _, current := range copies {
+		if err := w.prepareTable(ctx, current.state); err != nil {
+			return err
+		}
 		current.state.Phase, current.state.Start = subscription.Ready, uint64(start)
 	}
-	return w.copySnapshot(ctx, slot[2], copies)
+	if err := w.copyChunks(ctx, slot[2], chunks); err != nil {
+		return err
+	}
+	for _, current := range copies {
+		if current.isOutdated.Load() {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher has rewritten, truncated or replaced table "%s" during its copy`, current.Name).
+				WithDetail("The copy of that table starts again.")
+		}
+	}
+	return nil
+}
+
+// planCopies reads the definitions of tables in the snapshot with snapshotID.
+func (w *worker) planCopies(ctx context.Context, snapshotID string, schema *catalog.Catalog, tables []subscription.TableState) (copies []*tableCopy, chunks []copyChunk, err error) {
+	planner, err := w.openSnapshot(ctx, snapshotID)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer planner.Disconnect()
+	published, err := planner.ListTables(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, state := range tables {
+		local := schema.GetTable(state.Table)
+		source := slices.IndexFunc(published, func(t *subscription.PublishedTable) bool {
+			return t.Name == local.Name && t.Schema == schema.GetSchemaName(local.Schema)
+		})
+		if source < 0 {
+			return nil, nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `table "%s" is no longer published; refresh the subscription`, local.Name)
+		}
+		current := &tableCopy{PublishedTable: published[source], state: state}
+		queries, err := current.listChunkQueries(ctx, planner)
+		if err != nil {
+			return nil, nil, err
+		}
+		current.remainingCount.Store(int64(len(queries)))
+		for _, query := range queries {
+			chunks = append(chunks, copyChunk{current, query})
+		}
+		copies = append(copies, current)
+	}
+	return copies, chunks, nil
 }
 
 // prepareTable makes the table of state empty.
@@ -93,7 +133,7 @@ func (w *worker) prepareTable(ctx context.Context, state subscription.TableState
 	errBatchFull := errors.New("the batch is full")
 	for hasMore := true; hasMore; {
 		err := w.runFenced(ctx, func(host table.Host) error {
-			return writeTarget(host, state.Table, nil, func(t *target) error {
+			return w.writeTable(host, state.Table, catalog.Insert, nil, func(t *target) error {
 				rowCount := 0
 				if hasMore = false; state.Phase == subscription.Pending {
 					return subscription.CheckEmpty(ctx, host.GetTransaction(), t.table)
@@ -125,7 +165,7 @@ func (w *worker) writeTableState(ctx context.Context, state subscription.TableSt
 }
 
 func (w *worker) openSnapshot(ctx context.Context, snapshotID string) (*subscription.Publisher, error) {
-	publisher, err := w.Connector.Connect(ctx, w.subscription, false)
+	publisher, err := w.connect(ctx, false)
 	if err != nil {
 		return nil, err
 	}
@@ -136,26 +176,10 @@ func (w *worker) openSnapshot(ctx context.Context, snapshotID string) (*subscrip
 	return publisher, nil
 }
 
-func (w *worker) copySnapshot(ctx context.Context, snapshotID string, copies []*tableCopy) error {
-	planner, err := w.openSnapshot(ctx, snapshotID)
-	if err != nil {
-		return err
-	}
-	defer planner.Disconnect()
-	var chunks []copyChunk
-	for _, current := range copies {
-		queries, err := listChunkQueries(ctx, planner, current.PublishedTable)
-		if err != nil {
-			return err
-		}
-		current.remainingCount.Store(int64(len(queries)))
-		for _, query := range queries {
-			chunks = append(chunks, copyChunk{current, query})
-		}
-	}
+func (w *worker) copyChunks(ctx context.Context, snapshotID string, chunks []copyChunk) error {
 	var nextIndex atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for range min(copyConnectionCount, len(chunks)) {
+	for range min(max(w.getMemoryBytes()/copyConnectionBytes, 1), maxCopyConnectionCount, len(chunks)) {
 		group.Go(func() error {
 			reader, err := w.openSnapshot(ctx, snapshotID)
 			if err != nil {
@@ -163,7 +187,7 @@ func (w *worker) copySnapshot(ctx context.Context, snapshotID string, copies []*
 			}
 			defer reader.Disconnect()
 			for index := nextIndex.Add(1) - 1; err == nil && index < int64(len(chunks)); index = nextIndex.Add(1) - 1 {
-				err = w.copyRows(ctx, reader, chunks[index])
+				err = w.copyLockedChunk(ctx, reader, chunks[index])
 			}
 			return err
 		})
@@ -171,18 +195,51 @@ func (w *worker) copySnapshot(ctx context.Context, snapshotID string, copies []*
 	return group.Wait()
 }
 
-// listChunkQueries divides a table by ranges of pages. Its lock, which lasts for the copy, keeps a rewrite from hiding its rows.
-func listChunkQueries(ctx context.Context, planner *subscription.Publisher, source *subscription.PublishedTable) (queries []string, err error) {
-	name := subscription.QuoteName(source.Schema, source.Name)
-	description, err := planner.QueryRow(ctx, "LOCK TABLE "+name+" IN ACCESS SHARE MODE; SELECT relkind, CASE WHEN relkind = 'r' AND version() NOT LIKE '%Spate%' "+
-		"THEN pg_relation_size(oid) / 8192 ELSE 0 END FROM pg_class WHERE oid = "+types.QuoteLiteral(name)+"::regclass", 2)
+// copyLockedChunk locks the table only for one chunk. A connection that waits for a lock thus holds none, and the publisher's
+// statements wait for one chunk at most.
+func (w *worker) copyLockedChunk(ctx context.Context, reader *subscription.Publisher, chunk copyChunk) error {
+	if chunk.storageQuery == "" {
+		return w.copyRows(ctx, reader, chunk)
+	} else if chunk.isOutdated.Load() {
+		return nil
+	}
+	name := subscription.QuoteName(chunk.Schema, chunk.Name)
+	isCurrent, err := reader.QueryRow(ctx, "SAVEPOINT chunk; LOCK TABLE "+name+" IN ACCESS SHARE MODE; "+chunk.storageQuery, 1)
+	if err != nil {
+		return err
+	} else if isCurrent[0] != "t" {
+		chunk.isOutdated.Store(true)
+	} else if err := w.copyRows(ctx, reader, chunk); err != nil {
+		return err
+	}
+	_, err = reader.Query(ctx, "ROLLBACK TO chunk; RELEASE chunk")
+	return err
+}
+
+// storageQueryFormat compares a table and its partitions in the snapshot, which a query of pg_class reads, with the current ones, which
+// regclass and the functions return. A rewritten table has no rows for an earlier snapshot.
+const storageQueryFormat = `WITH RECURSIVE tree AS (
+	SELECT c.oid, relkind, relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = %s AND relname = %s
+	UNION SELECT c.oid, c.relkind, c.relfilenode FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE tree.relkind = 'p')
+SELECT ARRAY(SELECT (oid, relfilenode) FROM tree ORDER BY oid) = ARRAY(SELECT (oid, coalesce(pg_relation_filenode(oid), 0))
+	FROM (SELECT %[3]s::regclass::oid UNION SELECT relid FROM pg_partition_tree(%[3]s)) AS latest (oid) ORDER BY oid)`
+
+// listChunkQueries divides a table by ranges of pages, and sets storageQuery.
+func (c *tableCopy) listChunkQueries(ctx context.Context, planner *subscription.Publisher) (queries []string, err error) {
+	name := subscription.QuoteName(c.Schema, c.Name)
+	description, err := planner.QueryRow(ctx, "SELECT relkind, CASE WHEN relkind = 'r' AND version() NOT LIKE '%Spate%' THEN pg_relation_size(oid) / 8192 ELSE 0 END, "+
+		"version() LIKE '%Spate%' FROM pg_class WHERE oid = "+types.QuoteLiteral(name)+"::regclass", 3)
 	if err != nil {
 		return nil, err
-	} else if description[0] == "r" {
+	}
+	if description[2] != "t" {
+		c.storageQuery = fmt.Sprintf(storageQueryFormat, types.QuoteLiteral(c.Schema), types.QuoteLiteral(c.Name), types.QuoteLiteral(name))
+	}
+	if description[0] == "r" {
 		name = "ONLY " + name
 	}
-	columns := collect.Map(source.Columns, func(column string) string { return subscription.QuoteName(column) })
-	query := "SELECT " + strings.Join(columns, ", ") + " FROM " + name + " WHERE ((" + strings.Join(source.Filters, ") OR (") + "))"
+	columns := collect.Map(c.Columns, func(column string) string { return subscription.QuoteName(column) })
+	query := "SELECT " + strings.Join(columns, ", ") + " FROM " + name + " WHERE ((" + strings.Join(c.Filters, ") OR (") + "))"
 	pageCount, _ := strconv.ParseUint(description[1], 10, 32)
 	lowerBound := ""
 	for end := uint64(chunkPages); end < pageCount; end += chunkPages {
@@ -196,7 +253,7 @@ func (w *worker) copyRows(ctx context.Context, reader *subscription.Publisher, c
 	var rows [][]pgoutput.Value
 	byteCount := 0
 	insertRows := func(host table.Host) error {
-		return writeTarget(host, chunk.state.Table, chunk.Columns, func(t *target) error {
+		return w.writeTable(host, chunk.state.Table, catalog.Insert, chunk.Columns, func(t *target) error {
 			for _, values := range rows {
 				row, err := t.newRow(values)
 				if err == nil {
@@ -222,7 +279,7 @@ func (w *worker) copyRows(ctx context.Context, reader *subscription.Publisher, c
 			if err := w.runFenced(ctx, insertRows); err != nil {
 				return err
 			}
-			rows, byteCount = rows[:0], 0
+			rows, byteCount = nil, 0
 		}
 	}
 	if _, err := result.Close(); err != nil {

@@ -1,6 +1,8 @@
 package subscriber
 
 import (
+	"errors"
+	"math"
 	"slices"
 
 	"spate/internal/base/collect"
@@ -26,11 +28,41 @@ type netChanges struct {
 	rows             []*trackedRow
 	// byIdentity holds the rows that currently exist.
 	byIdentity map[string][]*trackedRow
+	// remainingBytes is the memory that further stored rows may take.
+	remainingBytes int
 }
 
-// applyMessages applies inserts, updates and deletes that have the same Relation.
-func (t *target) applyMessages(messages []pgoutput.Message) error {
-	n := &netChanges{target: t, byIdentity: make(map[string][]*trackedRow, len(messages))}
+var errRowsTooLarge = errors.New("the stored rows of the messages exceed their memory limit")
+
+// applyMessages applies inserts, updates and deletes that have the same Relation, in parts whose rows take about maxBytes.
+// A message does not tell that size, because it omits unchanged values and local columns.
+func (t *target) applyMessages(messages []pgoutput.Message, maxBytes int) error {
+	maxCount := max(maxBytes/(len(t.table.Columns)*valueOverheadBytes), 1)
+	for count := maxCount; len(messages) > 0; {
+		count = min(count, maxCount, len(messages))
+		n := &netChanges{target: t, remainingBytes: maxBytes}
+		if count == 1 {
+			n.remainingBytes = math.MaxInt
+		}
+		if err := n.applyPart(messages[:count]); errors.Is(err, errRowsTooLarge) {
+			count = max(min(count/2, len(n.rows)), 1)
+			continue
+		} else if err != nil {
+			return err
+		} else if err := t.batch.Flush(); err != nil {
+			return err
+		}
+		if messages = messages[count:]; n.remainingBytes > maxBytes*3/4 {
+			count *= 2
+		}
+	}
+	return nil
+}
+
+// applyPart has written nothing if it returns errRowsTooLarge.
+func (n *netChanges) applyPart(messages []pgoutput.Message) error {
+	t := n.target
+	n.byIdentity = make(map[string][]*trackedRow, len(messages))
 	relation := messages[0].Relation
 	for index, column := range relation.Columns {
 		if column.IsKey && (t.columns[index].Generated == nil || !relation.HasFullIdentity) {
@@ -83,6 +115,17 @@ func (n *netChanges) trackRow(identity string, row *trackedRow) {
 	n.rows, n.byIdentity[identity] = append(n.rows, row), append(n.byIdentity[identity], row)
 }
 
+func (n *netChanges) trackStoredRow(identity string, stored []types.Value) error {
+	for _, value := range stored {
+		n.remainingBytes -= value.GetSize()
+	}
+	if n.remainingBytes < 0 {
+		return errRowsTooLarge
+	}
+	n.trackRow(identity, &trackedRow{stored, stored})
+	return nil
+}
+
 // loadRows locks and tracks the stored rows that identities name. Without the primary key, that scans the table.
 func (n *netChanges) loadRows(identities []string) error {
 	counts := make(map[string]int, len(identities))
@@ -93,11 +136,11 @@ func (n *netChanges) loadRows(identities []string) error {
 		}
 	}
 	if len(batch) > 0 && !n.usesPrimaryKey {
+		defer n.host.GetTransaction().ReleaseSavepoints(n.host.GetTransaction().GetSavepoint())
 		return table.Scan(n.host, n.table, kv.Shared, func(values []types.Value) error {
 			if identity := n.getIdentity(values); len(n.byIdentity[identity]) < counts[identity] ||
 				n.isIdentityUnique && len(n.byIdentity[identity]) == 1 {
-				stored := collect.Map(values, types.Value.Clone)
-				n.trackRow(identity, &trackedRow{stored, stored})
+				return n.trackStoredRow(identity, collect.Map(values, types.Value.Clone))
 			}
 			return nil
 		})
@@ -108,8 +151,10 @@ func (n *netChanges) loadRows(identities []string) error {
 			return nil
 		}
 		stored := make([]types.Value, len(n.table.Columns))
-		n.trackRow(string(batch[index]), &trackedRow{stored, stored})
-		return decoder.Decode(batch[index], value, stored)
+		if err := decoder.Decode(batch[index], value, stored); err != nil {
+			return err
+		}
+		return n.trackStoredRow(string(batch[index]), stored)
 	})
 }
 

@@ -1,6 +1,7 @@
 package subscriber
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -21,12 +22,12 @@ import (
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/subscription"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
 const (
-	// A batch ends at maxBatchBytes, within a transaction if that is the only one. Each message counts with messageOverheadBytes.
-	maxBatchBytes        = 16 << 20
+	// Each message counts with messageOverheadBytes, and each of its values with valueOverheadBytes.
 	messageOverheadBytes = 256
 	statusInterval       = 500 * time.Millisecond
 	// publisherTimeout ends an unresponsive connection, like PostgreSQL's wal_receiver_timeout.
@@ -46,6 +47,10 @@ type batch struct {
 // receiver reads the stream while the worker commits the previous batch.
 type receiver struct {
 	conn net.Conn
+	// A batch ends at getBatchBytes, within a transaction if that is the only one.
+	getBatchBytes func() int
+	// slotPosition is the slot's confirmed position when the stream started.
+	slotPosition uint64
 	// confirmed is the stored position, which the publisher is sent.
 	confirmed atomic.Uint64
 	// filled and emptied wake the worker and the reader.
@@ -55,23 +60,47 @@ type receiver struct {
 	queued batch
 }
 
-// startStream fails if the slot has passed a change that one of tables lacks.
-func (w *worker) startStream(ctx context.Context, publisher *subscription.Publisher, tables []subscription.TableState) error {
+// startStream returns the confirmed position of the slot. It fails if that has passed a change that one of tables lacks.
+func (w *worker) startStream(ctx context.Context, publisher *subscription.Publisher, tables []subscription.TableState) (uint64, error) {
+	if err := w.registerSender(ctx, publisher); err != nil {
+		return 0, err
+	}
 	rows, err := publisher.Query(ctx, "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = "+types.QuoteLiteral(w.subscription.SlotName))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	confirmed, _ := pgcatalog.ParseLSN(string(slices.Concat(slices.Concat(rows...)...))) // START_REPLICATION reports a missing slot.
 	for _, state := range tables {
 		if position := pgcatalog.LSN(max(w.progress.Position, state.Start)); position != 0 && confirmed > position {
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher's slot "%s" is at %s, but only the changes before %s are applied`,
+			return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher's slot "%s" is at %s, but only the changes before %s are applied`,
 				w.subscription.SlotName, confirmed, position).WithDetail("Another consumer has used it, or it was created again. Create the subscription again.")
 		}
 	}
 	names := strings.Join(collect.Map(w.subscription.Publications, func(name string) string { return subscription.QuoteName(name) }), ",")
 	publisher.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')",
 		subscription.QuoteName(w.subscription.SlotName), pgcatalog.LSN(w.progress.Position), strings.ReplaceAll(names, "'", "''"))})
-	return subscription.ConvertError(publisher.Frontend().Flush())
+	return uint64(confirmed), subscription.ConvertError(publisher.Frontend().Flush())
+}
+
+// registerSender stores the identity of the session of publisher, once that of an earlier worker or attempt has left the slot.
+func (w *worker) registerSender(ctx context.Context, publisher *subscription.Publisher) (err error) {
+	progress := w.progress
+	for isActive := true; isActive; {
+		if isActive, err = publisher.TerminateSender(ctx, progress.GetSender(w.subscription)); err != nil || isActive && !ctxtime.Sleep(ctx, statusInterval) {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	progress.SenderSystemID = w.subscription.SystemID
+	if progress.Sender, err = publisher.ReadSessionIdentity(ctx); err != nil {
+		return err
+	}
+	err = w.runFenced(ctx, func(host table.Host) error {
+		return subscription.WriteProgress(ctx, host.GetTransaction(), w.subscription.OID, progress)
+	})
+	if err == nil {
+		w.progress = progress
+	}
+	return err
 }
 
 // sendStatus also asks for a keepalive, which has the publisher's position while that sends no transaction.
@@ -102,7 +131,7 @@ func (r *receiver) readMessages(ctx context.Context, frontend *pgproto3.Frontend
 			onStart()
 		case *pgproto3.CopyData:
 			message, err = decoder.DecodeCopyData(slices.Clone(response.Data))
-			open.byteCount += len(response.Data) + messageOverheadBytes
+			open.byteCount += len(response.Data) + messageOverheadBytes + (len(message.Old)+len(message.New))*valueOverheadBytes
 		case *pgproto3.ErrorResponse:
 			err = pgconn.ErrorResponseToPgError(response)
 		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
@@ -113,6 +142,8 @@ func (r *receiver) readMessages(ctx context.Context, frontend *pgproto3.Frontend
 			return subscription.ConvertError(err)
 		case message.Kind == pgoutput.Commit:
 			isInTransaction, committedAt, open.position, open.microseconds = false, time.Now(), message.Position, message.Microseconds
+		case message.Kind == pgoutput.Keepalive && !isInTransaction && message.Position < r.slotPosition:
+			open.position = r.slotPosition // The publisher still reads the log that precedes the slot.
 		case message.Kind == pgoutput.Keepalive && !isInTransaction:
 			// A publisher that sends old transactions has the current time in its keepalives too.
 			if open.position = message.Position; time.Since(committedAt) >= statusInterval {
@@ -121,10 +152,11 @@ func (r *receiver) readMessages(ctx context.Context, frontend *pgproto3.Frontend
 		case message.Kind == pgoutput.Begin || message.Old != nil || message.New != nil || message.Truncated != nil:
 			isInTransaction, open.messages = true, append(open.messages, message)
 		}
-		if open.position != 0 || isInTransaction && open.byteCount >= maxBatchBytes {
+		if open.position != 0 || isInTransaction && open.byteCount >= r.getBatchBytes() {
 			if err := r.addBatch(ctx, open); err != nil {
 				return err
 			}
+			clear(open.messages)
 			open = batch{messages: open.messages[:0]}
 		}
 	}
@@ -135,7 +167,7 @@ func (r *receiver) addBatch(ctx context.Context, added batch) error {
 	for {
 		r.mu.Lock()
 		queued := &r.queued
-		if queued.byteCount == 0 || queued.byteCount+added.byteCount <= maxBatchBytes {
+		if queued.byteCount == 0 || queued.byteCount+added.byteCount <= r.getBatchBytes() {
 			queued.messages, queued.byteCount = append(queued.messages, added.messages...), queued.byteCount+added.byteCount
 			queued.position, queued.microseconds = max(queued.position, added.position), max(queued.microseconds, added.microseconds)
 			r.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -36,6 +37,8 @@ type supervisor struct {
 	Config
 	workers map[types.OID]*worker
 	tasks   sync.WaitGroup
+	// workerCount counts the workers that run.
+	workerCount atomic.Int64
 	// hasStartedWorker is set for good, because a row that names this node keeps the others from starting its worker.
 	hasStartedWorker bool
 }
@@ -87,7 +90,7 @@ func (s *supervisor) updateWorkers(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if progress.Node == s.Node || s.isRowOwner() && !s.isServing(progress.Node) {
-			w := &worker{Config: s.Config, subscription: defined, progress: progress}
+			w := &worker{Config: s.Config, subscription: defined, workerCount: &s.workerCount, progress: progress}
 			workerCtx, stop := context.WithCancel(ctx)
 			w.stop, s.workers[defined.OID], s.hasStartedWorker = stop, w, true
 			s.tasks.Go(func() { w.run(workerCtx) })

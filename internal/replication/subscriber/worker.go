@@ -21,6 +21,12 @@ const (
 	minRestartDelay = 500 * time.Millisecond
 	maxRestartDelay = 8 * time.Second
 	maxErrorBytes   = 2000
+	// A worker holds batchCount batches at once: one open, one queued, one being applied, and the rows of that.
+	batchCount    = 4
+	minBatchBytes = 128 << 10
+	maxBatchBytes = 16 << 20
+	// minMessageLimit admits an old and a new row of table.MaxRowSize, each with twice that size as text.
+	minMessageLimit = 4*table.MaxRowSize + 1<<20
 )
 
 var errSuperseded = errors.New("the subscription has changed, or has another worker")
@@ -29,6 +35,8 @@ var errSuperseded = errors.New("the subscription has changed, or has another wor
 type worker struct {
 	Config
 	subscription *catalog.Subscription
+	// workerCount counts the workers of the node, which share its memory.
+	workerCount *atomic.Int64
 	// progress is the row as the worker last saw it.
 	progress subscription.Progress
 	stop     context.CancelFunc
@@ -40,8 +48,28 @@ func (w *worker) isCurrent(schema *catalog.Catalog) bool {
 	return current != nil && current.Revision == w.subscription.Revision
 }
 
+// getMemoryBytes returns the worker's share. All workers of a node together have the memory of one statement.
+func (w *worker) getMemoryBytes() int {
+	return int(w.Engine.GetMemoryLimit() / max(w.workerCount.Load(), 1))
+}
+
+func (w *worker) getBatchBytes() int {
+	return min(max(w.getMemoryBytes()/batchCount, minBatchBytes), maxBatchBytes)
+}
+
+// connect limits the length of the publisher's messages, which are allocated whole.
+func (w *worker) connect(ctx context.Context, isReplication bool) (*subscription.Publisher, error) {
+	publisher, err := w.Connector.Connect(ctx, w.subscription, isReplication)
+	if err == nil {
+		publisher.Frontend().SetMaxBodyLen(max(minMessageLimit, w.getMemoryBytes()/maxCopyConnectionCount))
+	}
+	return publisher, err
+}
+
 func (w *worker) run(ctx context.Context) {
 	defer w.hasEnded.Store(true)
+	w.workerCount.Add(1)
+	defer w.workerCount.Add(-1)
 	defer w.stop()
 	lastError := w.progress.LastError
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
@@ -124,19 +152,10 @@ func (w *worker) retryTransaction(ctx context.Context, run func(table.Host) erro
 	}
 }
 
-// checkGeneration reads the row of the subscription, so that the transaction cannot commit after the start of a later generation.
-func (w *worker) checkGeneration(host table.Host, mode kv.ReadMode) error {
-	stored, err := subscription.ReadProgress(host.GetContext(), host.GetTransaction(), w.subscription.OID, mode)
-	if err == nil && stored.Generation != w.progress.Generation {
-		return errSuperseded
-	}
-	return err
-}
-
-// runFenced is retryTransaction within the worker's generation.
+// runFenced is retryTransaction with checkAuthority.
 func (w *worker) runFenced(ctx context.Context, run func(table.Host) error) error {
 	return w.retryTransaction(ctx, func(host table.Host) error {
-		if err := w.checkGeneration(host, kv.Snapshot); err != nil {
+		if err := w.checkAuthority(host); err != nil {
 			return err
 		}
 		return run(host)

@@ -15,6 +15,8 @@ type Subscription struct {
 	Revision int
 	// SystemID identifies the cluster that may use the slot. A branch or a restored backup would take changes away from it.
 	SystemID int64
+	// MayShareSlot is set by connect = false, as in a restored dump, whose slot is its original's until it streams from it.
+	MayShareSlot bool `json:",omitempty"`
 }
 
 // GetKind implements Object.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
@@ -123,7 +124,7 @@ func (c *change) createSubscription(statement *ast.CreateSubscriptionStmt) error
 	created := &catalog.Subscription{
 		Header: catalog.Header{OID: c.allocateOIDs(1), Name: statement.Subname, Owner: c.access.Role.OID}, Database: c.schema.GetDatabase().OID,
 		Connection: statement.Conninfo, Publications: parser.GetNames(statement.Publication),
-		SlotName: *cmp.Or(options.slotName, &statement.Subname), IsEnabled: options.isOn("enabled", connects),
+		SlotName: *cmp.Or(options.slotName, &statement.Subname), IsEnabled: options.isOn("enabled", connects), MayShareSlot: !connects,
 	}
 	if created.SystemID, err = connector.ReadSystemID(c.host.GetContext()); err != nil {
 		return err
@@ -242,7 +243,7 @@ func (c *change) dropSubscription(statement *ast.DropSubscriptionStmt) error {
 		return c.skipMissing(statement.MissingOk, err)
 	}
 	if target.SlotName != "" {
-		if err := c.usePublisher(target, func(publisher *subscription.Publisher) error { return publisher.DropSlot(ctx) }); sqlerr.GetCode(err) == sqlerr.ConnectionFailure {
+		if err := c.dropSlot(target); slices.Contains([]sqlerr.Code{sqlerr.ConnectionFailure, sqlerr.ObjectInUse}, sqlerr.GetCode(err)) {
 			return sqlerr.Convert(err).WithHint("To keep the publisher's slot, disable the subscription and run ALTER SUBSCRIPTION ... SET (slot_name = NONE) first.")
 		} else if err != nil {
 			return err
@@ -258,6 +259,19 @@ func (c *change) dropSubscription(statement *ast.DropSubscriptionStmt) error {
 		return err
 	}
 	return c.writeObject(target, nil)
+}
+
+// dropSlot locks the progress of target, so that its worker cannot start another stream.
+func (c *change) dropSlot(target *catalog.Subscription) error {
+	ctx := c.host.GetContext()
+	progress, err := subscription.ReadProgress(ctx, c.host.GetTransaction(), target.OID, kv.Exclusive)
+	if err != nil {
+		return err
+	} else if target.MayShareSlot && progress.Position == 0 {
+		c.sendWarning(sqlerr.Warning, `slot "%s" stays on the publisher, because subscription "%s" has neither created nor used it`, target.SlotName, target.Name)
+		return nil
+	}
+	return c.usePublisher(target, func(publisher *subscription.Publisher) error { return publisher.DropSlot(ctx, progress.GetSender(target)) })
 }
 
 // checkNoSubscription refuses to drop objects that include a subscription, whose slot would stay on its publisher.

@@ -68,6 +68,9 @@ func (r *Runtime) DrainSessions(database *catalog.Database, isForced bool) error
 
 // SetTemporarySchema implements ddl.Host.
 func (r *Runtime) SetTemporarySchema(name string) error {
+	if r.session.Settings == nil {
+		return sqlerr.NewUnsupported("a temporary object outside a client's session")
+	}
 	r.namespace = nil
 	return r.session.Settings.SetTemporarySchema(name)
 }

@@ -39,3 +39,6 @@ func (e *Engine) RunWithHost(ctx context.Context, txn kv.Txn, database types.OID
 	defer e.sequences.ReleaseSurplus(ctx, &r.SequenceUsage)
 	return run(r)
 }
+
+// GetMemoryLimit returns the argument of NewEngine.
+func (e *Engine) GetMemoryLimit() int64 { return e.memoryLimit }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"spate/internal/base/collect"
 	"spate/internal/base/ctxtime"
@@ -25,6 +26,8 @@ import (
 const (
 	connectTimeout = 10 * time.Second
 	dropRetryDelay = 100 * time.Millisecond
+	// dropTimeout covers the time for which a slot stays active after its session has ended.
+	dropTimeout = 10 * time.Second
 )
 
 // sessionParameters fix the text of values, and make a copy fail in place of omitting rows.
@@ -99,6 +102,9 @@ func ConvertError(err error) error {
 		return sqlerr.New(remote.Code, "the publisher reports: %s", remote.Message).WithDetail("%s", remote.Detail)
 	} else if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return err
+	} else if excess, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); isTooLong {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "row is too big: the publisher has sent a message of %d bytes, maximum size %d",
+			excess.ActualBodyLen, excess.MaxExpectedBodyLen)
 	}
 	return sqlerr.New(sqlerr.ConnectionFailure, "the connection to the publisher has failed: %v", err)
 }
@@ -158,7 +164,34 @@ func (p *Publisher) ListTables(ctx context.Context) (tables []*PublishedTable, e
 			return nil, sqlerr.NewUnsupported(`different column lists for table "%s.%s"`, last.Schema, last.Name)
 		}
 	}
-	return tables, err
+	if err != nil {
+		return nil, err
+	}
+	return p.removeCoveredPartitions(ctx, tables)
+}
+
+// removeCoveredPartitions removes each partition that has an ancestor in tables, under whose name the publisher sends its changes.
+func (p *Publisher) removeCoveredPartitions(ctx context.Context, tables []*PublishedTable) ([]*PublishedTable, error) {
+	rows, err := p.Query(ctx, "SELECT cs.nspname, c.relname, ps.nspname, p.relname FROM pg_inherits "+
+		"JOIN pg_class c ON c.oid = inhrelid JOIN pg_namespace cs ON cs.oid = c.relnamespace "+
+		"JOIN pg_class p ON p.oid = inhparent JOIN pg_namespace ps ON ps.oid = p.relnamespace WHERE p.relkind = 'p'")
+	parents, isPublished := map[string]string{}, map[string]bool{}
+	for _, values := range rows {
+		if len(values) != 4 {
+			return nil, sqlerr.New(sqlerr.ProtocolViolation, "the publisher has an unexpected result for pg_inherits")
+		}
+		parents[QuoteName(string(values[0]), string(values[1]))] = QuoteName(string(values[2]), string(values[3]))
+	}
+	for _, published := range tables {
+		isPublished[QuoteName(published.Schema, published.Name)] = true
+	}
+	return slices.DeleteFunc(tables, func(published *PublishedTable) bool {
+		ancestor := parents[QuoteName(published.Schema, published.Name)]
+		for depth := 0; ancestor != "" && !isPublished[ancestor] && depth < len(parents); depth++ {
+			ancestor = parents[ancestor]
+		}
+		return isPublished[ancestor]
+	}), err
 }
 
 // CreateSlot creates the subscription's slot.
@@ -167,18 +200,39 @@ func (p *Publisher) CreateSlot(ctx context.Context) error {
 	return err
 }
 
-// DropSlot ends the session that uses the subscription's slot, and drops that if it exists.
-func (p *Publisher) DropSlot(ctx context.Context) error {
-	for {
-		_, err := p.Query(ctx, "DROP_REPLICATION_SLOT "+QuoteName(p.subscription.SlotName))
-		if code := sqlerr.GetCode(err); code == sqlerr.UndefinedObject {
+// sessionIdentity is an expression over pg_stat_activity that differs for a session with a reused process ID.
+const sessionIdentity = "pid || ' ' || extract(epoch FROM backend_start)"
+
+// ReadSessionIdentity returns the value for Progress.Sender that names the session of p.
+func (p *Publisher) ReadSessionIdentity(ctx context.Context) (string, error) {
+	rows, err := p.Query(ctx, "SELECT "+sessionIdentity+" FROM pg_stat_activity WHERE pid = pg_backend_pid()")
+	return string(slices.Concat(slices.Concat(rows...)...)), err
+}
+
+// TerminateSender ends the session with the identity sender, if it holds the subscription's slot. It reports whether it does.
+func (p *Publisher) TerminateSender(ctx context.Context, sender string) (isActive bool, err error) {
+	if sender == "" {
+		return false, nil
+	}
+	rows, err := p.Query(ctx, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_replication_slots ON active_pid = pid WHERE slot_name = "+
+		types.QuoteLiteral(p.subscription.SlotName)+" AND "+sessionIdentity+" = "+types.QuoteLiteral(sender))
+	return len(rows) > 0, err
+}
+
+// DropSlot drops the subscription's slot if it exists. It fails if another session than sender keeps that active.
+func (p *Publisher) DropSlot(ctx context.Context, sender string) error {
+	for deadline := time.Now().Add(dropTimeout); ; {
+		_, dropErr := p.Query(ctx, "DROP_REPLICATION_SLOT "+QuoteName(p.subscription.SlotName))
+		if code := sqlerr.GetCode(dropErr); code == sqlerr.UndefinedObject {
 			return nil
 		} else if code != sqlerr.ObjectInUse {
-			return err
+			return dropErr
 		}
-		_, err = p.Query(ctx, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = "+types.QuoteLiteral(p.subscription.SlotName))
+		isOwnSender, err := p.TerminateSender(ctx, sender)
 		if err != nil || !ctxtime.Sleep(ctx, dropRetryDelay) {
 			return cmp.Or(err, ctx.Err())
+		} else if !isOwnSender && time.Now().After(deadline) {
+			return dropErr
 		}
 	}
 }

@@ -22,6 +22,17 @@ type Progress struct {
 	Microseconds int64
 	// LastError is why the previous worker stopped, until the next one makes progress.
 	LastError string `json:",omitempty"`
+	// Sender identifies the publisher's session that last streamed to the cluster with SenderSystemID. Read it with GetSender.
+	Sender         string `json:",omitempty"`
+	SenderSystemID int64  `json:",omitempty"`
+}
+
+// GetSender returns the only session that subscription may terminate, or "". A copy of a cluster has the row of its original.
+func (p Progress) GetSender(subscription *catalog.Subscription) string {
+	if p.SenderSystemID != subscription.SystemID {
+		return ""
+	}
+	return p.Sender
 }
 
 // Phase is pg_subscription_rel.srsubstate.
