@@ -31,7 +31,7 @@ It restores the schema in memory and needs no cluster. It skips rows and the tex
 			refusalCount := 0
 			for _, problem := range problems {
 				fmt.Println(problem)
-				if !problem.IsUnchecked {
+				if problem.IsRefusal() {
 					refusalCount++
 				}
 			}

@@ -22,6 +22,7 @@ import (
 	"spate/internal/ops/admin"
 	"spate/internal/protocol/pgoutput"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/pgtest"
 	"spate/internal/sql/types"
 )
@@ -233,4 +234,25 @@ func TestCutOverFromPostgresAndBack(t *testing.T) {
 	runProgram(t, "pgbench", "--no-vacuum", "--client=4", "--transactions=10", "--max-tries=100", spate.dsn)
 	spate.waitUntil("SELECT confirmed_flush_lsn >= '" + spate.readPosition() + "' FROM pg_replication_slots")
 	requireEqualTables(t, spate.readTables(), postgres.readTables())
+}
+
+// The consumer reads no reply, so the proxy must stop reading once the sockets' buffers are full.
+func TestStreamDoesNotAccumulateRepliesForItsConsumer(t *testing.T) {
+	c := StartCluster(t, smallClusterArguments...)
+	database{t, c.DSN}.query("CREATE PUBLICATION everything FOR ALL TABLES")
+	config, err := pgconn.ParseConfig(c.DSN)
+	require.NoError(t, err)
+	config.RuntimeParams["replication"] = "database"
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer conn.Conn().Close()
+	require.NoError(t, conn.Exec(t.Context(), "CREATE_REPLICATION_SLOT flood TEMPORARY LOGICAL pgoutput").Close())
+	request := pgwire.AppendMessage(nil, 'Q', []byte("START_REPLICATION SLOT flood LOGICAL 0/0 (proto_version '1', publication_names 'everything')\x00"))
+	updates := slices.Repeat(pgwire.AppendMessage(nil, pgwire.CopyData, pgoutput.EncodeStatusUpdate(0, 0, true)), 1<<15)
+	for sentBytes := 0; err == nil; sentBytes, request = sentBytes+len(request), updates {
+		require.Less(t, sentBytes, 128<<20)
+		require.NoError(t, conn.Conn().SetWriteDeadline(time.Now().Add(time.Second)))
+		_, err = conn.Conn().Write(request)
+	}
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 }

@@ -1,6 +1,9 @@
 package proxy
 
 import (
+	"context"
+
+	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/pgcatalog"
@@ -12,6 +15,18 @@ func (t *transaction) isUnstarted() bool {
 	return t.link == nil && len(t.savepoints) == 0 && t.importedSnapshot == nil && !t.isLost
 }
 
+func (c *client) parseSnapshotID(id string) (kv.FixedSnapshot, error) {
+	var key []byte
+	err := c.runInterruptibly(func(ctx context.Context) (err error) {
+		key, err = c.getSlots().ReadSigningKey(ctx)
+		return err
+	})
+	if err != nil {
+		return kv.FixedSnapshot{}, err
+	}
+	return pgcatalog.ParseSnapshotID(id, key)
+}
+
 // importSnapshot runs SET TRANSACTION SNAPSHOT, which also makes the transaction READ ONLY.
 func (c *client) importSnapshot(id string) error {
 	if t := &c.transaction; !t.isExplicit && !t.isImplicitBlock {
@@ -19,7 +34,7 @@ func (c *client) importSnapshot(id string) error {
 	} else if !t.isUnstarted() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called before any query")
 	}
-	snapshot, err := pgcatalog.ParseSnapshotID(id)
+	snapshot, err := c.parseSnapshotID(id)
 	if err != nil {
 		return err
 	}

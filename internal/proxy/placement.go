@@ -107,6 +107,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
 		case err != nil || reply.State != protocol.Reply_REDIRECTED:
+			t.isLost = t.isLost && err != nil // The loss of an earlier attempt with a snapshot has set it.
 			return reply, err
 		}
 		t.link = nil

@@ -60,7 +60,10 @@ func (c *client) handleReplicationQuery(body []byte) error {
 		return c.handleQuery(body)
 	}
 	defer c.publishStatement(string(text))
-	if command.Name == replication.CreateSlot {
+	if c.transaction.hasExecuted && !c.transaction.isExplicit {
+		// Its queries would continue that transaction, whose snapshot may be old.
+		err = sqlerr.New(sqlerr.ActiveSQLTransaction, "%s cannot run inside the implicit transaction of a pipeline", command.Name)
+	} else if command.Name == replication.CreateSlot {
 		err = c.createSlot(command)
 	} else if c.transaction.isExplicit {
 		err = sqlerr.New(sqlerr.ActiveSQLTransaction, "%s cannot run inside a transaction block", command.Name)
@@ -171,14 +174,17 @@ func (c *client) createSlot(command *replication.Command) error {
 
 // createSlotInTransaction starts the slot at the snapshot that it gives the session's transaction.
 func (c *client) createSlotInTransaction(command *replication.Command) (start replication.LSN, snapshotID string, err error) {
-	if err := c.checkReplicationPrivilege(); err != nil {
-		return 0, "", err
-	}
 	takeSnapshot := func() (_ uint64, err error) {
+		// The first query takes the snapshot. A deferrable one has the catalog of its timestamp, even during a schema change.
+		if _, err := c.queryValue("SET TRANSACTION DEFERRABLE"); err != nil {
+			return 0, err
+		} else if err := c.checkReplicationPrivilege(); err != nil {
+			return 0, err
+		}
 		if snapshotID, err = c.queryValue("SELECT pg_catalog.pg_export_snapshot()"); err != nil {
 			return 0, err
 		}
-		snapshot, err := pgcatalog.ParseSnapshotID(snapshotID)
+		snapshot, err := c.parseSnapshotID(snapshotID)
 		return snapshot.Timestamp, err
 	}
 	if !command.IsTemporary {

@@ -31,6 +31,8 @@ const (
 	// maxStreamMemoryUsage is the share of the proxy's memory at which its streams end.
 	maxStreamMemoryUsage = 0.7
 	statusUpdateBytes    = 34
+	// maxFeedbackCount bounds the messages of one check, and so the replies that wait for the next flush.
+	maxFeedbackCount = 4096
 )
 
 var errCopyDone = errors.New("the consumer has ended the stream")
@@ -149,7 +151,7 @@ func (s *streamSender) checkConsumer() error {
 	if time.Since(s.polledAt) < feedbackInterval/2 || s.fatalErr != nil {
 		return s.fatalErr
 	}
-	for s.hasInput() {
+	for count := 0; count < maxFeedbackCount && s.hasInput(); count++ {
 		if err := s.readFeedback(); err != nil {
 			return err
 		}

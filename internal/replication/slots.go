@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/cluster"
 	"spate/internal/history"
 	"spate/internal/objstore"
 	"spate/internal/sql/pgcatalog"
@@ -71,6 +72,11 @@ func (s Slots) ListSlots(ctx context.Context) (slots []pgcatalog.ReplicationSlot
 		}
 	}
 	return slots, err
+}
+
+// ReadSigningKey implements pgcatalog.ReplicationSlots.
+func (s Slots) ReadSigningKey(ctx context.Context) ([]byte, error) {
+	return cluster.ReadSigningKey(ctx, s.Store)
 }
 
 // FindStart returns the position of a new slot. It calls takeSnapshot once the cluster keeps a history.

@@ -318,3 +318,24 @@ func TestSubscriptionRefusesATemporaryTableInADefault(t *testing.T) {
 		require.NotContains(f, string(f.mustRun(statusQuery).Rows[0][0]), "XX000")
 	})
 }
+
+func TestPublicationAndSubscriptionNameTheUnloggedTablesThatTheyOmit(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.source.mustRunScript("CREATE UNLOGGED TABLE seat_holds (seat int)")
+		for _, step := range [][2]string{
+			{"spate", "CREATE PUBLICATION everything FOR TABLES IN SCHEMA public"},
+			{"mirror", strings.Replace(createSubscription, "changes", "everything", 1)},
+		} {
+			var warnings []string
+			config, err := pgconn.ParseConfig(connectionString + " dbname=" + step[0])
+			require.NoError(f, err)
+			config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warnings = append(warnings, notice.Message) }
+			f.source.process.configureDialing(config, f.source.proxy)
+			conn, err := pgconn.ConnectConfig(f.Context(), config)
+			require.NoError(f, err)
+			require.NoError(f, conn.Exec(f.Context(), step[1]).Close())
+			require.Equal(f, []string{"the rows of unlogged table public.seat_holds are not replicated"}, warnings)
+		}
+	})
+}

@@ -35,12 +35,19 @@ type Problem struct {
 	Err     *sqlerr.Error
 	// IsUnchecked means that Err is no refusal, but has prevented the complete check of a query.
 	IsUnchecked bool
+	// IsUnlogged means that Err is no refusal, but names a table that a subscription omits.
+	IsUnlogged bool
 }
+
+// IsRefusal reports whether p is more than a warning.
+func (p Problem) IsRefusal() bool { return !p.IsUnchecked && !p.IsUnlogged }
 
 // String returns one line.
 func (p Problem) String() string {
 	if p.IsUnchecked {
 		return fmt.Sprintf("line %d: %s: warning: a query was not fully checked, because %s in the dump", p.Line, p.Subject, p.Err.Message)
+	} else if p.IsUnlogged {
+		return fmt.Sprintf("line %d: %s: warning: %s", p.Line, p.Subject, p.Err.Message)
 	}
 	return fmt.Sprintf("line %d: %s: %s (SQLSTATE %s)", p.Line, p.Subject, p.Err.Message, p.Err.Code)
 }
@@ -180,7 +187,7 @@ func (c *checker) checkStatement(statement parser.Statement) {
 		c.reportError(c.applySetting(node.VariableSetStmt))
 	default:
 		err := c.execute(statement.Text)
-		if !isAboutAbsentObject(statement.Node, err) || len(c.problems) == 0 {
+		if !isAboutAbsentObject(statement.Node, err) || !slices.ContainsFunc(c.problems, Problem.IsRefusal) {
 			c.reportError(err)
 		}
 		if err != nil {
@@ -189,6 +196,12 @@ func (c *checker) checkStatement(statement parser.Statement) {
 			c.reportError(c.locateRoutines())
 		}
 		c.checkPatterns(statement.Node)
+		if statement.Node.GetCreateStmt().GetRelation().GetRelpersistence() == "u" {
+			warning := c.current
+			warning.IsUnlogged = true
+			warning.Err = sqlerr.NewWarning(sqlerr.Warning, "a dump has the rows of an unlogged table, but a subscription needs SET LOGGED first")
+			c.problems = append(c.problems, warning)
+		}
 	}
 }
 

@@ -90,3 +90,11 @@ PERFORM to_tsvector(note), ts_rank(note), lower(note), count(*), rank() OVER (),
 	assert.Contains(t, problems[1].String(), "to_tsvector")
 	assert.False(t, problems[1].IsUnchecked)
 }
+
+func TestUnloggedTableIsAWarning(t *testing.T) {
+	problems, err := schemacheck.Check(t.Context(), strings.NewReader("CREATE UNLOGGED TABLE public.seat_holds (seat int);"))
+	require.NoError(t, err)
+	require.Len(t, problems, 1)
+	assert.Contains(t, problems[0].String(), "public.seat_holds: warning")
+	assert.False(t, problems[0].IsRefusal())
+}

@@ -28,7 +28,17 @@ func (c *change) createPublication(statement *ast.CreatePublicationStmt) error {
 	if err := cmp.Or(setPublicationOptions(publication, statement.Options), c.addPublicationMembers(publication, statement.Pubobjects)); err != nil {
 		return err
 	}
+	for _, candidate := range catalog.List[*catalog.Table](c.schema) {
+		if candidate.IsUnlogged && !c.schema.IsTemporary(candidate.Schema) && (publication.HasAllTables || publication.HasMember(candidate.Schema)) {
+			c.warnOfUnloggedTable(types.QuoteIdentifier(c.schema.GetSchemaName(candidate.Schema)) + "." + types.QuoteIdentifier(candidate.Name))
+		}
+	}
 	return c.storeObject(publication)
+}
+
+func (c *change) warnOfUnloggedTable(name string) {
+	c.host.SendNotice(sqlerr.NewWarning(sqlerr.Warning, "the rows of unlogged table %s are not replicated", name).
+		WithHint("To include it, run ALTER TABLE %s SET LOGGED on the publisher, and refresh the subscription.", name))
 }
 
 func (c *change) checkPublicationName(name string) error {

@@ -150,6 +150,13 @@ func (c *change) refreshTables(target *catalog.Subscription, publisher *subscrip
 	if err != nil {
 		return err
 	}
+	unloggedNames, err := publisher.ListUnloggedTables(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range unloggedNames {
+		c.warnOfUnloggedTable(name)
+	}
 	previous, err := subscription.ListTables(ctx, txn, target.OID)
 	isRemoved := map[types.OID]bool{}
 	for _, state := range previous {

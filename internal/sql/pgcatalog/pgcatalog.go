@@ -52,6 +52,8 @@ type Host interface {
 	BindDefinition(schema *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error)
 	GetProcessID() uint32
 	ListCursors() ([]Cursor, error)
+	// HasSuspendedCursor reports whether a cursor of the transaction will read more rows when they are fetched.
+	HasSuspendedCursor() bool
 	// EstimateSize returns the bytes of the keys and values of indexes, or NULL if the engine keeps no statistics.
 	EstimateSize(owner *catalog.Table, indexes []*catalog.Index) (types.Value, error)
 	SendNotice(notice *sqlerr.Error)

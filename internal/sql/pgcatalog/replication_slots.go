@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"spate/internal/kv"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -52,6 +51,8 @@ type ReplicationSlots interface {
 	DropSlot(ctx context.Context, name string) error
 	// AdvanceSlot confirms position, which must not be below that of the slot.
 	AdvanceSlot(ctx context.Context, name string, position LSN) error
+	// ReadSigningKey returns the key of the cluster's snapshot IDs.
+	ReadSigningKey(ctx context.Context) ([]byte, error)
 }
 
 // CheckOutputPlugin refuses any name but OutputPlugin.
@@ -66,20 +67,6 @@ func CheckOutputPlugin(name string) error {
 func NewReplicationDenial() error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied to use replication slots").
 		WithDetail("Only superusers and roles with the REPLICATION attribute may use replication slots.")
-}
-
-// FormatSnapshotID returns the argument of SET TRANSACTION SNAPSHOT for a global snapshot.
-func FormatSnapshotID(snapshot kv.FixedSnapshot) string {
-	return fmt.Sprintf("%016X-%016X", snapshot.Timestamp, snapshot.CatalogHash)
-}
-
-// ParseSnapshotID reverses FormatSnapshotID.
-func ParseSnapshotID(id string) (snapshot kv.FixedSnapshot, err error) {
-	snapshot.IsGlobal = true
-	if _, err := fmt.Sscanf(id, "%X-%X", &snapshot.Timestamp, &snapshot.CatalogHash); err != nil || FormatSnapshotID(snapshot) != id {
-		return snapshot, sqlerr.New(sqlerr.InvalidParameterValue, `invalid snapshot identifier: "%s"`, id)
-	}
-	return snapshot, nil
 }
 
 func (b *builder) fillReplicationSlots() {
@@ -166,14 +153,6 @@ func (c call) dropReplicationSlot() any {
 		err = slots.DropSlot(c.host.GetContext(), c.arguments[0].Text())
 	}
 	return chooseValue(err != nil, err, types.NewText(""))
-}
-
-func (c call) exportSnapshot() any {
-	if c.host.GetTransaction().GetStatistics().HoldsLocks() {
-		return sqlerr.NewUnsupported("pg_export_snapshot in a transaction that has written or locked rows")
-	}
-	snapshot, err := c.host.GetTransaction().ExportSnapshot(c.host.GetContext())
-	return chooseValue(err != nil, err, FormatSnapshotID(snapshot))
 }
 
 func (c call) getCurrentLSN() any {

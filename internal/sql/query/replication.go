@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"spate/internal/kv"
@@ -23,6 +24,11 @@ func (r *Runtime) ReadLatestTimestamp() (uint64, error) {
 	defer txn.Rollback()
 	snapshot, err := txn.ExportSnapshot(r.Context)
 	return snapshot.Timestamp, err
+}
+
+// HasSuspendedCursor implements pgcatalog.Host.
+func (r *Runtime) HasSuspendedCursor() bool {
+	return slices.ContainsFunc(r.getTransactionState().cursors.programs, func(p *Program) bool { return !slices.Contains(r.running, p) })
 }
 
 // GetConnector implements ddl.Host.

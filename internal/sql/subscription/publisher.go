@@ -150,7 +150,7 @@ func (p *Publisher) ListTables(ctx context.Context) (tables []*PublishedTable, e
 		}
 	}
 	rows, err := p.Query(ctx, "SELECT to_json(ARRAY[schemaname::text, tablename::text, coalesce(rowfilter, 'TRUE')] || attnames::text[]) FROM pg_publication_tables "+
-		"WHERE pubname IN ("+strings.Join(collect.Map(p.subscription.Publications, types.QuoteLiteral), ", ")+") ORDER BY schemaname, tablename")
+		"WHERE pubname IN ("+p.quotePublications()+") ORDER BY schemaname, tablename")
 	for _, values := range rows {
 		var fields []string
 		if len(values) != 1 || json.Unmarshal(values[0], &fields) != nil || len(fields) < 3 {
@@ -192,6 +192,18 @@ func (p *Publisher) removeCoveredPartitions(ctx context.Context, tables []*Publi
 		}
 		return isPublished[ancestor]
 	}), err
+}
+
+// ListUnloggedTables returns the qualified names of the tables that the publications omit only because they are unlogged.
+func (p *Publisher) ListUnloggedTables(ctx context.Context) ([]string, error) {
+	rows, err := p.Query(ctx, "SELECT format('%I.%I', nspname, relname) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace "+
+		"WHERE relpersistence = 'u' AND relkind = 'r' AND EXISTS (SELECT 1 FROM pg_publication p LEFT JOIN pg_publication_namespace ON pnpubid = p.oid "+
+		"WHERE pubname IN ("+p.quotePublications()+") AND (puballtables OR pnnspid = n.oid)) ORDER BY 1")
+	return collect.Map(rows, func(values [][]byte) string { return string(slices.Concat(values...)) }), err
+}
+
+func (p *Publisher) quotePublications() string {
+	return strings.Join(collect.Map(p.subscription.Publications, types.QuoteLiteral), ", ")
 }
 
 // CreateSlot creates the subscription's slot.

@@ -1,0 +1,49 @@
+package pgcatalog
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+
+	"spate/internal/kv"
+	"spate/internal/sql/sqlerr"
+)
+
+// formatSnapshotID returns the argument of SET TRANSACTION SNAPSHOT for a global snapshot. Its signature keeps a role from
+// combining the current catalog, and so its current privileges, with an earlier timestamp.
+func formatSnapshotID(snapshot kv.FixedSnapshot, key []byte) string {
+	const signatureBytes = 12
+	contents, signer := fmt.Sprintf("%016X-%016X", snapshot.Timestamp, snapshot.CatalogHash), hmac.New(sha256.New, key)
+	signer.Write([]byte(contents))
+	return fmt.Sprintf("%s-%X", contents, signer.Sum(nil)[:signatureBytes])
+}
+
+// ParseSnapshotID refuses an ID that the cluster with the signing key has not exported.
+func ParseSnapshotID(id string, key []byte) (snapshot kv.FixedSnapshot, err error) {
+	snapshot.IsGlobal = true
+	if _, err := fmt.Sscanf(id, "%X-%X", &snapshot.Timestamp, &snapshot.CatalogHash); err != nil {
+		return snapshot, sqlerr.New(sqlerr.InvalidParameterValue, `invalid snapshot identifier: "%s"`, id)
+	} else if !hmac.Equal([]byte(formatSnapshotID(snapshot, key)), []byte(id)) {
+		return snapshot, kv.ErrUnknownSnapshot
+	}
+	return snapshot, nil
+}
+
+func (c call) exportSnapshot() any {
+	ctx, txn := c.host.GetContext(), c.host.GetTransaction()
+	if txn.GetStatistics().HoldsLocks() {
+		return sqlerr.NewUnsupported("pg_export_snapshot in a transaction that has written or locked rows")
+	} else if c.host.GetReplicationSlots() == nil {
+		return kv.ErrUnknownSnapshot
+	}
+	// Only a fixed snapshot stays as it is, and a cursor must keep that of its DECLARE.
+	if _, isFixed := txn.GetFixedSnapshot(); !isFixed && c.host.HasSuspendedCursor() {
+		return sqlerr.NewUnsupported("pg_export_snapshot while a cursor with volatile functions is open, outside a READ ONLY transaction,")
+	}
+	key, err := c.host.GetReplicationSlots().ReadSigningKey(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := txn.ExportSnapshot(ctx)
+	return chooseValue(err != nil, err, formatSnapshotID(snapshot, key))
+}
