@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 
-	"spate/internal/kv"
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/pgcatalog"
@@ -15,16 +14,12 @@ func (t *transaction) isUnstarted() bool {
 	return t.link == nil && len(t.savepoints) == 0 && t.importedSnapshot == nil && !t.isLost
 }
 
-func (c *client) parseSnapshotID(id string) (kv.FixedSnapshot, error) {
-	var key []byte
-	err := c.runInterruptibly(func(ctx context.Context) (err error) {
+func (c *client) readSigningKey() (key []byte, err error) {
+	err = c.runInterruptibly(func(ctx context.Context) (err error) {
 		key, err = c.getSlots().ReadSigningKey(ctx)
 		return err
 	})
-	if err != nil {
-		return kv.FixedSnapshot{}, err
-	}
-	return pgcatalog.ParseSnapshotID(id, key)
+	return key, err
 }
 
 // importSnapshot runs SET TRANSACTION SNAPSHOT, which also makes the transaction READ ONLY.
@@ -34,7 +29,7 @@ func (c *client) importSnapshot(id string) error {
 	} else if !t.isUnstarted() {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called before any query")
 	}
-	snapshot, err := c.parseSnapshotID(id)
+	snapshot, err := pgcatalog.ParseSnapshotID(id, c.readSigningKey)
 	if err != nil {
 		return err
 	}

@@ -184,7 +184,7 @@ func (c *client) createSlotInTransaction(command *replication.Command) (start re
 		if snapshotID, err = c.queryValue("SELECT pg_catalog.pg_export_snapshot()"); err != nil {
 			return 0, err
 		}
-		snapshot, err := c.parseSnapshotID(snapshotID)
+		snapshot, err := pgcatalog.ParseSnapshotID(snapshotID, c.readSigningKey)
 		return snapshot.Timestamp, err
 	}
 	if !command.IsTemporary {

@@ -305,6 +305,11 @@ func TestSubscriptionAppliesALargeChangeOfATableWithoutAKey(t *testing.T) {
 		}
 		f.source.mustRunScript("UPDATE events SET amount = account % 7")
 		f.requireEqualTables("(SELECT account, amount FROM events) AS published")
+
+		f.mustRun("ALTER TABLE events DROP note")
+		f.source.mustRunScript("INSERT INTO events SELECT generate_series(1, 60000), 1")
+		f.source.mustRunScript("DELETE FROM events WHERE account > 3")
+		f.requireEqualTables("events")
 	})
 }
 

@@ -278,7 +278,9 @@ func (c *change) dropSlot(target *catalog.Subscription) error {
 		c.sendWarning(sqlerr.Warning, `slot "%s" stays on the publisher, because subscription "%s" has neither created nor used it`, target.SlotName, target.Name)
 		return nil
 	}
-	return c.usePublisher(target, func(publisher *subscription.Publisher) error { return publisher.DropSlot(ctx, progress.GetSender(target)) })
+	return c.usePublisher(target, func(publisher *subscription.Publisher) error {
+		return publisher.DropSlot(ctx, progress.GetSender(target))
+	})
 }
 
 // checkNoSubscription refuses to drop objects that include a subscription, whose slot would stay on its publisher.

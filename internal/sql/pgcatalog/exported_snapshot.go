@@ -18,15 +18,17 @@ func formatSnapshotID(snapshot kv.FixedSnapshot, key []byte) string {
 	return fmt.Sprintf("%s-%X", contents, signer.Sum(nil)[:signatureBytes])
 }
 
-// ParseSnapshotID refuses an ID that the cluster with the signing key has not exported.
-func ParseSnapshotID(id string, key []byte) (snapshot kv.FixedSnapshot, err error) {
+// ParseSnapshotID refuses an ID that the cluster whose signing key readKey returns has not exported.
+func ParseSnapshotID(id string, readKey func() ([]byte, error)) (snapshot kv.FixedSnapshot, err error) {
 	snapshot.IsGlobal = true
 	if _, err := fmt.Sscanf(id, "%X-%X", &snapshot.Timestamp, &snapshot.CatalogHash); err != nil {
 		return snapshot, sqlerr.New(sqlerr.InvalidParameterValue, `invalid snapshot identifier: "%s"`, id)
-	} else if !hmac.Equal([]byte(formatSnapshotID(snapshot, key)), []byte(id)) {
-		return snapshot, kv.ErrUnknownSnapshot
 	}
-	return snapshot, nil
+	key, err := readKey()
+	if err == nil && !hmac.Equal([]byte(formatSnapshotID(snapshot, key)), []byte(id)) {
+		err = kv.ErrUnknownSnapshot
+	}
+	return snapshot, err
 }
 
 func (c call) exportSnapshot() any {
