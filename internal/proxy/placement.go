@@ -52,6 +52,7 @@ func (c *client) trainRoutePredictor(reply *protocol.Reply) {
 // sendFirstRequest finds a node that runs the first request of a transaction.
 func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 	request, t, start := &c.exchange.request, &c.transaction, c.exchange.start
+	wasLost := t.isLost
 	for redirectCount, rerunCount, exitCount := 0, 0, 0; ; {
 		if !c.exchange.isSentAhead {
 			l, err := c.waitForLink(start)
@@ -107,7 +108,7 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
 		case err != nil || reply.State != protocol.Reply_REDIRECTED:
-			t.isLost = t.isLost && err != nil // The loss of an earlier attempt with a snapshot has set it.
+			t.isLost = wasLost || t.isLost && err != nil // The loss of an earlier attempt with a snapshot has set it.
 			return reply, err
 		}
 		t.link = nil

@@ -4,6 +4,6 @@ Found by an independent tester (a model). The first query succeeded on a second 
 
 **Cause.** The loss of a request with a snapshot sets `isLost`. Only the path for later requests cleared it after a successful resend.
 
-**Fix.** The loop that resends a first request clears it.
+**Fix.** The loop that resends a first request restores it. Clearing it there hid the loss of a transaction behind a later Parse, which `TestLostTransactionIsReportedAfterParse` caught.
 
 **Test.** `TestImportedSnapshotContinuesAfterItsFirstQueryHasRunAgain`.
