@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ import (
 	"spate/internal/ops/datadir"
 )
 
-var diskArchivePath = flag.String("write-disks", "", "file that TestWriteDiskArchive creates, such as testdata/disks/0.3.0.zip")
+var diskArchivePath = flag.String("write-disks", "", "file that TestWriteDiskArchive or TestWriteHistoryArchive creates, such as testdata/disks/0.3.0.zip")
 
 const (
 	archivedBackupURL = "s3://backups/archived"
@@ -47,11 +48,26 @@ func TestWriteDiskArchive(t *testing.T) {
 	require.NoError(t, err)
 	c.Run("backup", archivedBackupURL)
 	requireArchivedRows(t, c)
+	writeDiskArchive(t, c)
+}
+
+func writeDiskArchive(t *testing.T, c *Cluster) {
 	c.KillEverything()
 	file, err := os.OpenFile(*diskArchivePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(c.Directory.Join("storage"))), archive.Close(), file.Close()))
+}
+
+func startArchivedCluster(t *testing.T, path string, arguments ...string) *Cluster {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	c := NewCluster(t, slices.Concat([]string{"--adopt"}, smallClusterArguments, arguments)...) // the archive has no credentials
+	require.NoError(t, os.CopyFS(c.Directory.Join("storage"), archive))
+	require.NoError(t, c.Directory.WriteStore(datadir.Store{URL: "s3://spate", IsBuiltInStore: true}))
+	c.Start()
+	return c
 }
 
 func TestDisksOfEarlierBuildsOpen(t *testing.T) {
@@ -60,13 +76,7 @@ func TestDisksOfEarlierBuildsOpen(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			archive, err := zip.OpenReader(path)
-			require.NoError(t, err)
-			defer archive.Close()
-			c := NewCluster(t, append([]string{"--adopt"}, smallClusterArguments...)...) // the archive has no credentials
-			require.NoError(t, os.CopyFS(c.Directory.Join("storage"), archive))
-			require.NoError(t, c.Directory.WriteStore(datadir.Store{URL: "s3://spate", IsBuiltInStore: true}))
-			c.Start()
+			c := startArchivedCluster(t, path)
 			requireArchivedRows(t, c)
 
 			restored := StartCluster(t, smallClusterArguments...)

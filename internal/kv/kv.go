@@ -244,7 +244,7 @@ type Mutation struct {
 // Interval is a closed interval of integers.
 type Interval struct{ Min, Max int64 }
 
-// Delta adds Amount to an integer column, or assigns Field.
+// Delta adds Amount to an integer column.
 type Delta struct {
 	Column row.ColumnID
 	Amount int64
@@ -252,8 +252,6 @@ type Delta struct {
 	Condition Interval
 	// Bounds holds the new values that the column's type and CHECK constraints allow.
 	Bounds Interval
-	// Field, unless it is nil, is the encoded field of Column, and the members above are unused. The last commit wins.
-	Field []byte
 }
 
 // Term is the old value of an integer column times Factor.

@@ -97,7 +97,7 @@ func (h *Handlers) dispatch(request Request, payload []byte) {
 
 // ProtocolVersion rises whenever a build sends or stores something that the previous release would misread or ignore.
 // Processes with different versions refuse each other.
-const ProtocolVersion = 6
+const ProtocolVersion = 7
 
 const (
 	handshakeTimeout = 5 * time.Second

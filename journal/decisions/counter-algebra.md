@@ -18,7 +18,8 @@ produces the error.
 would need a new model, and a total for each sum. Instead the owner divides the distance to the bound among the terms, which gives the per-column
 guards of `spec/escrow.pml`. Only columns that some request has added to get a share; otherwise `capacity` would withhold half of the seats.
 
-**Assignments.** Deltas are applied out of commit order, so each assignment carries its commit timestamp, and the transaction's ID for ties, which must be
+**Assignments** were [removed in 0.6.0](../bugs/transactions/counter-increment-lost-after-concurrent-assignments.md), so the results with `updated_at` below are
+those of 0.5.0. Deltas are applied out of commit order, so each assignment carries its commit timestamp, and the transaction's ID for ties, which must be
 resolved alike on all nodes.
 
 | Rejected | Reason |

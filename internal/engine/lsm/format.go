@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	fileMagic     = "SPATESF"
 	// A trailer is the block type, the format version and the checksum.
 	trailerBytes = 6

@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -129,25 +130,34 @@ func (m *machine) applyVersions(t *rapid.T) {
 	}
 }
 
-// applyDeltas draws commits back to the last Put or Delete, and therefore also below the horizon.
+// applyDeltas draws commits back to the last Put or Delete, and therefore also below the horizon. Some deltas have the assignments of
+// format version 6. An assignment and an addition to column 2 excluded each other, so those commit in the order of their application.
 func (m *machine) applyDeltas(t *rapid.T) {
 	key := drawKey(t)
-	lowest := hlc.Timestamp(10)
-	for _, version := range m.rows[string(key)] {
-		if version.Kind != Delta {
-			lowest = version.Commit
-		}
-	}
 	for range rapid.IntRange(1, 12).Draw(t, "deltaCount") {
 		commit, column := m.tickClock(), rapid.Uint32Range(1, 2).Draw(t, "column")
-		if rapid.Bool().Draw(t, "isLate") {
-			commit = rapid.Uint64Range(lowest, commit).Draw(t, "commit")
+		isAssigned := column == 2 && rapid.Bool().Draw(t, "isAssigned")
+		lowest := hlc.Timestamp(10)
+		for _, version := range m.rows[string(key)] {
+			wasAssigned := row.FindField(row.FindField(version.Value, row.OrderColumn).Bytes, 2).Kind != row.Absent
+			if version.Kind != Delta || column == 2 && version.Columns&row.GetMask(2) != 0 && wasAssigned != isAssigned {
+				lowest = max(lowest, version.Commit)
+			}
 		}
-		delta := row.AppendInteger(nil, column, rapid.Int64Range(-500, 500).Draw(t, "amount"))
-		columns := row.GetMask(column)
+		if rapid.Bool().Draw(t, "isLate") {
+			commit = rapid.Uint64Range(lowest+1, commit).Draw(t, "commit")
+		}
+		delta, columns := row.AppendInteger(nil, column, rapid.Int64Range(-500, 500).Draw(t, "amount")), row.GetMask(column)
+		var orders []byte
+		order := binary.BigEndian.AppendUint64(make([]byte, 16), m.clock)
+		if isAssigned {
+			orders = row.AppendBytes(orders, 2, order)
+		}
 		if length := rapid.IntRange(-20, 20).Draw(t, "assignedLength"); length >= 0 {
-			delta = row.AppendBytes(row.AppendBytes(delta, 3, make([]byte, length)), row.OrderColumn, row.AppendOrder(nil, 3, m.clock, 1))
-			columns |= row.GetMask(3)
+			delta, orders, columns = row.AppendBytes(delta, 3, make([]byte, length)), row.AppendBytes(orders, 3, order), columns|row.GetMask(3)
+		}
+		if orders != nil {
+			delta = row.AppendBytes(delta, row.OrderColumn, orders)
 		}
 		m.apply(t, key, Version{Commit: commit, Kind: Delta, Columns: columns, Value: delta})
 	}

@@ -35,7 +35,7 @@ func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta, co
 	if value == nil {
 		return kv.NotMatched, err
 	}
-	var amounts, orders []byte
+	var amounts []byte
 	result := kv.Applied
 	for _, kind := range []kv.ConstraintKind{kv.Precondition, kv.Condition, kv.Bound} {
 		switch isTrue, isKnown := evaluateConstraints(value, kind, constraints); {
@@ -48,10 +48,6 @@ func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta, co
 		}
 	}
 	for _, delta := range deltas {
-		if delta.Field != nil {
-			amounts, orders = append(amounts, delta.Field...), row.AppendOrder(orders, delta.Column, 0, 0)
-			continue
-		}
 		field := row.FindField(value, delta.Column)
 		sum := field.Integer + delta.Amount
 		switch {
@@ -66,9 +62,6 @@ func (t *transaction) Add(ctx context.Context, key []byte, deltas []kv.Delta, co
 	}
 	if result != kv.Applied {
 		return result, nil
-	}
-	if orders != nil {
-		amounts = row.AppendBytes(amounts, row.OrderColumn, orders)
 	}
 	return result, t.Write(ctx, []kv.Mutation{{Key: key, Value: row.AppendSum([]byte{}, value, amounts)}})
 }

@@ -52,7 +52,6 @@ const (
 	PartialAggregation
 	JoinedEscrow
 	EscrowSums
-	EscrowAssignments
 	EscrowUpserts
 	AdaptiveCounterLocks
 	SemiJoins
@@ -115,7 +114,7 @@ var optimizationNames = [optimizationCount]string{
 	LockYielding: "LockYielding", LatchOnlySteps: "LatchOnlySteps", UnlatchedReads: "UnlatchedReads", DeferredCommit: "DeferredCommit",
 	FixedSnapshots: "FixedSnapshots", SubqueryMerging: "SubqueryMerging", WithInlining: "WithInlining", PredicatePushdown: "PredicatePushdown",
 	OwnerFilters: "OwnerFilters", PartialAggregation: "PartialAggregation", JoinedEscrow: "JoinedEscrow", SemiJoins: "SemiJoins",
-	EscrowSums: "EscrowSums", EscrowAssignments: "EscrowAssignments", EscrowUpserts: "EscrowUpserts", AdaptiveCounterLocks: "AdaptiveCounterLocks",
+	EscrowSums: "EscrowSums", EscrowUpserts: "EscrowUpserts", AdaptiveCounterLocks: "AdaptiveCounterLocks",
 	AdaptiveScans: "AdaptiveScans", IndexUnions: "IndexUnions", BatchedLookups: "BatchedLookups", Prefetch: "Prefetch", LockedRowFilter: "LockedRowFilter",
 	ProofsFromVotes: "ProofsFromVotes", LockClocks: "LockClocks", PrepareNotices: "PrepareNotices", AdaptiveReadLocks: "AdaptiveReadLocks",
 	PartialSorts: "PartialSorts", InvertedScans: "InvertedScans",

@@ -93,7 +93,7 @@ func MayStartName(prefix string) bool {
 func FileName(node, sequence uint64) string { return File.Name(node, sequence) }
 
 // FormatVersion is the newest envelope version that this build reads, and the one that it writes.
-const FormatVersion = 6
+const FormatVersion = 7
 
 // TrailerLength is the number of bytes that Wrap appends.
 const TrailerLength = 8

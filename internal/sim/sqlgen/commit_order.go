@@ -9,10 +9,8 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/cluster"
 	"spate/internal/compute"
-	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/vote"
-	"spate/internal/kv/row"
 	"spate/internal/sim"
 )
 
@@ -21,22 +19,6 @@ type commitAttempt struct {
 	// proposal is the highest stamp of its COMMIT and PREPARE records, and outcome the commit timestamp that a node has logged.
 	proposal, outcome hlc.Timestamp
 	dependencies      []*commitAttempt
-	// assignmentOrder is that of the assignments in its deltas, if it has any. It orders equal commit timestamps.
-	assignmentOrder string
-}
-
-func (a *commitAttempt) compareOrder(b *commitAttempt) int {
-	return cmp.Or(cmp.Compare(a.getTimestamp(), b.getTimestamp()), cmp.Compare(a.assignmentOrder, b.assignmentOrder))
-}
-
-func (a *commitAttempt) recordAssignmentOrder(writes []byte) {
-	var write nodestate.Write
-	for err := error(nil); len(writes) > 0 && err == nil; {
-		if writes, err = nodestate.DecodeWrite(writes, &write); err == nil && write.Kind == lsm.Delta && row.HasAssignments(write.Value) {
-			order, _ := row.DecodeField(row.FindField(write.Value, row.OrderColumn).Bytes)
-			a.assignmentOrder = string(order.Bytes)
-		}
-	}
 }
 
 // getTimestamp returns the commit timestamp. If only recovery has decided the transaction, it follows from the votes.
@@ -111,7 +93,6 @@ func (o *commitObserver) observeRecord(instance string, stamp hlc.Timestamp, rec
 	if attempt == nil {
 		attempt = &commitAttempt{} // of an internal transaction, which can be a dependency
 	}
-	attempt.recordAssignmentOrder(record.Writes)
 	switch record.Kind {
 	case nodestate.Record_COMMIT:
 		attempt.proposal = stamp

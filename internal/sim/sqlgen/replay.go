@@ -81,7 +81,7 @@ func (h *history) orderExecutions() (writers []*execution, readers []*reader) {
 			writers = append(writers, e)
 		}
 	}
-	slices.SortStableFunc(writers, func(a, b *execution) int { return a.commit.compareOrder(b.commit) })
+	slices.SortStableFunc(writers, func(a, b *execution) int { return cmp.Compare(a.commit.getTimestamp(), b.commit.getTimestamp()) })
 	for _, e := range h.executions {
 		if e.commit == nil && !e.isReplayOmitted && e.hasSerializableResults() {
 			readers = append(readers, newReader(e, writers))

@@ -22,6 +22,8 @@ const (
 	// maxAttempts bounds the attempts of a transaction after the last fault.
 	maxAttempts = 100
 	retryDelay  = 5 * time.Millisecond
+	// flushDuration exceeds the storage requests of a checkpoint.
+	flushDuration = 300 * time.Millisecond
 	// maxRouteKey bounds the first key column of the routes at which faults split.
 	maxRouteKey = 16
 )
@@ -138,15 +140,37 @@ func (r *concurrentRun) recordHistory() *Failure {
 		return failure
 	}
 
+	return r.readFinalState(admin, random)
+}
+
+// readFinalState sets finalRows, and requires that neither a flush, a compaction nor a recovery changes them.
+func (r *concurrentRun) readFinalState(admin *sim.Process, random *rand.Rand) (failure *Failure) {
 	if r.script.Faults == AllFaults {
 		r.cluster.KillNodes() // The final state must come from storage.
 	}
 	final := r.openConnection(admin, random)
-	var failure *Failure
 	if r.finalRows, failure = final.readTables(); failure != nil {
 		return failure
+	} else if failure = checkIndexes(r.cluster, final); failure != nil {
+		return failure
 	}
-	return checkIndexes(r.cluster, final)
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{{"a flush", func() { time.Sleep(r.cluster.GetCheckpointInterval() + flushDuration) }}, {"a compaction", r.compactNodes}, {"a recovery", r.cluster.KillNodes}} {
+		step.run()
+		rows, failure := final.readTables()
+		if failure = cmp.Or(failure, compareRows(CheckFinalState, "the state after "+step.name, r.finalRows, rows)); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func (r *concurrentRun) compactNodes() {
+	for _, node := range r.cluster.ListNodes() {
+		_ = node.Engine.CompactAll(node.Process.Context()) // It fails only on a node that an earlier fault has fenced.
+	}
 }
 
 // resolveCommits leaves execution.commit set only where a log has the transaction's writes.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"spate/internal/kv"
-	"spate/internal/kv/row"
 	"spate/internal/sql/plan"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -104,9 +103,6 @@ func (e *escrowAdder) add(f *Frame, state *escrowState) (kv.AddResult, error) {
 	}
 	b.addComparisons(f, kv.Condition, e.Conditions)
 	b.addComparisons(f, kv.Bound, e.Checks)
-	if !b.needsLock && len(e.BlindAssignments) > 0 {
-		b.needsLock, b.err = e.addAssignments(f, b)
-	}
 	// The locked update meets an error of the values again if a row matches. Subqueries and WITH queries keep theirs.
 	if b.err != nil && !sqlerr.IsCausedByValues(b.err) {
 		return kv.NotMatched, b.err
@@ -125,37 +121,6 @@ func (e *escrowAdder) add(f *Frame, state *escrowState) (kv.AddResult, error) {
 type escrowState struct {
 	key     []byte
 	builder deltaBuilder
-}
-
-// maxAssignedBytes bounds the assigned fields of a delta, which the storage layers copy into each sum.
-const maxAssignedBytes = 512
-
-// addAssignments evaluates the assignments into e.After, and adds their deltas to b. The locked update reports a violated constraint.
-func (e *escrowAdder) addAssignments(f *Frame, b *deltaBuilder) (needsLock bool, _ error) {
-	assignedBytes := 0
-	for _, a := range e.BlindAssignments {
-		column := e.writer.Table.Columns[a.Slot-e.After.Slots[0]]
-		value, err := f.Evaluate(a.Value)
-		if err != nil || value.IsNull() && column.NotNull {
-			return true, err
-		}
-		field := column.Type.AppendRowField(nil, column.ID, value)
-		if value.IsNull() {
-			field = row.AppendNull(nil, column.ID)
-		}
-		if assignedBytes += len(field); assignedBytes > maxAssignedBytes {
-			return true, nil
-		}
-		// The checks are bound to e.Before, where nothing else reads the column.
-		f.slots[a.Slot], f.slots[e.Before.Slots[column.Position]] = value, value
-		b.deltas = append(b.deltas, kv.Delta{Column: column.ID, Field: field})
-	}
-	for _, check := range e.AssignmentChecks {
-		if result, err := f.Evaluate(check); err != nil || !result.IsNull() && !result.Bool() {
-			return true, err
-		}
-	}
-	return false, nil
 }
 
 // newEscrowUpserter returns the step that adds to the row with which the candidate conflicts, and calls next. It inserts the candidate

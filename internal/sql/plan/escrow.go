@@ -11,15 +11,12 @@ import (
 )
 
 // Escrow runs an update that adds to counters of one row as kv.Txn.Add, which does not exclude
-// other transactions' additions. The statement never reads the old value of a column that it changes.
+// other transactions' additions. Every column that it changes is a counter, whose old value it never reads.
 type Escrow struct {
 	Target ChangeTarget
 	// Key yields the primary key. Read, which may be nil, reads the other columns that the statement uses. ON CONFLICT has neither.
 	Key, Read *TableScan
 	Counters  []*Counter
-	// BlindAssignments holds those that read no changed column, and AssignmentChecks the conjuncts of CHECK constraints on their targets.
-	BlindAssignments []tree.Assignment
-	AssignmentChecks []*tree.Expression
 	// Conditions holds the restrictions of WHERE on the old counters, and Checks those of CHECK on the new ones.
 	Conditions, Checks []LinearComparison
 	// Filter holds the conjuncts that read no counter.
@@ -104,34 +101,31 @@ func (n *insertionPlanner) planEscrow(needed tree.SlotSet) *Escrow {
 // analyzeEscrow returns nil unless the assignments qualify, with the conjuncts on their row.
 func (m *modificationPlanner) analyzeEscrow(conjuncts []*tree.Expression, needed tree.SlotSet) *Escrow {
 	e, z := &Escrow{Target: m.getTarget()}, &linearizer{source: m.Before}
-	var assignedSlots tree.SlotSet
 	for _, a := range m.Assignments {
-		column := m.findDeltaColumn(a)
-		switch counter := m.findCounter(a); {
-		case counter != nil && !needed.Contains(a.Slot):
-			e.Counters, z.counters = append(e.Counters, counter), z.counters.Union(tree.SlotSet{m.Before.Slots[column.Position]})
-		case counter == nil && column != nil && m.isEnabled(tuning.EscrowAssignments) && !a.Value.HasVolatilePart():
-			e.BlindAssignments, assignedSlots = append(e.BlindAssignments, a), assignedSlots.Union(tree.SlotSet{m.Before.Slots[column.Position]})
-			needed = needed.Subtract(tree.SlotSet{a.Slot})
-		default:
+		counter := m.findCounter(a)
+		if counter == nil || needed.Contains(a.Slot) {
 			return nil
 		}
+		e.Counters, z.counters = append(e.Counters, counter), z.counters.Union(tree.SlotSet{m.Before.Slots[counter.Column.Position]})
 	}
-	z.variables = z.counters.Union(m.listVariables().Subtract(assignedSlots))
+	z.variables = z.counters.Union(m.listVariables())
 	conditions, filter := tree.SplitByInputs(conjuncts, z.counters)
-	if e.Counters == nil || slices.ContainsFunc(filter, (*tree.Expression).IsVolatile) || !z.addComparisons(&e.Conditions, conditions) || !m.addChecks(e, z, assignedSlots) {
+	if e.Counters == nil || slices.ContainsFunc(filter, (*tree.Expression).IsVolatile) || !z.addComparisons(&e.Conditions, conditions) || !m.addChecks(e, z) {
 		return nil
 	}
-	// RETURNING reads m.After, which is a copy of m.Before.
-	returned := collect.Map(m.After.GetPositions(needed), func(position int) int { return m.Before.Slots[position] })
-	e.Filter, e.inputs = filter, tree.GetInputs(filter...).Union(needed, returned, tree.GetAssignmentInputs(e.BlindAssignments))
+	e.Filter, e.inputs = filter, tree.GetInputs(filter...)
 	for _, c := range e.Counters {
 		e.inputs = e.inputs.Union(c.Value.getInputs())
 	}
 	for _, c := range slices.Concat(e.Conditions, e.Checks) {
 		e.inputs = e.inputs.Union(c.Difference.getInputs())
 	}
-	if e.inputs.Overlaps(z.counters) || e.inputs.Overlaps(assignedSlots) {
+	// Only RETURNING may read m.After, which the adder copies from m.Before after it has evaluated the filter.
+	if e.inputs.Overlaps(m.After.Slots) {
+		return nil
+	}
+	returned := collect.Map(m.After.GetPositions(needed), func(position int) int { return m.Before.Slots[position] })
+	if e.inputs = e.inputs.Union(needed, returned); e.inputs.Overlaps(z.counters) {
 		return nil
 	}
 	return e
@@ -176,17 +170,14 @@ func (m *modificationPlanner) findCounter(a tree.Assignment) *Counter {
 }
 
 // addChecks adds to e the conjuncts of CHECK constraints that read a changed column, and reports whether they qualify. The others
-// held before the update and still do. A conjunct on assignedSlots must read nothing else, because other columns change concurrently.
-func (m *modificationPlanner) addChecks(e *Escrow, z *linearizer, assignedSlots tree.SlotSet) bool {
+// held before the update and still do.
+func (m *modificationPlanner) addChecks(e *Escrow, z *linearizer) bool {
 	for _, check := range m.writer.Table.Checks {
 		bound := m.Definitions.BindStored(m.Before, &check.Expression)
-		onAssigned, others := tree.SplitByInputs(tree.SplitConjuncts(bound), assignedSlots)
-		onCounters, _ := tree.SplitByInputs(others, z.counters)
-		if check.NotValid || bound.Volatility != builtin.Immutable || len(tree.GetInputs(onAssigned...).Subtract(assignedSlots)) > 0 ||
-			!z.addComparisons(&e.Checks, onCounters) {
+		onCounters, _ := tree.SplitByInputs(tree.SplitConjuncts(bound), z.counters)
+		if check.NotValid || bound.Volatility != builtin.Immutable || !z.addComparisons(&e.Checks, onCounters) {
 			return false
 		}
-		e.AssignmentChecks = append(e.AssignmentChecks, onAssigned...)
 	}
 	return true
 }

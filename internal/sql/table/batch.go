@@ -357,7 +357,7 @@ func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, values []ty
 	if len(mutation.Key) > MaxKeySize {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, `index row size %d exceeds maximum %d for index "%s"`, len(mutation.Key), MaxKeySize, index.Name)
 	}
-	if len(mutation.Value) > MaxRowSize {
+	if len(mutation.Value) > MaxRowSize && row.GetInvariantSize(mutation.Value) > MaxRowSize { // A counter update does not see its row.
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(mutation.Value), MaxRowSize)
 	}
 	admission.ChargeBytes(b.host.GetContext(), len(mutation.Value))

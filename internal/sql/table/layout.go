@@ -317,12 +317,12 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 	return buffer, canCollide, nil
 }
 
-// appendValue stops once the value exceeds MaxRowSize.
+// appendValue stops once the row.GetInvariantSize of the value must exceed MaxRowSize.
 func (e *indexEncoder) appendValue(buffer []byte, values []types.Value) []byte {
 	start := len(buffer)
 	for _, column := range e.fields {
 		switch value := values[column.Position]; {
-		case len(buffer)-start > MaxRowSize:
+		case len(buffer)-start > MaxRowSize+len(e.fields)*row.MaxIntegerGrowth:
 			return buffer
 		case !value.IsNull() && e.IsPrimary():
 			buffer = column.Type.AppendRowField(buffer, column.ID, value)

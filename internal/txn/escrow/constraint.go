@@ -14,7 +14,7 @@ import (
 // those of term with them. isSupported is false if the column is no integer, or if a sum of termCount such terms could overflow.
 func (r *Row) getTermValues(request *Request, term kv.Term, termCount int) (possible, product kv.Interval, isSupported bool) {
 	field := row.FindField(request.Base, term.Column)
-	if !isSmallInteger(field) || r.isAssigned(term.Column) {
+	if !isSmallInteger(field) {
 		return possible, product, false
 	}
 	possible = r.getPossibleValues(term.Column, field.Integer, request.Holder)
@@ -80,9 +80,7 @@ func (r *Row) decideConstraints(request *Request, kind kv.ConstraintKind, counte
 // recordColumns returns the columns that request or an earlier one, even if undecided, adds to.
 func (r *Row) recordColumns(request *Request) (counters row.Mask) {
 	for index := range request.Deltas {
-		if delta := &request.Deltas[index]; delta.Field == nil {
-			counters |= row.GetMask(delta.Column)
-		}
+		counters |= row.GetMask(request.Deltas[index].Column)
 	}
 	if r == nil {
 		return counters

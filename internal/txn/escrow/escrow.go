@@ -42,8 +42,6 @@ type Reservation struct {
 	// invariant must contain the committed value plus any outcome of the other transactions' deltas, for
 	// the conditions that the transaction evaluated to keep their results.
 	invariant kv.Interval
-	// isAssignment is set if the transaction replaces the value. Only other assignments may then be pending in the column.
-	isAssignment bool
 }
 
 // getLimit returns the interval in which the committed value plus the changes of all reservations must lie. A
@@ -74,7 +72,6 @@ func (h *Holder) Clone() Holder { return Holder{slices.Clone(h.reservations)} }
 func (h *Holder) Merge(other *Holder) {
 	for _, added := range other.reservations {
 		if existing := h.findReservation(added.column); existing != nil {
-			existing.isAssignment = existing.isAssignment && added.isAssignment
 			existing.invariant = intersectIntervals(existing.invariant, added.invariant)
 			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
 		} else {
@@ -106,30 +103,6 @@ type columnTotal struct {
 	change kv.Interval
 	// limit lies within the limit of each. It may still reflect reservations that have been excluded.
 	limit kv.Interval
-	// reservationCount includes assignmentCount.
-	reservationCount, assignmentCount int
-}
-
-func (t *columnTotal) countReservation(reservation *Reservation, increment int) {
-	t.reservationCount += increment
-	if reservation.isAssignment {
-		t.assignmentCount += increment
-	}
-}
-
-// isAssigned reports whether an assignment of column is pending. Like isCounted, it accepts a nil r.
-func (r *Row) isAssigned(column row.ColumnID) bool {
-	return r != nil && r.getTotal(column).assignmentCount > 0
-}
-
-// HasAssignments reports whether any assignment is pending.
-func (r *Row) HasAssignments() bool {
-	return slices.ContainsFunc(r.totals, func(total columnTotal) bool { return total.assignmentCount > 0 })
-}
-
-// isCounted reports whether column has a reservation other than an assignment.
-func (r *Row) isCounted(column row.ColumnID) bool {
-	return r != nil && r.getTotal(column).reservationCount > r.getTotal(column).assignmentCount
 }
 
 // Reset prepares r, which must include no holder, for another row.
@@ -151,7 +124,6 @@ func (r *Row) Include(holder *Holder) {
 		reservation := &holder.reservations[index]
 		total := r.getTotal(reservation.column)
 		total.change = addIntervals(total.change, reservation.change)
-		total.countReservation(reservation, 1)
 		if reservation.change != (kv.Interval{}) {
 			r.counters |= row.GetMask(reservation.column)
 		}
@@ -164,7 +136,6 @@ func (r *Row) Exclude(holder *Holder) {
 	for _, reservation := range holder.reservations {
 		total := r.getTotal(reservation.column)
 		total.change = subtractIntervals(total.change, reservation.change)
-		total.countReservation(&reservation, -1)
 	}
 }
 
@@ -201,15 +172,8 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 	boundDecision, buffer := r.decideConstraints(&request, kv.Bound, counters, buffer)
 	decision = max(decision, boundDecision)
 	for _, delta := range request.Deltas {
-		if delta.Field != nil {
-			if r.isCounted(delta.Column) {
-				decision = Unsupported
-			}
-			buffer = append(buffer, Reservation{column: delta.Column, invariant: newUnboundedInterval(), isAssignment: true})
-			continue
-		}
 		field := row.FindField(request.Base, delta.Column)
-		if !isSmallInteger(field) || delta.Amount > maxAmount || delta.Amount < -maxAmount || r.isAssigned(delta.Column) {
+		if !isSmallInteger(field) || delta.Amount > maxAmount || delta.Amount < -maxAmount {
 			return Unsupported, nil
 		}
 		possible := r.getPossibleValues(delta.Column, field.Integer, request.Holder)
@@ -256,10 +220,7 @@ func (r *Row) getPossibleValues(column row.ColumnID, base int64, own *Holder) kv
 // SatisfiesInvariants reports whether the invariants of constrained hold for the row base plus every outcome of the holders other than own.
 func (r *Row) SatisfiesInvariants(constrained, own *Holder, base []byte) bool {
 	return !slices.ContainsFunc(constrained.reservations, func(reservation Reservation) bool {
-		if reservation.isAssignment {
-			return false
-		}
-		return r.isAssigned(reservation.column) || !containsInterval(reservation.invariant, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
+		return !containsInterval(reservation.invariant, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
 	})
 }
 

@@ -202,7 +202,7 @@ func (e *Entry) IsBlocked(owner *Owner, request Request) bool {
 
 func (e *Entry) hasBlockingLock(owner *Owner, request Request) (isBlocked bool) {
 	e.VisitConflicts(owner, request, func(other *Owner) bool {
-		isBlocked = !e.CanFollow(other, request.RankLimit) || e.exclusive != nil && e.exclusive.owner == other
+		isBlocked = !other.CanPrecede(request.RankLimit) || e.exclusive != nil && e.exclusive.owner == other
 		return !isBlocked
 	})
 	return isBlocked

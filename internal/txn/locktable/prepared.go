@@ -141,19 +141,6 @@ func (e *Entry) findLastWrite(through hlc.Timestamp) *Lock {
 	return last
 }
 
-// CanFollow reports whether a request on e with rankLimit may follow other instead of waiting for it. The effect of an assignment
-// in a delta depends on its commit timestamp, which only the outcome gives.
-func (e *Entry) CanFollow(other *Owner, rankLimit hlc.Timestamp) bool {
-	if !other.CanPrecede(rankLimit) {
-		return false
-	}
-	if !e.counters.HasAssignments() {
-		return true
-	}
-	write := other.FindLock(e).GetWrite()
-	return write == nil || write.IsComplete() || !row.HasAssignments(write.Value)
-}
-
 // ApplyBase returns the row after the latest prepared put or delete, given the committed row.
 func (e *Entry) ApplyBase(stored []byte) []byte {
 	if e == nil {

@@ -9,8 +9,15 @@ import (
 	"spate/internal/txn/wire"
 )
 
+// maxDeltaBytes bounds the keys and values that a participant changes by deltas, because those are always in its log record. Its
+// further updates lock their rows, and can commit by reference to files.
+const maxDeltaBytes = maxLoggedBytes / 2
+
 // addDelta decides a conditional change by escrow, or waits until a pending transaction has ended.
 func (p *participant) addDelta(op *request, result *wire.Result) blocker {
+	if p.mustWaitForFlush() {
+		return blocker{isStall: true}
+	}
 	key := op.Keys[0]
 	owned, next := p.findOwned(key, result)
 	if owned == nil {
@@ -28,7 +35,7 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 		return blocker{entry: entry, request: lockRequest}
 	case p.needsCentralToLock(entry, lockRequest):
 		return blocker{needsCentral: true}
-	case entry.GetExclusiveOwner() == &p.owner, p.spill.findBound(key) != nil:
+	case entry.GetExclusiveOwner() == &p.owner, p.spill.findBound(key) != nil, p.deltaBytes > maxDeltaBytes && p.owner.FindLock(entry).GetWrite() == nil:
 		return finishAdd(result, kv.NeedsLock)
 	}
 	if next := p.findSpilledLock(key); !next.isZero() {
@@ -65,6 +72,11 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 		return finishAdd(result, kv.NotMatched)
 	}
 	write.Value = p.encodeDeltas(op.ColumnDeltas, lock.GetWrite())
+	if previous := lock.GetWrite(); previous == nil {
+		p.deltaBytes += len(key) + len(write.Value)
+	} else {
+		p.deltaBytes += max(len(write.Value)-len(previous.Value), 0)
+	}
 	p.pushWrite(lock, write)
 	return finishAdd(result, kv.Applied)
 }
@@ -73,16 +85,8 @@ func (p *participant) addDelta(op *request, result *wire.Result) blocker {
 func (p *participant) encodeDeltas(deltas []kv.Delta, previous *locktable.Write) []byte {
 	var buffer [32]byte
 	encoded := buffer[:0]
-	var orders []byte
 	for _, delta := range deltas {
-		if delta.Field == nil {
-			encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
-		} else {
-			encoded, orders = append(encoded, delta.Field...), row.AppendOrder(orders, delta.Column, p.id.Start, p.id.Coordinator)
-		}
-	}
-	if orders != nil {
-		encoded = row.AppendBytes(encoded, row.OrderColumn, orders)
+		encoded = row.AppendInteger(encoded, delta.Column, delta.Amount)
 	}
 	if previous != nil {
 		encoded = row.AppendSum(nil, previous.Value, encoded)

@@ -233,12 +233,7 @@ func (e *Engine) RunCompactions(ctx context.Context, onResult func(error)) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	compact := func(planned *lsm.Compaction, retention lsm.Retention) {
-		rewrite, err := e.Files.Compact(ctx, planned, retention)
-		if err == nil {
-			e.mu.Lock()
-			e.installRewrite(rewrite)
-			e.mu.Unlock()
-		}
+		err := e.runCompaction(ctx, planned, retention)
 		onResult(err)
 		if err != nil {
 			ctxtime.Sleep(ctx, compactionInterval)
@@ -269,6 +264,24 @@ func (e *Engine) RunCompactions(ctx context.Context, onResult func(error)) {
 			compact(planned, retention)
 		}
 	}
+}
+
+// CompactAll rewrites all files of the node. Simulations use it to check that a compaction changes no row.
+func (e *Engine) CompactAll(ctx context.Context) error {
+	e.mu.Lock()
+	retention, views := e.getRetention(), e.listViews()
+	e.mu.Unlock()
+	return e.runCompaction(ctx, lsm.PlanFullCompaction(views), retention)
+}
+
+func (e *Engine) runCompaction(ctx context.Context, planned *lsm.Compaction, retention lsm.Retention) error {
+	rewrite, err := e.Files.Compact(ctx, planned, retention)
+	if err == nil {
+		e.mu.Lock()
+		e.installRewrite(rewrite)
+		e.mu.Unlock()
+	}
+	return err
 }
 
 // listViews requires the exclusive level.

@@ -222,7 +222,7 @@ func (p *participant) readLatest(op *request, target *keyRead, result *wire.Resu
 // A latch-only step cannot depend on any.
 func (p *participant) dependOnWriters(entry *locktable.Entry, columns row.Mask) (blockingWriter *participant) {
 	entry.VisitPreparedWriters(columns, func(writer *locktable.Owner) bool {
-		if p.isLatchOnly || !entry.CanFollow(writer, p.rankLimit) {
+		if p.isLatchOnly || !writer.CanPrecede(p.rankLimit) {
 			blockingWriter = getParticipant(writer)
 			return false
 		}

@@ -89,6 +89,8 @@ type participant struct {
 	catalogGate    *catalogGate
 	slab           slab.Slab
 	memoryBytes    int64
+	// deltaBytes is at least the size of the keys and values of the deltas.
+	deltaBytes int
 	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
 	countedBytes int64
 	exceedsShare bool

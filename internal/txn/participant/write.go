@@ -9,9 +9,14 @@ import (
 	"spate/internal/txn/wire"
 )
 
+// mustWaitForFlush reports whether the first write of p would add to unflushed data that exceeds its limit.
+func (p *participant) mustWaitForFlush() bool {
+	return p.engine.isFlushOverdue.Load() && len(p.undo) == 0 && p.spill == nil
+}
+
 // applyWrites consumes op.Writes, which it retains.
 func (p *participant) applyWrites(op *request, result *wire.Result) blocker {
-	if p.engine.isFlushOverdue.Load() && len(p.undo) == 0 && p.spill == nil {
+	if p.mustWaitForFlush() {
 		return blocker{isStall: true}
 	}
 	var write nodestate.Write

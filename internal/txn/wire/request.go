@@ -55,7 +55,7 @@ func (op *Request) Encode() {
 	for _, delta := range op.ColumnDeltas {
 		op.Deltas = append(op.Deltas, &Delta{
 			Column: delta.Column, Amount: delta.Amount, ConditionMin: delta.Condition.Min, ConditionMax: delta.Condition.Max,
-			BoundsMin: delta.Bounds.Min, BoundsMax: delta.Bounds.Max, Field: bytes.Clone(delta.Field),
+			BoundsMin: delta.Bounds.Min, BoundsMax: delta.Bounds.Max,
 		})
 	}
 	for _, constraint := range op.SumConstraints {
@@ -80,7 +80,7 @@ func (op *Request) Decode() {
 	}
 	for _, delta := range op.Deltas {
 		op.ColumnDeltas = append(op.ColumnDeltas, kv.Delta{
-			Column: delta.Column, Amount: delta.Amount, Field: delta.Field,
+			Column: delta.Column, Amount: delta.Amount,
 			Condition: kv.Interval{Min: delta.ConditionMin, Max: delta.ConditionMax}, Bounds: kv.Interval{Min: delta.BoundsMin, Max: delta.BoundsMax},
 		})
 	}

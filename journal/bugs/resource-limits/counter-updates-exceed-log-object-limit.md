@@ -1,0 +1,13 @@
+# A transaction of many counter updates ended its node
+
+Found by an independent tester (a model). On a node of 4 GiB, a loop updated a counter and a token of 496 bytes in 570,000 rows. The node exited with `EntityTooLarge`.
+
+**Cause.** A large transaction commits its puts by reference to files, but its deltas are always in the log record, which had no bound. Assignments made 256 MiB
+reachable, and long keys do so without them.
+
+**Fix.** Once a participant has 2 MiB of keys and deltas, its further counter updates lock their rows and become puts. The transaction therefore commits, where a limit
+on the record would have refused it. This also bounds the time for which one commit applies deltas under the latches.
+
+**Cost.** Beyond about 100,000 rows with short keys on one node, a transaction's counter updates wait for locks as ordinary updates do.
+
+**Test.** `sim.TestManyCounterUpdatesOfOneTransactionTakeBoundedLogRecord`.
