@@ -30,7 +30,7 @@ func (s *sqlScenario) overlapUpdates(first, second string, clockLead time.Durati
 }
 
 func TestIncrementAfterOverlappingAssignmentsSurvivesFlushCompactionAndRecovery(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		session := s.openSession("ALTER TABLE counters ADD available int", "UPDATE counters SET available = 0")
 		const restock = "UPDATE counters SET total = total + 1, available = %d WHERE id = 0"
 		s.overlapUpdates(fmt.Sprintf(restock, 7), fmt.Sprintf(restock, 1), 0)

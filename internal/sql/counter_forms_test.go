@@ -23,19 +23,19 @@ func beginUpdate(t *testing.T, c *client, text string, parameters ...string) (kv
 	return txn, c.runIn(txn, text, parameters...)
 }
 
-func TestCounterFormsDoNotWaitAndLastCommitWins(t *testing.T) {
+func TestCounterFormsDoNotWait(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
 		c.mustRun(t, createTiers)
 		for _, text := range []string{
-			"UPDATE tiers SET buyer = $1, sold = sold + 2 WHERE id = 1 AND sold + 2 <= total",
-			"UPDATE tiers SET buyer = $1, sold = coalesce(sold, 0) + 2 WHERE id = 1 AND total - sold - held >= 2",
-			"UPDATE tiers SET buyer = $1, sold = least(2 + sold::bigint, 50) WHERE id = 1 AND 2 * sold BETWEEN 0 AND 8",
-			"UPDATE tiers SET buyer = $1, sold = sold + 3 - 1 WHERE id = 1 AND NOT sold >= total AND (total IS NULL OR sold < total) RETURNING buyer",
-			"INSERT INTO tiers (id, sold, buyer) VALUES (1, 2, $1) ON CONFLICT (id) DO UPDATE SET sold = tiers.sold + excluded.sold, buyer = excluded.buyer",
-			"INSERT INTO tiers (id, code) VALUES (7, 'a') ON CONFLICT (code) DO UPDATE SET sold = tiers.sold + 2, buyer = $1 WHERE tiers.sold < 6 RETURNING id",
+			"UPDATE tiers SET buyer = buyer + $1, sold = sold + 2 WHERE id = 1 AND sold + 2 <= total",
+			"UPDATE tiers SET buyer = buyer + $1, sold = coalesce(sold, 0) + 2 WHERE id = 1 AND total - sold - held >= 2",
+			"UPDATE tiers SET buyer = buyer + $1, sold = least(2 + sold::bigint, 50) WHERE id = 1 AND 2 * sold BETWEEN 0 AND 8",
+			"UPDATE tiers SET buyer = buyer + $1, sold = sold + 3 - 1 WHERE id = 1 AND NOT sold >= total AND (total IS NULL OR sold < total) RETURNING code",
+			"INSERT INTO tiers (id, sold, buyer) VALUES (1, 2, $1) ON CONFLICT (id) DO UPDATE SET sold = tiers.sold + excluded.sold, buyer = tiers.buyer + excluded.buyer",
+			"INSERT INTO tiers (id, code) VALUES (7, 'a') ON CONFLICT (code) DO UPDATE SET sold = tiers.sold + 2, buyer = tiers.buyer + $1 WHERE tiers.sold < 6 RETURNING id",
 		} {
 			c.mustRun(t, "DELETE FROM tiers")
-			c.mustRun(t, "INSERT INTO tiers VALUES (1, 'a', 7, 0, 1)")
+			c.mustRun(t, "INSERT INTO tiers VALUES (1, 'a', 7, 0, 1, 0)")
 			var transactions []kv.Txn
 			for buyer := range 3 {
 				txn, result := beginUpdate(t, c, text, strconv.Itoa(buyer))
@@ -46,7 +46,7 @@ func TestCounterFormsDoNotWaitAndLastCommitWins(t *testing.T) {
 			for _, buyer := range []int{2, 0, 1} {
 				require.NoError(t, transactions[buyer].Commit(t.Context(), kv.RequestRecord{}), text)
 			}
-			assert.Equal(t, []string{"6|1"}, c.mustRun(t, "SELECT sold, buyer FROM tiers"), text)
+			assert.Equal(t, []string{"6|3"}, c.mustRun(t, "SELECT sold, buyer FROM tiers"), text)
 		}
 	})
 }
@@ -59,6 +59,7 @@ func TestCounterUpdateWaitsIfItCouldChangeAnOpenResult(t *testing.T) {
 			{"sold = sold + 6", "held = held + 5"},
 			{"sold = sold + 3, held = held + 3", "sold = sold + 2, held = held + 3"},
 			{"sold = sold + 6", "total = total - 5"},
+			{"sold = sold + 1, buyer = 5", "sold = sold + 1, buyer = 6"},
 			{"sold = sold + 1, buyer = 5", "buyer = buyer + 1"},
 			{"buyer = buyer + 1", "sold = sold + 1, buyer = 5"},
 		} {
@@ -77,7 +78,7 @@ func TestCounterUpdateLocksWhileItsTransactionsReadTheRow(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
 		c.mustRun(t, createTiers)
 		c.mustRun(t, "INSERT INTO tiers VALUES (1, 'a', 100, 0, 0, 0)")
-		const update = "UPDATE tiers SET sold = sold + 1, note = 'a' WHERE id = 1"
+		const update = "UPDATE tiers SET sold = sold + 1 WHERE id = 1"
 		// runPurchase reports whether update has blocked that of another transaction.
 		runPurchase := func(followingText string) (isBlocking bool) {
 			first, firstResult := beginUpdate(t, c, update)
