@@ -85,6 +85,8 @@ type Locker interface {
 	RecordSessionLock()
 	// UseTable takes a weak lock on table. It waits only for ExcludeTableUses of another transaction, and otherwise sends no message.
 	UseTable(ctx context.Context, table ObjectID, use TableUse, wait WaitPolicy) error
+	// HasTableUse reports whether the transaction holds lowest or a higher use of table.
+	HasTableUse(table ObjectID, lowest TableUse) bool
 	// ExcludeTableUses waits for the other transactions with lowest or a higher use of table, and makes new ones wait. It makes every
 	// live node a participant, and does not cover one that joins later. RollbackTo releases the locks of both methods.
 	ExcludeTableUses(ctx context.Context, table ObjectID, lowest TableUse, wait WaitPolicy) error

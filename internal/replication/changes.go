@@ -30,6 +30,8 @@ type tableChanges struct {
 	// isReplaced is set if the table has a new primary index. Its rows are then compared with those of rewritten, or are new if that is nil.
 	isReplaced, isTruncated bool
 	rewritten               *relation
+	// outdatedIdentity is the table before the transaction, if an old row or key may identify no row of a consumer. Otherwise it is nil.
+	outdatedIdentity *catalog.Table
 	// With isCached, cached holds all changes. readBytes is the size of the rows that have been read for it.
 	cached    []rowChange
 	isCached  bool
@@ -104,10 +106,10 @@ func (c *tableChanges) visitBulk(ctx context.Context, visit func(rowChange) erro
 	})
 }
 
-// resendAllRows turns a rewrite of the table before into TRUNCATE and inserts. It fails if the consumer would get only one of them.
+// resendAllRows turns the changes of the table before into TRUNCATE and inserts. It fails if the consumer would get only one of them.
 func (c *tableChanges) resendAllRows(ctx context.Context, before *catalog.Table) error {
-	const required = catalog.PublishesTruncate | catalog.PublishesInsert
-	if c.rewritten, c.isTruncated = nil, true; c.operations&required == required {
+	c.rewritten, c.outdatedIdentity, c.isReplaced, c.isTruncated = nil, nil, true, true
+	if c.operations.Contains(catalog.PublishesTruncate | catalog.PublishesInsert) {
 		return nil
 	}
 	return c.rows.scanRows(ctx, table.GetSpan(before.Primary), c.commit-1, func(entries []kv.Entry) error {
@@ -122,6 +124,14 @@ func (c *tableChanges) resendAllRows(ctx context.Context, before *catalog.Table)
 // hasSameKeys reports whether a row that has kept its key columns differs only in the index ID of its key.
 func hasSameKeys(before, after *catalog.Table) bool {
 	return before.Primary.Group == after.Primary.Group && slices.Equal(before.Primary.GetKeyColumns(), after.Primary.GetKeyColumns())
+}
+
+// hasConvertedKey reports whether a column of the primary key has another type in after.
+func hasConvertedKey(before, after *catalog.Table) bool {
+	return slices.ContainsFunc(selectColumns(after, after.Primary.GetKeyColumns()), func(column *catalog.Column) bool {
+		old := before.GetColumn(column.ID).Type
+		return old.OID != column.Type.OID || old.Modifier != column.Type.Modifier
+	})
 }
 
 // visitReplacedRows omits the rows that a rewrite has left as they were. The log does not tell the other ones from the transaction's

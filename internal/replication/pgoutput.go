@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -33,24 +34,24 @@ func AppendKeepalive(buffer []byte, position LSN, needsReply bool) []byte {
 }
 
 // encodeDescription returns the messages that precede the first change of r.
-func encodeDescription(schema *catalog.Catalog, r *relation) (messages [][]byte) {
+func encodeDescription(schema *catalog.Catalog, r *relation, schemaName, name string) (messages [][]byte) {
 	identity := byte('d')
 	if r.table.IsIdentifiedByAllColumns() {
 		identity = 'f'
 	}
-	message := appendString(bigEndian.AppendUint32([]byte{'R'}, r.table.OID), schema.GetSchemaName(r.table.Schema))
-	message = bigEndian.AppendUint16(append(appendString(message, r.table.Name), identity), uint16(len(r.columns)))
+	message := appendString(bigEndian.AppendUint32([]byte{'R'}, r.table.OID), schemaName)
+	message = bigEndian.AppendUint16(append(appendString(message, name), identity), uint16(len(r.columns)))
 	for _, column := range r.columns {
 		flags, oid := byte(0), column.Type.GetDeclaredOID()
 		if slices.Contains(r.identityColumns, column) {
 			flags = 1
 		}
 		message = bigEndian.AppendUint32(bigEndian.AppendUint32(appendString(append(message, flags), column.Name), oid), uint32(column.Type.Modifier))
-		if base, schemaName := column.Type.WithoutDomain(), ""; oid >= firstDescribedOID {
+		if base, typeSchemaName := column.Type.WithoutDomain(), ""; oid >= firstDescribedOID {
 			if owner := schema.GetTypeOwner(base); owner != nil {
-				schemaName = schema.GetSchemaName(owner.GetHeader().Schema)
+				typeSchemaName = schema.GetSchemaName(owner.GetHeader().Schema)
 			}
-			messages = append(messages, appendString(appendString(bigEndian.AppendUint32([]byte{'Y'}, oid), schemaName), base.Name))
+			messages = append(messages, appendString(appendString(bigEndian.AppendUint32([]byte{'Y'}, oid), typeSchemaName), base.Name))
 		}
 	}
 	return append(messages, message)
@@ -66,6 +67,8 @@ type encoder struct {
 	// resume by them.
 	changePosition LSN
 	hasBegun       bool
+	// descriptions has the last one that was sent for each table.
+	descriptions map[types.OID][][]byte
 }
 
 func (e *encoder) beginMessage(position LSN) (start int) {
@@ -88,12 +91,12 @@ func (e *encoder) appendHeader(r *relation) {
 		e.buffer = appendTime(bigEndian.AppendUint64(append(e.buffer, 'B'), e.commit), time.Unix(0, int64(e.commit)))
 		e.buffer, e.hasBegun = pgwire.EndMessage(bigEndian.AppendUint32(e.buffer, max(uint32(e.commit), firstTransactionID)), start), true
 	}
-	if !r.isDescribed {
+	if !slices.EqualFunc(e.descriptions[r.table.OID], r.description, bytes.Equal) {
 		for _, message := range r.description {
 			start := e.beginMessage(0)
 			e.buffer = pgwire.EndMessage(append(e.buffer, message...), start)
 		}
-		r.isDescribed = true
+		e.descriptions[r.table.OID] = r.description
 	}
 }
 

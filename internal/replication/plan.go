@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -25,9 +26,15 @@ type tablePlan struct {
 
 func newTablePlan(ctx context.Context, changes *tableChanges) (*tablePlan, error) {
 	p := &tablePlan{tableChanges: changes}
+	// identifying holds the operations whose messages have an old row or key.
+	var identifying catalog.Operations
+	hasInsert := false
 	err := p.visitChanges(ctx, func(change rowChange) error {
 		p.changeCount++
 		p.present |= p.classifyChange(change)
+		if hasInsert = hasInsert || change.oldRow == nil; p.outdatedIdentity != nil && p.needsOldIdentity(change) {
+			identifying |= p.classifyChange(change)
+		}
 		p.visitChangedKeys(change, func(oldHash, _ uint64) {
 			if p.releasedKeys == nil {
 				p.releasedKeys = map[uint64]int{}
@@ -37,9 +44,11 @@ func newTablePlan(ctx context.Context, changes *tableChanges) (*tablePlan, error
 		})
 		return nil
 	})
-	// The old values of a rewrite identify no row of a consumer that has already made the same schema change.
-	if err == nil && p.rewritten != nil && p.present&p.operations&(catalog.PublishesUpdate|catalog.PublishesDelete) != 0 && p.table.IsIdentifiedByAllColumns() {
-		if err := changes.resendAllRows(ctx, p.rewritten.table); err != nil {
+	if !p.table.IsIdentifiedByAllColumns() && !hasInsert {
+		identifying &^= catalog.PublishesDelete // The conversion of a key would also be an insert.
+	}
+	if err == nil && identifying&p.operations != 0 {
+		if err := changes.resendAllRows(ctx, p.outdatedIdentity); err != nil {
 			return nil, err
 		}
 		return newTablePlan(ctx, changes)
@@ -57,11 +66,16 @@ func (*tablePlan) classifyChange(change rowChange) catalog.Operations {
 	return catalog.PublishesUpdate
 }
 
+// needsOldIdentity reports whether the message for change has an old row or key.
+func (c *tableChanges) needsOldIdentity(change rowChange) bool {
+	return change.oldRow != nil && (change.newRow == nil || c.table.IsIdentifiedByAllColumns() || c.hasChangedColumn(change, c.identityColumns))
+}
+
 // getOperations returns the messages that the stream has for change.
 func (p *tablePlan) getOperations(change rowChange) catalog.Operations {
 	const replacement = catalog.PublishesDelete | catalog.PublishesInsert
 	operations := p.classifyChange(change)
-	if p.operations&replacement == replacement && p.releasedKeys != nil {
+	if p.operations.Contains(replacement) && p.releasedKeys != nil {
 		p.visitChangedKeys(change, func(oldHash, newHash uint64) {
 			if count := p.releasedKeys[newHash]; newHash != 0 && (count > 1 || count == 1 && oldHash != newHash) {
 				operations = replacement
@@ -75,21 +89,32 @@ func (p *tablePlan) getOperations(change rowChange) catalog.Operations {
 func (p *tablePlan) visitChangedKeys(change rowChange, visit func(oldHash, newHash uint64)) {
 	for _, key := range p.uniqueKeys {
 		if change.oldRow != nil && change.newRow != nil && p.hasChangedColumn(change, key.inputs) {
-			visit(hashKey(key.Index, change.oldRow), hashKey(key.Index, change.newRow))
+			visit(hashKey(key, p.convertOldValues(key, change.oldRow)), hashKey(key, change.newRow))
 		}
 	}
 }
 
-// hashKey is equal for rows that may collide in index, and 0 for one that cannot. It ignores expressions.
-func hashKey(index *catalog.Index, values []types.Value) uint64 {
-	encoded := types.AppendKey(nil, types.NewInt(int64(index.OID)), false)
-	for _, key := range index.Keys {
-		if key.Position < 0 {
-			continue
-		} else if values[key.Position].IsNull() && !index.NullsNotDistinct {
+// convertOldValues gives the columns of key their new types, as a consumer has them that has made the change of types first.
+func (p *tablePlan) convertOldValues(key uniqueKey, oldRow []types.Value) []types.Value {
+	for _, column := range key.columns {
+		if oldType := p.getOldType(column); oldType.OID != column.Type.OID && !oldRow[column.Position].IsNull() {
+			if converted, err := column.Type.ParseText(string(oldType.AppendText(nil, oldRow[column.Position], p.environment)), p.environment); err == nil {
+				oldRow = slices.Clone(oldRow)
+				oldRow[column.Position] = converted
+			}
+		}
+	}
+	return oldRow
+}
+
+// hashKey is equal for rows that may collide in key, and 0 for one that cannot. It ignores expressions.
+func hashKey(key uniqueKey, values []types.Value) uint64 {
+	encoded := types.AppendKey(nil, types.NewInt(int64(key.OID)), false)
+	for _, column := range key.columns {
+		if values[column.Position].IsNull() && !key.NullsNotDistinct {
 			return 0
 		}
-		encoded = types.AppendKey(encoded, values[key.Position], false)
+		encoded = types.AppendKey(encoded, values[column.Position], false)
 	}
 	return xxhash.Sum64(encoded) | 1
 }

@@ -22,7 +22,6 @@ type relation struct {
 	uniqueKeys               []uniqueKey
 	// description holds the Type messages and the Relation message.
 	description [][]byte
-	isDescribed bool
 }
 
 // environment prints times in UTC, and a regclass or the like as a qualified name.
@@ -34,8 +33,8 @@ func (environment) GetTransactionTime() time.Time { return time.Now() }
 // uniqueKey is a unique secondary index.
 type uniqueKey struct {
 	*catalog.Index
-	// inputs lists the columns on which an entry depends.
-	inputs []*catalog.Column
+	// columns lists the key elements that are columns, and inputs all columns on which an entry depends.
+	columns, inputs []*catalog.Column
 }
 
 func newRelation(schema *catalog.Catalog, published *catalog.Table, operations catalog.Operations) *relation {
@@ -44,17 +43,23 @@ func newRelation(schema *catalog.Catalog, published *catalog.Table, operations c
 	if r.identityColumns = r.columns; !published.IsIdentifiedByAllColumns() {
 		r.identityColumns = selectColumns(published, published.Primary.GetKeyColumns())
 	}
-	for _, index := range published.Indexes {
+	r.description = encodeDescription(schema, r, schema.GetSchemaName(published.Schema), published.Name)
+	return r.withUniqueKeys(published)
+}
+
+// withUniqueKeys returns a copy of r with the further unique indexes of version, which a consumer may still have.
+func (r relation) withUniqueKeys(version *catalog.Table) *relation {
+	r.uniqueKeys = slices.Clip(r.uniqueKeys)
+	for _, index := range version.Indexes {
 		inputs := index.GetKeyColumns()
 		for _, expression := range index.ListExpressions() {
 			inputs = append(inputs, expression.Columns...)
 		}
-		if index.IsDeclaredUnique() {
-			r.uniqueKeys = append(r.uniqueKeys, uniqueKey{index, selectColumns(published, inputs)})
+		if index.IsDeclaredUnique() && !slices.ContainsFunc(r.uniqueKeys, func(key uniqueKey) bool { return key.OID == index.OID }) {
+			r.uniqueKeys = append(r.uniqueKeys, uniqueKey{index, selectColumns(r.table, index.GetKeyColumns()), selectColumns(r.table, inputs)})
 		}
 	}
-	r.description = encodeDescription(schema, r)
-	return r
+	return &r
 }
 
 func selectColumns(owner *catalog.Table, ids []row.ColumnID) []*catalog.Column {

@@ -1,9 +1,9 @@
 package replication
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"slices"
+	"maps"
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
@@ -38,19 +38,16 @@ func (s *stream) loadCatalog(ctx context.Context, snapshot hlc.Timestamp) (*cata
 	return s.cluster, nil
 }
 
-// getOperations returns what the stream's publications in schema select of target.
-func getOperations(schema *catalog.Catalog, publications []*catalog.Publication, target *catalog.Table) (operations catalog.Operations) {
-	for _, publication := range publications {
-		if schema.IsPublished(publication, target) {
-			operations |= publication.Operations
-		}
+// selectOperations returns what the stream's publications select, from a result of catalog.Catalog.MapOperations.
+func (s *stream) selectOperations(publications map[string]catalog.Operations) (operations catalog.Operations) {
+	for _, name := range s.Publications {
+		operations |= publications[name]
 	}
 	return operations
 }
 
-// loadRelations sets s.relations to the published tables at snapshot. It keeps, and returns as removed, those that have just left
-// the publications, for the other changes of that transaction.
-func (s *stream) loadRelations(ctx context.Context, snapshot hlc.Timestamp) (removed []keys.IndexID, err error) {
+// loadRelations sets s.relations to the published tables at snapshot, and returns the catalog of their database.
+func (s *stream) loadRelations(ctx context.Context, snapshot hlc.Timestamp) (*catalog.Catalog, error) {
 	schema, err := s.loadCatalog(ctx, snapshot)
 	if err == nil {
 		schema, err = schema.SelectDatabase(s.Database)
@@ -69,51 +66,72 @@ func (s *stream) loadRelations(ctx context.Context, snapshot hlc.Timestamp) (rem
 		}
 		s.missingPublications[name] = publication == nil
 	}
-	previous := s.mapRelationsByOID()
 	s.relations = map[keys.IndexID]*relation{}
 	for _, owner := range catalog.List[*catalog.Table](schema) {
-		operations, before := getOperations(schema, publications, owner), previous[owner.OID]
-		if operations == 0 && before != nil {
-			operations, removed = before.operations, append(removed, owner.Primary.ID)
-		} else if operations == 0 {
-			continue
+		var operations catalog.Operations
+		for _, publication := range publications {
+			if schema.IsPublished(publication, owner) {
+				operations |= publication.Operations
+			}
 		}
-		after := newRelation(schema, owner, operations)
-		after.isDescribed = before != nil && before.isDescribed && slices.EqualFunc(before.description, after.description, bytes.Equal)
-		s.relations[owner.Primary.ID] = after
+		if operations != 0 {
+			s.relations[owner.Primary.ID] = newRelation(schema, owner, operations)
+		}
 	}
-	return removed, nil
+	maps.DeleteFunc(s.encoder.descriptions, func(oid types.OID, _ [][]byte) bool { return schema.GetTable(oid) == nil })
+	return schema, nil
 }
 
-func (s *stream) mapRelationsByOID() map[types.OID]*relation {
-	relations := make(map[types.OID]*relation, len(s.relations))
-	for _, r := range s.relations {
-		relations[r.table.OID] = r
-	}
-	return relations
-}
-
-// applySchemaChange moves the stream to the catalog after a transaction. It returns the tables that have a new primary index, and
-// the keys to delete from s.relations after that transaction.
-func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (replaced []*tableChanges, removed []keys.IndexID, err error) {
-	previous := s.cluster
-	if removed, err = s.loadRelations(ctx, commit); err != nil {
+// applySchemaChange moves the stream to the catalog after a transaction. It returns the relations for the writes of that
+// transaction, and the changes of those whose earlier definition matters.
+func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (relations map[keys.IndexID]*relation, tables []*tableChanges, err error) {
+	previous, err := s.cluster.SelectDatabase(s.Database)
+	if err != nil {
 		return nil, nil, err
 	}
-	for _, after := range s.relations {
-		before := previous.GetTable(after.table.OID)
-		if before != nil && before.Primary.ID == after.table.Primary.ID {
+	schema, err := s.loadRelations(ctx, commit)
+	if err != nil {
+		return nil, nil, err
+	}
+	relations, hasOtherColumns := maps.Clone(s.relations), map[types.OID]bool{}
+	for _, record := range schema.ListEarlierWrites(previous.GetAllocations()) {
+		if previous.GetTable(record.Table) == nil { // It is in another database.
 			continue
 		}
-		changes := &tableChanges{relation: after, rows: s.rows, commit: commit, isReplaced: true}
-		if before == nil || before.TruncationCount != after.table.TruncationCount {
-			changes.isTruncated = before != nil
-		} else if hasSameKeys(before, after.table) {
-			changes.rewritten = newRelation(previous, before, 0)
-		} else if err := changes.resendAllRows(ctx, before); err != nil {
-			return nil, nil, err
+		version := schema
+		if schema.GetTable(record.Table) == nil {
+			version = previous
 		}
-		replaced = append(replaced, changes)
+		written := newRelation(version, version.GetTable(record.Table), s.selectOperations(record.Operations))
+		written.description = encodeDescription(version, written, record.SchemaName, record.Name)
+		if relations[written.table.Primary.ID], hasOtherColumns[record.Table] = written, record.HasOtherColumns; written.operations == 0 {
+			delete(relations, written.table.Primary.ID)
+		}
 	}
-	return replaced, removed, nil
+	for id, after := range relations {
+		before := previous.GetTable(after.table.OID)
+		if before == after.table {
+			continue
+		} else if before != nil {
+			after = after.withUniqueKeys(before)
+			relations[id] = after
+		}
+		changes := &tableChanges{relation: after, rows: s.rows, commit: commit, isReplaced: before == nil || before.Primary.ID != id}
+		switch {
+		case before == nil || before.TruncationCount != after.table.TruncationCount:
+			changes.isTruncated = before != nil
+		case !changes.isReplaced:
+			if hasOtherColumns[before.OID] {
+				changes.outdatedIdentity = before
+			}
+		case hasSameKeys(before, after.table):
+			if changes.rewritten = newRelation(previous, before, 0); after.table.IsIdentifiedByAllColumns() || hasConvertedKey(before, after.table) {
+				changes.outdatedIdentity = before
+			}
+		default:
+			err = cmp.Or(err, changes.resendAllRows(ctx, before))
+		}
+		tables = append(tables, changes)
+	}
+	return relations, tables, err
 }

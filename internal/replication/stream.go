@@ -67,8 +67,8 @@ type stream struct {
 func Run(ctx context.Context, config Config) (err error) {
 	defer sqlerr.RecoverPanic(&err)
 	s := &stream{
-		Config: config, files: lsm.NewStore(config.Store, 0, cacheBytes), encoder: encoder{isBinary: config.IsBinary}, position: config.Start,
-		ignoredIndexes: map[keys.IndexID]bool{}, missingPublications: map[string]bool{},
+		Config: config, files: lsm.NewStore(config.Store, 0, cacheBytes), encoder: encoder{isBinary: config.IsBinary, descriptions: map[types.OID][][]byte{}},
+		position: config.Start, ignoredIndexes: map[keys.IndexID]bool{}, missingPublications: map[string]bool{},
 	}
 	for err == nil {
 		err = s.followBase(ctx)
@@ -219,10 +219,10 @@ func (s *stream) applyTransaction(parts []nodestate.Changes) (changesSchema bool
 	return changesSchema, err
 }
 
-// addWrittenTables adds the published tables that parts write to tables, and sorts them by OID.
-func (s *stream) addWrittenTables(tables []*tableChanges, parts []nodestate.Changes) (_ []*tableChanges, err error) {
+// addWrittenTables adds those of relations that parts write to tables, and sorts them by OID.
+func (s *stream) addWrittenTables(tables []*tableChanges, relations map[keys.IndexID]*relation, parts []nodestate.Changes) (_ []*tableChanges, err error) {
 	findTable := func(key []byte) *tableChanges {
-		written := s.relations[keys.GetIndex(key)]
+		written := relations[keys.GetIndex(key)]
 		if written == nil {
 			return nil
 		} else if index := slices.IndexFunc(tables, func(c *tableChanges) bool { return c.relation == written }); index >= 0 {
@@ -251,23 +251,19 @@ func (s *stream) addWrittenTables(tables []*tableChanges, parts []nodestate.Chan
 
 func (s *stream) sendTransaction(ctx context.Context, parts []nodestate.Changes) error {
 	var tables []*tableChanges
-	var removed []keys.IndexID
-	commit := parts[0].Commit
+	commit, relations := parts[0].Commit, s.relations
 	changesSchema, err := s.applyTransaction(parts)
 	if err == nil && changesSchema {
-		tables, removed, err = s.applySchemaChange(ctx, commit)
+		relations, tables, err = s.applySchemaChange(ctx, commit)
 	}
 	if err == nil {
-		tables, err = s.addWrittenTables(tables, parts)
+		tables, err = s.addWrittenTables(tables, relations, parts)
 	}
 	if err == nil {
 		err = s.encodeTransaction(ctx, commit, tables)
 	}
 	if err != nil {
 		return err
-	}
-	for _, index := range removed {
-		delete(s.relations, index)
 	}
 	s.position = LSN(commit + 1)
 	return nil

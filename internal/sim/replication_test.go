@@ -108,6 +108,72 @@ func TestStreamHasTheNetChangesOfEachTransaction(t *testing.T) {
 	})
 }
 
+func TestStreamHasEachWriteAsItsTableWasPublishedThen(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		const remove, add = "ALTER PUBLICATION changes DROP TABLE items; ", "; ALTER PUBLICATION changes ADD TABLE items"
+		const recreate = "DROP PUBLICATION changes; CREATE PUBLICATION changes FOR TABLE accounts, items, loads, events"
+		for _, step := range [][2]string{
+			{remove + "DELETE FROM items WHERE id = 1" + add, ""},
+			{remove + "DELETE FROM items WHERE id = 2", ""},
+			{"DELETE FROM items WHERE id = 3" + add, ""},
+			{"DELETE FROM items WHERE id = 4", "D items (id=4)"},
+			{"DELETE FROM items WHERE id = 5; " + recreate + "; DELETE FROM items WHERE id = 6", "D items (id=5), D items (id=6)"},
+			{strings.Replace(recreate, "; ", "; DELETE FROM items WHERE id = 7; ", 1), ""},
+			{"BEGIN; SAVEPOINT s; DELETE FROM items; ROLLBACK TO s; " + remove + "DELETE FROM items WHERE id = 8" + add + "; COMMIT", ""},
+			{"UPDATE items SET amount = 1 WHERE id = 9; ALTER PUBLICATION changes SET (publish = 'insert')", "U items (amount=1 id=9 label=9)"},
+			{"UPDATE items SET amount = 2 WHERE id = 9; " + recreate, ""},
+			{"DELETE FROM items WHERE id = 9; ALTER TABLE items RENAME TO goods", "D items (id=9)"},
+			{"ALTER TABLE goods RENAME TO items; DELETE FROM items WHERE id = 10", "D items (id=10)"},
+			{remove + "TRUNCATE items" + add, ""},
+			{"INSERT INTO loads VALUES (1, 1); DROP TABLE loads", "I loads (amount=1 id=1)"},
+		} {
+			require.Equal(f, step[1], strings.Join(f.readChanges(step[0]), "; "), step[0])
+		}
+		f.admin.mustRunScript("CREATE TABLE parents (id int PRIMARY KEY); ALTER TABLE events ADD FOREIGN KEY (account) REFERENCES parents ON DELETE CASCADE")
+		f.admin.mustRunScript("INSERT INTO parents VALUES (1); INSERT INTO events VALUES (1, 1)")
+		for _, later := range []string{"DELETE FROM events", "TRUNCATE events", "DELETE FROM parents", "DO 'BEGIN UPDATE events SET amount = 0; END'"} {
+			f.requireState(f.admin.conn, "UPDATE events SET amount = 2; ALTER PUBLICATION changes DROP TABLE events; "+later, "0A000")
+		}
+	})
+}
+
+func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO events VALUES (1, 1), (2, 2); INSERT INTO loads VALUES (1, 1), (2, 2), (3, 3); DELETE FROM items WHERE id NOT IN (1, 2)")
+		for _, step := range [][2]string{
+			{"DELETE FROM events WHERE amount = 2; ALTER TABLE events DROP amount", "T events, I events (account=1)"},
+			{"UPDATE events SET account = 3; ALTER TABLE events ADD amount int DEFAULT 5", "T events, I events (account=3 amount=5)"},
+			{"ALTER TABLE events ADD note text; UPDATE events SET note = 'a'", "U events (account=3 amount=5) (account=3 amount=5 note=a)"},
+			{"UPDATE loads SET amount = 0 WHERE id = 1; ALTER TABLE loads DROP amount", "U loads (id=1)"},
+			{
+				"ALTER TABLE loads ADD is_paid bool DEFAULT false; UPDATE loads SET is_paid = id = 1 WHERE id < 3; ALTER TABLE loads ALTER is_paid DROP DEFAULT",
+				"U loads (id=1 is_paid=t), U loads (id=2 is_paid=f)",
+			},
+			{"UPDATE loads SET id = id WHERE id = 3", "U loads (id=3 is_paid=f)"},
+			{"ALTER TABLE loads ALTER id TYPE bigint; DELETE FROM loads WHERE id > 1", "D loads (id=2), D loads (id=3)"},
+			{"ALTER TABLE loads ALTER id TYPE text USING 'A' || id", "T loads, I loads (id=A1 is_paid=t)"},
+			{"ALTER TABLE items ALTER label TYPE numeric USING 2 * label", "D items (id=1), U items (amount=0 id=2 label=4), I items (amount=0 id=1 label=2)"},
+			{
+				"ALTER TABLE items DROP CONSTRAINT items_label_key; UPDATE items SET label = 6 - label",
+				"D items (id=1), D items (id=2), I items (amount=0 id=1 label=4), I items (amount=0 id=2 label=2)",
+			},
+		} {
+			require.Equal(f, step[1], strings.Join(f.readChanges(step[0]), "; "), step[0])
+		}
+		f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.requireState(f.admin.conn, "UPDATE events SET account = 4; ALTER TABLE events DROP note", "0A000")
+		f.requireState(f.admin.conn, "UPDATE items SET id = 9 WHERE id = 1", "0A000")
+		f.requireState(f.admin.conn, "UPDATE items SET id = id; UPDATE events SET account = 4", "")
+	})
+}
+
+func TestStreamOmitsAGeneratedColumnOfThePrimaryKey(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER TABLE events ADD id int GENERATED ALWAYS AS (2 * account) STORED PRIMARY KEY")
+		require.Equal(f, []string{"I events (account=1 amount=1)", "D events (account=1 amount=1)"}, f.readChanges("INSERT INTO events VALUES (1, 1); COMMIT; DELETE FROM events"))
+	})
+}
+
 func TestStreamRefusesARewriteThatNeedsAnUnpublishedOperation(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("INSERT INTO events VALUES (1, 1); ALTER PUBLICATION changes SET (publish = 'insert')")

@@ -42,6 +42,8 @@ func (*transaction) UseTable(context.Context, kv.ObjectID, kv.TableUse, kv.WaitP
 	return nil
 }
 
+func (*transaction) HasTableUse(kv.ObjectID, kv.TableUse) bool { return false }
+
 func (*transaction) ExcludeTableUses(context.Context, kv.ObjectID, kv.TableUse, kv.WaitPolicy) error {
 	return nil
 }

@@ -34,6 +34,8 @@ type Allocations struct {
 	PublicDropped bool `json:",omitempty"`
 	// RestoredOIDEnd is NextOID of the backup that was restored into the cluster, or 0.
 	RestoredOIDEnd types.OID `json:",omitempty"`
+	// EarlierWrites belongs to the last transaction that has changed the schema. Read it with ListEarlierWrites.
+	EarlierWrites []EarlierWrites `json:",omitempty"`
 }
 
 // envelope is the stored form of an object. One field besides Version is set.

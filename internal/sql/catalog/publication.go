@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"spate/internal/kv/row"
 	"spate/internal/sql/types"
 )
 
@@ -17,6 +18,9 @@ const (
 	PublishesTruncate
 	AllOperations Operations = 1<<iota - 1
 )
+
+// Contains reports whether o has all of required.
+func (o Operations) Contains(required Operations) bool { return o&required == required }
 
 // OperationNames lists the values of the option publish.
 var OperationNames = []string{"insert", "update", "delete", "truncate"}
@@ -64,12 +68,31 @@ func (c *Catalog) IsPublished(publication *Publication, table *Table) bool {
 	return c.IsPublishable(table) && (publication.HasAllTables || publication.HasMember(table.OID) || publication.HasMember(table.Schema))
 }
 
-// ListPublishedColumns returns the columns that a stream has: all but the generated ones outside the primary key.
-func (t *Table) ListPublishedColumns() []*Column {
-	return slices.DeleteFunc(slices.Clone(t.GetVisibleColumns()), func(column *Column) bool {
-		return column.Generated != nil && !slices.Contains(t.Primary.GetKeyColumns(), column.ID)
+type operationsKey types.OID
+
+// MapOperations returns what each publication that includes table selects, by name. The caller must not modify it.
+func (c *Catalog) MapOperations(table *Table) map[string]Operations {
+	result, _ := Memoize(c, operationsKey(table.OID), func() (map[string]Operations, error) {
+		operations := map[string]Operations{}
+		for _, publication := range List[*Publication](c) {
+			if publication.Operations != 0 && c.IsPublished(publication, table) {
+				operations[publication.Name] = publication.Operations
+			}
+		}
+		return operations, nil
 	})
+	return result
+}
+
+// ListPublishedColumns returns the columns that a stream has: all but the generated ones.
+func (t *Table) ListPublishedColumns() []*Column {
+	return slices.DeleteFunc(slices.Clone(t.GetVisibleColumns()), func(column *Column) bool { return column.Generated != nil })
+}
+
+// HasPublishedKey reports whether t has a primary key, all of whose columns a stream has.
+func (t *Table) HasPublishedKey() bool {
+	return t.HasPrimaryKey() && !slices.ContainsFunc(t.Primary.GetKeyColumns(), func(id row.ColumnID) bool { return t.GetColumn(id).Generated != nil })
 }
 
 // IsIdentifiedByAllColumns reports whether a stream identifies a changed row by all its old values, in place of its primary key.
-func (t *Table) IsIdentifiedByAllColumns() bool { return t.HasFullIdentity || !t.HasPrimaryKey() }
+func (t *Table) IsIdentifiedByAllColumns() bool { return t.HasFullIdentity || !t.HasPublishedKey() }

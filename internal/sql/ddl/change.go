@@ -83,6 +83,9 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 			return err
 		}
 	}
+	if err := c.recordEarlierWrites(before); err != nil {
+		return err
+	}
 	if c.hasPermanentChange {
 		scope := kv.WholeCatalog
 		if !c.hasSharedChange {

@@ -248,7 +248,9 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*exec.Frame, erro
 // useTables waits for LOCK TABLE. As in PostgreSQL, NOWAIT and SKIP LOCKED apply only to rows.
 func (p *Program) useTables(r *Runtime) error {
 	for _, id := range p.writtenTables {
-		if err := r.Txn.UseTable(r.Context, id, kv.WritesRows, kv.Block); err != nil {
+		if err := table.CheckPublishedWrite(r, id); err != nil {
+			return err
+		} else if err := r.Txn.UseTable(r.Context, id, kv.WritesRows, kv.Block); err != nil {
 			return err
 		}
 	}

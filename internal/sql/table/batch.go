@@ -166,10 +166,14 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned .
 		return err
 	}
 	changed := b.findChanges(w.Table, oldValues, newValues)
-	if changed&w.keyColumns == 0 && changed != 0 {
+	written, err := b.checkPublishedUpdate(w, oldValues, newValues, changed, assigned)
+	if err != nil {
+		return err
+	}
+	if changed&w.keyColumns == 0 && written != 0 {
 		start := len(b.buffer)
 		b.buffer = AppendPrimaryKey(b.buffer, w.Table, newValues)
-		if err := b.addPut(w, w.indexes[0], start, newValues, kv.Mutation{Columns: changed}); err != nil {
+		if err := b.addPut(w, w.indexes[0], start, newValues, kv.Mutation{Columns: written}); err != nil {
 			return err
 		}
 	}

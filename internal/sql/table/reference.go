@@ -89,6 +89,11 @@ func appendTuple(buffer, values []types.Value, positions []int) (_ []types.Value
 
 // useTable takes the table lock that PostgreSQL takes for a check or an action of a foreign key.
 func useTable(host Host, target *catalog.Table, use kv.TableUse) error {
+	if use == kv.WritesRows {
+		if err := CheckPublishedWrite(host, target.GetObjectID()); err != nil {
+			return err
+		}
+	}
 	return host.GetTransaction().UseTable(host.GetContext(), target.GetObjectID(), use, kv.Block)
 }
 

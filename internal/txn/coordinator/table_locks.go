@@ -19,6 +19,11 @@ func (t *Txn) UseTable(ctx context.Context, table kv.ObjectID, use kv.TableUse, 
 	return err
 }
 
+// HasTableUse implements kv.Txn.
+func (t *Txn) HasTableUse(table kv.ObjectID, lowest kv.TableUse) bool {
+	return t.local.HasTableUse(table, lowest)
+}
+
 // ExcludeTableUses implements kv.Txn.
 func (t *Txn) ExcludeTableUses(ctx context.Context, table kv.ObjectID, lowest kv.TableUse, wait kv.WaitPolicy) error {
 	t.recordLockRequest()

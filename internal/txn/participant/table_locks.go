@@ -76,6 +76,11 @@ func (l *Local) TryUseTable(table kv.ObjectID, use kv.TableUse, position uint32)
 	return isGranted
 }
 
+// HasTableUse reports whether TryUseTable has recorded lowest or a higher use of table.
+func (l *Local) HasTableUse(table kv.ObjectID, lowest kv.TableUse) bool {
+	return l.tableUses.contains(table, lowest)
+}
+
 // listTableExcluders omits an exclusion that still waits for an earlier use by l.
 func (l *Local) listTableExcluders(table kv.ObjectID, use kv.TableUse) (holders []*participant) {
 	for _, exclusion := range l.engine.listTableExclusions() {

@@ -1,0 +1,11 @@
+# A publication without deletes duplicated a row whose key changed
+
+Found by an independent tester (a model). Under `publish = 'insert, update'`, the consumer kept the row under both keys.
+
+**Cause.** The log has a delete and an insert, and nothing that relates them. Each was filtered by itself.
+
+**Fix.** The update gives 0A000 while a publication would send only a part of it. Logging the relation would need the order of all key changes of a transaction.
+
+**Cost.** Such a table's keys cannot be updated.
+
+**Test.** `TestStreamFollowsAMigrationThatAlsoWrites`.
