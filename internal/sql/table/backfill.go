@@ -95,9 +95,11 @@ func FilterRowKeys(host Host, rowKeys [][]byte) (existing [][]byte, err error) {
 	return existing, err
 }
 
+var errBackfillBatchFull = errors.New("the entries have reached the size of a Batch")
+
 // BackfillIndex writes the entries of a write-only index for the rows at rowKeys. Concurrent writers maintain the index, so an entry
 // may exist already. It never waits while it holds a lock, so it is part of no deadlock: firstWait applies to the first row only. It
-// returns the keys of the rows that it has skipped as locked or absent.
+// returns the keys of the rows that it has skipped as locked or absent, or because the entries of the earlier ones fill a Batch.
 func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, err error) {
 	var batch Batch
 	batch.Start(host)
@@ -126,13 +128,16 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 	others := rowKeys[1:]
 	options.Wait = kv.Skip
 	err = kv.VisitRows(host.GetContext(), transaction, others, options, func(position int, stored []byte) error {
-		if stored == nil {
+		if len(batch.mutations) >= flushMutationCount || len(batch.buffer) >= flushSize {
+			skipped = append(skipped, others[position:]...)
+			return errBackfillBatchFull
+		} else if stored == nil {
 			skipped = append(skipped, others[position])
 			return nil
 		}
 		return addEntry(others[position], stored)
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errBackfillBatchFull) {
 		return nil, err
 	}
 	if index.Unique && len(batch.mutations) > 0 {
