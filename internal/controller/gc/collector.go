@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -124,11 +125,11 @@ func (c *Collector) collectBetweenCycles(ctx context.Context) error {
 // Collect runs one cycle. isSweep also finds the objects that a fenced node or a late duplicate of a PUT
 // created after they were collected.
 func (c *Collector) Collect(ctx context.Context, isSweep bool) error {
-	if err := c.deleteObjects(ctx, c.garbageFiles); err != nil {
-		return err
+	err := c.deleteObjects(ctx, c.garbageFiles)
+	if c.garbageFiles = nil; err != nil {
+		c.listedView = nil // The next listing finds the remaining files again.
 	}
-	c.garbageFiles = nil
-	return c.collectVersion(ctx, isSweep)
+	return errors.Join(err, c.collectVersion(ctx, isSweep))
 }
 
 func (c *Collector) collectVersion(ctx context.Context, isSweep bool) error {
@@ -172,8 +173,21 @@ func (c *Collector) getDeletionRate(startedAt time.Time) float64 {
 	return c.budget.updateRate(time.Now(), time.Since(startedAt), c.config.GetUsage())
 }
 
+// deleteObjects continues after a name that the store refuses to delete, and returns one such refusal.
 func (c *Collector) deleteObjects(ctx context.Context, names []string) error {
-	return c.writeWithinBudget(ctx, names, deleteBatchSize, c.config.Store.Delete)
+	var rejection atomic.Pointer[error]
+	err := c.writeWithinBudget(ctx, names, deleteBatchSize, func(ctx context.Context, batch []string) error {
+		err := c.config.Store.Delete(ctx, batch)
+		if errors.Is(err, objstore.ErrRejected) {
+			rejection.Store(&err)
+			return nil
+		}
+		return err
+	})
+	if err == nil && rejection.Load() != nil {
+		return *rejection.Load()
+	}
+	return err
 }
 
 // writeWithinBudget passes names to write, up to maxBatchSize at a time.

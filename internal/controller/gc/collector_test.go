@@ -53,6 +53,32 @@ func TestFilesAreKeptUnlessEveryNodeWasRead(t *testing.T) {
 	require.True(t, exists(t, store, ofLaterNode))
 }
 
+// protectingStore deletes every name but one, like a bucket with a legal hold.
+type protectingStore struct {
+	objstore.Store
+	protectedName string
+}
+
+func (s protectingStore) Delete(ctx context.Context, names []string) error {
+	others := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == s.protectedName })
+	if err := s.Store.Delete(ctx, others); err != nil || len(others) == len(names) {
+		return err
+	}
+	return objstore.ErrRejected
+}
+
+func TestUndeletableFileDoesNotStopCollection(t *testing.T) {
+	store := protectingStore{memstore.New(memstore.Options{}), layout.FileName(1, 1)}
+	collector := newCollector(store, &cluster.State{Version: 1, NextNodeId: 2})
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		_, err := store.Put(t.Context(), layout.FileName(1, sequence), nil, objstore.Condition{})
+		require.NoError(t, err)
+		_ = collector.Collect(t.Context(), true)
+		require.ErrorIs(t, collector.Collect(t.Context(), true), objstore.ErrRejected)
+		require.Equal(t, sequence == 1, exists(t, store, layout.FileName(1, sequence)))
+	}
+}
+
 func TestEndedLogLeavesOnlySealsThatStillFenceItsWriter(t *testing.T) {
 	store := memstore.New(memstore.Options{})
 	clock := hlc.NewClock(time.Now)
