@@ -165,11 +165,11 @@ func (c *change) setRoleAttributes(role *catalog.Role, options map[string]*ast.D
 func (c *change) newVerifier(argument *ast.Node) (string, error) {
 	const md5Length = 35
 	password := argument.GetString_().GetSval()
-	_, parseErr := scramverifier.Parse(password)
+	credentials, parseErr := scramverifier.Parse(password)
 	switch {
 	case argument.GetNode() == nil:
 		return "", nil
-	case password == "":
+	case password == "", parseErr == nil && scramverifier.IsOfEmptyPassword(credentials):
 		c.sendNotice("empty string is not a valid password, clearing password")
 		return "", nil
 	case parseErr == nil:

@@ -9,4 +9,4 @@ a verifier of the empty password loses its password. An incomplete storage key i
 
 **Cost.** None.
 
-**Test.** `scramverifier.TestNoVerifierAcceptsEmptyPassword`, `datadir.TestIncompleteStoreKeyIsRefused`.
+**Test.** `scramverifier.TestNoVerifierAcceptsEmptyPassword`, `proxy.TestVerifierOfEmptyPasswordOpensNoLogin`, `datadir.TestIncompleteStoreKeyIsRefused`.
