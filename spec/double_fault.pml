@@ -3,9 +3,12 @@
 // assertions state when an omitted slot is reported: by a recovery that stops, or by an alarm after it.
 //
 // The count of stored slots reaches the controller at any time after the acknowledgement, or never. It has no checksum. The
-// header of a later slot names the stored version.
+// header of a later slot names the stored version. The controller forgets the count when it restarts. The head keeps it, once
+// the writer has outlived the acknowledgement by one background update, or a seal has stopped.
 //
 // variant NO_COUNT_AFTER_SEAL violates counted_slot_stops_recovery
+// variant NO_HEAD_UPDATES violates lasting_count_stops_recovery
+// variant NO_HEAD_AT_STOP violates lasting_count_stops_recovery
 // variant NO_LATE_COUNT violates omission_is_reported
 // variant NO_CONTEST_CHECK violates counted_version_is_replayed
 // variant NO_CONTEST_CHECK_IN_REPLAY violates counted_version_is_replayed
@@ -22,14 +25,17 @@
 #define HAS_TWO_BITS(bits) (((bits) & ((bits) - 1)) != 0)
 
 // Assertion names. They stay false, and only label the verifier's message.
-bool counted_slot_stops_recovery, omission_is_reported, counted_version_is_replayed, named_version_is_replayed, single_fault_is_tolerated;
+bool counted_slot_stops_recovery, lasting_count_stops_recovery;
+bool omission_is_reported, counted_version_is_replayed, named_version_is_replayed, single_fault_is_tolerated;
 
 // held[version] has a bit for each entry that has held that version. The original writes version 1, and its clone 2.
 byte entry[3], held[3], fault_count;
 bool is_cloned;
 // acknowledged is the first version that two entries have held, and named the one in a later header.
 byte acknowledged, named;
-bool is_counted;
+bool is_counted, is_in_head;
+// is_count_lasting is set once the writer has had the time for an update of the head, or the count has stopped a seal.
+bool is_count_lasting;
 
 inline put_entry(version, replica) {
   entry[replica] = version; held[version] = held[version] | 1 << replica;
@@ -46,6 +52,12 @@ active proctype Environment() {
   :: d_step { fault_count < 2 -> fault_count++; entry[replica] = NONE }
   :: d_step { fault_count < 2 -> fault_count++; put_entry(1, replica) }
   :: d_step { acknowledged != NONE -> is_counted = true }
+  :: is_counted = false
+#ifdef NO_HEAD_UPDATES
+  :: d_step { acknowledged != NONE -> is_count_lasting = true }
+#else
+  :: d_step { acknowledged != NONE -> is_count_lasting = true; is_in_head = true }
+#endif
   :: named = acknowledged
   od
 }
@@ -74,8 +86,9 @@ inline read_entries() { seen[0] = entry[0]; seen[1] = entry[1]; seen[2] = entry[
 
 active proctype Controller() {
   byte seen[3], replica, chosen, seen_name;
-  bool was_counted, has_alarm;
-  was_counted = is_counted;
+  bool was_counted, was_count_lasting, has_alarm;
+start:
+  atomic { was_counted = is_counted || is_in_head; was_count_lasting = is_count_lasting }
 
 scan:
   seen_name = named;
@@ -103,10 +116,11 @@ scan:
   // The cluster state records the end.
   atomic {
 #ifdef NO_COUNT_AFTER_SEAL
-    if :: chosen == NONE && was_counted -> goto stop :: else fi;
+    if :: chosen == NONE && was_counted -> goto stop_at_count :: else fi;
 #else
-    if :: chosen == NONE && is_counted -> goto stop :: else fi;
+    if :: chosen == NONE && (was_counted || is_counted) -> goto stop_at_count :: else fi;
 #endif
+    assert(lasting_count_stops_recovery || chosen != NONE || !was_count_lasting);
     assert(counted_slot_stops_recovery || chosen != NONE || !is_counted)
   }
 
@@ -134,6 +148,15 @@ scan:
      }
   fi;
   goto done;
+
+stop_at_count:
+  atomic {
+    assert(single_fault_is_tolerated || fault_count == 2);
+#ifndef NO_HEAD_AT_STOP
+    is_in_head = true;
+#endif
+    is_count_lasting = true; chosen = NONE; goto start
+  }
 
 stop:
   assert(single_fault_is_tolerated || fault_count == 2);

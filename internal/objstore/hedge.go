@@ -155,6 +155,9 @@ func (a *hedgedAttempt[T]) runHedge(ctx context.Context, number int) {
 	}
 	hasBudget := a.store.hedges.takeTokens(requestsPerHedge)
 	if !hasBudget {
+		if round != nil && round.hasReserve.Load() { // Otherwise a log waits for the timeout of this attempt, although its budget refills.
+			time.AfterFunc(a.hedgeDelay, func() { a.runHedge(ctx, number) })
+		}
 		return
 	}
 	if number < maxHedgesPerAttempt {

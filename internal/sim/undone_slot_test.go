@@ -66,10 +66,16 @@ func (s *scenario) cutFromControllers(process *Process, isCut bool) {
 	process.SetTwoWayCuts(s.ListControllers(), isCut)
 }
 
-// undoUnreportedIncrement is undoCommit for a commit that no heartbeat of its node has counted.
+// stopCounts keeps node from reporting its slots, in a heartbeat or in its head.
+func (s *scenario) stopCounts(node *Node) {
+	s.cutFromControllers(node.Process, true)
+	s.holdRequests(matchObjects(node.Process, objstore.OpPut, layout.Head, memstore.BeforeEffect))
+}
+
+// undoUnreportedIncrement is undoCommit for a commit that its node has not counted.
 func (s *sqlScenario) undoUnreportedIncrement(beforeCommit func()) undoneCommit {
 	return s.undoCommit(func() {
-		s.cutFromControllers(s.nodes[0].Process, true)
+		s.stopCounts(s.nodes[0])
 		beforeCommit()
 		require.NoError(s.t, s.startIncrement("id = 0").wait(s.t))
 	})
@@ -78,6 +84,7 @@ func (s *sqlScenario) undoUnreportedIncrement(beforeCommit func()) undoneCommit 
 func TestUndoneSlotThatAHeartbeatCountedStopsRecovery(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.requireStoppedRecovery(s.undoCommit(func() {
+			s.holdRequests(matchObjects(s.nodes[0].Process, objstore.OpPut, layout.Head, memstore.BeforeEffect))
 			require.NoError(t, s.begin(s.nodes[0]).put(0, 2).commit())
 			time.Sleep(2 * cluster.HeartbeatInterval)
 		}))
@@ -120,12 +127,59 @@ func TestCountThatArrivesAfterTheSealIsReportedUnlessItsProxyIsLost(t *testing.T
 func TestUndonePrepareThatItsCoordinatorCountedStopsRecovery(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		undone := s.undoCommit(func() {
-			s.cutFromControllers(s.nodes[0].Process, true)
+			s.stopCounts(s.nodes[0])
 			require.NoError(t, s.begin(s.nodes[1]).put(0, 2).put(1, 2).commit())
 		})
 		s.waitForState(s.nodes[0], cluster.NodeState_SEALING)
 		time.Sleep(2 * cluster.HeartbeatInterval)
 		s.requireStoppedRecovery(undone)
 		s.requireAmounts(2, 2)
+	})
+}
+
+// restartControllers makes the controllers forget every count.
+func (s *scenario) restartControllers() {
+	for _, process := range s.ListControllers() {
+		process.Kill(false)
+	}
+	s.StartController()
+}
+
+func TestUndoneSlotStopsRecoveryAfterEveryProcessThatCountedItHasEnded(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		undone := s.undoCommit(func() {
+			require.NoError(t, s.begin(s.nodes[0]).put(0, 1).commit())
+			require.NoError(t, s.begin(s.nodes[0]).put(0, 2).commit())
+			time.Sleep(250 * time.Millisecond)
+		})
+		s.restartControllers()
+		s.requireStoppedRecovery(undone)
+		s.requireAmounts(2)
+	})
+}
+
+func TestRecoveryThatACountHasStoppedStaysStoppedUnderANewController(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		undone := s.undoUnreportedIncrement(func() {})
+		undone.sealerReads.release()
+		time.Sleep(5 * time.Second)
+		s.proxy.Kill(false)
+		s.restartControllers()
+		undone.sealerReads = s.holdRequests(func(*Process, memstore.Request) bool { return false })
+		s.requireStoppedRecovery(undone)
+	})
+}
+
+func TestTruncatedEntriesDoNotKeepAPausedNodeFromBeingSealed(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		old := s.nodes[0]
+		s.write(0, 1)
+		time.Sleep(3 * time.Second)
+		old.Process.Pause(false)
+		for slot := old.GetDurableSlot(); slot < old.GetDurableSlot()+wal.RingSize/2; slot++ {
+			putObjects(t, s.Store, map[string][]byte{wal.ListEntryNames(old.ID, slot)[0]: {}})
+		}
+		s.waitForOwner(0, old)
+		s.requireAmounts(1)
 	})
 }

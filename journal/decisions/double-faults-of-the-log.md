@@ -47,6 +47,8 @@ None of these was built.
 
 ## What remains
 
+Since 0.6.0 [the head keeps the count](../bugs/log-and-files/reported-count-lost-with-controller.md), so the following also needs a node that ends within 0.25 s of the commit.
+
 If no process that knows the count reaches the active controller before the node is removed, the objects equal those of a crash before the commit (`WITHOUT_ANY_COUNT`). That takes the loss of the node and
 of the proxy within 250 ms of the acknowledgement, or of both and the controller, beside two faults of the store. A count does not tell versions apart, so beside a clone it must arrive before the seal, and
 the clone must not have two copies (`CLONE_WITH_MAJORITY`). `internal/engine/wal/double_fault_test.go` and `internal/sim/undone_slot_test.go` show both sides of each boundary.

@@ -35,7 +35,7 @@ Slots become durable in order, so it is enough to seal the position of the first
 | Entry | `xx/ring/NODE/POSITION`, also under `_spare/` and `_spare2/` | Replaced with `If-Match`; never deleted |
 | Segment | `xx/log/NODE/K`, or its spare name | Once, with slots 16K to 16K+15 |
 | Body of a large slot | `xx/body/NODE/INDEX`, or its spare name | Once, before its entries |
-| Head | `xx/head/NODE/0` | In the background, with the count of stored slots, until that reaches 48 |
+| Head | `xx/head/NODE/0` | In the background, with the count of stored slots; [since 0.6.0](../bugs/log-and-files/reported-count-lost-with-controller.md) also after the first 48 |
 
 An entry is a state (open, sealed or retired) and a slot. A slot's header has its index, the counts of stored and of archived slots, and 64-bit checksums of its predecessor,
 of the last archived slot and of its body.

@@ -14,14 +14,20 @@ import (
 // These tests show the boundary of the assumption that the store keeps its contract: what a seal reports after two faults, with
 // and without a count of durable slots from the controller. See spec/double_fault.pml.
 
-// requireLossNeedsCount checks that a seal ends the log at end, unless it is told that one more slot was durable.
+// requireLossNeedsCount checks that a seal ends the log at end, unless it or an earlier one is told that one more slot was durable.
+// The head is that of a writer that has ended before its update.
 func (f *forkedLog) requireLossNeedsCount(end uint64) {
 	require.Equal(f.t, end+1, f.original.GetDurableSlot())
-	_, err := Seal(f.t.Context(), f.store, testNode, end+1)
-	require.ErrorIs(f.t, err, ErrLostSlot)
+	time.Sleep(time.Second)
+	_, err := overwriteHead(f.t.Context(), f.store, testNode, end)
+	require.NoError(f.t, err)
 	sealedEnd, err := Seal(f.t.Context(), f.store, testNode, end)
 	require.NoError(f.t, err)
 	require.Equal(f.t, end, sealedEnd)
+	for _, count := range []uint64{end + 1, end} {
+		_, err = Seal(f.t.Context(), f.store, testNode, count)
+		require.ErrorIs(f.t, err, ErrLostSlot)
+	}
 }
 
 func TestOnlyACountShowsThatBothCopiesOfTheLastSlotWereUndone(t *testing.T) {
@@ -75,9 +81,13 @@ func TestLostCopyBesideCloneIsReportedUntilItIsRestored(t *testing.T) {
 		"count":         {slotCount: 1, durableCount: 3},
 		"later header":  {slotCount: 2},
 		"corrupt entry": {slotCount: 1, remaining: []byte{0}},
+		"head":          {slotCount: 1},
 	} {
 		runContestTest(t, c.slotCount, func(t *testing.T, f *forkedLog, lose func([]byte) func()) {
 			restore := lose(c.remaining)
+			if evidence != "head" {
+				restoreObjects(t, f.store, nil, getHeadName(testNode))
+			}
 			for range 2 {
 				_, err := Seal(t.Context(), f.store, testNode, c.durableCount)
 				require.ErrorIs(t, err, ErrLostSlot, evidence)
@@ -111,6 +121,7 @@ func (f *forkedLog) requireSlotOfClone(durableCount uint64) {
 func TestLostCopyBesideCloneNeedsACountOrALaterHeader(t *testing.T) {
 	runContestTest(t, 1, func(_ *testing.T, f *forkedLog, lose func([]byte) func()) {
 		lose(nil)
+		restoreObjects(f.t, f.store, nil, getHeadName(testNode))
 		f.requireSlotOfClone(2)
 	})
 }

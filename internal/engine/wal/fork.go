@@ -54,6 +54,6 @@ func (s *ringScan) checkHistory(tail ringTail) error {
 }
 
 func (s *ringScan) newForkError(index uint64) error {
-	return fmt.Errorf("%w: a copy of slot %d in %s is gone, and a clone of the node has written another version; restore that object, or restore a backup",
-		ErrLostSlot, index, getEntryName(s.node, index))
+	return fmt.Errorf("%w: a copy of slot %d in %s is gone, and a clone of the node has written another version; %s",
+		ErrLostSlot, index, getEntryName(s.node, index), describeRemedy(listEntryNames(s.node, index)))
 }

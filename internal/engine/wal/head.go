@@ -8,12 +8,17 @@ import (
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/wakeup"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 )
 
-// headUpdatePause separates the updates of runHeadUpdates.
-const headUpdatePause = 50 * time.Millisecond
+const (
+	// headUpdateInterval is the least time between the starts of two updates. With one PUT, it is how long a commit is in no count.
+	headUpdateInterval = 200 * time.Millisecond
+	// firstLapHeadUpdateInterval is shorter, because even deleted entries of the first lap look like unused ones.
+	firstLapHeadUpdateInterval = 70 * time.Millisecond
+)
 
 // head records how far a log has advanced, and is never deleted. The fields are stored in this order. A legacy log updated it
 // before each acknowledgement; see journal/bugs/log-and-files/log-has-no-head-object.md.
@@ -63,19 +68,50 @@ func (h head) encode(node uint64) []byte {
 	return layout.Wrap(getHeadName(node), payload)
 }
 
-// runHeadUpdates counts the stored slots of the first lap, in which lost entries look like unused ones. No commit waits for it.
+// runHeadUpdates stores the count of durable slots, which shows the loss of the last ones even after every process has ended. No
+// commit waits for it. See spec/double_fault.pml.
 func (l *Log) runHeadUpdates(ctx context.Context) {
-	for count := uint64(0); count < RingSize && ctx.Err() == nil; ctxtime.Sleep(ctx, headUpdatePause) {
+	var stored storedHead
+	for ctx.Err() == nil {
 		select {
-		case <-l.slotStored:
-			if l.store.WasThrottledSince(objstore.OpPut, time.Now().Add(-throttleHorizon)) {
-				ctxtime.Sleep(ctx, maxThrottledInterval)
-			}
-			count = l.GetDurableSlot()
-			_, _ = l.store.Put(ctx, getHeadName(l.node), head{SlotCount: count}.encode(l.node), objstore.Condition{}) // Any earlier count is true too.
+		case <-l.headUpdateNeeded:
 		case <-ctx.Done():
+			return
 		}
+		if l.store.WasThrottledSince(objstore.OpPut, time.Now().Add(-throttleHorizon)) {
+			ctxtime.Sleep(ctx, maxThrottledInterval)
+		}
+		count, startedAt, interval := l.GetDurableSlot(), time.Now(), headUpdateInterval
+		if count > stored.SlotCount {
+			stored = l.updateHead(ctx, stored, count)
+		}
+		if count < RingSize {
+			interval = firstLapHeadUpdateInterval
+		}
+		ctxtime.Sleep(ctx, interval-time.Since(startedAt))
 	}
+}
+
+// updateHead returns what storage holds afterwards, and requests another update if that is less than count. Without the condition,
+// a delayed duplicate of an earlier PUT would lower the count.
+func (l *Log) updateHead(ctx context.Context, previous storedHead, count uint64) storedHead {
+	current, err := replaceHead(ctx, l.store, l.node, previous, head{SlotCount: count})
+	if errors.Is(err, layout.ErrCorrupt) {
+		current, err = overwriteHead(ctx, l.store, l.node, count)
+	}
+	if err != nil {
+		current = previous
+	}
+	if current.SlotCount < count {
+		wakeup.Send(l.headUpdateNeeded)
+	}
+	return current
+}
+
+func overwriteHead(ctx context.Context, store objstore.Store, node, count uint64) (storedHead, error) {
+	next := head{SlotCount: count}
+	etag, err := store.Put(ctx, getHeadName(node), next.encode(node), objstore.Condition{DiscardsReplaced: true})
+	return storedHead{next, etag}, err
 }
 
 // replaceHead writes next if storage still holds previous. It returns what storage holds afterwards.

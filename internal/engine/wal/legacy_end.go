@@ -15,7 +15,7 @@ import (
 // finds the slots beyond a gap.
 func checkSealedTail(ctx context.Context, store objstore.Store, node uint64, current storedHead, tail legacyTail) error {
 	if current.SlotCount > tail.getSealIndex() {
-		return newLostSlotError(layout.Segment.Name(node, tail.getSealIndex()), getHeadName(node))
+		return newLostSlotError(ListObjectNames(node, tail.getSealIndex()), getHeadName(node))
 	}
 	if current.coversSlots(tail.first) {
 		return nil
@@ -64,7 +64,7 @@ func checkLastSlot(ctx context.Context, store objstore.Store, node, end, last ui
 func checkNotDurable(node, end uint64, slots []*Slot) error {
 	for _, slot := range slots {
 		if slot != nil && slot.durableCount > end {
-			return newLostSlotError(layout.Segment.Name(node, end), layout.Segment.Name(node, slot.Index))
+			return newLostSlotError(ListObjectNames(node, end), layout.Segment.Name(node, slot.Index))
 		}
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/objstore"
-	"spate/internal/objstore/layout"
 )
 
 // readLegacyLog is Read for a legacy log. With UnknownEnd it stops where the head does, or without a head at the first slot that holds no data.
@@ -52,9 +51,9 @@ func repairChain(ctx context.Context, store objstore.Store, node, end uint64, ch
 		case err != nil:
 			return err
 		case chain[offset] == nil:
-			return newMissingSlotError(layout.Segment.Name(node, fetched.Index), end)
+			return newMissingSlotError(ListObjectNames(node, fetched.Index), end)
 		case offset > 0 && !chain[offset].canFollow(chain[offset-1].checksum):
-			return newMissingSlotError(layout.Segment.Name(node, fetched.Index-1), end)
+			return newMissingSlotError(ListObjectNames(node, fetched.Index-1), end)
 		}
 	}
 	return nil
@@ -77,7 +76,7 @@ func fetchLegacySlots(ctx context.Context, store objstore.Store, node, first, en
 	case end == UnknownEnd:
 		return checkLegacyEnd(ctx, store, node, absentIndex)
 	default:
-		return newMissingSlotError(layout.Segment.Name(node, absentIndex), end)
+		return newMissingSlotError(ListObjectNames(node, absentIndex), end)
 	}
 }
 

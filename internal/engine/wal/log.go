@@ -63,6 +63,7 @@ type pendingSlot struct {
 	startedAt time.Time
 	// requestedAt is when the first record or waiter needed the slot. It can be zero for a full slot.
 	requestedAt time.Time
+	hasRecords  bool
 	isStored    bool
 	isRedundant bool
 	// provenClock is proven once this slot and all earlier ones are stored.
@@ -83,8 +84,8 @@ type Log struct {
 	clock *hlc.Clock
 	wake  chan struct{}
 	ring  [RingSize]*objstore.QuorumObject
-	// slotStored wakes runHeadUpdates.
-	slotStored chan struct{}
+	// headUpdateNeeded wakes runHeadUpdates.
+	headUpdateNeeded chan struct{}
 	// fail ends Run.
 	fail func(error)
 
@@ -113,7 +114,7 @@ func NewLog(store objstore.Store, node uint64, clock *hlc.Clock, slotInterval ti
 	for index := range log.ring {
 		log.ring[index] = log.store.NewQuorumObject(ListEntryNames(node, uint64(index)))
 	}
-	log.checkNeeded, log.slotStored = make(chan struct{}, 1), make(chan struct{}, 1)
+	log.checkNeeded, log.headUpdateNeeded = make(chan struct{}, 1), make(chan struct{}, 1)
 	log.SetPace(Pace{Shortest: slotInterval, Longest: slotInterval})
 	log.pending = []*pendingSlot{newOpenSlot(nil)}
 	log.witness.wake = make(chan struct{}, 1)
@@ -346,7 +347,7 @@ func (l *Log) Run(ctx context.Context) error {
 func (l *Log) closeSlot(next *pendingSlot) {
 	slot := l.getOpenSlot()
 	slot.clock, l.isRequested = l.clock.Now(), false
-	next.index = slot.index + 1
+	slot.hasRecords, next.index = len(slot.data) > bodyHeaderLength, slot.index+1
 	l.endBySizeClass[bits.Len(uint(len(slot.data)))] = next.index
 	l.pending = append(l.pending, next)
 }
@@ -431,7 +432,9 @@ func (l *Log) advanceStoredSlots(ctx context.Context) {
 			break
 		}
 		l.durableSlot.Store(slot.index + 1)
-		wakeup.Send(l.slotStored)
+		if slot.hasRecords || slot.index < RingSize {
+			wakeup.Send(l.headUpdateNeeded)
+		}
 		l.provenClock.Store(max(slot.provenClock, l.provenClock.Load()))
 		l.archiveSlot(ctx, slot.data[1:len(slot.data)-layout.TrailerLength])
 		isProven = slot.clock <= l.provenClock.Load()

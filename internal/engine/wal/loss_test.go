@@ -157,7 +157,7 @@ func TestLostLastSlotsAreReported(t *testing.T) {
 		for _, lostCount := range []int{1, 10, slotCount} {
 			runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 				f.commitRecords(slotCount)
-				time.Sleep(2 * headUpdatePause)
+				time.Sleep(100 * time.Millisecond)
 				for index := max(slotCount-lostCount, 0); index < slotCount; index++ {
 					deleteEntries(t, f.store, uint64(index))
 				}
@@ -218,6 +218,90 @@ func TestSealCopiesASlotThatOnlyOneEntryHolds(t *testing.T) {
 			f.requireAcknowledgedLog(0)
 			restoreObjects(t, f.store, nil, lostName)
 			f.requireAcknowledgedLog(0)
+		})
+	}
+}
+
+// The head is lost too, so only later headers show the loss. With slots in flight, the next ones do not count the lost slot.
+func TestUndoneSlotAtAnyDistanceFromTheKnownCountIsRepairedOrReported(t *testing.T) {
+	const knownCount = RingSize + 2
+	for _, inFlightCount := range []int{1, 5} {
+		for distance := range RingSize - SlotsPerSegment {
+			runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+				f.commitRecords(knownCount + distance)
+				earlier, names := objstoretest.ReadObjects(t, f.store), listEntryNames(testNode, uint64(knownCount+distance))
+				f.originalStore.SetHook(func(_ context.Context, request memstore.Request) error {
+					if slices.Contains(names, request.Name) && request.Phase == memstore.AfterEffect {
+						time.Sleep(time.Duration(2*inFlightCount) * DefaultSlotInterval)
+					}
+					return nil
+				})
+				for range inFlightCount {
+					f.original.Append(text("in flight"))
+					f.acknowledged = append(f.acknowledged, "in flight")
+					time.Sleep(2 * DefaultSlotInterval)
+				}
+				time.Sleep(time.Second)
+				f.commitRecords(1)
+				time.Sleep(time.Second)
+				restoreObjects(t, f.store, earlier, names...)
+				restoreObjects(t, f.store, nil, getHeadName(testNode))
+				var readEnd uint64
+				readErr := Read(t.Context(), f.store, testNode, knownCount, UnknownEnd, ReadOptions{}, func(slot *Slot) error {
+					readEnd = slot.Index + 1
+					return nil
+				})
+				sealedEnd, sealErr := Seal(t.Context(), f.store, testNode, knownCount)
+				for end, err := range map[*uint64]error{&readEnd: readErr, &sealedEnd: sealErr} {
+					if err == nil {
+						require.Len(t, f.acknowledged, int(*end), "distance %d", distance)
+					} else {
+						require.ErrorContains(t, err, names[0]+" is gone")
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestFindSlotTakesATruncatedEntryForLost(t *testing.T) {
+	for _, damaged := range [][]byte{{}, {0, 1, 2}, make([]byte, layout.TrailerLength)} {
+		for _, name := range listEntryNames(testNode, 2) {
+			runForkTest(t, 3, func(t *testing.T, f *forkedLog) {
+				restoreObjects(t, f.store, map[string][]byte{name: damaged}, name)
+				require.NoError(t, FindSlot(t.Context(), f.store, testNode, 2))
+				require.ErrorIs(t, FindSlot(t.Context(), f.store, testNode, 2+RingSize), objstore.ErrNotFound)
+			})
+		}
+	}
+}
+
+func TestSlotWithOneCopyIsDecidedOnceASuccessorCountsIt(t *testing.T) {
+	runForkTest(t, 4, func(t *testing.T, f *forkedLog) {
+		restoreObjects(t, f.store, nil, getEntryName(testNode, 1), getEntryName(testNode, 3))
+		var isUndecided []bool
+		require.NoError(t, Read(t.Context(), f.store, testNode, 0, UnknownEnd, ReadOptions{}, func(slot *Slot) error {
+			isUndecided = append(isUndecided, slot.IsUndecided)
+			return nil
+		}))
+		require.Equal(t, []bool{false, false, false, true}, isUndecided)
+	})
+}
+
+func TestErrorOfLostObjectHasEveryNameThatItMayHaveHad(t *testing.T) {
+	const slotCount = RingSize + SlotsPerSegment + 2
+	body := layout.Body.Name(testNode, 0)
+	for _, names := range [][]string{ListObjectNames(testNode, 0), {body, objstore.GetSpareName(body)}, listEntryNames(testNode, slotCount-2)} {
+		runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+			payload := make([]byte, 2*maxInlineBodyBytes)
+			_, _ = rand.Read(payload)
+			require.NoError(t, f.original.Wait(t.Context(), Barrier{Stamp: f.original.Append(text(payload))}))
+			f.commitRecords(slotCount - 1)
+			restoreObjects(t, f.store, nil, names...)
+			_, err := readPayloads(t, f.store, UnknownEnd)
+			for _, name := range names {
+				require.ErrorContains(t, err, " "+name)
+			}
 		})
 	}
 }

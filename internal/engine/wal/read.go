@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,12 +27,17 @@ var ErrMissingSlot = errors.New("log slot below the recorded end holds no data")
 // ErrLostSlot reports that storage no longer has a slot that was durable.
 var ErrLostSlot = errors.New("object storage has lost a log slot with acknowledged commits")
 
-func newLostSlotError(name, evidence string) error {
-	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; restore that object, or restore a backup", ErrLostSlot, name, evidence)
+// newLostSlotError takes every name that the object may have had.
+func newLostSlotError(names []string, evidence string) error {
+	return fmt.Errorf("%w: %s is gone, although %s shows that it was durable; %s", ErrLostSlot, names[0], evidence, describeRemedy(names))
 }
 
-func newMissingSlotError(name string, end uint64) error {
-	return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(name, fmt.Sprint("the end at slot ", end)))
+func describeRemedy(names []string) string {
+	return fmt.Sprintf("restore that object, which may be %s instead, or restore a backup", strings.Join(names[1:], " or "))
+}
+
+func newMissingSlotError(names []string, end uint64) error {
+	return fmt.Errorf("%w: %w", ErrMissingSlot, newLostSlotError(names, fmt.Sprint("the end at slot ", end)))
 }
 
 // ReadOptions selects the log's format, and bounds the memory of a read whose caller keeps few of the records.
@@ -77,10 +83,7 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, op
 		if err != nil {
 			return err
 		}
-		r.end = tail.getEnd()
-		if len(tail.undecided) > 0 {
-			r.firstUndecided = tail.undecided[0]
-		}
+		r.end, r.firstUndecided = tail.getEnd(), tail.findFirstUndecided()
 	}
 	var getSegment func() ([]encodedSlot, error)
 	_, err := fetchSlots(first, r.end, options, func(index uint64) slotFetch {
@@ -93,7 +96,7 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, op
 			if err != nil {
 				return nil, err
 			} else if index%SlotsPerSegment >= uint64(len(slots)) {
-				return nil, newMissingSlotError(getEntryName(node, index), r.end)
+				return nil, newMissingSlotError(listEntryNames(node, index), r.end)
 			}
 			return r.decodeSlot(ctx, slots[index%SlotsPerSegment])
 		}
@@ -157,7 +160,7 @@ func (r *logReader) readSegment(ctx context.Context, sequence uint64) ([]encoded
 		payload, err = r.readPayload(ctx, names, isSegment)
 	}
 	if payload == nil {
-		return nil, cmp.Or(err, newMissingSlotError(names[0], r.end))
+		return nil, cmp.Or(err, newMissingSlotError(names, r.end))
 	}
 	return decodeSegment(names[0], payload)
 }
@@ -182,11 +185,12 @@ func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot) (slot *
 	slot = &Slot{Index: encoded.getIndex(), IsUndecided: encoded.getIndex() >= r.firstUndecided}
 	name, body := layout.Body.Name(r.node, slot.Index), []byte(encoded[slotHeaderLength:])
 	if len(body) == 0 {
-		body, err = r.readPayload(ctx, []string{name, objstore.GetSpareName(name)}, func(payload []byte) bool {
+		names := []string{name, objstore.GetSpareName(name)}
+		body, err = r.readPayload(ctx, names, func(payload []byte) bool {
 			return xxhash.Sum64(payload) == encoded.getHeader().bodyChecksum // A clone may have taken the other name.
 		})
 		if body == nil {
-			return nil, cmp.Or(err, newMissingSlotError(name, r.end))
+			return nil, cmp.Or(err, newMissingSlotError(names, r.end))
 		}
 	}
 	return slot, slot.decodeBody(name, body)

@@ -43,6 +43,11 @@ func ListEntryNames(node, index uint64) [objstore.ReplicaCount]string {
 	return [...]string{name, directories[index%2] + name, directories[1-index%2] + name}
 }
 
+func listEntryNames(node, index uint64) []string {
+	names := ListEntryNames(node, index)
+	return names[:]
+}
+
 func decodeEntry(node, index uint64, object []byte) (entry, error) {
 	name := getEntryName(node, index)
 	switch payload, err := layout.Unwrap(name, object); {
@@ -68,21 +73,15 @@ func RetireEntry(ctx context.Context, store objstore.Store, name string) error {
 	return err
 }
 
-// FindSlot returns nil if an entry holds the slot at index or a later one, and objstore.ErrNotFound if none does.
+// FindSlot returns nil if an entry holds the slot at index or a later one, and objstore.ErrNotFound if none does. As in a scan, a truncated
+// entry counts as lost.
 func FindSlot(ctx context.Context, store objstore.Store, node, index uint64) error {
-	const stateAndIndexLength = 9
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	names := ListEntryNames(node, index)
 	results := make(chan error, len(names))
 	for _, name := range names { // The server of one name may be the reason that the writer used the others.
-		go func() {
-			data, err := store.GetRange(ctx, name, 0, stateAndIndexLength)
-			if err == nil && (entryState(data[0]) > sealedEntry || encodedSlot(data[1:]).getIndex() < index) {
-				err = objstore.ErrNotFound
-			}
-			results <- err
-		}()
+		go func() { results <- findSlotInEntry(ctx, store, node, index, name) }()
 	}
 	failure := objstore.ErrNotFound
 	for range names {
@@ -94,4 +93,19 @@ func FindSlot(ctx context.Context, store objstore.Store, node, index uint64) err
 		}
 	}
 	return failure
+}
+
+func findSlotInEntry(ctx context.Context, store objstore.Store, node, index uint64, name string) error {
+	const stateAndIndexLength = 9
+	data, err := store.GetRange(ctx, name, 0, stateAndIndexLength)
+	var found entry
+	if errors.Is(err, objstore.ErrRejected) { // The object may be shorter than the range.
+		found, err = readEntry(ctx, store, node, index, name)
+	} else if err == nil && entryState(data[0]) <= sealedEntry {
+		found.slot = data[1:]
+	}
+	if err == nil && (found.slot == nil || found.slot.getIndex() < index) {
+		return objstore.ErrNotFound
+	}
+	return err
 }

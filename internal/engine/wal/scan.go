@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,6 +58,17 @@ type ringTail struct {
 
 func (t ringTail) getEnd() uint64 { return t.first + uint64(len(t.slots)) }
 
+// findFirstUndecided returns the first slot that a seal may still omit, or UnknownEnd. A slot that a successor counts was stored,
+// although storage may have lost one of its copies.
+func (t ringTail) findFirstUndecided() uint64 {
+	for _, index := range t.undecided {
+		if len(t.slots) == 0 || index >= t.slots[len(t.slots)-1].getHeader().storedCount {
+			return index
+		}
+	}
+	return UnknownEnd
+}
+
 // ringScan reads the positions of a ring that its tail needs. The reads need no order, because a slot that has replaced
 // another shows that one to be archived.
 type ringScan struct {
@@ -77,7 +89,7 @@ func (s *ringScan) readPositions(ctx context.Context, first, end uint64) error {
 		s.positions[index%RingSize] = entries
 		for replica, name := range ListEntryNames(s.node, index) {
 			group.Go(func() (err error) {
-				entries[replica], err = s.readEntry(ctx, index, name)
+				entries[replica], err = readEntry(ctx, s.store, s.node, index, name)
 				return err
 			})
 		}
@@ -85,14 +97,14 @@ func (s *ringScan) readPositions(ctx context.Context, first, end uint64) error {
 	return group.Wait()
 }
 
-func (s *ringScan) readEntry(ctx context.Context, index uint64, name string) (entry, error) {
-	object, etag, err := s.store.Get(ctx, name)
+func readEntry(ctx context.Context, store objstore.Store, node, index uint64, name string) (entry, error) {
+	object, etag, err := store.Get(ctx, name)
 	if errors.Is(err, objstore.ErrNotFound) {
 		return entry{}, nil
 	}
 	var result entry
 	if err == nil {
-		result, err = decodeEntry(s.node, index, object)
+		result, err = decodeEntry(node, index, object)
 	}
 	if errors.Is(err, layout.ErrCorrupt) {
 		return entry{etag: etag, isCorrupt: true}, nil
@@ -134,26 +146,27 @@ func (s *ringScan) followChain() (tail ringTail) {
 }
 
 // readTail returns a tail that reaches maxEnd, or has every slot that was stored before the scan began. The log has at least
-// expectedEnd slots, and probably ends soon after them.
+// expectedEnd slots.
 func (s *ringScan) readTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {
 	tail, err := s.extendTail(ctx, expectedEnd, maxEnd)
 	if end := tail.getEnd(); err == nil && end < maxEnd && s.positions[end%RingSize].countCorruptEntries() >= objstore.QuorumSize {
-		err = fmt.Errorf("%w: several copies of log slot %d in %s", layout.ErrCorrupt, end, getEntryName(s.node, end))
+		err = fmt.Errorf("%w: several copies of log slot %d in %s", layout.ErrCorrupt, end, strings.Join(listEntryNames(s.node, end), ", "))
 	}
 	return tail, cmp.Or(err, s.checkContests(tail, expectedEnd, maxEnd != UnknownEnd))
 }
 
+// extendTail reads the whole ring if maxEnd is UnknownEnd, because any later header may be the only one that counts a lost slot.
 func (s *ringScan) extendTail(ctx context.Context, expectedEnd, maxEnd uint64) (ringTail, error) {
+	if maxEnd == UnknownEnd {
+		err := s.readPositions(ctx, 0, RingSize)
+		return s.followChain(), err
+	}
 	first := (max(expectedEnd, archiveLag) - archiveLag) / SlotsPerSegment * SlotsPerSegment
-	for end := expectedEnd + SlotsPerSegment/2; ; end = first + window {
+	for end := maxEnd; ; end = first + window {
 		if err := s.readPositions(ctx, first, min(end, maxEnd)); err != nil {
 			return ringTail{}, err
 		}
 		tail := s.followChain()
-		if maxEnd == UnknownEnd && tail.getEnd() < RingSize && expectedEnd < RingSize { // In the first lap, only a later slot shows that entries are lost.
-			err := s.readPositions(ctx, 0, RingSize)
-			return s.followChain(), err
-		}
 		if first = tail.getEnd(); first >= maxEnd || s.positions[first%RingSize] != nil {
 			return tail, nil
 		}
@@ -163,11 +176,11 @@ func (s *ringScan) extendTail(ctx context.Context, expectedEnd, maxEnd uint64) (
 // checkEnd returns ErrLostSlot if the log cannot end at end, whose position was read or sealed after storedCount slots were stored.
 func (s *ringScan) checkEnd(end, storedCount uint64) error {
 	if end < storedCount {
-		return newLostSlotError(getEntryName(s.node, end), fmt.Sprint("the count of ", storedCount, " slots"))
+		return newLostSlotError(listEntryNames(s.node, end), fmt.Sprint("the count of ", storedCount, " slots"))
 	}
 	holdsPreviousLap := func(e entry) bool { return e.slot != nil && e.slot.getIndex()+RingSize >= end }
 	if end >= RingSize && end-RingSize < storedCount && !slices.ContainsFunc(s.positions[end%RingSize][:], holdsPreviousLap) {
-		return newLostSlotError(getEntryName(s.node, end), fmt.Sprint("slot ", end-1))
+		return newLostSlotError(listEntryNames(s.node, end), fmt.Sprint("slot ", end-1))
 	}
 	return nil
 }

@@ -15,6 +15,19 @@ import (
 // Seal fences the log of node and returns its end (I2). The node must be marked as sealing first, and every slot below
 // first must have been durable. Slots become durable in order, so the seal of a dead writer takes one position.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
+	stored, err := readHead(ctx, store, node)             // Only a count from before the scan shows that a contested slot was decided.
+	if err != nil && !errors.Is(err, layout.ErrCorrupt) { // The head holds no record.
+		return 0, err
+	}
+	end, err = sealRing(ctx, store, node, max(first, stored.SlotCount))
+	if errors.Is(err, ErrLostSlot) && first > stored.SlotCount { // The next controller must stop too.
+		_, writeErr := overwriteHead(ctx, store, node, first)
+		err = errors.Join(err, writeErr)
+	}
+	return end, err
+}
+
+func sealRing(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
 	scan := &ringScan{store: store, node: node}
 	tail, err := scan.readTail(ctx, first, UnknownEnd)
 	for lostRaceCount := 0; err == nil && len(tail.undecided) > 0; {
@@ -22,23 +35,15 @@ func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end ui
 		if hasLostRace, err = scan.writeSeals(ctx, tail, lostRaceCount); hasLostRace && err == nil {
 			lostRaceCount++
 			clear(scan.positions[:])
-			err = scan.readPositions(ctx, 0, RingSize)
 		}
 		if err == nil {
 			tail, err = scan.readTail(ctx, first, UnknownEnd)
 		}
 	}
-	var firstLap storedHead
-	if err == nil && tail.getEnd() < RingSize {
-		firstLap, err = readHead(ctx, store, node)
-		if errors.Is(err, layout.ErrCorrupt) {
-			err = nil // The head holds no record.
-		}
-	}
 	if err != nil {
 		return 0, err
 	}
-	return tail.getEnd(), cmp.Or(scan.checkEnd(tail.getEnd(), max(first, tail.storedCount, firstLap.SlotCount)), scan.checkHistory(tail))
+	return tail.getEnd(), cmp.Or(scan.checkEnd(tail.getEnd(), max(first, tail.storedCount)), scan.checkHistory(tail))
 }
 
 // writeSeals tries to seal the undecided positions of tail.

@@ -75,6 +75,6 @@ func TestSealOfDeadWriterTakesThreePuts(t *testing.T) {
 		require.NoError(t, err)
 		after := f.store.GetStats().Requests
 		require.EqualValues(t, 3, after[objstore.OpPut]-before[objstore.OpPut])
-		require.Less(t, after[objstore.OpGet]-before[objstore.OpGet], int64(80))
+		require.EqualValues(t, objstore.ReplicaCount*RingSize+1, after[objstore.OpGet]-before[objstore.OpGet], "the ring and the head")
 	})
 }
