@@ -175,10 +175,16 @@ func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
 	})
 }
 
-// See journal/bugs/types/stored-in-list-of-columns.md.
-func TestKnownBugStoredListOfColumnsUsesCommonType(t *testing.T) {
-	assertKnownDifference(t, "0", "1", "CREATE TABLE seats (code char(2), first_label text, second_label text)", "INSERT INTO seats VALUES ('a', 'a ', 'x')",
-		"CREATE INDEX ON seats ((code IN (first_label, second_label)))", "SELECT count(*) FROM seats WHERE (code IN (first_label, second_label)) = false")
-	assertKnownDifference(t, "23514", "1", "CREATE TABLE prices (price real, low numeric, high numeric, CHECK (price NOT IN (low, high)))",
-		"INSERT INTO prices VALUES (0.1, 0.1, 0.2) RETURNING 1")
+// See journal/bugs/queries/cursor-loop-runs-side-effects-of-unfetched-rows.md.
+func TestKnownBugOpenReadsAllRows(t *testing.T) {
+	assertKnownDifference(t, "before", "after", `CREATE FUNCTION read_step() RETURNS text LANGUAGE plpgsql AS $$
+		DECLARE steps CURSOR FOR SELECT current_setting('app.step'); step text;
+		BEGIN PERFORM set_config('app.step', 'before', true); OPEN steps; PERFORM set_config('app.step', 'after', true); FETCH steps INTO step; RETURN step; END $$`,
+		"SELECT read_step()")
+}
+
+// See journal/bugs/queries/use-variable-loses-to-column.md.
+func TestKnownBugConflictTargetIgnoresVariable(t *testing.T) {
+	assertKnownDifference(t, "1", "42702", "CREATE TABLE seats (id int PRIMARY KEY)",
+		"CREATE FUNCTION add_seat(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO seats VALUES (id) ON CONFLICT (id) DO NOTHING; RETURN id; END'", "SELECT add_seat(1)")
 }

@@ -53,3 +53,32 @@ func TestIndexOnImmutableRoutineIgnoresIntervalStyleOfWriter(t *testing.T) {
 		"CREATE UNIQUE INDEX ON passes (format_duration(duration))", "INSERT INTO passes VALUES ('2 hours')")
 	requireCode(t, "23505", newISOSession(t, c).run("INSERT INTO passes VALUES ('2 hours')"), "the same duration")
 }
+
+// The expected results are those of 0.5.0.
+func TestOldDefinitionsKeepTheirTypesAndOverloads(t *testing.T) {
+	schema := []string{
+		"CREATE DOMAIN price AS numeric(10, 2)", "CREATE DOMAIN seat_list AS text[]", "CREATE TYPE pair AS (x int, y int)",
+		`CREATE DOMAIN upper_code AS text COLLATE "C" CHECK (VALUE = upper(VALUE))`,
+		`CREATE TABLE seats (code char(2), first_label text, second_label text, seats seat_list, start timestamp, missing int,
+			is_listed bool GENERATED ALWAYS AS (code IN (first_label, second_label)) STORED,
+			tier int GENERATED ALWAYS AS (CASE (1, missing) WHEN (1, NULL::int) THEN 1 ELSE 0 END) STORED)`,
+		"CREATE UNIQUE INDEX ON seats ((code IN (first_label, second_label)))",
+		`CREATE VIEW results AS SELECT NULLIF(start, to_timestamp(0))::text AS start, (1, missing)::pair IN ((1, NULL)::pair, (2, 2)::pair) AS is_member,
+			(1, missing)::pair BETWEEN (1, NULL)::pair AND (1, NULL)::pair AS is_between, cardinality(ARRAY[seats::text[], seats::text[]]),
+			(SELECT n::text FROM (SELECT 10 AS n) a JOIN (SELECT 10.00 AS n) b USING (n)) FROM seats`,
+	}
+	current, old := newClient(t, sql.Options{}, schema...), newClient(t, sql.Options{}, schema...)
+	storeAsOldDefinitions(t, old, "seats::text[]", "seats")
+	old.mustRun(t, "ALTER TABLE seats RENAME first_label TO label") // It rewrites the text.
+	const insert = "INSERT INTO seats VALUES ('a', 'a ', 'x', '{A1}', '2030-01-01') RETURNING is_listed, tier"
+	assert.Equal(t, []string{"f|1"}, current.mustRun(t, insert))
+	assert.Equal(t, []string{"t|0"}, old.mustRun(t, insert))
+	assert.Equal(t, []string{"2030-01-01 00:00:00|t|t|2|10.00"}, current.mustRun(t, "TABLE results"))
+	assert.Equal(t, []string{"2030-01-01 00:00:00+00|null|null|2|10"}, old.mustRun(t, "TABLE results"))
+	requireCode(t, "23514", current.run("SELECT 'é'::upper_code"), "a lower-case letter")
+	assert.Equal(t, []string{"é"}, old.mustRun(t, "SELECT 'é'::upper_code"))
+
+	// The index has its old entries, and a query does not take it for its own expression.
+	requireCode(t, "23505", old.run("INSERT INTO seats VALUES ('b', 'b')"), "a second listed seat")
+	assert.Equal(t, []string{"1"}, old.mustRun(t, "SELECT count(*) FROM seats WHERE (code IN (label, second_label)) = false"))
+}

@@ -36,8 +36,8 @@ func (s *scope) bindAggregate(syntax *ast.FuncCall, resolved tree.Call, before r
 		s.addDistinctOrder(added)
 	}
 	for _, earlier := range s.level.Aggregates {
-		if earlier.IsEqual(resolved) && earlier.IsDistinct == added.IsDistinct && earlier.Filter.IsEqual(added.Filter) &&
-			slices.EqualFunc(earlier.Order, added.Order, tree.SortKey.IsEqual) && !slices.ContainsFunc(added.Arguments, (*tree.Expression).IsVolatile) {
+		if earlier.HasEqualSyntax(resolved) && earlier.IsDistinct == added.IsDistinct && earlier.Filter.IsEqual(added.Filter) &&
+			slices.EqualFunc(earlier.Order, added.Order, tree.SortKey.IsEqual) && s.canShare(resolved, append(tree.GetSortValues(added.Order), added.Filter)...) {
 			return earlier.Result
 		}
 	}

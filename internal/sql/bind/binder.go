@@ -36,7 +36,8 @@ type Host interface {
 	ParseStoredText(ctx context.Context, text string) ([]parser.Statement, error)
 	// FindSystemFunctions returns the overloads of name that are neither built in nor user-defined.
 	FindSystemFunctions(schema, name string) []*builtin.Function
-	// GetRoutine returns the function that calls definition, after checking the domains of checkedTypes for its arguments.
+	// GetRoutine returns the function that calls definition, after checking the domains of checkedTypes for its arguments. An entry
+	// can be the row type of an argument that is declared as record.
 	GetRoutine(names *Namespace, definition *catalog.Function, checkedTypes []*types.Type) *builtin.Function
 }
 

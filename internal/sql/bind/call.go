@@ -102,20 +102,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) tree.Call {
 	if isCaseless && schema == getCitextSchema(s.Namespace.Catalog) && len(s.findFunctions(schema, name)) == 0 {
 		schema = ""
 	}
-	var candidates []*builtin.Function
-	for _, definition := range s.findFunctions(schema, name) {
-		if candidate := newCandidate(definition, names, syntax.FuncVariadic); candidate != nil {
-			candidate.HidesBuiltin = slices.Contains(s.Namespace.Path.BeforeSystemSchema(), s.Namespace.Catalog.GetSchemaName(definition.Schema))
-			candidates = append(candidates, candidate)
-		}
-	}
-	// A variadic function yields to a plain one with the same argument types.
-	variadic, plain := collect.Partition(candidates, func(f *builtin.Function) bool { return f.Definition.(*argumentMapping).isPacked })
-	candidates = slices.Concat(plain, collect.Filter(variadic, func(f *builtin.Function) bool {
-		return !slices.ContainsFunc(plain, func(other *builtin.Function) bool {
-			return slices.EqualFunc(f.Arguments, other.Arguments, (*types.Type).Is)
-		})
-	}))
+	candidates := s.listCandidates(schema, name, names, syntax.FuncVariadic)
 	lookupName := name
 	switch isPositional := !hasNamedArguments(names) && !syntax.FuncVariadic; {
 	case syntax.FuncVariadic && name == "pg_get_publication_tables" && IsSystemSchema(schema): // An overload takes the array.
@@ -125,7 +112,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) tree.Call {
 		// A qualified name matches no built-in function.
 		lookupName = cmp.Or(schema, "public") + "." + name
 	}
-	function, err := builtin.ResolveFunction(lookupName, tree.GetTypes(arguments), slices.Concat(s.host.FindSystemFunctions(schema, name), candidates)...)
+	function, err := s.resolveOverload(lookupName, tree.GetTypes(arguments), s.host.FindSystemFunctions(schema, name), candidates)
 	if err != nil {
 		err = cmp.Or(ddl.CheckSchemaExists(s.Namespace.Catalog, schema), err)
 	}
@@ -174,6 +161,10 @@ func (b *Binder) newResolvedCall(function *builtin.Function, arguments []*tree.E
 	converted := make([]*tree.Expression, len(arguments))
 	for index, argument := range arguments {
 		converted[index] = b.coerceOperand(b.refreshParameter(argument), function.Arguments[index])
+	}
+	if function.Definition == nil && function.Result.HasDomain() && b.usesOldBinding() { // Its untyped arguments lack that modifier.
+		function = new(*function)
+		function.Result = function.Result.WithModifier(types.NoModifier)
 	}
 	return tree.Call{Function: function.WithCollation(tree.DeriveCollation(converted...)), Arguments: converted}
 }
@@ -279,12 +270,18 @@ func (b *Binder) bindRoutineCall(mapping *argumentMapping, resolved tree.Call, s
 	return tree.Call{Function: b.omitChecksOfColumns(definition, unconverted), Arguments: arguments}
 }
 
+// canShare reports whether an aggregate, a window function or a set-returning call may take the result of an earlier one with the same
+// syntax. operands holds what it evaluates besides its arguments. Only a key means the equal output even if that is volatile.
+func (s *scope) canShare(call tree.Call, operands ...*tree.Expression) bool {
+	return s.features&reusesVolatileCalls != 0 || !call.IsVolatile() && !slices.ContainsFunc(operands, (*tree.Expression).IsVolatile)
+}
+
 func (s *scope) addSetCall(resolved tree.Call) *tree.Expression {
 	if s.features&allowsSetCalls == 0 {
 		panic(failure.New(sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause))
 	}
 	for _, earlier := range s.level.SetCalls {
-		if earlier.IsEqual(resolved) || s.features&reusesSetCalls != 0 && earlier.HasEqualSyntax(resolved) {
+		if earlier.HasEqualSyntax(resolved) && s.canShare(resolved) {
 			return earlier.Result
 		}
 		if tree.GetInputs(resolved.Arguments...).Contains(earlier.Result.Index) {

@@ -80,6 +80,7 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 	if target.Is(types.RegClass) {
 		b.addDependency(b.Namespace.Catalog.GetObject(types.OID(value.Int())))
 	}
+	b.AddConversion(e.Value, value)
 	return tree.NewConstant(value, target)
 }
 
@@ -87,9 +88,7 @@ func (b *Binder) inferParameter(e *tree.Expression, target *types.Type) *tree.Ex
 	if target.Is(types.Unknown) || !b.InfersParameters {
 		return e
 	}
-	if !target.HasDomain() || !cmp.Or(target.Element, target).Is(types.Interval) { // Those fields decide the unit of a number.
-		target = target.WithModifier(types.NoModifier)
-	}
+	target = target.WithoutOwnModifier()
 	if earlier := b.ParameterTypes[e.Index]; earlier != nil && (!earlier.Is(target) || earlier.Modifier != target.Modifier) {
 		panic(failure.Failure{Err: sqlerr.New(sqlerr.AmbiguousParameter, "inconsistent types deduced for parameter $%d", e.Index+1).
 			WithDetail("%s versus %s", earlier.GetSQLName(), target.GetSQLName())})
@@ -149,7 +148,7 @@ func (b *Binder) coerceAssignment(e *tree.Expression, target *types.Type, column
 
 // coerceToCommonType converts the branches of construct to one type, which keeps a modifier that they all have.
 func (b *Binder) coerceToCommonType(construct string, branches []*tree.Expression) ([]*tree.Expression, *types.Type) {
-	branches = b.parseIntervalArrays(branches)
+	branches = b.parseDomainArrays(branches)
 	common := failure.Must(builtin.ResolveCommonType(construct, tree.GetTypes(branches))).WithModifier(types.NoModifier)
 	first := branches[0].ValueType
 	if !slices.ContainsFunc(branches, func(e *tree.Expression) bool {
@@ -161,15 +160,17 @@ func (b *Binder) coerceToCommonType(construct string, branches []*tree.Expressio
 		common = types.AnyRecord
 	}
 	if slices.ContainsFunc(branches, func(e *tree.Expression) bool { return e.ValueType.GetDeclaredOID() != common.GetDeclaredOID() }) {
-		common = common.WithoutDomain()
+		if common = common.WithoutDomain(); !b.usesOldBinding() && slices.ContainsFunc(tree.GetTypes(branches), (*types.Type).HasDomain) {
+			common = common.WithModifier(types.NoModifier)
+		}
 	}
 	common = tree.InheritCollation(common, branches...)
 	return b.coerceAll(branches, common, builtin.Implicit), common
 }
 
-// parseIntervalArrays converts the untyped ones of branches, if all others are arrays of one domain over interval.
-func (b *Binder) parseIntervalArrays(branches []*tree.Expression) []*tree.Expression {
-	index := slices.IndexFunc(branches, func(e *tree.Expression) bool { return e.ValueType.Domain == 0 && e.ValueType.HasIntervalDomain() })
+// parseDomainArrays converts the untyped ones of branches, if all others are arrays of one domain.
+func (b *Binder) parseDomainArrays(branches []*tree.Expression) []*tree.Expression {
+	index := slices.IndexFunc(branches, func(e *tree.Expression) bool { return e.ValueType.Domain == 0 && b.parsesAsDomain(e.ValueType) })
 	if index < 0 || slices.ContainsFunc(branches, func(e *tree.Expression) bool {
 		return !e.IsUnknown() && e.ValueType.GetDeclaredOID() != branches[index].ValueType.GetDeclaredOID()
 	}) {

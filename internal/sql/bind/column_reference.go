@@ -26,7 +26,7 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *tree.Expression {
 		if len(names) == 1 {
 			panic(failure.New(sqlerr.SyntaxError, `improper use of "*"`))
 		}
-		if source, owner := s.findRelation(names[:len(names)-1]); source != nil {
+		if source, owner := s.findStarRelation(names[:len(names)-1]); source != nil {
 			s.recordQualifier(reference, nil)
 			s.recordJoinRow(reference, nil)
 			return s.newWholeRow(owner, source)
@@ -35,6 +35,11 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *tree.Expression {
 			return variable
 		}
 		panic(s.newUndefinedColumn(names, reference.Location))
+	}
+	if s.Variables != nil && s.Variables.GetConflictPolicy() == plpgsql.UseVariable {
+		if _, isVariable, err := s.Variables.ResolveName(names); isVariable && err == nil {
+			return s.findVariable(names, nil)
+		}
 	}
 	found := s.findColumn(names, reference.Location)
 	if variable := s.findVariable(names, found); variable != nil && s.mayNameVariable(variable) {
@@ -47,6 +52,26 @@ func (s *scope) bindColumnReference(reference *ast.ColumnRef) *tree.Expression {
 	s.recordQualifier(reference, found)
 	s.recordJoinRow(reference, found)
 	return found
+}
+
+// findStarRelation is findRelation for qualifier.*, in which a row variable can take the place of the relation.
+func (s *scope) findStarRelation(qualifier []string) (*relation, *scope) {
+	source, owner := s.findRelation(qualifier)
+	if source == nil || s.Variables == nil || s.Variables.GetConflictPolicy() == plpgsql.UseColumn {
+		return source, owner
+	}
+	if parameter, found, err := s.Variables.ResolveName(qualifier); !found || err != nil || parameter.Type.Kind != types.KindRecord {
+		return source, owner
+	}
+	if s.Variables.GetConflictPolicy() == plpgsql.RaiseConflict {
+		panic(newVariableConflict(append(slices.Clip(qualifier), "*")))
+	}
+	return nil, nil
+}
+
+func newVariableConflict(names []string) failure.Failure {
+	return failure.Failure{Err: sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
+		WithDetail("It could refer to either a PL/pgSQL variable or a table column.")}
 }
 
 // mayNameVariable reports whether a name in the current text can mean variable. A stored body has $n for each argument, except
@@ -66,8 +91,7 @@ func (s *scope) findVariable(names []string, conflicting *tree.Expression) *tree
 	case conflicting == nil:
 		failure.RaiseIfError(err)
 	case found && err == nil && s.Variables.GetConflictPolicy() == plpgsql.RaiseConflict:
-		panic(failure.Failure{Err: sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
-			WithDetail("It could refer to either a PL/pgSQL variable or a table column.")})
+		panic(newVariableConflict(names))
 	}
 	if found && err == nil {
 		s.holdRowType(parameter.Type)
@@ -132,7 +156,7 @@ func (s *scope) expandStar(node *ast.Node) (columns []tree.Column, isStar bool) 
 		}
 		return columns, true
 	default:
-		if source, owner := s.findRelation(parser.GetNames(reference.Fields[:len(reference.Fields)-1])); source != nil {
+		if source, owner := s.findStarRelation(parser.GetNames(reference.Fields[:len(reference.Fields)-1])); source != nil {
 			s.recordQualifier(reference, nil)
 			s.recordStar(reference, source)
 			return s.expandRelation(owner, source), true

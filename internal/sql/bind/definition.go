@@ -24,6 +24,9 @@ func (b *Binder) BindStoredExpression(definition catalog.Definition, root *ast.N
 		s.relations = []*relation{newRecordRelation("new", tree.NewParameter(0, owner.RowType)), newRecordRelation("old", tree.NewParameter(1, owner.RowType))}
 	} else if owner != nil {
 		s.relations = []*relation{b.newParameterRelation(owner)}
+		if s.isDomainCheck = b.isValueTable(owner); s.isDomainCheck && !b.usesOldBinding() {
+			b.resetValueCollation(&s.relations[0].columns[0])
+		}
 	}
 	value, target := s.bind(root), definition.Type
 	switch {

@@ -76,13 +76,44 @@ func withoutDomain(e *tree.Expression) *tree.Expression {
 }
 
 // omitChecksOfColumns returns the function that calls definition. It exempts from a domain with a NOT VALID check each argument whose
-// entry in sources is a column of that domain. An entry may be nil.
+// entry in sources is a column of that domain. An entry may be nil. In PL/pgSQL, a record argument takes the named row type of its entry.
 func (b *Binder) omitChecksOfColumns(definition *catalog.Function, sources []*tree.Expression) *builtin.Function {
 	checkedTypes := slices.Clone(definition.GetInputTypes())
 	for index, declared := range checkedTypes {
 		if sources[index] != nil && b.Namespace.Catalog.HasUnvalidatedCheck(declared) && b.isColumnOfType(sources[index], declared) {
 			checkedTypes[index] = declared.WithoutDomain()
 		}
+		if sources[index] != nil && declared.Is(types.AnyRecord) && sources[index].ValueType.Category == types.CategoryComposite && definition.Language == "plpgsql" {
+			checkedTypes[index] = sources[index].ValueType
+		}
 	}
 	return b.host.GetRoutine(b.Namespace, definition, checkedTypes)
+}
+
+// getBaseType returns the type of a result that has lost the domain of t, if any. The modifier of the base type goes with the domain.
+func (b *Binder) getBaseType(t *types.Type) *types.Type {
+	if b.usesOldBinding() {
+		return t.WithoutDomain()
+	} else if t.Domain == 0 {
+		return t
+	}
+	return t.WithoutDomain().WithModifier(types.NoModifier)
+}
+
+// resetValueCollation gives value, the VALUE of a check, the collation of the base type. The COLLATE clause of its domain does not apply.
+func (b *Binder) resetValueCollation(value *tree.Column) {
+	if declared := value.Value.ValueType; declared.Collation != types.DefaultCollation {
+		value.Value = value.Value.WithType(declared.WithCollation(b.Namespace.Catalog.GetType(declared.GetDeclaredOID()).Collation))
+	}
+}
+
+// isSubarray reports whether a value of t adds a dimension to an array that it is put in.
+func (b *Binder) isSubarray(t *types.Type) bool {
+	return isTrueArray(t) && (t.Domain == 0 || b.usesOldBinding())
+}
+
+// parsesAsDomain reports whether an untyped value for t takes the modifier of its domain. That rounds it, limits its length or decides
+// the unit of an interval.
+func (b *Binder) parsesAsDomain(t *types.Type) bool {
+	return t.HasIntervalDomain() || t.HasDomain() && !b.usesOldBinding()
 }

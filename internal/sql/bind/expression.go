@@ -180,7 +180,11 @@ func (s *scope) bindCase(syntax *ast.CaseExpr) *tree.Expression {
 	if syntax.Arg == nil {
 		return s.bindCaseBranches(syntax, nil)
 	}
-	return s.evaluateOnce(s.resolveUnknown(s.bind(syntax.Arg)), func(operand *tree.Expression) *tree.Expression {
+	operand := s.resolveUnknown(s.bind(syntax.Arg))
+	if !s.usesOldBinding() {
+		operand = operand.AsComposite()
+	}
+	return s.evaluateOnce(operand, func(operand *tree.Expression) *tree.Expression {
 		return s.bindCaseBranches(syntax, operand)
 	})
 }
@@ -230,7 +234,7 @@ func (s *scope) bindArray(syntax *ast.A_ArrayExpr, target *types.Type) *tree.Exp
 		}
 		return s.bind(node)
 	})
-	isNested := slices.ContainsFunc(elements, func(e *tree.Expression) bool { return isTrueArray(e.ValueType) })
+	isNested := slices.ContainsFunc(elements, func(e *tree.Expression) bool { return s.isSubarray(e.ValueType) })
 	switch {
 	case target != nil && isNested:
 		elements = s.coerceAll(elements, target, builtin.Explicit)
@@ -259,6 +263,9 @@ func (b *Binder) newArray(arrayType *types.Type, elements []*tree.Expression) *t
 func isTrueArray(t *types.Type) bool { return t.Element != nil && t.Element.GetArrayType().Is(t) }
 
 func getArrayType(element *types.Type) *types.Type {
+	if element.Element != nil && element.Domain != 0 {
+		panic(failure.NewUnsupported("an array of a domain over an array"))
+	}
 	if element.Element != nil && !isTrueArray(element) {
 		panic(failure.NewUnsupported("an array of %s", element.Name))
 	}

@@ -297,7 +297,10 @@ func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []tree.Column) (merg
 		}
 		pair := []*tree.Expression{findUsingColumn(left, name, "left"), findUsingColumn(right, name, "right")}
 		s.recordColumnUses(pair...)
-		values, _ := s.coerceToCommonType("JOIN/USING", pair)
+		values, common := s.coerceToCommonType("JOIN/USING", pair)
+		if !s.usesOldBinding() {
+			values = convertUsingValues(syntax.Jointype, pair, values, common)
+		}
 		conditions = append(conditions, s.applyOperator("=", pair[0], pair[1], -1))
 		switch syntax.Jointype {
 		case ast.JoinType_JOIN_FULL:
@@ -310,6 +313,24 @@ func (s *scope) bindUsing(syntax *ast.JoinExpr, left, right []tree.Column) (merg
 	}
 	s.recordJoin(syntax, left, right, merged)
 	return merged, collect.Filter(slices.Concat(left, right), func(c tree.Column) bool { return !slices.Contains(names, c.Name) }), conditions
+}
+
+// convertUsingValues gives values, the conversions of pair, the domain and the modifier of common. For an inner join it puts a side
+// that needs no conversion first.
+func convertUsingValues(kind ast.JoinType, pair, values []*tree.Expression, common *types.Type) []*tree.Expression {
+	hasCommonType := func(e *tree.Expression) bool {
+		return e.ValueType.GetDeclaredOID() == common.GetDeclaredOID() && e.ValueType.Modifier == common.Modifier
+	}
+	values = collect.Map(values, func(e *tree.Expression) *tree.Expression {
+		if hasCommonType(e) {
+			return e
+		}
+		return e.WithType(common)
+	})
+	if kind == ast.JoinType_JOIN_INNER && !hasCommonType(pair[0]) && hasCommonType(pair[1]) {
+		slices.Reverse(values)
+	}
+	return values
 }
 
 func findUsingColumn(columns []tree.Column, name, side string) *tree.Expression {

@@ -42,6 +42,7 @@ func (l *literalColumn) convertItem(b *Binder, environment builtin.Session, usag
 		}
 		return l.conversion
 	}
+	b.AddConversion(item.Value, value)
 	item.Value = value
 	return nil
 }

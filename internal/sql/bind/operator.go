@@ -34,10 +34,7 @@ func (s *scope) bindOperation(syntax *ast.A_Expr) *tree.Expression {
 	left := s.bind(syntax.Lexpr)
 	switch syntax.Kind {
 	case ast.A_Expr_Kind_AEXPR_OP, ast.A_Expr_Kind_AEXPR_LIKE, ast.A_Expr_Kind_AEXPR_ILIKE, ast.A_Expr_Kind_AEXPR_SIMILAR:
-		// Only two row constructors compare field by field.
-		if syntax.Lexpr.GetRowExpr() == nil || syntax.Rexpr.GetTypeCast() != nil {
-			left = left.AsComposite()
-		}
+		left = getLeftOperand(left, syntax.Lexpr, syntax.Rexpr)
 		if link := syntax.Rexpr.GetSubLink(); left.Kind == tree.RowKind && link.GetSubLinkType() == ast.SubLinkType_EXPR_SUBLINK {
 			return s.bindRowSubqueryComparison(name, left, link)
 		}
@@ -51,13 +48,21 @@ func (s *scope) bindOperation(syntax *ast.A_Expr) *tree.Expression {
 	case ast.A_Expr_Kind_AEXPR_NULLIF:
 		return s.newNullIf(left, s.bind(syntax.Rexpr), location)
 	case ast.A_Expr_Kind_AEXPR_IN:
-		return s.newInList(name, left, collect.Map(syntax.Rexpr.GetList().GetItems(), s.bind), location)
+		return s.newInList(name, left, collect.Map(syntax.Rexpr.GetList().GetItems(), s.bindListItem), location)
 	case ast.A_Expr_Kind_AEXPR_BETWEEN, ast.A_Expr_Kind_AEXPR_BETWEEN_SYM:
 		return s.bindBetween(syntax, left)
 	case ast.A_Expr_Kind_AEXPR_NOT_BETWEEN, ast.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
 		return tree.NewNegation(s.bindBetween(syntax, left))
 	}
 	panic(failure.NewUnsupported("operator form %s", syntax.Kind))
+}
+
+// getLeftOperand returns left, the value of leftSyntax, for a comparison with rightSyntax. Only two row constructors compare field by field.
+func getLeftOperand(left *tree.Expression, leftSyntax, rightSyntax *ast.Node) *tree.Expression {
+	if leftSyntax.GetRowExpr() == nil || rightSyntax.GetTypeCast() != nil {
+		return left.AsComposite()
+	}
+	return left
 }
 
 // resolveOperator returns the binary operator called name, and the operands in the types that it takes.
@@ -91,8 +96,8 @@ func (b *Binder) coerceOperand(e *tree.Expression, target *types.Type) *tree.Exp
 	if e.Kind == tree.ParameterKind && e.IsUnknown() && target.HasDomain() {
 		e = b.inferParameter(e, target)
 	}
-	if e.IsUnknown() {
-		return b.coerce(e, target.GetInputType(), builtin.Implicit)
+	if e.IsUnknown() && b.parsesAsDomain(target) {
+		return b.coerce(e, target, builtin.Implicit)
 	}
 	return b.coerce(e, target.WithModifier(types.NoModifier), builtin.Implicit)
 }
@@ -185,34 +190,67 @@ func (b *Binder) applyArrayOperator(name string, left, array *tree.Expression, i
 		array = b.coerceOperand(array, getArrayType(expected))
 	}
 	if len(array.Inputs) == 0 && !array.IsVolatile() && array.Kind != tree.ConstantKind && array.Kind != tree.ParameterKind {
+		dependsOnSession := array.DependsOnSession()
 		array = b.CacheValue(array)
+		array.IsSessionCache = dependsOnSession
 	}
 	return b.newQuantifier(name, r, operands, array, isAny)
 }
 
-// newInList returns IN (name is =) or NOT IN (name is <>). As in PostgreSQL, the items that read no
-// column form an array of their common type if there is one.
-func (b *Binder) newInList(name string, left *tree.Expression, items []*tree.Expression, location int32) *tree.Expression {
+// listItem is an item of an IN list.
+type listItem struct {
+	value *tree.Expression
+	// hasColumn is set if the item names a column of the query that contains the list.
+	hasColumn bool
+}
+
+func (s *scope) bindListItem(node *ast.Node) listItem {
+	ownCount := s.level.references.own
+	value := s.bind(node)
+	if s.usesOldBinding() {
+		return listItem{value, len(value.Inputs) > 0 && !s.isStored}
+	}
+	return listItem{value, s.level.references.own > ownCount && !s.isDomainCheck}
+}
+
+// newInList returns IN (name is =) or NOT IN (name is <>). As in PostgreSQL, the items without a column take their common type with
+// left if there is one. Those of them that are the same for all rows form an array.
+func (b *Binder) newInList(name string, left *tree.Expression, items []listItem, location int32) *tree.Expression {
 	if name == "<>" {
 		return tree.NewNegation(b.newInList("=", left, items, location))
 	}
 	return b.evaluateOnceIf(len(items) > 1 && left.Kind != tree.RowKind, left, func(left *tree.Expression) *tree.Expression {
 		var tests []*tree.Expression
-		constants, others := collect.Partition(items, func(e *tree.Expression) bool { return len(e.Inputs) == 0 })
-		if len(constants) > 1 && left.ValueType.Kind != types.KindRecord {
-			inputTypes := append([]*types.Type{left.ValueType}, tree.GetTypes(constants)...)
-			common, err := builtin.ResolveCommonType("IN", inputTypes)
-			if err == nil && common.GetArrayType() != nil {
-				common = common.WithModifier(types.NoModifier)
-				array := b.newArray(common.GetArrayType(), b.coerceAll(constants, common, builtin.Implicit))
-				tests, items = append(tests, b.applyArrayOperator("=", left, array, true, location)), others
+		columns, others := collect.Partition(items, func(item listItem) bool { return item.hasColumn })
+		values := collect.Map(others, func(item listItem) *tree.Expression { return item.value })
+		if common := b.findListType(left, values); common != nil {
+			constants, variables := collect.Partition(b.coerceAll(values, common, builtin.Implicit), func(e *tree.Expression) bool {
+				return len(e.Inputs) == 0 && common.Kind != types.KindRecord
+			})
+			if items = columns; len(constants) > 0 {
+				tests = append(tests, b.applyArrayOperator("=", left, b.newArray(common.GetArrayType(), constants), true, location))
+			}
+			for _, variable := range variables {
+				tests = append(tests, b.applyOperator("=", left.AsComposite(), variable, location))
 			}
 		}
 		for _, item := range items {
-			tests = append(tests, b.applyOperator("=", left, item, location))
+			tests = append(tests, b.applyOperator("=", left, item.value, location))
 		}
 		return tree.NewJunction(tree.OrKind, tests)
 	})
+}
+
+// findListType returns the type in which IN compares left with values, or nil if each pair has its own operator.
+func (b *Binder) findListType(left *tree.Expression, values []*tree.Expression) *types.Type {
+	if len(values) < 2 || left.ValueType.Kind == types.KindRecord && (left.ValueType.Is(types.AnyRecord) || b.usesOldBinding()) {
+		return nil
+	}
+	common, err := builtin.ResolveCommonType("IN", append([]*types.Type{left.ValueType}, tree.GetTypes(values)...))
+	if err != nil || common.GetArrayType() == nil {
+		return nil
+	}
+	return common.WithModifier(types.NoModifier)
 }
 
 func (b *Binder) evaluateOnceIf(isShared bool, operand *tree.Expression, body func(reference *tree.Expression) *tree.Expression) *tree.Expression {
@@ -223,18 +261,21 @@ func (b *Binder) evaluateOnceIf(isShared bool, operand *tree.Expression, body fu
 }
 
 func (s *scope) bindBetween(syntax *ast.A_Expr, operand *tree.Expression) *tree.Expression {
-	compare := func(name string, bound *tree.Expression) *tree.Expression {
-		return s.applyOperator(name, operand, bound, syntax.Location)
+	compare := func(name string, bound *tree.Expression, node *ast.Node) *tree.Expression {
+		if s.usesOldBinding() {
+			return s.applyOperator(name, operand, bound, syntax.Location)
+		}
+		return s.applyOperator(name, getLeftOperand(operand, syntax.Lexpr, node), bound, syntax.Location)
 	}
 	bounds := syntax.Rexpr.GetList().GetItems()
 	lower := s.bind(bounds[0])
-	isAbove := compare(">=", lower) // It can infer the type of a parameter that the upper bound uses.
+	isAbove := compare(">=", lower, bounds[0]) // It can infer the type of a parameter that the upper bound uses.
 	upper := s.bind(bounds[1])
-	test := tree.NewJunction(tree.AndKind, []*tree.Expression{isAbove, compare("<=", upper)})
+	test := tree.NewJunction(tree.AndKind, []*tree.Expression{isAbove, compare("<=", upper, bounds[1])})
 	if syntax.Kind == ast.A_Expr_Kind_AEXPR_BETWEEN || syntax.Kind == ast.A_Expr_Kind_AEXPR_NOT_BETWEEN {
 		return test
 	}
-	return tree.NewJunction(tree.OrKind, []*tree.Expression{test, tree.NewJunction(tree.AndKind, []*tree.Expression{compare(">=", upper), compare("<=", lower)})})
+	return tree.NewJunction(tree.OrKind, []*tree.Expression{test, tree.NewJunction(tree.AndKind, []*tree.Expression{compare(">=", upper, bounds[1]), compare("<=", lower, bounds[0])})})
 }
 
 func (b *Binder) newDistinctTest(left, right *tree.Expression, location int32) *tree.Expression {
@@ -259,10 +300,11 @@ func (b *Binder) newDistinctTest(left, right *tree.Expression, location int32) *
 func (b *Binder) newNullIf(left, right *tree.Expression, location int32) *tree.Expression {
 	equality, converted, right := b.resolveOperator("=", left, right, location)
 	// PostgreSQL compares such types directly, so the result is the operand as it was.
-	if left = b.refreshParameter(left); builtin.FindComparisonCast(left.ValueType, equality.Arguments[0]) != nil {
+	if left = b.refreshParameter(left); builtin.FindComparisonCast(left.ValueType, equality.Arguments[0]) != nil ||
+		left.ValueType.Is(types.Timestamp) && equality.Arguments[0].Is(types.TimestampTZ) && !b.usesOldBinding() {
 		return b.evaluateOnce(left, func(left *tree.Expression) *tree.Expression {
-			return tree.NewOperation(tree.NullIfTrueKind, left.ValueType, left, b.applyOperator("=", left, right, location))
+			return tree.NewOperation(tree.NullIfTrueKind, b.getBaseType(left.ValueType), left, b.applyOperator("=", left, right, location))
 		})
 	}
-	return b.foldConstants(tree.NewCall(tree.NullIfKind, equality, converted.ValueType.WithoutDomain(), converted, right))
+	return b.foldConstants(tree.NewCall(tree.NullIfKind, equality, b.getBaseType(converted.ValueType), converted, right))
 }

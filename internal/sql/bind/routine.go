@@ -15,8 +15,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// BindRoutineExpression binds an expression of PL/pgSQL, which has the syntax of a query.
-func (b *Binder) BindRoutineExpression(statement *ast.SelectStmt) *tree.Expression {
+// BindRoutineExpression binds an expression of PL/pgSQL, which has the syntax of a query. See plpgsql.Expression for setsRowCount.
+func (b *Binder) BindRoutineExpression(statement *ast.SelectStmt) (_ *tree.Expression, setsRowCount bool) {
 	q := b.newRootScope().bindSelect(statement)
 	if len(q.Columns) != 1 {
 		panic(failure.New(sqlerr.SyntaxError, "query returned %d columns", len(q.Columns)))
@@ -26,10 +26,14 @@ func (b *Binder) BindRoutineExpression(statement *ast.SelectStmt) *tree.Expressi
 	if len(b.TargetTables) > 0 {
 		panic(failure.NewUnsupported("a data-modifying WITH query in an expression"))
 	}
-	if isScalar {
-		return q.Columns[0].Value
+	if isScalar && len(b.Subqueries) == 0 {
+		return q.Columns[0].Value, false
 	}
-	return b.newSingleRowSubquery(q, b.resolveUnknown(q.Columns[0].Value))
+	row := b.newRow(nil, []*tree.Expression{b.resolveUnknown(q.Columns[0].Value)})
+	if isScalar {
+		return row, true
+	}
+	return b.newSingleRowSubquery(q, row), true
 }
 
 // DeclareArguments makes the arguments of definition, a routine in the language SQL, visible.

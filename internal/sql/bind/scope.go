@@ -65,8 +65,8 @@ const (
 	allowsAggregates feature = 1 << iota
 	allowsWindows
 	allowsSetCalls
-	// reusesSetCalls identifies a set-returning call with an equal one of the select list, even if it is volatile.
-	reusesSetCalls
+	// reusesVolatileCalls is set in a key of GROUP BY, ORDER BY or DISTINCT ON. See canShare.
+	reusesVolatileCalls
 	allowsAll = allowsAggregates | allowsWindows | allowsSetCalls
 )
 
@@ -82,6 +82,8 @@ type scope struct {
 	features feature
 	// isStored is set in a CHECK, default or index expression, which allows no subquery.
 	isStored bool
+	// isDomainCheck is set if the only column is the VALUE of a domain.
+	isDomainCheck bool
 }
 
 func (b *Binder) newRootScope() *scope {

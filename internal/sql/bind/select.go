@@ -103,6 +103,8 @@ func (s *scope) bindSelectBody(q *tree.Query, statement *ast.SelectStmt) {
 		s.checkGrouping(q)
 	}
 	s.bindLocking(q, statement.LockingClause)
+	s.precomputeWindowKeys(q)
+	s.groupWindows()
 	s.precomputeSortKeys(q)
 	s.precomputeLockedValues(q)
 	if catalog.GetProjectedRelation(statement) == nil { // A printed view may group by the key of a projection.
@@ -173,7 +175,7 @@ func (s *scope) bindKey(q *tree.Query, node *ast.Node, clause, operation string)
 		s.fixLiteralsOfKey(q.Columns[index].Value)
 		return q.Columns[index].Value
 	}
-	key := s.requireOrdered(s.inClause(s.clause, s.features|reusesSetCalls).bind(node), operation)
+	key := s.requireOrdered(s.inClause(s.clause, s.features|reusesVolatileCalls).bind(node), operation)
 	s.fixLiteralsOfKey(key)
 	if key.IsVolatile() {
 		candidates := slices.Concat(tree.GetValues(q.Columns), tree.GetSortValues(q.Order))
@@ -226,11 +228,11 @@ func (s *scope) bindGroupKeys(q *tree.Query, nodes []*ast.Node) {
 			panic(failure.NewUnsupported("GROUPING SETS, ROLLUP or CUBE"))
 		}
 		// Unlike in ORDER BY, an input column hides an output column of the same name.
-		key := s.findColumnIn(s, s.listUnqualified(), getBareName(node), -1)
-		if key == nil {
+		var key *tree.Expression
+		if s.findColumnIn(s, s.listUnqualified(), getBareName(node), -1) == nil {
 			key = s.bindKey(q, node, "GROUP BY", "equality")
 		} else {
-			s.recordReference(node.GetColumnRef())
+			key = s.bindColumnReference(node.GetColumnRef())
 		}
 		for _, aggregate := range s.level.Aggregates {
 			if key.Inputs.Contains(aggregate.Result.Index) {
@@ -411,6 +413,7 @@ func (s *scope) bindValues(q *tree.Query, statement *ast.SelectStmt) {
 	q.From = newValuesLeaf(rows, slots)
 	s.relations = []*relation{{name: "*VALUES*", columns: slices.Clone(q.Columns)}}
 	q.Order = s.inClause("ORDER BY of VALUES", 0).bindOrder(q, statement.SortClause)
+	s.precomputeSortKeys(q)
 }
 
 func (s *scope) bindRows(lists []*ast.Node, bindRow func(nodes []*ast.Node) []*tree.Expression) [][]*tree.Expression {

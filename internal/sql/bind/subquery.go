@@ -122,7 +122,7 @@ func (b *Binder) newSingleRowSubquery(q *tree.Query, result *tree.Expression) *t
 func (b *Binder) newArraySubquery(q *tree.Query) *tree.Expression {
 	element := getOnlyColumn(q)
 	form, arrayType := tree.NestedArrayForm, element.ValueType
-	if !isTrueArray(arrayType) {
+	if !b.isSubarray(arrayType) {
 		form, arrayType = tree.ArrayForm, getArrayType(arrayType)
 	}
 	return b.newSubquery(&tree.Subquery{Form: form, Query: q, Results: []*tree.Expression{element}}, arrayType)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/sqlerr"
@@ -65,7 +66,7 @@ func (s *scope) bindWindowCall(syntax *ast.FuncCall, name string) *tree.Expressi
 		if earlier.Name == name && earlier.Options == added.Options && earlier.PartitionCount == added.PartitionCount &&
 			slices.EqualFunc(earlier.Keys, added.Keys, tree.SortKey.IsEqual) && slices.EqualFunc(earlier.Offsets[:], added.Offsets[:], (*tree.Expression).IsEqual) &&
 			slices.EqualFunc(earlier.ListExpressions(), added.ListExpressions(), (*tree.Expression).IsEqualArgument) &&
-			!slices.ContainsFunc(added.Arguments, (*tree.Expression).IsVolatile) {
+			s.canShare(added.Call, added.Filter) {
 			return earlier.Result
 		}
 	}
@@ -120,5 +121,43 @@ func (s *scope) bindWindowDefinition(w *tree.Window, syntax *ast.WindowDef) {
 		if s.level.references.own > ownCount {
 			panic(failure.New(sqlerr.InvalidColumnReference, "argument of ROWS must not contain variables"))
 		}
+	}
+}
+
+// precomputeWindowKeys evaluates each volatile key of a window once per row, for all equal keys and for the first equal output.
+func (s *scope) precomputeWindowKeys(q *tree.Query) {
+	for _, w := range s.level.Windows {
+		for position := range w.Keys {
+			key := w.Keys[position].Value
+			if !key.IsVolatile() {
+				continue
+			}
+			s.fixLiteralsOfKey(key)
+			if index := slices.IndexFunc(tree.GetAssignedValues(q.WindowValues), key.IsEqual); index >= 0 {
+				w.Keys[position].Value = tree.NewSlot(q.WindowValues[index].Slot, key.ValueType)
+				continue
+			}
+			candidates := slices.Concat(tree.GetValues(q.Columns), tree.GetSortValues(q.Order), q.DistinctKeys, []*tree.Expression{key})
+			w.Keys[position].Value = s.precompute(q, candidates[slices.IndexFunc(candidates, key.IsEqual)], &q.WindowValues)
+		}
+	}
+}
+
+// groupWindows makes the functions with equal keys adjacent. Their sorts are stable, so they then see ties in the same order.
+func (s *scope) groupWindows() {
+	windows := s.level.Windows
+	if len(windows) < 3 {
+		return
+	}
+	s.level.Windows = nil
+	for len(windows) > 0 {
+		keys := windows[0].Keys
+		if slices.ContainsFunc(tree.GetSortValues(keys), tree.HasParameter) {
+			s.Template.fixAllLiterals()
+		}
+		s.AddWork(len(windows))
+		var group []*tree.Window
+		group, windows = collect.Partition(windows, func(w *tree.Window) bool { return slices.EqualFunc(w.Keys, keys, tree.SortKey.IsEqual) })
+		s.level.Windows = append(s.level.Windows, group...)
 	}
 }

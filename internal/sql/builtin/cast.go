@@ -165,8 +165,9 @@ func getTextVolatility(t *sqlType) Volatility {
 }
 
 func newParseCast(target *sqlType) Cast {
-	if !target.Is(types.Interval) { // The fields of an interval type decide what a bare number means.
-		target = target.GetInputType()
+	// The fields of an interval type decide what a bare number means. An element is parsed as its domain, which refuses a long string.
+	if !target.Is(types.Interval) && (target.Element == nil || target.Element.Domain == 0) {
+		target = target.WithModifier(types.NoModifier)
 	}
 	return Cast{Volatility: getTextVolatility(target), Convert: func(session Session, text value) (value, error) {
 		return target.ParseText(text.Text(), session)

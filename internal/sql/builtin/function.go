@@ -108,6 +108,8 @@ type Function struct {
 	// HidesBuiltin is set for a user-defined function whose schema precedes pg_catalog in the search path.
 	HidesBuiltin bool
 
+	// IgnoresDomains makes a candidate match as if it took the base types of its arguments, as releases up to 0.5.0 did.
+	IgnoresDomains bool
 	// bind is set if the implementation depends on the concrete types.
 	bind               binder
 	isSet, isAggregate bool

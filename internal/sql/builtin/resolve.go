@@ -107,7 +107,9 @@ func expandOverloads(builtins, additional []*Function, argumentCount int) []cand
 		current := candidate{function, declared[:argumentCount]}
 		duplicate := -1
 		if index >= len(builtins) {
-			duplicate = slices.IndexFunc(candidates, func(other candidate) bool { return other.hasTypes(current.declared) })
+			duplicate = slices.IndexFunc(candidates, func(other candidate) bool {
+				return other.hasTypes(current.declared) && !other.hasDomain() && !current.hasDomain()
+			})
 		}
 		if duplicate >= 0 {
 			other := candidates[duplicate].function
@@ -128,6 +130,23 @@ func (c candidate) hasTypes(arguments []*sqlType) bool {
 	return slices.EqualFunc(c.declared, arguments, (*sqlType).Is)
 }
 
+// isDomainAt reports whether the argument at index is declared as a domain. That is neither the base type of a value nor a preferred type.
+func (c candidate) isDomainAt(index int) bool {
+	return !c.function.IgnoresDomains && c.declared[index].Domain != 0
+}
+
+func (c candidate) isPreferredAt(index int) bool {
+	return c.declared[index].Preferred && !c.isDomainAt(index)
+}
+
+// hasDomain reports whether c is declared with a domain, which matches only a value of that domain exactly.
+func (c candidate) hasDomain() bool {
+	return !c.function.IgnoresDomains && slices.ContainsFunc(c.declared, (*sqlType).HasDomain)
+}
+
+// HaveSameDeclaredType is Type.Is that tells a domain from its base type.
+func HaveSameDeclaredType(a, b *types.Type) bool { return a.GetDeclaredOID() == b.GetDeclaredOID() }
+
 func filterCandidates(candidates []candidate, accepts func(candidate) bool) (accepted []candidate) {
 	for _, c := range candidates {
 		if accepts(c) {
@@ -138,7 +157,13 @@ func filterCandidates(candidates []candidate, accepts func(candidate) bool) (acc
 }
 
 func filterExact(candidates []candidate, arguments []*sqlType) []candidate {
-	return filterCandidates(candidates, func(c candidate) bool { return c.hasTypes(arguments) })
+	exact := filterCandidates(candidates, func(c candidate) bool {
+		return c.hasDomain() && slices.EqualFunc(c.declared, arguments, HaveSameDeclaredType)
+	})
+	if len(exact) > 0 {
+		return exact
+	}
+	return filterCandidates(candidates, func(c candidate) bool { return c.hasTypes(arguments) && !c.hasDomain() })
 }
 
 // selectCandidates applies the rules of the section "Type Conversion" of the PostgreSQL manual.
@@ -171,7 +196,7 @@ func keepHighestScores(candidates []candidate, arguments []*sqlType, isMatch fun
 	for _, c := range candidates {
 		score := 0
 		for index, actual := range arguments {
-			if !actual.Is(types.Unknown) && isMatch(c.declared[index], actual) {
+			if !actual.Is(types.Unknown) && !c.isDomainAt(index) && isMatch(c.declared[index], actual) {
 				score++
 			}
 		}
@@ -200,10 +225,10 @@ func filterByUnknownCategories(candidates []candidate, arguments []*sqlType) []c
 			return candidates
 		}
 		hasPreferred := slices.ContainsFunc(candidates, func(c candidate) bool {
-			return c.declared[index].Category == category && c.declared[index].Preferred
+			return c.declared[index].Category == category && c.isPreferredAt(index)
 		})
 		remaining = filterCandidates(remaining, func(c candidate) bool {
-			return c.declared[index].Category == category && c.declared[index].Preferred == hasPreferred
+			return c.declared[index].Category == category && c.isPreferredAt(index) == hasPreferred
 		})
 	}
 	if len(remaining) == 0 {
@@ -243,7 +268,7 @@ func (c candidate) inferTypes(arguments []*sqlType) (bindings typeBindings, ok b
 		case declared.Is(types.AnyCompatible) || declared.Is(types.AnyCompatibleArray):
 			compatibles = append(compatibles, actual)
 		case bindings.element == nil:
-			bindings.element = actual.WithModifier(types.NoModifier)
+			bindings.element = actual.WithoutOwnModifier()
 		case !bindings.element.Is(actual):
 			return bindings, false
 		}
@@ -257,13 +282,15 @@ func (c candidate) inferTypes(arguments []*sqlType) (bindings typeBindings, ok b
 	if err != nil {
 		return bindings, false
 	}
-	bindings.compatible = compatible.WithModifier(types.NoModifier)
+	if len(compatibles) > 0 && !slices.ContainsFunc(compatibles, func(t *sqlType) bool { return t.Domain == 0 || t.Domain != compatibles[0].Domain }) {
+		compatible = compatibles[0]
+	}
+	bindings.compatible = compatible.WithoutOwnModifier()
 	return bindings, true
 }
 
-// withIntervalDomain returns the bindings that parse the unknown arguments. If all other polymorphic ones have one domain over
-// interval, its fields decide the unit of a number.
-func (c candidate) withIntervalDomain(bindings typeBindings, arguments []*sqlType) typeBindings {
+// withDomain returns the bindings that parse the unknown arguments. If all other polymorphic ones have one domain, its modifier applies.
+func (c candidate) withDomain(bindings typeBindings, arguments []*sqlType) typeBindings {
 	var domain *sqlType
 	for index, declared := range c.declared {
 		actual := arguments[index]
@@ -273,7 +300,7 @@ func (c candidate) withIntervalDomain(bindings typeBindings, arguments []*sqlTyp
 		if declared.Is(types.AnyArray) || declared.Is(types.AnyCompatibleArray) {
 			actual = actual.Element
 		}
-		if !actual.HasIntervalDomain() || domain != nil && domain.GetDeclaredOID() != actual.GetDeclaredOID() {
+		if actual.Domain == 0 || actual.Element != nil || domain != nil && domain.GetDeclaredOID() != actual.GetDeclaredOID() {
 			return bindings
 		}
 		domain = actual
@@ -315,7 +342,7 @@ func (c candidate) instantiate(arguments []*sqlType) (*Function, error) {
 			resolved.Arguments[index] = types.Text
 		case (declared.Is(types.Any) || declared.Is(types.AnyRecord)) && !isUnknown:
 		case isUnknown && declared.IsPolymorphic():
-			if resolved.Arguments[index], err = c.withIntervalDomain(bindings, arguments).substitute(declared); err != nil {
+			if resolved.Arguments[index], err = c.withDomain(bindings, arguments).substitute(declared); err != nil {
 				return nil, err
 			}
 		default:

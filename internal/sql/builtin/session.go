@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"spate/internal/sql/sqlerr"
@@ -101,9 +102,23 @@ func defineRandomFunctions() {
 	defineEach("gen_random_uuid uuidv4", "T() uuid random", func(Session, []value) (value, error) { return newUUID(4, nil), nil })
 	define("uuidv7() uuid volatile", func(Session, []value) (value, error) {
 		// 48 bits of milliseconds, the version, and 12 bits of the fraction of a millisecond.
-		nanoseconds := uint64(time.Now().UnixNano())
-		return newUUID(7, binary.BigEndian.AppendUint64(nil, nanoseconds/1e6<<16|nanoseconds%1e6<<12/1e6)), nil
+		ticks := advanceUUIDClock(time.Now())
+		return newUUID(7, binary.BigEndian.AppendUint64(nil, ticks>>12<<16|ticks&0xfff)), nil
 	})
+}
+
+// uuidClock is the time of the latest uuidv7 of this process, in 1/4096 of a millisecond.
+var uuidClock atomic.Uint64
+
+// advanceUUIDClock returns now in the unit of uuidClock, or the next value of that if it is later.
+func advanceUUIDClock(now time.Time) uint64 {
+	nanoseconds := uint64(now.UnixNano())
+	for {
+		previous := uuidClock.Load()
+		if ticks := max(previous+1, nanoseconds/1e6<<12|nanoseconds%1e6<<12/1e6); uuidClock.CompareAndSwap(previous, ticks) {
+			return ticks
+		}
+	}
 }
 
 // newUUID completes prefix with random bytes and sets the version and variant bits.

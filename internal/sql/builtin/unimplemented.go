@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/types"
 )
 
@@ -61,8 +62,7 @@ func isUnimplemented(name string, arguments []*sqlType, hasOtherCandidates bool)
 
 // acceptsArguments reports whether arguments convert implicitly to a list of concrete types such as "(int4,text)".
 func acceptsArguments(list string, arguments []*sqlType) bool {
-	typeNames := strings.FieldsFunc(list, func(character rune) bool { return strings.ContainsRune("(,)", character) })
-	return slices.EqualFunc(typeNames, arguments, func(typeName string, argument *sqlType) bool {
+	return slices.EqualFunc(splitTypeNames(list), arguments, func(typeName string, argument *sqlType) bool {
 		if strings.HasPrefix(typeName, "any") {
 			return false
 		}
@@ -80,4 +80,23 @@ func IsPostgresFunction(name string) bool {
 // IsUnimplementedFunction reports whether PostgreSQL has a function called name, and Spate has no form of it.
 func IsUnimplementedFunction(name string) bool {
 	return len(overloads[name]) == 0 && isUnimplemented(name, nil, false)
+}
+
+// YieldsToPostgresFunction reports whether PostgreSQL would not choose one of the user-defined candidates for a call of name with
+// arguments, because pg_catalog has a form that matches at least as well. That form need not be implemented.
+func YieldsToPostgresFunction(name string, arguments []*types.Type, candidates []*Function) bool {
+	var forms []*Function
+	for list := range strings.FieldsSeq(getPostgreSQLSignatures()[name]) {
+		if declared := collect.Map(splitTypeNames(list), types.LookupName); !slices.Contains(declared, nil) {
+			forms = append(forms, &Function{Arguments: declared})
+		}
+	}
+	return slices.ContainsFunc(selectCandidates(expandOverloads(forms, candidates, len(arguments)), arguments), func(c candidate) bool {
+		return c.function.Definition == nil
+	})
+}
+
+// splitTypeNames splits a list such as "(int4,text)".
+func splitTypeNames(list string) []string {
+	return strings.FieldsFunc(list, func(character rune) bool { return strings.ContainsRune("(,)", character) })
 }

@@ -146,13 +146,23 @@ func (c *Catalog) ResolveTable(path SearchPath, schema, name string) (*Table, er
 // FindFunctions returns the user-defined overloads of name, without those that one with the same input
 // types earlier in path hides. schema may be empty.
 func (c *Catalog) FindFunctions(path SearchPath, schemaName, name string) []*Function {
+	var functions []*Function
+	for _, function := range c.ListFunctions(path, schemaName, name) {
+		if FindOverload(functions, function.GetInputTypes()) == nil {
+			functions = append(functions, function)
+		}
+	}
+	return functions
+}
+
+// ListFunctions is FindFunctions with the hidden overloads, in the order of path.
+func (c *Catalog) ListFunctions(path SearchPath, schemaName, name string) (functions []*Function) {
 	if schemaName == "" {
 		path = path.WithoutTemporarySchema()
 	}
-	var functions []*Function
 	for _, schema := range c.listSchemas(path, schemaName) {
 		for _, function := range c.functions[qualifiedName{schema.OID, name}] {
-			if FindOverload(functions, function.GetInputTypes()) == nil && (schemaName != "" || c.isTrusted(path, function)) {
+			if (schemaName != "" || c.isTrusted(path, function)) && !slices.Contains(functions, function) {
 				functions = append(functions, function)
 			}
 		}

@@ -175,7 +175,8 @@ func (e *editor) insertQueryRows(query *ast.Node) error {
 	err = e.host.RunQuery(query, func(row []types.Value) error {
 		copy(values, row)
 		e.result.RowCount++
-		return batch.Insert(writer, values)
+		// As in PostgreSQL, a value that has a domain is not checked again. An outer join can have made it NULL.
+		return e.host.RunWithoutDomainChecks(func() error { return batch.Insert(writer, values) })
 	})
 	if err != nil {
 		return err
@@ -189,9 +190,6 @@ func deriveColumns(fields []types.Field, names []*ast.Node) []types.Field {
 	for index := range fields {
 		if index < len(names) {
 			fields[index].Name = names[index].GetString_().GetSval()
-		}
-		if fields[index].OriginTable == 0 {
-			fields[index].Type = fields[index].Type.WithoutDomain()
 		}
 		if fields[index].Type.Is(types.Unknown) {
 			fields[index].Type = types.Text

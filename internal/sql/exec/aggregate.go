@@ -59,6 +59,19 @@ type aggregateRunner struct {
 	addReduced func(f *Frame, aggregator builtin.Aggregator) error
 }
 
+// reuseVolatileArguments makes each volatile sort key that equals an argument read the value of that argument.
+func (r *aggregateRunner) reuseVolatileArguments() {
+	for position, key := range r.Order {
+		index := slices.Index(r.Arguments, key.Value)
+		if index < 0 {
+			index = slices.IndexFunc(r.Arguments, key.Value.IsEqual)
+		}
+		if index >= 0 && key.Value.IsVolatile() {
+			r.expressions[len(r.Arguments)+position] = tree.NewSlot(r.scratch[index], key.Value.ValueType)
+		}
+	}
+}
+
 // addRow accumulates the current row, and charges the growth of the aggregate's state to the statement.
 func (r *aggregateRunner) addRow(f *Frame, state *groupState, a accumulator) error {
 	retainer, isRetainer := a.Aggregator.(builtin.Retainer)
@@ -128,6 +141,7 @@ func (b *Builder) linkAggregate(o *plan.AggregateOperator, next Step) Step {
 	runners := collect.Map(o.Aggregates, func(a *tree.AggregateCall) aggregateRunner {
 		expressions := slices.Concat(a.Arguments, tree.GetSortValues(a.Order))
 		runner := aggregateRunner{a, expressions, tree.NewSlotRange(b.AllocateSlots(len(expressions)), len(expressions)), nil}
+		runner.reuseVolatileArguments()
 		if o.Reduced != nil {
 			runner.addReduced = newAdder(o.Reduced, runner)
 		}

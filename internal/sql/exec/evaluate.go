@@ -155,11 +155,22 @@ func (f *Frame) evaluateJunction(e *tree.Expression) (types.Value, error) {
 
 func (f *Frame) evaluateCached(e *tree.Expression) (types.Value, error) {
 	cache := stateKey[cachedValue](e.ID).get(f)
-	if !cache.isValid {
+	if !cache.isValid || cache.changeCount != f.countSessionChanges(e) {
 		value, err := f.Evaluate(e.Arguments[0])
-		*cache = cachedValue{value, err, true}
+		*cache = cachedValue{value, err, true, f.countSessionChanges(e)}
 	}
 	return cache.value, cache.err
+}
+
+// countSessionChanges returns the number of changes so far that invalidate e, a CachedKind. Only a routine can read currval and be stable.
+func (f *Frame) countSessionChanges(e *tree.Expression) int {
+	switch {
+	case !e.IsSessionCache:
+		return 0
+	case e.IsCostly:
+		return f.Execution.SettingChangeCount + f.Execution.SequenceChangeCount
+	}
+	return f.Execution.SettingChangeCount
 }
 
 func (f *Frame) evaluateCase(e *tree.Expression) (types.Value, error) {
@@ -343,6 +354,8 @@ type cachedValue struct {
 	value   types.Value
 	err     error
 	isValid bool
+	// changeCount is the result of countSessionChanges after the evaluation.
+	changeCount int
 }
 
 func (v *cachedValue) reset(*Frame) { *v = cachedValue{} }

@@ -49,6 +49,8 @@ type Execution struct {
 	// MemoryBytes is the sum of the memoryAccounts, which the account covers and MemoryLimit bounds.
 	MemoryBytes, MemoryLimit int64
 	Account                  quota.Account
+	// SettingChangeCount and SequenceChangeCount count the changes that can alter the result of a stable call.
+	SettingChangeCount, SequenceChangeCount int
 	// stepCount counts the steps since the statement last yielded.
 	stepCount int
 	// builtBytes is the size of the results of calls since the last check of the heap.

@@ -113,13 +113,16 @@ func (b *Builder) zipSources(sources []rowSource, targets []tree.SlotSet, next S
 	keys := collect.Map(sources[1:], func(rowSource) stateKey[RowBuffer] { return newState[RowBuffer](b) })
 	return func(f *Frame) error {
 		rowCount, bufferedCount := 0, 0
-		for index, key := range keys {
-			buffer := key.get(f)
-			buffer.reset(f)
-			if err := sources[index+1](f, func(row []types.Value) error { return buffer.AddRow(f, row) }); err != nil {
-				return err
+		bufferOthers := func() error {
+			for index, key := range keys {
+				buffer := key.get(f)
+				buffer.reset(f)
+				if err := sources[index+1](f, func(row []types.Value) error { return buffer.AddRow(f, row) }); err != nil {
+					return err
+				}
+				bufferedCount = max(bufferedCount, buffer.RowCount)
 			}
-			bufferedCount = max(bufferedCount, buffer.RowCount)
+			return nil
 		}
 		emitRow := func(row []types.Value) error {
 			if row == nil {
@@ -137,7 +140,17 @@ func (b *Builder) zipSources(sources []rowSource, targets []tree.SlotSet, next S
 			rowCount++
 			return f.emitRow(next)
 		}
-		err := sources[0](f, emitRow)
+		err := sources[0](f, func(row []types.Value) error {
+			if rowCount == 0 { // The sources start from left to right.
+				if err := bufferOthers(); err != nil {
+					return err
+				}
+			}
+			return emitRow(row)
+		})
+		if err == nil && rowCount == 0 {
+			err = bufferOthers()
+		}
 		for err == nil && rowCount < bufferedCount {
 			err = emitRow(nil)
 		}

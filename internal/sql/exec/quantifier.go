@@ -25,7 +25,12 @@ func (f *Frame) evaluateQuantifier(e *tree.Expression) (types.Value, error) {
 	}
 	candidates := array.Elements()
 	if len(candidates) >= minHashedCandidates && e.IsMembership() && len(list.Inputs) == 0 && !list.IsVolatile() {
-		return stateKey[candidateSet](e.ID).get(f).contains(f, r, operand, candidates)
+		set := stateKey[candidateSet](e.ID).get(f)
+		if changeCount := f.countSessionChanges(list); changeCount != set.changeCount {
+			set.reset(f)
+			set.changeCount = changeCount
+		}
+		return set.contains(f, r, operand, candidates)
 	}
 	return f.compareAll(r, operand, candidates, e.Kind == tree.AnyKind)
 }
@@ -93,10 +98,12 @@ func (f *Frame) compareAll(r *tree.Comparator, operand, candidates []types.Value
 // minHashedCandidates is the list length from which a hash table is faster than a linear search.
 const minHashedCandidates = 16
 
-// candidateSet evaluates = ANY for a list that does not change during an execution.
+// candidateSet evaluates = ANY for a list that is the same for all rows.
 type candidateSet struct {
 	keyTable
 	isBuilt bool
+	// changeCount is that of the cachedValue of the list.
+	changeCount int
 	// partial holds the tuples that contain a NULL.
 	partial []types.Value
 }

@@ -87,8 +87,12 @@ func (b *sortBuffer) keepFirst(f *Frame, count int) error {
 	return nil
 }
 
-// minPrunedRows is the least number of rows that a bounded sort discards at once.
-const minPrunedRows = 1024
+// minPrunedRows is the least number of rows that a bounded sort discards at once, unless its rows take more than
+// 1/prunedMemoryDivisor of the statement's memory.
+const (
+	minPrunedRows       = 1024
+	prunedMemoryDivisor = 16
+)
 
 func (b *Builder) linkSort(o *plan.SortOperator, next Step) Step {
 	expressions := tree.GetSortValues(o.Keys)
@@ -98,7 +102,11 @@ func (b *Builder) linkSort(o *plan.SortOperator, next Step) Step {
 		if err := buffer.addSlots(f, o.Saved, expressions...); err != nil || o.Bound == nil {
 			return err
 		}
-		if count := f.getDemand(o.Bound); int64(buffer.RowCount-f.getThreshold(tuning.PrunedRows, minPrunedRows))/2 >= count {
+		spareCount := f.getThreshold(tuning.PrunedRows, minPrunedRows)
+		if buffer.bytes > f.Execution.MemoryLimit/prunedMemoryDivisor {
+			spareCount = 0
+		}
+		if count := f.getDemand(o.Bound); int64(buffer.RowCount-spareCount)/2 >= count {
 			if err := buffer.sort(f, o.Keys, len(o.Saved)); err != nil {
 				return err
 			}

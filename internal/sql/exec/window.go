@@ -79,6 +79,8 @@ type windowCursor struct {
 	peerStart, peerEnd, peerGroupCount int
 	frameStart, frameEnd               int
 
+	// firstTileStart is the first row of the partition in which the argument of ntile is not NULL.
+	firstTileStart int
 	// aggregator holds the rows from aggregatedStart to aggregatedEnd, and value is its result, or the argument of ntile.
 	aggregator                     builtin.Aggregator
 	aggregatedStart, aggregatedEnd int
@@ -158,10 +160,11 @@ func (w *windowCursor) locateFrame() {
 }
 
 func (w *windowCursor) computeTile() (_ types.Value, err error) {
-	if w.current == w.start {
-		if w.value, err = w.evaluateAt(w.start, w.Arguments[0]); err != nil {
+	if w.current == w.start || w.value.IsNull() {
+		if w.value, err = w.evaluateAt(w.current, w.Arguments[0]); err != nil {
 			return types.Null, err
 		}
+		w.firstTileStart = w.current
 	}
 	count := w.value
 	if count.IsNull() {
@@ -171,7 +174,7 @@ func (w *windowCursor) computeTile() (_ types.Value, err error) {
 		return types.Null, sqlerr.New(sqlerr.InvalidArgumentForNtileFunction, "argument of ntile must be greater than zero")
 	}
 	// The first largeCount tiles have one more row than the others.
-	position, rowCount := int64(w.current-w.start), int64(w.end-w.start)
+	position, rowCount := int64(w.current-w.firstTileStart), int64(w.end-w.start)
 	size, largeCount := rowCount/count.Int(), rowCount%count.Int()
 	if position < largeCount*(size+1) {
 		return types.NewInt(position/(size+1) + 1), nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -23,7 +24,7 @@ func FormatSetArguments(name string, arguments []*ast.Node) (string, error) {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", name)
 	}
 	if len(arguments) == 1 && name == "timezone" && arguments[0].GetTypeCast() != nil {
-		return formatZoneInterval(arguments[0].GetTypeCast().Arg.GetAConst().GetSval().GetSval())
+		return formatZoneInterval(arguments[0].GetTypeCast())
 	}
 	values := make([]string, len(arguments))
 	for index, argument := range arguments {
@@ -44,8 +45,15 @@ func FormatSetArguments(name string, arguments []*ast.Node) (string, error) {
 }
 
 // formatZoneInterval converts the literal of SET TIME ZONE INTERVAL to a number of hours.
-func formatZoneInterval(text string) (string, error) {
-	value, err := types.Interval.ParseText(text, nil)
+func formatZoneInterval(cast *ast.TypeCast) (_ string, err error) {
+	text, intervalType := cast.Arg.GetAConst().GetSval().GetSval(), types.Interval
+	if modifiers := cast.TypeName.GetTypmods(); len(modifiers) > 0 {
+		intervalType, err = intervalType.WithModifierArguments(collect.Map(modifiers, func(node *ast.Node) int32 { return node.GetAConst().GetIval().GetIval() }))
+		if err != nil {
+			return "", err
+		}
+	}
+	value, err := intervalType.ParseText(text, nil)
 	if err != nil {
 		return "", err
 	}

@@ -87,7 +87,10 @@ func (p *planner) planTable(source *tree.TableSource, request planRequest) *Node
 	probe := p.planScan(scan)
 	equalities, local, others := tree.SplitCorrelation(request.conjuncts, source.Slots)
 	// The hash table evaluates local and its keys for rows that the statement may not ask for, so they must not fail.
-	local, computed := collect.Partition(local, func(e *tree.Expression) bool { return isColumnTest(source, e) })
+	// It also outlives a change of the settings.
+	local, computed := collect.Partition(local, func(e *tree.Expression) bool {
+		return isColumnTest(source, e) && (!p.CallsSetConfig && !p.CallsVolatileRoutine || !e.DependsOnSession())
+	})
 	equalities, computedKeys := collect.Partition(equalities, func(r tree.Restriction) bool { return r.Operand.Kind == tree.SlotKind })
 	if len(equalities) == 0 || p.reductions[source] != nil || scan.Options.IsForUpdate || len(request.order) > 0 && probe.isOrdered ||
 		slices.ContainsFunc(others, (*tree.Expression).IsVolatile) || !p.isEnabled(tuning.AdaptiveScans) {

@@ -14,7 +14,7 @@ func (p *planner) planQuery(q *tree.Query, needed tree.SlotSet, outerDemand *Dem
 		return tree.GetInputs(q.GroupKeys...).Union(tree.GetAssignmentInputs(q.GroupValues)).Contains(call.Result.Index)
 	})
 	early := tree.GetInputs(slices.Concat(tree.GetSortValues(q.Order), q.DistinctKeys)...).Union(tree.GetAssignmentInputs(q.SortValues))
-	needed = needed.Union(early, tree.GetInputs(q.Having), tree.GetInputs(q.AfterHaving...))
+	needed = needed.Union(early, tree.GetInputs(q.Having), tree.GetInputs(q.AfterHaving...), tree.GetAssignedSlots(q.WindowValues))
 	for _, arguments := range level.Derived {
 		needed = needed.Union(tree.GetInputs(arguments...))
 	}
@@ -54,6 +54,7 @@ func (p *planner) planQuery(q *tree.Query, needed tree.SlotSet, outerDemand *Dem
 			return p.planRestart(limit.planLimit(sorted), q)
 		}
 	}
+	result = p.planAssignments(result, q.WindowValues)
 	for _, window := range level.Windows {
 		result = p.planWindow(result, window, needed)
 	}

@@ -84,7 +84,8 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 	switch record := value.Record(); {
 	case t.field != "":
 		value, err = t.replaceField(f, value, source)
-	case record != nil && t.isRecord() && !v.isDynamic() && record.Type != v.getDeclaredType(f):
+	case record != nil && t.isRecord() && v.isDynamic():
+	case record != nil && t.isRecord() && record.Type != v.getDeclaredType(f):
 		value, err = t.convertRow(f, record.Fields, record.Type)
 	default:
 		value, err = t.replaceValue(f, f.variables[v.slot], v.getDeclaredType(f), value, source)
@@ -99,11 +100,9 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 		return sqlerr.New(sqlerr.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, v.name)
 	}
 	if t.field == "" {
-		f.setVariable(v, value)
-	} else {
-		f.variables[v.slot] = value
+		return f.setVariable(v, value)
 	}
-	return nil
+	return f.storeValue(v, value)
 }
 
 // replaceField returns the record in the variable after the assignment.
@@ -185,10 +184,10 @@ func (t *target) convertRow(f *frame, row []types.Value, rowType *types.Type) (t
 func (l targetList) assignRow(f *frame, row []types.Value, rowType *types.Type) error {
 	if first := l[0]; first.isRecord() {
 		record, err := first.convertRow(f, row, rowType)
-		if err == nil {
-			f.setVariable(first.variable, record)
+		if err != nil {
+			return err
 		}
-		return err
+		return f.setVariable(first.variable, record)
 	}
 	for index, destination := range l {
 		value, source := types.Null, types.Unknown

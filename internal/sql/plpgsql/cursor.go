@@ -60,7 +60,7 @@ func (c *compiler) parseCursorDeclaration(name string) action {
 		c.expectWord("for", "is")
 		declaration.query, _ = c.newStatement(c.readText(";"))
 		declaration.loopQuery = &embeddedSQL{text: declaration.query.text, names: c.names, isStatement: true, usage: RowUsage{IsLoop: true, IsCursor: true}}
-		c.names = outerNames
+		declaration.query.usage, c.names = RowUsage{IsCursor: true}, outerNames
 	} else if !c.isAt(";") {
 		failUnsupported("a refcursor with a name")
 	}
@@ -152,7 +152,7 @@ func (c *compiler) parseOpen() action {
 	} else {
 		isForwardOnly = c.parseScrollOption()
 		c.expectWord("for")
-		source = c.parseRowSource(";", RowUsage{})
+		source = c.parseRowSource(";", RowUsage{IsCursor: true})
 	}
 	return newSequence([]action{func(f *frame) error { return f.checkCursorClosed(v) }, assignArguments, func(f *frame) error {
 		prepared, err := source.prepare(f)
@@ -164,9 +164,13 @@ func (c *compiler) parseOpen() action {
 		case prepared.statement.HasSideEffects():
 			return sqlerr.NewUnsupported("OPEN of a query that has side effects or locks rows").WithHint("Use a FOR loop.")
 		}
-		state := &cursorState{rowType: prepared.resultType, isForwardOnly: isForwardOnly}
+		state := &cursorState{rowType: prepared.resultType, rows: rowBuffer{stack: f.stack}, isForwardOnly: isForwardOnly}
 		if _, state.err = prepared.statement.Run(f.host, f.parameters, state); state.err != nil && !isDataException(state.err) {
 			return state.err
+		} else if state.err != nil { // Only the error of a row waits for its FETCH.
+			if err := prepared.statement.CheckConstants(f.host, f.parameters); err != nil {
+				return err
+			}
 		}
 		f.addCursor(v, state)
 		return nil
@@ -182,6 +186,7 @@ func (c *compiler) parseClose() action {
 	return func(f *frame) error {
 		state, err := f.findOpenCursor(v)
 		if err == nil {
+			state.rows.truncate(bufferMark{})
 			*state = cursorState{isClosed: true}
 		}
 		return err

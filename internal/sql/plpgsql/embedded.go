@@ -1,6 +1,7 @@
 package plpgsql
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -63,7 +64,9 @@ func (e *embeddedSQL) prepare(f *frame) (*preparedSQL, error) {
 	if e.isStatement {
 		err = prepared.compileStatement(f.host, e.text, scope, e.usage)
 	} else if prepared.expression, err = f.host.CompileExpression(e.text, scope); err == nil {
-		prepared.resultType = prepared.expression.GetType()
+		if prepared.resultType = prepared.expression.GetType(); prepared.expression.SetsRowCount() {
+			prepared.resultType = prepared.resultType.Fields[0].Type
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -139,10 +142,8 @@ func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
 		return Parameter{}, false, sqlerr.NewUnsupported(`cursor variable "%s" as a value`, found.name)
 	}
 	source, valueType := reference{variable: found, field: wholeVariable}, found.getType(s.frame)
-	if found.hasRowType() {
-		source.recordType = valueType
-	} else if found.isDynamic() {
-		if source.recordType = valueType; valueType.CountNestedFields() > MaxRecordFields {
+	if found.hasRowType() || found.isDynamic() {
+		if source.recordType = valueType; valueType.Is(types.AnyRecord) && valueType.CountNestedFields() > MaxRecordFields {
 			return Parameter{}, false, sqlerr.New(sqlerr.StatementTooComplex,
 				`record "%s" exceeds the limit of %d fields, nested ones included`, found.name, MaxRecordFields)
 		}
@@ -152,6 +153,10 @@ func (s *variableScope) ResolveName(names []string) (Parameter, bool, error) {
 		if source.field, valueType, err = found.findField(s.frame, field); err != nil {
 			return Parameter{}, false, err
 		}
+	}
+	valueType, err := s.frame.getCurrentEnum(valueType)
+	if err != nil {
+		return Parameter{}, false, err
 	}
 	index := slices.Index(s.references, source)
 	if index < 0 {
@@ -178,6 +183,14 @@ type cachedCast struct {
 func (c *castCache) convert(f *frame, value types.Value, source, target *types.Type) (types.Value, error) {
 	if source == target || value.IsNull() {
 		return value, nil
+	}
+	if f.hasChangedVersion {
+		var sourceErr, targetErr error
+		source, sourceErr = f.getCurrentEnum(source)
+		target, targetErr = f.getCurrentEnum(target)
+		if err := cmp.Or(sourceErr, targetErr); err != nil {
+			return types.Null, err
+		}
 	}
 	latest := c.latest.Load()
 	if latest == nil || latest.source != source || latest.target != target {
@@ -240,6 +253,11 @@ func (e *expression) evaluate(f *frame) (types.Value, *types.Type, error) {
 		return types.Null, nil, err
 	}
 	value, err := prepared.expression.Evaluate(f.host, f.parameters)
+	if err == nil && prepared.expression.SetsRowCount() {
+		if f.rowCount = 0; !value.IsNull() {
+			value, f.rowCount = value.Elements()[0], 1
+		}
+	}
 	return value, prepared.resultType, err
 }
 

@@ -28,9 +28,12 @@ type location struct {
 
 // frame is the state of one call.
 type frame struct {
-	routine   *Routine
-	host      Host
-	variables []types.Value
+	routine *Routine
+	host    Host
+	stack   *CallStack
+	// callerBytes is stack.heldBytes at the start of the call.
+	callerBytes int
+	variables   []types.Value
 	// alteredTypes holds the row types that differ, in catalogVersion, from those with which their variables were declared.
 	alteredTypes   map[*variable]*types.Type
 	catalogVersion any
@@ -70,7 +73,8 @@ func (s *CallStack) pushFrame(routine *Routine, host Host) *frame {
 	}
 	f := s.frames[s.depth]
 	s.depth++
-	f.routine, f.host = routine, host
+	f.routine, f.host, f.callerBytes = routine, host, s.heldBytes
+	f.stack, f.rows.stack, f.output.stack = s, s, s
 	f.variables = slices.Grow(f.variables, routine.slotCount)[:routine.slotCount]
 	return f
 }
@@ -78,7 +82,18 @@ func (s *CallStack) pushFrame(routine *Routine, host Host) *frame {
 func (s *CallStack) popFrame() {
 	s.depth--
 	f := s.frames[s.depth]
+	s.heldBytes = f.callerBytes
 	*f = frame{variables: recycleValues(f.variables), parameters: recycleValues(f.parameters), rows: rowBuffer{values: recycleValues(f.rows.values)}}
+}
+
+// countBytes fails if the node has no memory left for the values that the calls hold, which have grown by byteCount.
+func (s *CallStack) countBytes(byteCount int) error {
+	s.checkedBytes = min(s.checkedBytes, s.heldBytes)
+	if s.heldBytes += byteCount; s.heldBytes-s.checkedBytes < types.LargeValueSize {
+		return nil
+	}
+	s.checkedBytes = s.heldBytes
+	return types.CheckHeap(types.LargeValueSize)
 }
 
 // recycleValues returns an empty buffer whose whole capacity holds NULL.
@@ -88,6 +103,13 @@ func recycleValues(values []types.Value) []types.Value {
 	}
 	clear(values[:cap(values)])
 	return values[:0]
+}
+
+// storeValue stores value in the slot of v, and counts its memory.
+func (f *frame) storeValue(v *variable, value types.Value) error {
+	growth := value.GetSize() - f.variables[v.slot].GetSize()
+	f.variables[v.slot] = value
+	return f.stack.countBytes(growth)
 }
 
 func (f *frame) setFound(isFound bool) { f.variables[f.routine.foundSlot] = types.NewBool(isFound) }
@@ -109,6 +131,7 @@ func (f *frame) getOutputValue() (_ types.Value, err error) {
 
 // rowBuffer is a RowSink that concatenates rows.
 type rowBuffer struct {
+	stack  *CallStack
 	values []types.Value
 	size   int
 	// remainingCount is the number of rows that are still kept.
@@ -126,9 +149,13 @@ func (b *rowBuffer) AddRow(row []types.Value) (hasCapacity bool, err error) {
 }
 
 func (b *rowBuffer) appendValues(values []types.Value) error {
+	previousSize := b.size
 	b.values = append(b.values, values...)
 	for _, value := range values {
 		b.size += value.GetSize()
+	}
+	if err := b.stack.countBytes(b.size - previousSize); err != nil {
+		return err
 	}
 	if limit := 2 * types.GetMaxValueSize(); b.size > limit {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "rows held by a PL/pgSQL function exceed the limit of %d bytes", limit)
@@ -144,7 +171,10 @@ type bufferMark struct{ length, size int }
 
 func (b *rowBuffer) getMark() bufferMark { return bufferMark{len(b.values), b.size} }
 
-func (b *rowBuffer) truncate(mark bufferMark) { b.values, b.size = b.values[:mark.length], mark.size }
+func (b *rowBuffer) truncate(mark bufferMark) {
+	b.stack.heldBytes -= b.size - mark.size
+	b.values, b.size = b.values[:mark.length], mark.size
+}
 
 // discardingSink is the RowSink of a statement whose rows are only counted.
 type discardingSink struct{}

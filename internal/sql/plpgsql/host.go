@@ -84,6 +84,9 @@ const (
 // Expression is a compiled scalar expression. One without subqueries must evaluate without allocation.
 type Expression interface {
 	GetType() *types.Type
+	// SetsRowCount reports whether PostgreSQL runs the expression as a query. The type and the value are then those
+	// of its row of one column, which is NULL if there is none.
+	SetsRowCount() bool
 	// Evaluate must not retain or modify parameters.
 	Evaluate(host Host, parameters []types.Value) (types.Value, error)
 }
@@ -94,6 +97,8 @@ type Statement interface {
 	GetColumns() []types.Field
 	// HasSideEffects reports whether running the statement earlier or further than PostgreSQL does could be observed.
 	HasSideEffects() bool
+	// CheckConstants evaluates the parts of the query of a cursor that depend only on parameters, as PostgreSQL does when it plans.
+	CheckConstants(host Host, parameters []types.Value) error
 	// IsIncremental reports whether Run needs a LoopSink.
 	IsIncremental() bool
 	// Run executes the statement as a new command, which sees the writes of earlier ones, and returns the
@@ -107,7 +112,7 @@ type RowUsage struct {
 	Limit int64
 	// IsLoop is set for the query of a FOR loop, which may then be incremental.
 	IsLoop bool
-	// IsCursor is also set if that loop is over a cursor, which never runs ahead of the body.
+	// IsCursor is set for the query of a cursor. A loop over one never runs ahead of its body.
 	IsCursor bool
 }
 
@@ -132,6 +137,8 @@ type RowSink interface {
 type CallStack struct {
 	frames []*frame
 	depth  int
+	// heldBytes estimates the variables and the rows of all frames. checkedBytes is its minimum since the last check of the heap.
+	heldBytes, checkedBytes int
 }
 
 // Mode is the direction of a routine's argument.

@@ -32,13 +32,15 @@ type Routine struct {
 	conflictPolicy          ConflictPolicy
 	body                    action
 	embedded                []*embeddedSQL
-	// rowVariables lists the variables for which hasRowType holds.
+	// rowVariables lists the variables for which hasRowType or isEnum holds.
 	rowVariables []*variable
 }
 
-// TypeResolver is the part of Host that Compile needs.
+// TypeResolver resolves the declarations of a body.
 type TypeResolver interface {
 	ResolveType(text string) (*types.Type, error)
+	// FindRowType returns the row type of the relation or composite type with the qualified name, or nil.
+	FindRowType(names []string) (*types.Type, error)
 }
 
 // Compile parses a body and resolves its declarations. CREATE FUNCTION calls it to validate the body.
@@ -70,6 +72,7 @@ func (c *compiler) declareArguments() {
 	var outputs []types.Field
 	for slot, argument := range r.definition.Arguments {
 		declared := c.declareVariable("$"+strconv.Itoa(slot+1), argument.Type.WithoutOwnModifier())
+		declared.isTriggerRow = r.definition.IsTrigger && declared.hasRowType()
 		if argument.Name != "" {
 			declared.name = argument.Name
 			c.declareAlias(argument.Name, declared)
@@ -168,8 +171,13 @@ func (r *Routine) run(host Host, arguments []types.Value) (result types.Value, o
 	}
 	f := stack.pushFrame(r, host)
 	defer stack.popFrame()
+	byteCount := r.slotCount * types.Null.GetSize()
 	for index, slot := range r.inputSlots {
 		f.variables[slot] = arguments[index]
+		byteCount += arguments[index].GetSize()
+	}
+	if err := stack.countBytes(byteCount); err != nil {
+		return types.Null, nil, err
 	}
 	f.setFound(false)
 

@@ -70,6 +70,10 @@ func (builtinResolver) ResolveType(text string) (*types.Type, error) {
 	return types.NewCompositeType(90001, 90002, text, []types.Field{{Name: "id", Type: types.Int4}}), nil
 }
 
+func (r builtinResolver) FindRowType(names []string) (*types.Type, error) {
+	return r.ResolveType(names[0])
+}
+
 func TestCompileRefusals(t *testing.T) {
 	for body, expected := range map[string]sqlerr.Code{
 		strings.Repeat("BEGIN ", 100000):                     sqlerr.StatementTooComplex,

@@ -7,7 +7,24 @@ import (
 	"spate/internal/sql/types"
 )
 
-// A body can alter the table whose row type a variable has. The variable then follows the table.
+// A body can alter the table whose row type a variable has, or the labels of an enum. The variable then follows the catalog.
+
+// isEnum reports whether t is an enum or an array of one.
+func isEnum(t *types.Type) bool { return cmp.Or(t.Element, t).Category == types.CategoryEnum }
+
+// getCurrentEnum returns t with its present labels. The fields of a record keep the types that they had when it was built.
+func (f *frame) getCurrentEnum(t *types.Type) (*types.Type, error) {
+	if !f.hasChangedVersion || !isEnum(t) {
+		return t, nil
+	}
+	return f.host.GetCurrentType(t)
+}
+
+// haveEqualLabels compares the enums in two versions of a type that have equal fields.
+func haveEqualLabels(a, b *types.Type) bool {
+	a, b = cmp.Or(a.Element, a), cmp.Or(b.Element, b)
+	return a == b || slices.Equal(a.Members, b.Members) && slices.EqualFunc(a.Fields, b.Fields, func(a, b types.Field) bool { return haveEqualLabels(a.Type, b.Type) })
+}
 
 // hasRowType reports whether v holds a row of a table or view, or an array of them.
 func (v *variable) hasRowType() bool {
@@ -30,12 +47,14 @@ func (f *frame) refreshRowTypes() error {
 		if err != nil {
 			return err
 		}
-		if haveEqualFields(earlier, current) && haveEqualColumns(earlier, current) {
+		if haveEqualFields(earlier, current) && haveEqualColumns(earlier, current) && haveEqualLabels(earlier, current) {
 			continue
 		}
-		converted, err := f.convertAlteredRows(f.variables[v.slot], current)
-		if err != nil {
-			return err
+		converted := f.variables[v.slot]
+		if v.getType(f).Is(earlier) {
+			if converted, err = f.convertAlteredRows(converted, current); err != nil {
+				return err
+			}
 		}
 		if f.alteredTypes == nil {
 			f.alteredTypes, f.addedFields = map[*variable]*types.Type{}, map[*variable][]types.Field{}
@@ -68,15 +87,16 @@ func (v *variable) lacksField(f *frame, index int) bool {
 }
 
 // setVariable replaces the whole value of v.
-func (f *frame) setVariable(v *variable, value types.Value) {
-	if f.variables[v.slot] = value; f.addedFields != nil {
+func (f *frame) setVariable(v *variable, value types.Value) error {
+	if f.addedFields != nil {
 		delete(f.addedFields, v)
 	}
+	return f.storeValue(v, value)
 }
 
 // convertAlteredRows converts a row, or an array of rows, to another version of its type.
 func (f *frame) convertAlteredRows(value types.Value, target *types.Type) (_ types.Value, err error) {
-	if value.IsNull() {
+	if value.IsNull() || isEnum(target) {
 		return value, nil
 	}
 	if target.Element != nil {

@@ -1,6 +1,7 @@
 package plpgsql
 
 import (
+	"cmp"
 	"strings"
 
 	"spate/internal/sql/builtin"
@@ -14,13 +15,15 @@ type variable struct {
 	valueType  *types.Type
 	isConstant bool
 	isNotNull  bool
+	// isTriggerRow is set for NEW and OLD. They are of type record, but have the fields of valueType while they are NULL.
+	isTriggerRow bool
 	// cursor is set for a cursor variable, which has no value.
 	cursor *cursorDeclaration
 }
 
 // isDynamic reports whether v is of type record, so that only its value knows its fields.
 func (v *variable) isDynamic() bool {
-	return v.valueType.Kind == types.KindRecord && v.valueType.Fields == nil
+	return v.isTriggerRow || v.valueType.Kind == types.KindRecord && v.valueType.Fields == nil
 }
 
 // getType returns the type of the current value of v.
@@ -104,7 +107,7 @@ func (c *compiler) declareVariable(name string, valueType *types.Type) *variable
 		raiseError(sqlerr.ProgramLimitExceeded, "function exceeds the limit of %d variables", maxVariables)
 	}
 	v := &variable{name: name, slot: c.routine.slotCount, valueType: valueType}
-	if c.routine.slotCount++; v.hasRowType() {
+	if c.routine.slotCount++; v.hasRowType() || isEnum(valueType) {
 		c.routine.rowVariables = append(c.routine.rowVariables, v)
 	}
 	c.declareAlias(name, v)
@@ -148,8 +151,7 @@ func (c *compiler) parseDeclaration() action {
 	declared.isConstant, declared.isNotNull = isConstant, isNotNull
 	if initializer == nil {
 		return func(f *frame) error {
-			f.setVariable(declared, types.Null)
-			return builtin.CheckDomain(f.host, valueType, types.Null)
+			return cmp.Or(f.setVariable(declared, types.Null), builtin.CheckDomain(f.host, valueType, types.Null))
 		}
 	}
 	return withLocation(&location{line, "during statement block local variable initialization"},
@@ -194,18 +196,14 @@ func (c *compiler) parseType() *types.Type {
 }
 
 func (c *compiler) resolveRowType(names []string) *types.Type {
-	quoted := make([]string, len(names))
-	for index, name := range names {
-		quoted[index] = types.QuoteIdentifier(name)
-	}
-	rowType, err := c.resolver.ResolveType(strings.Join(quoted, "."))
-	if sqlerr.GetCode(err) == sqlerr.UndefinedObject || err == nil && rowType.Category != types.CategoryComposite {
+	rowType := must(c.resolver.FindRowType(names))
+	if rowType == nil {
 		raiseError(sqlerr.UndefinedTable, `relation "%s" does not exist`, strings.Join(names, "."))
 	}
-	return must(rowType, err)
+	return rowType
 }
 
-// resolveReferencedType resolves variable%TYPE or table.column%TYPE.
+// resolveReferencedType resolves variable%TYPE or table.column%TYPE. If no table has that name, it can be that of a row variable.
 func (c *compiler) resolveReferencedType(names []string) *types.Type {
 	found, field := c.names.resolve(names)
 	last := len(names) - 1
@@ -215,7 +213,7 @@ func (c *compiler) resolveReferencedType(names []string) *types.Type {
 		failUnsupported("%TYPE of a cursor variable")
 	case found != nil && field == "":
 		return found.valueType
-	case found != nil:
+	case found != nil && must(c.resolver.FindRowType(names[:last])) == nil:
 		rowType = found.valueType
 	case last == 0:
 		raiseError(sqlerr.UndefinedObject, `variable "%s" does not exist`, names[0])

@@ -65,7 +65,7 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 		objects, _ := catalog.Memoize(version, domainObjectsKey(domain.OID), func() ([]kv.ObjectID, error) { return []kv.ObjectID{domain.GetObjectID()}, nil })
 		r.Txn.UseCatalog(objects)
 		if domain.NotNullName != "" && value.IsNull() {
-			return sqlerr.New(sqlerr.NotNullViolation, "domain %s does not allow null values", version.FormatName(r.GetSearchPath(), domains[0]))
+			return withDomainName(sqlerr.New(sqlerr.NotNullViolation, "domain %s does not allow null values", version.FormatName(r.GetSearchPath(), domains[0])), version, domains[0])
 		}
 		for _, check := range domain.Checks {
 			compiled, err := catalog.Memoize(version, domainCheckKey(check.OID), func() (table.Expression, error) {
@@ -82,11 +82,17 @@ func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
 				violation := sqlerr.New(sqlerr.CheckViolation, `value for domain %s violates check constraint "%s"`,
 					version.FormatName(r.GetSearchPath(), domains[0]), check.Name)
 				violation.Constraint = check.Name
-				return violation
+				return withDomainName(violation, version, domains[0])
 			}
 		}
 	}
 	return nil
+}
+
+// withDomainName sets the fields of violation that name domain.
+func withDomainName(violation *sqlerr.Error, version *catalog.Catalog, domain *catalog.Domain) error {
+	violation.Schema, violation.DataType = version.GetSchemaName(domain.Schema), domain.Name
+	return violation
 }
 
 // addDomainChecks makes a routine check its arguments as argumentTypes, and its results, if any of them has a domain. NULL is

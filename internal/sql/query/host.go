@@ -8,6 +8,7 @@ import (
 	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/exec"
 	"spate/internal/sql/failure"
@@ -53,11 +54,38 @@ func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
 	}
 	if owner := names.Catalog.GetTypeOwner(resolved); owner != nil {
 		schema, _ := catalog.SplitName(parser.GetNames(syntax.Names))
-		objects := append(names.ListNamesOf(schema, owner), owner.GetHeader().GetObjectID())
-		r.Txn.UseCatalog(objects)
-		r.dependencies = collect.AppendMissing(r.dependencies, objects...)
+		r.addDependency(names, schema, owner)
 	}
 	return resolved, nil
+}
+
+func (r *typeResolver) FindRowType(qualifiedName []string) (*types.Type, error) {
+	names, err := r.getNamespace()
+	if err != nil {
+		return nil, err
+	}
+	schema, name := catalog.SplitName(qualifiedName)
+	if err := names.Access.CheckSchemaName(names.Catalog, names.Path, schema); err != nil {
+		return nil, err
+	}
+	owner := names.Catalog.FindRelation(names.Path, schema, name)
+	if owner == nil {
+		if named := names.Catalog.FindType(names.Path, schema, name); named != nil && named.Category == types.CategoryComposite {
+			owner = names.Catalog.GetTypeOwner(named)
+		}
+	}
+	if owner == nil {
+		return nil, nil
+	}
+	r.addDependency(names, schema, owner)
+	return catalog.GetDefinedType(owner), nil
+}
+
+// addDependency records that a name with the qualifier schema, which may be empty, has resolved to owner.
+func (r *typeResolver) addDependency(names *bind.Namespace, schema string, owner catalog.Object) {
+	objects := append(names.ListNamesOf(schema, owner), owner.GetHeader().GetObjectID())
+	r.Txn.UseCatalog(objects)
+	r.dependencies = collect.AppendMissing(r.dependencies, objects...)
 }
 
 // GetCurrentType implements plpgsql.Host.
@@ -90,13 +118,16 @@ func (r *Runtime) GetMissingValue(field types.Field) (types.Value, error) {
 // CompileExpression implements plpgsql.Host.
 func (r *Runtime) CompileExpression(text string, variables plpgsql.Scope) (plpgsql.Expression, error) {
 	p, err := r.compileWithVariables(variables, func(c *compiler, p *Program) {
-		p.value = c.BindRoutineExpression(failure.Must(c.runtime.parseOne("SELECT " + text)).GetSelectStmt())
+		p.value, p.setsRowCount = c.BindRoutineExpression(failure.Must(c.runtime.parseOne("SELECT " + text)).GetSelectStmt())
 	})
 	if err != nil {
 		return nil, err
 	}
 	return p, nil
 }
+
+// SetsRowCount implements plpgsql.Expression.
+func (p *Program) SetsRowCount() bool { return p.setsRowCount }
 
 // CompileStatement implements plpgsql.Host.
 func (r *Runtime) CompileStatement(text string, variables plpgsql.Scope, usage plpgsql.RowUsage) (plpgsql.Statement, error) {

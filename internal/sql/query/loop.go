@@ -11,9 +11,12 @@ import (
 
 // applyRowUsage prepares p, whose query is q, for c.rowUsage, and returns the demand of that consumer.
 func (c *compiler) applyRowUsage(p *Program, q *tree.Query) *plan.Demand {
+	if c.rowUsage.IsCursor {
+		p.cursorExpressions = listCheckedExpressions(q)
+	}
 	switch {
 	case !q.HasSideEffects():
-		if c.rowUsage.IsCursor { // The body can change what a later row evaluates, such as a setting, or end the loop before its error.
+		if c.rowUsage.IsCursor && c.rowUsage.IsLoop { // The body can change what a later row evaluates, such as a setting, or end the loop before its error.
 			p.isLoop, p.mayWrite = true, true
 		}
 	case c.rowUsage.Limit > 0:

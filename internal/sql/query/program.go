@@ -70,7 +70,11 @@ type Program struct {
 	hasSideEffects bool
 	// isLoop is set for the query of a FOR loop that runs only as far as the loop does.
 	isLoop bool
-	frames sync.Pool
+	// cursorExpressions is set for the query of a PL/pgSQL cursor. See CheckConstants.
+	cursorExpressions []*tree.Expression
+	// setsRowCount is the result of SetsRowCount.
+	setsRowCount bool
+	frames       sync.Pool
 	// usedRelations holds the relations that the program reads or writes.
 	usedRelations []types.OID
 	// trackedTables holds the targets of upserts and locking clauses, if a routine can change them meanwhile.
@@ -81,7 +85,7 @@ type Program struct {
 
 // EstimateSize returns the approximate bytes of memory that p retains.
 func (p *Program) EstimateSize() int {
-	size := 4096 + 400*p.nodeCount
+	size := 4096 + tree.NodeBytes*p.nodeCount
 	if p.variants != nil {
 		size *= maxVariants / 2
 	}

@@ -55,11 +55,15 @@ type routineStatement struct {
 
 // GetRoutine implements bind.Host.
 func (*Runtime) GetRoutine(names *bind.Namespace, definition *catalog.Function, checkedTypes []*types.Type) *builtin.Function {
-	existing, found := names.Routines.Load(definition.OID)
+	var key any = definition.OID
+	if rowTypes := listRowArguments(definition, checkedTypes); rowTypes != nil {
+		key, definition = fmt.Sprint(definition.OID, rowTypes), withRowArguments(definition, checkedTypes)
+	}
+	existing, found := names.Routines.Load(key)
 	if !found {
 		created, stored := newRoutine(definition), tree.StoredRoutine{OID: definition.OID, HasVolatileAccess: names.Catalog.HasVolatileAccess(definition)}
 		created.function.Definition, created.unchecked.Definition = stored, stored
-		existing, _ = names.Routines.LoadOrStore(definition.OID, created)
+		existing, _ = names.Routines.LoadOrStore(key, created)
 	}
 	t := existing.(*routine)
 	if slices.Equal(checkedTypes, t.function.Arguments) {
@@ -68,6 +72,30 @@ func (*Runtime) GetRoutine(names *bind.Namespace, definition *catalog.Function, 
 	function := t.unchecked
 	addDomainChecks(&function, checkedTypes)
 	return &function
+}
+
+// listRowArguments returns the OID of the type in argumentTypes for each input of definition, if one of type record is a named row there.
+func listRowArguments(definition *catalog.Function, argumentTypes []*types.Type) []types.OID {
+	if slices.EqualFunc(definition.GetInputTypes(), argumentTypes, (*types.Type).Is) {
+		return nil
+	}
+	return collect.Map(argumentTypes, func(t *types.Type) types.OID { return t.OID })
+}
+
+// withRowArguments returns a copy of definition whose inputs of type record have the types in argumentTypes.
+func withRowArguments(definition *catalog.Function, argumentTypes []*types.Type) *catalog.Function {
+	specialized := *definition
+	specialized.Arguments = collect.Map(definition.Arguments, func(declared *catalog.Argument) *catalog.Argument {
+		argument := *declared
+		if argument.IsInput() {
+			if !argument.Type.Is(argumentTypes[0]) {
+				argument.Type = argumentTypes[0]
+			}
+			argumentTypes = argumentTypes[1:]
+		}
+		return &argument
+	})
+	return &specialized
 }
 
 func newRoutine(definition *catalog.Function) *routine {

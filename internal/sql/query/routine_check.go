@@ -71,7 +71,7 @@ func (e *Engine) ParseRoutine(txn kv.Txn, session *Session, oid types.OID) (node
 // newUnboundRoutine is newRoutine, also for a trigger function whose table is unknown.
 func newUnboundRoutine(definition *catalog.Function) *routine {
 	if definition.Result.Type.Is(types.Trigger) {
-		return newTriggerRoutine(*definition, types.AnyRecord)
+		return newTriggerRoutine(*definition, types.AnyRecord, false)
 	}
 	return newRoutine(definition)
 }

@@ -225,6 +225,7 @@ func (r *Runtime) SetSetting(name, value string, isLocal bool) error {
 		}
 	}
 	r.namespace = nil
+	r.SettingChangeCount++
 	if name != "search_path" || r.routinePath == nil {
 		return r.session.Settings.SetSetting(name, value, isLocal)
 	}
@@ -270,6 +271,7 @@ func (r *Runtime) AdvanceIdentity(sequence types.OID) (int64, error) {
 	if err := r.checkReadOnly("nextval()"); err != nil {
 		return 0, err
 	}
+	r.SequenceChangeCount++
 	previous, isCalled, err := r.findSequenceValue(sequence)
 	if err != nil {
 		return 0, err
@@ -331,6 +333,7 @@ func (r *Runtime) GetSequenceValue(sequence types.OID) (int64, error) {
 
 // SetSequenceValue implements builtin.Session.
 func (r *Runtime) SetSequenceValue(sequence types.OID, value int64, isCalled bool) error {
+	r.SequenceChangeCount++
 	if err := cmp.Or(r.checkSequence(sequence, catalog.Update), r.checkReadOnly("setval()")); err != nil {
 		return err
 	}

@@ -13,8 +13,10 @@ import (
 // A trigger function is compiled for each trigger, as a routine whose arguments are the special variables.
 
 // newTriggerRoutine returns definition for rows of RowType. Privileges were checked when the trigger was created.
-func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routine {
-	definition.Result.Type, definition.Grants, definition.Arguments = rowType, nil, nil
+func newTriggerRoutine(definition catalog.Function, rowType *types.Type, isPerStatement bool) *routine {
+	if definition.Result.Type, definition.Grants, definition.Arguments = rowType, nil, nil; isPerStatement {
+		definition.Result.Type = types.AnyRecord // It is ignored.
+	}
 	for _, variable := range []types.Field{
 		{Name: "new", Type: rowType}, {Name: "old", Type: rowType}, {Name: "tg_op", Type: types.Text}, {Name: "tg_name", Type: types.Name},
 		{Name: "tg_when", Type: types.Text}, {Name: "tg_level", Type: types.Text}, {Name: "tg_relid", Type: types.ObjectID},
@@ -31,7 +33,7 @@ func newTriggerRoutine(definition catalog.Function, rowType *types.Type) *routin
 func getTrigger(n *bind.Namespace, owner *catalog.Table, trigger *catalog.RowTrigger) *routine {
 	existing, found := n.Routines.Load(trigger)
 	if !found {
-		existing, _ = n.Routines.LoadOrStore(trigger, newTriggerRoutine(*n.Catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType))
+		existing, _ = n.Routines.LoadOrStore(trigger, newTriggerRoutine(*n.Catalog.GetObject(trigger.Function).(*catalog.Function), owner.RowType, trigger.IsPerStatement))
 	}
 	return existing.(*routine)
 }

@@ -76,7 +76,7 @@ func canFilterBy(q *tree.Query, value *tree.Expression) bool {
 		return isDerived && !q.Level.GetAggregateSlots().Contains(slot)
 	}
 	return q.Limit == nil && q.Offset == nil && !value.IsVolatile() && !slices.ContainsFunc(value.Inputs, isComputedLate) &&
-		!value.Inputs.Overlaps(tree.GetAssignedSlots(slices.Concat(q.GroupValues, q.SortValues, q.LockedValues))) &&
+		!value.Inputs.Overlaps(tree.GetAssignedSlots(slices.Concat(q.GroupValues, q.WindowValues, q.SortValues, q.LockedValues))) &&
 		(!q.IsDistinctOn || slices.ContainsFunc(q.DistinctKeys, value.IsEqual)) &&
 		collect.All(q.Level.Windows, func(w *tree.Window) bool {
 			return slices.ContainsFunc(tree.GetSortValues(w.Keys[:w.PartitionCount]), value.IsEqual)

@@ -72,3 +72,18 @@ SELECT run_query('SELECT ''x''; SELECT 1')
 SELECT count(*) FROM customers
     SELECT 1: count bigint
     2
+-- OPEN raises the error of a part that depends only on variables, and FETCH that of a row.
+CREATE FUNCTION open_customer(id_text text, divisor int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT 1 / (id - divisor) FROM customers WHERE id = id_text::int; d refcursor; BEGIN OPEN c; OPEN d FOR EXECUTE 'SELECT 1 / $1' USING divisor; RETURN 'valid'; EXCEPTION WHEN data_exception THEN RETURN sqlstate; END $$
+    CREATE FUNCTION
+SELECT open_customer('x', 1), open_customer('1', 1), open_customer('1', 0)
+    SELECT 1: open_customer text, open_customer text, open_customer text
+    22P02|valid|22012
+-- An expression that is a query sets ROW_COUNT.
+CREATE FUNCTION list_counts() RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE x int; n int; r customers; BEGIN PERFORM FROM customers; x := 1 + 1; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n; x := (SELECT 1 WHERE false); GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n; x := id FROM customers WHERE id < 0; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n; r := (SELECT c FROM customers c WHERE id = 3); RETURN NEXT r.id; END $$
+    CREATE FUNCTION
+SELECT list_counts()
+    SELECT 4: list_counts integer
+    0
+    1
+    2
+    3

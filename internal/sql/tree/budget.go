@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/sql/failure"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // Limits on one compiled statement.
@@ -45,6 +46,14 @@ func (b *Budget) Enter() {
 }
 
 func (b *Budget) Leave() { b.depth-- }
+
+// NodeBytes estimates the memory that one node adds to a compiled statement.
+const NodeBytes = 400
+
+// AddConversion counts the memory by which result, a constant of the plan, exceeds the literal from which it was converted.
+func (b *Budget) AddConversion(literal, result types.Value) {
+	b.NodeCount += max(0, result.GetSize()-literal.GetSize()) / NodeBytes
+}
 
 // AddWork counts steps that are about to run.
 func (b *Budget) AddWork(steps int) {

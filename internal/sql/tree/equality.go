@@ -44,8 +44,9 @@ func (e *Expression) Contains(part *Expression) bool {
 	return e.IsEqual(part) || slices.ContainsFunc(e.Arguments, func(argument *Expression) bool { return argument.Contains(part) })
 }
 
-func (c Call) IsEqual(other Call) bool {
-	return c.Function.Volatility != builtin.Volatile && c.HasEqualSyntax(other)
+// IsVolatile reports whether two evaluations of c, with the same inputs, can differ.
+func (c Call) IsVolatile() bool {
+	return c.Function.Volatility == builtin.Volatile || slices.ContainsFunc(c.Arguments, (*Expression).IsVolatile)
 }
 
 func (c Call) HasEqualSyntax(other Call) bool {

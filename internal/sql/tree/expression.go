@@ -104,6 +104,8 @@ type Expression struct {
 	IsAlwaysNull, HasConstantParameters bool
 	// AllowsProbes is set for an IN in which NULL equals false.
 	AllowsProbes bool
+	// IsSessionCache is set for a CachedKind whose argument is evaluated again after a change of a setting or a sequence.
+	IsSessionCache bool
 	// Name is that of the function or operator, or of the type of a cast.
 	Name      string
 	ValueType *types.Type

@@ -197,7 +197,7 @@ func (*Modification) getEffects() Effects { return WriteEffects }
 // DeriveEffects sets the effects of q, whose clauses are complete.
 func (q *Query) DeriveEffects() {
 	q.Effects = q.From.GetEffects() | GetEffects(q.Having, q.Limit, q.Offset) | GetEffects(slices.Concat(
-		GetValues(q.Columns), q.GroupKeys, q.DistinctKeys, GetSortValues(q.Order), GetAssignedValues(slices.Concat(q.GroupValues, q.SortValues, q.LockedValues)),
+		GetValues(q.Columns), q.GroupKeys, q.DistinctKeys, GetSortValues(q.Order), GetAssignedValues(slices.Concat(q.GroupValues, q.WindowValues, q.SortValues, q.LockedValues)),
 	)...)
 	for _, table := range q.With {
 		q.Effects |= table.Query.Effects
@@ -220,6 +220,15 @@ func (q *Query) DeriveEffects() {
 }
 
 func (e *Expression) IsVolatile() bool { return e.Volatility == builtin.Volatile }
+
+// DependsOnSession reports whether e has a stable call, whose result a side effect of the same statement can change. A cached
+// subquery keeps its result.
+func (e *Expression) DependsOnSession() bool {
+	if e.Kind == CachedKind {
+		return e.IsSessionCache
+	}
+	return e.Function != nil && e.Function.Volatility != builtin.Immutable || slices.ContainsFunc(e.Arguments, (*Expression).DependsOnSession)
+}
 
 // IsInvariant reports whether e depends only on constants and parameters.
 func (e *Expression) IsInvariant() bool {

@@ -15,11 +15,12 @@ type Query struct {
 	From *FromNode
 
 	IsGrouped bool
-	// GroupValues and SortValues evaluate the keys that must not be evaluated twice.
-	GroupValues []Assignment
-	GroupKeys   []*Expression
-	Having      *Expression
-	SortValues  []Assignment
+	// GroupValues, WindowValues and SortValues evaluate the keys that must not be evaluated twice.
+	GroupValues  []Assignment
+	GroupKeys    []*Expression
+	Having       *Expression
+	WindowValues []Assignment
+	SortValues   []Assignment
 	// AfterHaving holds the conditions of an outer query that need a whole group.
 	AfterHaving []*Expression
 

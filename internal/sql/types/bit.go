@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"spate/internal/sql/sqlerr"
 )
@@ -68,7 +67,8 @@ func (t *Type) applyBitLength(digits string, isExplicit bool) (Value, error) {
 	case len(digits) == length || len(digits) < length && t.Is(VarBit):
 		return NewText(digits), nil
 	case isExplicit:
-		return NewText(digits[:min(length, len(digits))] + strings.Repeat("0", max(0, length-len(digits)))), nil
+		padded, err := padText(digits[:min(length, len(digits))], "0", length-len(digits))
+		return NewText(padded), err
 	case t.Is(VarBit):
 		return Null, sqlerr.New(sqlerr.StringDataRightTruncation, "bit string too long for type %s", t)
 	}

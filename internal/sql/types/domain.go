@@ -25,15 +25,6 @@ func (t *Type) HasIntervalDomain() bool {
 	return t.Domain != 0 && t.Is(Interval) && t.Modifier != NoModifier
 }
 
-// GetInputType returns the type that parses an untyped argument for t. It keeps the modifier only if HasIntervalDomain, because
-// those fields decide the unit of a number.
-func (t *Type) GetInputType() *Type {
-	if t.HasIntervalDomain() {
-		return t
-	}
-	return t.WithModifier(NoModifier)
-}
-
 // HasDomainField reports whether t is a row, or an array of rows, with a domain in a field at any depth.
 func (t *Type) HasDomainField() bool {
 	if t.Element != nil {

@@ -3,6 +3,8 @@ package types
 import (
 	"runtime"
 	"runtime/metrics"
+	"strings"
+	"sync/atomic"
 
 	"spate/internal/sql/sqlerr"
 )
@@ -108,4 +110,21 @@ func enforceFormattedSize(size int) {
 	if size > maxValueSize {
 		panic(sqlerr.New(sqlerr.ProgramLimitExceeded, "formatted array or record exceeds the limit of %d bytes", maxValueSize))
 	}
+}
+
+// minCountedPadding is the length from which padding can take much more memory than the text that asks for it.
+const minCountedPadding = 256
+
+// uncheckedPaddingBytes counts the padding of all statements since it last caused a check of the heap.
+var uncheckedPaddingBytes atomic.Int64
+
+// padText returns text followed by count copies of the byte in filler, if the process has the memory. count may be negative.
+func padText(text, filler string, count int) (string, error) {
+	if count >= minCountedPadding && uncheckedPaddingBytes.Add(int64(count)) >= LargeValueSize {
+		if err := CheckHeap(int64(max(len(text)+count, LargeValueSize))); err != nil {
+			return "", err
+		}
+		uncheckedPaddingBytes.Store(0)
+	}
+	return text + strings.Repeat(filler, max(0, count)), nil
 }

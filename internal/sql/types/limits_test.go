@@ -38,3 +38,15 @@ func TestLargeDocumentNeedsFreeMemory(t *testing.T) {
 	_, err := ParseJSON("[" + strings.Repeat("1,", 100_000) + "1]")
 	assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err))
 }
+
+func TestPaddingNeedsFreeMemory(t *testing.T) {
+	lowerMemoryLimit(t, 1<<30)
+	maxHeapSize = 1
+	for _, padded := range []*Type{Bit.WithModifier(100_000), Bpchar.WithModifier(100_000)} {
+		var err error
+		for count := 0; err == nil && count < 100; count++ {
+			_, err = padded.ApplyModifier(NewText("1"), true)
+		}
+		assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err), padded.String())
+	}
+}

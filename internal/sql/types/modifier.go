@@ -2,7 +2,6 @@ package types
 
 import (
 	"fmt"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/cockroachdb/apd/v3"
@@ -142,7 +141,8 @@ func (t *Type) applyLength(text string, isExplicit bool) (Value, error) {
 		return Null, sqlerr.New(sqlerr.StringDataRightTruncation, "value too long for type %s", t)
 	}
 	if t.Kind == KindPaddedText {
-		prefix += strings.Repeat(" ", max(0, limit-utf8.RuneCountInString(prefix)))
+		padded, err := padText(prefix, " ", limit-utf8.RuneCountInString(prefix))
+		return newString(t.Kind, padded), err
 	}
 	return newString(t.Kind, prefix), nil
 }
