@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -255,4 +256,23 @@ func TestStreamDoesNotAccumulateRepliesForItsConsumer(t *testing.T) {
 		_, err = conn.Conn().Write(request)
 	}
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestPublicationTablesOfManyPublicationsFitANode(t *testing.T) {
+	const limitBytes, objectCount = 128 << 20, 300
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0", "--memory-limit", "128MiB")
+	var columns []string
+	var tables, publications string
+	for index := range 150 {
+		columns = append(columns, fmt.Sprintf("c%d int", index))
+	}
+	for index := range objectCount {
+		tables += fmt.Sprintf("CREATE TABLE t%d (LIKE original);", index)
+		publications += fmt.Sprintf("CREATE PUBLICATION p%d FOR ALL TABLES;", index)
+	}
+	spate := database{t, c.DSN}
+	spate.query("CREATE TABLE original (" + strings.Join(columns, ", ") + ");" + tables)
+	spate.query(publications)
+	require.Len(t, spate.query("SELECT tablename FROM pg_publication_tables WHERE pubname = 'p0'"), objectCount+1)
+	require.Less(t, readResidentPeak(t, c.ListServing(admin.RoleCompute)[0].PID), int64(2*limitBytes))
 }

@@ -17,7 +17,11 @@ import (
 )
 
 // rowChange is the net effect of a transaction on one row. A nil row is absent. Both have the columns of the table after the transaction.
-type rowChange struct{ oldRow, newRow []types.Value }
+type rowChange struct {
+	oldRow, newRow []types.Value
+	// isReinserted tells a delete and an insert of one key from an update, if only the former are published.
+	isReinserted bool
+}
 
 // tableChanges finds what one transaction has changed in one table.
 type tableChanges struct {
@@ -81,6 +85,11 @@ func (c *tableChanges) visitKeys(ctx context.Context, batch [][]byte, visit func
 			} else if change.newRow, err = c.decodeRow(batch[index], newValue); err != nil || change.oldRow == nil && change.newRow == nil {
 				return err
 			}
+			if change.oldRow != nil && change.newRow != nil && c.operations&^catalog.PublishesTruncate == replacement {
+				if change.isReinserted, err = c.rows.hasChangedExistence(ctx, batch[index], c.commit); err != nil {
+					return err
+				}
+			}
 			return visit(change)
 		})
 		if err != nil {
@@ -101,7 +110,7 @@ func (c *tableChanges) visitBulk(ctx context.Context, visit func(rowChange) erro
 	for _, key := range c.loggedKeys {
 		written.Apply(key, lsm.Version{Commit: c.commit, Proposal: c.commit, Kind: lsm.Delete})
 	}
-	return c.rows.scanPartition(ctx, written, table.GetSpan(c.table.Primary), c.commit, func(entries []kv.Entry) error {
+	return c.rows.scanPartition(ctx, written, c.index.GetEnclosingSpan(), c.commit, func(entries []kv.Entry) error {
 		return c.visitKeys(ctx, collect.Map(entries, func(entry kv.Entry) []byte { return entry.Key }), visit)
 	})
 }
@@ -151,7 +160,7 @@ func (c *tableChanges) visitReplacedRows(ctx context.Context, visit func(rowChan
 	// A consumer may have filled an added column with a default, so even NULL is a change.
 	hasAddedColumn := c.rewritten != nil && slices.ContainsFunc(c.columns, func(column *catalog.Column) bool { return c.rewritten.table.GetColumn(column.ID) == nil })
 	return c.joinRows(ctx, c.relation, c.commit, c.rewritten, c.commit-1, func(newRow, oldRow []types.Value) error {
-		if change := (rowChange{c.mapColumns(oldRow), newRow}); oldRow == nil || hasAddedColumn || c.hasChangedColumn(change, c.columns) {
+		if change := (rowChange{oldRow: c.mapColumns(oldRow), newRow: newRow}); oldRow == nil || hasAddedColumn || c.hasChangedColumn(change, c.columns) {
 			return visit(change)
 		}
 		return nil

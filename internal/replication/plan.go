@@ -14,6 +14,11 @@ import (
 // then its inserts, so a consumer's unique index can only object to an update that takes the key of another updated row. Such an
 // update is sent as a delete and an insert.
 
+const replacement = catalog.PublishesDelete | catalog.PublishesInsert
+
+// maxReleasedKeyCount bounds the memory of a plan to about 70 MiB.
+const maxReleasedKeyCount = 1 << 21
+
 // tablePlan is the result of a first pass over the changes of a table.
 type tablePlan struct {
 	*tableChanges
@@ -22,9 +27,13 @@ type tablePlan struct {
 	present catalog.Operations
 	// releasedKeys counts, by hash, the old unique keys of the updates that may change them.
 	releasedKeys map[uint64]int
+	// hasUncountedKeys is set if there are too many, so that any new key may be one of them.
+	hasUncountedKeys bool
+	// predecessors is the result of findPredecessors.
+	predecessors map[string][]string
 }
 
-func newTablePlan(ctx context.Context, changes *tableChanges) (*tablePlan, error) {
+func newTablePlan(ctx context.Context, changes *tableChanges, maxKeyCount int) (*tablePlan, error) {
 	p := &tablePlan{tableChanges: changes}
 	// identifying holds the operations whose messages have an old row or key.
 	var identifying catalog.Operations
@@ -39,7 +48,9 @@ func newTablePlan(ctx context.Context, changes *tableChanges) (*tablePlan, error
 			if p.releasedKeys == nil {
 				p.releasedKeys = map[uint64]int{}
 			}
-			p.releasedKeys[oldHash]++
+			if p.hasUncountedKeys = p.hasUncountedKeys || len(p.releasedKeys) >= maxKeyCount; !p.hasUncountedKeys {
+				p.releasedKeys[oldHash]++
+			}
 			p.present |= catalog.AllOperations
 		})
 		return nil
@@ -51,7 +62,7 @@ func newTablePlan(ctx context.Context, changes *tableChanges) (*tablePlan, error
 		if err := changes.resendAllRows(ctx, p.outdatedIdentity); err != nil {
 			return nil, err
 		}
-		return newTablePlan(ctx, changes)
+		return newTablePlan(ctx, changes, maxKeyCount)
 	}
 	return p, err
 }
@@ -62,6 +73,8 @@ func (*tablePlan) classifyChange(change rowChange) catalog.Operations {
 		return catalog.PublishesInsert
 	case change.newRow == nil:
 		return catalog.PublishesDelete
+	case change.isReinserted:
+		return replacement
 	}
 	return catalog.PublishesUpdate
 }
@@ -73,11 +86,10 @@ func (c *tableChanges) needsOldIdentity(change rowChange) bool {
 
 // getOperations returns the messages that the stream has for change.
 func (p *tablePlan) getOperations(change rowChange) catalog.Operations {
-	const replacement = catalog.PublishesDelete | catalog.PublishesInsert
 	operations := p.classifyChange(change)
 	if p.operations.Contains(replacement) && p.releasedKeys != nil {
 		p.visitChangedKeys(change, func(oldHash, newHash uint64) {
-			if count := p.releasedKeys[newHash]; newHash != 0 && (count > 1 || count == 1 && oldHash != newHash) {
+			if count := p.releasedKeys[newHash]; newHash != 0 && (p.hasUncountedKeys || count > 1 || count == 1 && oldHash != newHash) {
 				operations = replacement
 			}
 		})

@@ -13,7 +13,9 @@ import (
 
 // relation is one version of a published table.
 type relation struct {
-	table       *catalog.Table
+	table *catalog.Table
+	// index is the primary one, except in findPredecessors.
+	index       *catalog.Index
 	operations  catalog.Operations
 	decoder     *table.Decoder
 	environment types.Environment
@@ -38,7 +40,7 @@ type uniqueKey struct {
 }
 
 func newRelation(schema *catalog.Catalog, published *catalog.Table, operations catalog.Operations) *relation {
-	r := &relation{table: published, operations: operations, decoder: table.NewFullDecoder(published.Primary), columns: published.ListPublishedColumns()}
+	r := &relation{table: published, index: published.Primary, operations: operations, decoder: table.NewFullDecoder(published.Primary), columns: published.ListPublishedColumns()}
 	r.environment = environment{pgcatalog.Resolver{Catalog: schema, Access: schema.GetAccess(catalog.BootstrapRoleOID)}}
 	if r.identityColumns = r.columns; !published.IsIdentifiedByAllColumns() {
 		r.identityColumns = selectColumns(published, published.Primary.GetKeyColumns())

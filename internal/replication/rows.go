@@ -9,6 +9,7 @@ import (
 	"spate/internal/history"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 )
 
 // A batch of rows ends at either limit.
@@ -63,6 +64,18 @@ func (s *rowStore) visitRows(ctx context.Context, batch [][]byte, snapshot hlc.T
 		}
 	}
 	return nil
+}
+
+// hasChangedExistence reports whether the transaction at commit has inserted or deleted the row with key.
+func (s *rowStore) hasChangedExistence(ctx context.Context, key []byte, commit hlc.Timestamp) (bool, error) {
+	read := &lsm.Read{Snapshot: commit, Columns: row.Existence}
+	for {
+		if hasChanged, ok := s.findPartition(key).HasChanged(read, keys.Span{Start: key}, commit-1, commit); ok {
+			return hasChanged, nil
+		} else if _, err := s.files.Fetch(ctx, read); err != nil {
+			return false, err
+		}
+	}
 }
 
 // scanRows passes the rows of span at snapshot to visit, in ascending batches.

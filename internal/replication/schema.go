@@ -15,7 +15,7 @@ import (
 	storedcatalog "spate/internal/txn/catalog"
 )
 
-// loadCatalog returns the catalog of the cluster at snapshot, and adds its secondary indexes to s.ignoredIndexes.
+// loadCatalog returns the catalog of the cluster at snapshot, and adds its indexes that are not unique to s.ignoredIndexes.
 func (s *stream) loadCatalog(ctx context.Context, snapshot hlc.Timestamp) (*catalog.Catalog, error) {
 	stored := storedcatalog.NewState()
 	var entries []kv.Entry
@@ -32,7 +32,9 @@ func (s *stream) loadCatalog(ctx context.Context, snapshot hlc.Timestamp) (*cata
 	}
 	for _, owner := range catalog.List[*catalog.Table](s.cluster) {
 		for _, index := range owner.Indexes {
-			s.ignoredIndexes[index.ID] = true
+			if !index.Unique {
+				s.ignoredIndexes[index.ID] = true
+			}
 		}
 	}
 	return s.cluster, nil

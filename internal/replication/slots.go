@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -206,11 +207,21 @@ func (h *HeldSlot) Renew(ctx context.Context, confirmed LSN) error {
 	h.stored.Confirmed, h.stored.RenewedUnixNanos = max(h.stored.Confirmed, uint64(confirmed)), time.Now().UnixNano()
 	etag, err := history.SwapReplicationSlot(ctx, h.store, h.id, h.etag, h.stored)
 	if err == nil {
-		h.etag = etag
-	} else if errors.Is(err, objstore.ErrPreconditionFailed) {
+		h.etag, err = etag, h.checkRegistered(ctx)
+	}
+	if errors.Is(err, objstore.ErrPreconditionFailed) {
 		err = sqlerr.New(sqlerr.ObjectInUse, `another session has taken or dropped replication slot "%s"`, h.name)
 	}
 	return err
+}
+
+// checkRegistered follows a swap, because a MinIO with one drive ignores If-Match for an object that has been deleted.
+func (h *HeldSlot) checkRegistered(ctx context.Context) error {
+	ids, err := history.ListReplicationSlots(ctx, h.store)
+	if err != nil || ids[h.name] == h.id {
+		return err
+	}
+	return cmp.Or(history.DeleteReplicationSlot(ctx, h.store, h.id), objstore.ErrPreconditionFailed)
 }
 
 // Release is Renew that lets another session take the slot at once.

@@ -58,7 +58,7 @@ type stream struct {
 	cluster   *catalog.Catalog
 	relations map[keys.IndexID]*relation
 	isStarted bool
-	// ignoredIndexes holds the secondary indexes of any version of the catalog. No ID is reused.
+	// ignoredIndexes holds the indexes that are not unique, of any version of the catalog. No ID is reused.
 	ignoredIndexes      map[keys.IndexID]bool
 	missingPublications map[string]bool
 }
@@ -260,7 +260,7 @@ func (s *stream) sendTransaction(ctx context.Context, parts []nodestate.Changes)
 		tables, err = s.addWrittenTables(tables, relations, parts)
 	}
 	if err == nil {
-		err = s.encodeTransaction(ctx, commit, tables)
+		err = s.encodeTransaction(ctx, parts, tables)
 	}
 	if err != nil {
 		return err
@@ -270,18 +270,20 @@ func (s *stream) sendTransaction(ctx context.Context, parts []nodestate.Changes)
 }
 
 // encodeTransaction sends the deletes in the reverse order of the tables' creation, which suits most foreign keys.
-func (s *stream) encodeTransaction(ctx context.Context, commit hlc.Timestamp, tables []*tableChanges) (err error) {
+func (s *stream) encodeTransaction(ctx context.Context, parts []nodestate.Changes, tables []*tableChanges) (err error) {
 	var truncated []*relation
 	plans, maxMessageCount := make([]*tablePlan, len(tables)), uint64(1)
 	for index, changes := range tables {
-		if plans[index], err = newTablePlan(ctx, changes); err != nil {
+		if plans[index], err = newTablePlan(ctx, changes, maxReleasedKeyCount); err != nil {
+			return err
+		} else if plans[index].predecessors, err = s.findPredecessors(ctx, plans[index], parts); err != nil {
 			return err
 		}
 		if maxMessageCount += 2 * plans[index].changeCount; changes.isTruncated && changes.operations&catalog.PublishesTruncate != 0 {
 			truncated = append(truncated, changes.relation)
 		}
 	}
-	s.encoder.startTransaction(commit, maxMessageCount)
+	s.encoder.startTransaction(parts[0].Commit, maxMessageCount)
 	if len(truncated) > 0 {
 		s.encoder.appendTruncate(truncated)
 	}
@@ -305,7 +307,7 @@ func (s *stream) encodeChanges(ctx context.Context, plan *tablePlan, operation c
 	if plan.present&plan.operations&operation == 0 {
 		return nil
 	}
-	return plan.visitChanges(ctx, func(change rowChange) error {
+	return plan.visitInDependencyOrder(ctx, func(change rowChange) error {
 		if plan.getOperations(change)&operation != 0 {
 			s.encoder.appendChange(plan.tableChanges, operation, change)
 		}

@@ -167,6 +167,40 @@ func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
 	})
 }
 
+func TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges(`CREATE UNIQUE INDEX ON loads ((amount % 10)) WHERE amount >= 0; INSERT INTO loads VALUES (1, 1), (2, 3), (3, 2), (4, -4);
+			INSERT INTO items SELECT id, id, 0 FROM generate_series(24, 6000) id; COMMIT; ALTER PUBLICATION changes SET (publish = 'insert, update')`)
+		require.Equal(f, []string{"U loads (amount=14 id=2), U loads (amount=13 id=3), U loads (amount=12 id=1)"}, f.readChanges(
+			"UPDATE loads SET amount = 14 WHERE id = 2; UPDATE loads SET amount = 13 WHERE id = 3; UPDATE loads SET amount = 12 WHERE id = 1"))
+		require.Equal(f, []string{"U loads (amount=-2 id=2), U loads (amount=4 id=1)"}, f.readChanges(
+			"UPDATE loads SET amount = -2 WHERE id = 2; UPDATE loads SET amount = 4 WHERE id = 1"))
+		f.readChanges("UPDATE items SET label = -1 - label; UPDATE items SET label = -label")
+		f.requireEqualTables(f.T, f.admin)
+	})
+}
+
+// See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
+func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.admin.mustRunScript("UPDATE items SET label = -label WHERE id IN (1, 2); UPDATE items SET label = 3 + label WHERE id IN (1, 2)")
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
+	})
+}
+
+func TestStreamWithoutUpdatesHasAReplacedRow(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, delete')")
+		require.Equal(f, []string{"D items (id=1), I items (amount=7 id=1 label=1)"}, f.readChanges(
+			"DELETE FROM items WHERE id = 1; INSERT INTO items VALUES (1, 1, 5); UPDATE items SET amount = 7 WHERE id IN (1, 2)"))
+		f.readChanges("INSERT INTO accounts SELECT id, 0, repeat('x', 1000) FROM generate_series(100, 6000) id")
+		f.readChanges("DELETE FROM accounts WHERE id >= 100; INSERT INTO accounts SELECT id, 1, repeat('y', 1000) FROM generate_series(100, 6000) id")
+		require.False(f, slices.ContainsFunc(f.Tables["accounts"].ListRows(), func(row pgoutputtest.Row) bool { return strings.HasPrefix(row["note"], "x") }))
+		require.Empty(f, f.readChanges("UPDATE accounts SET note = repeat('z', 1000)"))
+	})
+}
+
 func TestStreamOmitsAGeneratedColumnOfThePrimaryKey(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("ALTER TABLE events ADD id int GENERATED ALWAYS AS (2 * account) STORED PRIMARY KEY")

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"slices"
 
 	"spate/internal/base/collect"
@@ -43,13 +44,19 @@ func listPublishedTables(schema *catalog.Catalog, publication *catalog.Publicati
 	return slices.DeleteFunc(catalog.List[*catalog.Table](schema), func(table *catalog.Table) bool { return !schema.IsPublished(publication, table) })
 }
 
+// fillPublicationTables has a row for each pair of publication and table, which the size of the catalog does not bound.
 func (b *builder) fillPublicationTables() {
+	columnNames := map[*catalog.Table]types.Value{}
 	for _, publication := range catalog.List[*catalog.Publication](b.Catalog) {
 		for _, table := range listPublishedTables(b.Catalog, publication) {
-			b.addRow(columns{
-				"pubname": publication.Name, "schemaname": b.Catalog.GetSchemaName(table.Schema), "tablename": table.Name,
-				"attnames": collect.Map(table.ListPublishedColumns(), func(column *catalog.Column) string { return column.Name }),
-			})
+			if columnNames[table].IsNull() {
+				names := collect.Map(table.ListPublishedColumns(), func(column *catalog.Column) string { return column.Name })
+				columnNames[table] = convertValue(types.Name.GetArrayType(), names)
+			}
+			b.addRow(columns{"pubname": publication.Name, "schemaname": b.Catalog.GetSchemaName(table.Schema), "tablename": table.Name, "attnames": columnNames[table]})
+		}
+		if b.err = cmp.Or(b.err, b.host.GetContext().Err(), types.CheckHeap(types.LargeValueSize)); b.err != nil {
+			return
 		}
 	}
 }

@@ -5,7 +5,8 @@ Found by an independent tester (a model). Under `publish = 'insert, update'`, th
 **Cause.** The log has a delete and an insert, and nothing that relates them. Each was filtered by itself.
 
 **Fix.** The update gives 0A000 while a publication would send only a part of it. Logging the relation would need the order of all key changes of a transaction.
+In the reverse case, a delete and an insert of one key looked like an update, which `'insert, delete'` omits. The logged write has the columns of an insert, so the stream now sends both.
 
 **Cost.** Such a table's keys cannot be updated.
 
-**Test.** `TestStreamFollowsAMigrationThatAlsoWrites`.
+**Test.** `TestStreamFollowsAMigrationThatAlsoWrites`, `TestStreamWithoutUpdatesHasAReplacedRow`.

@@ -1,0 +1,15 @@
+# A publication without deletes sent updates in an order that violated a unique index
+
+Found by an independent tester (a model). One row released a value and another with a lower key took it. The subscriber stopped with `update_exists`.
+
+**Cause.** The only remedy was a delete and an insert, which such a publication cannot send.
+
+**Fix.** The stream keeps the entries of unique indexes. An entry that names one row before the transaction and another after it orders the two, and the rows are sorted topologically.
+Hashes of the key columns do not suffice: under a predicate, as in the first case, both rows have the same one, and the stream cannot evaluate an expression.
+
+**Cost.** Every stream applies the writes to unique indexes too.
+
+**Test.** `TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys`.
+
+**Open.** Rows that exchange their values have no valid order, and the log lacks the temporary value. A rewrite has new indexes without old entries. Both stop the subscriber with an error.
+`TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues` shows the first.
