@@ -15,6 +15,7 @@ import (
 
 	"spate/internal/compute"
 	"spate/internal/history"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
 )
@@ -211,6 +212,28 @@ func TestSubscriptionKeepsItsErrorWhileItRetries(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		for range 100 {
 			time.Sleep(200 * time.Millisecond)
+			require.Contains(f, string(f.mustRun(statusQuery).Rows[0][0]), "23505")
+		}
+	})
+}
+
+// The publisher sends only keepalives for longer than the longest delay between two attempts.
+func TestSubscriptionKeepsItsErrorWhileThePublisherIsSlow(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.mustRun(createSubscription)
+		f.requireEqualTables("loads")
+		f.mustRun("INSERT INTO loads VALUES (1, 0)")
+		f.source.mustRunScript("INSERT INTO loads VALUES (1, 1)")
+		f.waitForValue(statusQuery, "23505")
+		f.cluster.AddStoreHook(func(process *Process, request memstore.Request) error {
+			if process == f.source.proxy.Process && request.Phase == memstore.BeforeEffect && strings.HasPrefix(request.Name, layout.HistoryDirectory) {
+				time.Sleep(12 * time.Second)
+			}
+			return nil
+		})
+		for range 100 {
+			time.Sleep(time.Second)
 			require.Contains(f, string(f.mustRun(statusQuery).Rows[0][0]), "23505")
 		}
 	})

@@ -67,7 +67,8 @@ func (a *applier) commitBatches(ctx context.Context) error {
 		} else if len(next.messages) == 0 && next.microseconds == 0 {
 			continue
 		}
-		if a.progress.LastError != "" && next.position != 0 && next.position <= a.progress.Position && time.Since(startedAt) < maxRestartDelay {
+		isRepeated := next.position <= a.progress.Position && time.Since(startedAt) < maxRestartDelay
+		if a.progress.LastError != "" && next.position != 0 && (isRepeated || len(next.messages) == 0 && next.position <= a.failedPosition) {
 			continue // Keepalives can precede the transaction that has failed. They would clear the error and the lag.
 		}
 		committedAt = time.Now()
@@ -93,6 +94,7 @@ func (a *applier) commitBatches(ctx context.Context) error {
 			err = a.runTransaction(ctx, &kv.Options{}, apply)
 		}
 		if err != nil {
+			a.failedPosition = a.transactionPosition
 			return err
 		}
 		a.progress = progress

@@ -39,8 +39,10 @@ type worker struct {
 	workerCount *atomic.Int64
 	// progress is the row as the worker last saw it.
 	progress subscription.Progress
-	stop     context.CancelFunc
-	hasEnded atomic.Bool
+	// failedPosition is that of the last transaction in a batch that has failed.
+	failedPosition uint64
+	stop           context.CancelFunc
+	hasEnded       atomic.Bool
 }
 
 func (w *worker) isCurrent(schema *catalog.Catalog) bool {
