@@ -163,6 +163,9 @@ const (
 	// DecidedRow is ExistingRow for a Get with wait policy Skip whose caller may have read a commit of the row's holder on another node.
 	// It waits for a prepared holder, unless that deletes the row or makes it fail the filter.
 	DecidedRow
+	// UnskippedRows makes an Unlocked read return locked rows, none of which counts as skipped. It is for a read without the
+	// conditions of its query.
+	UnskippedRows
 )
 
 // RequiresRow reports whether s is ExistingRow or DecidedRow.

@@ -35,6 +35,10 @@ type TenureUser interface {
 	// It then returns a timestamp that follows the request's arrival, and the last statement of every earlier holder of its locks
 	// that another node has coordinated.
 	GetContentionHorizon() uint64
-	// GetLockRequestCount returns a number that grows with each read that locks rows, and with each advisory lock.
+	// GetLockRequestCount returns a number that grows with each read that locks rows, with each advisory lock, and with each
+	// write that may follow a concurrent holder of its key.
 	GetLockRequestCount() int
+	// AcquireBufferedLocks runs the operations of Hints.Speculate whose locks can have an earlier holder that leaves no trace. What the
+	// caller takes next, such as a sequence value, then follows those holders.
+	AcquireBufferedLocks(ctx context.Context) error
 }

@@ -55,6 +55,9 @@ type Writer interface {
 	Add(ctx context.Context, key []byte, deltas []Delta, constraints ...Constraint) (AddResult, error)
 }
 
+// SkippingScanID identifies an open SKIP LOCKED query of a transaction. 0 stands for none.
+type SkippingScanID uint32
+
 // Claimer runs the reads of SKIP LOCKED queries.
 type Claimer interface {
 	// Claim is a claiming Scan of candidates, in their order, in place of request.Span. It ignores request.KeyConditions.
@@ -63,7 +66,10 @@ type Claimer interface {
 	// StartSkippingScan and FinishSkippingScan enclose the Unlocked and claiming reads of a SKIP LOCKED query. With isExhausted,
 	// the query has found fewer rows than it could use, and a change that makes another row match is a conflict, unless that row was skipped.
 	// The same holds with isOrdered if the query has skipped no row, or is still open at Commit.
-	StartSkippingScan(isOrdered bool)
+	// The new query becomes the running one, to which the reads and the other methods apply.
+	StartSkippingScan(isOrdered bool) (previous SkippingScanID)
+	// SwitchSkippingScan makes id the running query, so that a row that one query skips stays validated for the others.
+	SwitchSkippingScan(id SkippingScanID) (previous SkippingScanID)
 	// BoundSkippingScan limits those conflicts to the rows that may precede the query's latest one. It retains bound.
 	BoundSkippingScan(bound OrderBound)
 	FinishSkippingScan(ctx context.Context, isExhausted bool) error
@@ -81,6 +87,8 @@ type Locker interface {
 	// SyncWithLockHolders makes later reads include every commit of the earlier holders of the transaction's locks (I16).
 	// It must precede each statement.
 	SyncWithLockHolders(ctx context.Context) error
+	// SetKeepsSnapshot replaces Options.KeepsSnapshot.
+	SetKeepsSnapshot(keepsSnapshot bool)
 	// RecordSessionLock counts a lock that the session has acquired in another transaction as one of those.
 	RecordSessionLock()
 	// UseTable takes a weak lock on table. It waits only for ExcludeTableUses of another transaction, and otherwise sends no message.

@@ -1532,8 +1532,10 @@ type Reply struct {
 	Delays []byte `protobuf:"bytes,15,opt,name=delays,proto3" json:"delays,omitempty"`
 	// A routine has raised the error, so its code says nothing about the transaction.
 	IsRaisedError bool `protobuf:"varint,16,opt,name=is_raised_error,json=isRaisedError,proto3" json:"is_raised_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The request has had, or is about to have, an effect that no rollback undoes. The proxy must not repeat it.
+	HasIrreversibleEffect bool `protobuf:"varint,17,opt,name=has_irreversible_effect,json=hasIrreversibleEffect,proto3" json:"has_irreversible_effect,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1695,6 +1697,13 @@ func (x *Reply) GetDelays() []byte {
 func (x *Reply) GetIsRaisedError() bool {
 	if x != nil {
 		return x.IsRaisedError
+	}
+	return false
+}
+
+func (x *Reply) GetHasIrreversibleEffect() bool {
+	if x != nil {
+		return x.HasIrreversibleEffect
 	}
 	return false
 }
@@ -2364,7 +2373,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x0f \x01(\aR\tprocessId\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\x80\a\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xb8\a\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -2387,7 +2396,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\ris_bind_error\x18\r \x01(\bR\visBindError\x12#\n" +
 	"\ris_rerunnable\x18\x0e \x01(\bR\fisRerunnable\x12\x16\n" +
 	"\x06delays\x18\x0f \x01(\fR\x06delays\x12&\n" +
-	"\x0fis_raised_error\x18\x10 \x01(\bR\risRaisedError\"i\n" +
+	"\x0fis_raised_error\x18\x10 \x01(\bR\risRaisedError\x126\n" +
+	"\x17has_irreversible_effect\x18\x11 \x01(\bR\x15hasIrreversibleEffect\"i\n" +
 	"\x05State\x12\v\n" +
 	"\aABORTED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\b\n" +

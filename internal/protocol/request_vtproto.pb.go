@@ -434,6 +434,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.IsBindError = m.IsBindError
 	r.IsRerunnable = m.IsRerunnable
 	r.IsRaisedError = m.IsRaisedError
+	r.HasIrreversibleEffect = m.HasIrreversibleEffect
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1937,6 +1938,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.HasIrreversibleEffect {
+		i--
+		if m.HasIrreversibleEffect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsRaisedError {
 		i--
 		if m.IsRaisedError {
@@ -3154,6 +3167,9 @@ func (m *Reply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRaisedError {
+		n += 3
+	}
+	if m.HasIrreversibleEffect {
 		n += 3
 	}
 	if m.Locks != nil {
@@ -6867,6 +6883,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRaisedError = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIrreversibleEffect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIrreversibleEffect = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Locks", wireType)
@@ -11675,6 +11711,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRaisedError = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIrreversibleEffect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIrreversibleEffect = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Locks", wireType)

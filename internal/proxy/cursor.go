@@ -26,6 +26,10 @@ func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
 		return newBlockRequiredError("DECLARE CURSOR")
 	} else if statement.Options&(cursorScroll|cursorBinary) != 0 {
 		return sqlerr.NewUnsupported("a SCROLL or BINARY cursor")
+	} else if query := statement.Query.GetSelectStmt(); query.GetIntoClause() != nil {
+		return sqlerr.New(sqlerr.SyntaxError, "SELECT ... INTO is not allowed here")
+	} else if isHeld && len(query.GetLockingClause()) > 0 {
+		return sqlerr.NewUnsupported("DECLARE CURSOR WITH HOLD with a locking clause").WithDetail("Holdable cursors must be READ ONLY.")
 	}
 	q, err := c.getNestedQuery(statement.Query, p.statement.query.definition.ParameterTypes)
 	if err != nil {
@@ -49,7 +53,10 @@ func (c *client) runDeclare(p *portal, statement *ast.DeclareCursorStmt) error {
 	if err := c.queueOpen(cursor); err != nil {
 		return err
 	}
-	return c.runBatch(false)
+	if err := c.runBatch(false); err != nil || cursor.isStarted {
+		return err
+	}
+	return sqlerr.New(sqlerr.FeatureNotSupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
 }
 
 // describeCursorParameters returns the parameter types of the query of a DECLARE, which has declared those of q.

@@ -308,6 +308,9 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 // applySessionState records the changes in a reply on l that no rollback undoes.
 func (c *client) applySessionState(l *link, reply *protocol.Reply) {
 	c.applyLocks(l, reply.Locks)
+	if reply.HasIrreversibleEffect {
+		c.flushCount++ // like output that the client has seen, it invalidates each replayPoint
+	}
 	if reply.Sequences != nil {
 		c.sequences = reply.Sequences
 	}

@@ -86,20 +86,10 @@ func (c *client) setTransactionModes(prefix string, modes []*ast.Node) error {
 }
 
 // resetSettings replaces all settings but the modes of the transaction.
-func (c *client) resetSettings(target *settings.Settings) error {
+func (c *client) resetSettings(target *settings.Settings) {
 	previous := c.settings.Current
 	c.settings.Restore(settings.State{Current: target, Session: target})
-	return c.copyTransactionModes(previous)
-}
-
-func (c *client) copyTransactionModes(source *settings.Settings) error {
-	for _, name := range []string{settings.TransactionReadOnly, settings.TransactionDeferrable} {
-		value, _ := source.Get(name)
-		if err := c.settings.Set(name, value, true); err != nil {
-			return err
-		}
-	}
-	return nil
+	c.settings.CopyTransactionModes(previous)
 }
 
 func getShowColumns(statement *ast.VariableShowStmt) []types.Field {

@@ -179,7 +179,7 @@ func (c *client) failTransaction() {
 	t.isFailed = true
 	if len(t.savepoints) == 0 {
 		c.rollBackOnNode()
-		_ = c.resetSettings(c.committedSettings) // the modes, which only AND CHAIN needs, were valid before
+		c.resetSettings(c.committedSettings) // AND CHAIN needs the modes
 	} else {
 		c.settings.Restore(t.savepoints[len(t.savepoints)-1].settings)
 	}
@@ -257,7 +257,7 @@ func (c *client) finishBlock(isCommit, isChained bool) (tag string, err error) {
 	}
 	if isChained {
 		c.transaction.isExplicit, c.transaction.beganAt, c.transaction.isSameMessage = true, time.Now(), true
-		return tag, c.copyTransactionModes(previous)
+		c.settings.CopyTransactionModes(previous)
 	}
 	return tag, nil
 }

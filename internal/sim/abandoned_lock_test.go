@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const scanForLockedRow = "SELECT id FROM counters WHERE id > 0 AND id < 2 LIMIT 1 FOR UPDATE SKIP LOCKED"
+
 func TestLockOfDisconnectedCoordinatorChangesNoResult(t *testing.T) {
 	const lockRow = "SELECT id FROM counters WHERE id = 1 FOR UPDATE"
 	for _, probe := range []string{
-		lockRow + " NOWAIT", lockRow + " SKIP LOCKED", "SET LOCAL lock_timeout = 1; " + lockRow,
+		lockRow + " NOWAIT", lockRow + " SKIP LOCKED", "SET LOCAL lock_timeout = 1; " + lockRow, scanForLockedRow,
 	} {
 		t.Run(probe, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
@@ -40,6 +42,7 @@ func TestSessionDoesNotMeetLocksOfItsEarlierTransaction(t *testing.T) {
 	for _, test := range []struct{ lock, probe, expected string }{
 		{lockRow, lockRow + " NOWAIT", "[1]"},
 		{lockRow, lockRow + " SKIP LOCKED", "[1]"},
+		{lockRow, scanForLockedRow, "[1]"},
 		{lockRow, "SET LOCAL lock_timeout = 1; " + lockRow, "[1]"},
 		{"LOCK TABLE counters", "LOCK TABLE counters IN ROW SHARE MODE NOWAIT", ""},
 	} {

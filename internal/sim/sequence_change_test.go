@@ -39,6 +39,34 @@ func TestUncommittedRestartRevokesBlocksOfAllNodes(t *testing.T) {
 	}
 }
 
+func TestNextvalAfterLostCatalogLockWaitsForSequenceChange(t *testing.T) {
+	for _, cache := range []string{"1", "20"} {
+		t.Run(cache, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				const takeValue = "SELECT nextval('numbers') FROM counters WHERE id = 0"
+				writer := s.openSession("CREATE SEQUENCE numbers CACHE "+cache, takeValue, "SET statement_timeout = '500ms'")
+				creator := s.openSession("SET statement_timeout = '500ms'", "BEGIN", "SELECT FROM counters WHERE id = 0 FOR UPDATE", "CREATE TABLE staging (id int)")
+				s.move(s.getView().Ranges[0].Start, s.nodes[1])
+				change := s.openSession("BEGIN", "ALTER SEQUENCE numbers MAXVALUE 1000000")
+				_, err := creator.fetchRows("SELECT nextval('numbers')")
+				require.Error(t, err)
+				writer.requireSQLState("57014", takeValue)
+				change.requireRows("COMMIT")
+				require.Equal(t, "[t]", writer.requireRows("SELECT nextval('numbers') > 1"))
+			})
+		})
+	}
+}
+
+func TestNextvalFollowsOwnChangeThatKeepsTheCounter(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE SEQUENCE numbers MAXVALUE 1000", "BEGIN", "ALTER SEQUENCE numbers MAXVALUE 1000 START 5 OWNED BY counters.total")
+		require.Equal(t, "[300]", session.requireRows("SELECT max(nextval('numbers')) FROM generate_series(1, 300)"))
+		require.Equal(t, "[301]", session.requireRows("ALTER SEQUENCE numbers MAXVALUE 2000; SELECT nextval('numbers')"))
+		session.requireRows("COMMIT")
+	})
+}
+
 func TestRolledBackSequenceRulesLeaveCounterUnchanged(t *testing.T) {
 	for _, rules := range []string{"MAXVALUE 5 CYCLE", "INCREMENT -1"} {
 		t.Run(rules, func(t *testing.T) {

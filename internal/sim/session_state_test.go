@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -85,5 +87,69 @@ func TestLateReadOnlyKeepsSnapshotOfChangedRead(t *testing.T) {
 		s.openSession("UPDATE counters SET total = 1 WHERE id = 0")
 		require.Equal(t, "[0]", reader.requireRows("SET TRANSACTION READ ONLY; SELECT total FROM counters WHERE id = 0"))
 		reader.requireRows("COMMIT")
+	})
+}
+
+func TestRepeatableReadOutlastsChainAndReset(t *testing.T) {
+	for _, command := range []string{"COMMIT AND CHAIN", "ROLLBACK AND CHAIN", "RESET ALL"} {
+		t.Run(command, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				reader := s.openSession("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", command, "SELECT total FROM counters WHERE id = 0")
+				s.openSession("UPDATE counters SET total = 1")
+				require.Equal(t, "[0]", reader.requireRows("SELECT pg_advisory_xact_lock(1); SELECT total FROM counters WHERE id = 1"))
+			})
+		})
+	}
+}
+
+func TestStatementsThatWouldKeepNoEffectAreRefused(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		session := s.openSession("DO $$BEGIN LOCK TABLE counters; END$$", "LOCK TABLE counters; SELECT")
+		session.requireSQLState("25P01", "LOCK TABLE counters")
+		session.requireSQLState("0A000", "DECLARE held CURSOR WITH HOLD FOR WITH deleted AS (DELETE FROM counters RETURNING id) TABLE deleted")
+		session.requireSQLState("42601", "DECLARE held CURSOR WITH HOLD FOR SELECT * INTO copies FROM counters")
+		session.requireSQLState("0A000", "DECLARE held CURSOR WITH HOLD FOR SELECT * FROM counters FOR UPDATE")
+		session.requireRows("DECLARE held CURSOR WITH HOLD FOR TABLE counters")
+	})
+}
+
+func TestRepeatedSetConfigKeepsLastValues(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const show = "SELECT current_setting('app.depth')"
+		session := s.openSession("BEGIN", `DO $$BEGIN
+			FOR n IN 1..6000 LOOP PERFORM set_config('app.depth', n::text, false), set_config('app.depth', (-n)::text, true); END LOOP;
+			BEGIN PERFORM set_config('app.depth', 'undone', false); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END; END$$`)
+		require.Equal(t, "[-6000]", session.requireRows(show))
+		require.Equal(t, "[6000]", session.requireRows("COMMIT;"+show))
+	})
+}
+
+// Each script would run again after the signal: at the owner of its first key, or after a conflict at the node or at the proxy.
+func TestSignalIsNotRepeatedByRerun(t *testing.T) {
+	const read, write = "SELECT total FROM counters WHERE id = 1;", "SELECT pg_sleep(1); UPDATE counters SET total = 2 * total WHERE id = 1"
+	const signal = "INSERT INTO counters SELECT 7, pg_terminate_backend(%[1]s)::int;"
+	for _, test := range []struct{ script, expectedState, expectedRows string }{
+		{"INSERT INTO counters SELECT 7, 1 WHERE pg_terminate_backend(%s); " + read, "", "[1]"},
+		{read + signal + write, "40001", ""},
+		{"BEGIN;" + read + signal + "SET LOCAL lock_timeout = 0;" + write + "; COMMIT", "40001", ""},
+	} {
+		t.Run(test.script, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				victim, writer := s.openSession(), s.openSession()
+				call := s.openSession().startScript(fmt.Sprintf(test.script, fmt.Sprint(victim.conn.PID())))
+				time.Sleep(500 * time.Millisecond)
+				writer.requireRows("UPDATE counters SET total = 1 WHERE id = 1")
+				require.Equal(t, test.expectedState, getSQLState(call.wait(t)))
+				require.Equal(t, test.expectedRows, writer.requireRows("SELECT total FROM counters WHERE id = 7"))
+			})
+		})
+	}
+}
+
+func TestLockAfterReadOnlySavepointAdvancesSnapshot(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT report; SET TRANSACTION READ ONLY", "SELECT total FROM counters WHERE id = 0", "RELEASE report")
+		s.openSession("SELECT pg_advisory_xact_lock(1); UPDATE counters SET total = 1 WHERE id = 1")
+		require.Equal(t, "[1]", reader.requireRows("SELECT pg_advisory_xact_lock(1); SELECT total FROM counters WHERE id = 1"))
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -495,6 +496,38 @@ func TestKeyShareLockWaitsOnlyForSpilledChangesOfKeys(t *testing.T) {
 			require.ErrorIs(t, lockKeys(keyMask), kv.ErrLockUnavailable)
 			large.Rollback()
 		}
+	})
+}
+
+func TestKeyShareLockIgnoresSpilledChangesOfOtherRows(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0])
+		large.writeLedger(0, 1, kv.Mutation{Value: encodeAmount(1)})
+		large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
+		for number, expectedError := range []error{kv.ErrLockUnavailable, nil} {
+			options := kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | row.GetMask(2), LocksKeys: true}
+			_, err := s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, int64(number)), options)
+			require.ErrorIs(t, err, expectedError)
+		}
+	})
+}
+
+func TestUnlockOfClaimKeepsEarlierReadProtected(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		key, reader := getAccountKey(0), s.beginWith(s.nodes[0], kv.Options{LockReads: true})
+		visitLedgerBatches(0, s.nodes[0].Engine.MaxTransactionBytes/300, func(batch [][]byte) { // Later reads rely on their locks alone.
+			_, err := reader.GetBatch(s.ctx, batch, kv.ReadOptions{})
+			require.NoError(t, err)
+		})
+		_, err := reader.Get(s.ctx, key, kv.ReadOptions{})
+		require.NoError(t, err)
+		claimed, _, err := reader.Claim(s.ctx, &kv.ScanRequest{Limit: 1}, [][]byte{key}, nil)
+		require.NoError(t, err)
+		require.Len(t, claimed, 1)
+		require.NoError(t, reader.Unlock(s.ctx, [][]byte{key}))
+		s.write(0, 7)
+		err = reader.Write(s.ctx, []kv.Mutation{{Key: getAccountKey(1), Value: encodeAmount(1)}})
+		requireRetryable(t, kv.Conflict, cmp.Or(err, reader.commit()))
 	})
 }
 

@@ -72,7 +72,7 @@ func (t *interceptingTxn) GetBatch(ctx context.Context, keys [][]byte, options k
 	return t.Txn.GetBatch(ctx, keys, options)
 }
 
-func TestSkipLockedOmitsRowThatChangedAfterItsJoin(t *testing.T) {
+func TestSkipLockedNeverReturnsRowThatChangedAfterItsJoin(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
 		c.mustRun(t, "CREATE TABLE customers (id int PRIMARY KEY)")
 		c.mustRun(t, "CREATE TABLE jobs (id int PRIMARY KEY, customer int)")
@@ -93,8 +93,13 @@ func TestSkipLockedOmitsRowThatChangedAfterItsJoin(t *testing.T) {
 			}
 			result := c.runIn(txn, text+" FOR UPDATE OF jobs SKIP LOCKED")
 			txn.Rollback()
-			require.Nil(t, result.err, text)
-			assert.Equal(t, []string{"2|2"}, result.rows, text)
+			if strings.Contains(text, "random()") { // the row no longer matches
+				require.Nil(t, result.err, text)
+				assert.Equal(t, []string{"2|2"}, result.rows, text)
+			} else {
+				require.NotNil(t, result.err, text)
+				assert.Equal(t, "40001", result.err.Code, text)
+			}
 		}
 	})
 }

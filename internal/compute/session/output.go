@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/collect"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/rpc"
@@ -22,8 +24,7 @@ const (
 	largeRowBytes = 2 * chunkBytes
 	// maxNoticeBytes bounds the buffered output beyond which notices are dropped. They cannot be streamed,
 	// because the engine's callback cannot fail.
-	maxNoticeBytes    = 16 << 20
-	maxSettingChanges = 10_000
+	maxNoticeBytes = 16 << 20
 	// maxRetainedBytes bounds the buffers that an idle worker keeps.
 	maxRetainedBytes = 16 << 10
 )
@@ -40,6 +41,8 @@ type output struct {
 	call    rpc.Request
 	hasCall bool
 	hasSent bool
+	// hasIrreversibleEffect is that of protocol.Reply.
+	hasIrreversibleEffect bool
 
 	reply  protocol.Reply
 	buffer []byte
@@ -77,7 +80,7 @@ func (p *portalState) isSuspended() bool { return p.isLimited && p.rowCount >= p
 func (o *output) reset(call rpc.Request) {
 	o.call = call
 	o.hasCall = true
-	o.hasSent = false
+	o.hasSent, o.hasIrreversibleEffect = false, false
 	o.truncate(0)
 }
 
@@ -154,6 +157,7 @@ func (o *output) buildReply(state protocol.Reply_State) *protocol.Reply {
 	session := &o.worker.session
 	o.reply = protocol.Reply{
 		State: state, Results: o.results[:o.resultCount], Locks: encodeChangedLocks(&session.Locks), Sequences: saveSequences(&session.Sequences),
+		HasIrreversibleEffect: o.hasIrreversibleEffect,
 	}
 	return &o.reply
 }
@@ -265,12 +269,28 @@ func (o *output) requestWritePermission() error {
 	if !w.request.ForbidsWrites || !w.txn.GetStatistics().HasWrites {
 		return nil
 	}
+	return o.informProxy(&protocol.Reply{State: protocol.Reply_PARTIAL, MayWrite: true})
+}
+
+// informProxy sends reply, which is partial and has no results, and waits until the proxy has it. It requires hasCall.
+func (o *output) informProxy(reply *protocol.Reply) error {
 	if err := o.expectContinuation(); err != nil {
 		return err
 	}
-	w.server.sendReply(o.call, w.addDelays(&protocol.Reply{State: protocol.Reply_PARTIAL, MayWrite: true}))
+	o.worker.server.sendReply(o.call, o.worker.addDelays(reply))
 	o.hasCall = false
 	return o.waitForCall()
+}
+
+// forbidRerun implements sql.Session.ForbidRerun. A proxy that has had no reply would repeat the request after the loss of this node.
+func (o *output) forbidRerun() error {
+	w, isProxyInformed := o.worker, o.hasSent || o.hasIrreversibleEffect
+	w.txn.DisableRedirect()
+	w.restart.isValid, o.hasIrreversibleEffect = false, true
+	if isProxyInformed {
+		return nil
+	}
+	return o.informProxy(&protocol.Reply{State: protocol.Reply_PARTIAL, HasIrreversibleEffect: true})
 }
 
 func (o *output) sendIfFull() error {
@@ -330,27 +350,26 @@ func (o *output) addNotice(notice *sqlerr.Error) {
 	}
 }
 
-func (o *output) addSettingChange(change *protocol.SettingChange) error {
-	result := o.getCurrentResult()
-	if len(result.SettingChanges) >= maxSettingChanges {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d calls of set_config", maxSettingChanges)
-	}
-	result.SettingChanges = append(result.SettingChanges, change)
-	return nil
+// addSettingChange removes the changes that change supersedes, so the limit on the settings bounds the rest. It does not modify
+// an earlier result of getSettingChanges.
+func (o *output) addSettingChange(change *protocol.SettingChange) {
+	kept := collect.Filter(o.getSettingChanges(), func(earlier *protocol.SettingChange) bool {
+		return earlier.Name != change.Name || change.IsLocal && !earlier.IsLocal
+	})
+	o.setSettingChanges(append(slices.Clip(kept), change))
 }
 
-// countSettingChanges returns the number of changes in the result of the running statement.
-func (o *output) countSettingChanges() int {
+// getSettingChanges returns the changes in the result of the running statement.
+func (o *output) getSettingChanges() []*protocol.SettingChange {
 	if o.resultCount == 0 {
-		return 0
+		return nil
 	}
-	return len(o.getCurrentResult().SettingChanges)
+	return o.getCurrentResult().SettingChanges
 }
 
-func (o *output) truncateSettingChanges(count int) {
-	if o.countSettingChanges() > count {
-		result := o.getCurrentResult()
-		result.SettingChanges = result.SettingChanges[:count]
+func (o *output) setSettingChanges(changes []*protocol.SettingChange) {
+	if o.resultCount > 0 {
+		o.getCurrentResult().SettingChanges = changes
 	}
 }
 

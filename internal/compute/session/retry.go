@@ -39,7 +39,7 @@ const (
 func (w *worker) runWithRetries() *protocol.Reply {
 	options := kv.Options{
 		Deferrable:    w.settings.IsDeferrable && w.settings.IsReadOnly,
-		KeepsSnapshot: w.settings.IsReadOnly && (w.settings.IsDeferrable || w.settings.RequestsSnapshot),
+		KeepsSnapshot: keepsSnapshot(w.settings),
 		Redirect:      w.request.Placement == protocol.Placement_BY_FIRST_KEY,
 		// The replies of an interactive transaction would wait for the previous holder's outcome anyway.
 		MayTakeOverLocks: w.request.IsFirst && w.request.IsLast,
@@ -204,8 +204,10 @@ func (w *worker) confirmPartialOutput(state protocol.Reply_State) error {
 	return w.txn.Confirm(w.ctx)
 }
 
-// canRerun reports whether the client has seen nothing of the transaction.
-func (w *worker) canRerun() bool { return w.request.IsFirst && !w.output.hasSent }
+// canRerun reports whether nobody has seen anything of the transaction.
+func (w *worker) canRerun() bool {
+	return w.request.IsFirst && !w.output.hasSent && !w.output.hasIrreversibleEffect
+}
 
 // canRedirect reports whether the request may still go to another node. The proxy counts the time that it has
 // run here as a wait for a partition.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"spate/internal/protocol"
+	"spate/internal/protocol/settings"
 	"spate/internal/sql"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
@@ -20,7 +21,13 @@ func (w *worker) SetSetting(name, value string, isLocal bool) error {
 		return err
 	}
 	w.applySettings()
-	return w.output.addSettingChange(&protocol.SettingChange{Name: name, Value: value, IsLocal: isLocal})
+	w.output.addSettingChange(&protocol.SettingChange{Name: name, Value: value, IsLocal: isLocal})
+	return nil
+}
+
+// keepsSnapshot returns kv.Options.KeepsSnapshot for a transaction with current.
+func keepsSnapshot(current *settings.Settings) bool {
+	return current.IsReadOnly && (current.IsDeferrable || current.RequestsSnapshot)
 }
 
 // applySettings updates the state that is derived from w.state. It must follow each change of that.
@@ -31,6 +38,7 @@ func (w *worker) applySettings() {
 	}
 	session.ReadOnly, session.Locks.Timeout = current.IsReadOnly, current.LockTimeout
 	w.txn.SetLockTimeout(current.LockTimeout)
+	w.txn.SetKeepsSnapshot(keepsSnapshot(current))
 	if current.LockTimeout > 0 {
 		w.txn.Speculate(false) // see configureTransaction
 	}
@@ -39,16 +47,17 @@ func (w *worker) applySettings() {
 // SetTemporarySchema implements sql.Settings.
 func (w *worker) SetTemporarySchema(name string) error {
 	w.state.SetTemporarySchema(name)
-	return w.output.addSettingChange(&protocol.SettingChange{Name: catalog.TemporarySchemaSetting, Value: name})
+	w.output.addSettingChange(&protocol.SettingChange{Name: catalog.TemporarySchemaSetting, Value: name})
+	return nil
 }
 
 // SaveSettings implements sql.Settings.
 func (w *worker) SaveSettings() (restore func()) {
-	state, changeCount := w.state, w.output.countSettingChanges()
+	state, changes := w.state, w.output.getSettingChanges()
 	return func() {
 		w.state = state
 		w.applySettings()
-		w.output.truncateSettingChanges(changeCount)
+		w.output.setSettingChanges(changes)
 	}
 }
 

@@ -42,6 +42,8 @@ type writeBuffer struct {
 	// latest holds the last write of each key among writes[:hashedCount].
 	latest      hashTable
 	hashedCount int
+	// supersededColumns holds the columns of the other writes among those.
+	supersededColumns row.Mask
 	// filter has the keys of latest in a tenth of its memory. Concurrent loads search each other's buffers for every key.
 	filter []byte
 }
@@ -118,6 +120,18 @@ func (w *WriteSet) Get(read *Read, key []byte) (value []byte, isWritten, ok bool
 	}
 	value, ok = w.files.Get(read, key)
 	return value, read.NewestCommit != 0, ok
+}
+
+// HasChanged reports whether a write of key may change one of read.Columns. read.Snapshot must be hlc.Max.
+func (w *WriteSet) HasChanged(read *Read, key []byte) (hasChanged, ok bool) {
+	var probe filterProbe
+	probe.setHash(hashKey(key))
+	for _, b := range [...]*writeBuffer{w.active, w.frozen} {
+		if address, found := b.find(key, &probe); found && (b.getColumns(address)|b.supersededColumns)&read.Columns != 0 {
+			return true, true
+		}
+	}
+	return w.files.HasChanged(read, keys.Span{Start: key}, 0, hlc.Max)
 }
 
 // Scan is Partition.Scan that also visits deleted keys, with a nil value. It requires that
@@ -222,7 +236,10 @@ func (b *writeBuffer) hashNewWrites() {
 		key := b.arena.getKey(address)
 		probe.setHash(hashKey(key))
 		probe.setBits(b.filter)
-		_, slot, _ := b.latest.find(&b.arena, key, probe.hash)
+		earlier, slot, isRepeated := b.latest.find(&b.arena, key, probe.hash)
+		if isRepeated {
+			b.supersededColumns |= b.getColumns(earlier)
+		}
 		b.latest.insert(slot, probe.hash, address)
 	}
 	b.hashedCount = len(b.writes)

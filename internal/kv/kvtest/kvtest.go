@@ -194,9 +194,12 @@ func (*transaction) SyncWithLockHolders(context.Context) error { return nil }
 
 func (*transaction) FinishSkippingScan(context.Context, bool) error { return nil }
 
+func (*transaction) StartSkippingScan(bool) kv.SkippingScanID               { return 0 }
+func (*transaction) SwitchSkippingScan(kv.SkippingScanID) kv.SkippingScanID { return 0 }
+
+func (*transaction) SetKeepsSnapshot(bool)           {}
 func (*transaction) SkipLockedRow([]byte) bool       { return false }
 func (*transaction) TakeNewestCommit() uint64        { return 0 }
-func (*transaction) StartSkippingScan(bool)          {}
 func (*transaction) BoundSkippingScan(kv.OrderBound) {}
 func (*transaction) RecordSessionLock()              {}
 func (*transaction) SetOwnerDeadline(time.Time)      {}

@@ -28,3 +28,6 @@ func (*transaction) GetContentionHorizon() uint64 { return 0 }
 
 // GetLockRequestCount implements kv.TenureUser.
 func (*transaction) GetLockRequestCount() int { return 0 }
+
+// AcquireBufferedLocks implements kv.TenureUser.
+func (*transaction) AcquireBufferedLocks(context.Context) error { return nil }

@@ -106,9 +106,25 @@ func (s *Settings) withPlaceholders(source *Settings) *Settings {
 // ResetAll applies RESET ALL, which returns to initial but keeps the role, the temporary schema and the modes of the transaction.
 func (s *State) ResetAll(initial *Settings) {
 	s.Restore(State{
-		Current: initial.withValuesOf(s.Current, roleName, catalog.TemporarySchemaSetting, TransactionReadOnly, TransactionDeferrable),
+		Current: initial.withValuesOf(s.Current, roleName, catalog.TemporarySchemaSetting, TransactionReadOnly, TransactionDeferrable).withLevelOf(s.Current),
 		Session: initial.withValuesOf(s.Session, roleName, catalog.TemporarySchemaSetting),
 	})
+}
+
+// CopyTransactionModes gives the current transaction the modes and the requested isolation level of source.
+func (s *State) CopyTransactionModes(source *Settings) {
+	s.Current = s.Current.withValuesOf(source, TransactionReadOnly, TransactionDeferrable).withLevelOf(source)
+}
+
+// withLevelOf returns s with the RequestsSnapshot of source.
+func (s *Settings) withLevelOf(source *Settings) *Settings {
+	switch {
+	case s.RequestsSnapshot == source.RequestsSnapshot:
+		return s
+	case source.RequestsSnapshot:
+		return s.withValue(requestedPrefix+TransactionIsolation, "repeatable read")
+	}
+	return s.withValue(requestedPrefix+TransactionIsolation, "read committed")
 }
 
 func (s *Settings) withValuesOf(source *Settings, names ...string) *Settings {

@@ -75,11 +75,6 @@ func (c *change) alterSequence(statement *ast.AlterSeqStmt) error {
 }
 
 func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[string]*ast.DefElem) error {
-	if c.schema.GetObject(sequence.OID) != nil {
-		if err := table.LockSequence(c.host, sequence); err != nil {
-			return err
-		}
-	}
 	numbers := map[string]int64{}
 	for name, option := range options {
 		var err error
@@ -142,6 +137,11 @@ func (c *change) applySequenceOptions(sequence *catalog.Sequence, options map[st
 func (c *change) checkLastValue(sequence *catalog.Sequence) error {
 	counted := *sequence
 	if current, exists := c.schema.GetObject(sequence.OID).(*catalog.Sequence); exists {
+		if current.Minimum == sequence.Minimum && current.Maximum == sequence.Maximum {
+			return nil
+		} else if err := table.LockSequence(c.host, current); err != nil {
+			return err
+		}
 		counted.Cache = current.Cache // the values were taken under that setting
 	}
 	state, isExact, err := c.host.GetSequences().ReleaseValues(c.host.GetContext(), &counted)

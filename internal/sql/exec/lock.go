@@ -34,10 +34,11 @@ func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
 		return lookup.buildStep(b, o.Input, lookup.newDecoder(o.Source, o.Decoder, false, next))
 	}
 	earlier := b.AllocateSlots(len(o.Compared))
+	rejectChangedRow := newFilter(o.RowConditions, func(*Frame) error { return errChangedCandidate })
 	decode := lookup.newDecoder(o.Source, o.Decoder, false, func(f *Frame) error {
 		for index, slot := range o.Compared {
 			if types.Compare(f.slots[earlier+index], f.slots[slot]) != 0 {
-				return nil
+				return rejectChangedRow(f)
 			}
 		}
 		return next(f)

@@ -80,10 +80,16 @@ func (m *materializer) emitRows(f *Frame, slots tree.SlotSet, demand *plan.Deman
 }
 
 func (b *Builder) linkCommonTable(o *plan.CommonTableOperator, next Step) Step {
-	rows := b.buildMaterialization(o.Materialized)
+	rows, q := b.buildMaterialization(o.Materialized), o.Materialized.Table.Query
+	cursorDemand := o.Demand
+	if cursorDemand == nil && q.Command == "" && q.HasVolatilePart() { // A cursor locks each row at its fetch.
+		cursorDemand = plan.NewFixedDemand(1)
+	}
 	return func(f *Frame) error {
 		if f.isLockedRowTest { // the query must not run a second time
 			return errStoredRowsInTest
+		} else if f.Before != 0 && f.Before == f.Execution.CursorPosition {
+			return rows.emitRows(f, o.Slots, cursorDemand, next)
 		}
 		return rows.emitRows(f, o.Slots, o.Demand, next)
 	}

@@ -4,31 +4,50 @@ import (
 	"spate/internal/base/collect"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/plan"
+	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
 func (b *Builder) linkMerge(o *plan.MergeOperator, next Step) Step {
-	actions, hasSource, hasTarget := o.Merge.Actions, o.Merge.HasSource, o.Merge.HasTarget
+	actions := o.Merge.Actions
 	changes := collect.Map(o.Targets, func(target plan.ChangeTarget) Step {
 		return b.newChangeBuilder(target).linkMergeAction(o.Merge.ActionName.Index, next)
 	})
-	return b.Build(o.Input, func(f *Frame) error {
-		match := tree.WhenMatched
-		if source, _ := f.Evaluate(hasSource); source.IsNull() {
-			match = tree.WhenNotMatchedBySource
-		} else if f.slots[hasTarget.Index].IsNull() {
-			match = tree.WhenNotMatchedByTarget
-		}
-		for index, action := range actions {
-			if isChosen, err := f.isActionChosen(action, match); err != nil {
-				return err
-			} else if isChosen {
-				return changes[index](f)
+	// The join reads the snapshot. The lock of a row that has changed since then is a conflict, so its result is not needed.
+	actionSlot, target := b.AllocateSlots(1), actions[0].Before
+	lookup := &batchLookup{
+		saved: o.Saved.Union(tree.SlotSet{actionSlot}), options: o.LockOptions, demand: o.BatchSize, state: newState[lookupState](b),
+		appendKey: func(f *Frame, buffer []byte) ([]byte, error) {
+			index, err := f.chooseAction(o.Merge)
+			if f.slots[actionSlot] = types.NewInt(int64(index)); err != nil || index < 0 || actions[index].Command != "UPDATE" && actions[index].Command != "DELETE" {
+				return buffer, err
 			}
+			return table.AppendPrimaryKey(buffer, target.Table, f.GetRange(target.Slots)), nil
+		},
+	}
+	return lookup.buildStep(b, o.Input, func(f *Frame) error {
+		if index := f.slots[actionSlot].Int(); index >= 0 {
+			return changes[index](f)
 		}
 		return nil
 	})
+}
+
+// chooseAction returns the index of the action for the current row, or -1.
+func (f *Frame) chooseAction(merge *tree.Merge) (int, error) {
+	match := tree.WhenMatched
+	if source, _ := f.Evaluate(merge.HasSource); source.IsNull() {
+		match = tree.WhenNotMatchedBySource
+	} else if f.slots[merge.HasTarget.Index].IsNull() {
+		match = tree.WhenNotMatchedByTarget
+	}
+	for index, action := range merge.Actions {
+		if isChosen, err := f.isActionChosen(action, match); isChosen || err != nil {
+			return index, err
+		}
+	}
+	return -1, nil
 }
 
 func (m *changeBuilder) linkMergeAction(nameSlot int, next Step) Step {

@@ -24,8 +24,8 @@ type scanner struct {
 	listTuples func(f *Frame) ([]types.Value, error)
 	// spareCredit is the number of further executions that read spareCandidates.
 	spareCredit atomic.Int32
-	// outdatedRows holds the rows with a table.OutdatedEntry.
-	outdatedRows stateKey[keyTable]
+	// outdatedRows holds the rows with a table.OutdatedEntry, and emittedRows all rows of a scan with HasMovableEntries.
+	outdatedRows, emittedRows stateKey[keyTable]
 	// prefixValues holds the values of the path's prefix during a run.
 	prefixValues tree.SlotSet
 	// fetchState holds the conditions of the fetch.
@@ -36,7 +36,8 @@ func (b *Builder) newScanner(scan *plan.TableScan) *scanner {
 	width := len(scan.Path.Prefix)
 	s := &scanner{
 		TableScan: scan, prefixValues: tree.NewSlotRange(b.AllocateSlots(width), width),
-		outdatedRows: newState[keyTable](b), state: newState[scanState](b), fetchState: newState[scanState](b),
+		outdatedRows: newState[keyTable](b), emittedRows: newState[keyTable](b),
+		state: newState[scanState](b), fetchState: newState[scanState](b),
 	}
 	if list := scan.Path.List; list != nil && list.Input != nil {
 		s.listTuples = b.collectRows(list.Input, list.Results)
@@ -58,16 +59,16 @@ func (b *Builder) linkScan(o *plan.ScanOperator, next Step) Step {
 }
 
 func (s *scanner) buildStep(next Step) Step {
-	consume := s.newRowConsumer(next)
+	consume := s.newRowConsumer(s.omitRepeatedRows(next))
 	switch {
 	case s.Path.GetTokenSearch() != nil:
 		return func(f *Frame) error { return s.readSearchedRows(f, consume) }
 	case s.Path.IsSingleKey() && s.FetchDecoder == nil:
 		return func(f *Frame) error { return s.readSingleKey(f, consume) }
 	case s.Path.IsPoint:
-		return s.resetOutdatedRows(func(f *Frame) error { return s.readKeys(f, consume) })
+		return s.resetRowSets(func(f *Frame) error { return s.readKeys(f, consume) })
 	}
-	return s.resetOutdatedRows(func(f *Frame) error { return s.readSpans(f, s.state.get(f), consume) })
+	return s.resetRowSets(func(f *Frame) error { return s.readSpans(f, s.state.get(f), consume) })
 }
 
 func (b *Builder) linkCount(o *plan.CountOperator, next Step) Step {
@@ -331,6 +332,9 @@ func (s *scanner) emitEntries(f *Frame, state *scanState, next Step) (err error)
 		if err := s.FetchDecoder.Decode(nil, value, values); err != nil {
 			return err
 		}
+		if isCurrent, err := s.hasEntryOrder(f, state.entries[index].Key); !isCurrent {
+			return err
+		}
 		if s.Classifier != nil {
 			if isAccepted, err := s.acceptEntry(f, state.entries[index].Key, state.fetchKeys[index]); !isAccepted || err != nil {
 				return err
@@ -430,13 +434,14 @@ func (s *scanner) scanUnordered(f *Frame, state *scanState, next Step) error {
 	})
 }
 
-// resetOutdatedRows returns a step that empties s.outdatedRows, if the scan has it, and calls run.
-func (s *scanner) resetOutdatedRows(run Step) Step {
-	if s.Classifier == nil {
+// resetRowSets returns a step that empties s.outdatedRows and s.emittedRows, if the scan has them, and calls run.
+func (s *scanner) resetRowSets(run Step) Step {
+	if s.Classifier == nil && !s.HasMovableEntries {
 		return run
 	}
 	return func(f *Frame) error {
 		s.outdatedRows.get(f).reset(f)
+		s.emittedRows.get(f).reset(f)
 		return run(f)
 	}
 }

@@ -1,15 +1,58 @@
 package exec
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/sql/plan"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
+
+var errChangedCandidate = &kv.RetryError{Cause: kv.Conflict, Detail: "a concurrent transaction changed the order or the join of a row that SKIP LOCKED had found"}
+
+// hasEntryOrder reports whether the fetched row still has the OrderElements of its entry at key. If not, the scan either
+// reaches the row's new entry or has that as a conflict. A claiming scan has locked the row by now, so it cannot omit it.
+func (s *scanner) hasEntryOrder(f *Frame, key []byte) (bool, error) {
+	var buffer [32]byte
+	for _, position := range s.OrderElements {
+		tuple, element := key[keys.PrefixLength:], s.Path.Index.Elements[position]
+		for range position {
+			tuple = tuple[keys.GetElementLength(tuple):]
+		}
+		value, err := f.Evaluate(element.Value)
+		switch {
+		case err == nil && bytes.Equal(tuple[:keys.GetElementLength(tuple)], types.AppendKey(buffer[:0], value, element.IsDescending)):
+			continue
+		case err != nil && (s.Path.Index.Predicate == nil || !sqlerr.IsCausedByValues(err)): // the row may have left a partial index
+			return false, err
+		case s.IsClaiming():
+			return false, errChangedCandidate
+		}
+		return false, nil
+	}
+	return true, nil
+}
+
+// omitRepeatedRows returns a step that calls next once for each row of a run of s.
+func (s *scanner) omitRepeatedRows(next Step) Step {
+	if !s.HasMovableEntries {
+		return next
+	}
+	return func(f *Frame) error {
+		rows := s.emittedRows.get(f)
+		rows.key = table.AppendPrimaryKey(rows.key[:0], s.Source.Table, f.GetRange(s.Source.Slots))
+		if _, isNew, err := rows.add(f); err != nil || !isNew {
+			return err
+		}
+		return next(f)
+	}
+}
 
 // newBoundRecorder returns a step that bounds the running skipping scan at each row.
 func newBoundRecorder(b plan.OrderBound, next Step) Step {
@@ -43,14 +86,23 @@ func appendOrderTerms(bound kv.OrderBound, f *Frame, terms []plan.OrderTerm) kv.
 }
 
 func (b *Builder) linkSkippingScan(o *plan.SkippingScanOperator, next Step) Step {
-	run := b.Build(o.Input, newBoundRecorder(o.Bound, next))
+	outerScan := newState[kv.SkippingScanID](b)
+	run := b.Build(o.Input, newBoundRecorder(o.Bound, func(f *Frame) error {
+		own := f.Execution.Txn.SwitchSkippingScan(*outerScan.get(f))
+		err := next(f)
+		if !errors.Is(err, context.Canceled) { // the transaction of a cursor may have ended
+			*outerScan.get(f) = f.Execution.Txn.SwitchSkippingScan(own)
+		}
+		return err
+	}))
 	return func(f *Frame) error {
-		f.Execution.Txn.StartSkippingScan(o.IsOrdered)
+		*outerScan.get(f) = f.Execution.Txn.StartSkippingScan(o.IsOrdered)
 		err := run(f)
-		if errors.Is(err, context.Canceled) { // the transaction of a cursor may have ended
+		if errors.Is(err, context.Canceled) {
 			return err
 		}
 		finishErr := f.Execution.Txn.FinishSkippingScan(f.Execution.Context, err == nil)
+		f.Execution.Txn.SwitchSkippingScan(*outerScan.get(f))
 		if _, isStopped := errors.AsType[stopSignal](err); isStopped {
 			return cmp.Or(finishErr, err)
 		}

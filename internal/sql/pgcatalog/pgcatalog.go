@@ -43,6 +43,8 @@ type Host interface {
 	GetActivity() Activity
 	// GetReplicationSlots returns nil if the engine is not part of a cluster.
 	GetReplicationSlots() ReplicationSlots
+	// PrepareIrreversibleEffect must precede an effect that no rollback undoes. The server then does not run the statement again.
+	PrepareIrreversibleEffect() error
 	// ReadLatestTimestamp returns a timestamp at or above every acknowledged commit, and below those that start later.
 	ReadLatestTimestamp() (uint64, error)
 	GetSequences() *table.Sequences

@@ -98,8 +98,7 @@ func authorizeSlotChange(host Host) (ReplicationSlots, error) {
 		return nil, sqlerr.NewUnsupported("a replication slot outside a cluster")
 	}
 	requireLatestRole(host)
-	// No rollback undoes the change, so the operations that the transaction has speculated must succeed first.
-	return host.GetReplicationSlots(), host.GetTransaction().Confirm(host.GetContext())
+	return host.GetReplicationSlots(), host.PrepareIrreversibleEffect()
 }
 
 func createReplicationSlot(session builtin.Session, arguments []types.Value, emit func(row []types.Value) error) error {

@@ -91,8 +91,7 @@ func SignalSession(host Host, target *activity.Session, signal activity.Signal) 
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied to signal a session of role "%s"`, target.Statement.RoleName)
 	}
 	requireLatestRole(host)
-	// No rollback undoes a signal, so the operations that the transaction has speculated must succeed first.
-	if err := host.GetTransaction().Confirm(host.GetContext()); err != nil {
+	if err := host.PrepareIrreversibleEffect(); err != nil {
 		return err
 	}
 	host.GetActivity().QueryProxies(host.GetContext(), &activity.SessionCommand{Signal: signal, ProcessId: target.ProcessId, ConnectedAt: target.ConnectedAt})

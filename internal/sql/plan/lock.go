@@ -42,18 +42,31 @@ func getLockOptions(l *tree.RowLock, decoder *table.Decoder) kv.ReadOptions {
 	return kv.ReadOptions{Mode: kv.Exclusive, Wait: l.Wait, Scope: kv.ExistingRow, LocksKeys: l.Strength == tree.UpdateLock}
 }
 
-// listRechecks returns the conditions of node that a locked row must still satisfy.
-func listRechecks(n *tree.FromNode) (conditions []*tree.Expression) {
+// listInnerConditions returns the conditions of n that apply to every row of a relation that can be locked.
+func listInnerConditions(n *tree.FromNode) (conditions []*tree.Expression) {
 	switch n.Kind {
 	case tree.InnerJoin:
 		for _, child := range n.Children {
-			conditions = append(conditions, listRechecks(child)...)
+			conditions = append(conditions, listInnerConditions(child)...)
 		}
-		return append(conditions, collect.Filter(n.Conditions, func(e *tree.Expression) bool { return !e.IsVolatile() })...)
+		return append(conditions, n.Conditions...)
 	case tree.LeftJoin:
-		return listRechecks(n.Children[0])
+		return listInnerConditions(n.Children[0])
 	}
 	return nil
+}
+
+// listRechecks returns the conditions of n that a locked row must still satisfy.
+func listRechecks(n *tree.FromNode) []*tree.Expression {
+	return collect.Filter(listInnerConditions(n), func(e *tree.Expression) bool { return !e.IsVolatile() })
+}
+
+// listRowConditions returns the conditions of n that read no relation but source, and that may be evaluated again.
+func listRowConditions(n *tree.FromNode, source *tree.TableSource) []*tree.Expression {
+	others := n.Provides.Subtract(source.Slots)
+	return collect.Filter(listInnerConditions(n), func(e *tree.Expression) bool {
+		return e.Inputs.Overlaps(source.Slots) && !e.Inputs.Overlaps(others) && !e.HasSideEffects()
+	})
 }
 
 // getJoinInputs returns the slots that n reads, other than in those of rechecks that read no relation of n but source.
@@ -215,7 +228,7 @@ func (p *planner) newClaimingScan(q *tree.Query, request planRequest, needed tre
 
 func (s *TableScan) IsClaiming() bool { return s.Options.Mode == kv.Exclusive && !s.Path.IsPoint }
 
-// planLock locks and reads the rows of input. It omits those in which a column among compared has changed.
+// planLock locks and reads the rows of input. compared is LockOperator.Compared.
 func (p *planner) planLock(input *Node, lock *tree.RowLock, from *tree.FromNode, saved, needed, compared tree.SlotSet, batchSize *Demand) *Node {
 	source := lock.Source
 	decoder, rechecks := newValueDecoder(source, needed), listRechecks(from)
@@ -227,6 +240,6 @@ func (p *planner) planLock(input *Node, lock *tree.RowLock, from *tree.FromNode,
 	}
 	return input.wrap("LockRows on "+source.Table.Name, &LockOperator{
 		Input: input, Source: source, Decoder: decoder, Options: options, Filter: filter,
-		Saved: input.Provides.Intersect(saved), Compared: compared, BatchSize: batchSize,
+		Saved: input.Provides.Intersect(saved), Compared: compared, RowConditions: listRowConditions(from, source), BatchSize: batchSize,
 	})
 }

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"spate/internal/base/collect"
 	"spate/internal/sql/tree"
 )
@@ -19,5 +21,13 @@ func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	targets := collect.Map(m.Actions, func(action *tree.MergeAction) ChangeTarget {
 		return m.newModificationPlanner(action.Modification).getTarget()
 	})
-	return newPlan("Merge on "+m.writer.Table.Name, input.Provides.Union(m.After.Slots, m.ActionName.Inputs), &MergeOperator{Input: input, Merge: m.Merge, Targets: targets}, input)
+	operator := &MergeOperator{Input: input, Merge: m.Merge, Targets: targets, Saved: input.Provides.Intersect(needed.Union(m.HasTarget.Inputs))}
+	lock := &tree.RowLock{Source: m.Before, Strength: tree.UpdateLock}
+	if slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool { return action.Command == "UPDATE" }) {
+		lock.Strength = tree.NoKeyUpdateLock
+	}
+	if operator.LockOptions = getLockOptions(lock, nil); m.CallsVolatileRoutine {
+		operator.BatchSize = NewFixedDemand(1)
+	}
+	return newPlan("Merge on "+m.writer.Table.Name, input.Provides.Union(m.After.Slots, m.ActionName.Inputs), operator, input)
 }

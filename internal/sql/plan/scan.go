@@ -40,6 +40,10 @@ type TableScan struct {
 	Threshold *sortThreshold
 	// Classifier is set if the path can reach several entries of a row.
 	Classifier *table.EntryClassifier
+	// An Unlocked scan reads each batch and each row at another time. With HasMovableEntries, an update can therefore make it reach a
+	// row twice. OrderElements lists the positions of the key elements that give it its order, and that a fetched row may no longer have.
+	HasMovableEntries bool
+	OrderElements     []int
 	// The owners return a random sample with IsSampled, or the first rows in the order of SortKeys, as the state with SelectionID says.
 	IsSampled   bool
 	SortKeys    []kv.SortKey
@@ -93,6 +97,9 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 		s.Classifier = failure.Must(table.GetEntryClassifier(p.Host, p.Catalog, path.Index.Index))
 		needed = needed.Union(collect.Map(s.Classifier.Positions, func(position int) int { return source.Slots[position] }))
 	}
+	if source.IsUnlocked {
+		needed = needed.Union(s.findMovableElements(request.order))
+	}
 	// Rows are locked by their primary keys, so only a fetch skips all the locked rows of a batch at once.
 	needsFetch := !path.covers(source, needed) || source.IsUnlocked && !path.Index.IsPrimary()
 	if source.IsUnlocked && p.candidates != nil && !p.isTestedByOwner(s) {
@@ -120,6 +127,23 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 		return element.Value.ValueType.Kind == types.KindText && element.Value.Inputs.Overlaps(needed)
 	})
 	return s
+}
+
+// findMovableElements sets HasMovableEntries and OrderElements, and returns the slots that the latter read.
+func (s *TableScan) findMovableElements(order []tree.SortKey) (inputs tree.SlotSet) {
+	path, updatable := s.Path, s.Source.Slots.Subtract(s.Source.GetKeySlots())
+	for position, element := range path.Index.Elements {
+		isFixed := position < len(path.Prefix) && (path.Prefix[position].Value != nil || path.Prefix[position].IsNull)
+		if isFixed || !element.Value.Inputs.Overlaps(updatable) {
+			continue
+		}
+		s.HasMovableEntries = true
+		isSortKey := slices.ContainsFunc(order, func(key tree.SortKey) bool { return key.Value.IsEqual(element.Value) })
+		if isSortKey && path.isOrdered && !path.mayRepeatRows() { // or Classifier tests the entry
+			s.OrderElements, inputs = append(s.OrderElements, position), inputs.Union(element.Value.Inputs)
+		}
+	}
+	return inputs
 }
 
 // newValueDecoder returns a decoder of the primary index that needs no key: it omits the columns

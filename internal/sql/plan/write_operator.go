@@ -34,16 +34,18 @@ type UnlockingFilterOperator struct {
 	Conjuncts []*tree.Expression
 }
 
-// LockOperator locks and reads the rows of source. It omits those in which a compared slot has changed.
+// LockOperator locks and reads the rows of Source. If a slot of Compared has changed, the row's position or join partners are
+// outdated: it is omitted if it fails RowConditions, and is a conflict otherwise.
 type LockOperator struct {
-	Input     *Node
-	Source    *tree.TableSource
-	Decoder   *table.Decoder
-	Options   kv.ReadOptions
-	Filter    []PushedCondition
-	Saved     tree.SlotSet
-	Compared  tree.SlotSet
-	BatchSize *Demand
+	Input         *Node
+	Source        *tree.TableSource
+	Decoder       *table.Decoder
+	Options       kv.ReadOptions
+	Filter        []PushedCondition
+	Saved         tree.SlotSet
+	Compared      tree.SlotSet
+	RowConditions []*tree.Expression
+	BatchSize     *Demand
 }
 
 // ChangeTarget is a modification with the writer of its table.
@@ -79,6 +81,10 @@ type MergeOperator struct {
 	Input   *Node
 	Merge   *tree.Merge
 	Targets []ChangeTarget
+	// The rows that an action updates or deletes are first locked with LockOptions, in batches of Saved. BatchSize may be nil.
+	LockOptions kv.ReadOptions
+	Saved       tree.SlotSet
+	BatchSize   *Demand
 }
 
 // EscrowOperator adds to one row. If kv.Txn.Add cannot decide, it runs the locked update.

@@ -74,7 +74,9 @@ type Session struct {
 	ReadOnly bool
 	// SendNotice receives notices and warnings. It may be nil.
 	SendNotice func(notice *sqlerr.Error)
-	Sequences  SequenceState
+	// ForbidRerun, which may be nil, makes a later conflict or failure reach the client instead of repeating the running statement.
+	ForbidRerun func() error
+	Sequences   SequenceState
 	// Locks holds the session-level advisory locks. The caller loads and settles it.
 	Locks advisory.Set
 
@@ -106,6 +108,14 @@ func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 		s.transaction.notifications.RollBackTo(savepoint)
 		maps.DeleteFunc(s.transaction.advisoryTuples, func(_ string, position kv.Savepoint) bool { return position >= savepoint })
 	}
+}
+
+// PrepareIrreversibleEffect implements pgcatalog.Host. The operations that the transaction has speculated must succeed first.
+func (r *Runtime) PrepareIrreversibleEffect() error {
+	if err := r.Txn.Confirm(r.Context); err != nil || r.session.ForbidRerun == nil {
+		return err
+	}
+	return r.session.ForbidRerun()
 }
 
 // DiscardDeferredChecks releases the checks, and their temporary file, of a transaction that has ended.

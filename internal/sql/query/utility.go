@@ -68,6 +68,9 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 	scope := c.declareInnerQuery(node)
 	p.run = func(f *exec.Frame) (err error) {
 		r := getRuntime(f)
+		if node.GetLockStmt() != nil && len(r.running) == 1 && !r.request.IsInTransactionBlock {
+			return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
+		}
 		defer r.enterInnerQueryScope(scope, f.Parameters)()
 		if err := r.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
 			return err

@@ -70,6 +70,9 @@ func areSpreadShardsEmpty(ctx context.Context, transaction kv.Txn, request *kv.S
 	}
 	probe := kv.ScanRequest{ReadOptions: request.ReadOptions, Span: keys.Span{Start: spans[1].Start, End: spans[keys.ShardCount].End}, Limit: 1}
 	probe.Columns, probe.Mode = row.Existence, getLookaheadMode(request.Mode)
+	if probe.Mode == kv.Unlocked && probe.Scope != kv.Unvalidated {
+		probe.Scope = kv.UnskippedRows
+	}
 	for !probe.Span.IsEmpty() {
 		if entries, err := transaction.Scan(ctx, &probe, nil); err != nil || len(entries) > 0 {
 			return false, err

@@ -117,7 +117,7 @@ func (s *Sequences) Advance(host Host, oid types.OID, caller SequenceCaller, usa
 	host.GetTransaction().RequireLatestCatalog() // a replaced counter repeats the values of its successor
 	host.GetTransaction().RequireLogWrite()
 	if isOrdered(sequence) {
-		return s.advanceOrdered(host, schema, sequence, caller, usage)
+		return s.advanceOrdered(host, sequence, caller, usage)
 	}
 	return s.advanceCached(host, schema, sequence, caller.Previous, usage)
 }
@@ -134,8 +134,7 @@ func (s *Sequences) advanceCached(host Host, schema *catalog.Catalog, sequence *
 			return 0, err
 		}
 	}
-	// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
-	waiter := sequenceWaiter{previous: previous, isDefinitionStable: schema.IsUncommitted()}
+	waiter := sequenceWaiter{previous: previous}
 	usage.waitCount++
 	if usage.waitCount > surplusWaitCount {
 		waiter.surplusCount = 1 << min(usage.waitCount-surplusWaitCount, maxSurplusShift)
@@ -144,11 +143,7 @@ func (s *Sequences) advanceCached(host Host, schema *catalog.Catalog, sequence *
 		value, err = waitForValue(host.GetContext(), cache, sequence, waiter)
 		return err
 	}
-	for err = allocate(); errors.Is(err, errDefinitionLocked); {
-		waiter.isDefinitionStable = true
-		err = s.runUnderDefinitionLock(host, sequence, allocate)
-	}
-	if err != nil || !isNearEnd(sequence, value) {
+	if err = s.allocateAfterChanges(host, sequence, allocate); err != nil || !isNearEnd(sequence, value) {
 		return value, err
 	}
 	host.GetTransaction().DisableRedirect() // it would discard the value
@@ -189,9 +184,22 @@ func (s *Sequences) ReleaseSurplus(ctx context.Context, usage *SequenceUsage) {
 }
 
 // LockSequence makes nextval wait for the caller's transaction wherever it needs a new block or reservation. Those that
-// nodes already have precede the change.
+// nodes already have precede the change. The caller's own nextval would wait too, so it must go on to replace the counter.
 func LockSequence(host Host, sequence *catalog.Sequence) error {
 	_, err := host.GetTransaction().Get(host.GetContext(), getSequenceKey(definitionIndex, sequence), kv.ReadOptions{Mode: kv.Exclusive})
+	return err
+}
+
+// allocateAfterChanges runs allocate, and again after each open change of sequence that has stopped it. Every update of a counter takes
+// the definition's lock itself, because a caller can lose its locks unaware.
+func (s *Sequences) allocateAfterChanges(host Host, sequence *catalog.Sequence, allocate func() error) error {
+	err := allocate()
+	for attempt := 0; errors.Is(err, errDefinitionLocked); attempt++ {
+		if attempt == allocationAttempts {
+			return &kv.RetryError{Cause: kv.SchemaChange, Detail: "concurrent transactions keep changing sequence " + sequence.Name}
+		}
+		err = s.runUnderDefinitionLock(host, sequence, allocate)
+	}
 	return err
 }
 

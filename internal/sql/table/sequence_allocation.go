@@ -13,9 +13,8 @@ import (
 // allocation is one update of a counter. It runs on the counter's owner: every node needs a few per second, and a round trip
 // under the counter's lock would limit them to about 250. See journal/decisions/sequence-blocks.md.
 type allocation struct {
-	sequence           catalog.Sequence
-	request            blockRequest
-	isDefinitionStable bool
+	sequence catalog.Sequence
+	request  blockRequest
 
 	// before, of which only the state is returned by another node, and allocated are the results.
 	before    counter
@@ -37,7 +36,7 @@ type fieldList struct {
 func (a *allocation) listArguments(nowNanos *int64) fieldList {
 	r := &a.request
 	integers := append(r.latest.listFields(), nowNanos, &r.neededCount, &r.surplusCount, &r.size)
-	return listSequenceFields(&a.sequence, integers, &a.isDefinitionStable, &r.isBlockSuperseded)
+	return listSequenceFields(&a.sequence, integers, &r.isBlockSuperseded)
 }
 
 // listSequenceFields lists integers and flags, and then the fields of s that an update of its counter needs.
@@ -120,13 +119,11 @@ func (s *Sequences) serveAllocation(ctx context.Context, arguments []int64) ([]i
 
 func (s *Sequences) commitAllocation(ctx context.Context, a *allocation) error {
 	return s.runTransaction(ctx, func(ctx context.Context, transaction kv.Txn) (err error) {
-		if !a.isDefinitionStable {
-			_, err := transaction.Get(ctx, getSequenceKey(definitionIndex, &a.sequence), kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait})
-			if errors.Is(err, kv.ErrLockUnavailable) {
-				return errDefinitionLocked
-			} else if err != nil {
-				return err
-			}
+		_, err = transaction.Get(ctx, getSequenceKey(definitionIndex, &a.sequence), kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait})
+		if errors.Is(err, kv.ErrLockUnavailable) {
+			return errDefinitionLocked
+		} else if err != nil {
+			return err
 		}
 		a.before, a.allocated, err = advanceCounter(ctx, transaction, &a.sequence, a.request)
 		return err

@@ -45,11 +45,10 @@ const (
 type valueRequest struct {
 	sequence                  catalog.Sequence
 	neededCount, surplusCount int64
-	isDefinitionStable        bool
 }
 
 func (r *valueRequest) listFields() fieldList {
-	return listSequenceFields(&r.sequence, []*int64{&r.neededCount, &r.surplusCount}, &r.isDefinitionStable)
+	return listSequenceFields(&r.sequence, []*int64{&r.neededCount, &r.surplusCount})
 }
 
 // valueGrant holds count consecutive values, which may be fewer than requested. The flags explain a failed reservation.
@@ -135,7 +134,7 @@ func (a *allocator) isPrivate() bool {
 }
 
 // tryAdvance takes the mutex, and returns the next value if this node is the allocator, has reserved it, and serves no other node.
-func (a *allocator) tryAdvance(sequence *catalog.Sequence, isDefinitionStable bool) (value int64, ok bool) {
+func (a *allocator) tryAdvance(sequence *catalog.Sequence) (value int64, ok bool) {
 	if !a.isPrivate() {
 		return 0, false
 	}
@@ -144,11 +143,11 @@ func (a *allocator) tryAdvance(sequence *catalog.Sequence, isDefinitionStable bo
 	if a.owner.db.IsTenureShared() || !a.checkTenure() { // in this order, as a tenure stops being shared by ending
 		return 0, false
 	}
-	grant := a.takeValues(sequence, 1, isDefinitionStable)
+	grant := a.takeValues(sequence, 1)
 	return grant.first, grant.count > 0
 }
 
-func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64, isDefinitionStable bool) valueGrant {
+func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64) valueGrant {
 	r := a.reservations[sequence.CounterID]
 	if r == nil || r.values.isEmpty() {
 		return valueGrant{}
@@ -157,7 +156,7 @@ func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64, isDef
 	r.takenCount += taken.count
 	r.isIdle, r.lastGrantCount = false, taken.count
 	if r.mayExtendEarly && r.values.countUnused() <= r.size/2 {
-		a.startExtension(r, valueRequest{sequence: *sequence, neededCount: 1, surplusCount: maxCount - 1, isDefinitionStable: isDefinitionStable})
+		a.startExtension(r, valueRequest{sequence: *sequence, neededCount: 1, surplusCount: maxCount - 1})
 	}
 	return valueGrant{first: taken.first, count: taken.count}
 }
@@ -172,7 +171,7 @@ func (a *allocator) waitForValues(ctx context.Context, request *valueRequest) (v
 		}
 	}()
 	for a.checkTenure() {
-		if grant := a.takeValues(&request.sequence, request.neededCount+request.surplusCount, request.isDefinitionStable); grant.count > 0 {
+		if grant := a.takeValues(&request.sequence, request.neededCount+request.surplusCount); grant.count > 0 {
 			return grant, nil
 		}
 		r := a.getReservation(&request.sequence)
@@ -228,7 +227,7 @@ func (a *allocator) startExtension(r *reservation, demand valueRequest) {
 	request.size = min(max(size, (demand.neededCount+demand.surplusCount)*blockGrowth, minReservationSize), maxBlockSize)
 	r.size, r.takenCount, r.extendedAt = request.size, 0, request.now
 	r.pending, r.mayExtendEarly = &extension{done: make(chan struct{})}, false
-	go a.runExtension(r, &allocation{sequence: demand.sequence, request: request, isDefinitionStable: demand.isDefinitionStable})
+	go a.runExtension(r, &allocation{sequence: demand.sequence, request: request})
 }
 
 // runExtension takes the mutex.
@@ -336,7 +335,7 @@ func (a *allocator) serveRequests(ctx context.Context, encoded []int64, mayWait 
 			return nil, err
 		}
 		if !mayWait {
-			grant = a.takeValues(&request.sequence, request.neededCount+request.surplusCount, request.isDefinitionStable)
+			grant = a.takeValues(&request.sequence, request.neededCount+request.surplusCount)
 		} else if grant, err = a.waitForValues(ctx, &request); err != nil {
 			return nil, err
 		}

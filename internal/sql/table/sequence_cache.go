@@ -37,9 +37,8 @@ type sequenceCache struct {
 // sequenceWaiter is a call of nextval that needs an allocation.
 type sequenceWaiter struct {
 	// previous is the session's last value.
-	previous           catalog.SequenceState
-	surplusCount       int64
-	isDefinitionStable bool
+	previous     catalog.SequenceState
+	surplusCount int64
 
 	// done is closed once value or err is set.
 	done  chan struct{}
@@ -112,21 +111,19 @@ func (c *sequenceCache) startAllocation(sequence *catalog.Sequence) {
 		request.isBlockSuperseded = !request.latest.isEmpty() && !request.now.After(request.latest.expiresAt)
 		c.current, c.spare = block{}, block{}
 	}
-	isDefinitionStable := false
 	for _, waiter := range c.waiters {
-		isDefinitionStable = isDefinitionStable || waiter.isDefinitionStable
 		request.surplusCount += waiter.surplusCount
 		if waiter.previous.IsCalled {
 			request.previousValues = append(request.previousValues, waiter.previous.Value)
 		}
 	}
 	c.pending, c.mayPrefetch = make(chan struct{}), false
-	go c.runAllocation(sequence, request, len(c.waiters), isDefinitionStable)
+	go c.runAllocation(sequence, request, len(c.waiters))
 }
 
 // runAllocation takes the mutex. request stands for the first waiterCount waiters.
-func (c *sequenceCache) runAllocation(sequence *catalog.Sequence, request blockRequest, waiterCount int, isDefinitionStable bool) {
-	completed := allocation{sequence: *sequence, request: request, isDefinitionStable: isDefinitionStable}
+func (c *sequenceCache) runAllocation(sequence *catalog.Sequence, request blockRequest, waiterCount int) {
+	completed := allocation{sequence: *sequence, request: request}
 	err := c.owner.allocateAtOwner(&completed)
 	before, allocated := completed.before, completed.allocated
 	c.mutex.Lock()

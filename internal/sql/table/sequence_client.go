@@ -48,8 +48,7 @@ type requestQueue struct {
 
 // valueWaiter is a call of nextval that needs the allocator.
 type valueWaiter struct {
-	surplusCount       int64
-	isDefinitionStable bool
+	surplusCount int64
 	// horizon is kv.Txn.GetContentionHorizon. Unless it is 0, the waiter accepts a value of any call that was sent after it.
 	horizon uint64
 
@@ -68,9 +67,6 @@ func (c *allocatorClient) fetchValues(ctx context.Context, sequence *catalog.Seq
 	case <-waiter.done:
 		return waiter.values, copySharedError(waiter.err)
 	case <-ctx.Done():
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		waiter.isDefinitionStable = false // the caller is about to release its lock
 		return block{}, context.Cause(ctx)
 	}
 }
@@ -198,7 +194,6 @@ func (q *requestQueue) buildRequest() *valueRequest {
 	request := &valueRequest{sequence: *q.sequence, neededCount: int64(q.sentCount), surplusCount: q.sharedCount}
 	for _, waiter := range q.waiters {
 		request.surplusCount += waiter.surplusCount
-		request.isDefinitionStable = request.isDefinitionStable || waiter.isDefinitionStable
 	}
 	return request
 }

@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"spate/internal/kv"
@@ -63,9 +62,12 @@ func (v *statementValues) chooseSurplusCount() int64 {
 	return min(v.takenCount*(blockGrowth-1), 1<<maxSurplusShift) - 1
 }
 
-func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence *catalog.Sequence, caller SequenceCaller, usage *SequenceUsage) (int64, error) {
+func (s *Sequences) advanceOrdered(host Host, sequence *catalog.Sequence, caller SequenceCaller, usage *SequenceUsage) (int64, error) {
 	transaction, taken := host.GetTransaction(), usage.getValues(sequence)
 	transaction.UseCatalog(taken.dependencies)
+	if err := transaction.AcquireBufferedLocks(host.GetContext()); err != nil {
+		return 0, err
+	}
 	// The statement of a cursor outlasts requests, and alternates with other statements of its session.
 	if taken.requestNumber != caller.RequestNumber || taken.last != caller.Previous.Value {
 		taken.values, taken.takenCount, taken.requestNumber = block{}, 0, caller.RequestNumber
@@ -83,10 +85,9 @@ func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence 
 		taken.values = s.reclaimValues(host.GetContext(), sequence)
 	}
 	if taken.values.isEmpty() {
-		// A transaction with catalog changes has locked the catalog, so no other one is altering the sequence.
-		if value, ok := s.allocator.tryAdvance(sequence, schema.IsUncommitted()); ok {
+		if value, ok := s.allocator.tryAdvance(sequence); ok {
 			taken.values = newValueRange(value, 1)
-		} else if err := s.fetchValues(host, taken, caller, expectedCount, schema.IsUncommitted()); err != nil {
+		} else if err := s.fetchValues(host, taken, caller, expectedCount); err != nil {
 			return 0, err
 		}
 	}
@@ -98,23 +99,18 @@ func (s *Sequences) advanceOrdered(host Host, schema *catalog.Catalog, sequence 
 	return taken.last, nil
 }
 
-func (s *Sequences) fetchValues(host Host, taken *statementValues, caller SequenceCaller, expectedCount int64, isDefinitionStable bool) (err error) {
-	waiter := valueWaiter{isDefinitionStable: isDefinitionStable}
+func (s *Sequences) fetchValues(host Host, taken *statementValues, caller SequenceCaller, expectedCount int64) error {
+	var waiter valueWaiter
 	if host.GetSwitches().IsEnabled(tuning.SequenceSurplus) {
 		waiter.surplusCount = max(taken.chooseSurplusCount(), expectedCount)
 		if waiter.surplusCount == expectedCount && !caller.HasSessionLocks && !s.allocator.isPrivate() {
 			waiter.horizon = host.GetTransaction().GetContentionHorizon()
 		}
 	}
-	fetch := func() (err error) {
+	return s.allocateAfterChanges(host, taken.sequence, func() (err error) {
 		taken.values, err = s.client.fetchValues(host.GetContext(), taken.sequence, waiter)
 		return err
-	}
-	for err = fetch(); errors.Is(err, errDefinitionLocked); {
-		waiter.isDefinitionStable = true
-		err = s.runUnderDefinitionLock(host, taken.sequence, fetch)
-	}
-	return err
+	})
 }
 
 // readAllocatorState replaces state, which is that of the counter of sequence, by the allocator's if that has a reservation.

@@ -83,10 +83,18 @@ func (t *Txn) runReadRound(ctx context.Context, calls []*nodeCall) error {
 			if err := t.convertStatus(&call.result); err != nil {
 				return err
 			}
+		}
+		if call.hasUsableRows() {
 			advanceTo = max(advanceTo, call.result.AdvanceTo)
 		}
 	}
 	return t.requireSnapshot(ctx, advanceTo)
+}
+
+// hasUsableRows is also true for the rows that a Get has locked before it stopped. Locking them again would defeat Unlock.
+func (c *nodeCall) hasUsableRows() bool {
+	status := c.result.Status
+	return status == wire.Result_OK || kv.ReadMode(c.op.Mode) == kv.Exclusive && (status == wire.Result_NOT_OWNER || status == wire.Result_LOCK_UNAVAILABLE)
 }
 
 // isScatteredBatch reports whether getInParallel applies. An expected read may need no call at all.
@@ -171,8 +179,8 @@ func (t *Txn) getInParallel(ctx context.Context, batch [][]byte, options kv.Read
 	const isRead = -1
 	hasFullReply := false
 	for position, call := range calls {
-		if indexes := groups[position].indexes; call.result.Status == wire.Result_OK {
-			hasFullReply = hasFullReply || len(call.result.Values) < len(indexes)
+		if indexes := groups[position].indexes; call.hasUsableRows() {
+			hasFullReply = hasFullReply || call.result.Status == wire.Result_OK && len(call.result.Values) < len(indexes)
 			for offset, value := range call.result.Values {
 				values[indexes[offset]] = value
 				unread[indexes[offset]] = isRead

@@ -69,6 +69,9 @@ func (t *Txn) newWriteRequest(mutations []kv.Mutation, indexes []int) *wire.Requ
 
 func (t *Txn) recordWriteResult(_ []int, result *wire.Result) {
 	t.statistics.HasWrites = t.statistics.HasWrites || result.DoneCount > 0
+	if result.AdvanceTo > t.local.GetID().Start || result.HasDependencies { // an insert may follow a concurrent deletion
+		t.lockRequestCount++
+	}
 }
 
 // isScatteredWrite reports whether mutations need a call to each of several other nodes.

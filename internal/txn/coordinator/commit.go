@@ -188,7 +188,7 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	defer host.ExitOnPanic()
 	db := t.db
 	t.interceptors.ScoreSiteLocks(interceptor.TransactionEnd{IsContended: t.isContended, HasWrites: t.statistics.HasWrites, LocksAllSites: t.options.LocksAllSites})
-	if err := t.trackOpenSkippingScan(ctx); err != nil {
+	if err := t.trackOpenSkippingScans(ctx); err != nil {
 		return err
 	}
 	if !t.statistics.HasWrites {

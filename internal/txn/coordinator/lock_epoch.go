@@ -38,8 +38,14 @@ func (t *Txn) recordLockRequest() {
 	t.lockRequestCount++
 }
 
+// SetKeepsSnapshot implements kv.Txn.
+func (t *Txn) SetKeepsSnapshot(keepsSnapshot bool) { t.options.KeepsSnapshot = keepsSnapshot }
+
 // SyncWithLockHolders implements kv.Txn.
 func (t *Txn) SyncWithLockHolders(ctx context.Context) error {
+	if err := t.validateIfOverdue(ctx); err != nil {
+		return err
+	}
 	epoch := &t.lockEpoch
 	if !epoch.hasNewLock || t.options.KeepsSnapshot {
 		return nil

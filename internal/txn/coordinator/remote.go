@@ -28,7 +28,7 @@ type remote struct {
 	runTime time.Duration
 	// isContacted is set once a request has been sent, which creates the participant.
 	isContacted bool
-	// lockEpoch and skippingScan are the latest that a request has carried.
+	// lockEpoch and skippingScan are the highest that a request has carried.
 	lockEpoch, skippingScan uint32
 	// hasServed is set once an operation there has had an effect.
 	hasServed    bool
@@ -64,8 +64,9 @@ func (t *Txn) fillHeader(op *wire.Request) {
 	op.HasLocks = t.hasLocks
 	op.IsInternal, op.SessionId = t.options.IsInternal, t.options.SessionID
 	op.LockEpoch, op.LockClock = t.lockEpoch.number, t.lockEpoch.clock
-	if scans := &t.skippingScans; scans.openCount > 0 {
-		op.SkippingScan, op.LocksSkippingScan = scans.number, t.options.LockReads || scans.conflictCount >= lockingConflictCount
+	if scans := &t.skippingScans; scans.running != 0 {
+		op.SkippingScan, op.SkippingScanSlot = scans.findRunning().number, uint32(scans.running)
+		op.LocksSkippingScan = t.options.LockReads || scans.conflictCount >= lockingConflictCount
 	}
 	op.ReadsLatest = t.readsLatest()
 	op.IsInteractive = t.options.ReadsProvisionally
@@ -124,7 +125,9 @@ func (t *Txn) recordResult(result *wire.Result) {
 	t.mayHaveLostLocks = t.mayHaveLostLocks || result.HasMovedPartition
 	t.hasLocks = t.hasLocks || result.HasLocks
 	t.isContended = t.isContended || result.IsContended
-	t.skippingScans.hasSkippedRow = t.skippingScans.hasSkippedRow || result.HasSkippedRow
+	if result.HasSkippedRow && t.skippingScans.running != 0 {
+		t.skippingScans.findRunning().hasSkippedRow = true
+	}
 	t.db.scoreConflict(result, t.isConflictVisible())
 	t.hasAbandonedLock = t.hasAbandonedLock || result.HasAbandonedLock
 	if result.LockedSite != 0 {
@@ -301,7 +304,7 @@ func (t *Txn) acquireCredit(ctx context.Context, r *remote) error {
 func (r *remote) markContacted(op *wire.Request) {
 	op.IsFirst, op.ProofStart = !r.isContacted, r.proofStart
 	r.isContacted = true
-	r.lockEpoch, r.skippingScan = op.LockEpoch, op.SkippingScan
+	r.lockEpoch, r.skippingScan = op.LockEpoch, max(r.skippingScan, op.SkippingScan)
 	r.IsCalled.Store(true)
 	op.RunNanos = int64(r.runTime)
 	op.HasCredit = r.credit != nil && r.credit.Credit != admission.NoCredit

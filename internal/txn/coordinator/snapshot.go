@@ -69,9 +69,29 @@ func (t *Txn) requireSnapshot(ctx context.Context, target hlc.Timestamp) error {
 	t.skippingScans.newestCommit = max(t.skippingScans.newestCommit, target)
 	if t.readsLatest() && (t.hasDependencies || slices.ContainsFunc(t.remotes, hasReads)) {
 		t.requiredSnapshot = max(t.requiredSnapshot, target)
+		if t.validationDeferredAt.IsZero() && (t.hasDependencies || target > t.snapshot) {
+			t.validationDeferredAt = time.Now()
+		}
 		return nil
 	}
 	return t.advanceSnapshot(ctx, target)
+}
+
+// maxValidationDelay bounds the time for which a transaction runs statements on reads that may be inconsistent.
+const maxValidationDelay = time.Second
+
+// validateIfOverdue ends a routine whose loop terminates only in a consistent state, and so never reaches its commit.
+func (t *Txn) validateIfOverdue(ctx context.Context) error {
+	if t.validationDeferredAt.IsZero() || time.Since(t.validationDeferredAt) < maxValidationDelay {
+		return nil
+	}
+	t.validationDeferredAt = time.Time{}
+	if err := t.flushBufferedOperations(ctx); err != nil {
+		return err
+	} else if t.options.ReadsProvisionally {
+		return t.validateProvisionalReads(ctx)
+	}
+	return t.resolveDependencies(ctx, false)
 }
 
 // FixSnapshot implements kv.Txn.

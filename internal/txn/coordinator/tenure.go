@@ -1,5 +1,7 @@
 package coordinator
 
+import "context"
+
 // RequireLogWrite implements kv.TenureUser.
 func (t *Txn) RequireLogWrite() { t.needsLogWrite = true }
 
@@ -12,4 +14,12 @@ func (t *Txn) GetContentionHorizon() (horizon uint64) {
 		return 0
 	}
 	return t.local.GetContentionHorizon()
+}
+
+// AcquireBufferedLocks implements kv.TenureUser.
+func (t *Txn) AcquireBufferedLocks(ctx context.Context) error {
+	if !t.interceptors.HasBufferedLock() {
+		return nil
+	}
+	return t.flushBufferedOperations(ctx)
 }

@@ -36,6 +36,8 @@ type Txn struct {
 	snapshot hlc.Timestamp
 	// requiredSnapshot is what the snapshot must reach before a result is confirmed.
 	requiredSnapshot hlc.Timestamp
+	// validationDeferredAt is when requireSnapshot first left a validation for later, or zero.
+	validationDeferredAt time.Time
 	// round is set, under the central mutex, once the snapshot is fixed. isSnapshotGlobal says that no version is uncertain (I10).
 	round            *clockround.Round
 	isSnapshotGlobal bool
@@ -354,6 +356,7 @@ func (t *Txn) Add(ctx context.Context, key []byte, deltas []kv.Delta, constraint
 		return kv.NeedsLock, nil
 	}
 	t.sampleEscrow()
+	t.recordLockRequest()
 	t.hasUnvalidatedReads = true
 	t.recordWrite(&nodestate.Write{Key: key, Columns: columns, Kind: lsm.Delta})
 	op := t.newRequest(wire.Operation_ADD)

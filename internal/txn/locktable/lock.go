@@ -51,6 +51,9 @@ type Lock struct {
 	isExclusive      bool
 	// explicitCount counts the grants that were not implicit, up to 2.
 	explicitCount uint8
+	// isExclusiveWithdrawable is set if the latest of those grants is the only one in mode Exclusive. previousOrigin preceded it.
+	isExclusiveWithdrawable bool
+	previousOrigin          Origin
 	// keyColumns holds the explicit requests for existence or keys. blocksUpdates is set by any other, first at blockingPosition.
 	keyColumns       row.Mask
 	blocksUpdates    bool
@@ -87,6 +90,14 @@ func (l *Lock) GetEntry() *Entry { return l.entry }
 
 // GetOrigin returns why l was taken.
 func (l *Lock) GetOrigin() Origin { return l.origin }
+
+// IsOnlyClaimed reports whether l, which may be nil, has the origin Claimed and protects no other read.
+func (l *Lock) IsOnlyClaimed() bool {
+	return l != nil && l.origin == Claimed && l.explicitCount == 1 && l.retainedColumns == 0
+}
+
+// IsRequestedExclusive reports whether a statement has asked for l, which may be nil, in mode Exclusive.
+func (l *Lock) IsRequestedExclusive() bool { return l.IsExclusive() && l.exclusiveOrigin.IsRequested() }
 
 // GetSharedColumns returns the columns that were locked in mode Shared.
 func (l *Lock) GetSharedColumns() row.Mask { return l.sharedColumns }
@@ -198,6 +209,7 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 	}
 	if !request.Origin.IsImplicit() {
 		lock.explicitCount = min(lock.explicitCount+1, 2)
+		lock.isExclusiveWithdrawable, lock.previousOrigin = request.Mode == Exclusive && lock.exclusiveOrigin.IsImplicit(), lock.origin
 	}
 	lock.origin = max(lock.origin, request.Origin)
 	switch request.Mode {

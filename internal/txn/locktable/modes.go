@@ -131,14 +131,19 @@ func (t *Table) UndoSince(owner *Owner, position uint32, chooseAction func(key [
 	t.narrowLocks(owner, position, func(lock *Lock) bool { return lock.undoModesSince(position, chooseAction) })
 }
 
-// DemoteSingleRead makes l, which may be nil, Implicit if exactly one read has requested it. It returns the columns that the
-// owner must then validate, or 0.
+// DemoteSingleRead makes l, which may be nil, Implicit if exactly one read has requested it. In a user index, it does that to the
+// exclusive mode alone if only the latest read has requested that. It returns the columns that the owner must then validate, or 0.
 func (l *Lock) DemoteSingleRead() (readColumns row.Mask) {
-	if l != nil && l.explicitCount == 1 && len(l.writes) == 0 && !l.HasReservations() {
+	switch {
+	case l == nil || len(l.writes) > 0:
+	case l.explicitCount == 1 && !l.HasReservations():
 		l.undoModesSince(0, func(_ []byte, columns row.Mask) UndoAction {
 			readColumns = columns
 			return Demote
 		})
+	case l.isExclusiveWithdrawable && l.exclusiveOrigin == Explicit && l.entry.isUserKey():
+		l.exclusiveOrigin, l.origin, l.excludesKeys, l.isExclusiveWithdrawable = Implicit, l.previousOrigin, false, false
+		readColumns = l.exclusiveColumns
 	}
 	return readColumns
 }

@@ -45,7 +45,8 @@ type Predicate struct {
 	keyFilter     lsm.KeyFilter
 	matchHashes   []uint64
 	highFields    *highFields
-	// With isForNewMatches, only a write whose new row may match is a change, unless the ascending excludedHashes has its key.
+	// With isForNewMatches, only a write whose new row may match, or whose key is in matchHashes, is a change, unless the ascending
+	// excludedHashes has its key.
 	isForNewMatches bool
 	excludedHashes  []uint64
 	bound           kv.OrderBound
@@ -103,12 +104,22 @@ func (p *Predicate) IsExcluded(key []byte) bool {
 // AddMatch records that the row at key matched. p may be nil.
 func (p *Predicate) AddMatch(key []byte) {
 	switch {
-	case p == nil || len(p.conditions) == 0:
+	case p == nil || len(p.conditions) == 0 || p.isForNewMatches:
 	case len(p.matchHashes) == maxMatchCount:
 		p.conditions = nil
 		p.matchHashes = nil
 	default:
 		p.matchHashes = append(p.matchHashes, xxhash.Sum64(key))
+	}
+}
+
+// AddRowWithOwnDelta makes every write of key a change, because the reader has tested or sorted its row with a delta that the
+// written rows lack. p may be nil.
+func (p *Predicate) AddRowWithOwnDelta(key []byte) {
+	if p != nil && p.isForNewMatches {
+		p.matchHashes = append(p.matchHashes, HashKey(key))
+	} else {
+		p.AddMatch(key)
 	}
 }
 
@@ -141,7 +152,7 @@ func (p *Predicate) isAffectedBy(key []byte, write *Write) bool {
 	case !p.MatchesKey(key):
 		return false
 	case p != nil && p.isForNewMatches:
-		mayMatch := write.Kind == lsm.Delta && p.bound.MayPrecede(key, nil) ||
+		mayMatch := slices.Contains(p.matchHashes, HashKey(key)) || write.Kind == lsm.Delta && p.bound.MayPrecede(key, nil) ||
 			write.Kind == lsm.Put && row.Matches(write.Value, p.conditions) && p.bound.MayPrecede(key, write.Value)
 		return mayMatch && !p.IsExcluded(key)
 	case p == nil || len(p.conditions) == 0 || slices.Contains(p.matchHashes, xxhash.Sum64(key)):

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"spate/internal/base/hlc"
 	"spate/internal/engine/vote"
 	"spate/internal/kv"
 	"spate/internal/txn/wire"
@@ -65,7 +66,7 @@ func (p *participant) stepPreceding(op *request, result *wire.Result) blocker {
 		result.AdvanceTo = max(result.AdvanceTo, current.result.AdvanceTo)
 		// While a partition was elsewhere, a read there may have missed the buffered write.
 		hasMovedPartition := p.lastAcquiredAt > op.BufferedSince
-		if !next.isZero() || hasMovedPartition || !current.hasExpectedResult() {
+		if !next.isZero() || hasMovedPartition || !current.hasExpectedResult() || current.followsDeletion(op.Start) {
 			p.engine.Statistics.FailedSpeculations.Add(1)
 			result.Hint = current.result.Hint
 			if current.result.Status == wire.Result_RETRY {
@@ -86,6 +87,12 @@ func (o *precedingOperation) hasExpectedResult() bool {
 	}
 	return o.result.Status == wire.Result_OK && !slices.ContainsFunc(o.result.Values, isAbsent) &&
 		(o.Kind != wire.Operation_ADD || kv.AddResult(o.result.Count) == kv.Applied)
+}
+
+// followsDeletion reports whether o has inserted a key that another transaction has deleted since start. The coordinator may have
+// taken a sequence value meanwhile, which would precede those of that holder.
+func (o *precedingOperation) followsDeletion(start hlc.Timestamp) bool {
+	return o.Kind == wire.Operation_WRITE && (o.result.AdvanceTo > start || o.followsPreparedDeletion)
 }
 
 func isAbsent(value []byte) bool { return value == nil }

@@ -37,7 +37,9 @@ func (p *participant) unlockKeys(op *request, result *wire.Result) {
 	for _, key := range op.Keys {
 		lock := p.owner.FindLock(p.engine.findEntry(key))
 		if lock != nil && lock.GetOrigin() == locktable.Claimed {
-			isReleased[lock] = true
+			if isReleased[lock] = true; !lock.IsOnlyClaimed() {
+				p.trackFormerLock(key, row.AllColumns, 0)
+			}
 		} else if columns := lock.DemoteSingleRead(); columns != 0 && keys.GetIndex(key) < keys.FirstUserID {
 			isReleased[lock] = true
 		} else if columns != 0 {

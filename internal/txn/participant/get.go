@@ -149,7 +149,7 @@ func (p *participant) getKey(op *request, key []byte, result *wire.Result) ([]by
 	case isLocking:
 		value, next = p.readLocked(op, &target, lockRequest, result)
 	case kv.ReadMode(op.Mode) == kv.Unlocked:
-		value, next = p.readUnlocked(op, &target, result)
+		value, next = p.readUnlocked(op, &target, own, result)
 	case p.readsLatest:
 		value, next = p.readLatest(op, &target, result)
 	default:

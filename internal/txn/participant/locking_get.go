@@ -35,7 +35,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	if !isBlocked && p.needsCentralToLock(entry, lockRequest) {
 		return nil, blocker{needsCentral: true}
 	}
-	hasFilter := len(op.RowConditions) > 0 && !p.hasRequestedLock(entry) && !entry.HasPreparedWrite(op.GetConditionColumns())
+	hasFilter := len(op.RowConditions) > 0 && !p.holdsOrChangesRow(entry) && !entry.HasPreparedWrite(op.GetConditionColumns())
 	needsRow := kv.LockScope(op.Scope).RequiresRow()
 	var stored []byte
 	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts {
@@ -138,9 +138,10 @@ func (p *participant) acceptRejectedRow(op *request, target *keyRead, result *wi
 	p.trackRead(target.owned, p.newTrackedRead(op, read, true))
 }
 
-func (p *participant) hasRequestedLock(entry *locktable.Entry) bool {
+// holdsOrChangesRow reports whether p has requested an exclusive lock on entry, or has a write that the stored row lacks.
+func (p *participant) holdsOrChangesRow(entry *locktable.Entry) bool {
 	lock := p.owner.FindLock(entry)
-	return lock != nil && lock.GetOrigin().IsRequested()
+	return lock.IsRequestedExclusive() || lock.GetWrite() != nil
 }
 
 // hasPreemptedLock reports whether p has a read lock on target although another transaction holds its row.

@@ -220,7 +220,7 @@ func (p *participant) replaceLocksByReads() {
 		if lock.IsExclusive() || lock.HasReservations() {
 			read.Columns = row.AllColumns
 		}
-		if origin := lock.GetOrigin(); !origin.IsImplicit() && origin != locktable.Claimed {
+		if !lock.GetOrigin().IsImplicit() && !lock.IsOnlyClaimed() {
 			p.reads = append(p.reads, trackedRead{Read: read, lastRecord: e.Clock.GetLatest()})
 		}
 		return true

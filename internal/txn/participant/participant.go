@@ -35,6 +35,8 @@ type request struct {
 	keepsLatch bool
 	// preempts is locktable.Request.Preempts. It is set once the lock timeout has expired.
 	preempts bool
+	// followsPreparedDeletion is set once an insert has met a prepared change of its key's existence.
+	followsPreparedDeletion bool
 	// commitRecord is the memory for the record of a COMMIT.
 	commitRecord *nodestate.Record
 	// preceding holds the buffered operations that have yet to run before this one.
@@ -71,8 +73,8 @@ type participant struct {
 
 	reads     []trackedRead
 	readIndex readIndex
-	// skippingScan is nil before the first SKIP LOCKED query.
-	skippingScan *skippingScan
+	// skippingScans holds the latest SKIP LOCKED query of each slot.
+	skippingScans []*skippingScan
 	// hasUndoneReservations is set once locktable.Table.UndoReservations has returned true.
 	hasUndoneReservations bool
 	// pinnedKeys holds the keys that were locked with kv.ReadOptions.IsPinned.
@@ -256,7 +258,7 @@ func (p *participant) release(failure *kv.RetryError) {
 	p.dependencies = nil
 	p.readIndex = readIndex{}
 	p.reads = nil
-	p.skippingScan = nil
+	p.skippingScans = nil
 	p.waiters = nil
 	p.lastUsed = nil
 	p.firstUsed = nil

@@ -158,13 +158,19 @@ func (p *participant) readAhead(op *request, owned *nodestate.Owned) {
 	})
 }
 
+// changesColumns reports whether own, which may be nil, is a delta of one of columns.
+func changesColumns(own *locktable.Write, columns row.Mask) bool {
+	return own != nil && !own.IsComplete() && own.Columns&columns != 0
+}
+
 func (s *scanner) emitPending(stored []byte) bool {
 	next := s.pending[0]
 	s.pending = s.pending[1:]
 	value := next.write.ApplyTo(next.entry.ApplyPrepared(stored, s.read.Columns))
-	hasConditionOnDelta := next.write != nil && !next.write.IsComplete() && next.write.Columns&s.op.GetConditionColumns() != 0
-	if hasConditionOnDelta && s.read.Predicate.MatchesKey(next.key) && !s.op.MatchesRow(next.key, value) {
-		s.read.Predicate.AddMatch(next.key) // validation evaluates the conditions without the participant's own delta
+	isSkipping := s.mode >= unlockedScan // its order also decides what is a conflict
+	if (isSkipping && changesColumns(next.write, s.read.Columns) || changesColumns(next.write, s.op.GetConditionColumns()) && !s.op.MatchesRow(next.key, value)) &&
+		s.read.Predicate.MatchesKey(next.key) {
+		s.read.Predicate.AddRowWithOwnDelta(next.key)
 	}
 	return s.emitRow(next.key, value)
 }
@@ -313,7 +319,9 @@ func (p *participant) scanBatch(op *request, result *wire.Result) blocker {
 	s := scanner{p: p, op: op, result: result, limit: p.scaleBatchBound(op, p.engine.GetMaxScanEntries()), reducer: kv.Reducer{Reduction: kv.DecodeReduction(op.Reduction)}}
 	s.mode = mode
 	s.read.Columns = columns
-	if mode != unlockedScan && mode != claimingScan {
+	if mode >= unlockedScan {
+		s.read.Predicate = p.startSkippingRead(op)
+	} else {
 		s.read.Predicate = locktable.NewPredicate(op.RowConditions, op.ElementConditions)
 		if len(op.HighColumns) > 0 && len(op.Reduction) == 0 {
 			s.read.SetHighColumns(op.HighColumns, op.RowConditions)
@@ -340,7 +348,7 @@ func (p *participant) scanBatch(op *request, result *wire.Result) blocker {
 	if mode == snapshotScan {
 		p.startSnapshotRead(op, owned, columns)
 	}
-	if len(op.ElementConditions) > 0 {
+	if len(op.ElementConditions) > 0 && mode < unlockedScan {
 		read.Filter = keyFilter{s.read.Predicate}
 	}
 	read.PrecedesGets = mode == unlockedScan

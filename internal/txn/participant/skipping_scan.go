@@ -1,7 +1,6 @@
 package participant
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -18,41 +17,62 @@ import (
 // before its last. So a participant keeps the query's reads apart, and validates them only in those cases.
 // See journal/bugs/locks/skip-locked-write-skew.md.
 
-// skippingScan holds what the latest SKIP LOCKED query has read at a participant. Its methods accept a nil receiver.
+// skippingScan holds what a SKIP LOCKED query has read at a participant. Its methods accept a nil receiver.
 type skippingScan struct {
-	number    uint32
-	reads     []trackedRead
-	sizeBytes int64
-	summaries map[summaryKey]int
-	// excludedHashes stands for the keys that were skipped or locked. Those from batchStart on belong to the running read.
+	number, slot uint32
+	reads        []trackedRead
+	sizeBytes    int64
+	summaries    map[summaryKey]int
+	// excludedHashes stands for the keys that were skipped or locked.
 	excludedHashes []uint64
-	batchStart     int
 	newestCommit   hlc.Timestamp
-	// decidedHolder is a transaction whose row the running read has skipped, although its commit may be visible elsewhere.
-	decidedHolder *participant
-	// missedWriter is such a holder, or a prepared transaction whose matching row a read has missed.
+	// missedWriter is a runningRead.decidedHolder, or a prepared transaction whose matching row a read has missed.
 	missedWriter *participant
 	// hasUntrackedMiss is set unless the validation of reads would meet the rows of every missed writer.
 	hasUntrackedMiss bool
 	// lockedRows, which may be nil, has a read for each locked row that scope kv.LockedRows has returned. It excludes only the keys that
-	// the query has then tried to lock. lockedKeys holds those rows of the running read.
+	// the query has then tried to lock.
 	lockedRows *skippingScan
-	lockedKeys [][]byte
+	running    runningRead
 
 	readBuffer [1]trackedRead
 	hashBuffer [8]uint64
+}
+
+// runningRead holds the locked rows that one attempt of a read has met. They count only if acceptSkippingRead accepts that attempt.
+type runningRead struct {
+	skippedHashes []uint64
+	// lockedKeys holds the rows that scope kv.LockedRows has returned.
+	lockedKeys [][]byte
+	// decidedHolder is a holder whose commit may be visible elsewhere. The read must be repeated after the end of abandonedHolder.
+	decidedHolder, abandonedHolder *participant
 }
 
 // ensureSkippingScan returns nil if op is not part of a SKIP LOCKED query, or is never validated.
 func (p *participant) ensureSkippingScan(op *request) *skippingScan {
 	if op.SkippingScan == 0 || kv.LockScope(op.Scope) == kv.Unvalidated {
 		return nil
-	} else if p.skippingScan == nil || p.skippingScan.number != op.SkippingScan {
-		scan := &skippingScan{number: op.SkippingScan}
-		scan.reads, scan.excludedHashes = scan.readBuffer[:0], scan.hashBuffer[:0]
-		p.skippingScan = scan
 	}
-	return p.skippingScan
+	index := slices.IndexFunc(p.skippingScans, func(scan *skippingScan) bool { return scan.slot == op.SkippingScanSlot })
+	if index < 0 {
+		index, p.skippingScans = len(p.skippingScans), append(p.skippingScans, nil)
+	} else if p.skippingScans[index].number == op.SkippingScan {
+		return p.skippingScans[index]
+	}
+	scan := &skippingScan{number: op.SkippingScan, slot: op.SkippingScanSlot}
+	scan.reads, scan.excludedHashes = scan.readBuffer[:0], scan.hashBuffer[:0]
+	p.skippingScans[index] = scan
+	return scan
+}
+
+// startSkippingRead precedes each attempt of an Unlocked or claiming read. It returns the predicate for acceptSkippingRead.
+func (p *participant) startSkippingRead(op *request) *locktable.Predicate {
+	scan := p.ensureSkippingScan(op)
+	if scan == nil {
+		return nil
+	}
+	scan.running = runningRead{}
+	return locktable.NewPhantomPredicate(op.RowConditions, op.ElementConditions)
 }
 
 func (s *skippingScan) excludeKey(key []byte) {
@@ -77,20 +97,29 @@ func (s *skippingScan) listReads() []trackedRead {
 	return slices.Concat(s.reads, s.lockedRows.reads)
 }
 
-func (s *skippingScan) recordSkippedRow(key []byte, holder *participant, isInserted bool) {
-	s.excludeKey(key)
-	if s != nil && (holder.mayBeAcknowledged() || isInserted && holder.isPrepared()) {
-		s.decidedHolder = holder
+// recordSkippedRow records that the running read of p has passed key, which holder has locked.
+func (s *skippingScan) recordSkippedRow(p *participant, key []byte, holder *participant, isInserted bool) {
+	if s == nil {
+		return
+	}
+	s.running.skippedHashes = append(s.running.skippedHashes, locktable.HashKey(key))
+	if p.mustAwaitInsteadOfSkipping(holder) {
+		s.running.abandonedHolder = holder
+	} else if holder.mayBeAcknowledged() || isInserted && holder.isPrepared() {
+		s.running.decidedHolder = holder
 	}
 }
 
 // skipLockedRow returns the value that op returns for a row that holder has locked, or nil.
 func (p *participant) skipLockedRow(op *request, key, value []byte, holder *participant, isInserted bool) []byte {
+	if kv.LockScope(op.Scope) == kv.UnskippedRows {
+		return value
+	}
 	scan := p.ensureSkippingScan(op)
-	scan.recordSkippedRow(key, holder, isInserted)
+	scan.recordSkippedRow(p, key, holder, isInserted)
 	switch scope := kv.LockScope(op.Scope); {
 	case scope == kv.LockedRows && scan != nil && value != nil:
-		scan.lockedKeys = append(scan.lockedKeys, slices.Clone(key))
+		scan.running.lockedKeys = append(scan.running.lockedKeys, slices.Clone(key))
 		if holder.isOpen() {
 			return kv.AddLockStamp(value, p.engine.Clock.GetLatest())
 		}
@@ -106,14 +135,20 @@ func (p *participant) skipIfLocked(op *request, entry *locktable.Entry, value []
 	if holder := entry.FindRequestedHolder(&p.owner); holder != nil {
 		return p.skipLockedRow(op, entry.GetKey(), value, getParticipant(holder), hasPreparedInsert(entry))
 	} else if isClaim && entry.IsBlocked(&p.owner, claimRequest) {
-		p.ensureSkippingScan(op).excludeKey(entry.GetKey())
+		if scan := p.ensureSkippingScan(op); scan != nil {
+			scan.running.skippedHashes = append(scan.running.skippedHashes, locktable.HashKey(entry.GetKey()))
+		}
 		return nil
 	}
 	return value
 }
 
-func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Result) ([]byte, blocker) {
+// readUnlocked returns the row without own, which is the participant's delta or nil.
+func (p *participant) readUnlocked(op *request, target *keyRead, own *locktable.Write, result *wire.Result) ([]byte, blocker) {
 	key := target.Span.Start
+	if target.Predicate = p.startSkippingRead(op); changesColumns(own, target.Columns) {
+		target.Predicate.AddRowWithOwnDelta(key)
+	}
 	spilled := p.findSpilledLock(key)
 	stored, ok := target.owned.Get(p.startRead(target.Columns), key)
 	isLocked := spilled.other != nil || target.entry.FindRequestedHolder(&p.owner) != nil
@@ -123,7 +158,7 @@ func (p *participant) readUnlocked(op *request, target *keyRead, result *wire.Re
 		return nil, blocker{isMiss: true}
 	case kv.LockScope(op.Scope) == kv.Unvalidated:
 		value = stored
-	case isLocked && !op.MatchesRow(key, stored): // it is rejected or absent, not skipped, so it stays validated
+	case isLocked && !op.MatchesRow(key, own.ApplyTo(stored)): // it is rejected or absent, not skipped, so it stays validated
 	case spilled.other != nil:
 		value = p.skipLockedRow(op, key, stored, spilled.other, true) // a spilled write can be an insert
 	case isLocked:
@@ -150,14 +185,14 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 	if scan == nil {
 		return blocker{}
 	}
-	skipped, undecided := scan.excludedHashes[scan.batchStart:], scan.decidedHolder
-	scan.batchStart, scan.decidedHolder = len(scan.excludedHashes), nil
-	if op.LocksSkippingScan && p.isLatchOnly {
+	running, undecided := &scan.running, scan.running.decidedHolder
+	if p.isLatchOnly && (op.LocksSkippingScan || running.abandonedHolder != nil) {
 		return blocker{needsCentral: true}
+	} else if running.abandonedHolder != nil {
+		return waitForEnd(running.abandonedHolder, result)
 	}
-	slices.Sort(skipped)
-	read.Predicate = locktable.NewPhantomPredicate(op.RowConditions, op.ElementConditions)
-	read.Predicate.ExcludeKeys(skipped)
+	slices.Sort(running.skippedHashes)
+	read.Predicate.ExcludeKeys(running.skippedHashes)
 	tracked := p.newTrackedRead(op, read, true)
 	hasUntrackedMiss := undecided != nil || p.engine.findPreparedSpill(&read, hlc.Max) != nil
 	undecided = cmp.Or(undecided, p.rewindBeforePreparedWriters(&read, &tracked))
@@ -171,18 +206,16 @@ func (p *participant) acceptSkippingRead(op *request, owned *nodestate.Owned, re
 	scan.hasUntrackedMiss = scan.hasUntrackedMiss || hasUntrackedMiss
 	scan.newestCommit = max(scan.newestCommit, p.read.NewestCommit, owned.OldestSnapshot())
 	p.addSkippingRead(scan, owned, tracked)
-	for _, key := range scan.lockedKeys {
-		if bytes.Equal(key, read.Span.Start) || read.Span.End != nil && read.Span.Contains(key) { // an abandoned batch can leave others
-			p.addLockedRowRead(op, owned, read, key)
-		}
+	scan.excludedHashes = append(scan.excludedHashes, running.skippedHashes...)
+	for _, key := range running.lockedKeys {
+		p.addLockedRowRead(op, scan, owned, read, key)
 	}
-	scan.lockedKeys = nil
+	scan.running = runningRead{}
 	return blocker{}
 }
 
-// addLockedRowRead adds the part of read that covers key to skippingScan.lockedRows.
-func (p *participant) addLockedRowRead(op *request, owned *nodestate.Owned, read locktable.Read, key []byte) {
-	scan := p.skippingScan
+// addLockedRowRead adds the part of read that covers key to scan.lockedRows.
+func (p *participant) addLockedRowRead(op *request, scan *skippingScan, owned *nodestate.Owned, read locktable.Read, key []byte) {
 	if scan.lockedRows == nil {
 		scan.lockedRows = &skippingScan{}
 	}

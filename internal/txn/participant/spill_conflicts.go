@@ -114,14 +114,23 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 // findSpilledConflict is findSpilledLock for lockRequest. As in the lock table, a lock on the existence or the keys
 // of a row does not conflict with updates of other columns.
 func (p *participant) findSpilledConflict(key []byte, lockRequest locktable.Request) blocker {
-	mayConflict := func(other *participant) bool {
-		bound := other.spill.findBound(key)
-		return bound != nil && (bound.columns&lockRequest.Columns != 0 || bound.excludesKeys && lockRequest.LocksKeys)
+	if !lockRequest.IsForExistence() {
+		return p.findSpilledLock(key)
 	}
-	if lockRequest.IsForExistence() && !slices.ContainsFunc(p.engine.spilling, mayConflict) {
-		return blocker{}
+	for _, other := range p.engine.spilling {
+		switch bound := other.spill.findBound(key); {
+		case other == p || bound == nil:
+		case bound.excludesKeys && lockRequest.LocksKeys:
+			return p.findSpilledLock(key)
+		case bound.columns&lockRequest.Columns != 0:
+			if hasChanged, ok := other.spill.rows.HasChanged(p.startRead(lockRequest.Columns), key); hasChanged {
+				return blocker{other: other}
+			} else if !ok {
+				return blocker{isMiss: true}
+			}
+		}
 	}
-	return p.findSpilledLock(key)
+	return blocker{}
 }
 
 // findPreparedSpill returns a transaction that was prepared at or below through and may have spilled a change of read, or nil.

@@ -75,6 +75,11 @@ func (p *participant) isAbandoned(holder *participant) bool {
 	return holder != p && p.sessionID != 0 && holder.sessionID == p.sessionID || holder.isOrphan()
 }
 
+// mustAwaitInsteadOfSkipping is isAbandoned for a scan. A prepared holder of another session may still commit the row that its client has requested.
+func (p *participant) mustAwaitInsteadOfSkipping(holder *participant) bool {
+	return p.isAbandoned(holder) && (holder.isOpen() || holder.sessionID == p.sessionID)
+}
+
 // applyWaitPolicy returns next if op waits for locks.
 func applyWaitPolicy(op *request, next blocker, result *wire.Result) blocker {
 	switch kv.WaitPolicy(op.Wait) {

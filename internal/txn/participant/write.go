@@ -84,6 +84,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire
 			}
 			existing = entry.ApplyBase(existing)
 			p.acceptLatestRead(owned, result)
+			op.followsPreparedDeletion = op.followsPreparedDeletion || entry.HasPreparedWrite(row.Existence)
 		}
 		existing = own.ApplyTo(existing)
 	}

@@ -303,6 +303,8 @@ type Operation struct {
 	// The number of the SKIP LOCKED query that is running, or 0. With locks_skipping_scan, its reads take implicit locks.
 	SkippingScan      uint32 `protobuf:"varint,51,opt,name=skipping_scan,json=skippingScan,proto3" json:"skipping_scan,omitempty"`
 	LocksSkippingScan bool   `protobuf:"varint,52,opt,name=locks_skipping_scan,json=locksSkippingScan,proto3" json:"locks_skipping_scan,omitempty"`
+	// Its kv.SkippingScanID. An earlier query with that ID has finished.
+	SkippingScanSlot uint32 `protobuf:"varint,170,opt,name=skipping_scan_slot,json=skippingScanSlot,proto3" json:"skipping_scan_slot,omitempty"`
 	// TRACK_SKIPPING_SCAN: a kv.OrderBound.
 	OrderTerms []*OrderTerm `protobuf:"bytes,53,rep,name=order_terms,json=orderTerms,proto3" json:"order_terms,omitempty"`
 	// GET: kv.ReadOptions.LocksKeys.
@@ -663,6 +665,13 @@ func (x *Operation) GetLocksSkippingScan() bool {
 		return x.LocksSkippingScan
 	}
 	return false
+}
+
+func (x *Operation) GetSkippingScanSlot() uint32 {
+	if x != nil {
+		return x.SkippingScanSlot
+	}
+	return 0
 }
 
 func (x *Operation) GetOrderTerms() []*OrderTerm {
@@ -2535,7 +2544,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xe2\x17\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x91\x18\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2582,7 +2591,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"proofStart\x12(\n" +
 	"\x0freports_prepare\x18\xa2\x01 \x01(\bR\x0ereportsPrepare\x12#\n" +
 	"\rskipping_scan\x183 \x01(\rR\fskippingScan\x12.\n" +
-	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x125\n" +
+	"\x13locks_skipping_scan\x184 \x01(\bR\x11locksSkippingScan\x12-\n" +
+	"\x12skipping_scan_slot\x18\xaa\x01 \x01(\rR\x10skippingScanSlot\x125\n" +
 	"\vorder_terms\x185 \x03(\v2\x14.spate.txn.OrderTermR\n" +
 	"orderTerms\x12\x1d\n" +
 	"\n" +

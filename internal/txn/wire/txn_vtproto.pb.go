@@ -56,6 +56,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.ReportsPrepare = m.ReportsPrepare
 	r.SkippingScan = m.SkippingScan
 	r.LocksSkippingScan = m.LocksSkippingScan
+	r.SkippingScanSlot = m.SkippingScanSlot
 	r.LocksKeys = m.LocksKeys
 	r.UnlockedColumns = m.UnlockedColumns
 	r.UnusedColumns = m.UnusedColumns
@@ -716,6 +717,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkippingScanSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippingScanSlot))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MayLock {
 		i--
@@ -3245,6 +3253,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.MayLock {
 		n += 3
 	}
+	if m.SkippingScanSlot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippingScanSlot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5699,6 +5710,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLock = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippingScanSlot", wireType)
+			}
+			m.SkippingScanSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippingScanSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11148,6 +11178,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayLock = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippingScanSlot", wireType)
+			}
+			m.SkippingScanSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippingScanSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,12 @@
+# MERGE took no lock before it changed a row
+
+Found by an independent tester (a model). It waited for a holder, and then reported a change based on the old version; only `COMMIT` failed. In
+merge-of-equal-values-takes-no-row-lock, an update to equal values neither waited nor locked.
+
+**Cause.** `MERGE` read the snapshot, and only its write locked the row. A write does not advance the snapshot, and is omitted if nothing changes.
+
+**Fix.** The rows for which an `UPDATE` or `DELETE` is chosen are first locked, in batches. That advances the snapshot, so a changed row restarts the statement.
+
+**Cost.** One more round trip per batch.
+
+**Test.** `sim.TestMergeLocksMatchedRow`.
