@@ -335,7 +335,7 @@ func (m *machine) selectColumns(value []byte, columns row.Mask) []byte {
 	for rest := value; len(rest) > 0; {
 		field, following := row.DecodeField(rest)
 		if field.Column == 3 {
-			return value[:len(value)-len(rest)]
+			return slices.Concat(value[:len(value)-len(rest)], following)
 		}
 		rest = following
 	}
