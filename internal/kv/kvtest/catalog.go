@@ -14,7 +14,7 @@ import (
 func (t *transaction) GetCatalog() *kv.Catalog { return t.catalog }
 
 func (t *transaction) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
-	for _, record := range t.undo[min(int(savepoint)-1, len(t.undo)):] {
+	for _, record := range t.undo[min(max(int(savepoint)-1, 0), len(t.undo)):] {
 		if record.catalog != nil {
 			return record.catalog
 		}

@@ -198,9 +198,11 @@ func decodeEnvelope(id kv.ObjectID, data []byte) (*envelope, error) {
 			expression.HasOutdatedEntries = true
 		}
 	}
-	if object := stored.getObject(); object != nil && stored.Version <= 3 {
+	if object := stored.getObject(); object != nil {
 		header := object.GetHeader()
-		header.NeedsReview, header.PrecedesVersion3 = hasOldDefinition(object), stored.Version <= 2
+		if header.StoredVersion = stored.Version; stored.Version <= 3 {
+			header.NeedsReview = hasOldDefinition(object)
+		}
 	}
 	return &stored, nil
 }

@@ -38,8 +38,8 @@ type Header struct {
 	Grants Grants    `json:",omitzero"`
 	// NeedsReview is set if the upgrade has not examined the definitions that a version up to 3 stored in this object.
 	NeedsReview bool `json:",omitempty"`
-	// PrecedesVersion3 is set if a version up to 2 was the last to store this object.
-	PrecedesVersion3 bool `json:"-"`
+	// StoredVersion is the catalog version that was the last to store this object, or 0 if it is not stored on its own.
+	StoredVersion int `json:"-"`
 }
 
 // GetHeader implements Object.

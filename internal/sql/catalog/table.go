@@ -75,6 +75,10 @@ type Column struct {
 	Sequence  types.OID   `json:",omitempty"`
 	Generated *Expression `json:",omitempty"`
 	Identity  Identity    `json:",omitempty"`
+	// IsVirtual records the declaration of a generated column. Its value is stored too.
+	IsVirtual bool `json:",omitempty"`
+	// ExtraDimensionCount counts the brackets of the declared array type after the first pair.
+	ExtraDimensionCount int `json:",omitempty"`
 	// Missing is the encoded field that stands for an absent one: the default when the column was added.
 	Missing []byte `json:",omitempty"`
 	Comment string `json:",omitempty"`

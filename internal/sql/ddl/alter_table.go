@@ -25,14 +25,16 @@ func getCommandOrder(command *ast.AlterTableCmd) int {
 		return 1
 	case ast.AlterTableType_AT_AddColumn:
 		return 2
-	case ast.AlterTableType_AT_SetNotNull:
+	case ast.AlterTableType_AT_SetExpression:
 		return 3
+	case ast.AlterTableType_AT_SetNotNull:
+		return 4
 	case ast.AlterTableType_AT_AddConstraint:
 		if command.Def.GetConstraint().Contype != ast.ConstrType_CONSTR_FOREIGN {
-			return 4
+			return 5
 		}
 	}
-	return 5
+	return 6
 }
 
 func (c *change) alterTable(statement *ast.AlterTableStmt) error {
@@ -75,7 +77,9 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 				err = c.skipMissing(command.MissingOk, err)
 			}
 		default:
-			err = c.editTable(target.OID, func(e *editor) error { return e.runCommand(command) })
+			if err = c.renameAdoptedIndex(target, command.Def.GetConstraint()); err == nil {
+				err = c.editTable(target.OID, func(e *editor) error { return e.runCommand(command) })
+			}
 		}
 		if err != nil {
 			return err
@@ -195,7 +199,7 @@ func (e *editor) dropExpression(column *catalog.Column, command *ast.AlterTableC
 	if column.Generated == nil {
 		return e.skipIf(command.MissingOk, e.newColumnStateError(column, "is not a generated column"), sqlerr.ObjectNotInPrerequisiteState)
 	}
-	column.Generated = nil
+	column.Generated, column.IsVirtual = nil, false
 	return nil
 }
 

@@ -88,6 +88,7 @@ func (e *editor) defineColumn(definition *ast.ColumnDef) (column *catalog.Column
 	if column, err = e.appendColumn(definition.Colname, columnType); err != nil {
 		return nil, nil, err
 	}
+	column.ExtraDimensionCount = max(len(definition.TypeName.ArrayBounds)-1, 0)
 	if constraints, err = e.listColumnConstraints(column, definition.Constraints, isSerial); err != nil || !isSerial {
 		return column, constraints, err
 	}

@@ -43,6 +43,11 @@ func (e *editor) setColumnTypes(commands []*ast.Node, original *catalog.Table) e
 		changes = append(changes, next)
 	}
 	needsRewrite, err := e.applyTypeChanges(changes)
+	for index := 0; err == nil && index < len(changes); index++ {
+		if column := changes[index].column; column.IsVirtual && column.Generated != nil { // No column that it reads can change.
+			changes[index].transform, err = e.compileExpression(column.Generated, generatedExpression, source, column.Type)
+		}
+	}
 	if err == nil && needsRewrite {
 		err = e.rewriteRowsFrom(source, func(oldValues, newValues []types.Value) (err error) {
 			for index := 0; err == nil && index < len(changes); index++ {
@@ -98,6 +103,7 @@ func (e *editor) prepareTypeChange(command *ast.AlterTableCmd, source *catalog.T
 		return change, sqlerr.New(sqlerr.DatatypeMismatch, `column "%s" cannot be cast automatically to type %s`, column.Name, newType.GetSQLName()).
 			WithHint(`You might need to specify "USING %s::%s".`, types.QuoteIdentifier(column.Name), newType)
 	}
+	column.ExtraDimensionCount = max(len(definition.TypeName.ArrayBounds)-1, 0)
 	change = typeChange{column: column, oldType: column.Type, newType: newType, needsRewrite: definition.RawDefault != nil || !isWidening(column.Type, newType)}
 	_, change.transform, err = e.defineExpression(cmp.Or(definition.RawDefault, newColumnNode(column.Name)), transformExpression, source, newType)
 	return change, err

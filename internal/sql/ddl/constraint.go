@@ -59,6 +59,7 @@ func (e *editor) addConstraint(constraint declaredConstraint) error {
 	case ast.ConstrType_CONSTR_IDENTITY:
 		return e.setIdentity(constraint.column, constraint.Constraint)
 	case ast.ConstrType_CONSTR_GENERATED:
+		constraint.column.IsVirtual = constraint.GeneratedKind == "v"
 		return e.setGenerated(constraint.column, constraint.RawExpr)
 	case ast.ConstrType_CONSTR_NOTNULL:
 		column, err := e.resolveColumn(constraint.getColumnNames(constraint.Keys)[0])
@@ -189,9 +190,12 @@ func (e *editor) addForeignKey(constraint declaredConstraint) (err error) {
 	if err != nil {
 		return err
 	}
-	if e.schema.IsTemporary(parent.Schema) != e.schema.IsTemporary(e.table.Schema) {
+	switch {
+	case e.schema.IsTemporary(parent.Schema) != e.schema.IsTemporary(e.table.Schema):
 		return sqlerr.New(sqlerr.InvalidTableDefinition, "a foreign key cannot connect a temporary and a permanent table")
-	} else if parent.OnCommit == catalog.DeleteRowsOnCommit && e.table.OnCommit != parent.OnCommit {
+	case parent.IsUnlogged && !e.table.IsUnlogged:
+		return sqlerr.New(sqlerr.InvalidTableDefinition, "constraints on permanent tables may reference only permanent tables")
+	case parent.OnCommit == catalog.DeleteRowsOnCommit && e.table.OnCommit != parent.OnCommit:
 		return sqlerr.NewUnsupported("a foreign key between tables with different ON COMMIT actions")
 	}
 	if foreignKey.Columns, err = resolveReferenceColumns(e.table, names); err != nil {
@@ -283,8 +287,8 @@ func (e *editor) checkForeignKeyTypes(foreignKey *catalog.ForeignKey) error {
 		switch {
 		case child.Generated != nil && isWritten:
 			return sqlerr.New(sqlerr.SyntaxError, "invalid action for foreign key constraint containing generated column")
-		case getKeyFamily(child.Type) == getKeyFamily(parent.Type):
-		case builtin.CanCast(child.Type, parent.Type, builtin.Implicit) || child.Type.Category == types.CategoryDateTime && parent.Type.Category == types.CategoryDateTime:
+		case child.Type.Is(parent.Type), child.Type.Element == nil && getKeyFamily(child.Type) == getKeyFamily(parent.Type):
+		case child.Type.Element == nil && builtin.CanCast(child.Type, parent.Type, builtin.Implicit) || child.Type.Category == types.CategoryDateTime && parent.Type.Category == types.CategoryDateTime:
 			return sqlerr.NewUnsupported("a foreign key from type %s to type %s", child.Type.GetSQLName(), parent.Type.GetSQLName())
 		default:
 			return sqlerr.New(sqlerr.DatatypeMismatch, `foreign key constraint "%s" cannot be implemented`, foreignKey.Name).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -230,7 +231,17 @@ func (e *editor) defineConstraintIndex(constraint declaredConstraint, isPrimary 
 	return e.defineIndex(statement, "key")
 }
 
-// adoptIndex returns the index of USING INDEX, renamed after the constraint.
+// renameAdoptedIndex gives the index of USING INDEX the name of constraint, which may be nil.
+func (c *change) renameAdoptedIndex(owner *catalog.Table, constraint *ast.Constraint) error {
+	position := slices.IndexFunc(owner.Indexes, func(index *catalog.Index) bool { return index.Name == constraint.GetIndexname() })
+	if position < 0 || owner.Indexes[position].ConstraintOID != 0 || constraint.Conname == "" || constraint.Conname == constraint.Indexname {
+		return nil
+	}
+	constraint.Indexname = constraint.Conname
+	return c.moveObject(owner.Indexes[position], owner.Schema, constraint.Conname)
+}
+
+// adoptIndex returns the index of USING INDEX. It must follow renameAdoptedIndex.
 func (e *editor) adoptIndex(constraint *ast.Constraint) (*catalog.Index, error) {
 	position := slices.IndexFunc(e.table.Indexes, func(index *catalog.Index) bool { return index.Name == constraint.Indexname })
 	if position < 0 {
@@ -242,11 +253,13 @@ func (e *editor) adoptIndex(constraint *ast.Constraint) (*catalog.Index, error) 
 		return nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `index "%s" is not valid or is already associated with a constraint`, index.Name)
 	case !index.Unique || len(index.ListExpressions()) > 0 || slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool { return key.Descending }):
 		return nil, sqlerr.New(sqlerr.WrongObjectType, `"%s" is not a unique, ascending, non-partial index on columns`, index.Name)
-	case constraint.Conname != "" && constraint.Conname != index.Name:
-		if e.isRelationNameUsed(constraint.Conname) {
-			return nil, newDuplicateRelationError(constraint.Conname)
-		}
-		index.Name = constraint.Conname
+	case slices.ContainsFunc(index.Keys, func(key *catalog.IndexKey) bool {
+		isOwnCollation := key.DeclaredCollation == "" || key.DeclaredCollation == e.table.GetColumn(key.Column).Type.Collation.GetDefinition().Name
+		return key.NullsReversed || strings.Contains(key.OperatorClass, "_pattern") || !isOwnCollation
+	}):
+		return nil, sqlerr.New(sqlerr.WrongObjectType, `a column of index "%s" does not have default sorting behavior`, index.Name)
+	case index.NullsNotDistinct && constraint.Contype == ast.ConstrType_CONSTR_PRIMARY:
+		return nil, sqlerr.New(sqlerr.InvalidTableDefinition, "primary keys cannot use NULLS NOT DISTINCT indexes")
 	}
 	return index, nil
 }

@@ -53,7 +53,7 @@ func checkKeyType(method catalog.IndexMethod, key *catalog.IndexKey) error {
 	switch class := inverted.FindClass(key.OperatorClass, t); {
 	case method == catalog.GIN && class != nil && !class.AcceptsType(t):
 		return sqlerr.New(sqlerr.DatatypeMismatch, `operator class "%s" does not accept data type %s`, class.Name, t.GetSQLName())
-	case method == catalog.GIN && class == nil, !t.IsOrdered(),
+	case method == catalog.GIN && class == nil, !t.IsOrdered(), method == catalog.Hash && t.Category == types.CategoryBitString,
 		method == catalog.BRIN && (t.Element != nil || t.Category == types.CategoryEnum || t.Is(types.Bool) || t.Is(types.JSONB)):
 		return newMissingClassError(t, method)
 	}

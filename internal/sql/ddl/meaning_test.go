@@ -40,7 +40,6 @@ func TestChangeThatAltersMeaningIsRefusedByName(t *testing.T) {
 		{"CREATE VIEW v AS SELECT ('{\"(60,80)\"}'::tariffs[])[1].price", selectView, replaceInTariffs, "view v"},
 		{"ALTER TABLE sales ADD CONSTRAINT positive CHECK (get_price(ROW(0, id)) > 0)", insertSale, addToTariffs, "constraint positive on table sales"},
 		{"CREATE INDEX prices ON sales (get_price(ROW(a, b)))", insertSale, replaceInTariffs, "index prices"},
-		{"ALTER TABLE sales ALTER a SET DEFAULT (get_tariff()).fee", insertSale, "ALTER TABLE tariffs RENAME fee TO charge", "column a of table sales"},
 		{"ALTER TABLE sales ALTER a SET DEFAULT (get_tariff()).fee", insertSale, "ALTER TABLE tariffs DROP fee, ADD fee int", "column a of table sales"},
 		{"CREATE FUNCTION f(given pair DEFAULT ROW(250, 495)) RETURNS int LANGUAGE sql AS 'SELECT given.delivery'", callFunction,
 			"ALTER TYPE pair DROP ATTRIBUTE service, ADD ATTRIBUTE tax int", "argument 1 of function f(pair)"},
@@ -82,6 +81,8 @@ func TestChangeThatKeepsMeaningIsAccepted(t *testing.T) {
 		{`CREATE FUNCTION f() RETURNS int BEGIN ATOMIC INSERT INTO sales SELECT *, 7 FROM jsonb_populate_recordset(NULL::tariffs, '[{}]') RETURNING b; END`, callFunction, columnChanges},
 		{"CREATE VIEW v AS SELECT enum_range(('(standard,50,2027-01-01)'::offer).kind, NULL) @> enum_range(NULL::kind), ('{\"(standard,50,)\"}'::offer[])[1].price", selectView,
 			[]string{"ALTER TYPE kind RENAME VALUE 'standard' TO 'regular'", "ALTER TYPE kind ADD VALUE 'standard'"}},
+		{"ALTER TABLE sales ALTER a SET DEFAULT (get_tariff()).fee, ADD CHECK (a = (get_tariff()).fee)", insertSale,
+			[]string{"ALTER TABLE tariffs RENAME fee TO charge", "ALTER TABLE tariffs RENAME price TO fee"}},
 		{"ALTER TABLE sales ADD CHECK (d IS NULL), ADD e int GENERATED ALWAYS AS (c + 1) STORED", "INSERT INTO sales DEFAULT VALUES RETURNING e",
 			[]string{"ALTER TABLE sales DROP a", "ALTER TABLE sales RENAME c TO a", "ALTER TABLE sales ALTER d TYPE bigint, ALTER e TYPE bigint"}},
 	} {

@@ -23,7 +23,8 @@ func listOverloads(schema *catalog.Catalog, function *catalog.Function) []*catal
 // supplies the names of user-defined types.
 func castArguments(schema *catalog.Catalog, bindings *catalog.Bindings) (err error) {
 	for call, function := range bindings.Calls {
-		if len(listOverloads(schema, function)) < 2 {
+		// Without an exact match, PostgreSQL takes a call for a cast to the type of that name.
+		if len(listOverloads(schema, function)) < 2 && schema.FindType(nil, schema.GetSchemaName(function.Schema), function.Name) == nil {
 			continue
 		}
 		for _, node := range call.Args {

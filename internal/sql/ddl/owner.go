@@ -58,11 +58,14 @@ func (c *change) changeOwner(object catalog.Object, name *ast.RoleSpec) error {
 		}
 	}
 	if !c.access.IsSuperuser() {
-		if schema := c.schema.GetObject(object.GetHeader().Schema); schema != nil {
+		switch schema := c.schema.GetObject(object.GetHeader().Schema); {
+		case schema != nil:
 			err = c.schema.GetAccess(owner.OID).Check(schema, catalog.Create)
-		} else if object.GetKind() != "database" {
+		case object.GetKind() == "publication":
+			err = c.schema.GetAccess(owner.OID).Check(c.schema.GetDatabase(), catalog.Create)
+		case object.GetKind() != "database":
 			err = c.access.Check(c.schema.GetDatabase(), catalog.Create)
-		} else if !c.access.Role.CanCreateDatabase {
+		case !c.access.Role.CanCreateDatabase:
 			err = newDenial("permission denied to change owner of database")
 		}
 	}

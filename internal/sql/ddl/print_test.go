@@ -80,3 +80,12 @@ func TestOldViewWithAmbiguousAliasesIsRefusedOrRestorable(t *testing.T) {
 		}
 	}
 }
+
+func TestPrintedCallIsNoCastToTypeOfItsName(t *testing.T) {
+	setup := []string{"CREATE FUNCTION slug(text) RETURNS text IMMUTABLE RETURN lower($1)", "CREATE TABLE shows AS SELECT 'Big'::varchar AS title", "CREATE DOMAIN slug AS text"}
+	source := newTestSession(t, setup[0], setup[1], "CREATE VIEW slugs AS SELECT slug(title) || slug('A') AS slug FROM shows", setup[2])
+	printed := source.mustRun(t, clearSearchPath, "SELECT pg_get_viewdef('public.slugs'::regclass)")[0]
+	forEachTarget(t, append(setup, clearSearchPath, "CREATE VIEW public.slugs AS "+printed), func(t *testing.T, target runner) {
+		assert.Equal(t, []string{"biga"}, target.run("TABLE public.slugs", ""))
+	})
+}

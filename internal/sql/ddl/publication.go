@@ -185,6 +185,14 @@ func (e *editor) setLogged(isLogged bool) error {
 	if !isLogged && slices.ContainsFunc(catalog.List[*catalog.Publication](e.schema), func(p *catalog.Publication) bool { return p.HasMember(e.table.OID) }) {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `cannot change table "%s" to unlogged because it is part of a publication`, e.table.Name)
 	}
+	if e.table.IsUnlogged != isLogged {
+		return nil
+	}
 	e.table.IsUnlogged = !isLogged
+	for _, foreignKey := range slices.Concat(e.table.ForeignKeys, e.schema.ListReferences(e.table.OID)) {
+		if child, parent := e.getTable(foreignKey.Table.OID), e.getTable(foreignKey.Parent); parent.IsUnlogged && !child.IsUnlogged {
+			return sqlerr.New(sqlerr.InvalidTableDefinition, `logged table "%s" cannot reference unlogged table "%s"`, child.Name, parent.Name)
+		}
+	}
 	return nil
 }

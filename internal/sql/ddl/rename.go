@@ -2,7 +2,9 @@ package ddl
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
@@ -190,6 +192,9 @@ func (c *change) renameColumn(relation catalog.Object, oldName, newName string) 
 	if err := cmp.Or(checkColumnName(newName), c.hideRenamedColumn(relation, oldName, newName)); err != nil {
 		return err
 	}
+	if err := c.renameFieldInExpressions(catalog.ColumnUse{Table: relation.GetHeader().OID, Name: oldName}, newName); err != nil {
+		return err
+	}
 	renameReferences := func(node *ast.Node) error {
 		return visitTree(node, func(message proto.Message) error {
 			if reference, ok := message.(*ast.ColumnRef); ok && getLastName(reference.Fields) == oldName {
@@ -210,6 +215,34 @@ func (c *change) renameColumn(relation catalog.Object, oldName, newName string) 
 		}
 		return nil
 	})
+}
+
+// renameFieldInExpressions adapts each (row).name in the scalar definitions to the rename of a column, which must follow at once.
+func (c *change) renameFieldInExpressions(renamed catalog.ColumnUse, newName string) error {
+	before := c.schema
+	for _, user := range catalog.List[catalog.Object](before) {
+		for index, definition := range catalog.ListDefinitions(user) {
+			if definition.Kind != catalog.ScalarDefinition || len(definition.Dependencies) == 0 || !strings.Contains(definition.Text, "."+types.QuoteIdentifier(renamed.Name)) {
+				continue
+			}
+			root, bindings, err := bindText(c.host, before, definition)
+			if err != nil || !slices.Contains(slices.Collect(maps.Values(bindings.Fields)), renamed) {
+				continue
+			}
+			for field, use := range bindings.Fields {
+				if use == renamed {
+					field.Sval = newName
+				}
+			}
+			if err := updateObject(c, user.GetHeader().OID, func(user catalog.Object) (err error) {
+				catalog.ListDefinitions(user)[index].Text, err = definition.DeparseTree(root)
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (e *editor) renameConstraint(oldName, newName string) error {

@@ -46,6 +46,8 @@ func (c *change) createTrigger(statement *ast.CreateTrigStmt) error {
 		column := owner.FindColumn(name)
 		if column == nil {
 			return newUndefinedColumnError(name, owner.Name)
+		} else if slices.Contains(trigger.UpdateColumns, column.ID) {
+			return sqlerr.New(sqlerr.DuplicateColumn, `column "%s" specified more than once`, name)
 		}
 		trigger.UpdateColumns = append(trigger.UpdateColumns, column.ID)
 	}

@@ -37,6 +37,10 @@ func (c *change) reviewRoutine(function *catalog.Function, isOldDatabase bool) e
 	if appearsNew(function, isOldDatabase) && !isTemporaryFailure(err) && (err != nil || !hasHiddenArgument(function, root, bindings)) {
 		return nil //nolint:nilerr // Every call of function reports that error.
 	}
+	if appearsNew(function, isOldDatabase) && err == nil && function.StandardBody != nil && !isOldDatabase {
+		slog.Warn("a column hides an argument that a routine never reads; check its body if it dates from before 0.4.0", "routine", c.describeObject(function))
+		return nil
+	}
 	if err == nil {
 		err = c.checkColumnsUnchanged(function, root, bindings)
 	}
@@ -71,14 +75,21 @@ func appearsNew(function *catalog.Function, isOldDatabase bool) bool {
 }
 
 // hasHiddenArgument reports whether root, the body of function, has the name of an input argument, but never reads that argument.
+// RETURNING may have the name of an INOUT argument, which it sets.
 func hasHiddenArgument(function *catalog.Function, root *ast.Node, bindings *catalog.Bindings) bool {
 	usedNumbers := slices.Collect(maps.Values(bindings.Arguments))
 	for _, parameter := range listNodes[*ast.ParamRef](root) {
 		usedNumbers = append(usedNumbers, int(parameter.Number))
 	}
 	inputs := slices.DeleteFunc(slices.Clone(function.Arguments), func(argument *catalog.Argument) bool { return !argument.IsInput() })
+	var returned []*ast.ColumnRef
+	for _, clause := range listNodes[*ast.ReturningClause](root) {
+		returned = append(returned, listNodes[*ast.ColumnRef](clause)...)
+	}
 	for reference := range bindings.References {
-		index := slices.IndexFunc(inputs, func(input *catalog.Argument) bool { return input.Name == getLastName(reference.Fields) })
+		index := slices.IndexFunc(inputs, func(input *catalog.Argument) bool {
+			return input.Name == getLastName(reference.Fields) && (!input.IsOutput() || !slices.Contains(returned, reference))
+		})
 		if index >= 0 && inputs[index].Name != "" && len(reference.Fields) == 1 && !slices.Contains(usedNumbers, index+1) {
 			return true
 		}

@@ -11,7 +11,8 @@ import (
 	"spate/internal/sql/types"
 )
 
-// The review is the first task of an upgrade. It visits each object with catalog.Header.NeedsReview once, refuses the definitions
+// The review is the first task of an upgrade. It visits each object with catalog.Header.NeedsReview or needsBuiltinReview once,
+// refuses the definitions
 // whose meaning is uncertain, and marks the stored results that the other tasks recompute. See journal/decisions/old-definitions.md.
 
 // reviewBatchSize bounds the objects of one transaction.
@@ -21,9 +22,10 @@ const reviewBatchSize = 100
 func listUnreviewed(schema *catalog.Catalog) []catalog.Object {
 	var others, tables []catalog.Object
 	for _, object := range catalog.List[catalog.Object](schema) {
-		if _, isTable := object.(*catalog.Table); object.GetHeader().NeedsReview && isTable {
+		needsReview := object.GetHeader().NeedsReview || needsBuiltinReview(schema, object)
+		if _, isTable := object.(*catalog.Table); needsReview && isTable {
 			tables = append(tables, object)
-		} else if object.GetHeader().NeedsReview {
+		} else if needsReview {
 			others = append(others, object)
 		}
 	}
@@ -34,6 +36,9 @@ func (c *change) reviewObjects(objects []catalog.Object) error {
 	isOldDatabase := slices.ContainsFunc(catalog.List[catalog.Object](c.schema), hasVersion2Origin)
 	for _, object := range objects[:min(len(objects), reviewBatchSize)] {
 		if err := updateObject(c, object.GetHeader().OID, func(object catalog.Object) error {
+			if err := c.reviewBuiltins(object); err != nil || !object.GetHeader().NeedsReview {
+				return err
+			}
 			object.GetHeader().NeedsReview = false
 			switch object := object.(type) {
 			case *catalog.Function:
@@ -58,7 +63,7 @@ func (c *change) reviewObjects(objects []catalog.Object) error {
 // hasVersion2Origin reports whether object shows that a version up to 2 has created it.
 func hasVersion2Origin(object catalog.Object) bool {
 	function, isFunction := object.(*catalog.Function)
-	return object.GetHeader().PrecedesVersion3 || isFunction && function.HasCreationPath ||
+	return object.GetHeader().StoredVersion == 1 || object.GetHeader().StoredVersion == 2 || isFunction && function.HasCreationPath ||
 		slices.ContainsFunc(catalog.ListDefinitions(object), func(definition catalog.Definition) bool { return !definition.HasExactDependencies })
 }
 

@@ -70,7 +70,11 @@ func (b *builder) fillOperatorClasses() {
 
 // formatOperatorClass returns a space and the name of the class of key, unless that is the default.
 func (r Resolver) formatOperatorClass(index *catalog.Index, key *catalog.IndexKey) string {
-	if extension := r.Catalog.GetObject(key.Extension); extension != nil {
+	extension := r.Catalog.GetObject(key.Extension)
+	if key.OperatorClass == "citext_pattern_ops" {
+		extension = r.Catalog.GetTypeOwner(types.Citext)
+	}
+	if extension != nil {
 		schema := r.Catalog.GetSchemaName(extension.GetHeader().Schema)
 		return " " + includeIf(!slices.Contains(r.Path, schema), types.QuoteIdentifier(schema)+".") + key.OperatorClass
 	}

@@ -15,6 +15,7 @@ type objectAddress struct {
 }
 
 var objectClasses = map[string]string{
+	"publication": "pg_publication", "subscription": "pg_subscription",
 	"schema": "pg_namespace", "type": "pg_type", "function": "pg_proc", "procedure": "pg_proc", "extension": "pg_extension", "database": "pg_database",
 }
 

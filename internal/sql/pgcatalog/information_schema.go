@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -14,7 +15,9 @@ var informationFillers = map[string]func(*builder){
 	"check_constraints": (*builder).fillCheckConstraints,
 	"schemata": func(b *builder) {
 		for _, schema := range catalog.List[*catalog.Schema](b.Catalog) {
-			b.addRow(columns{"catalog_name": b.database, "schema_name": schema.Name, "schema_owner": b.getOwnerName(schema)})
+			if b.isAccessible(schema) || schema.OID == catalog.SystemSchemaOID || schema.OID == catalog.InformationSchemaOID {
+				b.addRow(columns{"catalog_name": b.database, "schema_name": schema.Name, "schema_owner": b.getOwnerName(schema)})
+			}
 		}
 	},
 	"views": func(b *builder) {
@@ -122,12 +125,19 @@ func describeType(t *types.Type) columns {
 
 func (b *builder) fillStandardSequences() {
 	for _, s := range catalog.List[*catalog.Sequence](b.Catalog) {
-		if !b.isIdentitySequence(s) {
+		if !b.isIdentitySequence(s) && b.isAccessible(s) {
 			b.addRow(b.getNameColumns("sequence", s.Schema, s.Name), describeType(s.Type), columns{
 				"start_value": s.Start, "minimum_value": s.Minimum, "maximum_value": s.Maximum, "increment": s.Increment, "cycle_option": formatFlag(s.Cycles),
 			})
 		}
 	}
+}
+
+// listConstraintsFor returns the constraints of the tables that the current role owns, or on which it has one of privileges.
+func (b *builder) listConstraintsFor(privileges catalog.Privileges) []constraint {
+	return collect.Filter(b.listConstraints(), func(c constraint) bool {
+		return b.isAccessible(c.table) && (b.Access.CheckOwner(c.table) == nil || privileges != 0 && b.Access.HasAny(c.table, privileges))
+	})
 }
 
 // addConstraintRow adds a row that names c and owner.
@@ -137,7 +147,7 @@ func (b *builder) addConstraintRow(c constraint, owner *catalog.Table, details c
 
 func (b *builder) fillTableConstraints() {
 	kinds := map[string]string{"p": "PRIMARY KEY", "u": "UNIQUE", "f": "FOREIGN KEY", "c": "CHECK", "n": "CHECK"}
-	for _, c := range b.listConstraints() {
+	for _, c := range b.listConstraintsFor(^(catalog.Select | catalog.Maintain)) {
 		key := c.foreignKey
 		b.addConstraintRow(c, c.table, columns{
 			"constraint_type": kinds[c.kind], "is_deferrable": formatFlag(key != nil && key.Deferrable), "enforced": "YES",
@@ -148,7 +158,7 @@ func (b *builder) fillTableConstraints() {
 }
 
 func (b *builder) fillKeyColumnUsage() {
-	for _, c := range b.listConstraints() {
+	for _, c := range b.listConstraintsFor(catalog.Select | catalog.Insert | catalog.Update | catalog.References) {
 		if c.index == nil && c.foreignKey == nil {
 			continue
 		}
@@ -169,6 +179,9 @@ func (b *builder) fillConstraintColumnUsage() {
 		if key := c.foreignKey; key != nil {
 			owner, ids = b.Catalog.GetTable(key.Parent), key.ParentColumns
 		}
+		if b.Access.CheckOwner(owner) != nil {
+			continue
+		}
 		for _, name := range owner.GetColumnNames(ids) {
 			b.addConstraintRow(c, owner, columns{"column_name": name})
 		}
@@ -176,7 +189,7 @@ func (b *builder) fillConstraintColumnUsage() {
 }
 
 func (b *builder) fillReferentialConstraints() {
-	for _, c := range b.listConstraints() {
+	for _, c := range b.listConstraintsFor(^(catalog.Select | catalog.Maintain)) {
 		if key := c.foreignKey; key != nil {
 			var parentName columns
 			if index := b.Catalog.GetObject(key.ParentIndex).(*catalog.Index); index.ConstraintOID != 0 {
@@ -190,7 +203,7 @@ func (b *builder) fillReferentialConstraints() {
 }
 
 func (b *builder) fillCheckConstraints() {
-	for _, c := range b.listConstraints() {
+	for _, c := range b.listConstraintsFor(0) {
 		name := b.getNameColumns("constraint", c.table.Schema, c.name)
 		if c.check != nil {
 			b.addRow(name, columns{"check_clause": printer{Resolver: b.Resolver, table: c.table}.formatExpression(&c.check.Expression, nil)})

@@ -81,7 +81,7 @@ func (b *builder) fillAttributes() {
 			t := column.Type
 			b.addRow(columns{
 				"attrelid": r.OID, "attname": column.Name, "atttypid": t.GetDeclaredOID(), "attlen": t.Size, "attnum": column.ID, "atttypmod": getDeclaredModifier(t),
-				"attndims": chooseValue(t.Element != nil, 1, 0), "attbyval": isPassedByValue(t), "attalign": "i", "attstorage": getStorage(t),
+				"attndims": chooseValue(t.Element != nil, 1+column.ExtraDimensionCount, 0), "attbyval": isPassedByValue(t), "attalign": "i", "attstorage": getStorage(t),
 				"attnotnull": column.NotNull, "atthasmissing": column.Missing != nil, "attidentity": column.Identity,
 				"atthasdef":    hasDefault(column),
 				"attgenerated": includeIf(column.Generated != nil, "s"), "attislocal": true, "attcollation": getCollation(t), "attstattarget": nil,
@@ -184,7 +184,11 @@ func (b *builder) fillSequences() {
 
 func (r Resolver) isIdentitySequence(sequence *catalog.Sequence) bool {
 	owner := r.Catalog.GetTable(sequence.OwnerTable)
-	return owner != nil && owner.GetColumn(sequence.OwnerColumn).Identity != catalog.NoIdentity
+	if owner == nil {
+		return false
+	}
+	column := owner.GetColumn(sequence.OwnerColumn)
+	return column.Identity != catalog.NoIdentity && column.Sequence == sequence.OID
 }
 
 // description is a row of pg_description.

@@ -64,8 +64,8 @@ func (r Resolver) formatTrigger(owner *catalog.Table, trigger *catalog.RowTrigge
 	for _, argument := range trigger.Arguments {
 		arguments = append(arguments, "'"+strings.ReplaceAll(argument, "'", "''")+"'")
 	}
-	text := "CREATE TRIGGER " + types.QuoteIdentifier(trigger.Name) + " " + trigger.GetTiming() + " " + strings.Join(trigger.Events.ListNames(), " OR ") +
-		includeIf(columnNames != nil, " OF "+strings.Join(columnNames, ", ")) +
+	text := "CREATE TRIGGER " + types.QuoteIdentifier(trigger.Name) + " " + trigger.GetTiming() + " " +
+		strings.Replace(strings.Join(trigger.Events.ListNames(), " OR "), "UPDATE", "UPDATE"+includeIf(columnNames != nil, " OF "+strings.Join(columnNames, ", ")), 1) +
 		" ON " + chooseValue(isPretty, r.formatName(owner.OID), r.formatQualifiedName(&owner.Header)).(string) + " FOR EACH " + trigger.GetLevel() + " "
 	if trigger.Condition != nil {
 		text += "WHEN (" + r.host.QualifyNames(r.Catalog, trigger.GetCondition(owner)) + ") "

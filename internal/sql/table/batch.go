@@ -185,13 +185,13 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned .
 		}
 	}
 	for _, child := range w.children {
-		if changed&child.parentMask != 0 {
+		if changed&child.parentMask != 0 && b.isKeyChanged(w.Table, child.parentPositions, oldValues, newValues) {
 			b.references.addParentRow(child, oldValues, newValues, b.rowCount)
 		}
 	}
 	updateChildCaches(b.host, w, newValues, changed)
 	for _, parent := range w.parents {
-		if changed&parent.childMask != 0 {
+		if changed&parent.childMask != 0 && b.isKeyChanged(w.Table, parent.childPositions, oldValues, newValues) {
 			b.references.addChildRow(parent, newValues, b.rowCount)
 		}
 	}
@@ -236,6 +236,16 @@ func (b *Batch) findChanges(table *catalog.Table, oldValues, newValues []types.V
 		}
 	}
 	return changed
+}
+
+// isKeyChanged is findChanges for the columns at positions. A mask is not exact, because the late columns share one bit.
+func (b *Batch) isKeyChanged(table *catalog.Table, positions []int, oldValues, newValues []types.Value) bool {
+	for _, position := range positions {
+		if !isIdentical(&b.buffer, table.Columns[position], oldValues[position], newValues[position]) {
+			return true
+		}
+	}
+	return false
 }
 
 // isIdentical compares stored forms. It uses the space after the contents of buffer.

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -12,6 +13,13 @@ import (
 // one statement per change, in their order.
 func (b *Batch) runActions(changes []parentChange, group []int) error {
 	r := changes[group[0]].reference
+	for _, position := range r.childPositions {
+		if column := r.Table.Columns[position]; column.Identity == catalog.IdentityAlways && slices.ContainsFunc(group, func(index int) bool {
+			return changes[index].getEvent() == catalog.OnUpdate && (changes[index].action == catalog.Cascade || changes[index].action == catalog.SetNull)
+		}) {
+			return sqlerr.New(sqlerr.GeneratedAlways, `column "%s" can only be updated to DEFAULT`, column.Name)
+		}
+	}
 	w, err := GetWriter(b.host, r.schema, r.Table)
 	if err == nil && slices.ContainsFunc(group, func(index int) bool { return changes[index].action != catalog.Restrict }) {
 		err = useTable(b.host, r.Table, kv.WritesRows)

@@ -156,10 +156,6 @@ func (q *referenceQueue) addParentRow(r *reference, oldValues, newValues []types
 	if newValues != nil {
 		change.action = r.OnUpdate
 		change.newTuple, _ = appendTuple(nil, newValues, r.parentPositions)
-		// Columns from 63 upward share a mask bit, so the key may be unchanged.
-		if r.parentMask&row.GetMask(63) != 0 && slices.CompareFunc(change.oldTuple, change.newTuple, types.Compare) == 0 {
-			return
-		}
 	}
 	q.retainTuples(change.oldTuple, change.newTuple)
 	if change.action != catalog.NoAction {

@@ -4,8 +4,8 @@ Found by an independent tester (a model). `DEFAULT (get_settings()).fee` failed 
 
 **Cause.** Only views and bodies were examined.
 
-**Fix.** The [comparison of bound definitions](../../decisions/comparing-definitions.md) refuses the change with 0A000, and names the definition.
+**Fix.** The rename rewrites the field in every scalar definition. The [comparison of bound definitions](../../decisions/comparing-definitions.md) refuses a drop of that column.
 
-**Cost.** PostgreSQL accepts the change. Here the definition must be dropped and created again.
+**Cost.** None.
 
-**Test.** `ddl.TestChangeThatAltersMeaningIsRefusedByName`.
+**Test.** `ddl.TestChangeThatKeepsMeaningIsAccepted` and `ddl.TestChangeThatAltersMeaningIsRefusedByName`.

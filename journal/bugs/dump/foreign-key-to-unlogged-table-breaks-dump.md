@@ -1,0 +1,11 @@
+# A foreign key to an unlogged table did not restore
+
+Found by an independent tester (a model). PostgreSQL refuses it for a logged table.
+
+**Cause.** Only temporary tables were compared.
+
+**Fix.** The constraint, `SET LOGGED` and `SET UNLOGGED` give 42P16. A hash index on `bit` and a repeated column in `UPDATE OF` are refused too.
+
+**Cost.** An existing key stays, and restores after `SET LOGGED` on its parent.
+
+**Test.** `ddl/testdata/restorable_definitions.sql`, recorded from PostgreSQL.
