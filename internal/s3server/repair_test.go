@@ -229,6 +229,22 @@ func TestFullDiskAcceptsPutsIntoHalfOfItsReserve(t *testing.T) {
 	cluster.WaitUntil("every PUT is refused", func() bool { _, refusedCount := countResults(priority.WithReserve(ctx)); return refusedCount == 20 })
 }
 
+func TestReplicaThatReachesOnePeerKeepsNoUpload(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	cluster.StopNode(2)
+	cluster.Network.Isolate(2, 0)
+	cluster.StartNode(2)
+	ctx, store := newTimeoutContext(t), objstore.NewReliable(cluster.OpenClient(1))
+	for index := range 40 {
+		_, err := store.Put(ctx, fmt.Sprint("object/", index), make([]byte, 1<<19), objstore.Condition{})
+		require.NoError(t, err)
+		time.Sleep(25 * time.Millisecond) // Node 2 connects to node 1 meanwhile.
+	}
+	require.NotEmpty(t, cluster.Disks[1].ListFiles("/data/bodies"))
+	require.Empty(t, cluster.Disks[2].ListFiles("/data/bodies"))
+}
+
 // One object in 25 outlives its segment, as seals do, so reclaiming the rest needs compaction.
 func TestDiskUsageLevelsOff(t *testing.T) {
 	t.Parallel()

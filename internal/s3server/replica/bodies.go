@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
@@ -8,7 +9,9 @@ import (
 	"io"
 	"io/fs"
 	"syscall"
+	"time"
 
+	"spate/internal/base/priority"
 	"spate/internal/s3server/disk"
 )
 
@@ -70,6 +73,20 @@ func (s *shard) removeExpiredUploads() {
 			s.removeFile(id)
 		}
 	}
+}
+
+// maxLeaderlessUploadTicks is how long a replica without a leader accepts uploads. It exceeds an election.
+const maxLeaderlessUploadTicks = int(5 * time.Second / tickInterval)
+
+// storeUpload is storeFile for a PUT. A replica that applies no entries refuses it, because it would keep every such file.
+func (s *shard) storeUpload(ctx context.Context, object Object, readChunk func(encodedOffset, encodedLength int64) ([]byte, error)) (uploadEpoch uint64, err error) {
+	s.node.mu.Lock()
+	isDetached := s.raft == nil || s.leader == noLeader && s.leaderlessTicks > maxLeaderlessUploadTicks
+	s.node.mu.Unlock()
+	if isDetached {
+		return 0, ErrUnavailable
+	}
+	return s.storeFile(object, priority.UsesReserve(ctx), readChunk)
 }
 
 // storeFile durably stores the large body of object, whose encoded blocks readChunk returns in order.

@@ -110,13 +110,19 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 		case errors.Is(next.err, ErrDiskFull):
 			failure = ErrDiskFull
 		case next.err == nil:
-			if epochs = append(epochs, next.uploadEpoch); len(epochs) > replicaCount/2 {
+			if epochs = removeExpiredEpochs(append(epochs, next.uploadEpoch)); len(epochs) > replicaCount/2 {
 				time.AfterFunc(max(time.Since(start), minThirdUploadTimeout), cancel)
 				return slices.Min(epochs), nil
 			}
 		}
 	}
 	return 0, failure
+}
+
+// removeExpiredEpochs removes the upload epochs of replicas that lag so far behind another that their copy cannot commit.
+func removeExpiredEpochs(epochs []uint64) []uint64 {
+	latest := slices.Max(epochs)
+	return slices.DeleteFunc(epochs, func(epoch uint64) bool { return isUploadExpired(epoch, latest) })
 }
 
 // Lookup returns the current metadata of an object.

@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"spate/internal/base/priority"
 	"spate/internal/s3server/disk"
 )
 
@@ -151,7 +150,7 @@ func (s *shard) handleUpload(w http.ResponseWriter, r *http.Request) ([]byte, er
 		return nil, errMalformed
 	}
 	chunk := make([]byte, disk.GetEncodedSize(min(size, transferChunkSize)))
-	uploadEpoch, err := s.storeFile(Object{Size: size, id: disk.BodyID(id)}, priority.UsesReserve(r.Context()), func(_, length int64) ([]byte, error) {
+	uploadEpoch, err := s.storeUpload(r.Context(), Object{Size: size, id: disk.BodyID(id)}, func(_, length int64) ([]byte, error) {
 		// The upload of a paused sender must end, since repair waits for it.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(peerRequestTimeout))
 		// The sender has already received this body, so it precedes those of clients.

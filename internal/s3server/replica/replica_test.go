@@ -139,3 +139,8 @@ func TestDecodersSurviveMalformedInput(t *testing.T) {
 		_, _ = s.node.peers[0].decodeFrame(data)
 	})
 }
+
+func TestUploadOfLaggingReplicaDoesNotCountTowardMajority(t *testing.T) {
+	require.Equal(t, []uint64{7}, removeExpiredEpochs([]uint64{5, 7}))
+	require.Equal(t, []uint64{7, 6}, removeExpiredEpochs([]uint64{0, 7, 6}))
+}
