@@ -63,12 +63,16 @@ template:
         secret:
           secretName: spate
           defaultMode: 0440
+          optional: true # The last three keys exist only after an upgrade, or in a branch.
           items:
             - {key: store.json, path: store.json}
             - {key: ca.pem, path: credentials/ca.pem}
             - {key: node.pem, path: credentials/node.pem}
             - {key: secrets.json, path: credentials/secrets.json}
             - {key: storage.json, path: credentials/storage.json}
+            - {key: storage-ca.pem, path: credentials/storage-ca.pem}
+            - {key: storage-node.pem, path: credentials/storage-node.pem}
+            - {key: generation, path: credentials/generation}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -118,12 +122,16 @@ spec:
           secret:
             secretName: spate
             defaultMode: 0440
+            optional: true # The last three keys exist only after an upgrade, or in a branch.
             items:
               - {key: store.json, path: store.json}
               - {key: ca.pem, path: credentials/ca.pem}
               - {key: node.pem, path: credentials/node.pem}
               - {key: secrets.json, path: credentials/secrets.json}
               - {key: storage.json, path: credentials/storage.json}
+              - {key: storage-ca.pem, path: credentials/storage-ca.pem}
+              - {key: storage-node.pem, path: credentials/storage-node.pem}
+              - {key: generation, path: credentials/generation}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -173,12 +181,16 @@ spec:
           secret:
             secretName: spate
             defaultMode: 0440
+            optional: true # The last three keys exist only after an upgrade, or in a branch.
             items:
               - {key: store.json, path: store.json}
               - {key: ca.pem, path: credentials/ca.pem}
               - {key: node.pem, path: credentials/node.pem}
               - {key: secrets.json, path: credentials/secrets.json}
               - {key: storage.json, path: credentials/storage.json}
+              - {key: storage-ca.pem, path: credentials/storage-ca.pem}
+              - {key: storage-node.pem, path: credentials/storage-node.pem}
+              - {key: generation, path: credentials/generation}
 ---
 apiVersion: v1
 kind: Service
