@@ -322,3 +322,22 @@ func TestRestoreOfRowsKeepsNotificationsOfTarget(t *testing.T) {
 		notify("after")
 	})
 }
+
+// 0.5.0 reads format version 6. It must open the manifest, for its own snapshots, and refuse the objects of later ones.
+func TestOnlyTheManifestOfABackupKeepsFormatVersion6(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		store := memstore.New(StoreOptions)
+		s.write(0, 1)
+		_, err := newBackupClient(s.Cluster, store).Create(t.Context())
+		require.NoError(t, err)
+		objects := objstoretest.ReadObjects(t, store)
+		require.Contains(t, objects, "manifest")
+		for name, object := range objects {
+			expected := layout.FormatVersion
+			if name == "manifest" {
+				expected = 6
+			}
+			require.EqualValues(t, expected, object[len(object)-layout.TrailerLength], name)
+		}
+	})
+}

@@ -116,11 +116,16 @@ func (c *Client) readOwnManifest(ctx context.Context) (manifest *Manifest, etag 
 	return manifest, etag, err
 }
 
+// manifestFormatVersion lets 0.5.0 restore its own snapshots after a later build has added one. The objects of that snapshot have
+// the current version, so 0.5.0 refuses it.
+const manifestFormatVersion = 6
+
 func (c *Client) swapManifest(ctx context.Context, manifest *Manifest, etag string) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	encoded, _ := manifest.MarshalVT() // proto3 marshalling cannot fail
-	_, err := objstore.Swap(ctx, c.Store, manifestName, layout.Wrap(manifestName, encoded), objstore.Condition{IfAbsent: etag == "", IfMatch: etag, DiscardsReplaced: true})
+	_, err := objstore.Swap(ctx, c.Store, manifestName, layout.WrapWithVersion(manifestName, encoded, manifestFormatVersion),
+		objstore.Condition{IfAbsent: etag == "", IfMatch: etag, DiscardsReplaced: true})
 	if errors.Is(err, objstore.ErrPreconditionFailed) {
 		return errConcurrentBackup
 	}

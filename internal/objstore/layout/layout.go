@@ -108,8 +108,11 @@ func computeChecksum(name string, data []byte) uint32 {
 }
 
 // Wrap appends the format version and a CRC-32C of name, payload and version to payload.
-func Wrap(name string, payload []byte) []byte {
-	data := binary.LittleEndian.AppendUint32(payload, FormatVersion)
+func Wrap(name string, payload []byte) []byte { return WrapWithVersion(name, payload, FormatVersion) }
+
+// WrapWithVersion is Wrap for an object that the builds of an earlier format version must still read.
+func WrapWithVersion(name string, payload []byte, version uint32) []byte {
+	data := binary.LittleEndian.AppendUint32(payload, version)
 	return binary.LittleEndian.AppendUint32(data, computeChecksum(name, data))
 }
 
