@@ -1,7 +1,7 @@
 // One counter with CHECK (c BETWEEN 0 AND CAPACITY) under concurrent sales (c = c - 1 WHERE c >= 1, or
 // c >= 2) and refunds (c = c + 1 WHERE c <= CAPACITY - 1). Each transaction aborts, or commits at a
 // timestamp that another participant may have raised. Every decision must be the one that a serial run
-// in timestamp order makes.
+// in timestamp order makes. A sum of columns is such a counter too, which a delta changes by its amount times a factor.
 //
 // variant NO_PENDING_IN_MATCH violates decisions_are_serial
 // variant NO_PENDING_IN_MISMATCH violates decisions_are_serial

@@ -51,6 +51,21 @@ func TestCounterFormsDoNotWait(t *testing.T) {
 	})
 }
 
+func TestCounterUpdatesOfDifferentColumnsOfASumDoNotWait(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
+		c.mustRun(t, createTiers)
+		c.mustRun(t, "INSERT INTO tiers VALUES (1, 'a', 10, 0, 0, 0)")
+		for _, change := range []string{
+			"held = held + 1 WHERE total - sold - held >= 1 AND", "sold = sold + 8 WHERE total - sold - held >= 8 AND",
+			"total = total + 10 WHERE", "held = held + 1 WHERE sold < total AND",
+		} {
+			txn, result := beginUpdate(t, c, "UPDATE tiers SET "+change+" id = 1")
+			defer txn.Rollback()
+			require.Nil(t, result.err, change)
+		}
+	})
+}
+
 func TestCounterUpdateWaitsIfItCouldChangeAnOpenResult(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, _ *sim.Cluster, c *client) {
 		c.mustRun(t, createTiers)

@@ -17,6 +17,7 @@ produces the error.
 **Sums of columns.** Reading the other columns at the coordinator conflicts if they are counters too, as in `sold + held <= total`. Guards on whole sums
 would need a new model, and a total for each sum. Instead the owner divides the distance to the bound among the terms, which gives the per-column
 guards of `spec/escrow.pml`. Only columns that some request has added to get a share; otherwise `capacity` would withhold half of the seats.
+That made needless waits, so 0.6.0 [guards whole sums](../bugs/locks/counter-update-waits-for-other-column-of-sum.md).
 
 **Assignments** were [removed in 0.6.0](../bugs/transactions/counter-increment-lost-after-concurrent-assignments.md), so the results with `updated_at` below are
 those of 0.5.0. Deltas are applied out of commit order, so each assignment carries its commit timestamp, and the transaction's ID for ties, which must be

@@ -34,9 +34,11 @@ const (
 	Unsupported
 )
 
-// Reservation is one transaction's claim on one column.
+// Reservation is one transaction's claim on one column, or on a sum of columns.
 type Reservation struct {
+	// For a sum, column and change are 0. terms never changes once a Holder has it.
 	column row.ColumnID
+	terms  []kv.Term
 	// change spans every net amount that the transaction can commit, rollbacks to savepoints included.
 	change kv.Interval
 	// invariant must contain the committed value plus any outcome of the other transactions' deltas, for
@@ -57,7 +59,11 @@ func (h *Holder) IsEmpty() bool { return len(h.reservations) == 0 }
 // GetColumns returns the columns in which h has a reservation.
 func (h *Holder) GetColumns() (columns row.Mask) {
 	for index := range h.reservations {
-		columns |= row.GetMask(h.reservations[index].column)
+		if reservation := &h.reservations[index]; reservation.terms == nil {
+			columns |= row.GetMask(reservation.column)
+		} else {
+			columns |= kv.GetConstraintColumns([]kv.Constraint{{Terms: reservation.terms}})
+		}
 	}
 	return columns
 }
@@ -71,10 +77,15 @@ func (h *Holder) Clone() Holder { return Holder{slices.Clone(h.reservations)} }
 // Merge adds the reservations of other to h, which must not be included in a Row.
 func (h *Holder) Merge(other *Holder) {
 	for _, added := range other.reservations {
-		if existing := h.findReservation(added.column); existing != nil {
+		existing := h.findReservation(added.column)
+		if added.terms != nil {
+			existing = h.findSumReservation(added.terms)
+		}
+		if existing != nil {
 			existing.invariant = intersectIntervals(existing.invariant, added.invariant)
-			existing.change = kv.Interval{Min: min(existing.change.Min, added.change.Min), Max: max(existing.change.Max, added.change.Max)}
+			existing.change = spanIntervals(existing.change, added.change)
 		} else {
+			added.terms = slices.Clone(added.terms)
 			h.reservations = append(h.reservations, added)
 		}
 	}
@@ -93,8 +104,9 @@ func (h *Holder) findReservation(column row.ColumnID) *Reservation {
 // Row sums the reservations of the holders that it includes, so that the cost of a decision does not grow with their number.
 type Row struct {
 	totals []columnTotal
-	// counters holds the columns that any request has added to, and linkedColumns those of any request with constraints.
-	counters, linkedColumns row.Mask
+	sums   []sumTotal
+	// linkedColumns holds the columns of any request with constraints.
+	linkedColumns row.Mask
 }
 
 type columnTotal struct {
@@ -106,7 +118,7 @@ type columnTotal struct {
 }
 
 // Reset prepares r, which must include no holder, for another row.
-func (r *Row) Reset() { *r = Row{totals: r.totals[:0]} }
+func (r *Row) Reset() { *r = Row{totals: r.totals[:0], sums: r.sums[:0]} }
 
 func (r *Row) getTotal(column row.ColumnID) *columnTotal {
 	for index := range r.totals {
@@ -122,11 +134,12 @@ func (r *Row) getTotal(column row.ColumnID) *columnTotal {
 func (r *Row) Include(holder *Holder) {
 	for index := range holder.reservations {
 		reservation := &holder.reservations[index]
+		if reservation.terms != nil {
+			r.includeSum(holder, reservation)
+			continue
+		}
 		total := r.getTotal(reservation.column)
 		total.change = addIntervals(total.change, reservation.change)
-		if reservation.change != (kv.Interval{}) {
-			r.counters |= row.GetMask(reservation.column)
-		}
 		total.limit = intersectIntervals(total.limit, reservation.getLimit())
 	}
 }
@@ -134,6 +147,10 @@ func (r *Row) Include(holder *Holder) {
 // Exclude reverses Include.
 func (r *Row) Exclude(holder *Holder) {
 	for _, reservation := range holder.reservations {
+		if reservation.terms != nil {
+			r.excludeSum(&reservation)
+			continue
+		}
 		total := r.getTotal(reservation.column)
 		total.change = subtractIntervals(total.change, reservation.change)
 	}
@@ -160,16 +177,16 @@ type Request struct {
 // Decide evaluates request, and appends to buffer the reservations that keep the decision true. holders yields the
 // holders that r includes. A nil r includes none.
 func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reservation) (Decision, []Reservation) {
-	counters := r.recordColumns(&request)
-	decision, buffer := r.decideConstraints(&request, kv.Precondition, counters, buffer)
+	r.linkColumns(&request)
+	decision, buffer := r.decideConstraints(&request, kv.Precondition, buffer)
 	if decision != Applied {
 		return decision, nil
 	}
 	preconditionCount := len(buffer)
-	if decision, buffer = r.decideConstraints(&request, kv.Condition, counters, buffer); decision == NotMatched {
+	if decision, buffer = r.decideConstraints(&request, kv.Condition, buffer); decision == NotMatched {
 		return NotMatched, buffer
 	}
-	boundDecision, buffer := r.decideConstraints(&request, kv.Bound, counters, buffer)
+	boundDecision, buffer := r.decideConstraints(&request, kv.Bound, buffer)
 	decision = max(decision, boundDecision)
 	for _, delta := range request.Deltas {
 		field := row.FindField(request.Base, delta.Column)
@@ -193,6 +210,9 @@ func (r *Row) Decide(request Request, holders iter.Seq[*Holder], buffer []Reserv
 			decision = Undecided
 		}
 		buffer = append(buffer, Reservation{column: delta.Column, change: kv.Interval{Min: min(netAmount, 0), Max: max(netAmount, 0)}, invariant: invariant})
+	}
+	if decision == Applied {
+		decision = r.decideOtherSums(&request, buffer, holders)
 	}
 	if decision != Applied {
 		return decision, nil
@@ -220,6 +240,10 @@ func (r *Row) getPossibleValues(column row.ColumnID, base int64, own *Holder) kv
 // SatisfiesInvariants reports whether the invariants of constrained hold for the row base plus every outcome of the holders other than own.
 func (r *Row) SatisfiesInvariants(constrained, own *Holder, base []byte) bool {
 	return !slices.ContainsFunc(constrained.reservations, func(reservation Reservation) bool {
+		if reservation.terms != nil {
+			sum, isSupported := r.sumOthers(reservation.terms, base, own)
+			return !isSupported || !containsInterval(reservation.invariant, sum)
+		}
 		return !containsInterval(reservation.invariant, r.getPossibleValues(reservation.column, row.FindField(base, reservation.column).Integer, own))
 	})
 }

@@ -17,6 +17,10 @@ func intersectIntervals(a, b kv.Interval) kv.Interval {
 	return kv.Interval{Min: max(a.Min, b.Min), Max: min(a.Max, b.Max)}
 }
 
+func spanIntervals(a, b kv.Interval) kv.Interval {
+	return kv.Interval{Min: min(a.Min, b.Min), Max: max(a.Max, b.Max)}
+}
+
 func isEmpty(interval kv.Interval) bool { return interval.Min > interval.Max }
 
 func containsInterval(outer, inner kv.Interval) bool {

@@ -1139,7 +1139,6 @@ type Delta struct {
 	ConditionMax  int64                  `protobuf:"zigzag64,4,opt,name=condition_max,json=conditionMax,proto3" json:"condition_max,omitempty"`
 	BoundsMin     int64                  `protobuf:"zigzag64,5,opt,name=bounds_min,json=boundsMin,proto3" json:"bounds_min,omitempty"`
 	BoundsMax     int64                  `protobuf:"zigzag64,6,opt,name=bounds_max,json=boundsMax,proto3" json:"bounds_max,omitempty"`
-	Field         []byte                 `protobuf:"bytes,7,opt,name=field,proto3" json:"field,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,13 +1213,6 @@ func (x *Delta) GetBoundsMax() int64 {
 		return x.BoundsMax
 	}
 	return 0
-}
-
-func (x *Delta) GetField() []byte {
-	if x != nil {
-		return x.Field
-	}
-	return nil
 }
 
 // A kv.Constraint, with one element of columns and factors for each term.
@@ -2679,7 +2671,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\tOrderTerm\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12&\n" +
 	"\x03key\x18\x02 \x01(\v2\x14.spate.txn.ConditionR\x03key\x12*\n" +
-	"\x05field\x18\x03 \x01(\v2\x14.spate.txn.ConditionR\x05field\"\xd5\x01\n" +
+	"\x05field\x18\x03 \x01(\v2\x14.spate.txn.ConditionR\x05field\"\xbf\x01\n" +
 	"\x05Delta\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\rR\x06column\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12#\n" +
@@ -2688,8 +2680,7 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"bounds_min\x18\x05 \x01(\x12R\tboundsMin\x12\x1d\n" +
 	"\n" +
-	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\x12\x14\n" +
-	"\x05field\x18\a \x01(\fR\x05field\"\x86\x01\n" +
+	"bounds_max\x18\x06 \x01(\x12R\tboundsMax\"\x86\x01\n" +
 	"\n" +
 	"Constraint\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x18\n" +
