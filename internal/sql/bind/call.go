@@ -131,6 +131,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) tree.Call {
 	case isStored && !isProcedure && mapping.definition.IsProcedure:
 		panic(failure.Failure{Err: sqlerr.New(sqlerr.WrongObjectType, "%s is a procedure", name).WithHint("To call a procedure, use CALL.")})
 	case isStored:
+		s.checkAt(syntax.Location, s.Namespace.checkLimits(schema, mapping.definition, true))
 		s.recordCall(syntax, mapping.definition, arguments, function.Arguments)
 		return s.bindRoutineCall(mapping, resolved, arguments)
 	case isCitextAggregate(name):

@@ -146,7 +146,7 @@ func (s *scope) bindBooleanTest(test *ast.BooleanTest) *tree.Expression {
 }
 
 func (b *Binder) resolveType(name *ast.TypeName) *types.Type {
-	resolved, err := b.Namespace.Access.ResolveType(b.Namespace.Catalog, b.Namespace.Path, name)
+	resolved, err := b.Namespace.ResolveType(name)
 	b.checkAt(name.Location, err)
 	if b.Bindings != nil {
 		b.Bindings.Types[name] = resolved

@@ -35,6 +35,7 @@ func (s *scope) newModification(command string, name *ast.RangeVar) *modificatio
 	} else if !isTable {
 		panic(failure.New(sqlerr.WrongObjectType, `cannot change %s "%s"`, object.GetKind(), name.Relname))
 	}
+	s.checkAt(name.Location, s.Namespace.CheckTypeLimits(name.Schemaname, definition))
 	if command != "MERGE" { // Each of its actions has its own privilege.
 		s.requirePrivilege(s.relationAccess, definition, catalog.ParsePrivilege(command))
 	}

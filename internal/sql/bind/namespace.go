@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,8 @@ type Namespace struct {
 	Path, DeclaredPath catalog.SearchPath
 	// Access is nil for stored text.
 	Access *catalog.Access
+	// Limits is nil unless a routine runs for the owner of a table.
+	Limits *NameLimits
 	// Routines is the cache of the Host for compiled routines and triggers.
 	Routines sync.Map
 }
@@ -29,16 +32,26 @@ type namespaceKey struct {
 	// pathLength tells the separators in path from the prefix of a trusted role.
 	pathLength int
 	access     *catalog.Access
+	limits     string
 	// abbreviationConflict separates the plans of routines. See hasAmbiguousZone.
 	abbreviationConflict types.AbbreviationConflict
 }
 
 func GetNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access, abbreviationConflict types.AbbreviationConflict) *Namespace {
+	return GetLimitedNamespace(version, path, access, abbreviationConflict, nil)
+}
+
+// GetLimitedNamespace is GetNamespace with limits, which may be nil.
+func GetLimitedNamespace(version *catalog.Catalog, path catalog.SearchPath, access *catalog.Access, abbreviationConflict types.AbbreviationConflict, limits *NameLimits) *Namespace {
+	key := namespaceKey{path: strings.Join(path, "\x00"), pathLength: len(path), access: access, abbreviationConflict: abbreviationConflict}
+	if limits != nil {
+		key.limits = fmt.Sprint(*limits)
+	}
 	usablePath := collect.Filter(path, func(name string) bool {
 		return name == "pg_catalog" || catalog.IsTrustedRole(name) || version.FindSchema(name) != nil && access.HasAny(version.FindSchema(name), catalog.Usage)
 	})
-	result, _ := catalog.Memoize(version, namespaceKey{strings.Join(path, "\x00"), len(path), access, abbreviationConflict}, func() (*Namespace, error) {
-		return &Namespace{Catalog: version, Path: usablePath, DeclaredPath: path, Access: access}, nil
+	result, _ := catalog.Memoize(version, key, func() (*Namespace, error) {
+		return &Namespace{Catalog: version, Path: usablePath, DeclaredPath: path, Access: access, Limits: limits}, nil
 	})
 	return result
 }

@@ -32,7 +32,7 @@ func (d *describer) passThrough(leaf *tree.FromNode, value *tree.Expression) mea
 }
 
 func (d *describer) declareQuery(q *tree.Query) {
-	d.declareAssignments(slices.Concat(q.GroupValues, q.SortValues, q.LockedValues))
+	d.declareAssignments(slices.Concat(q.GroupValues, q.WindowValues, q.SortValues, q.LockedValues))
 	declareCall := func(result *tree.Expression, call tree.Call, describeClauses func() []any) {
 		d.slots[result.Index] = func() meaning {
 			return meaning{origin: newDigest(d.identify(q.Level), d.describeCall(call), describeClauses())}

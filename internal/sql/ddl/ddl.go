@@ -40,6 +40,8 @@ type Host interface {
 	// no Expression yet, they resolve with the current role and search path, and each literal in root whose value depends on the
 	// time zone or the time is replaced by one that does not.
 	BindDefinition(schema *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error)
+	// DescribeMeaning binds definition in schema, for a comparison with its meaning in the catalog of LoadCatalog.
+	DescribeMeaning(schema *catalog.Catalog, definition catalog.Definition) (catalog.Meaning, error)
 	// DescribeQuery returns the result columns of query, whose names resolve with GetSearchPath.
 	DescribeQuery(query *ast.Node) ([]types.Field, error)
 	// RunQuery runs query, whose names resolve with GetSearchPath, and calls emit for each row. emit may

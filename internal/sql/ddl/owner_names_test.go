@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"spate/internal/sql/catalog"
 )
@@ -55,7 +56,10 @@ func TestCodeThatRunsAsOwnerResolvesNoObjectOfAnotherRole(t *testing.T) {
 		for kind, shadow := range shadowingObjects {
 			t.Run(name+"/"+kind, func(t *testing.T) {
 				session := newTestSession(t, slices.Concat(ownerNamesSchema, test.setup)...)
-				session.mustRun(t, "SET ROLE shop", "SELECT set_config('search_path', 'shop, pg_catalog, public, helpers', false)", shadow, test.statement)
+				session.mustRun(t, "SET ROLE shop", "SELECT set_config('search_path', 'shop, pg_catalog, public, helpers', false)")
+				runAndRollBack(t, session, test.statement)
+				session.mustRun(t, shadow)
+				requireNameDenial(t, session, test.statement)
 				assert.Equal(t, []string{"private"}, session.mustRun(t, "SELECT set_config('role', 'none', false)", "TABLE public.secrets"))
 			})
 		}
@@ -66,18 +70,67 @@ func TestCallerSelectsNoRoutineOfOwnerInSchemaThatItMayNotUse(t *testing.T) {
 	session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "CREATE INDEX ON tickets (email_key(email))",
 		"CREATE SCHEMA admin", "CREATE FUNCTION admin.trim_key(text) RETURNS text RETURN shop.overwrite()", "SET ROLE shop",
 		"CREATE PROCEDURE shop.purge() LANGUAGE sql SET search_path = admin, public, helpers AS 'DELETE FROM orders'")...)
-	session.mustRun(t, "BEGIN", "CALL shop.purge()", "SELECT set_config('role', 'none', false)")
-	assert.Equal(t, []string{"private"}, session.mustRun(t, "TABLE secrets"))
-	session.mustRun(t, "ROLLBACK", "SET ROLE shop", "SELECT set_config('search_path', 'admin, public, helpers', false)", "DELETE FROM orders")
-	assert.Equal(t, []string{"private"}, session.mustRun(t, "SELECT set_config('role', 'none', false)", "TABLE secrets"))
+	requireNameDenial(t, session, "CALL shop.purge()")
+	session.mustRun(t, "SELECT set_config('search_path', 'admin, public, helpers', false)")
+	requireNameDenial(t, session, "DELETE FROM orders")
+}
+
+func requireNameDenial(t *testing.T, session *spateSession, statement string) {
+	outcome := session.run(statement, "")
+	require.Equal(t, "error 42501", outcome[0])
+	require.Contains(t, outcome[1], "in code that runs as role")
+}
+
+func TestIndexedRoutineRunsNoOverloadOfAnotherRoleAsOwner(t *testing.T) {
+	for _, body := range []string{
+		"AS 'BEGIN RETURN public.fold($1); END'", "SET search_path = public, pg_temp AS 'BEGIN RETURN lower($1); END'",
+		"AS 'BEGIN RETURN lower($1); EXCEPTION WHEN others THEN RETURN NULL; END'",
+	} {
+		session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "CREATE FUNCTION fold(text) RETURNS text RETURN $1",
+			"CREATE FUNCTION get_key(varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql "+body, "CREATE INDEX ON tickets (get_key(email))", "GRANT SELECT ON tickets TO shop",
+			"SET ROLE shop", shadowingObjects["overload"], "CREATE FUNCTION public.fold(varchar) RETURNS text RETURN shop.overwrite()")...)
+		requireNameDenial(t, session, "DELETE FROM orders")
+		session.run("SELECT count(*) FROM tickets WHERE get_key(email) IS NOT NULL", "")
+		assert.Equal(t, []string{"private"}, session.mustRun(t, "SELECT set_config('role', 'none', false)", "TABLE secrets"))
+	}
+}
+
+func TestCodeOfAnotherRoleInSessionOfOwnerIsLimited(t *testing.T) {
+	for _, routine := range []string{
+		"SET search_path = shop, public, helpers AS $$BEGIN", "AS $$BEGIN PERFORM set_config('search_path', 'shop, public, helpers', true);",
+	} {
+		session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "CREATE INDEX ON tickets (email_key(email))", "SET ROLE shop", shadowingObjects["function"],
+			"CREATE PROCEDURE shop.purge() SECURITY DEFINER LANGUAGE plpgsql "+routine+" DELETE FROM public.orders; END$$", "SELECT set_config('role', 'none', false)")...)
+		requireNameDenial(t, session, "CALL shop.purge()")
+	}
+}
+
+func TestTriggerOfCascadeUsesPlainObjectsOfOtherRoles(t *testing.T) {
+	session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "GRANT CREATE ON DATABASE spate TO shop",
+		`CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log SELECT name::citext FROM context; RETURN OLD; END'`,
+		"CREATE TRIGGER audit BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION audit()",
+		"SET ROLE shop", "CREATE EXTENSION citext", "CREATE TABLE log (name text)", "CREATE TEMPORARY TABLE context AS SELECT 'ann' AS name")...)
+	assert.Equal(t, []string{"ann"}, session.mustRun(t, "BEGIN", "DELETE FROM orders", "TABLE log"))
+	session.mustRun(t, "ROLLBACK", "ALTER TABLE log ADD CHECK (shop.overwrite() <> '')")
+	requireNameDenial(t, session, "DELETE FROM orders")
+}
+
+func TestIndexKeyDoesNotDependOnWriter(t *testing.T) {
+	session := newTestSession(t, append(slices.Clone(ownerNamesSchema), "CREATE ROLE tenant", "CREATE FUNCTION public.trim_key(text) RETURNS text RETURN upper($1)",
+		"ALTER FUNCTION public.trim_key OWNER TO tenant", "CREATE UNIQUE INDEX ON tickets (email_key(email))", "SET ROLE shop")...)
+	requireNameDenial(t, session, "DELETE FROM orders")
+	session.mustRun(t, "SELECT set_config('role', 'none', false)", "DROP FUNCTION helpers.trim_key", "ALTER FUNCTION email_key SET search_path = public",
+		"SET ROLE shop", "DELETE FROM orders", "SELECT set_config('role', 'none', false)", "INSERT INTO tickets VALUES ('free', NULL, 'a')")
 }
 
 func TestRoutineWithSearchPathReachesObjectsOfOtherRoles(t *testing.T) {
 	session := newTestSession(t, append(slices.Clone(ownerNamesSchema),
 		"CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql SET search_path = shop AS 'BEGIN INSERT INTO log VALUES (1); RETURN OLD; END'",
 		"CREATE TRIGGER audit BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION audit()",
-		"SET ROLE shop", "CREATE TABLE shop.log (id int)", "CREATE TEMPORARY TABLE log (id int)", "DELETE FROM orders")...)
-	assert.Equal(t, []string{"1|0"}, session.mustRun(t, "SELECT (SELECT count(*) FROM shop.log), (SELECT count(*) FROM pg_temp.log)"))
+		"SET ROLE shop", "CREATE TABLE shop.log (id int)", "ALTER TABLE shop.log ADD CHECK (id > 0)")...)
+	assert.Equal(t, []string{"DELETE 1"}, runAndRollBack(t, session, "DELETE FROM orders"))
+	session.mustRun(t, "CREATE TEMPORARY TABLE log (id int CHECK (shop.overwrite() <> ''))")
+	requireNameDenial(t, session, "DELETE FROM orders")
 }
 
 func TestUpgradeResolvesNoObjectOfAnotherRole(t *testing.T) {

@@ -112,7 +112,7 @@ func (c *compiler) parseHandlers(body action) action {
 		}
 		caught := sqlerr.Convert(f.locateError(err))
 		index := slices.IndexFunc(handlers, func(h handler) bool { return h.matches(caught.Code) })
-		if index < 0 {
+		if index < 0 || caught.Routine == sqlerr.NameLimitRoutine {
 			return err
 		}
 		restoreSettings()

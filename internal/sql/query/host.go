@@ -48,7 +48,7 @@ func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := names.Access.ResolveType(names.Catalog, names.Path, syntax)
+	resolved, err := names.ResolveType(syntax)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (r *typeResolver) FindRowType(qualifiedName []string) (*types.Type, error) 
 		return nil, nil
 	}
 	r.addDependency(names, schema, owner)
-	return catalog.GetDefinedType(owner), nil
+	return catalog.GetDefinedType(owner), names.CheckTypeLimits(schema, owner)
 }
 
 // addDependency records that a name with the qualifier schema, which may be empty, has resolved to owner.

@@ -4,47 +4,56 @@ import (
 	"slices"
 
 	"spate/internal/base/collect"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
 
 // A quoted routine body resolves its names when it runs. If it runs for the owner of a table, the session's role or any role that may
-// create objects could supply those, and so gain the owner's privileges. This file limits them, whichever statement runs the body.
+// create objects could supply those, and so gain the owner's privileges. This file decides when bind.NameLimits apply, whichever
+// statement runs the body.
 
 // ownerNames is the part of pathState that limits the names of routines.
 type ownerNames struct {
-	// isPending is set if the current role did not call the next routine itself: under RunAsOwner, and in a stored expression
-	// under SECURITY DEFINER.
-	isPending bool
+	// isImplicit is set if the current role did not call the next routine itself: under RunAsOwner, and in a stored expression
+	// under SECURITY DEFINER. isExpression is set in any such stored expression.
+	isImplicit, isExpression bool
+	// hasMixedRoles is set if the calls that are running have had more than one Runtime.definer.
+	hasMixedRoles bool
 	// trustedRoles lists the current role and the owners of the routines that run as that role, any of which can replace its code.
-	// If it is nil, all objects are visible.
+	// If it is nil, no limit applies.
 	trustedRoles []types.OID
 	// routineSchema is the schema of the running routine if trustedRoles is set.
 	routineSchema types.OID
-	// isPathDeclared is set if a SET clause has replaced trustedRoles. The temporary schema is then searched last.
-	isPathDeclared bool
 	// pathOwner is the owner of the routine whose SET clause has set routinePath, or 0.
 	pathOwner types.OID
 }
 
-// limitNames updates r.ownerNames for a call of definition, before SECURITY DEFINER changes the role.
-func (r *Runtime) limitNames(definition *catalog.Function) error {
+// setDefiner makes role the current one. The caller restores r.definer and r.ownerNames.
+func (r *Runtime) setDefiner(role types.OID) {
+	state := &r.ownerNames
+	state.hasMixedRoles, state.trustedRoles = state.hasMixedRoles || r.definer != 0 && r.definer != role, nil
+	r.definer, r.namespace = role, nil
+}
+
+// enterOwnerNames updates the current role and r.ownerNames for a call of definition.
+func (r *Runtime) enterOwnerNames(definition *catalog.Function) error {
 	state, owner := &r.ownerNames, catalog.GetOwner(definition)
-	isLimited := state.trustedRoles != nil
-	if state.isPending && !isLimited {
+	isLimited := state.trustedRoles != nil || state.isImplicit && state.hasMixedRoles
+	if state.isImplicit && !isLimited {
 		version, err := r.LoadCatalog()
 		if err != nil {
 			return err
 		}
 		isLimited = r.getSessionAccess(version).Role.OID != r.definer
 	}
-	state.isPending = false
-	switch {
-	case definition.SearchPath != nil:
-		*state = ownerNames{isPathDeclared: isLimited || state.isPathDeclared, pathOwner: owner}
-	case isLimited && definition.IsSecurityDefiner:
-		state.trustedRoles, state.routineSchema, r.namespace = []types.OID{owner}, definition.Schema, nil
-	case isLimited:
+	if state.isImplicit = false; definition.IsSecurityDefiner {
+		r.setDefiner(owner)
+	}
+	if definition.SearchPath != nil {
+		state.pathOwner = owner
+	}
+	if isLimited {
 		state.trustedRoles = collect.AppendMissing(slices.Clip(state.trustedRoles), r.definer, owner)
 		state.routineSchema, r.namespace = definition.Schema, nil
 	}
@@ -64,22 +73,20 @@ func (r *Runtime) getSessionAccess(version *catalog.Catalog) *catalog.Access {
 	return access
 }
 
-// limitPath applies r.ownerNames to path, which has no temporary schema yet. current is the access of the current role.
-func (r *Runtime) limitPath(version *catalog.Catalog, path catalog.SearchPath, current *catalog.Access) catalog.SearchPath {
+// limitNames returns path and its limits under r.ownerNames.
+func (r *Runtime) limitNames(version *catalog.Catalog, path catalog.SearchPath) (catalog.SearchPath, *bind.NameLimits) {
 	state := &r.ownerNames
-	if state.trustedRoles == nil && !state.isPathDeclared {
-		return path
+	if state.trustedRoles == nil {
+		return path, nil
 	}
-	if state.trustedRoles != nil && r.GetSessionRole() != 0 {
-		author := r.getSessionAccess(version)
-		if state.pathOwner != 0 {
-			author = version.GetAccess(state.pathOwner)
-		}
-		// The role that has chosen the path must not select the owner's objects in schemas that it may not use.
-		path = collect.Filter(path, func(name string) bool {
-			schema := version.FindSchema(name)
-			return schema == nil || name == "pg_catalog" || name == current.Role.Name || schema.OID == state.routineSchema || author.HasAny(schema, catalog.Usage)
-		})
+	limits := &bind.NameLimits{TrustedRoles: state.trustedRoles, RoutineSchema: state.routineSchema, IsExpression: state.isExpression, PathAuthor: state.pathOwner}
+	switch {
+	case state.pathOwner != 0:
+	case r.GetSessionRole() == 0:
+		// No client has chosen this path, so it has no meaning to keep, and no role may stop a subscription or the upgrade.
+		return path.WithTrustedRoles(state.trustedRoles...), limits
+	case !state.hasMixedRoles: // Otherwise the code of another role may have set the path.
+		limits.PathAuthor = r.getSessionAccess(version).Role.OID
 	}
-	return append(slices.Clip(path), catalog.TemporarySchemaAlias).WithTrustedRoles(state.trustedRoles...)
+	return path, limits
 }

@@ -100,8 +100,8 @@ func (r *Runtime) GetSessionRole() types.OID { return r.session.UserOID }
 // RunAsOwner implements table.Host.
 func (r *Runtime) RunAsOwner(object catalog.Object, run func() error) error {
 	definer, names := r.definer, r.ownerNames
-	r.definer, r.namespace = catalog.GetOwner(object), nil
-	r.ownerNames = ownerNames{isPending: true, pathOwner: names.pathOwner}
+	r.setDefiner(catalog.GetOwner(object))
+	r.ownerNames.isImplicit = true
 	defer func() { r.definer, r.namespace, r.ownerNames = definer, nil, names }()
 	return run()
 }

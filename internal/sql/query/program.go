@@ -366,9 +366,10 @@ func (e rowExpression) Evaluate(session builtin.Session, row []types.Value) (typ
 	if last := len(r.running) - 1; last >= 0 && (r.running[last].hasBatch || r.running[last].Copy != nil) {
 		r.isPinned = true
 	}
-	wasPending := r.ownerNames.isPending
-	r.ownerNames.isPending = r.definer != 0
+	names := &r.ownerNames
+	wasImplicit, wasExpression := names.isImplicit, names.isExpression
+	names.isImplicit, names.isExpression = r.definer != 0, r.definer != 0
 	value, err := e.evaluate(r, row)
-	r.isPinned, r.isInImmutableExpression, r.ownerNames.isPending = wasPinned, wasImmutable, wasPending
+	r.isPinned, r.isInImmutableExpression, names.isImplicit, names.isExpression = wasPinned, wasImmutable, wasImplicit, wasExpression
 	return value, err
 }

@@ -139,11 +139,8 @@ func (t *routine) enterRoutine(r *Runtime) (callerState, error) {
 			return caller, err
 		}
 	}
-	if err := r.limitNames(t.definition); err != nil {
+	if err := r.enterOwnerNames(t.definition); err != nil {
 		return caller, err
-	}
-	if t.definition.IsSecurityDefiner {
-		r.definer, r.namespace = catalog.GetOwner(t.definition), nil
 	}
 	if r.isPinned = t.definition.Volatility != builtin.Volatile; !r.isPinned {
 		r.before = 0

@@ -132,14 +132,14 @@ func (r *Runtime) getNamespace() (*bind.Namespace, error) {
 		if r.hidesTemporarySchema {
 			name = ""
 		}
-		path = r.limitPath(version, path, access).WithTemporarySchema(name)
+		path, limits := r.limitNames(version, path.WithTemporarySchema(name))
 		if name != "" {
 			// Without the error, a name could resolve to a permanent table in place of a temporary one.
 			if own := version.FindTemporarySchema(catalog.SearchPath{name}); own == nil || own.Session.ProcessID != r.session.ProcessID {
 				return nil, sqlerr.New(sqlerr.InvalidSchemaName, `this session has no temporary schema "%s"`, name).WithHint("Run DISCARD ALL.")
 			}
 		}
-		r.namespace, r.catalogSource = bind.GetNamespace(version, path, access, r.session.GetAbbreviationConflict()), source
+		r.namespace, r.catalogSource = bind.GetLimitedNamespace(version, path, access, r.session.GetAbbreviationConflict(), limits), source
 	}
 	return r.namespace, nil
 }

@@ -35,6 +35,9 @@ type Error struct {
 // RaiseRoutine is the Routine of exactly the errors of RAISE, whose codes say nothing about the state of the server.
 const RaiseRoutine = "exec_stmt_raise"
 
+// NameLimitRoutine is the Routine of the errors of bind.NameLimits. No handler catches them, since it would change a stored result.
+const NameLimitRoutine = "check_name_limits"
+
 // New returns an error with a formatted message.
 func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}

@@ -43,10 +43,8 @@ type Host interface {
 	GetSearchPath() catalog.SearchPath
 	// GetAccess returns that of the current role.
 	GetAccess() *catalog.Access
-	// DescribeMeaning binds definition in schema, for a comparison with its meaning in the catalog of LoadCatalog.
-	DescribeMeaning(schema *catalog.Catalog, definition catalog.Definition) (catalog.Meaning, error)
 	// RunAsOwner makes the owner of object the current role during run, which cannot set another. Unless the session has that role,
-	// an unqualified name in a routine resolves to no object of a less privileged role.
+	// routines are refused the objects through which a less privileged role could run code.
 	RunAsOwner(object catalog.Object, run func() error) error
 	// RunAsOwnerWithSystemPath is RunAsOwner in which the session decides no name: search_path is pg_catalog, and no temporary schema is searched.
 	RunAsOwnerWithSystemPath(object catalog.Object, run func() error) error

@@ -6,15 +6,24 @@ subscription-runs-public-function-as-owner and upgrade-runs-public-function-as-o
 
 **Cause.** `RunAsOwner` changed the role, and a quoted body resolves its names when it runs. [An earlier fix](select-runs-reader-function-as-table-owner.md) covered one caller of five.
 
-**Fix.** The rule is in one place, the entry of a routine (`query/owner_names.go`). Under `RunAsOwner`, and in a stored expression under `SECURITY DEFINER`, an unqualified
-name skips each object whose owner lacks the privileges of the current role and of the owners of the running routines. Any of those can replace the code anyway.
-The path also loses the schemas that its author may not use, so that a caller cannot select a private routine of the owner. The trusted roles are elements of the path, so every
-lookup and every cache that is keyed by the path follows them.
+**Fix.** One place decides when limits apply, the entry of a routine (`query/owner_names.go`): under `RunAsOwner`, and in a stored expression under `SECURITY DEFINER`. A name then resolves as it
+does for everyone, and gives 42501 if its object belongs to a role that cannot replace the running code anyway (`bind/name_limits.go`). An object that the owner has chosen, by a qualified name or
+a `SET` clause, is allowed unless it displaces a trusted one in a stored expression. A trigger may use plain tables. No handler catches the error. Only a subscription and the upgrade, whose path
+no client has chosen, skip such objects, so that no role can stop them.
 
-**Rejected.** `pg_catalog` alone, as in PostgreSQL's index builds: a cascaded delete computes keys, so it would fail for every unqualified helper. A fixed list of
-schemas: it can choose another helper than the application's direct writes do, which silently leaves wrong index keys. Refusing the untrusted object in place of skipping it: any role could
-then stop a subscription or invalidate an index. A caller can still choose among the owner's objects of one name in schemas that it may use, as it can for its own writes.
+**What failed.** The first fix skipped the untrusted objects everywhere. Another independent tester (a model) showed five faults within minutes:
 
-**Cost.** A routine without `SET search_path` no longer finds a third role's object there by an unqualified name. Each such call resolves its namespace again.
+- A cascade silently chose a later helper than direct writes do, and a unique index accepted duplicates (skipped-helper-corrupts-unique-index).
+- An audit trigger missed the session's temporary table, and its handler recorded a fallback (cascade-trigger-misses-temporary-table).
+- `citext` counted as an object of the role that had installed it (cascade-trigger-misses-citext).
+- A qualified call and a `SET` clause were exempt, although an overload takes over both (qualified-call-runs-overload-as-owner).
+- The owner's own session was exempt, although another role's code can run in it and set the path (owner-session-disables-name-limit).
 
-**Test.** `ddl/owner_names_test.go`: five statements and the upgrade, with functions, views and domains, also temporary ones. Each statement must succeed with an unqualified helper.
+The lesson: a safety rule must refuse, never choose another meaning.
+
+**Rejected.** `pg_catalog` alone, as in PostgreSQL's index builds: a cascaded delete computes keys, so it would fail for every unqualified helper. Running the other role's function
+as that role: it would still see the row, and choose the key. A caller can still choose among the owner's objects of one name in schemas that it may use, as it can for its own writes.
+
+**Cost.** A cascade that reaches a third role's routine through the session's path fails, where PostgreSQL runs it. Each limited call resolves its namespace again.
+
+**Test.** `ddl/owner_names_test.go`: five statements and the upgrade, with functions, views and domains, also temporary ones. Each statement must first succeed with an unqualified helper.

@@ -1,0 +1,88 @@
+package bind
+
+import (
+	"slices"
+
+	"github.com/sqlc-dev/oliphant/ast"
+
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
+	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
+)
+
+// NameLimits keeps the objects of less privileged roles out of a routine that runs as the owner of a table. They never change what a
+// name means, since an index key must not depend on who writes the row. They refuse the name instead.
+type NameLimits struct {
+	// TrustedRoles lists the roles that can replace the running code. Their objects are permitted, like those of their members.
+	TrustedRoles []types.OID
+	// PathAuthor is the role that has chosen the search path, or 0 if that is unknown.
+	PathAuthor    types.OID
+	RoutineSchema types.OID
+	// IsExpression is set for a stored expression, which must not even read such a table. Otherwise the code is that of a trigger.
+	IsExpression bool
+}
+
+// checkLimits fails if n.Limits refuse object, to which a name with the qualifier schema has resolved. runsCode is set if the use can
+// run a definition of the object's owner.
+func (n *Namespace) checkLimits(schema string, object catalog.Object, runsCode bool) error {
+	limits := n.Limits
+	if limits == nil || object == nil {
+		return nil
+	}
+	header, version := object.GetHeader(), n.Catalog
+	isTemporary, isPathTrusted := version.IsTemporary(header.Schema), version.HasPrivilegesOfAny(limits.PathAuthor, limits.TrustedRoles)
+	if version.IsTrusted(object, limits.TrustedRoles) {
+		// The author of the path must not select an object in a schema that it may not use. $user is the owner's own choice.
+		if schema != "" || limits.PathAuthor == 0 || isPathTrusted || isTemporary || header.Schema == limits.RoutineSchema ||
+			version.GetSchemaName(header.Schema) == n.Access.Role.Name || version.GetAccess(limits.PathAuthor).HasAny(version.GetObject(header.Schema), catalog.Usage) {
+			return nil
+		}
+	} else if isChosen := schema != "" || isPathTrusted && !isTemporary; !limits.IsExpression && (isChosen || !runsCode) || isChosen && !n.displacesTrusted(schema, object) {
+		return nil
+	}
+	denial := sqlerr.New(sqlerr.InsufficientPrivilege, `%s %s of role "%s" cannot be used by this name in code that runs as role "%s"`,
+		object.GetKind(), version.FormatName(nil, object), version.GetRoleName(catalog.GetOwner(object)), n.Access.Role.Name).
+		WithHint("Make the calling routine's owner the owner of that object. If no other object has its name, qualifying it is enough.")
+	denial.Routine = sqlerr.NameLimitRoutine
+	return denial
+}
+
+// displacesTrusted reports whether the name of object would mean a built-in or trusted one without it.
+func (n *Namespace) displacesTrusted(schema string, object catalog.Object) bool {
+	name, path := object.GetHeader().Name, n.Path.WithTrustedRoles(n.Limits.TrustedRoles...)
+	if _, isFunction := object.(*catalog.Function); !isFunction {
+		return schema == "" && (n.Catalog.FindRelation(path, "", name) != nil || n.Catalog.FindType(path, "", name) != nil)
+	}
+	return schema == "" && ddl.IsSystemFunctionName(name) ||
+		slices.ContainsFunc(n.Catalog.ListFunctions(path, schema, name), func(other *catalog.Function) bool { return n.Catalog.IsTrusted(other, n.Limits.TrustedRoles) })
+}
+
+// hasCode reports whether a write to object, or a conversion to its type, can run a definition.
+func hasCode(object catalog.Object) bool {
+	owner, isTable := object.(*catalog.Table)
+	return len(catalog.ListDefinitions(object)) > 0 || isTable && len(owner.Triggers) > 0 ||
+		slices.ContainsFunc(catalog.ListTyped(object), func(typed *catalog.Typed) bool { return typed.Type.HasDomain() })
+}
+
+// ResolveType resolves syntax with the privileges and the limits of n.
+func (n *Namespace) ResolveType(syntax *ast.TypeName) (*types.Type, error) {
+	resolved, err := n.Access.ResolveType(n.Catalog, n.Path, syntax)
+	if err != nil || n.Limits == nil {
+		return resolved, err
+	}
+	names, owner := parser.GetNames(syntax.Names), n.Catalog.GetTypeOwner(resolved)
+	schema, _ := catalog.SplitName(names)
+	if syntax.PctType {
+		var name string
+		schema, name = catalog.SplitName(names[:len(names)-1])
+		owner = n.Catalog.FindRelation(n.Path, schema, name)
+	}
+	return resolved, n.CheckTypeLimits(schema, owner)
+}
+
+// CheckTypeLimits fails if the limits of n refuse the type that owner defines. owner may be nil, and schema is its qualifier.
+func (n *Namespace) CheckTypeLimits(schema string, owner catalog.Object) error {
+	return n.checkLimits(schema, owner, n.Limits != nil && hasCode(owner))
+}
