@@ -9,6 +9,8 @@ const (
 	totalMemoryFactor = 2
 	// A participant may hold memoryShareRatio times the part of that which is free, so the largest ones fail first.
 	memoryShareRatio = 3
+	// maxReferenceBytes is half the size limit of an object of the built-in store, which the record of a commit must meet.
+	maxReferenceBytes = 128 << 20
 )
 
 // checkMemory returns the limit that keeps p from reading or writing more, or nil.
@@ -16,6 +18,8 @@ func (p *participant) checkMemory() *kv.LimitError {
 	e := p.engine
 	if p.memoryBytes > e.MaxTransactionBytes {
 		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: e.MaxTransactionBytes}
+	} else if p.spill.sumReferenceBytes() > maxReferenceBytes {
+		return &kv.LimitError{Name: "the list of the files of a transaction on one node", Limit: maxReferenceBytes}
 	}
 	previousBytes, limit := p.countedBytes, totalMemoryFactor*e.MaxTransactionBytes
 	p.setCountedBytes(p.memoryBytes / memoryUnitBytes * memoryUnitBytes)

@@ -23,6 +23,19 @@ type spilledBulk struct {
 	position uint32
 	// level counts the merges that its oldest write has passed.
 	level int
+	// referenceBytes is the size of its tables in a log record.
+	referenceBytes int64
+}
+
+func newSpilledBulk(bulk *lsm.Bulk, position uint32, level int) spilledBulk {
+	return spilledBulk{bulk, position, level, int64((&nodestate.Ingest{Files: bulk.ListWrittenTables()}).SizeVT())}
+}
+
+func (s *spill) sumReferenceBytes() (total int64) {
+	for index := 0; s != nil && index < len(s.bulks); index++ {
+		total += s.bulks[index].referenceBytes
+	}
+	return total
 }
 
 // upload writes one bulk in the background.
@@ -77,7 +90,7 @@ func (p *participant) spillWrites(ctx context.Context, op *request) error {
 			p.startMerge(first)
 		}
 		p.startUpload(&s.upload, s.rows.FreezeBuffer(), func(bulk *lsm.Bulk) {
-			s.bulks = append(s.bulks, spilledBulk{Bulk: bulk, position: s.position})
+			s.bulks = append(s.bulks, newSpilledBulk(bulk, s.position, 0))
 			s.rows.AddFiles(bulk.Files, hlc.Timestamp(s.position)+1)
 		})
 	case isCommit && s.hasTooManyBulks():
@@ -128,7 +141,7 @@ func (p *participant) startMerge(first int) {
 	p.startUpload(&s.merge, writeFiles, func(merged *lsm.Bulk) {
 		merged.ReplaceInputs(inputs)
 		end := first + mergeFanIn
-		s.bulks = slices.Replace(s.bulks, first, end, spilledBulk{merged, s.bulks[end-1].position, s.getMergedLevel(first)})
+		s.bulks = slices.Replace(s.bulks, first, end, newSpilledBulk(merged, s.bulks[end-1].position, s.getMergedLevel(first)))
 		s.rows.ReplaceFiles(s.listBulks)
 	})
 }
