@@ -359,10 +359,12 @@ type Request struct {
 	IsLast bool    `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	Steps  []*Step `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	// The entry of the link's settings table that applies. If settings is not empty, it replaces the entry.
-	SettingsSlot uint32          `protobuf:"varint,5,opt,name=settings_slot,json=settingsSlot,proto3" json:"settings_slot,omitempty"`
-	Settings     string          `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
-	Sequences    *Sequences      `protobuf:"bytes,7,opt,name=sequences,proto3" json:"sequences,omitempty"`
-	Locks        []*AdvisoryLock `protobuf:"bytes,16,rep,name=locks,proto3" json:"locks,omitempty"`
+	SettingsSlot uint32 `protobuf:"varint,5,opt,name=settings_slot,json=settingsSlot,proto3" json:"settings_slot,omitempty"`
+	Settings     string `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The size by which SET LOCAL has shortened values that return after the commit.
+	HiddenSettingsBytes uint32          `protobuf:"varint,70,opt,name=hidden_settings_bytes,json=hiddenSettingsBytes,proto3" json:"hidden_settings_bytes,omitempty"`
+	Sequences           *Sequences      `protobuf:"bytes,7,opt,name=sequences,proto3" json:"sequences,omitempty"`
+	Locks               []*AdvisoryLock `protobuf:"bytes,16,rep,name=locks,proto3" json:"locks,omitempty"`
 	// As in advisory.Owner.
 	LockOwner      uint64 `protobuf:"fixed64,26,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	LockGeneration uint32 `protobuf:"varint,27,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
@@ -483,6 +485,13 @@ func (x *Request) GetSettings() string {
 		return x.Settings
 	}
 	return ""
+}
+
+func (x *Request) GetHiddenSettingsBytes() uint32 {
+	if x != nil {
+		return x.HiddenSettingsBytes
+	}
+	return 0
 }
 
 func (x *Request) GetSequences() *Sequences {
@@ -2262,14 +2271,16 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"P\n" +
 	"\x06Status\x12!\n" +
 	"\fdurable_slot\x18\x01 \x01(\x04R\vdurableSlot\x12#\n" +
-	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\xdb\t\n" +
+	"\ris_restricted\x18\x02 \x01(\bR\fisRestricted\"\x8f\n" +
+	"\n" +
 	"\aRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x19\n" +
 	"\bis_first\x18\x02 \x01(\bR\aisFirst\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12*\n" +
 	"\x05steps\x18\x04 \x03(\v2\x14.spate.protocol.StepR\x05steps\x12#\n" +
 	"\rsettings_slot\x18\x05 \x01(\rR\fsettingsSlot\x12\x1a\n" +
-	"\bsettings\x18\x06 \x01(\tR\bsettings\x127\n" +
+	"\bsettings\x18\x06 \x01(\tR\bsettings\x122\n" +
+	"\x15hidden_settings_bytes\x18F \x01(\rR\x13hiddenSettingsBytes\x127\n" +
 	"\tsequences\x18\a \x01(\v2\x19.spate.protocol.SequencesR\tsequences\x122\n" +
 	"\x05locks\x18\x10 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\x12\x1d\n" +
 	"\n" +

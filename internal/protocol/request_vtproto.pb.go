@@ -67,6 +67,7 @@ func (m *Request) CloneVT() *Request {
 	r.IsLast = m.IsLast
 	r.SettingsSlot = m.SettingsSlot
 	r.Settings = m.Settings
+	r.HiddenSettingsBytes = m.HiddenSettingsBytes
 	r.Sequences = m.Sequences.CloneVT()
 	r.LockOwner = m.LockOwner
 	r.LockGeneration = m.LockGeneration
@@ -777,6 +778,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HiddenSettingsBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenSettingsBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Snapshot != nil {
 		size, err := m.Snapshot.MarshalToSizedBufferVT(dAtA[:i])
@@ -2799,6 +2807,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Snapshot.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HiddenSettingsBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenSettingsBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4347,6 +4358,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSettingsBytes", wireType)
+			}
+			m.HiddenSettingsBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenSettingsBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9169,6 +9199,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenSettingsBytes", wireType)
+			}
+			m.HiddenSettingsBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenSettingsBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

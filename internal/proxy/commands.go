@@ -39,7 +39,7 @@ func (c *client) runCommand(p *portal) error {
 		err error
 	)
 	node := p.statement.query.command
-	if !isUndoneByRollback(node) {
+	if !c.canUndoCommand(node, &c.pipeline.point) {
 		c.pipeline.invalidate()
 	}
 	if node.GetTransactionStmt() == nil {

@@ -131,7 +131,7 @@ func (c *client) buildRequest(isLast bool) {
 		IsBlock: t.isExplicit || t.isImplicitBlock, Placement: protocol.Placement_THIS_NODE, ProcessId: c.processID,
 		KeptSavepoints: uint32(t.keptSavepoints), SavepointCount: uint32(len(t.savepoints)), RestoresSavepoint: t.restoresSavepoint,
 		LockOwner: c.locks.owner.ID, LockGeneration: uint32(c.locks.owner.Generation),
-		IsSameMessage: t.isSameMessage,
+		IsSameMessage: t.isSameMessage, HiddenSettingsBytes: uint32(c.settings.CountHiddenBytes()),
 	}
 	if e.request.IsFirst {
 		e.request.Snapshot = t.importedSnapshot

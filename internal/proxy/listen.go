@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/kv"
@@ -17,8 +18,10 @@ import (
 // maxChannelCount bounds the channels of a connection, and the LISTEN and UNLISTEN commands of a transaction.
 const maxChannelCount = 10_000
 
-// listenTimeout bounds the wait of a commit for the position of its new channels.
+// listenTimeout bounds the wait of a commit for the end of the notifications, which can follow a backlog.
 const listenTimeout = 5 * protocol.MaxPartitionWait
+
+var errNotificationsUnavailable = &kv.RetryError{Cause: kv.Move, Detail: "the partition of the notifications is unavailable"}
 
 // channelChange is a LISTEN or an UNLISTEN, which takes effect at the commit. An empty name stands for all channels.
 type channelChange struct {
@@ -89,8 +92,15 @@ func (c *client) commitWithChannelChanges() error {
 // findNotificationEnd also waits for the feed to reach end, with waitsForFeed.
 func (c *client) findNotificationEnd(end *protocol.NotificationPosition, waitsForFeed bool) error {
 	return c.runInterruptibly(func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeoutCause(ctx, listenTimeout, &kv.RetryError{Cause: kv.Move, Detail: "the partition of the notifications is unavailable"})
+		ctx, cancel := context.WithTimeoutCause(ctx, listenTimeout, errNotificationsUnavailable)
 		defer cancel()
+		ctx, fail := context.WithCancelCause(ctx)
+		defer fail(nil)
+		defer time.AfterFunc(protocol.MaxPartitionWait, func() { // I12
+			if c.proxy.router.findLink(&protocol.Request{Route: notify.GetRoute()}) == nil {
+				fail(errNotificationsUnavailable)
+			}
+		}).Stop()
 		feed := &c.proxy.notifications
 		if err := feed.callNode(ctx, protocol.MethodFindNotificationEnd, &cluster.Empty{}, end); err != nil || !waitsForFeed {
 			return err

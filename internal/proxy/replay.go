@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type replayPoint struct {
 	settings       settings.State
 	sequences      *protocol.Sequences
 	outputLength   int
+	// statements holds the prepared statements, once a statement of a Query message is about to change them.
+	statements map[string]*preparedStatement
 	// The point is valid while these are unchanged.
 	flushCount      uint64
 	lockChangeCount uint64
@@ -45,23 +48,33 @@ func (c *client) newReplayPoint() replayPoint {
 	}
 }
 
-// isUndoneByRollback reports whether command, which may be nil, changes nothing that outlasts its transaction's rollback.
-func isUndoneByRollback(command *ast.Node) bool {
-	switch command.GetNode().(type) {
-	case nil, *ast.Node_ExecuteStmt, *ast.Node_TransactionStmt, *ast.Node_VariableSetStmt, *ast.Node_VariableShowStmt:
-		return true
+// canUndoCommand reports whether a rewind to point undoes command. Both may be nil.
+func (c *client) canUndoCommand(command *ast.Node, point *replayPoint) bool {
+	isEarlier := func(p *portal) bool { return p != nil && point != nil && p.sequence <= point.portalSequence }
+	switch node := command.GetNode().(type) {
+	case *ast.Node_DiscardStmt:
+		return false
+	case *ast.Node_FetchStmt:
+		return !isEarlier(c.portals.named[node.FetchStmt.Portalname])
+	case *ast.Node_ClosePortalStmt:
+		if name := node.ClosePortalStmt.Portalname; name != "" {
+			return !isEarlier(c.portals.named[name])
+		}
+		return !slices.ContainsFunc(slices.Collect(maps.Values(c.portals.named)), isEarlier)
 	}
-	return false
+	return true
 }
 
 // updateReplayPoint returns the point, or nil, that applies once the statement q at index has started.
 func (c *client) updateReplayPoint(point *replayPoint, q *query, index int) *replayPoint {
-	if !isUndoneByRollback(q.command) {
+	if !c.canUndoCommand(q.command, point) {
 		return nil
 	}
-	if q.command != nil && q.command.GetExecuteStmt() == nil {
+	if q.command != nil && q.command.GetExecuteStmt() == nil && q.command.GetDeclareCursorStmt() == nil {
 		if c.transaction.link == nil && c.batch.isEmpty() {
 			return nil
+		} else if point != nil && point.statements == nil && (q.command.GetPrepareStmt() != nil || q.command.GetDeallocateStmt() != nil) {
+			point.statements = maps.Clone(c.statements)
 		}
 		return point
 	}
@@ -102,5 +115,11 @@ func (c *client) rewindTo(point *replayPoint, err error) (isRewound bool) {
 	c.transaction = point.transaction
 	c.transaction.savepoints = slices.Clone(point.transaction.savepoints)
 	c.settings, c.sequences, c.output = point.settings, point.sequences, c.output[:point.outputLength]
+	if point.statements != nil {
+		c.removeNamedStatements()
+		for _, statement := range point.statements {
+			c.registerStatement(statement)
+		}
+	}
 	return true
 }

@@ -23,7 +23,8 @@ func TestTransactionWithCommandIsReplayed(t *testing.T) {
 		"query string":      "Q insert into events values (0, 0); commit; " + record + "; set local app.step = 2; " + sleep + "; " + update,
 		"implicit pipeline": formatPipeline("insert into events values (0, 0)", "commit", record, "set app.step = 2", sleep, update) + " | S",
 		"explicit pipeline": formatPipeline("begin", "insert into events values (0, 0)", "commit", "begin") + " | B - earlier | E - | CS earlier | P earlier " +
-			record + " | B named earlier | E named | " + formatPipeline("savepoint a", sleep, "show timezone", update, "release a", "commit") + " | S",
+			record + " | B named earlier | E named | " + formatPipeline("savepoint a", "prepare kept as select", "deallocate earlier", "declare own cursor for select 1", "fetch own", "close own") + " | " +
+			formatPipeline(sleep, "show timezone", update, "release a", "commit") + " | S",
 	}
 	faults := map[string]func(*testing.T, *testProxy){
 		"conflict": func(t *testing.T, p *testProxy) {
@@ -53,7 +54,7 @@ func TestTransactionWithCommandIsReplayed(t *testing.T) {
 }
 
 func TestPipelineWithLastingEffectIsNotReplayed(t *testing.T) {
-	for _, messages := range []string{"H", formatPipeline("prepare kept as select"), formatPipeline("select pg_advisory_lock(7)", "show timezone"), "E held 1"} {
+	for _, messages := range []string{"H", formatPipeline("close held"), formatPipeline("fetch held"), formatPipeline("select pg_advisory_lock(7)", "show timezone"), "E held 1"} {
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 			conn, other := p.connect(t), p.connect(t)
 			createSpreadTable(t, p, conn)

@@ -126,7 +126,7 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 		earlier + "BEGIN; " + read + "SET LOCAL app.step = 2" + write + "; COMMIT": "",
 		earlier + "BEGIN; SAVEPOINT a; " + read + "RELEASE a; SAVEPOINT b" + write: "",
 		earlier + read + "SHOW timezone" + write:                                   "",
-		earlier + read + "PREPARE q AS SELECT" + write:                             "40001",
+		earlier + read + "PREPARE q AS SELECT" + write:                             "",
 		earlier + read + "SELECT pg_advisory_lock(7); SHOW timezone" + write:       "40001",
 	} {
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {

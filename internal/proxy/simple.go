@@ -53,7 +53,7 @@ func (c *client) handleQuery(body []byte) error {
 		c.flushOutputIfFull()
 		point = c.updateReplayPoint(point, q, index)
 		err := c.executeSimple(q, positionOffsets[index])
-		if err == nil && index+1 == len(statements) && point != nil && c.transaction.link != nil {
+		if err == nil && index+1 == len(statements) && point != nil && (c.transaction.link != nil || len(c.transaction.channelChanges) > 0) {
 			c.transaction.endsWithQuery = !c.transaction.isExplicit
 			err = c.completeSeries()
 		}

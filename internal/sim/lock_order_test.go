@@ -119,3 +119,30 @@ func TestLoopOverInconsistentReadsEnds(t *testing.T) {
 		require.NoError(t, expiry.wait(t))
 	})
 }
+
+func TestCursorLocksJoinedRowsAtTheirFetch(t *testing.T) {
+	for _, query := range []string{
+		"SELECT id FROM counters JOIN holds USING (id) ORDER BY id FOR UPDATE",
+		"SELECT id FROM counters JOIN holds USING (id) ORDER BY id FOR UPDATE SKIP LOCKED",
+		"SELECT id FROM (SELECT id FROM counters ORDER BY id LIMIT 9 FOR UPDATE) locked LEFT JOIN holds USING (id) WHERE buyer IS NULL",
+	} {
+		t.Run(query, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				worker := s.openSession("CREATE TABLE holds (id int PRIMARY KEY, buyer int); INSERT INTO holds VALUES (0), (1), (2)", "BEGIN",
+					"DECLARE claims CURSOR FOR "+query, "FETCH claims")
+				require.Equal(t, "[1][2]", s.openSession().requireRows("SELECT id FROM counters ORDER BY id FOR UPDATE SKIP LOCKED"))
+				require.Equal(t, "[2]", worker.requireRows("DELETE FROM counters WHERE id = 1; FETCH claims"))
+			})
+		})
+	}
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/foreign-key-check-takes-no-row-lock.md.
+func TestKnownBugInsertIgnoresLockOfReferencedRow(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		holder := s.openSession("CREATE TABLE children (parent int REFERENCES counters)", "BEGIN", "SELECT FROM counters WHERE id = 1 FOR UPDATE")
+		inserter := s.openSession("SET lock_timeout = '100ms'", "BEGIN", "INSERT INTO children VALUES (1)")
+		holder.requireRows("DELETE FROM counters WHERE id = 1; COMMIT")
+		inserter.requireSQLState("40001", "COMMIT")
+	})
+}

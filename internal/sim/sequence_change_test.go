@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -159,5 +160,39 @@ func TestBackupCoversSequenceValuesAllocatedAboveItsSnapshot(t *testing.T) {
 		_, err := restorer.Restore(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, "3\n", queryText(startSQLClient(t, c), "SELECT nextval('numbers')"))
+	})
+}
+
+func TestPlannedMoveLeavesNoGapInSmallSequence(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session, isDone := s.openSession("CREATE SEQUENCE numbers AS smallint"), atomic.Bool{}
+		calls := startCall(func() error {
+			for expected := 1; !isDone.Load(); expected++ {
+				if rows, err := session.fetchRows("SELECT nextval('numbers')"); err != nil || rows != fmt.Sprintf("[%d]", expected) {
+					return fmt.Errorf("rows=%s for expected=%d: %w", rows, expected, err)
+				}
+			}
+			return nil
+		})
+		for index := range 8 {
+			time.Sleep(500 * time.Millisecond)
+			s.move(s.getView().Ranges[0].Start, s.nodes[index%len(s.nodes)])
+		}
+		isDone.Store(true)
+		require.NoError(t, calls.wait(t))
+	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md.
+func TestKnownBugLostVerifierLeavesGapInSmallSequence(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE SEQUENCE numbers AS smallint", formatNextval(0), formatNextval(1))
+		s.pauseAllControllers()
+		commit := s.holdRequests(func(p *Process, request memstore.Request) bool { return p == s.nodes[2].Process && len(request.Data) > 0 })
+		time.AfterFunc(100*time.Millisecond, func() { // The value is being committed.
+			s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
+			commit.release()
+		})
+		require.EqualValues(t, 4, session.requireInteger(formatNextval(1)), "3 means that the bug is fixed")
 	})
 }

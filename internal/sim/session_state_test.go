@@ -153,3 +153,68 @@ func TestLockAfterReadOnlySavepointAdvancesSnapshot(t *testing.T) {
 		require.Equal(t, "[1]", reader.requireRows("SELECT pg_advisory_xact_lock(1); SELECT total FROM counters WHERE id = 1"))
 	})
 }
+
+func TestRequestWithSessionCommandIsRetried(t *testing.T) {
+	markParallel(t)
+	const read, write = "SELECT total FROM counters WHERE id = 1;", "SELECT pg_sleep(1); UPDATE counters SET total = 2 * total + 1 WHERE id = 1;"
+	for script, expectedState := range map[string]string{
+		"LISTEN sales;" + read + write:                                     "",
+		read + "LISTEN sales;" + write:                                     "",
+		read + "EXECUTE earlier; DEALLOCATE earlier;" + write:              "",
+		read + "PREPARE later AS SELECT;" + write + "DEALLOCATE ALL":       "",
+		"DECLARE own CURSOR FOR " + read + "FETCH own; CLOSE own;" + write: "",
+		read + "FETCH held;" + write:                                       "40001",
+		read + "CLOSE ALL;" + write:                                        "40001",
+	} {
+		t.Run(script, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				writer := s.openSession()
+				call := s.openSession("PREPARE earlier AS SELECT", "DECLARE held CURSOR WITH HOLD FOR TABLE counters").startScript(script)
+				time.Sleep(500 * time.Millisecond)
+				writer.requireRows("UPDATE counters SET total = 1 WHERE id = 1")
+				require.Equal(t, expectedState, getSQLState(call.wait(t)))
+				require.Equal(t, map[string]string{"": "[3]", "40001": "[1]"}[expectedState], writer.requireRows(read))
+			})
+		})
+	}
+}
+
+func TestSettingBeyondLimitFailsBeforeCommit(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("SELECT set_config('app.context', repeat('x', 60000), false)", "BEGIN; SET LOCAL app.context = ''")
+		session.requireSQLState("54000", "INSERT INTO counters VALUES (7, 0); SELECT set_config('app.claims', repeat('y', 9000), false); COMMIT")
+		require.Empty(t, session.requireRows("ROLLBACK; SELECT FROM counters WHERE id = 7"))
+	})
+}
+
+func TestListenWaitsTwoSecondsForItsPartition(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session, start := s.openSession(), time.Now()
+		s.pauseAllControllers()
+		for _, node := range s.nodes {
+			node.Process.Pause(false)
+		}
+		session.requireSQLState("40001", "LISTEN sales")
+		require.Less(t, time.Since(start), 3*time.Second)
+	})
+}
+
+func TestRolledBackDeferredCheckIgnoresOldOrphan(t *testing.T) {
+	const undone = "SAVEPOINT attempt; INSERT INTO children VALUES (9); ROLLBACK TO attempt;"
+	for script, expectedState := range map[string]string{
+		undone: "",
+		"INSERT INTO children VALUES (1);" + undone + "INSERT INTO children VALUES (2);": "",
+		"INSERT INTO children VALUES (9);" + undone:                                      "23503",
+		undone + "INSERT INTO children VALUES (9);":                                      "23503",
+		"SAVEPOINT kept; INSERT INTO children VALUES (9); RELEASE kept;" + undone:        "23503",
+		"DO $$BEGIN BEGIN INSERT INTO children VALUES (9); EXCEPTION WHEN OTHERS THEN END; BEGIN INSERT INTO children VALUES (1); RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END; END$$;": "23503",
+	} {
+		t.Run(script, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				s.openSession("CREATE TABLE children (parent int); INSERT INTO children VALUES (9)",
+					"ALTER TABLE children ADD FOREIGN KEY (parent) REFERENCES counters INITIALLY DEFERRED NOT VALID",
+					"BEGIN", script).requireSQLState(expectedState, "COMMIT")
+			})
+		})
+	}
+}

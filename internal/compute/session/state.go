@@ -17,9 +17,15 @@ func (w *worker) GetSetting(name string) (string, bool) { return w.state.Current
 
 // SetSetting implements sql.Settings.
 func (w *worker) SetSetting(name, value string, isLocal bool) error {
-	if err := w.state.SetAfterQuery(name, value, isLocal); err != nil {
+	next := w.state
+	err := next.SetAfterQuery(name, value, isLocal)
+	if err == nil && !isLocal { // the proxy could refuse it only after the commit
+		err = next.CheckSize(int(w.request.HiddenSettingsBytes))
+	}
+	if err != nil {
 		return err
 	}
+	w.state = next
 	w.applySettings()
 	w.output.addSettingChange(&protocol.SettingChange{Name: name, Value: value, IsLocal: isLocal})
 	return nil

@@ -192,7 +192,7 @@ func (s *Settings) With(name, value string) (*Settings, error) {
 		return s, nil
 	}
 	if len(s.Encoded.Value())+len(name)+len(value)-len(s.values[name]) > MaxEncodedBytes {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters exceed the limit of %d bytes", MaxEncodedBytes)
+		return nil, newSizeError()
 	}
 	return s.withValue(name, value), nil
 }

@@ -60,6 +60,28 @@ func (s *State) SetAfterQuery(name, value string, isLocal bool) error {
 	return nil
 }
 
+// CountHiddenBytes returns the size by which values of s.Session exceed those of s.Current.
+func (s *State) CountHiddenBytes() (byteCount int) {
+	if s.Session != s.Current {
+		for name, value := range s.Session.values {
+			byteCount += max(0, len(value)-len(s.Current.values[name]))
+		}
+	}
+	return byteCount
+}
+
+// CheckSize fails if s.Session, with further hiddenBytes, exceeds MaxEncodedBytes.
+func (s *State) CheckSize(hiddenBytes int) error {
+	if hiddenBytes > 0 && len(s.Session.Encoded.Value())+hiddenBytes > MaxEncodedBytes {
+		return newSizeError()
+	}
+	return nil
+}
+
+func newSizeError() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "session parameters exceed the limit of %d bytes", MaxEncodedBytes)
+}
+
 // SetTemporarySchema records the schema that the engine has created or dropped for the session. The name proves
 // ownership, so Set refuses the parameter.
 func (s *State) SetTemporarySchema(name string) {

@@ -28,7 +28,9 @@ type Builder struct {
 	result *Program
 	// OperatorCount is the number of operators built.
 	OperatorCount int
-	analysis      Analysis
+	// lockerCount is the number of those that can lock rows.
+	lockerCount int
+	analysis    Analysis
 	// counters is nil except in EXPLAIN ANALYZE.
 	counters      map[*plan.Node]stateKey[planCounters]
 	materializers map[*plan.Materialization]*materializer

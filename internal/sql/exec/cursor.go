@@ -9,7 +9,12 @@ import (
 
 // isCursorLock reports whether options are those of a locking read of a cursor.
 func (f *Frame) isCursorLock(options kv.ReadOptions) bool {
-	return options.Before != 0 && (f.IsCursor || options.Before == f.Execution.CursorPosition) && (options.Mode == kv.Shared || options.Mode == kv.Exclusive)
+	return f.isCursorAt(options.Before) && (options.Mode == kv.Shared || options.Mode == kv.Exclusive)
+}
+
+// isCursorAt reports whether a read at the savepoint before is that of a cursor.
+func (f *Frame) isCursorAt(before kv.Savepoint) bool {
+	return before != 0 && (f.IsCursor || before == f.Execution.CursorPosition)
 }
 
 // lockCursorRows is readBatch that locks each row only when it is fetched. As in PostgreSQL, it omits a row that the

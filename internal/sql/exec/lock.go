@@ -23,6 +23,7 @@ func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step
 }
 
 func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
+	defer func() { b.lockerCount++ }()
 	lookup := &batchLookup{
 		saved: o.Saved, options: o.Options,
 		demand: o.BatchSize, state: newState[lookupState](b), lockFilter: o.Filter,

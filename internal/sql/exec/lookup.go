@@ -61,6 +61,7 @@ func (s *lookupState) reset(f *Frame) {
 
 // buildStep returns the step that runs input and calls next for each of its rows, found or not.
 func (l *batchLookup) buildStep(b *Builder, input *plan.Node, next Step) Step {
+	earlierLockerCount, hasLockingInput := b.lockerCount, false
 	run := b.Build(input, func(f *Frame) (err error) {
 		state := l.state.get(f)
 		start := len(state.buffer)
@@ -74,11 +75,13 @@ func (l *batchLookup) buildStep(b *Builder, input *plan.Node, next Step) Step {
 			return err
 		}
 		if count := state.rows.RowCount; count >= f.getThreshold(tuning.BatchRows, maxBatchRows)+state.extraRowCount ||
+			hasLockingInput && f.isCursorAt(f.Before) || // a cursor locks each row at its fetch
 			!f.Execution.Switches.IsEnabled(tuning.BatchedLookups) || l.demand != nil && int64(count) >= f.getDemand(l.demand) {
 			return l.flush(f, state, next)
 		}
 		return nil
 	})
+	hasLockingInput = b.lockerCount > earlierLockerCount
 	return func(f *Frame) error {
 		state := l.state.get(f)
 		state.reset(f)

@@ -84,11 +84,12 @@ func (b *Builder) linkCommonTable(o *plan.CommonTableOperator, next Step) Step {
 	cursorDemand := o.Demand
 	if cursorDemand == nil && q.Command == "" && q.HasVolatilePart() { // A cursor locks each row at its fetch.
 		cursorDemand = plan.NewFixedDemand(1)
+		b.lockerCount++
 	}
 	return func(f *Frame) error {
 		if f.isLockedRowTest { // the query must not run a second time
 			return errStoredRowsInTest
-		} else if f.Before != 0 && f.Before == f.Execution.CursorPosition {
+		} else if f.isCursorAt(f.Before) {
 			return rows.emitRows(f, o.Slots, cursorDemand, next)
 		}
 		return rows.emitRows(f, o.Slots, o.Demand, next)

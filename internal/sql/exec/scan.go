@@ -33,6 +33,9 @@ type scanner struct {
 }
 
 func (b *Builder) newScanner(scan *plan.TableScan) *scanner {
+	if scan.Options.Mode == kv.Shared || scan.Options.Mode == kv.Exclusive {
+		b.lockerCount++
+	}
 	width := len(scan.Path.Prefix)
 	s := &scanner{
 		TableScan: scan, prefixValues: tree.NewSlotRange(b.AllocateSlots(width), width),

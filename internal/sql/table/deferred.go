@@ -3,6 +3,7 @@ package table
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
@@ -10,12 +11,15 @@ import (
 )
 
 // DeferredChecks holds a transaction's deferred foreign-key checks. The zero value is empty. A check
-// examines the rows as they are when it runs, so rolling back to a savepoint need not remove any.
+// examines all rows with its key as they are when it runs, so one that was rolled back can fail only under a NOT VALID constraint.
 type DeferredChecks struct {
 	// checks follows the segments of file, and takes byteCount bytes.
 	checks    []referenceCheck
 	byteCount int64
 	file      *eventFile
+	// addedCount numbers the checks. groups divides them, in order, by the savepoint that precedes them.
+	addedCount int
+	groups     []checkGroup
 	// pending holds the constraints whose checks have not run, each with the table whose change caused them, and the
 	// position of the first such change. completed lists the entries that SetMode has removed, oldest first.
 	pending   map[pendingCheck]kv.Savepoint
@@ -24,6 +28,29 @@ type DeferredChecks struct {
 	modes map[types.OID]bool
 	// history holds the earlier values of modes, oldest first.
 	history []modeChange
+}
+
+// checkGroup holds the checks from firstNumber up to that of the next group.
+type checkGroup struct {
+	firstNumber int
+	position    kv.Savepoint
+	isUndone    bool
+}
+
+// isUndone reports whether a rollback has undone the change that caused the check with number.
+func (d *DeferredChecks) isUndone(number int) bool {
+	return d.groups[sort.Search(len(d.groups), func(index int) bool { return d.groups[index].firstNumber > number })-1].isUndone
+}
+
+// addToGroup gives the next check position. The savepoints above that have been released.
+func (d *DeferredChecks) addToGroup(position kv.Savepoint) {
+	for index := len(d.groups) - 1; index >= 0 && d.groups[index].position > position; index-- {
+		d.groups[index].position = position
+	}
+	if last := len(d.groups) - 1; last < 0 || d.groups[last].position != position || d.groups[last].isUndone {
+		d.groups = append(d.groups, checkGroup{firstNumber: d.addedCount, position: position})
+	}
+	d.addedCount++
 }
 
 type pendingCheck struct {
@@ -51,8 +78,15 @@ type modeChange struct {
 	previous map[types.OID]bool
 }
 
-// RollBackTo undoes the calls of SetMode since savepoint, and restores the result of IsPending.
+// RollBackTo undoes the checks and the calls of SetMode since savepoint, and restores the result of IsPending.
 func (d *DeferredChecks) RollBackTo(savepoint kv.Savepoint) {
+	kept := len(d.groups)
+	for kept > 0 && d.groups[kept-1].position >= savepoint {
+		kept--
+	}
+	if kept < len(d.groups) {
+		d.groups[kept].isUndone, d.groups = true, d.groups[:kept+1]
+	}
 	for last := len(d.completed) - 1; last >= 0 && d.completed[last].checkPosition >= savepoint; last-- {
 		d.pending[d.completed[last].check], d.completed = d.completed[last].changePosition, d.completed[:last]
 	}
@@ -89,16 +123,18 @@ func (d *DeferredChecks) limitMemory(host Host) error {
 
 // runChecks performs the checks, in their order, except those whose constraints isOmitted accepts.
 func (d *DeferredChecks) runChecks(host Host, isOmitted func(*catalog.ForeignKey) bool) error {
+	firstNumber := 0
 	for index := 0; d.file != nil && index < len(d.file.headers); index++ {
 		segment, err := d.file.readSegment(index)
 		if err == nil {
-			err = runDeferred(host, segment.checks, isOmitted)
+			err = d.runSegment(host, segment.checks, firstNumber, isOmitted)
+			firstNumber += len(segment.checks)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return runDeferred(host, d.checks, isOmitted)
+	return d.runSegment(host, d.checks, firstNumber, isOmitted)
 }
 
 func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
@@ -115,6 +151,7 @@ func (d *DeferredChecks) add(check referenceCheck, position kv.Savepoint) bool {
 	if !d.isDeferred(check.reference.ForeignKey) {
 		return false
 	}
+	d.addToGroup(position)
 	check.tuple, check.parentKey = slices.Clone(check.tuple), nil
 	d.checks, d.byteCount = append(d.checks, check), d.byteCount+eventBytes+estimateTupleSize(check.tuple)
 	cause := pendingCheck{check.reference.ForeignKey, check.reference.Table.OID}
@@ -164,20 +201,21 @@ func (d *DeferredChecks) SetMode(host Host, oids []types.OID, isDeferred bool) e
 	return nil
 }
 
-func runDeferred(host Host, checks []referenceCheck, isOmitted func(*catalog.ForeignKey) bool) error {
+// runSegment is runChecks for checks, whose numbers start with firstNumber.
+func (d *DeferredChecks) runSegment(host Host, checks []referenceCheck, firstNumber int, isOmitted func(*catalog.ForeignKey) bool) error {
 	schema, err := host.LoadCatalog()
 	if err != nil {
 		return err
 	}
 	var queue referenceQueue
 	current := map[*reference]*reference{}
-	for _, check := range checks {
+	for index, check := range checks {
 		r, found := current[check.reference]
 		if !found {
 			r = findCurrentReference(schema, check.reference)
 			current[check.reference] = r
 		}
-		if r != nil && !isOmitted(check.reference.ForeignKey) {
+		if r != nil && !isOmitted(check.reference.ForeignKey) && (!r.NotValid || !d.isUndone(firstNumber+index)) {
 			queue.checks = append(queue.checks, referenceCheck{r, check.tuple, r.appendParentKey(nil, check.tuple), check.isParentChange, 0})
 		}
 	}

@@ -163,6 +163,9 @@ func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64) value
 
 // waitForValues releases the mutex while it waits for an extension.
 func (a *allocator) waitForValues(ctx context.Context, request *valueRequest) (valueGrant, error) {
+	if request.surplusCount == 0 { // a surplus can leave a gap anyway
+		defer a.delayMove(ctx)()
+	}
 	counterID := request.sequence.CounterID
 	a.awaitedCounts[counterID] += request.neededCount
 	defer func() {
@@ -302,6 +305,19 @@ func (a *allocator) releaseReservation(ctx context.Context, counterID int64) err
 		_, _, err = a.owner.rewindCounter(ctx, &catalog.Sequence{CounterID: counterID}, unused.last, unused.end)
 	}
 	return err
+}
+
+// delayMove makes a planned move of allocatorKey wait, within its grace period, until release is called. Otherwise the tenure would end
+// right after the commit of an extension, whose values would be a gap. That is also the only effect of an error. It releases the mutex meanwhile.
+func (a *allocator) delayMove(ctx context.Context) (release func()) {
+	a.mutex.Unlock()
+	defer a.mutex.Lock()
+	transaction, err := a.owner.db.Begin(ctx, kv.Options{IsInternal: true, MayTakeOverLocks: true})
+	if err != nil {
+		return func() {}
+	}
+	_, _ = transaction.Get(ctx, allocatorKey, kv.ReadOptions{Mode: kv.Shared})
+	return func() { go transaction.Rollback() } // it can need a call
 }
 
 // serveCall is the kv.Procedure of allocatorKey. It takes the mutex.
