@@ -38,6 +38,11 @@ The first version refused two changes of the existing tests, both of which Postg
 - `ADD COLUMN` breaks a routine that returns the table's rows and lists their columns. A migration adds the column and then replaces the routine, so a result that
   no longer matches its type is accepted. Each call fails until then.
 
+An independent tester (a model) found a third, widening-result-table-column-is-refused: the conversions to the result type of such a routine were part of its digest.
+If only the types of the result's columns change, the values are now compared before their conversion.
+
+The migrations of the five applications of `scripts/check-applications` pass without a refusal.
+
 ## Cost
 
 Two more bindings for each dependent definition of a changed object, and a pass over the catalog. Some changes that PostgreSQL accepts need the definition dropped first.

@@ -51,7 +51,8 @@ type DefinitionPart struct {
 type Meaning struct {
 	Statements string
 	// Result covers the columns that a view or a body returns. It is empty if they do not match the result type of the routine.
-	Result string
+	// UnconvertedResult covers them before their conversion to that type.
+	Result, UnconvertedResult string
 }
 
 // ListDefinitions returns every Expression of object. Those of an index belong to its table.

@@ -56,12 +56,26 @@ func (c *change) checkMeaningKept(before *catalog.Catalog, user catalog.Object, 
 		return err
 	case err != nil:
 		detail = "It would fail: " + sqlerr.Convert(err).Message + "."
-	case actual.Statements == expected.Statements && (actual.Result == expected.Result || actual.Result == "" || expected.Result == ""):
-		// As in PostgreSQL, a routine that lists the columns of the table that it returns fails until it is replaced.
+	case actual.Statements != expected.Statements:
+	case actual.Result == expected.Result:
+		return nil
+	case actual.Result == "" || expected.Result == "":
+		return nil // As in PostgreSQL, a routine that lists the columns of the table that it returns fails until it is replaced.
+	case actual.UnconvertedResult == expected.UnconvertedResult && hasRetypedResult(old.Function, current.Function):
 		return nil
 	}
 	return sqlerr.NewUnsupported("a schema change that alters the meaning of %s", c.describeDefinition(user, current)).
 		WithDetail("%s", detail).WithHint("Drop it first, and create it again afterwards.")
+}
+
+// hasRetypedResult reports whether a routine, which may be nil, returns the same columns of a table, some of them with another type.
+func hasRetypedResult(old, current *catalog.Function) bool {
+	if old == nil {
+		return false
+	}
+	oldFields, fields := old.Result.Type.Fields, current.Result.Type.Fields
+	return slices.EqualFunc(oldFields, fields, func(a, b types.Field) bool { return a.OriginColumn == b.OriginColumn }) &&
+		!slices.EqualFunc(oldFields, fields, func(a, b types.Field) bool { return describeType(a.Type) == describeType(b.Type) })
 }
 
 // describeDefinition returns the name of definition, which belongs to user, for an error message.
@@ -133,7 +147,7 @@ func describeInterface(object catalog.Object) string {
 		}
 	}
 	for _, column := range columns {
-		parts = append(parts, column.ID, column.Name, column.Generated != nil, column.Identity, describeType(column.Type))
+		parts = append(parts, column.ID, column.Name, describeType(column.Type))
 	}
 	return fmt.Sprintf("%#v", parts)
 }

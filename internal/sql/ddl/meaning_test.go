@@ -83,6 +83,8 @@ func TestChangeThatKeepsMeaningIsAccepted(t *testing.T) {
 			[]string{"ALTER TYPE kind RENAME VALUE 'standard' TO 'regular'", "ALTER TYPE kind ADD VALUE 'standard'"}},
 		{"ALTER TABLE sales ALTER a SET DEFAULT (get_tariff()).fee, ADD CHECK (a = (get_tariff()).fee)", insertSale,
 			[]string{"ALTER TABLE tariffs RENAME fee TO charge", "ALTER TABLE tariffs RENAME price TO fee"}},
+		{"CREATE FUNCTION f() RETURNS SETOF tariffs BEGIN ATOMIC SELECT id, '2'::int FROM holds; END", "SELECT max(fee + price) FROM f()",
+			[]string{"ALTER TABLE tariffs ALTER fee TYPE bigint", "ALTER TABLE tariffs ALTER price TYPE numeric"}},
 		{"ALTER TABLE sales ADD CHECK (d IS NULL), ADD e int GENERATED ALWAYS AS (c + 1) STORED", "INSERT INTO sales DEFAULT VALUES RETURNING e",
 			[]string{"ALTER TABLE sales DROP a", "ALTER TABLE sales RENAME c TO a", "ALTER TABLE sales ALTER d TYPE bigint, ALTER e TYPE bigint"}},
 	} {

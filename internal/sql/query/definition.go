@@ -104,7 +104,10 @@ func (r *Runtime) DescribeMeaning(version *catalog.Catalog, definition catalog.D
 				}
 				q := b.BindRoot(statement)
 				meaning.Statements += b.DescribeQuery(q)
-				if index == len(statements)-1 && !definition.Function.Result.Type.Is(types.Void) && failure.Catch(func() { b.CoerceResult(definition.Function, q) }) == nil {
+				if index < len(statements)-1 || definition.Function.Result.Type.Is(types.Void) {
+					continue
+				}
+				if meaning.UnconvertedResult = b.DescribeColumns(q); failure.Catch(func() { b.CoerceResult(definition.Function, q) }) == nil {
 					meaning.Result = b.DescribeColumns(q)
 				}
 			}

@@ -30,6 +30,9 @@ func (r *Runtime) ResolveType(text string) (*types.Type, error) {
 func (r *Runtime) compileProcedural(definition plpgsql.Definition) (*plpgsql.Routine, []kv.ObjectID, error) {
 	resolver := &typeResolver{Runtime: r}
 	body, err := plpgsql.Compile(definition, resolver)
+	if version, loadErr := r.LoadCatalog(); err != nil && loadErr == nil {
+		r.declareCompilationError(version)
+	}
 	return body, resolver.dependencies, err
 }
 

@@ -153,12 +153,16 @@ func (r *Runtime) compile(names *bind.Namespace, fill func(c *compiler, p *Progr
 	}
 	p, err := r.compileSpeculatively(names, fill)
 	if err != nil {
-		if r.UseWholeCatalog(); sqlerr.GetCode(err) == sqlerr.UndefinedColumn {
-			// ADD COLUMN is additive, so it fails only the completed statements that have used the row type.
-			r.Txn.UseCatalog(collect.Map(catalog.List[*catalog.Table](names.Catalog), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
-		}
+		r.declareCompilationError(names.Catalog)
 	}
 	return p, err
+}
+
+// declareCompilationError makes the transaction depend on everything in version, since a routine or a client can continue after the
+// error. ADD COLUMN is additive, so it fails only the completed statements that have used the row type.
+func (r *Runtime) declareCompilationError(version *catalog.Catalog) {
+	r.UseWholeCatalog()
+	r.Txn.UseCatalog(collect.Map(catalog.List[*catalog.Table](version), func(t *catalog.Table) kv.ObjectID { return catalog.GetRowTypeObjectID(t.OID) }))
 }
 
 // compileSpeculatively is compile with an error that adds no dependency to the transaction. After an error, the caller must discard it
