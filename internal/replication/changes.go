@@ -135,9 +135,9 @@ func hasSameKeys(before, after *catalog.Table) bool {
 	return before.Primary.Group == after.Primary.Group && slices.Equal(before.Primary.GetKeyColumns(), after.Primary.GetKeyColumns())
 }
 
-// hasConvertedKey reports whether a column of the primary key has another type in after.
+// hasConvertedKey reports whether a column of the primary key has another type in after, or may have other values.
 func hasConvertedKey(before, after *catalog.Table) bool {
-	return slices.ContainsFunc(selectColumns(after, after.Primary.GetKeyColumns()), func(column *catalog.Column) bool {
+	return before.KeyConversionCount != after.KeyConversionCount || slices.ContainsFunc(selectColumns(after, after.Primary.GetKeyColumns()), func(column *catalog.Column) bool {
 		old := before.GetColumn(column.ID).Type
 		return old.OID != column.Type.OID || old.Modifier != column.Type.Modifier
 	})

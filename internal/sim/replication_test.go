@@ -152,6 +152,7 @@ func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
 			{"UPDATE loads SET id = id WHERE id = 3", "U loads (id=3 is_paid=f)"},
 			{"ALTER TABLE loads ALTER id TYPE bigint; DELETE FROM loads WHERE id > 1", "D loads (id=2), D loads (id=3)"},
 			{"ALTER TABLE loads ALTER id TYPE text USING 'A' || id", "T loads, I loads (id=A1 is_paid=t)"},
+			{"ALTER TABLE loads ALTER id TYPE text USING lower(id)", "T loads, I loads (id=a1 is_paid=t)"},
 			{"ALTER TABLE items ALTER label TYPE numeric USING 2 * label", "D items (id=1), U items (amount=0 id=2 label=4), I items (amount=0 id=1 label=2)"},
 			{
 				"ALTER TABLE items DROP CONSTRAINT items_label_key; UPDATE items SET label = 6 - label",

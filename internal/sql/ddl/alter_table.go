@@ -68,7 +68,10 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 			}
 		case command.Subtype == ast.AlterTableType_AT_AlterColumnType:
 			if node == typeCommands[0] {
-				err = c.editTable(target.OID, func(e *editor) error { return e.setColumnTypes(typeCommands, relation.(*catalog.Table)) })
+				err = c.editTable(target.OID, func(e *editor) error {
+					e.countKeyConversions(typeCommands)
+					return e.setColumnTypes(typeCommands, relation.(*catalog.Table))
+				})
 			}
 		case command.Subtype == ast.AlterTableType_AT_DropConstraint:
 			if _, err = (&editor{change: c, table: target}).resolveConstraint(command.Name); err == nil {
@@ -240,4 +243,15 @@ func (e *editor) dropIdentity(column *catalog.Column, command *ast.AlterTableCmd
 		return err
 	}
 	return e.dropObjects([]catalog.Object{sequence}, false)
+}
+
+// countKeyConversions counts the commands ALTER COLUMN TYPE that have USING for a column of the primary key.
+func (e *editor) countKeyConversions(commands []*ast.Node) {
+	for _, node := range commands {
+		command := node.GetAlterTableCmd()
+		column := e.table.FindColumn(command.Name)
+		if column != nil && command.Def.GetColumnDef().GetRawDefault() != nil && slices.Contains(e.table.Primary.GetKeyColumns(), column.ID) {
+			e.table.KeyConversionCount++
+		}
+	}
 }
