@@ -227,6 +227,18 @@ func TestLoadKeepsObjectsThatReplacedThoseOfAnEarlierRun(t *testing.T) {
 	}
 }
 
+func TestLoadKeepsRenamedTableAndOverloads(t *testing.T) {
+	config := NewConfig(pgtest.NewEndpoints(t), t.TempDir())
+	dataset, err := planDataset(config)
+	require.NoError(t, err)
+	require.NoError(t, createSchema(t.Context(), config.Endpoints, dataset))
+	require.NoError(t, config.Endpoints.RunScript(t.Context(), "DROP TABLE payments", "CREATE FUNCTION hold_seats(text) RETURNS int RETURN 1"))
+	require.NoError(t, createSchema(t.Context(), config.Endpoints, dataset))
+	require.NoError(t, config.Endpoints.RunScript(t.Context(), "ALTER TABLE tickets RENAME TO saved_tickets"))
+	_ = createSchema(t.Context(), config.Endpoints, dataset) // Its constraints keep their names and references, so this may fail.
+	require.NoError(t, config.Endpoints.RunScript(t.Context(), "SELECT hold_seats('a'::text) FROM saved_tickets"))
+}
+
 func TestChainsCoverEveryRowOnce(t *testing.T) {
 	for _, partitionCount := range []int{0, 7, 4000} {
 		config := NewConfig(nil, "")

@@ -10,11 +10,12 @@ import (
 	"spate/internal/bench/pgclient"
 )
 
-// ownerComment marks the tables and functions of the benchmark, whose names an application may use too. It ends with its object.
-const ownerComment = "spate bench onsale"
+// formatOwnerComment returns the mark of a table or function of the benchmark, whose names an application may use too. A renamed object
+// no longer has that of its name.
+func formatOwnerComment(name string) string { return name + " of spate bench onsale" }
 
-// objectPattern captures the kind and the name in a definition.
-var objectPattern = regexp.MustCompile(`^CREATE (TABLE|FUNCTION) (\w+)`)
+// objectPattern captures the kind, the name and the parameters of a definition.
+var objectPattern = regexp.MustCompile(`^CREATE (TABLE|FUNCTION) (\w+)(\([^)]*\))?`)
 
 // createSchema replaces the objects of an earlier data set in one transaction, which fails if another object has one of the names.
 func createSchema(ctx context.Context, endpoints *pgclient.Endpoints, dataset *Dataset) error {
@@ -24,14 +25,16 @@ func createSchema(ctx context.Context, endpoints *pgclient.Endpoints, dataset *D
 		definition = strings.Replace(definition, "CREATE OR REPLACE ", "CREATE ", 1)
 		definitions = append(definitions, definition)
 		if match := objectPattern.FindStringSubmatch(definition); match != nil {
-			definitions = append(definitions, fmt.Sprintf("COMMENT ON %s %s IS '%s';", match[1], match[2], ownerComment))
+			definitions = append(definitions, fmt.Sprintf("COMMENT ON %s %s%s IS '%s';", match[1], match[2], match[3], formatOwnerComment(match[2])))
 		}
 	}
 	err := endpoints.RunTasks(ctx, 1, func(conn *pgclient.Conn, _ bool) error {
 		namesByKind := map[string][]string{}
-		_, err := conn.Bind(listOwnObjects).Text(ownerComment).Query(func(row *pgclient.Row) {
-			kind := string(row.Bytes(0))
-			namesByKind[kind] = append(namesByKind[kind], string(row.Bytes(1)))
+		_, err := conn.Bind(listOwnObjects).Text(formatOwnerComment("%")).Query(func(row *pgclient.Row) {
+			kind, name := string(row.Bytes(0)), string(row.Bytes(1))
+			if createdName, _, _ := strings.Cut(name, "("); string(row.Bytes(2)) == formatOwnerComment(createdName) {
+				namesByKind[kind] = append(namesByKind[kind], name)
+			}
 		})
 		if err != nil {
 			return err
@@ -43,7 +46,7 @@ func createSchema(ctx context.Context, endpoints *pgclient.Endpoints, dataset *D
 		return conn.ExecSimple(strings.Join(script, "\n"))
 	})
 	if code := pgclient.GetSQLState(err); code == pgclient.DuplicateTable || code == pgclient.DuplicateFunction {
-		return fmt.Errorf("%w, and lacks the comment %q of the benchmark's own objects: drop it or use another database", err, ownerComment)
+		return fmt.Errorf("%w, and its comment is not %q: drop it or use another database", err, formatOwnerComment("NAME"))
 	}
 	return err
 }

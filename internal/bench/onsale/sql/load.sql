@@ -1,11 +1,11 @@
 -- Statements of the loader. Each COPY is one transaction.
 
 -- name: list_own_objects
-SELECT 'TABLE'::text, quote_ident(relname) FROM pg_class
-WHERE relkind = 'r' AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = current_schema()) AND obj_description(oid, 'pg_class') = $1
+SELECT 'TABLE'::text, quote_ident(relname), obj_description(oid, 'pg_class') FROM pg_class
+WHERE relkind = 'r' AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = current_schema()) AND obj_description(oid, 'pg_class') LIKE $1
 UNION ALL
-SELECT 'FUNCTION', quote_ident(proname) || '(' || pg_get_function_identity_arguments(oid) || ')' FROM pg_proc
-WHERE pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = current_schema()) AND obj_description(oid, 'pg_proc') = $1;
+SELECT 'FUNCTION', quote_ident(proname) || '(' || pg_get_function_identity_arguments(oid) || ')', obj_description(oid, 'pg_proc') FROM pg_proc
+WHERE pronamespace = (SELECT oid FROM pg_namespace WHERE nspname = current_schema()) AND obj_description(oid, 'pg_proc') LIKE $1;
 
 -- name: copy_shows
 COPY shows (show_id, name) FROM STDIN;
