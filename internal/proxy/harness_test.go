@@ -55,7 +55,9 @@ func startProxy(t *testing.T, cluster *sim.Cluster, name string, config proxy.Co
 		config.Listener, err = p.process.Listen("sql")
 		require.NoError(t, err)
 	}
-	config.Verifier, err = getVerifier()
+	if config.Verifier == "" {
+		config.Verifier, err = getVerifier()
+	}
 	require.NoError(t, err)
 	if config.Network == nil {
 		config.Network = p.process

@@ -22,6 +22,8 @@ import (
 // loginLookupTimeout bounds the search for a node that can describe a role.
 const loginLookupTimeout = 10 * time.Second
 
+const maxCheckedVerifierCount = 4096
+
 // findLogin asks a node unless the bootstrap superuser connects to the default database, which needs no node.
 func (p *proxy) findLogin(user, database string) (*protocol.Login, error) {
 	if user == catalog.BootstrapRoleName && database == catalog.DefaultDatabaseName {
@@ -66,6 +68,21 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 	}
 }
 
+// isOfEmptyPassword finds the verifiers of the empty password that 0.5.0 and earlier stored. It is called after a successful proof, so
+// only roles add entries to the cache.
+func (p *proxy) isOfEmptyPassword(verifier string, credentials scram.StoredCredentials) bool {
+	if _, isChecked := p.checkedVerifiers.Load(verifier); isChecked {
+		return false
+	} else if scramverifier.IsOfEmptyPassword(credentials) {
+		return true
+	}
+	if p.checkedVerifierCount.Add(1)%maxCheckedVerifierCount == 0 {
+		p.checkedVerifiers.Clear()
+	}
+	p.checkedVerifiers.Store(verifier, nil)
+	return false
+}
+
 // authenticate runs the whole exchange for an unknown user too, so that user names cannot be probed.
 func (c *client) authenticate(login *protocol.Login, user, database string) error {
 	credentials, err := scramverifier.Parse(login.Verifier)
@@ -75,7 +92,7 @@ func (c *client) authenticate(login *protocol.Login, user, database string) erro
 	switch isValid, err := c.runSCRAM(credentials); {
 	case err != nil:
 		return err
-	case !isValid:
+	case !isValid, c.proxy.isOfEmptyPassword(login.Verifier, credentials):
 		return sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
 	case !login.CanLogIn:
 		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)

@@ -59,6 +59,10 @@ type proxy struct {
 	connections      sync.WaitGroup
 	parserSemaphores parserSemaphores
 
+	// checkedVerifiers is the cache of isOfEmptyPassword, a set of strings.
+	checkedVerifiers     sync.Map
+	checkedVerifierCount atomic.Int64
+
 	mu sync.Mutex
 	// clients is keyed by the process ID of BackendKeyData.
 	clients       map[uint32]*client
