@@ -6,12 +6,24 @@ import (
 	"maps"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/engine/nodestate"
 	"spate/internal/objstore/memstore"
 )
+
+func TestConcurrentIndexBuildOfLargeEntriesOverlapsItsCommits(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		user := s.openSession("CREATE TABLE documents (id int PRIMARY KEY, body text)",
+			"INSERT INTO documents SELECT n, repeat('x', 1000) FROM generate_series(1, 20000) n")
+		time.Sleep(10 * time.Second)
+		start := time.Now()
+		user.requireRows("CREATE INDEX CONCURRENTLY ON documents (id) INCLUDE (body)")
+		require.Less(t, time.Since(start), 1800*time.Millisecond, "in virtual time; with its 40 commits in sequence, the build takes over 2.1 s")
+	})
+}
 
 func TestConcurrentIndexBuildBoundsEachTransactionByBytes(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

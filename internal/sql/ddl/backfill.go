@@ -41,7 +41,8 @@ func (b *indexBuild) backfillNextRows() error {
 		count := min(len(rowKeys), batchSize)
 		batch, later := rowKeys[:count], rowKeys[count:]
 		err = b.commitStep(func(state *buildState, host Host) (err error) {
-			if skipped, err = state.backfillRows(host, batch, kv.Block); len(skipped)+len(later) == 0 {
+			skipped, count, err = state.backfillRows(host, batch, kv.Block)
+			if later = rowKeys[count:]; len(skipped)+len(later) == 0 {
 				state.Remaining = rest
 			}
 			return err
@@ -61,20 +62,26 @@ func (b *indexBuild) backfillNextRows() error {
 func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (remaining [][]byte) {
 	var pending []func()
 	hasFailed := false
-	for batch := range slices.Chunk(rowKeys, batchSize) {
+	for count := batchSize; len(rowKeys) > 0; {
 		if len(pending) == maxCommitCount {
 			pending[0]()
 			pending = pending[1:]
 		}
 		if hasFailed {
-			remaining = append(remaining, batch...)
-			continue
+			remaining = append(remaining, rowKeys...)
+			break
 		}
 		var skipped [][]byte
+		batch := rowKeys[:min(count, len(rowKeys))]
 		waitForCommit := b.transactions.StartTransaction(func(host Host) (err error) {
-			skipped, err = b.committed.backfillRows(host, batch, kv.Skip)
+			var visitedCount int
+			if skipped, visitedCount, err = b.committed.backfillRows(host, batch, kv.Skip); err == nil {
+				batch = batch[:visitedCount]
+			}
 			return err
 		})
+		// A batch locks rows before it knows whether their entries fit, so its size follows that of the previous one.
+		rowKeys, count = rowKeys[len(batch):], min(len(batch)+len(batch)/4+1, batchSize)
 		pending = append(pending, func() {
 			if err := waitForCommit(); err != nil {
 				skipped, hasFailed = batch, hasFailed || !errors.As(err, new(*kv.RetryError))
@@ -110,18 +117,18 @@ func (b *indexBuild) readRowKeys(read func(Host) ([][]byte, error)) (rowKeys [][
 	return nil, err
 }
 
-func (s *buildState) backfillRows(host Host, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, err error) {
+func (s *buildState) backfillRows(host Host, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, visitedCount int, err error) {
 	schema, index, err := s.findIndex(host)
 	if index == nil || len(rowKeys) == 0 {
-		return nil, err
+		return nil, len(rowKeys), err
 	}
 	writer, err := table.GetWriter(host, schema, index.Table)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	err = runMaintenance(host, index.Table, func() (err error) {
-		skipped, err = table.BackfillIndex(host, writer, s.OID, rowKeys, firstWait)
+		skipped, visitedCount, err = table.BackfillIndex(host, writer, s.OID, rowKeys, firstWait)
 		return err
 	})
-	return skipped, err
+	return skipped, visitedCount, err
 }

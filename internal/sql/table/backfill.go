@@ -99,8 +99,8 @@ var errBackfillBatchFull = errors.New("the entries have reached the size of a Ba
 
 // BackfillIndex writes the entries of a write-only index for the rows at rowKeys. Concurrent writers maintain the index, so an entry
 // may exist already. It never waits while it holds a lock, so it is part of no deadlock: firstWait applies to the first row only. It
-// returns the keys of the rows that it has skipped as locked or absent, or because the entries of the earlier ones fill a Batch.
-func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, err error) {
+// returns the keys of the rows that it has skipped as locked or absent. It stops after visitedCount rows if their entries fill a Batch.
+func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, visitedCount int, err error) {
 	var batch Batch
 	batch.Start(host)
 	batch.useWriter(w)
@@ -109,7 +109,7 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 	options.Wait = firstWait
 	first, err := transaction.Get(host.GetContext(), rowKeys[0], options)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	values := make([]types.Value, len(w.Table.Columns))
 	addEntry := func(key, stored []byte) error {
@@ -120,16 +120,16 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 	}
 	if first != nil {
 		if err := addEntry(rowKeys[0], first); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	} else if firstWait == kv.Skip {
 		skipped = append(skipped, rowKeys[0])
 	}
-	others := rowKeys[1:]
+	others, visitedCount := rowKeys[1:], len(rowKeys)
 	options.Wait = kv.Skip
 	err = kv.VisitRows(host.GetContext(), transaction, others, options, func(position int, stored []byte) error {
 		if len(batch.mutations) >= flushMutationCount || len(batch.buffer) >= flushSize {
-			skipped = append(skipped, others[position:]...)
+			visitedCount = 1 + position
 			return errBackfillBatchFull
 		} else if stored == nil {
 			skipped = append(skipped, others[position])
@@ -138,7 +138,7 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 		return addEntry(others[position], stored)
 	})
 	if err != nil && !errors.Is(err, errBackfillBatchFull) {
-		return nil, err
+		return nil, 0, err
 	}
 	if index.Unique && len(batch.mutations) > 0 {
 		lookups := make([][]byte, len(batch.mutations))
@@ -147,7 +147,7 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 		}
 		stored, err := pollForLocks(host, lookups)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		for position := range batch.mutations {
 			if stored[position] != nil && bytes.Equal(stored[position], batch.mutations[position].Value) {
@@ -155,7 +155,7 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 			}
 		}
 	}
-	return skipped, ConvertBuildError(batch.Flush())
+	return skipped, visitedCount, ConvertBuildError(batch.Flush())
 }
 
 // pollForLocks reads and locks entryKeys without joining a queue. It allows a committed writer a moment to release them, and then
