@@ -26,7 +26,7 @@ func OpenChallenge(ctx context.Context, store objstore.Store, prefix string) (ch
 	challenge = &Challenge{store: store, name: prefix + ChallengeName}
 	if challenge.contents, _, err = store.Get(ctx, challenge.name); errors.Is(err, objstore.ErrNotFound) {
 		challenge.contents = []byte(rand.Text())
-		_, err = store.Put(priority.WithReserve(ctx), challenge.name, challenge.contents, objstore.Condition{DiscardsReplaced: true})
+		_, err = store.Put(priority.WithReserve(ctx, priority.DeletionReserve), challenge.name, challenge.contents, objstore.Condition{DiscardsReplaced: true})
 	}
 	return challenge, err
 }

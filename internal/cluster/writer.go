@@ -96,7 +96,7 @@ func (w *Writer) Commit(ctx context.Context, next *State) (*View, error) {
 
 func (w *Writer) swapRoot(ctx context.Context, data []byte) (etag string, err error) {
 	for {
-		etag, err = w.client.store.Put(priority.WithReserve(ctx), RootName, data, objstore.Condition{IfMatch: w.stored.etag, DiscardsReplaced: true})
+		etag, err = w.client.store.Put(priority.WithReserve(ctx, priority.DeletionReserve), RootName, data, objstore.Condition{IfMatch: w.stored.etag, DiscardsReplaced: true})
 		if !errors.Is(err, objstore.ErrPreconditionFailed) {
 			return etag, err
 		}
@@ -121,7 +121,7 @@ func (w *Writer) writeSnapshot(ctx context.Context, view *View) {
 	defer cancel()
 	name := getSnapshotName(view.Version)
 	data := encodeObject(name, view.State)
-	if _, err := w.client.store.Put(priority.WithReserve(ctx), name, data, objstore.Condition{}); err == nil {
+	if _, err := w.client.store.Put(priority.WithReserve(ctx, priority.DeletionReserve), name, data, objstore.Condition{}); err == nil {
 		w.snapshotBytes.Store(int64(len(data)))
 		w.snapshotVersion.Store(view.Version)
 	}

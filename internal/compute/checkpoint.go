@@ -3,7 +3,6 @@ package compute
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,12 @@ func (n *Node) hasReleasedFiles() bool {
 
 // withReserve lets writes use the reserve of a full store while a checkpoint that frees space waits for them.
 func (n *Node) withReserve(ctx context.Context) context.Context {
-	return priority.WithReserveIf(ctx, func() bool { return len(n.checkpoints.lock) > 0 && n.hasReleasedFiles() })
+	return priority.WithReserveFunc(ctx, func() priority.Reserve {
+		if len(n.checkpoints.lock) > 0 && n.hasReleasedFiles() {
+			return priority.DeletionReserve
+		}
+		return priority.NoReserve
+	})
 }
 
 func (n *Node) runCheckpoints() {
@@ -111,7 +115,7 @@ func (n *Node) runCompactions() {
 	n.Engine.RunCompactions(n.ctx, func(err error) {
 		if err == nil {
 			n.checkpoints.compactionCount.Add(1)
-		} else if n.ctx.Err() == nil && !errors.Is(err, objstore.ErrFull) {
+		} else if n.ctx.Err() == nil {
 			n.logger.Warn("compaction failed", "error", err)
 		}
 	})

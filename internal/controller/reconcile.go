@@ -212,7 +212,7 @@ func (l *leader) sealNode(view *cluster.View, key taskKey) error {
 	if node.HasRing {
 		sealLog = wal.Seal
 	}
-	end, err := sealLog(priority.WithReserve(priority.WithClass(l.ctx, priority.Control)), l.sealStore, node.Id, durableSlot)
+	end, err := sealLog(priority.WithReserve(priority.WithClass(l.ctx, priority.Control), priority.DeletionReserve), l.sealStore, node.Id, durableSlot)
 	if err != nil {
 		return err
 	}

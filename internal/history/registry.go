@@ -120,7 +120,7 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 			// A backup starts again if it misses a file, so its entry can lose its effect without a write.
 			isIgnored := branch.IsBackup() && (k.Store.IsFull() || branch.getStateAge().Abs() >= CreationTimeout)
 			isSuspended = isSuspended || branch.State == Branch_CREATING && !isIgnored
-			if err := k.Store.RunUnlessFull(priority.WithReserve(ctx), func(ctx context.Context) error { return k.cleanUpBranch(ctx, branch) }); err != nil && ctx.Err() == nil {
+			if err := k.Store.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), func(ctx context.Context) error { return k.cleanUpBranch(ctx, branch) }); err != nil && ctx.Err() == nil {
 				k.Logger.Warn("the deletion of a branch is postponed", "branch", branch.Name, "error", err)
 			}
 		} else if inherited[branch.Id] = k.inheritedFiles[branch.Id]; inherited[branch.Id] == nil {

@@ -60,6 +60,8 @@ const (
 	ChildDeadlock
 	// CatalogHeld means that transactions still hold an object that the commit would change. See Options.HolderAttempt.
 	CatalogHeld
+	// FullStore means that a participant has refused to prepare because of ErrStoreFull.
+	FullStore
 )
 
 // RetryError reports that the transaction did not and will not commit, and that a retry may succeed.

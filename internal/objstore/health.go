@@ -49,10 +49,10 @@ func (r *Reliable) CheckHealth() error {
 }
 
 // IsFull reports whether CheckHealth returns ErrFull.
-func (r *Reliable) IsFull() bool { return r.failures.hasSpaceRefusal(false) }
+func (r *Reliable) IsFull() bool { return r.failures.hasSpaceRefusal(priority.NoReserve) }
 
-// RunUnlessFull cancels run, and returns ErrFull, once the store is full. It is for writes that must not wait for space. If ctx may
-// use the store's reserve, only the refusal of such a write counts.
+// RunUnlessFull cancels run, and returns ErrFull, once the store is full. It is for writes that must not wait for space. A refusal
+// counts only if its write had at least the priority.Reserve of ctx.
 func (r *Reliable) RunUnlessFull(ctx context.Context, run func(context.Context) error) error {
 	return r.RunWithSpaceTimeout(ctx, 0, run)
 }
@@ -64,7 +64,7 @@ func (r *Reliable) RunWithSpaceTimeout(ctx context.Context, timeout time.Duratio
 	defer cancel(nil)
 	go func() {
 		for hadSpaceAt := time.Now(); ctxtime.Sleep(ctx, checkInterval); {
-			if !r.failures.hasSpaceRefusal(priority.UsesReserve(ctx)) {
+			if !r.failures.hasSpaceRefusal(priority.GetReserve(ctx)) {
 				hadSpaceAt = time.Now()
 			} else if time.Since(hadSpaceAt) >= timeout {
 				cancel(ErrFull)
@@ -115,8 +115,8 @@ type failingRequest struct {
 	op                               Operation
 	startedAt, failedAt, abandonedAt time.Time
 	lastErr                          error
-	// usedReserve describes the last attempt.
-	usedReserve bool
+	// reserve is that of the last attempt.
+	reserve priority.Reserve
 }
 
 func (f *failingRequest) isRefusedAsFull() bool {
@@ -140,22 +140,22 @@ type failureSet struct {
 
 // recordFailure records an attempt that began at start. request is nil for a first attempt, and otherwise the
 // previous result.
-func (s *failureSet) recordFailure(op Operation, request *failingRequest, start time.Time, usedReserve bool, err error) *failingRequest {
+func (s *failureSet) recordFailure(op Operation, request *failingRequest, start time.Time, reserve priority.Reserve, err error) *failingRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if request == nil {
 		request = &failingRequest{op: op, startedAt: start}
 		s.retrying[request] = struct{}{}
 	}
-	request.lastErr, request.failedAt, request.usedReserve = err, time.Now(), usedReserve
+	request.lastErr, request.failedAt, request.reserve = err, time.Now(), reserve
 	return request
 }
 
 // recordResponse ends a request. request is nil if no attempt failed.
-func (s *failureSet) recordResponse(op Operation, request *failingRequest, usedReserve bool) {
+func (s *failureSet) recordResponse(op Operation, request *failingRequest, reserve priority.Reserve) {
 	s.respondedAt[op].Store(new(time.Now()))
 	// A write into the reserve does not show that there is space for others.
-	if abandoned := s.abandoned[op].Load(); abandoned != nil && (!usedReserve || abandoned.usedReserve || !abandoned.isRefusedAsFull()) {
+	if abandoned := s.abandoned[op].Load(); abandoned != nil && (reserve <= abandoned.reserve || !abandoned.isRefusedAsFull()) {
 		s.abandoned[op].Store(nil)
 	}
 	if request != nil {
@@ -191,12 +191,12 @@ func (s *failureSet) listRequests() []*failingRequest {
 	return requests
 }
 
-// hasSpaceRefusal reports whether a request is refused as full. With isReserveOnly, only those that may use the reserve count.
-func (s *failureSet) hasSpaceRefusal(isReserveOnly bool) bool {
+// hasSpaceRefusal reports whether a request with at least minReserve is refused as full.
+func (s *failureSet) hasSpaceRefusal(minReserve priority.Reserve) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.ContainsFunc(s.listRequests(), func(request *failingRequest) bool {
-		return request.isRefusedAsFull() && (request.usedReserve || !isReserveOnly)
+		return request.isRefusedAsFull() && request.reserve >= minReserve
 	})
 }
 

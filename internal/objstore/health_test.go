@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"spate/internal/base/priority"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -14,12 +16,12 @@ func TestAbandonedRequestIsReportedOnlyWithoutAResponseSinceItsFailure(t *testin
 	for hasLaterResponse, expected := range map[bool]error{false: ErrFull, true: nil} {
 		synctest.Test(t, func(t *testing.T) {
 			failures := &NewReliable(nil).failures
-			failures.recordResponse(OpPut, nil, false)
+			failures.recordResponse(OpPut, nil, priority.NoReserve)
 			time.Sleep(time.Millisecond)
-			request := failures.recordFailure(OpPut, nil, time.Now(), false, &ResponseError{StatusCode: http.StatusInsufficientStorage})
+			request := failures.recordFailure(OpPut, nil, time.Now(), priority.NoReserve, &ResponseError{StatusCode: http.StatusInsufficientStorage})
 			time.Sleep(time.Millisecond)
 			if hasLaterResponse {
-				failures.recordResponse(OpPut, nil, false)
+				failures.recordResponse(OpPut, nil, priority.NoReserve)
 			}
 			failures.recordAbandonment(OpPut, request)
 			require.ErrorIs(t, failures.getError(), expected)

@@ -38,7 +38,7 @@ var ErrUnsupportedStore = errors.New("the object store can lose committed data")
 // Probe returns ErrUnsupportedStore unless If-None-Match and If-Match work, also concurrently, and objects do not
 // expire. It retries transient errors, and deletes the objects that it creates.
 func Probe(ctx context.Context, store Store) error {
-	ctx = priority.WithReserve(ctx) // Only a controller that has passed the probe can free space.
+	ctx = priority.WithReserve(ctx, priority.DeletionReserve) // Only a controller that has passed the probe can free space.
 	r, name := NewReliable(store), ProbePrefix+rand.Text()
 	absentName, conditionErr := name+"-unmatched", make(chan error, 1)
 	go func() { conditionErr <- r.checkConditions(ctx, name, absentName) }()
@@ -87,7 +87,7 @@ func (r *Reliable) CheckAtomicity(ctx context.Context) error {
 	if time.Since(check.passedAt) < raceValidity {
 		return nil
 	}
-	names, err := raceCreates(priority.WithReserve(ctx), r, probeRaceCount)
+	names, err := raceCreates(priority.WithReserve(ctx, priority.DeletionReserve), r, probeRaceCount)
 	go r.deleteGradually(ctx, names)
 	if err == nil {
 		check.passedAt = time.Now()

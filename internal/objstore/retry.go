@@ -95,7 +95,10 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 			next.hedgeDelay = 0 // The short attempts replace hedges and failovers, which would multiply them.
 			next.failoverCount.Store(maxFailoversPerAttempt)
 		}
-		usesReserve := op == OpPut && priority.UsesReserve(ctx)
+		reserve := priority.NoReserve
+		if op == OpPut {
+			reserve = priority.GetReserve(ctx)
+		}
 		result, err = next.run(ctx, timeout)
 		elapsed := time.Since(granted.start)
 		admission.releasePermit(granted, err, elapsed >= timeout)
@@ -104,10 +107,10 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 				elapsed = min(elapsed, max(next.hedgeDelay, time.Duration(window.outlierLatency.Load())))
 			}
 			window.addSample(elapsed)
-			r.failures.recordResponse(op, failing, usesReserve)
+			r.failures.recordResponse(op, failing, reserve)
 			return result, err
 		}
-		failing = r.failures.recordFailure(op, failing, granted.start, usesReserve, err)
+		failing = r.failures.recordFailure(op, failing, granted.start, reserve, err)
 		if isThrottled(err) {
 			class.Refusals.Add(1)
 			state.refusals.Add(1)

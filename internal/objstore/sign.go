@@ -113,8 +113,8 @@ func (w *requestEncoder) encodeRequestLine(r *request, e *endpoint) {
 		w.head = appendStrings(w.head, "?", query)
 	}
 	w.head = appendStrings(w.head, " HTTP/1.1\r\nuser-agent: spate\r\n", priority.Header, ": ", r.class.String(), "\r\n") // A proxy may remove it, so it is unsigned.
-	if r.usesReserve {
-		w.head = appendStrings(w.head, priority.ReserveHeader, ": 1\r\n")
+	if r.reserve != priority.NoReserve {
+		w.head = appendStrings(w.head, priority.ReserveHeader, ": ", r.reserve.String(), "\r\n")
 	}
 }
 

@@ -224,9 +224,21 @@ func TestFullDiskAcceptsPutsIntoHalfOfItsReserve(t *testing.T) {
 	}
 	setFreeBytes(400 << 20)
 	cluster.WaitUntil("ordinary PUTs are refused", func() bool { _, refusedCount := countResults(ctx); return refusedCount == 20 })
-	cluster.WaitUntil("PUTs use the reserve", func() bool { storedCount, _ := countResults(priority.WithReserve(ctx)); return storedCount == 20 })
+	cluster.WaitUntil("PUTs use the reserve", func() bool {
+		storedCount, _ := countResults(priority.WithReserve(ctx, priority.DeletionReserve))
+		return storedCount == 20
+	})
+	compactionCtx := priority.WithReserve(ctx, priority.CompactionReserve)
+	cluster.WaitUntil("compactions use the reserve", func() bool { storedCount, _ := countResults(compactionCtx); return storedCount == 20 })
+	setFreeBytes(300 << 20)
+	cluster.WaitUntil("compactions are refused", func() bool { _, refusedCount := countResults(compactionCtx); return refusedCount == 20 })
+	storedCount, _ := countResults(priority.WithReserve(ctx, priority.DeletionReserve))
+	require.Positive(t, storedCount)
 	setFreeBytes(200 << 20)
-	cluster.WaitUntil("every PUT is refused", func() bool { _, refusedCount := countResults(priority.WithReserve(ctx)); return refusedCount == 20 })
+	cluster.WaitUntil("every PUT is refused", func() bool {
+		_, refusedCount := countResults(priority.WithReserve(ctx, priority.DeletionReserve))
+		return refusedCount == 20
+	})
 }
 
 func TestReplicaThatReachesOnePeerKeepsNoUpload(t *testing.T) {

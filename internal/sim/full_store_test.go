@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/base/priority"
 	"spate/internal/cluster"
 	"spate/internal/history"
 	"spate/internal/history/branch"
@@ -18,6 +19,7 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/sql/sqlerr"
 )
 
 // The built-in store has a reserve, and a bucket with a quota has none.
@@ -32,7 +34,8 @@ func (s *scenario) limitStore(maxByteCount, reserveBytes int64) {
 		if request.Operation != objstore.OpPut || request.Phase != memstore.BeforeEffect {
 			return nil
 		}
-		if excessBytes := s.Store.GetStats().ByteCount - maxByteCount; excessBytes <= 0 || request.UsesReserve && excessBytes <= reserveBytes {
+		if excessBytes := s.Store.GetStats().ByteCount - maxByteCount; excessBytes <= 0 ||
+			request.Reserve == priority.DeletionReserve && excessBytes <= reserveBytes || request.Reserve == priority.CompactionReserve && excessBytes <= reserveBytes*3/4 {
 			return nil
 		}
 		return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
@@ -186,5 +189,38 @@ func TestPauseOfStorageDoesNotLetRunningBranchBeDeleted(t *testing.T) {
 			created.AddStoreHook(pauseChallenge(now, now.Add(7*time.Second)))
 			require.ErrorContains(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"), "is running")
 		})
+	})
+}
+
+func TestCompactionUsesReserveAndNeverWaitsForSpace(t *testing.T) {
+	for reserveBytes, expectedErr := range map[int64]error{16 << 20: nil, noReserveBytes: objstore.ErrFull} {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			s.writePadding(false)
+			s.limitStore(s.Store.GetStats().ByteCount-2<<20, reserveBytes)
+			s.nodes[0].Engine.Log.StartProof()
+			time.Sleep(time.Second)
+			require.ErrorIs(t, s.nodes[0].Engine.CompactAll(s.ctx), expectedErr)
+		})
+	}
+}
+
+func TestCommitWhoseFilesFoundNoSpaceIsNoConflict(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		end := time.Now().Add(80 * time.Second)
+		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+			if _, _, isFile := layout.File.ParseName(request.Name); isFile && request.Operation == objstore.OpPut && time.Now().Before(end) {
+				return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
+			}
+			return nil
+		})
+		// The last write starts an upload, and does not wait for it.
+		load := s.begin(s.nodes[2]).put(2, 1)
+		for id := int64(0); !objstore.NewReliable(s.nodes[0].Store).IsFull(); id++ {
+			value := row.AppendBytes(nil, paddingColumn, make([]byte, 64<<10))
+			require.NoError(t, load.Write(load.ctx, []kv.Mutation{{Key: encodeKey(ledgerIndex, 0, id), Value: value}}))
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(65 * time.Second)
+		require.Equal(t, sqlerr.DiskFull, sqlerr.GetCode(load.commit()))
 	})
 }

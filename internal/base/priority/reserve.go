@@ -1,25 +1,53 @@
 package priority
 
-import "context"
+import (
+	"context"
+	"strconv"
+)
 
-// ReserveHeader marks a PUT that the built-in store accepts until half of its reserved disk space is used. Other stores ignore it.
-const ReserveHeader = "Spate-Use-Reserve"
+// Reserve says how much of the reserved disk space of a full built-in store a PUT may take.
+type Reserve int
+
+const (
+	// NoReserve is the default.
+	NoReserve Reserve = iota
+	// CompactionReserve is the upper part, for files that replace others.
+	CompactionReserve
+	// DeletionReserve is for the bounded writes that must precede a deletion.
+	DeletionReserve
+)
+
+// ReserveHeader is the HTTP header with the Reserve of a PUT. Other stores ignore it.
+const ReserveHeader = "Spate-Reserve"
+
+func (r Reserve) String() string { return strconv.Itoa(int(r)) }
+
+// ParseReserve is the inverse of String. Any other text, such as that of an absent header, gives NoReserve.
+func ParseReserve(text string) Reserve {
+	for _, reserve := range []Reserve{CompactionReserve, DeletionReserve} {
+		if text == reserve.String() {
+			return reserve
+		}
+	}
+	return NoReserve
+}
 
 type reserveKey struct{}
 
-// WithReserve lets the PUTs that use the returned context take the reserved space of a full store. It is for the bounded writes that
-// must precede a deletion.
-func WithReserve(ctx context.Context) context.Context {
-	return WithReserveIf(ctx, func() bool { return true })
+// WithReserve gives reserve to the PUTs that use the returned context.
+func WithReserve(ctx context.Context, reserve Reserve) context.Context {
+	return WithReserveFunc(ctx, func() Reserve { return reserve })
 }
 
-// WithReserveIf is WithReserve for each attempt before which isAllowed returns true.
-func WithReserveIf(ctx context.Context, isAllowed func() bool) context.Context {
-	return context.WithValue(ctx, reserveKey{}, isAllowed)
+// WithReserveFunc is WithReserve with a result of getReserve for each attempt.
+func WithReserveFunc(ctx context.Context, getReserve func() Reserve) context.Context {
+	return context.WithValue(ctx, reserveKey{}, getReserve)
 }
 
-// UsesReserve reports whether an attempt of a PUT with ctx may take the reserved space.
-func UsesReserve(ctx context.Context) bool {
-	isAllowed, isSet := ctx.Value(reserveKey{}).(func() bool)
-	return isSet && isAllowed()
+// GetReserve returns the reserve of the next attempt of a PUT with ctx.
+func GetReserve(ctx context.Context) Reserve {
+	if getReserve, isSet := ctx.Value(reserveKey{}).(func() Reserve); isSet {
+		return getReserve()
+	}
+	return NoReserve
 }

@@ -92,7 +92,7 @@ func (c *Collector) recordCollected(ctx context.Context, slots map[uint64]uint64
 
 // runWrites runs PUTs that let the collector delete objects. They use the store's reserve, and never wait for space.
 func (c *Collector) runWrites(ctx context.Context, write func(context.Context) error) error {
-	return c.keeper.Store.RunUnlessFull(priority.WithReserve(ctx), write)
+	return c.keeper.Store.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), write)
 }
 
 // retireRing removes the records from the entries of a log.

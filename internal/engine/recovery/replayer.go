@@ -92,7 +92,7 @@ func (l *replayedLog) writeFinalCheckpoint(ctx context.Context, store objstore.S
 	if err := l.applyResolution(request.Resolution); err != nil {
 		return nil, err
 	}
-	ctx = priority.WithReserve(ctx) // The files that the node has abandoned become garbage only by its recovery.
+	ctx = priority.WithReserve(ctx, priority.DeletionReserve) // The files that the node has abandoned become garbage only by its recovery.
 	checkpoint, err := l.newCheckpoint(ctx, request.Sequence)
 	if err != nil {
 		return nil, err

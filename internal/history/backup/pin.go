@@ -39,7 +39,7 @@ func (p *pin) runUnlessFull(ctx context.Context, write func(context.Context) err
 	if p.isSkipped {
 		return nil
 	}
-	err := p.store.RunUnlessFull(priority.WithReserve(ctx), write)
+	err := p.store.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), write)
 	if p.isSkipped = errors.Is(err, objstore.ErrFull); p.isSkipped {
 		return nil
 	}
@@ -79,7 +79,7 @@ func (p *pin) startRenewals(ctx context.Context) (stop func()) {
 	var renewals sync.WaitGroup
 	renewals.Go(func() {
 		for !p.isSkipped && ctxtime.Sleep(ctx, renewalInterval) {
-			_ = p.setState(priority.WithReserve(ctx), history.Branch_READY) // The next renewal repeats it.
+			_ = p.setState(priority.WithReserve(ctx, priority.DeletionReserve), history.Branch_READY) // The next renewal repeats it.
 		}
 	})
 	return func() { cancel(); renewals.Wait() }
@@ -89,7 +89,7 @@ func (p *pin) startRenewals(ctx context.Context) (stop func()) {
 func (p *pin) release(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 	defer cancel()
-	_ = p.store.RunUnlessFull(priority.WithReserve(ctx), func(ctx context.Context) error {
+	_ = p.store.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), func(ctx context.Context) error {
 		if _, err := history.DeleteBranchObjects(ctx, p.store, p.id); err != nil {
 			return err
 		}

@@ -158,7 +158,7 @@ func checkStopped(ctx context.Context, parent objstore.Store, entry *history.Bra
 }
 
 func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *history.Branch) error {
-	err := parent.RunUnlessFull(priority.WithReserve(ctx), func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
+	err := parent.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
 	if err == nil {
 		err = deleteByID(ctx, parent, entry.Id)
 	}
@@ -171,7 +171,7 @@ func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *histor
 func deleteByID(ctx context.Context, parent *objstore.Reliable, id string) error {
 	updateCtx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
-	err := parent.RunUnlessFull(priority.WithReserve(updateCtx), func(ctx context.Context) error {
+	err := parent.RunUnlessFull(priority.WithReserve(updateCtx, priority.DeletionReserve), func(ctx context.Context) error {
 		return history.UpdateRegistry(ctx, parent, func(registry *history.Registry) error {
 			entry := registry.FindBranch(id)
 			if entry == nil {

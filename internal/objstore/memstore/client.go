@@ -33,8 +33,8 @@ type Request struct {
 	Names     []string
 	Data      []byte
 	Condition objstore.Condition
-	// UsesReserve is priority.UsesReserve for a Put.
-	UsesReserve bool
+	// Reserve is set for a Put.
+	Reserve priority.Reserve
 	// Err is the result of the effect, in the AfterEffect phase.
 	Err error
 }
@@ -71,7 +71,7 @@ func (c *Client) SetHook(hook Hook) {
 // Put implements objstore.Store.
 func (c *Client) Put(ctx context.Context, name string, data []byte, condition objstore.Condition) (string, error) {
 	next := newObject(data)
-	request := Request{Operation: objstore.OpPut, Name: name, Data: data, Condition: condition, UsesReserve: priority.UsesReserve(ctx)}
+	request := Request{Operation: objstore.OpPut, Name: name, Data: data, Condition: condition, Reserve: priority.GetReserve(ctx)}
 	name = c.location.Prefix + name
 	if condition.IfAbsent && c.store.passesEarlyCheck(name) {
 		condition.IfAbsent = false

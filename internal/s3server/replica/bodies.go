@@ -86,16 +86,16 @@ func (s *shard) storeUpload(ctx context.Context, object Object, readChunk func(e
 	if isDetached {
 		return 0, ErrUnavailable
 	}
-	return s.storeFile(object, priority.UsesReserve(ctx), readChunk)
+	return s.storeFile(object, priority.GetReserve(ctx), readChunk)
 }
 
 // storeFile durably stores the large body of object, whose encoded blocks readChunk returns in order.
 // It returns the epoch under which this replica keeps the file while no object refers to it.
-func (s *shard) storeFile(object Object, usesReserve bool, readChunk func(encodedOffset, encodedLength int64) ([]byte, error)) (uploadEpoch uint64, err error) {
+func (s *shard) storeFile(object Object, reserve priority.Reserve, readChunk func(encodedOffset, encodedLength int64) ([]byte, error)) (uploadEpoch uint64, err error) {
 	n := s.node
 	var isFull, isHung bool
 	isRunning := n.runUnderLock(func() {
-		uploadEpoch, isFull, isHung = s.epoch, n.space.refusesPut(usesReserve), n.isDiskHung()
+		uploadEpoch, isFull, isHung = s.epoch, n.space.refusesPut(reserve), n.isDiskHung()
 		s.transfers[object.id]++
 		n.goroutines.Add(1) // Close must not release the directory during the write.
 	})

@@ -78,7 +78,7 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 		err         error
 	}
 	n.mu.Lock()
-	isFull := n.getShardSpace(shardIndex).refusesPut(priority.UsesReserve(ctx))
+	isFull := n.getShardSpace(shardIndex).refusesPut(priority.GetReserve(ctx))
 	n.mu.Unlock()
 	if isFull { // The leader would refuse the entry, and each retry would leave a file on the other replicas.
 		release()
@@ -86,9 +86,7 @@ func (n *Node) uploadToMajority(ctx context.Context, shardIndex int, object Obje
 	}
 	start, outcomes := time.Now(), make(chan outcome, replicaCount)
 	uploadCtx, cancel := context.WithTimeout(priority.WithClass(n.ctx, priority.GetClass(ctx, priority.Background)), bulkTransferTimeout)
-	if priority.UsesReserve(ctx) {
-		uploadCtx = priority.WithReserve(uploadCtx)
-	}
+	uploadCtx = priority.WithReserve(uploadCtx, priority.GetReserve(ctx))
 	cancelWithRequest := context.AfterFunc(ctx, cancel)
 	defer cancelWithRequest()
 	var uploads sync.WaitGroup

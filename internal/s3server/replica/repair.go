@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"spate/internal/base/priority"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -70,7 +72,7 @@ func (s *shard) repairObjects(objects []Object) (repairedCount int) {
 			if object.isInline() {
 				encoded, err = fetchChunk(0, object.getEncodedSize())
 			} else {
-				_, err = s.storeFile(object, false, fetchChunk)
+				_, err = s.storeFile(object, priority.NoReserve, fetchChunk)
 			}
 			mu.Lock()
 			defer mu.Unlock()

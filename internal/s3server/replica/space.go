@@ -7,16 +7,17 @@ import (
 	"spate/internal/base/priority"
 )
 
-// spaceLevel says which PUTs a disk accepts.
-type spaceLevel int
+// spaceLevel is the least priority.Reserve of the PUTs that a disk accepts.
+type spaceLevel priority.Reserve
 
 const (
-	spaceAvailable spaceLevel = iota
-	// spaceReserved is below MinFreeBytes, where only PUTs with priority.ReserveHeader are accepted.
-	spaceReserved
-	// spaceExhausted is below half of MinFreeBytes. The rest is for the store's own deletes, checkpoints and compaction.
-	spaceExhausted
+	spaceAvailable = spaceLevel(priority.NoReserve)
+	// spaceExhausted accepts no PUT. The rest of the disk is for the store's own deletes, checkpoints and compaction.
+	spaceExhausted = spaceLevel(priority.DeletionReserve) + 1
 )
+
+// minFreeEighths holds the least free space of each level but the last, in eighths of MinFreeBytes.
+var minFreeEighths = [spaceExhausted]uint64{8, 5, 4}
 
 // Space is low within 1/lowSpaceDivisor of the disk, or maxLowSpaceBytes if that is less, of the limit at which PUTs are refused.
 const (
@@ -26,15 +27,13 @@ const (
 
 func (l spaceLevel) isFull() bool { return l > spaceAvailable }
 
-func (l spaceLevel) refusesPut(usesReserve bool) bool {
-	return l == spaceExhausted || l == spaceReserved && !usesReserve
-}
+func (l spaceLevel) refusesPut(reserve priority.Reserve) bool { return l > spaceLevel(reserve) }
 
 // NewRequestContext returns the context of r with the class and the use of the reserve that its headers name.
 func NewRequestContext(r *http.Request) context.Context {
 	ctx := priority.WithClass(r.Context(), priority.ParseClass(r.Header.Get(priority.Header)))
-	if r.Header[priority.ReserveHeader] != nil {
-		return priority.WithReserve(ctx)
+	if values := r.Header[priority.ReserveHeader]; values != nil {
+		return priority.WithReserve(ctx, priority.ParseReserve(values[0]))
 	}
 	return ctx
 }
@@ -46,10 +45,8 @@ func (n *Node) IsSpaceLow() bool { return n.isSpaceLow.Load() }
 func (n *Node) checkFreeSpace() (isFull bool) {
 	usage, err := n.options.FileSystem.GetDiskUsage(n.options.DataDirectory)
 	level, minFreeBytes := spaceAvailable, uint64(n.options.MinFreeBytes)
-	if err == nil && usage.AvailBytes < minFreeBytes/2 {
-		level = spaceExhausted
-	} else if err == nil && usage.AvailBytes < minFreeBytes {
-		level = spaceReserved
+	for err == nil && level < spaceExhausted && usage.AvailBytes < minFreeBytes*minFreeEighths[level]/8 {
+		level++
 	}
 	n.isSpaceLow.Store(err == nil && usage.AvailBytes < minFreeBytes+min(usage.TotalBytes/lowSpaceDivisor, maxLowSpaceBytes))
 	n.runUnderLock(func() {

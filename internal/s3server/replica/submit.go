@@ -12,11 +12,11 @@ import (
 
 // submission is an operation that waits for the node's lock, or for its start time.
 type submission struct {
-	shard       *shard
-	op          *operation
-	entryData   []byte
-	usesReserve bool
-	reply       chan<- result // Receives exactly one result, and has room for it.
+	shard     *shard
+	op        *operation
+	entryData []byte
+	reserve   priority.Reserve
+	reply     chan<- result // Receives exactly one result, and has room for it.
 }
 
 // batch holds submissions that take one Raft round and one fsync together. It starts at the earliest of their
@@ -36,7 +36,7 @@ func (s *shard) execute(ctx context.Context, op *operation, delay *Delay) result
 	}
 	next := submission{shard: s, op: op, reply: reply}
 	if !op.isRead() {
-		next.entryData, next.usesReserve = newEntryData(op), priority.UsesReserve(ctx)
+		next.entryData, next.reserve = newEntryData(op), priority.GetReserve(ctx)
 	}
 	var joined *batch
 	if delay.isPending() {
@@ -94,7 +94,7 @@ func (n *Node) submitAll(submissions []submission) {
 				next.reply <- result{err: errNotLeader}
 			case next.op.isRead():
 				s.queuedReads = append(s.queuedReads, pendingRead{op: next.op, reply: next.reply})
-			case next.op.kind == opPut && n.getShardSpace(s.index).refusesPut(next.usesReserve):
+			case next.op.kind == opPut && n.getShardSpace(s.index).refusesPut(next.reserve):
 				next.reply <- result{err: ErrDiskFull}
 			default:
 				writes = append(writes, next)

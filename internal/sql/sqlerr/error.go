@@ -105,7 +105,9 @@ func Convert(err error) *Error {
 }
 
 func classifyError(err error) *Error {
-	if retry, ok := errors.AsType[*kv.RetryError](err); ok {
+	if retry, ok := errors.AsType[*kv.RetryError](err); ok && retry.Reason == kv.FullStore {
+		err = kv.ErrStoreFull
+	} else if ok {
 		return newRetryError(retry.Error())
 	}
 	if redirect, ok := errors.AsType[*kv.RedirectError](err); ok {

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"spate/internal/engine/nodestate"
 	"spate/internal/engine/wal"
 	"spate/internal/kv/keys"
+	"spate/internal/objstore"
 	"spate/internal/txn/catalog"
 	"spate/internal/txn/locktable"
 )
@@ -22,7 +24,11 @@ import (
 // versionRetention is how old a snapshot may be when it first reaches a node without having to advance.
 const versionRetention = hlc.Timestamp(time.Second)
 
-const compactionInterval = 500 * time.Millisecond
+const (
+	compactionInterval = 500 * time.Millisecond
+	// These follow a compaction that did not fit into the store. Each attempt fills the store, which stops the commits.
+	smallFullStoreDelay, largeFullStoreDelay = 10 * time.Second, 10 * time.Minute
+)
 
 // addUnflushed requires the central mutex or a latch.
 func (e *Engine) addUnflushed(byteCount int64) {
@@ -235,7 +241,12 @@ func (e *Engine) RunCompactions(ctx context.Context, onResult func(error)) {
 	compact := func(planned *lsm.Compaction, retention lsm.Retention) {
 		err := e.runCompaction(ctx, planned, retention)
 		onResult(err)
-		if err != nil {
+		switch isFull := errors.Is(err, objstore.ErrFull); {
+		case isFull && planned.IsLarge:
+			ctxtime.Sleep(ctx, largeFullStoreDelay)
+		case isFull:
+			ctxtime.Sleep(ctx, smallFullStoreDelay)
+		case err != nil:
 			ctxtime.Sleep(ctx, compactionInterval)
 		}
 	}

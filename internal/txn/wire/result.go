@@ -12,6 +12,9 @@ func SumLengths(values [][]byte) (byteCount int) {
 
 // GetRetryError reverses SetRetryError.
 func (r *Result) GetRetryError() *kv.RetryError {
+	if r.Status == Result_STORE_FULL {
+		return &kv.RetryError{Cause: kv.Overload, Reason: kv.FullStore, Detail: r.Detail}
+	}
 	cause := kv.Cause(min(r.Cause, uint32(kv.SchemaChange)))
 	return &kv.RetryError{Cause: cause, Reason: kv.Reason(r.Reason), Detail: r.Detail, Key: r.ConflictKey, Columns: r.ConflictColumns}
 }

@@ -6,10 +6,10 @@ Found by an independent tester (a model). One uncommitted `INSERT ... SELECT` fi
 a checkpoint and an update of the cluster state. Three other bugs have the same cause: [a backup's pin](backup-pin-keeps-store-full.md), [a branch's deletion](branch-delete-cannot-free-full-store.md)
 and [the retirement of a ring](full-store-blocks-collector-in-ring-retirement.md).
 
-**Fix.** A PUT with the header `Spate-Use-Reserve` may take the upper half of the reserve; `priority.WithReserve` marks the writes that precede a deletion. A node's log and checkpoint use it only while a checkpoint that
+**Fix.** A PUT with the header `Spate-Reserve` may take the upper half of the reserve; `priority.WithReserve` marks the writes that precede a deletion. A node's log and checkpoint use it only while a checkpoint that
 releases files is being written, so clients cannot exhaust it. Three more waits had to end:
 
-- A compaction stops in a full store, since its unfinished files hold the watermark down.
+- A compaction never waits for space, since its unfinished files hold the watermark down. [It has a part of the reserve](superseded-rows-keep-store-full.md).
 - A load that nobody cancels gets 53100 after a minute, which exceeds what the collector needs to free everything else.
 - The collector gave up each cycle when the history's index could not be written, before it looked for files. It now discards the history and goes on.
 
@@ -21,6 +21,9 @@ releases files is being written, so clients cannot exhaust it. Three more waits 
 
 **Wrong guess.** `RunUnlessFull` canceled a write when any request of its client was refused, so it would have canceled the very writes that the reserve admits. It now watches only its own class,
 and a write into the reserve no longer clears the evidence that the store is full.
+
+**Regression.** An independent tester (a model) found that such a failure reached the client as `40001 conflict` if another node met it at `COMMIT`, so a retry loop would fill the store again: commit-in-full-store-reports-conflict.
+Every refused prepare became a retry error. This one now has a reason that maps to 53100 (`sim.TestCommitWhoseFilesFoundNoSpaceIsNoConflict`).
 
 **Cost.** None outside a full store. A bucket with a quota has no reserve: there a canceled load's files stay until the quota is raised.
 
