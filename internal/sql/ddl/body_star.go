@@ -60,10 +60,12 @@ func (q *storedQuery) hasInputStar() bool {
 	return slices.ContainsFunc(q.listInputs(), func(input proto.Message) bool { return len(listNodes[*ast.A_Star](input)) > 0 })
 }
 
-// expandInputStars lists the present columns in place of the stars of listInputs, if the query is a body. keepsTables is set if
+// expandInputStars lists the present columns in place of the stars of listInputs, or of a view with a function in FROM. keepsTables is set if
 // the relation has got no projection.
 func (q *storedQuery) expandInputStars(keepsTables bool) {
-	if q.definition.Function == nil {
+	// A function in FROM can take the row type from its arguments.
+	hasFunction := len(listNodes[*ast.RangeFunction](q.root)) > 0
+	if q.definition.Function == nil && !hasFunction {
 		return
 	}
 	// The body must not come to depend on a column that is newer than itself.
@@ -73,6 +75,10 @@ func (q *storedQuery) expandInputStars(keepsTables bool) {
 	bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
 	if err != nil {
 		return // Every call reports the error.
+	}
+	if q.definition.Function == nil {
+		expandStars(q.root, bindings)
+		return
 	}
 	rowType := catalog.GetDefinedType(q.relation)
 	expandRowStar := func(node *ast.Node) (items []*ast.Node) {
@@ -95,7 +101,7 @@ func (q *storedQuery) expandInputStars(keepsTables bool) {
 	}
 	// The argument of a star is copied, so the stars inside it come first.
 	for _, input := range q.listInputs() {
-		if keepsTables || q.usesRowType() {
+		if keepsTables || hasFunction {
 			expandStars(input, bindings)
 		}
 		for _, message := range slices.Backward(listNodes[proto.Message](input)) {

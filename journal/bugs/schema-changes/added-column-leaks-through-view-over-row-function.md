@@ -4,8 +4,8 @@ Found by an independent tester (a model). A view with `guest.*` over `jsonb_popu
 
 **Cause.** The search for uses of a row type knew routines and casts, but not a built-in function that gets its type from an argument.
 
-**Fix.** The [comparison of bound definitions](../../decisions/comparing-definitions.md) refuses the change with 0A000, and names the definition. A body that names the type has its stars expanded instead.
+**Fix.** The stars of a definition with a function in `FROM` are expanded before the column is added. The [comparison of bound definitions](../../decisions/comparing-definitions.md) refuses the other cases, such as an alias list or a captured name.
 
-**Cost.** PostgreSQL accepts the change. Here the definition must be dropped and created again.
+**Cost.** PostgreSQL accepts those cases. Here the definition must be dropped and created again.
 
-**Test.** `ddl.TestChangeThatAltersMeaningIsRefusedByName`.
+**Test.** `ddl.TestChangeThatAltersMeaningIsRefusedByName` and `ddl.TestChangeThatKeepsMeaningIsAccepted`.
