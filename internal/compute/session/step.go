@@ -121,7 +121,7 @@ func (w *worker) prepareStatement(step *protocol.Step) (*sql.Statement, error) {
 		columnsHash = pinned.ColumnsHash
 	}
 	if isPinned && !bytes.Equal(parameterTypes, description.ParameterTypes) {
-		prepared, description, err = w.describeStatement(entry, protocol.DecodeTypes(parameterTypes))
+		prepared, description, err = w.describeStatement(entry, restoreDomains(protocol.DecodeTypes(parameterTypes), prepared.ParameterTypes))
 		if err != nil {
 			return nil, err
 		}
@@ -133,6 +133,16 @@ func (w *worker) prepareStatement(step *protocol.Step) (*sql.Statement, error) {
 	}
 	w.descriptions[w.nextStep] = description
 	return prepared, nil
+}
+
+// restoreDomains replaces each of described, the base types that a client was told, by the domain over it in inferred, if any.
+func restoreDomains(described []types.OID, inferred []*types.Type) []types.OID {
+	for index, parameterType := range inferred[:min(len(described), len(inferred))] {
+		if parameterType.OID == described[index] {
+			described[index] = parameterType.GetDeclaredOID()
+		}
+	}
+	return described
 }
 
 func (w *worker) describeStatement(entry *statement, parameterTypes []types.OID) (*sql.Statement, *protocol.Description, error) {

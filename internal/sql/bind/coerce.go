@@ -33,6 +33,8 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 		e = b.inferParameter(e, target)
 	case e.Kind == tree.RowKind && target.Fields != nil && !e.ValueType.Is(target):
 		return b.coerceRow(e, target, context)
+	case e.Kind == tree.WholeRowKind && e.ValueType.Is(types.AnyRecord) && target.Category == types.CategoryComposite && !b.usesOldBinding():
+		e = e.Arguments[0] // PostgreSQL builds a row from the columns, also if an outer join has replaced them.
 	}
 	switch {
 	case e.ValueType.Is(target) && (target.Modifier == types.NoModifier || target.Modifier == e.ValueType.Modifier):

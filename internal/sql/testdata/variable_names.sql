@@ -114,3 +114,14 @@ SELECT * FROM orders, events
     1|closed|closed {closed} closed (1,closed) closed closed
     2|closed|(1,archived) archived {closed,archived}
     2|closed|closed {closed} closed (1,closed) closed closed
+-- A record argument keeps a named row type, and a row of a subquery is converted column by column.
+CREATE TYPE point_pair AS (a int, b int)
+    CREATE TYPE
+CREATE FUNCTION replace_fields(r record, value numeric) RETURNS text LANGUAGE plpgsql AS $$ BEGIN SELECT value, 2 INTO r; RETURN r::text; END $$
+    CREATE FUNCTION
+SELECT replace_fields(ROW(1, 2)::point_pair, 1.5), replace_fields(ROW(1, 2), 1.5)
+    SELECT 1: replace_fields text, replace_fields text
+    (2,2)|(1.5,2)
+SELECT m::point_pair::text, m::text, s::seats::text FROM (SELECT 1) one LEFT JOIN (SELECT id, 5 FROM seats) m ON false LEFT JOIN seats s ON false
+    SELECT 1: m text, m text, s text
+    (,)|null|null

@@ -2,7 +2,8 @@
 
 Found by an independent tester (a model).
 
-**Symptom.** A trigger that called `helper(OLD, NEW)` failed every `INSERT` and `DELETE` with 55000.
+**Symptom.** A trigger that called `helper(OLD, NEW)` failed every `INSERT` and `DELETE` with 55000. A `record` argument also lost its named type at a
+later `SELECT INTO` (record-parameter-takes-shape-of-later-row).
 
 **Cause.** A `record` argument took its fields only from its value.
 
