@@ -82,3 +82,12 @@ func TestOldDefinitionsKeepTheirTypesAndOverloads(t *testing.T) {
 	requireCode(t, "23505", old.run("INSERT INTO seats VALUES ('b', 'b')"), "a second listed seat")
 	assert.Equal(t, []string{"1"}, old.mustRun(t, "SELECT count(*) FROM seats WHERE (code IN (label, second_label)) = false"))
 }
+
+func TestOldViewCanBeReplacedByItsOwnQuery(t *testing.T) {
+	const query = " VIEW starts AS SELECT NULLIF(start::timestamp, now()) FROM shows"
+	c := newClient(t, sql.Options{}, "CREATE TABLE shows AS SELECT date '2030-01-01' AS start", "CREATE"+strings.Replace(query, "timestamp", "timestamptz", 1))
+	storeAsOldDefinitions(t, c, "start::timestamptz", "start::timestamp")
+	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+query+" WHERE true"), "another query")
+	c.mustRun(t, "CREATE OR REPLACE"+query)
+	assert.Equal(t, []string{"2030-01-01 00:00:00+00"}, c.mustRun(t, "TABLE starts"))
+}
