@@ -46,12 +46,19 @@ func TestOldDefinitionsFormatIntervalsInDefaultStyle(t *testing.T) {
 	assert.Equal(t, []string{"10"}, iso.mustRun(t, "SELECT id FROM passes WHERE duration::varchar = 'PT4H'"))
 	assert.Empty(t, iso.mustRun(t, "SELECT id FROM passes WHERE duration::varchar = '04:00:00'"))
 	assert.Empty(t, c.mustRun(t, "INSERT INTO passes (id, tags) VALUES (6, '{b}') ON CONFLICT ((tags::varchar)) DO NOTHING RETURNING id"))
+	for _, session := range []*client{c, iso} {
+		assert.Equal(t, []string{"10"}, session.mustRun(t, "INSERT INTO passes VALUES (7, '4 hours') ON CONFLICT ((duration::varchar)) DO UPDATE SET id = 7 RETURNING old.id"))
+		c.mustRun(t, "DELETE FROM passes WHERE id = 7")
+		iso.mustRun(t, "INSERT INTO passes VALUES (10, '4 hours')")
+	}
 }
 
-func TestIndexOnImmutableRoutineIgnoresIntervalStyleOfWriter(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE TABLE passes (duration interval)", "CREATE FUNCTION format_duration(interval) RETURNS text IMMUTABLE RETURN $1::text",
-		"CREATE UNIQUE INDEX ON passes (format_duration(duration))", "INSERT INTO passes VALUES ('2 hours')")
-	requireCode(t, "23505", newISOSession(t, c).run("INSERT INTO passes VALUES ('2 hours')"), "the same duration")
+// A routine that formats an interval is immutable for an application whose sessions all have one style.
+func TestIndexedRoutineUsesIntervalStyleOfSession(t *testing.T) {
+	c := newISOSession(t, newClient(t, sql.Options{}, "CREATE FUNCTION format_duration(interval) RETURNS text IMMUTABLE RETURN $1::text",
+		"CREATE TABLE passes (duration interval CHECK (format_duration(duration) LIKE 'PT%'))", "CREATE UNIQUE INDEX ON passes (format_duration(duration))"))
+	c.mustRun(t, "INSERT INTO passes VALUES ('2 hours')")
+	assert.Equal(t, []string{"1"}, c.mustRun(t, "SELECT count(*) FROM passes WHERE format_duration(duration) = 'PT2H'"))
 }
 
 // The expected results are those of 0.5.0.
@@ -90,4 +97,13 @@ func TestOldViewCanBeReplacedByItsOwnQuery(t *testing.T) {
 	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+query+" WHERE true"), "another query")
 	c.mustRun(t, "CREATE OR REPLACE"+query)
 	assert.Equal(t, []string{"2030-01-01 00:00:00+00"}, c.mustRun(t, "TABLE starts"))
+}
+
+func TestOldViewKeepsBaseTypeOfComputedDomainColumn(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE DOMAIN positive AS int", "CREATE VIEW amounts AS SELECT 1 AS amount")
+	const replace = "CREATE OR REPLACE VIEW amounts AS SELECT 2::positive AS amount, 3 AS added"
+	requireCode(t, "42P16", c.run(replace), "a current view")
+	storeAsOldDefinitions(t, c)
+	c.mustRun(t, replace)
+	assert.Equal(t, []string{"2|3"}, c.mustRun(t, "TABLE amounts"))
 }

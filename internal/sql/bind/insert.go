@@ -166,6 +166,8 @@ func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) 
 	})
 	conjuncts := tree.SplitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
 	var candidates []tree.ArbiterCandidate
+	n.isInferringArbiters = true
+	defer func() { n.isInferringArbiters = false }()
 	for _, definition := range n.writer.Table.ListIndexes() {
 		if definition.WriteOnly && !definition.IsEnforcedByScan() {
 			continue

@@ -9,7 +9,12 @@ import (
 
 // usesOldBinding reports whether the current text was stored by a release up to 0.5.0. It keeps the types and the overloads of that
 // release, with which its index entries and its column values were computed. See journal/decisions/binding-versions.md.
-func (b *Binder) usesOldBinding() bool { return b.Stored != nil && b.Stored.BindingVersion == 0 }
+func (b *Binder) usesOldBinding() bool {
+	if b.Stored != nil {
+		return b.Stored.BindingVersion == 0
+	}
+	return b.Variables != nil && b.Variables.HasOldBinding()
+}
 
 // isValueTable reports whether owner, which may be nil, stands for the VALUE of a domain.
 func (b *Binder) isValueTable(owner *catalog.Table) bool {
@@ -28,7 +33,7 @@ func (b *Binder) hasStoredResults(definition catalog.Definition) bool {
 
 // keepImmutable returns function, or its immutable form in an index or a generated column that an earlier release has accepted.
 func (b *Binder) keepImmutable(function *builtin.Function) *builtin.Function {
-	if !function.WasImmutable || !b.usesOldBinding() || b.Stored != b.storedWithResults {
+	if !function.WasImmutable || !b.usesOldBinding() || b.Stored == nil || b.Stored != b.storedWithResults || b.isInferringArbiters {
 		return function
 	}
 	if b.Bindings != nil && function.FormatsInterval() {

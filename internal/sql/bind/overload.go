@@ -12,7 +12,9 @@ import (
 // after defaults, variadic and named arguments are applied, an earlier schema hides a later one, and then a plain function a variadic one.
 func (b *Binder) listCandidates(schema, name string, names []string, passesArray bool) []*builtin.Function {
 	definitions, isSameType := b.findFunctions(schema, name), builtin.HaveSameDeclaredType
-	if b.Stored == nil {
+	// The dependencies of stored text decide between schemas.
+	ranksSchemas := b.Stored == nil && !b.usesOldBinding()
+	if ranksSchemas {
 		definitions = b.Namespace.Catalog.ListFunctions(b.Namespace.Path, schema, name)
 	} else if b.usesOldBinding() {
 		isSameType = (*types.Type).Is
@@ -27,7 +29,7 @@ func (b *Binder) listCandidates(schema, name string, names []string, passesArray
 	}
 	getRank := func(f *builtin.Function) int {
 		mapping, rank := f.Definition.(*argumentMapping), 0
-		if b.Stored == nil { // The dependencies of stored text decide between schemas.
+		if ranksSchemas {
 			rank = 2 * slices.Index(b.Namespace.Path, b.Namespace.Catalog.GetSchemaName(mapping.definition.Schema))
 		}
 		if mapping.isPacked {
@@ -47,7 +49,7 @@ func (b *Binder) listCandidates(schema, name string, names []string, passesArray
 // replace a function of PostgreSQL that is not implemented, except in stored text, whose choice is made.
 func (b *Binder) resolveOverload(name string, arguments []*types.Type, system, candidates []*builtin.Function) (*builtin.Function, error) {
 	function, err := builtin.ResolveFunction(name, arguments, slices.Concat(system, candidates)...)
-	if err != nil || b.Stored != nil {
+	if err != nil || b.Stored != nil || b.usesOldBinding() {
 		return function, err
 	}
 	if _, isUserDefined := function.Definition.(*argumentMapping); isUserDefined && builtin.YieldsToPostgresFunction(name, arguments, candidates) {

@@ -109,3 +109,5 @@ func (s *argumentScope) ResolveNumber(number int) (_ plpgsql.Parameter, found bo
 }
 
 func (*argumentScope) GetConflictPolicy() plpgsql.ConflictPolicy { return plpgsql.UseColumn }
+
+func (s *argumentScope) HasOldBinding() bool { return s.definition.HasOldBinding }

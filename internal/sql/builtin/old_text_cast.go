@@ -7,18 +7,15 @@ import (
 	"spate/internal/sql/types"
 )
 
-// IntervalStyleSetting is the name of IntervalStyle for Session.GetSetting, and DefaultIntervalStyle its default.
-const (
-	IntervalStyleSetting = "intervalstyle"
-	DefaultIntervalStyle = "postgres"
-)
+// IntervalStyleSetting is the name of IntervalStyle for Session.GetSetting.
+const IntervalStyleSetting = "intervalstyle"
 
-// defaultStyleSession is a Session with DefaultIntervalStyle.
+// defaultStyleSession is a Session with the default IntervalStyle.
 type defaultStyleSession struct{ Session }
 
 func (s defaultStyleSession) GetSetting(name string) (value string, found bool) {
 	if name == IntervalStyleSetting {
-		return DefaultIntervalStyle, true
+		return "postgres", true
 	}
 	return s.Session.GetSetting(name)
 }

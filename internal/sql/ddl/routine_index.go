@@ -13,10 +13,10 @@ import (
 
 // haveSameResults reports whether two versions of a routine agree in everything that can affect its results.
 func haveSameResults(old, replacement *catalog.Function) bool {
-	return old.Body == replacement.Body && old.Language == replacement.Language && old.Strict == replacement.Strict &&
+	return old.Body == replacement.Body && old.Language == replacement.Language && old.Strict == replacement.Strict && old.HasOldBinding == replacement.HasOldBinding &&
 		slices.Equal(old.SearchPath, replacement.SearchPath) &&
 		slices.EqualFunc(catalog.ListDefinitions(old), catalog.ListDefinitions(replacement), func(a, b catalog.Definition) bool {
-			return a.Text == b.Text && slices.Equal(a.Dependencies, b.Dependencies)
+			return a.Text == b.Text && a.BindingVersion == b.BindingVersion && slices.Equal(a.Dependencies, b.Dependencies)
 		})
 }
 

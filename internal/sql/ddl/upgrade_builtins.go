@@ -28,7 +28,7 @@ var laterSystemColumns = map[string]map[string]int{
 
 // needsBuiltinReview reports whether reviewBuiltins may change object. It binds nothing.
 func needsBuiltinReview(schema *catalog.Catalog, object catalog.Object) bool {
-	return object.GetHeader().StoredVersion <= 4 && slices.ContainsFunc(catalog.ListDefinitions(object), func(definition catalog.Definition) bool {
+	return needsOldBinding(schema, object) || object.GetHeader().StoredVersion <= 4 && slices.ContainsFunc(catalog.ListDefinitions(object), func(definition catalog.Definition) bool {
 		return len(listHiddenDependencies(schema, definition)) > 0 || namesChangedSystemTable(definition) || mayFormatInterval(definition)
 	})
 }
@@ -37,6 +37,9 @@ func (c *change) reviewBuiltins(object catalog.Object) error {
 	version := object.GetHeader().StoredVersion
 	if version > 4 {
 		return nil
+	}
+	if needsOldBinding(c.schema, object) {
+		object.(*catalog.Function).HasOldBinding = true
 	}
 	for _, definition := range catalog.ListDefinitions(object) {
 		root, err := definition.ParseText()

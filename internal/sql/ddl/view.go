@@ -82,6 +82,10 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 		return sqlerr.New(sqlerr.InvalidObjectDefinition, `infinite recursion detected in rules for relation "%s"`, old.Name)
 	}
 	view.Header = old.Header
+	if hasOnlyOldTypes(old, view) {
+		view.Query, view.Columns = old.Query, old.Columns
+		return nil
+	}
 	for position, column := range view.Columns {
 		if position >= len(old.Columns) {
 			if err := c.hideNewColumn(old, column.Name); err != nil {
@@ -89,6 +93,9 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 			}
 		} else if before := old.Columns[position]; before.Name != column.Name {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`, before.Name, column.Name)
+		} else if old.Query.BindingVersion == 0 && column.Type.HasDomain() && !before.Type.HasDomain() && before.Type.Is(column.Type) &&
+			before.Type.Modifier == column.Type.Modifier && before.Type.Collation == column.Type.Collation {
+			column.Type = before.Type // Earlier releases dropped the domain of a computed column.
 		} else if before.Type.GetDeclaredOID() != column.Type.GetDeclaredOID() || before.Type.Modifier != column.Type.Modifier {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`, column.Name, before.Type, column.Type)
 		} else if from, to := before.Type.Collation.GetDefinition().Name, column.Type.Collation.GetDefinition().Name; from != to {
@@ -96,6 +103,17 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 		}
 	}
 	return nil
+}
+
+// hasOnlyOldTypes reports whether old differs from replacement only in column types, because an earlier release has bound the same
+// query. A migration that runs again then keeps old.
+func hasOnlyOldTypes(old, replacement *catalog.View) bool {
+	hasSameName := func(a, b *catalog.Column) bool { return a.Name == b.Name }
+	hasSameType := func(a, b *catalog.Column) bool {
+		return a.Type.GetDeclaredOID() == b.Type.GetDeclaredOID() && a.Type.Modifier == b.Type.Modifier
+	}
+	return old.Query.BindingVersion == 0 && !old.Query.IsUncertain && old.Query.Text == replacement.Query.Text &&
+		slices.EqualFunc(old.Columns, replacement.Columns, hasSameName) && !slices.EqualFunc(old.Columns, replacement.Columns, hasSameType)
 }
 
 // reachesObject reports whether query names the object with oid, directly or through views.

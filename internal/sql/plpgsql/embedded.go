@@ -172,6 +172,8 @@ func (s *variableScope) ResolveNumber(number int) (Parameter, bool) {
 
 func (s *variableScope) GetConflictPolicy() ConflictPolicy { return s.frame.routine.conflictPolicy }
 
+func (s *variableScope) HasOldBinding() bool { return s.frame.routine.definition.HasOldBinding }
+
 // castCache remembers the latest cast at one point of a body.
 type castCache struct{ latest atomic.Pointer[cachedCast] }
 

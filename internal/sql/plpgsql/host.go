@@ -62,6 +62,8 @@ type Scope interface {
 	ResolveNumber(number int) (parameter Parameter, found bool)
 	// GetConflictPolicy returns the routine's #variable_conflict option.
 	GetConflictPolicy() ConflictPolicy
+	// HasOldBinding returns that field of the routine's Definition.
+	HasOldBinding() bool
 }
 
 // Parameter is an index into the parameters of Evaluate or Run, with the type of that value. Indexes
@@ -171,5 +173,7 @@ type Definition struct {
 	IsProcedure bool
 	// IsTrigger is set if Arguments holds the special variables, which the signature omits.
 	IsTrigger bool
-	Body      string
+	// HasOldBinding asks the Host for the types and overloads of releases up to 0.5.0.
+	HasOldBinding bool
+	Body          string
 }

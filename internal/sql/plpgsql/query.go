@@ -215,9 +215,9 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 	if text.IsNull() {
 		return nil, sqlerr.New(sqlerr.NullValueNotAllowed, "query string argument of EXECUTE is null")
 	}
-	values, scope := make([]types.Value, len(d.arguments)), make(argumentScope, len(d.arguments))
+	values, scope := make([]types.Value, len(d.arguments)), argumentScope{make([]*types.Type, len(d.arguments)), f.routine.definition.HasOldBinding}
 	for index, argument := range d.arguments {
-		if values[index], scope[index], err = argument.evaluateKnown(f); err != nil {
+		if values[index], scope.argumentTypes[index], err = argument.evaluateKnown(f); err != nil {
 			return nil, err
 		}
 	}
@@ -253,15 +253,20 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 }
 
 // argumentScope is the Scope of EXECUTE: the types of the USING arguments, and no variables.
-type argumentScope []*types.Type
+type argumentScope struct {
+	argumentTypes []*types.Type
+	hasOldBinding bool
+}
 
 func (argumentScope) ResolveName([]string) (Parameter, bool, error) { return Parameter{}, false, nil }
 
 func (s argumentScope) ResolveNumber(number int) (Parameter, bool) {
-	if number < 1 || number > len(s) {
+	if number < 1 || number > len(s.argumentTypes) {
 		return Parameter{}, false
 	}
-	return Parameter{Index: number - 1, Type: s[number-1]}, true
+	return Parameter{Index: number - 1, Type: s.argumentTypes[number-1]}, true
 }
 
 func (argumentScope) GetConflictPolicy() ConflictPolicy { return UseColumn }
+
+func (s argumentScope) HasOldBinding() bool { return s.hasOldBinding }

@@ -240,7 +240,7 @@ func (t *routine) getProcedural(r *Runtime) (*plpgsql.Routine, error) {
 	}
 	definition := plpgsql.Definition{
 		Name: t.definition.Name, Result: t.function.Result, ReturnsSet: t.definition.ReturnsSet,
-		IsProcedure: t.definition.IsProcedure, Body: t.definition.Body, IsTrigger: t.isTrigger,
+		IsProcedure: t.definition.IsProcedure, Body: t.definition.Body, IsTrigger: t.isTrigger, HasOldBinding: t.definition.HasOldBinding,
 	}
 	for _, declared := range t.definition.Arguments {
 		argument := plpgsql.Argument{Name: declared.Name, Type: declared.Type, Mode: plpgsql.Out}

@@ -10,7 +10,6 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/bind"
-	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
 	"spate/internal/sql/exec"
@@ -202,9 +201,7 @@ func (r *Runtime) GetDatabaseName() string { return r.session.Database }
 
 // GetSetting implements builtin.Session.
 func (r *Runtime) GetSetting(name string) (value string, found bool) {
-	if name = strings.ToLower(name); name == builtin.IntervalStyleSetting && r.isInImmutableExpression {
-		return builtin.DefaultIntervalStyle, true
-	} else if name != "search_path" {
+	if name = strings.ToLower(name); name != "search_path" {
 		return r.session.GetSetting(name)
 	}
 	if r.routinePath != nil {

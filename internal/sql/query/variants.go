@@ -134,7 +134,7 @@ func (p *Program) addVariant(r *Runtime, parameters []types.Value) *Program {
 
 // compileWithVariables is compileAdaptive for SQL in a routine. variables is valid only during the call.
 func (r *Runtime) compileWithVariables(variables plpgsql.Scope, fill func(c *compiler, p *Program)) (*Program, error) {
-	recorded := &recordedScope{source: variables, policy: variables.GetConflictPolicy(), results: map[string]resolvedVariable{}}
+	recorded := &recordedScope{source: variables, policy: variables.GetConflictPolicy(), hasOldBinding: variables.HasOldBinding(), results: map[string]resolvedVariable{}}
 	defer func() { recorded.source = nil }()
 	return r.compileAdaptive(nil, func(c *compiler, p *Program) {
 		c.Variables = recorded
@@ -144,9 +144,10 @@ func (r *Runtime) compileWithVariables(variables plpgsql.Scope, fill func(c *com
 
 // recordedScope gives a variant the results that source gave the first compilation.
 type recordedScope struct {
-	source  plpgsql.Scope
-	policy  plpgsql.ConflictPolicy
-	results map[string]resolvedVariable
+	source        plpgsql.Scope
+	policy        plpgsql.ConflictPolicy
+	results       map[string]resolvedVariable
+	hasOldBinding bool
 }
 
 type resolvedVariable struct {
@@ -176,6 +177,8 @@ func (s *recordedScope) ResolveNumber(number int) (plpgsql.Parameter, bool) {
 }
 
 func (s *recordedScope) GetConflictPolicy() plpgsql.ConflictPolicy { return s.policy }
+
+func (s *recordedScope) HasOldBinding() bool { return s.hasOldBinding }
 
 // planningFrame evaluates the expressions of a statement whose slots and states still grow.
 type planningFrame struct {

@@ -6,10 +6,14 @@ Found by an independent tester (a model).
 
 **Cause.** The volatility of a conversion through text came from the category of the type, not from its input and output functions.
 
-**Fix.** It is that of those functions in PostgreSQL, so new indexes and generated columns get 42P17, and plans do not fold the conversion. Existing ones [stay immutable](../../decisions/binding-versions.md) and use the default style, as does an `IMMUTABLE` routine within a stored expression.
+**Fix.** It is that of those functions in PostgreSQL, so new indexes and generated columns get 42P17, and plans do not fold the conversion. Existing ones [stay immutable](../../decisions/binding-versions.md) and use the default style. The upgrade rebuilds those indexes, and `ON CONFLICT` still infers them.
 
 Making the conversion stable in existing definitions too was rejected: the upgrade from 0.4.0 refuses writes to a table whose generated column is not immutable.
 
+A tester found two regressions of the first fix. It forced the default style on `IMMUTABLE` routines within stored expressions too, but not in queries, which broke
+applications whose sessions all use `iso_8601` (immutable-routine-index-misses-rows-in-iso-style, upgrade-keeps-iso-interval-index-entries). A routine now has the style of
+its session, as in PostgreSQL. And `ON CONFLICT` did not match the old index (upgrade-breaks-on-conflict-on-interval-text).
+
 **Cost.** Queries no longer read an existing index on the text of an interval, because their conversion depends on the session. It still enforces uniqueness.
 
-**Test.** `text_cast_volatility.sql`, `TestOldDefinitionsFormatIntervalsInDefaultStyle` and `TestIndexOnImmutableRoutineIgnoresIntervalStyleOfWriter` in `internal/sql`.
+**Test.** `text_cast_volatility.sql`, `TestOldDefinitionsFormatIntervalsInDefaultStyle` and `TestIndexedRoutineUsesIntervalStyleOfSession` in `internal/sql`.

@@ -1,0 +1,33 @@
+package ddl_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"spate/internal/sql/catalog"
+)
+
+func TestUpgradeKeepsBindingOfIndexedQuotedBodies(t *testing.T) {
+	const oldText = "nullif($1::timestamptz, now())::text" // Version 4 gives the body without that cast this meaning.
+	for _, body := range []string{"sql AS 'SELECT " + oldText + "'", "plpgsql AS 'BEGIN RETURN " + oldText + "; END'"} {
+		create := "CREATE OR REPLACE FUNCTION format_start(timestamp) RETURNS text LANGUAGE " + body
+		session := newTestSession(t, create, strings.Replace(create, "format_start", "format_other", 1),
+			"CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.format_start($1::timestamp)'",
+			"CREATE TABLE shows AS SELECT '2020-01-02' AS start", "CREATE UNIQUE INDEX ON shows (get_key(start))")
+		storeInVersion(t, session, "'shows'::regclass", 4, func(*catalog.Table) {})
+		for _, name := range []string{"'format_start'::regproc", "'format_other'::regproc"} {
+			storeInVersion(t, session, name, 4, func(function *catalog.Function) {
+				function.Body = strings.Replace(function.Body, "::timestamptz", "", 1)
+			})
+		}
+		const query = "SELECT format_start(start::timestamp), format_other(start::timestamp) FROM shows WHERE get_key(start) = get_key('2020-01-02')"
+		assert.Equal(t, []string{"2020-01-02 00:00:00+00|2020-01-02 00:00:00"}, session.mustRun(t, query), body)
+		assert.Equal(t, "error 23505", session.run("INSERT INTO shows TABLE shows", "")[0], body)
+
+		// The same text then gets the current rules, and the index new entries.
+		assert.Equal(t, []string{"2020-01-02 00:00:00|2020-01-02 00:00:00"}, session.mustRun(t, strings.Replace(create, "::timestamptz", "", 1), query), body)
+		assert.Equal(t, "error 23505", session.run("INSERT INTO shows TABLE shows", "")[0], body)
+	}
+}
