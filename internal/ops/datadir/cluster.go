@@ -161,7 +161,7 @@ func (d Directory) AdoptCluster(ctx context.Context, store objstore.Store, store
 	if err != nil {
 		return err
 	}
-	root, err := cluster.ReadRoot(ctx, store)
+	root, err := cluster.ReadRoot(ctx, objstore.NewReliable(store)) // The built-in store may still be starting.
 	if err != nil {
 		return err
 	}
