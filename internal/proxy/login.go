@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -70,7 +71,8 @@ func (p *proxy) newMockCredentials(user string) scram.StoredCredentials {
 
 // isOfEmptyPassword finds the verifiers of the empty password that 0.5.0 and earlier stored. It is called after a successful proof, so
 // only roles add entries to the cache.
-func (p *proxy) isOfEmptyPassword(verifier string, credentials scram.StoredCredentials) bool {
+func (p *proxy) isOfEmptyPassword(credentials scram.StoredCredentials) bool {
+	verifier := fmt.Sprint(credentials)
 	if _, isChecked := p.checkedVerifiers.Load(verifier); isChecked {
 		return false
 	} else if scramverifier.IsOfEmptyPassword(credentials) {
@@ -92,7 +94,7 @@ func (c *client) authenticate(login *protocol.Login, user, database string) erro
 	switch isValid, err := c.runSCRAM(credentials); {
 	case err != nil:
 		return err
-	case !isValid, c.proxy.isOfEmptyPassword(login.Verifier, credentials):
+	case !isValid:
 		return sqlerr.New(sqlerr.InvalidPassword, `password authentication failed for user "%s"`, user)
 	case !login.CanLogIn:
 		return sqlerr.New(sqlerr.InvalidAuthorizationSpecification, `role "%s" is not permitted to log in`, user)
@@ -155,7 +157,7 @@ func (c *client) runSCRAM(credentials scram.StoredCredentials) (isValid bool, er
 		if err != nil {
 			return false, err
 		}
-		if signature, stepErr := conversation.Step(string(body)); stepErr == nil && conversation.Valid() {
+		if signature, stepErr := conversation.Step(string(body)); stepErr == nil && conversation.Valid() && !c.proxy.isOfEmptyPassword(credentials) {
 			c.output = pgwire.Append(c.output, &pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
 			c.output = pgwire.Append(c.output, &pgproto3.AuthenticationOk{})
 			return true, nil
