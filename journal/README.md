@@ -186,6 +186,8 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 ## Catalog and schema
 
 - [additive-schema-changes](decisions/additive-schema-changes.md): Additive schema changes abort no transaction
+- [binding-versions](decisions/binding-versions.md): Stored text keeps the binding rules of its release
+- [comparing-definitions](decisions/comparing-definitions.md): Comparing definitions across a schema change
 - [databases](decisions/databases.md): Databases, temporary tables and sessions share one catalog
 - [old-definitions](decisions/old-definitions.md): Definitions of earlier versions
 - [ordered-sequences](decisions/ordered-sequences.md): One allocator keeps sequences in order

@@ -7,19 +7,51 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A backup could be written to the cluster's own prefix](backup-and-replication/backup-accepts-cluster-prefix.md)
 - fixed: [A backup failed while a transaction stayed undecided](backup-and-replication/backup-fails-on-undecided-transaction.md)
 - fixed: [A backup held rows whose sequence values its counter had not issued](backup-and-replication/backup-misses-sequence-advance-under-skew.md)
+- fixed: [A stopped branch could not be backed up after its parent's `spate dev` had restarted](backup-and-replication/backup-of-stopped-branch-uses-former-ports.md)
 - fixed: [A restored cluster has the session locks and temporary tables of the original](backup-and-replication/backup-restores-session-locks.md)
 - fixed: [A backup stalled across a restart of `spate dev`](backup-and-replication/backup-stalls-across-dev-restart.md)
+- fixed: [Backups and new clusters were accepted under prefixes that another cluster deletes](backup-and-replication/branch-delete-removes-backup-of-branch.md)
+- fixed: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
+- fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
+- fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
+- fixed: [pg_export_snapshot moved the snapshot of its transaction](backup-and-replication/export-snapshot-moves-snapshot-of-open-cursor.md)
+- fixed: [A rerun under an imported snapshot left the transaction marked as lost](backup-and-replication/imported-snapshot-fails-after-successful-rerun.md)
 - fixed: [Two interrupted restores could not continue](backup-and-replication/interrupted-restore-cannot-continue.md)
+- fixed: [SET TRANSACTION SNAPSHOT accepted an ID that nobody had exported](backup-and-replication/invented-snapshot-reads-erased-rows.md)
+- fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
 - fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
+- fixed: [`spate restore --at` restored transactions that began after that time](backup-and-replication/restore-at-includes-later-commits.md)
 - fixed: [A restore turned an open session into another role](backup-and-replication/restore-changes-role-of-open-session.md)
 - fixed: [A restore exceeded the memory limit of small nodes](backup-and-replication/restore-exceeds-node-memory.md)
 - fixed: [A restore kept the cluster's version of `public`](backup-and-replication/restore-keeps-renamed-public-schema.md)
 - **partly fixed**: [A restore kept an index that was still being built](backup-and-replication/restore-keeps-unfinished-index.md)
+- fixed: [A restore of the last snapshot continued an interrupted one of an earlier snapshot](backup-and-replication/restore-of-latest-continues-older-snapshot.md)
 - **partly fixed**: [Wide rows exceeded the memory limit of a small node](backup-and-replication/restore-of-wide-rows-exceeds-memory.md)
 - fixed: [A restore refuses a cluster that ever had a role](backup-and-replication/restore-refused-after-create-role.md)
+- fixed: [A restore of rows named a healthy file of the source as corrupt](backup-and-replication/row-restore-names-wrong-corrupt-object.md)
+- fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
+- fixed: [Two overlapping commands deleted a running branch](backup-and-replication/second-branch-delete-removes-running-branch.md)
+- fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
+- fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](backup-and-replication/stream-of-generated-key-stops-postgresql-subscriber.md)
+- fixed: [A conversion of a key column was streamed as deletes and inserts](backup-and-replication/stream-of-key-column-rewrite-lacks-truncate.md)
+- fixed: [A change of the type of a unique column stopped the subscriber](backup-and-replication/stream-of-type-change-misorders-unique-updates.md)
+- fixed: [The stream omitted updates that changed no stored value](backup-and-replication/stream-omits-update-to-default-of-added-column.md)
+- fixed: [The plan of a large update of a unique column grew without a bound](backup-and-replication/stream-plan-grows-with-unique-updates.md)
+- fixed: [Requests for a reply filled the memory of a proxy](backup-and-replication/stream-reply-requests-exceed-proxy-memory.md)
+- fixed: [The stream applied the final publications to all writes of a transaction](backup-and-replication/stream-sends-changes-made-outside-the-publication.md)
+- fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
+- **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
+- fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)
+- fixed: [A subscription copied a partition that is published through its root](backup-and-replication/subscription-copies-partition-published-through-root.md)
+- fixed: [A subscription copied a rewritten table as empty](backup-and-replication/subscription-copies-rewritten-table-as-empty.md)
 - fixed: [A subscription changed another row if the key had a generated column](backup-and-replication/subscription-generated-key.md)
+- fixed: [A subscription refused its own slot after an early keepalive](backup-and-replication/subscription-rejects-own-slot-after-early-keepalive.md)
+- fixed: [A large change of a table without a key stopped a subscription](backup-and-replication/subscription-stops-at-large-delete-without-key.md)
+- fixed: [A default that created a temporary table panicked in a subscription](backup-and-replication/subscription-temporary-table-panics.md)
+- fixed: [A subscription exhausted one node after another](backup-and-replication/subscription-update-of-wide-rows-kills-nodes.md)
+- fixed: [A subscription kept writing after its owner had lost its privileges](backup-and-replication/subscription-writes-after-owner-loses-privileges.md)
 
 ## cluster
 
@@ -77,6 +109,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ANALYZE failed on an index in two groups](constraints-and-triggers/analyze-fails-on-nullable-foreign-key-index.md)
 - **partly fixed**: [A BEFORE trigger saw a value that violated its domain](constraints-and-triggers/before-trigger-precedes-domain-check.md)
 - fixed: [ON UPDATE CASCADE scanned a junction table once per parent row](constraints-and-triggers/cascade-by-row-rescans-junction-table.md)
+- fixed: [ON UPDATE CASCADE changed a GENERATED ALWAYS column](constraints-and-triggers/cascade-changes-generated-always-identity.md)
 - fixed: [A cascade deleted rows that a trigger had moved](constraints-and-triggers/cascade-deletes-reparented-rows.md)
 - fixed: [ON UPDATE CASCADE moved children twice](constraints-and-triggers/cascade-update-moves-children-twice.md)
 - fixed: [Routines in defaults and checks missed the statement's earlier rows](constraints-and-triggers/default-and-check-functions-miss-earlier-rows.md)
@@ -84,10 +117,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Foreign-key checks failed in every 256th partition group](constraints-and-triggers/foreign-key-check-fails-in-every-256th-group.md)
 - fixed: [A cascade wrote to the dropped storage of a table](constraints-and-triggers/foreign-key-uses-dropped-table-layout.md)
 - fixed: [A cascade deleted rows that a NO ACTION key protects in PostgreSQL](constraints-and-triggers/no-action-check-follows-all-cascades.md)
+- fixed: [In a wide table, foreign keys misjudged whether their columns had changed](constraints-and-triggers/not-valid-foreign-key-blocks-updates-of-wide-table.md)
+- fixed: [A NULL row passed as a record argument had no fields](constraints-and-triggers/null-trigger-row-as-record-argument-fails.md)
 - fixed: [Two cascading keys on one column moved a child to the wrong parent](constraints-and-triggers/overlapping-cascades-move-child-twice.md)
 - fixed: [An AFTER trigger preceded its row's foreign-key check](constraints-and-triggers/pending-cascade-delays-foreign-key-check.md)
 - fixed: [A DELETE of several rows cascaded past the RESTRICT of an earlier row](constraints-and-triggers/referential-actions-run-by-constraint-not-row.md)
+- fixed: [The deferred check of a rolled-back row failed the commit](constraints-and-triggers/rolled-back-deferred-check-fails-commit.md)
 - fixed: [Deleting a parent row conflicted with every write to the child table](constraints-and-triggers/routine-index-foreign-key-conflicts.md)
+- fixed: [SELECT INTO OLD or NEW assigned by position](constraints-and-triggers/select-into-old-or-new-assigns-by-position.md)
 - fixed: [A statement that passed in memory got 23503 once its events spilled](constraints-and-triggers/spilled-check-rejects-valid-statement.md)
 - fixed: [ROW(new.*) in a trigger condition followed the table's columns](constraints-and-triggers/trigger-condition-with-star-follows-columns.md)
 
@@ -102,11 +139,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A view grouped by a primary key did not restore after ADD COLUMN](dump/dump-grouped-view-after-add-column.md)
 - fixed: [A dumped view that groups by a primary key and uses json is not restored](dump/dump-grouped-view-with-json-after-add-column.md)
 - fixed: [A dump changed the meaning of IN lists](dump/dump-in-list-changes-type.md)
+- fixed: [A trigger on UPDATE OF and TRUNCATE was dumped with a syntax error](dump/dump-misplaces-columns-of-truncate-trigger.md)
 - fixed: [Two definitions do not survive a dump](dump/dump-of-enum-cast-or-citext-join.md)
 - fixed: [A view with (t).* followed later columns, and its dump did not restore](dump/dump-of-expanded-row-is-ambiguous.md)
 - fixed: [The dump of a grouped view with (x).name and column aliases did not restore](dump/dump-of-grouped-aliased-row-view-not-restorable.md)
 - fixed: [The dump of a view with ambiguous aliases does not restore](dump/dump-of-views-with-ambiguous-aliases.md)
 - **partly fixed**: [The dump of an old implicit enum conversion did not restore](dump/dump-old-enum-concatenation-not-restorable.md)
+- fixed: [citext_pattern_ops was dumped without its schema](dump/dump-omits-schema-of-citext-operator-class.md)
 - fixed: [pg_dump failed with citext and a function in FROM](dump/dump-panics-with-citext-and-from-function.md)
 - fixed: [A dump truncated an interval constant to the fields of a column](dump/dump-truncates-interval-constant.md)
 - fixed: [A dump with ON CONFLICT in a standard body did not restore](dump/dump-upsert-body-not-restorable.md)
@@ -114,6 +153,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A view that groups by a primary key could not be restored](dump/dump-view-grouped-by-primary-key-not-restorable.md)
 - fixed: [A whole row in a dumped view lacked later columns](dump/dump-whole-row-lacks-added-column.md)
 - fixed: [A whole row of a view in a dumped view lacked later columns](dump/dump-whole-row-of-view-lacks-added-column.md)
+- fixed: [A foreign key between different array types did not restore](dump/foreign-key-between-array-types-breaks-dump.md)
+- fixed: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
+- fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
+- fixed: [A dump added an identity twice](dump/serial-changed-to-identity-breaks-dump.md)
 
 ## locks
 
@@ -128,20 +171,27 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A cancellation undid the lock calls of its statement](locks/cancellation-undoes-advisory-unlock.md)
 - fixed: [A waiting child hid the deadlocks of ADD COLUMN](locks/child-hides-deadlock.md)
 - fixed: [The checker of claims ignored the requests of disconnected clients](locks/claim-skips-unrequested-seat.md)
+- fixed: [Giving up a claimed entry released the protection of an earlier read](locks/claim-unlock-drops-read-lock.md)
 - **partly fixed**: [CREATE INDEX CONCURRENTLY held the catalog lock for as long as a load lasted](locks/concurrent-index-holds-catalog-lock-during-load.md)
 - fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
+- fixed: [A counter update waited for one on another column of its sum](locks/counter-update-waits-for-other-column-of-sum.md)
 - fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
+- fixed: [A cursor over a locking WITH query returned unlocked rows](locks/cursor-over-locking-cte-returns-unlocked-rows.md)
+- fixed: [A cursor over a join locked its first table ahead](locks/cursor-over-locking-join-locks-ahead.md)
 - fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
 - fixed: [The cause of an abort on another node was lost](locks/deadlock-reported-as-conflict.md)
 - **open**: [Deadlock victims that retry at once slow the oldest writer](locks/deadlock-victims-slow-the-oldest-writer.md)
 - fixed: [Retried deadlock victims starved the oldest transaction](locks/deadlock-victims-starve-oldest-transaction.md)
+- fixed: [A disconnect during a large result leaked an advisory lock](locks/disconnect-leaks-session-advisory-lock.md)
 - fixed: [ON CONFLICT DO NOTHING starved a writer of the row](locks/do-nothing-holders-starve-row-writer.md)
 - fixed: [ON CONFLICT DO NOTHING locks the existing row](locks/do-nothing-locks-existing-row.md)
 - fixed: [ON CONFLICT DO NOTHING starved a deletion](locks/do-nothing-stream-starves-delete.md)
 - fixed: [ON CONFLICT DO NOTHING deadlocked with a deletion](locks/do-nothing-then-delete-deadlocks.md)
 - fixed: [DROP DATABASE failed if a session had a temporary table](locks/drop-database-deadlocks-with-temporary-tables.md)
 - fixed: [EXISTS did not evaluate the outputs of a subquery with a locking clause](locks/exists-skips-locked-outputs.md)
+- fixed: [A READ ONLY transaction lost its table lock at a node failure, and committed](locks/failover-drops-table-lock-of-read-only-transaction.md)
 - fixed: [FOR UPDATE of an own row admitted FOR KEY SHARE](locks/for-update-of-own-row-admits-key-share.md)
+- **open**: [A foreign-key check takes no row lock](locks/foreign-key-check-takes-no-row-lock.md)
 - fixed: [The holder of another counter caused a false deadlock](locks/holder-of-other-counter-causes-false-deadlock.md)
 - fixed: [An idle holder of a shared advisory lock hid a deadlock](locks/idle-advisory-holder-hides-deadlock.md)
 - fixed: [Short holders of FOR KEY SHARE postponed lock_timeout behind an idle one](locks/idle-key-share-holder-escapes-lock-timeout.md)
@@ -151,6 +201,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [FOR KEY SHARE did not protect the keys](locks/key-share-lock-does-not-protect-keys.md)
 - fixed: [A retried transaction with shared row locks starved](locks/key-share-of-updated-row-starves.md)
 - fixed: [FOR KEY SHARE ended a node during CREATE UNIQUE INDEX CONCURRENTLY](locks/key-share-panics-on-prepared-counter.md)
+- fixed: [One new row of a large upsert blocked FOR KEY SHARE on all its rows](locks/key-share-refused-beside-large-upsert.md)
 - fixed: [FOR KEY SHARE of a retry skipped, or failed on, a row without a conflicting lock](locks/key-share-retry-skips-unlocked-row.md)
 - fixed: [Overlapping FOR KEY SHARE locks starve a deletion](locks/key-share-stream-starves-delete.md)
 - fixed: [A large `UPDATE` never commits beside foreign key checks](locks/large-write-starves-behind-foreign-key-checks.md)
@@ -166,7 +217,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [FOR UPDATE evaluated outputs out of order](locks/locking-select-reorders-outputs.md)
 - fixed: [Locks outlived an acknowledged commit](locks/locks-outlive-acknowledged-commit.md)
 - fixed: [A long deadlock cycle was never detected](locks/long-deadlock-cycle-not-detected.md)
+- fixed: [MERGE took no lock before it changed a row](locks/merge-ignores-commit-of-earlier-lock-holder.md)
 - fixed: [Younger transactions keep overtaking the oldest waiter for a row](locks/overtaken-oldest-waiter.md)
+- fixed: [Rejected rows stayed locked after an interrupted parallel round](locks/parallel-lock-round-keeps-rejected-rows.md)
 - fixed: [A plain SELECT waited without bound](locks/plain-read-hangs-behind-waiter-of-idle-transaction.md)
 - fixed: [Retried range readers starved an older writer](locks/range-readers-overtake-older-writer.md)
 - fixed: [Deadlock victims that reconnect starve the oldest transaction](locks/reconnecting-victims-starve-oldest-transaction.md)
@@ -179,6 +232,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A holder of a counter's row hid a deadlock with a range reader](locks/row-holder-hides-deadlock-of-counter-update.md)
 - fixed: [Rolling back a large `UPDATE` releases earlier row locks](locks/savepoint-rollback-drops-earlier-row-lock.md)
 - fixed: [ROLLBACK TO kept the locks taken after the savepoint](locks/savepoint-rollback-keeps-locks.md)
+- fixed: [A rejected row stayed locked after an earlier, weaker lock](locks/second-lock-request-keeps-lock-on-rejected-row.md)
 - fixed: [A SELECT waited 30 s for a paused node, and got 40003](locks/select-waits-30-seconds-then-40003.md)
 - fixed: [A deadlock through a session-level lock was missed in COPY and FETCH](locks/session-lock-deadlock-in-copy-or-fetch-not-detected.md)
 - fixed: [A deadlock through a session-level lock lasted for 100 retries](locks/session-lock-deadlock-outlasts-retries.md)
@@ -186,14 +240,22 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Session-level lock functions waited without bound for a failed partition](locks/session-lock-functions-wait-without-bound.md)
 - fixed: [An exclusive lock was granted before the shared holder had committed](locks/shared-lock-released-before-commit.md)
 - fixed: [A transaction of one request committed after losing its lock](locks/single-request-commits-after-losing-lock.md)
+- fixed: [SKIP LOCKED omitted an unlocked row whose sort key had changed](locks/skip-locked-omits-unlocked-row-with-changed-sort-key.md)
+- fixed: [SKIP LOCKED over an undone counter update missed a conflict](locks/skip-locked-over-undone-counter-update-misses-conflict.md)
+- fixed: [One SKIP LOCKED claim returned a row twice](locks/skip-locked-returns-row-twice.md)
 - fixed: [SKIP LOCKED returned a row with another row's join partner](locks/skip-locked-returns-row-with-wrong-join-partner.md)
+- fixed: [An ordered SKIP LOCKED claim returned a rescheduled row at its old position](locks/skip-locked-returns-rows-out-of-order.md)
+- fixed: [A SKIP LOCKED scan skipped the row of its own lost attempt](locks/skip-locked-scan-skips-row-of-own-lost-attempt.md)
+- fixed: [SKIP LOCKED permitted write skew on serial IDs from 65,536](locks/skip-locked-shard-probe-write-skew.md)
 - **partly fixed**: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
+- fixed: [A slow reader blocked `pg_try_advisory_lock_shared`](locks/slow-reader-blocks-try-advisory-lock.md)
 - fixed: [A rollback dropped a spilled catalog lock, and a committed table was overwritten](locks/spilled-catalog-lock-lost-at-rollback.md)
 - fixed: [Overlapping locking scans starved a large commit](locks/spilled-commit-starves-behind-scans.md)
 - fixed: [A statement after a lock missed the previous holder's commit](locks/stale-read-after-lock.md)
 - fixed: [statement_timeout did not end a lock wait in a commit](locks/statement-timeout-ignores-lock-wait-in-commit.md)
 - fixed: [A storage stall expired a live session's advisory lock](locks/storage-stall-expires-live-session-lock.md)
 - fixed: [A retry with very many reads starved](locks/summarized-reads-starve-retry.md)
+- fixed: [`pg_advisory_lock` failed with 57014, and the session had the lock](locks/timed-out-advisory-lock-call-keeps-lock.md)
 - fixed: [pg_try_advisory_lock failed on its own lost grant](locks/try-lock-fails-on-its-own-lost-grant.md)
 - fixed: [pg_try_advisory_lock_shared failed beside shared holders](locks/try-shared-lock-fails-without-conflict.md)
 - fixed: [Two sessions ran statements under one advisory lock](locks/two-sessions-in-one-critical-section.md)
@@ -207,17 +269,22 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The collector deleted live files behind a lost slot](log-and-files/collector-deletes-files-behind-lost-slot.md)
 - fixed: [The collector deleted live files after a log's last slot was lost](log-and-files/collector-deletes-live-files-after-lost-slot.md)
 - fixed: [Deleted wide rows stayed in storage](log-and-files/deleted-wide-rows-never-reclaimed.md)
+- fixed: [One empty entry of a log prevented the failover of its node](log-and-files/empty-log-entry-blocks-failover.md)
 - fixed: [An idle transaction retains old versions without a bound](log-and-files/idle-transaction-retains-unbounded-storage.md)
 - fixed: [Only the slots recorded how far a log had advanced](log-and-files/log-has-no-head-object.md)
 - fixed: [A storage pause ended a node whose open slot exceeded 256 MiB](log-and-files/log-slot-exceeds-object-limit.md)
 - fixed: [A lookup of outcomes could hold 280 slots of any size](log-and-files/lookup-holds-whole-log-in-memory.md)
+- fixed: [One lost copy of a slot made the creation of a branch fail](log-and-files/lost-entry-copy-fails-branch-create.md)
+- fixed: [One lost slot of the ring dropped every later commit](log-and-files/lost-slot-at-end-of-read-round-drops-later-commits.md)
 - fixed: [A lost slot was logged without its name](log-and-files/lost-slot-not-logged-by-name.md)
 - fixed: [48 consecutive lost slots were taken for the end of the log](log-and-files/lost-slots-taken-for-log-end.md)
+- fixed: [A lost segment was reported under a name that it never had](log-and-files/lost-spare-segment-reported-under-unused-name.md)
 - fixed: [An old snapshot waited for storage once per row](log-and-files/old-snapshot-reads-history-row-by-row.md)
 - fixed: [One lost slot dropped every later commit](log-and-files/one-lost-slot-at-end-of-seal-round.md)
 - fixed: [A page evicts the filter that it was loaded with](log-and-files/page-evicts-filter-in-use.md)
 - fixed: [Recovery failed for good on a row with over 256 MiB of versions](log-and-files/recovery-file-exceeds-object-limit.md)
 - fixed: [Recovery held the whole replayed log in the controller's memory](log-and-files/recovery-holds-whole-log-in-memory.md)
+- fixed: [The loss of the last slots went unnoticed after a crash of the controllers](log-and-files/reported-count-lost-with-controller.md)
 - **open**: [A running reader retains every later version](log-and-files/running-reader-retains-every-version.md)
 - fixed: [Slots under spare names outlived their collection](log-and-files/spare-slots-outlive-collection.md)
 - fixed: [Stale reads through witnesses](log-and-files/stale-reads-through-witnesses.md)
@@ -226,14 +293,22 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 
 ## object-storage
 
+- fixed: [A store that became full during a backup stayed full](object-storage/backup-pin-keeps-store-full.md)
+- fixed: [In a full store, deleting a branch destroyed it but kept its pins](object-storage/branch-delete-cannot-free-full-store.md)
+- fixed: [The files of a canceled load kept the store full for good](object-storage/canceled-load-keeps-store-full.md)
 - fixed: [Under a write rate limit, log slots were not deleted](object-storage/deletes-starve-under-throttling.md)
 - fixed: [An expiry rule for large objects went unnoticed](object-storage/expiry-rule-with-size-filter-unnoticed.md)
+- fixed: [One transient error hid a lifecycle rule that deletes the data](object-storage/failed-lifecycle-request-accepts-expiry-rule.md)
+- fixed: [A store that became full after a scale-in blocked the collector](object-storage/full-store-blocks-collector-in-ring-retirement.md)
 - fixed: [A full store got every healthy node sealed](object-storage/full-store-seals-all-nodes.md)
+- fixed: [A storage node that reached only one replica failed 40% of the large PUTs](object-storage/half-joined-storage-node-fails-large-puts.md)
 - fixed: [Expired temporary credentials were never reloaded on MinIO](object-storage/minio-expired-credentials-not-refreshed.md)
 - fixed: [A graceful restart of MinIO ended compute nodes](object-storage/minio-restart-exits-compute-nodes.md)
 - fixed: [One failing request was reported as an outage of storage](object-storage/one-failing-request-reported-as-outage.md)
+- fixed: [One full disk of a large store got healthy nodes sealed](object-storage/one-full-storage-disk-seals-healthy-nodes.md)
 - **open**: [Objects under `probe/` are never collected (open)](object-storage/probe-objects-never-collected.md)
 - fixed: [Logs stayed stalled after an outage that lost requests](object-storage/return-from-outage-waits-for-attempt-timeout.md)
+- fixed: [A slot that found no budget for a hedge stalled its log for a second](object-storage/slot-without-hedge-budget-waits-for-timeout.md)
 - fixed: [A slow leader handed over its shard, and the election never ended](object-storage/slow-and-dead-storage-nodes-elect-no-leader.md)
 - fixed: [One slow storage node stalled the commits of every log whose head it held](object-storage/slow-storage-node-stalls-commits.md)
 - fixed: [Faults of a store that no client sees](object-storage/store-faults-that-no-client-sees.md)
@@ -249,15 +324,20 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A rebuilt storage node forgot repaired bodies](object-storage/store-restart-forgets-repaired-bodies.md)
 - fixed: [A storage node's first scrub skipped the last writes](object-storage/store-scrub-skips-last-writes.md)
 - fixed: [One replica's stalled disk blocked large PUTs](object-storage/store-stalled-disk-blocks-large-puts.md)
+- fixed: [A compaction filled the store again and again](object-storage/superseded-rows-keep-store-full.md)
 - fixed: [Suspending versioning could delete the current version of a head](object-storage/suspended-versioning-deletes-current-head.md)
 - fixed: [The S3 client did not follow a 307](object-storage/temporary-redirect-not-followed.md)
 - fixed: [A client of a stopping proxy got a TLS decryption error](object-storage/tls-alert-follows-failed-write.md)
+- fixed: [One file that the store refused to delete stopped all collection](object-storage/undeletable-file-stops-all-collection.md)
 - **partly fixed**: [A process never used its other endpoints once its only verified one had died](object-storage/unverified-endpoints-never-used.md)
+- fixed: [A versioned bucket kept every version of the cluster state](object-storage/versioned-bucket-accumulates-cluster-state.md)
 - **partly fixed**: [Commits slowed without bound on a versioned MinIO bucket](object-storage/versioned-bucket-slows-commits-without-bound.md)
 
 ## operations
 
 - fixed: [Admin requests delayed the SQL of their proxy](operations/admin-connections-delay-sql.md)
+- fixed: [`--adopt` with the directory from before an upgrade took over a running cluster](operations/adopt-with-previous-generation-stops-running-cluster.md)
+- fixed: [`spate bench onsale` dropped an application's tables](operations/bench-onsale-drops-application-tables.md)
 - **partly fixed**: [The commit counters fell after a takeover](operations/commit-counters-fall-after-takeover.md)
 - fixed: [A process with its own endpoint list accepted a copy while the store was unreachable](operations/copy-made-during-outage-replaces-store.md)
 - fixed: [A copy's proxy deletes the original's rows](operations/copy-reaches-original-cluster.md)
@@ -275,6 +355,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [`spate init` redirected a running cluster to other servers](operations/init-with-other-endpoint-redirects-cluster.md)
 - fixed: [A node's own endpoints could mix a store and its copy](operations/node-endpoints-mix-store-and-copy.md)
 - fixed: [A partition that moves after DROP TABLE keeps its old size](operations/partition-size-stale-after-drop-and-move.md)
+- fixed: [`spate partitions list` printed the control characters of a table's name](operations/partitions-list-prints-control-characters.md)
 - fixed: [The wait for a paused node was charged to its successors](operations/paused-node-time-charged-to-successors.md)
 - fixed: [A pinned node count outlived a lower maximum](operations/pin-exceeds-lowered-maximum.md)
 - fixed: [The proxy reran a statement on four nodes that it ended in turn](operations/rerun-ends-every-node.md)
@@ -284,20 +365,26 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## privileges
 
 - fixed: [ALTER COLUMN TYPE needed USAGE on the schemas in stored text](privileges/alter-type-needs-usage-on-stored-names.md)
+- fixed: [A role became a superuser through a routine that ran as a table's owner](privileges/cascaded-delete-runs-callers-function-as-owner.md)
 - fixed: [has_column_privilege failed queries over pg_attribute](privileges/column-privilege-fails-on-dropped-column.md)
 - fixed: [has_column_privilege ignored its column](privileges/column-privilege-ignores-column.md)
 - fixed: [A cursor's functions kept the role of its DECLARE](privileges/cursor-functions-keep-role-of-declare.md)
 - fixed: [Any role could drop another session's temporary tables](privileges/drop-other-sessions-temp-tables.md)
+- fixed: [An empty password in secrets.json opened the superuser](privileges/empty-password-in-secrets-opens-superuser.md)
 - fixed: [CREATE EXTENSION adopted another role's function](privileges/extension-adopts-other-roles-function.md)
 - fixed: [CREATE EXTENSION needed no privilege on the database](privileges/extension-needs-no-database-privilege.md)
 - fixed: [The former owner of a database kept its schema public](privileges/former-database-owner-keeps-public-schema.md)
+- fixed: [A table's owner created indexes and sequences without CREATE on the schema](privileges/index-and-serial-ignore-schema-create-privilege.md)
+- fixed: [information_schema listed the constraints of inaccessible tables](privileges/information-schema-lists-constraints-without-privilege.md)
 - fixed: [LOCK TABLE accepted any privilege](privileges/lock-table-accepts-any-privilege.md)
+- fixed: [Lock waits and errors showed keys that row security hides](privileges/lock-waits-show-keys-under-row-security.md)
 - fixed: [A table owner's functions ran as whoever maintained the table](privileges/owner-code-runs-as-current-role.md)
 - fixed: [One session's temporary type was used in every session's calls](privileges/plpgsql-types-shared-between-roles.md)
 - fixed: [Three statements checked other privileges than PostgreSQL](privileges/privilege-checks-differ-in-three-statements.md)
 - fixed: [RESET ALL ended SET LOCAL ROLE](privileges/reset-all-drops-local-role.md)
 - fixed: [SET SESSION AUTHORIZATION kept the role of SET ROLE](privileges/reset-session-authorization-keeps-role.md)
 - fixed: [Renaming a role broke the sessions that had set it](privileges/role-rename-breaks-set-role.md)
+- fixed: [An ordinary role passed three checks that PostgreSQL makes](privileges/role-without-privilege-passes-three-checks.md)
 - fixed: [row_security_active was always false](privileges/row-security-active.md)
 - fixed: [Defaults and triggers needed no USAGE on a schema](privileges/schema-usage-skipped-by-defaults-and-triggers.md)
 - fixed: [A SELECT runs the reader's function as the table's owner](privileges/select-runs-reader-function-as-table-owner.md)
@@ -312,21 +399,33 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## queries
 
 - fixed: [sum(x::bigint) became sum(x)](queries/aggregate-reused-across-widening-cast.md)
+- fixed: [Equal calls shared their volatile operands](queries/aggregates-share-volatile-order-and-filter.md)
 - fixed: [(x).a[1] and (x::t).a ignored column aliases](queries/aliased-row-field-subscript.md)
+- fixed: [An expression with a subquery left ROW_COUNT unchanged](queries/assignment-from-subquery-keeps-row-count.md)
 - fixed: [x BETWEEN $1 AND (SELECT $1) gave 42883](queries/between-bound-ignores-inferred-parameter.md)
 - fixed: [A call on the nullable side of an outer join ran for unmatched rows](queries/call-on-nullable-side-ignores-on-clause.md)
+- fixed: [CASE, IN and BETWEEN compared composite values field by field](queries/case-of-row-does-not-match-null-field.md)
+- fixed: [table.column%TYPE meant a field of a variable](queries/column-type-reference-prefers-record-variable.md)
+- fixed: [COPY with HEADER MATCH accepted an empty file](queries/copy-header-match-accepts-empty-file.md)
 - fixed: [A STABLE function saw the rows of its own COPY](queries/copy-stable-function-sees-own-rows.md)
+- fixed: [CREATE TABLE AS saw no variable or parameter](queries/create-table-as-ignores-routine-variables.md)
+- **partly fixed**: [A FOR loop over a cursor ran ahead of its body](queries/cursor-loop-runs-side-effects-of-unfetched-rows.md)
+- fixed: [FOR ... IN EXECUTE and OPEN ... FOR EXECUTE ran every statement of their text](queries/cursor-over-execute-runs-stacked-statements.md)
+- fixed: [An ordered aggregate evaluated a volatile argument twice](queries/distinct-aggregate-evaluates-volatile-argument-twice.md)
 - fixed: [A volatile output was not called beside an empty set](queries/empty-set-skips-volatile-output.md)
 - fixed: [(x).* and (x).name ignored column aliases](queries/expanded-row-ignores-column-aliases.md)
 - fixed: [The position of pg_catalog in search_path was ignored](queries/explicit-pg-catalog-position-ignored.md)
 - fixed: [A function in FROM ran although WHERE was false](queries/false-guard-runs-from-function.md)
 - fixed: [The row of a function ignored column aliases](queries/function-row-ignores-column-aliases.md)
 - fixed: [A routine's search_path ignored $user](queries/function-search-path-ignores-dollar-user.md)
+- fixed: [Functions over one window saw different orders](queries/functions-of-one-window-see-different-orders.md)
 - fixed: [GROUP BY 1 returned extra rows](queries/group-by-position-with-shared-literals.md)
 - fixed: [A grouped column was rejected in the form (row).column](queries/grouped-field-of-whole-row-rejected.md)
 - fixed: [PL/pgSQL handlers caught other errors of RETURN than in PostgreSQL](queries/handler-catches-wrong-return-errors.md)
+- fixed: [An IN list kept the first value of current_setting](queries/in-list-keeps-first-value-of-setting.md)
 - **partly fixed**: [Two references to a WITH query saw different rows](queries/inlined-cte-yields-different-rows.md)
 - fixed: [INSERT ... SELECT evaluated its list in the order of the table](queries/insert-select-evaluates-in-column-order.md)
+- fixed: [JOIN USING returned the converted side, with its modifier](queries/join-using-returns-value-of-other-side.md)
 - fixed: [Some keywords could not be names](queries/keyword-as-name.md)
 - fixed: [A lazy optional group that matches no characters captured NULL](queries/lazy-empty-group-captures-null.md)
 - fixed: [LIMIT inside parentheses with OFFSET outside was a syntax error](queries/limit-and-offset-across-parentheses-rejected.md)
@@ -335,11 +434,16 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [MERGE gave 21000 for a row that a trigger had kept unchanged](queries/merge-counts-suppressed-update-as-change.md)
 - fixed: [MERGE ... DELETE left an index entry](queries/merge-delete-leaves-index-entry.md)
 - fixed: [A BEGIN ATOMIC body with SET (a, b) = (...) gave 0A000](queries/multiple-assignment-in-body-refused.md)
+- fixed: [ntile was NULL for a partition whose first argument was NULL](queries/ntile-is-null-for-whole-partition.md)
+- fixed: [OPEN deferred the error of a variable to FETCH](queries/open-cursor-error-escapes-handler.md)
 - fixed: [An outer condition ran on rows that HAVING excludes](queries/outer-condition-runs-before-having.md)
+- fixed: [The missing row of a subquery, cast to a composite type, was NULL](queries/outer-join-row-cast-to-composite-is-null.md)
 - fixed: [A subquery took xmax from the outer row](queries/outer-system-column.md)
+- fixed: [A function of a later schema beat a variadic one of an earlier schema](queries/overload-in-later-schema-wins.md)
 - fixed: [A plan variant of a routine used the runtime of another session](queries/plan-variant-uses-runtime-of-other-session.md)
 - fixed: [GROUP BY the primary key of a subquery or view admitted its other columns](queries/primary-key-groups-columns-of-subquery.md)
 - fixed: [public.excluded.hits was ambiguous in an upsert](queries/qualified-table-named-excluded-is-ambiguous.md)
+- fixed: [A correlated ORDER BY random() LIMIT returned a row twice, or never ended](queries/random-order-limit-repeats-rows.md)
 - **open**: [Open differences from PostgreSQL in SQL](queries/remaining-sql-differences.md)
 - fixed: [A repeated subquery was no key](queries/repeated-subquery-key-rejected.md)
 - fixed: [A BEFORE trigger received a row that the statement's routines had already changed](queries/routine-rewrite-skips-27000.md)
@@ -358,10 +462,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An upsert evaluated each check three times](queries/upsert-evaluates-checks-three-times.md)
 - fixed: [An upsert overwrote a row of its own statement](queries/upsert-overwrites-sibling-insert.md)
 - fixed: [An upsert with a parameter in its conflict target found no index](queries/upsert-predicate-with-parameter-finds-no-index.md)
+- **partly fixed**: [A column beat a variable under use_variable](queries/use-variable-loses-to-column.md)
+- fixed: [A routine silently replaced an unimplemented function of PostgreSQL](queries/user-function-replaces-unimplemented-builtin.md)
+- fixed: [VALUES ... ORDER BY random() was not shuffled](queries/values-list-ignores-order-by-random.md)
 - fixed: [A volatile condition ran for each joined row](queries/volatile-condition-runs-per-joined-row.md)
 - fixed: [A volatile WITH query ignored the outer LIMIT](queries/volatile-cte-ignores-outer-limit.md)
 - fixed: [A volatile FROM item ran again for each outer row](queries/volatile-from-item-rerun-per-outer-row.md)
 - fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
+- fixed: [A volatile subquery ran only for the first row of an inlined WITH query](queries/volatile-subquery-over-with-query-runs-once.md)
 - fixed: [A window aggregate evaluated the rows that FILTER excludes](queries/window-filter-evaluates-excluded-rows.md)
 
 ## resource-limits
@@ -371,8 +479,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [One long call of a built-in function ignored statement_timeout](resource-limits/builtin-call-ignores-timeout.md)
 - fixed: [The catalog exceeded a node's memory](resource-limits/catalog-exceeds-memory-limit.md)
 - fixed: [A chain of WITH queries exceeded the limit of relations](resource-limits/chained-ctes-exceed-relation-limit.md)
+- fixed: [`CREATE INDEX CONCURRENTLY` exhausted one node after another](resource-limits/concurrent-index-batch-kills-nodes.md)
 - fixed: [Concurrent long statements took three times a node's memory](resource-limits/concurrent-long-statements-exceed-memory.md)
 - fixed: [COPY with a routine exceeded the memory of its transaction](resource-limits/copy-with-function-default-exceeds-memory.md)
+- fixed: [Counter updates that assigned different columns took a node to twice its memory limit](resource-limits/counter-sums-exceed-node-memory.md)
+- fixed: [A counter update committed a row above the size limit](resource-limits/counter-update-exceeds-row-size-limit.md)
+- fixed: [A transaction of many counter updates ended its node](resource-limits/counter-updates-exceed-log-object-limit.md)
 - **partly fixed**: [Cursors and sorts together exceeded the memory limit of a node](resource-limits/cursor-pool-exceeds-node-memory-limit.md)
 - **partly fixed**: [A large DELETE from a referenced table took seven times the node's memory](resource-limits/delete-of-referenced-rows-exceeds-memory.md)
 - fixed: [statement_timeout never ended a fetch that produced rows](resource-limits/fetch-ignores-statement-timeout.md)
@@ -397,11 +509,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A loop that nested a record ended every node](resource-limits/nested-record-overflows-node-stack.md)
 - **open**: [A scan of an index on a routine with an unqualified call gives 54000](resource-limits/nested-routine-index-exceeds-statement-memory.md)
 - fixed: [A statement with nested row types never finished planning](resource-limits/nested-row-type-hangs-planner.md)
+- fixed: [NOTIFY got 54000 without a backlog](resource-limits/notify-refused-with-empty-queue.md)
 - fixed: [Open transactions had no memory limit in sum](resource-limits/open-transactions-exceed-memory.md)
 - fixed: [Three ordinary statements exceeded the limits of a 256 MiB node](resource-limits/ordinary-work-exceeds-new-memory-limits.md)
+- fixed: [Padded literals exceeded the memory of a node](resource-limits/padded-literals-exceed-node-memory.md)
 - **partly fixed**: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
 - fixed: [A 430-byte statement occupied a core for hours](resource-limits/parser-backtracking-ignores-timeout.md)
 - fixed: [Cached regular expressions filled a node's memory](resource-limits/pattern-cache-exceeds-memory-limit.md)
+- fixed: [Rows and variables of PL/pgSQL had no total bound](resource-limits/plpgsql-held-rows-exceed-node-memory.md)
 - fixed: [The proxy buffered a query string's whole output](resource-limits/proxy-buffers-whole-query-string-output.md)
 - fixed: [A small proxy refused a cursor before it wrote any row to its file](resource-limits/proxy-refuses-cursor-before-it-spills.md)
 - fixed: [quote_literal built values of any size](resource-limits/quote-functions-ignore-value-limit.md)
@@ -419,6 +534,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [A volatile query with a fetch size kept its sort memory while its client was idle](resource-limits/suspended-portal-holds-statement-memory.md)
 - fixed: [The temporary files of a node had no bound in sum](resource-limits/temporary-files-have-no-total-bound.md)
 - fixed: [statement_timeout did not end a statement with few, slow rows](resource-limits/timeout-checked-every-256-rows.md)
+- fixed: [ORDER BY ... LIMIT 1 over wide rows gave 54000](resource-limits/top-sort-of-wide-rows-gives-54000.md)
 - fixed: [The commit of an unsorted load into many partitions ends the node](resource-limits/unsorted-load-references-exceed-memory.md)
 - fixed: [On a busy node, a short wait postponed a request by many seconds](resource-limits/wait-counted-as-run-time.md)
 - fixed: [Wide rows cannot be read through an index](resource-limits/wide-row-batch-exceeds-message-limit.md)
@@ -429,13 +545,18 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ADD COLUMN aborted a query that had sent rows](schema-changes/add-column-aborts-streaming-reader.md)
 - **partly fixed**: [ADD COLUMN and a reader of whole rows committed in no serial order](schema-changes/add-column-commits-serialization-cycle.md)
 - fixed: [ADD COLUMN shifted the columns of an aliased join](schema-changes/add-column-shifts-aliased-join-view.md)
+- fixed: [ADD COLUMN shifted the values of a stored MERGE](schema-changes/add-column-shifts-star-in-merge-insert.md)
+- fixed: [ADD COLUMN made a view return the new column in place of another](schema-changes/added-column-leaks-through-view-over-row-function.md)
 - fixed: [An additive schema change aborted a statement that was sent with COMMIT](schema-changes/additive-ddl-aborts-commit-with-statement.md)
 - **partly fixed**: [Additive schema changes aborted a running COPY](schema-changes/additive-schema-change-aborts-copy.md)
+- fixed: [ALTER TABLE validated its constraints before its SET EXPRESSION](schema-changes/alter-table-checks-rows-before-set-expression.md)
 - fixed: [ALTER TABLE validated a half-converted table](schema-changes/alter-types-validates-between-commands.md)
 - fixed: [ANALYZE failed on a lock of its own transaction](schema-changes/analyze-waits-for-own-transaction.md)
 - fixed: [Reads of system tables were not validated](schema-changes/catalog-reads-not-validated.md)
+- fixed: [Dropping and adding a column shifted the fields of stored rows](schema-changes/column-change-shifts-stored-row-constructor.md)
 - fixed: [CREATE INDEX CONCURRENTLY aborted writers](schema-changes/concurrent-index-build-aborts-writers.md)
 - fixed: [A concurrent index build skipped an open writer after a connection reset](schema-changes/concurrent-index-skips-writer-after-connection-reset.md)
+- fixed: [USING INDEX renamed an index without its regclass literals](schema-changes/constraint-using-index-breaks-regclass-view.md)
 - fixed: [Plain CREATE INDEX aborted open writers](schema-changes/create-index-aborts-open-writer.md)
 - fixed: [Names in PL/pgSQL declarations and in reg* casts were not validated](schema-changes/declared-types-and-reg-casts-not-validated.md)
 - fixed: [A default ignored a user-defined nextval](schema-changes/default-ignores-user-function-named-nextval.md)
@@ -446,11 +567,15 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A domain's expressions had no dependencies](schema-changes/domain-expressions-have-no-dependencies.md)
 - fixed: [DROP ... CASCADE of a parent failed while its child had a deferred check](schema-changes/drop-cascade-refused-for-pending-check.md)
 - fixed: [A column that a view read could be dropped](schema-changes/drop-column-changes-view-meaning.md)
+- fixed: [DROP COLUMN shifted the values after DEFAULT in a stored INSERT](schema-changes/drop-column-shifts-values-after-default-keyword.md)
+- fixed: [Half of a table rewrite was committed, and its rows appeared in the next new table](schema-changes/drop-constraint-if-exists-leaks-rows-into-next-table.md)
 - fixed: [DROP DATABASE ignored the sessions of a paused proxy](schema-changes/drop-database-ignores-paused-proxy.md)
 - fixed: [Dropping an unused overload dropped the users of another](schema-changes/drop-function-cascades-through-other-overload.md)
 - fixed: [A dependency on a dropped index broke renames](schema-changes/dropped-index-dependency-breaks-renames.md)
 - fixed: [Renaming an empty enum label added a label](schema-changes/empty-enum-label-rename-adds-label.md)
 - fixed: [Renaming an enum label left an index stale](schema-changes/enum-rename-leaves-text-index-stale.md)
+- fixed: [Renaming an enum label skipped the literals of composite types](schema-changes/enum-rename-skips-composite-literal.md)
+- fixed: [Renaming a function of ROWS FROM made a view read another column](schema-changes/function-rename-rebinds-rows-from-column.md)
 - fixed: [A hash index is reported as a B-tree](schema-changes/hash-index-reported-as-btree.md)
 - fixed: [One type change made the catalog undecodable](schema-changes/identity-column-of-domain-type-corrupts-catalog.md)
 - fixed: [An implicit regclass literal resolved in public](schema-changes/implicit-regclass-literal-not-bound.md)
@@ -465,11 +590,15 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A write committed to a table that a new one had hidden](schema-changes/name-lookup-ignores-concurrently-created-table.md)
 - fixed: [A definition with `(a IN (1, 7)) IN (true)` failed with 0A000](schema-changes/nested-in-cannot-be-stored.md)
 - **partly fixed**: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
+- fixed: [A publication had no description, and attndims was always 1](schema-changes/publication-comment-and-array-dimensions-are-wrong-in-catalog.md)
 - fixed: [A rename changed the meaning of a view](schema-changes/rename-changes-view-meaning.md)
 - fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
 - fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
+- fixed: [RENAME COLUMN rebound a field in another table's default](schema-changes/rename-column-rebinds-field-in-default.md)
 - **partly fixed**: [RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *](schema-changes/rename-refused-after-add-column-with-returning-star.md)
 - fixed: [A rename is refused while a deferred check is pending](schema-changes/rename-refused-for-pending-deferred-check.md)
+- fixed: [A replaced function made a stored DELETE remove all rows](schema-changes/replaced-function-output-name-deletes-all-rows.md)
+- fixed: [CREATE OR REPLACE VIEW accepted another type of the same name, or another collation](schema-changes/replaced-view-changes-column-type-or-collation.md)
 - fixed: [A routine wrote an added column into another table](schema-changes/row-star-in-routine-writes-added-column.md)
 - fixed: [A row variable had NULL in a column that was added later](schema-changes/row-variable-has-null-in-added-column.md)
 - fixed: [A row variable kept its layout after ALTER TABLE](schema-changes/row-variable-keeps-layout-after-alter.md)
@@ -479,19 +608,25 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A subquery in a select list failed with 0A000](schema-changes/subquery-fails-deparse-round-trip.md)
 - fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
 - fixed: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
+- fixed: [A virtual generated column kept the rounding of its old type](schema-changes/type-change-keeps-rounded-virtual-column.md)
 - fixed: [A type change parsed a literal again](schema-changes/type-change-reinterprets-default-literal.md)
 - fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
 - fixed: [A view compared a table with itself](schema-changes/view-drops-schema-of-column-reference.md)
+- fixed: [Widening a column was refused under a routine that only returns the table's rows](schema-changes/widening-result-table-column-is-refused.md)
 
 ## sequences
 
+- fixed: [A sequence value preceded those of the earlier holder of a lock](sequences/buffered-write-follows-nextval.md)
 - fixed: [After a retry, lastval returned a value of the aborted attempt](sequences/currval-keeps-value-of-retried-attempt.md)
 - fixed: [currval and lastval returned a value of a rolled-back sequence](sequences/currval-reads-rolled-back-sequence.md)
+- **open**: [The failure of the verifier leaves a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
+- fixed: [A planned move left gaps in a small sequence](sequences/move-leaves-gaps-in-gapless-sequence.md)
 - fixed: [nextval repeated a value after a failover](sequences/nextval-repeats-value-after-owner-failure.md)
 - fixed: [An open transaction used the counter from before setval](sequences/open-transaction-uses-counter-from-before-setval.md)
 - fixed: [A retry stored a key from lastval of the failed attempt](sequences/retry-keeps-currval-of-failed-attempt.md)
 - fixed: [A rolled-back ALTER SEQUENCE rewound the sequence](sequences/rolled-back-alter-sequence-rewinds-counter.md)
 - fixed: [A setval that was rolled back still blocked nextval](sequences/rolled-back-setval-blocks-nextval.md)
+- fixed: [A sequence repeated values after a transaction had lost the catalog lock](sequences/sequence-repeats-values-after-lost-catalog-lock.md)
 - fixed: [A function's ledger rows got IDs from before their locks](sequences/sequence-surplus-outlasts-lock.md)
 - **partly fixed**: [Server-side retries leave gaps in a gapless sequence](sequences/server-retry-leaves-gaps-in-gapless-sequence.md)
 - **open**: [setval waits for an open setval in another database](sequences/setval-waits-for-other-database.md)
@@ -500,10 +635,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## sessions
 
 - fixed: [The reset of an asyncpg pool failed](sessions/asyncpg-pool-reset-fails.md)
+- **open**: [An enum parameter of a write is parsed at Execute](sessions/bound-enum-parameter-follows-renamed-label.md)
 - fixed: [A bound portal followed a later search_path](sessions/bound-portal-follows-later-search-path.md)
 - fixed: [A buffered cursor kept the time zone of DECLARE, and let its table be dropped](sessions/buffered-cursor-ignores-later-statements.md)
 - fixed: [A cancelled or terminated session went on committing](sessions/cancel-lost-between-requests.md)
+- fixed: [AND CHAIN and RESET ALL forgot REPEATABLE READ](sessions/chained-transaction-forgets-repeatable-read.md)
 - fixed: [A closed cursor kept running, and failed COMMIT](sessions/closed-cursor-times-out-commit.md)
+- fixed: [The request of a killed client with a large pipeline was not cancelled](sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md)
 - fixed: [A simple query reported success before its commit failed](sessions/command-complete-precedes-failed-commit.md)
 - fixed: [COPY accepted an end marker without a newline](sessions/copy-accepts-unterminated-end-marker.md)
 - **partly fixed**: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
@@ -512,37 +650,50 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A cursor lost its rows after ROLLBACK TO a later savepoint](sessions/cursor-truncated-after-savepoint-rollback.md)
 - fixed: [An application's parameter was undefined after SET LOCAL](sessions/custom-setting-vanishes-after-transaction.md)
 - fixed: [After a conflict in a nested block, psycopg's outer block succeeded and stored nothing](sessions/deallocate-after-conflict-silently-loses-psycopg-commit.md)
+- fixed: [DECLARE and LOCK TABLE succeeded without an effect](sessions/declare-accepts-writes-and-never-runs-them.md)
 - fixed: [Describe reported no parameters for DECLARE](sessions/declare-cursor-describes-no-parameters.md)
 - fixed: [DISCARD ALL committed the statements of an open pipeline](sessions/discard-all-commits-unsynced-execute.md)
 - fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
 - **partly fixed**: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
 - fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
 - fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
+- fixed: [COMMIT succeeded after a node failure, without its notification](sessions/failover-drops-notification-of-committed-transaction.md)
 - fixed: [CREATE INDEX CONCURRENTLY failed if Flush preceded Sync](sessions/flush-makes-standalone-statement-fail.md)
 - fixed: [A cancellation of an idle session failed its next FETCH or COMMIT](sessions/idle-cancel-aborts-later-commit.md)
 - fixed: [A slow statement ran twice, and so exceeded its timeout](sessions/internal-rerun-halves-statement-timeout.md)
 - fixed: [An invalid parameter failed at a later Execute, or never](sessions/invalid-parameter-fails-at-execute.md)
 - fixed: [JDBC's CallableStatement could not call a function with a result](sessions/jdbc-callable-function-not-found.md)
 - fixed: [JDBC could not call a procedure with an OUT parameter](sessions/jdbc-procedure-output-not-found.md)
+- fixed: [LISTEN waited 10 s for an unavailable partition](sessions/listen-waits-10-seconds-for-partition.md)
+- fixed: [A listener received nothing after a failed COPY](sessions/listener-receives-nothing-after-failed-copy.md)
 - fixed: [now() was the time of the first statement](sessions/now-starts-at-first-statement.md)
 - fixed: [A locking cursor ignored TRUNCATE and updates to the same values](sessions/open-cursor-ignores-own-ddl-and-update.md)
 - fixed: [The remaining rows of a cursor counted toward the next statement's timeout](sessions/open-cursor-times-out-next-statement.md)
 - fixed: [A statement prepared after set_config used the earlier time zone](sessions/pipelined-parse-keeps-earlier-time-zone.md)
 - fixed: [An exhausted portal reported `SELECT 0`, and a failed fetch lost its notices](sessions/portal-loses-tag-and-notices.md)
 - fixed: [A prepared statement resolves its enum literal again after RENAME VALUE](sessions/prepared-enum-literal-follows-label.md)
+- fixed: [A prepared statement lost the domain of a parameter after a type change](sessions/prepared-interval-parameter-loses-unit-after-alter.md)
 - fixed: [Errors appeared at other positions than in PostgreSQL](sessions/protocol-differences.md)
 - fixed: [A stopping proxy wrote its error into a row](sessions/proxy-shutdown-corrupts-streamed-row.md)
 - fixed: [A stopping proxy gave 40003 to reads and lock requests](sessions/proxy-shutdown-reports-unknown-outcome.md)
+- fixed: [A raised 40003 ended the transaction block](sessions/raised-40003-ends-transaction-block.md)
 - fixed: [Open differences from PostgreSQL in sessions and cursors](sessions/remaining-session-differences.md)
 - fixed: [A timeout on another node lost the whole transaction](sessions/remote-cancel-loses-savepoint.md)
+- fixed: [A routine ignored its own `lock_timeout` and `transaction_read_only`](sessions/routine-ignores-own-lock-timeout-and-read-only.md)
+- fixed: [A rerun by the server repeated slot and signal functions](sessions/server-retry-repeats-slot-and-signal-functions.md)
 - fixed: [A command inside a query string turned off the server's retry](sessions/session-command-disables-server-retry.md)
+- fixed: [A session command prevented the retry of its request](sessions/session-command-in-request-prevents-retry.md)
 - fixed: [The abbreviations of the session's zone were ignored](sessions/session-zone-abbreviation-ignored.md)
+- fixed: [A statement failed after 10,000 calls of `set_config`](sessions/set-config-in-trigger-fails-large-statement.md)
 - fixed: [set_config('search_path') was ignored below a SET clause](sessions/set-config-search-path-ignored-in-routine.md)
+- fixed: [SET TIME ZONE INTERVAL '-8' HOUR set an offset of 8 seconds](sessions/set-time-zone-interval-ignores-unit.md)
+- fixed: [A `set_config` beyond the limit committed, and then gave 40003](sessions/settings-limit-gives-unknown-outcome.md)
 - fixed: [A stable function in a cursor saw an empty table](sessions/stable-function-in-cursor-misses-rebuilt-rows.md)
 - fixed: [A repeated parameter in options kept its first value](sessions/startup-options-first-value-wins.md)
 - fixed: [statement_timestamp() differed from now() in the query string of BEGIN](sessions/statement-time-differs-within-query-string.md)
 - fixed: [statement_timeout started again with each retry](sessions/statement-timeout-restarts-with-each-retry.md)
 - fixed: [A syntax error in a failed transaction gave 25P02](sessions/syntax-error-in-failed-transaction.md)
+- fixed: [UNLISTEN dropped an acknowledged notification](sessions/unlisten-drops-committed-notification.md)
 - fixed: [A portal called volatile functions and locked rows beyond its row limit](sessions/volatile-portal-runs-past-row-limit.md)
 
 ## testing
@@ -560,17 +711,24 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A grouped aggregate over a column beyond the 62nd allowed write skew](transactions/abandoned-reduction-misses-high-column-conflict.md)
 - fixed: [A timeout during the rollback of an EXCEPTION block doomed the transaction](transactions/cancelled-exception-rollback-dooms-transaction.md)
 - fixed: [A cancelled ordered operation stopped its compute node](transactions/cancelled-ordered-operation-stops-node.md)
+- fixed: [A transaction that caught an error about a missing column committed after ADD COLUMN](transactions/caught-column-error-misses-add-column.md)
 - fixed: [Lookups of whole keys in a colocated index missed rows](transactions/colocated-index-lookup-misses-rows.md)
 - fixed: [Columns from the 63rd on conflict with each other](transactions/columns-beyond-62-conflict-with-each-other.md)
 - fixed: [COPY TO conflicted on columns that it did not list](transactions/copy-to-conflicts-on-unlisted-columns.md)
+- fixed: [An increment disappeared at the next flush, after two overlapping assignments](transactions/counter-increment-lost-after-concurrent-assignments.md)
+- fixed: [A counter update that assigned an array element erased the others](transactions/counter-update-erases-array-elements.md)
 - fixed: [DO NOTHING saw a row above its snapshot](transactions/do-nothing-beside-spill-keeps-snapshot.md)
 - fixed: [An escrow update changed a primary key](transactions/escrow-update-corrupts-primary-key.md)
 - fixed: [A counter update discarded its subquery's error](transactions/escrow-update-discards-subquery-error.md)
 - fixed: [An escrow update ignored a narrowing cast](transactions/escrow-update-ignores-explicit-cast.md)
+- fixed: [A routine looped forever on reads of two different states](transactions/inconsistent-read-loops-forever.md)
 - fixed: [A large `UPDATE` conflicts with readers of other columns](transactions/large-update-conflicts-on-unchanged-columns.md)
 - fixed: [A move aborts a transaction whose last write made it large](transactions/last-write-does-not-mark-transaction-large.md)
+- fixed: [READ ONLY after a first query fixed no snapshot](transactions/late-set-transaction-read-only-gets-conflict.md)
+- fixed: [The last notification of concurrent counter updates did not carry the stored value](transactions/notifications-out-of-commit-order-with-counter-update.md)
 - fixed: [Provisional reads showed half of a transfer](transactions/provisional-read-sees-half-a-transfer.md)
 - fixed: [RAISE internal_error was taken for a panic](transactions/raised-internal-error-skips-confirmation.md)
+- fixed: [After a READ ONLY savepoint, a lock did not advance the snapshot](transactions/read-only-savepoint-keeps-stale-snapshot.md)
 - fixed: [A check at full scale failed, probably from the clients' clocks](transactions/reads-from-the-future.md)
 - **open**: [A retry that rolls a large UPDATE back to a savepoint keeps getting 40001](transactions/retried-bulk-update-fails-100-times.md)
 - fixed: [A reverse scan found no owner directly below a boundary](transactions/reverse-scan-misses-owner-below-boundary.md)
@@ -590,26 +748,35 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## types
 
 - fixed: [A quoted argument ignored the interval fields of its domain](types/argument-ignores-interval-fields-of-domain.md)
+- fixed: [ARRAY[...] of a domain over an array built two dimensions](types/array-of-array-domain-becomes-two-dimensional.md)
 - fixed: [A domain name could not be called as a cast](types/cast-call-to-domain-fails.md)
+- fixed: [An untyped value that took a domain lacked its modifier](types/cast-to-domain-truncates-parameter.md)
 - fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
 - fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
 - **partly fixed**: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
 - fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
+- fixed: [A domain's check used the collation of the domain](types/domain-check-uses-declared-collation.md)
 - fixed: [Domains were not checked in the fields of rows](types/domain-checks-skip-row-fields.md)
 - fixed: [Other errors of a stricter domain still blocked a deletion](types/domain-index-still-blocks-delete.md)
 - fixed: [A signature with a domain matched the function of its base type](types/domain-signature-matches-base-function.md)
+- fixed: [A domain violation did not name its domain](types/domain-violation-lacks-type-name.md)
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
+- fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
+- fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
+- fixed: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
 - fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
 - fixed: [Nested rows with a NULL field were not equal](types/nested-row-equality-gives-null.md)
 - fixed: [A NULL row from a set-returning SQL function became a row of NULLs](types/null-composite-in-set-has-fields.md)
+- fixed: [NULLIF(timestamp, timestamptz) returned timestamptz](types/nullif-turns-timestamp-into-timestamptz.md)
+- fixed: [Overload resolution ignored domains](types/overload-for-domain-is-resolved-by-base-type.md)
 - fixed: [Rare expressions gave other values than PostgreSQL](types/rare-inputs-give-other-values.md)
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
-- **open**: [A stored IN list of columns compares in their common type](types/stored-in-list-of-columns.md)
+- fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)
 - **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
 - fixed: [A timestamp with a stray T was accepted](types/stray-time-separator-accepted.md)
 - fixed: [A trigram index missed rows that ILIKE matches](types/trigram-unicode-version.md)
@@ -617,6 +784,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A routine could not write back a value that violates a NOT VALID domain check](types/unchanged-variable-fails-unvalidated-domain.md)
 - fixed: [A unique index ignored its operator class](types/unique-index-ignores-operator-class.md)
 - fixed: [ON CONFLICT missed an index with an operator class](types/upsert-misses-index-with-operator-class.md)
+- fixed: [uuidv7 values of one statement did not increase](types/uuidv7-values-of-one-statement-decrease.md)
 - fixed: [An index on AT TIME ZONE 'IST' made queries miss rows](types/zone-abbreviation-index-misses-rows.md)
 - fixed: [A statement that set its time zone missed rows through an index](types/zone-set-within-statement-reads-index.md)
 
@@ -627,15 +795,19 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [`check-schema` accepts routines and checks that Spate refuses](upgrades/check-schema-skips-utility-statements.md)
 - fixed: [`spate dev --adopt` cannot adopt a copy into a new directory](upgrades/dev-adopt-fails-in-new-directory.md)
 - fixed: [spate dev never finished an upgrade that took over 2 minutes](upgrades/dev-start-timeout-aborts-upgrade.md)
+- fixed: [The documented upgrade on Kubernetes never switched](upgrades/kubernetes-manifest-omits-generation-file.md)
 - fixed: [A later schema change started the upgrade again](upgrades/later-ddl-restarts-finished-upgrade.md)
+- fixed: [A snapshot after an upgrade hid the earlier ones from the previous release](upgrades/new-snapshot-hides-old-snapshots-from-previous-release.md)
 - fixed: [A dump changed an earlier version's quoted interval argument](upgrades/old-interval-argument-changes-meaning.md)
 - fixed: [A rolling upgrade corrupts an index](upgrades/rolling-upgrade-from-format-2-corrupts-data.md)
+- fixed: [An upgrade switched to a proxy that could not bind `--admin-listen`](upgrades/staged-proxy-with-unusable-admin-address-exits-after-switch.md)
 - fixed: [Storage nodes started empty with the data directory of an upgrade](upgrades/storage-starts-empty-after-upgrade.md)
 - fixed: [An update by the old controller delayed its replacement](upgrades/update-by-old-controller-delays-takeover.md)
 - fixed: [spate upgrade accepted a build whose processes cannot hand over](upgrades/upgrade-accepts-build-without-handover.md)
 - fixed: [The upgrade of the store's disks accepted a diverged copy](upgrades/upgrade-accepts-diverged-directory.md)
 - fixed: [An upgrade at new addresses waits for the old witnesses](upgrades/upgrade-at-new-addresses-waits-for-old-witnesses.md)
 - fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)
+- fixed: [The upgrade disabled a correct procedure of 0.4.0](upgrades/upgrade-disables-procedure-with-inout-argument.md)
 - fixed: [An upgrade ended a continuous backup](upgrades/upgrade-ends-continuous-backup.md)
 - fixed: [The upgrade invalidated an index on a wrapper of lower()](upgrades/upgrade-invalidates-index-on-pure-routine.md)
 - fixed: [After an upgrade, indexes on corrected functions missed rows](upgrades/upgrade-keeps-indexes-of-changed-functions.md)
@@ -645,13 +817,18 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The upgrade did not see that some indexes had changed](upgrades/upgrade-misses-indexes-of-changed-routines.md)
 - fixed: [The upgrade overwrites its own cascaded update](upgrades/upgrade-overwrites-cascaded-row.md)
 - fixed: [The upgrade overwrote correct generated values and index entries](upgrades/upgrade-overwrites-stored-generated-values.md)
+- fixed: [The upgrade overwrote generated values that no changed construct affects](upgrades/upgrade-overwrites-unaffected-generated-values.md)
+- fixed: [A new built-in type took over the definitions that named public.xid](upgrades/upgrade-rebinds-definitions-to-new-builtin-type.md)
+- fixed: [Corrected binding rules changed the keys of an index on a quoted body](upgrades/upgrade-rebinds-indexed-quoted-body.md)
 - fixed: [The upgrade replaced correct index entries by wrong ones](upgrades/upgrade-rebuild-corrupts-correct-index.md)
 - fixed: [The upgrade rebuilt an index with another function](upgrades/upgrade-rebuilds-index-with-other-search-path.md)
 - **open**: [The upgrade of the store's disks waits if one replica has an old disk (open)](upgrades/upgrade-refused-with-one-old-disk.md)
+- fixed: [CREATE OR REPLACE VIEW refused the text of an old view](upgrades/upgrade-refuses-unchanged-view-replacement.md)
 - fixed: [After an upgrade, a zone such as posix/Europe/Oslo blocked logins and inserts](upgrades/upgrade-rejects-host-time-zone-names.md)
 - fixed: [A function's own error code kept the upgrade from ending](upgrades/upgrade-retries-raised-internal-error-forever.md)
 - fixed: [The upgrade runs every role's functions as the superuser](upgrades/upgrade-runs-index-functions-as-superuser.md)
 - fixed: [The upgrade empties a unique index whose function needs a search path](upgrades/upgrade-search-path-disables-unique-index.md)
+- fixed: [New columns of a system table shifted those of a view](upgrades/upgrade-shifts-columns-of-view-on-system-table.md)
 - fixed: [The upgrade kept the old key type of NULLIF in an index with a routine](upgrades/upgrade-skips-nullif-index-with-routine.md)
 - fixed: [A lagging replica kept the upgraded store from starting](upgrades/upgrade-with-lagging-replica-never-starts.md)
 - fixed: [A name that two databases shared kept the upgrade from ending](upgrades/upgrade-with-two-databases-blocks-all-statements.md)

@@ -1,5 +1,7 @@
 # Stored text keeps the binding rules of its release
 
+Subject: Catalog and schema
+
 **Problem.** A definition is stored as text, and bound at each use. Several rules of the binder differed from PostgreSQL up to 0.5.0: the type of an `IN` list, of
 `NULLIF` and of a `USING` column, overloads on domains, and the volatility of conversions through text. Correcting one changes what an existing index, check,
 generated column or view computes.
