@@ -170,3 +170,14 @@ func TestSkipLockedOverUndoneDeltaIsValidated(t *testing.T) {
 		})
 	}
 }
+
+func TestSkipLockedKeepsRowWhoseIndexExpressionHasChanged(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		worker := s.openSession(`CREATE FUNCTION get_rank(int) RETURNS float IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + pg_catalog.random(); END' SET search_path = '';
+			CREATE TABLE jobs (id int PRIMARY KEY, priority int); CREATE INDEX ON jobs (get_rank(priority));
+			INSERT INTO jobs SELECT g, g FROM generate_series(1, 500) g; ANALYZE jobs`)
+		for _, condition := range []string{"true", "abs(id) > 0"} {
+			require.Equal(t, "[1][2]", worker.requireRows("SELECT id FROM jobs WHERE "+condition+" ORDER BY get_rank(priority) LIMIT 2 FOR UPDATE SKIP LOCKED"))
+		}
+	})
+}

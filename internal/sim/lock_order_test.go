@@ -136,3 +136,12 @@ func TestCursorLocksJoinedRowsAtTheirFetch(t *testing.T) {
 		})
 	}
 }
+
+func TestMergeOfWideRowsStaysWithinStatementMemory(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE TABLE files (id int PRIMARY KEY, contents text)",
+			"MERGE INTO files USING (SELECT g, repeat(g::text, 40000) FROM generate_series(1, 900) g OFFSET 0) source (id, contents) ON source.id = files.id "+
+				"WHEN NOT MATCHED THEN INSERT VALUES (source.id, left(source.contents, 1))")
+		require.Equal(t, "[900]", session.requireRows("SELECT count(*) FROM files"))
+	})
+}

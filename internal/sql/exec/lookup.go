@@ -75,6 +75,7 @@ func (l *batchLookup) buildStep(b *Builder, input *plan.Node, next Step) Step {
 			return err
 		}
 		if count := state.rows.RowCount; count >= f.getThreshold(tuning.BatchRows, maxBatchRows)+state.extraRowCount ||
+			state.rows.bytes >= lookupBytes ||
 			hasLockingInput && f.isCursorAt(f.Before) || // a cursor locks each row at its fetch
 			!f.Execution.Switches.IsEnabled(tuning.BatchedLookups) || l.demand != nil && int64(count) >= f.getDemand(l.demand) {
 			return l.flush(f, state, next)

@@ -8,6 +8,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/kv/row"
 	"spate/internal/sql/plan"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/table"
@@ -16,7 +17,7 @@ import (
 
 var errChangedCandidate = &kv.RetryError{Cause: kv.Conflict, Detail: "a concurrent transaction changed the order or the join of a row that SKIP LOCKED had found"}
 
-// hasEntryOrder reports whether the fetched row still has the OrderElements of its entry at key. If not, the scan either
+// hasEntryOrder reports false if an update has changed the OrderElements of the fetched row, and removed its entry at key. The scan then either
 // reaches the row's new entry or has that as a conflict. A claiming scan has locked the row by now, so it cannot omit it.
 func (s *scanner) hasEntryOrder(f *Frame, key []byte) (bool, error) {
 	var buffer [32]byte
@@ -31,10 +32,13 @@ func (s *scanner) hasEntryOrder(f *Frame, key []byte) (bool, error) {
 			continue
 		case err != nil && (s.Path.Index.Predicate == nil || !sqlerr.IsCausedByValues(err)): // the row may have left a partial index
 			return false, err
-		case s.IsClaiming():
-			return false, errChangedCandidate
 		}
-		return false, nil
+		// An expression can also differ from its entry without a concurrent update, if its routine is not truly immutable.
+		entry, err := f.Execution.Txn.Get(f.Execution.Context, key, kv.ReadOptions{Mode: kv.Unlocked, Columns: row.Existence, Before: f.Before})
+		if err == nil && entry == nil && s.IsClaiming() {
+			err = errChangedCandidate
+		}
+		return entry != nil, err
 	}
 	return true, nil
 }

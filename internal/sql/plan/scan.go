@@ -139,7 +139,7 @@ func (s *TableScan) findMovableElements(order []tree.SortKey) (inputs tree.SlotS
 		}
 		s.HasMovableEntries = true
 		isSortKey := slices.ContainsFunc(order, func(key tree.SortKey) bool { return key.Value.IsEqual(element.Value) })
-		if isSortKey && path.isOrdered && !path.mayRepeatRows() { // or Classifier tests the entry
+		if isSortKey && path.isOrdered {
 			s.OrderElements, inputs = append(s.OrderElements, position), inputs.Union(element.Value.Inputs)
 		}
 	}

@@ -7,6 +7,8 @@ merge-of-equal-values-takes-no-row-lock, an update to equal values neither waite
 
 **Fix.** The rows for which an `UPDATE` or `DELETE` is chosen are first locked, in batches. That advances the snapshot, so a changed row restarts the statement.
 
+A batch also ends at 1 MiB. Bounded only by its row count, it gave a `MERGE` of wide rows 54000 (`sim.TestMergeOfWideRowsStaysWithinStatementMemory`).
+
 **Cost.** One more round trip per batch.
 
 **Test.** `sim.TestMergeLocksMatchedRow`.
