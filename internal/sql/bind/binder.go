@@ -92,6 +92,7 @@ type Binder struct {
 	viewLeaves map[*tree.FromNode]*catalog.View
 	// quotedLiterals holds the syntax of the quoted constants of a definition. The ID of such a constant is its index plus 1.
 	quotedLiterals []*ast.String
+	conversions    conversionLog
 	// parentLevels holds the level around each correlated query.
 	parentLevels                 map[*tree.Query]*scopeLevel
 	relationCount, identityCount int

@@ -17,6 +17,9 @@ import (
 
 // coerce converts e to target, the modifier of target included.
 func (b *Binder) coerce(e *tree.Expression, target *types.Type, context builtin.CastContext) *tree.Expression {
+	if b.Bindings != nil && context == builtin.Implicit {
+		b.recordImplicitCast(e, target)
+	}
 	converted := b.convertValue(e, target, context)
 	if !e.ValueType.Is(target) && target.HasDomainField() {
 		return b.newDomainCheck(tree.FieldDomainCheckKind, converted, target)
@@ -69,10 +72,10 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 	if b.Bindings != nil && e.ID > 0 {
 		b.Bindings.Literals[b.quotedLiterals[e.ID-1]] = catalog.Literal{Type: target, Value: value}
 	}
+	if b.PinsLiterals && e.ID > 0 {
+		b.pinLiteral(b.quotedLiterals[e.ID-1], catalog.Literal{Type: target, Value: value}, usage.DependsOnSession)
+	}
 	if usage.DependsOnSession {
-		if b.PinsLiterals && e.ID > 0 {
-			b.quotedLiterals[e.ID-1].Sval = target.FormatText(value, nil)
-		}
 		if function.Volatility = max(function.Volatility, builtin.Stable); b.Text != "" {
 			converted.Kind = tree.SessionLiteralKind
 		}

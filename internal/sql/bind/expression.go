@@ -22,7 +22,7 @@ func (s *scope) bind(node *ast.Node) *tree.Expression {
 	defer s.Leave()
 	e := s.bindNode(node)
 	if s.Bindings != nil {
-		s.Bindings.ValueTypes[node] = e.ValueType
+		s.Bindings.ValueTypes[node], e = e.ValueType, s.recordSyntax(node, e)
 	}
 	for _, key := range s.level.groupValues {
 		if s.features&allowsAggregates != 0 && e.IsEqual(key.Value) {

@@ -26,6 +26,8 @@ type Bindings struct {
 	ValueTypes map[*ast.Node]*types.Type
 	// Literals holds the quoted constants that have been converted to a type.
 	Literals map[*ast.String]Literal
+	// ImplicitCasts holds the type to which each expression of a scalar definition is converted without a cast in the text.
+	ImplicitCasts map[*ast.Node]*types.Type
 	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
 	Qualifiers map[*ast.ColumnRef]Object
 	// Stars holds the columns of each star of a list, if their names are distinct.
@@ -134,7 +136,7 @@ func NewBindings() *Bindings {
 		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{}, References: map[*ast.ColumnRef]Resolution{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
 		ValueTypes: map[*ast.Node]*types.Type{}, UnprojectedStars: map[*ast.Node]*types.Type{}, AliasedSelections: map[*ast.A_Indirection][]RowField{},
-		CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
+		ImplicitCasts: map[*ast.Node]*types.Type{}, CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}
 }
 

@@ -147,29 +147,76 @@ func (e *editor) retypeExpressions(changes []typeChange) error {
 		}) {
 			continue
 		}
-		root, bindings, err := bindText(e.host, e.schema, oldDefinitions[index])
-		if err != nil {
-			return err
-		}
-		if !isReader && root.GetAConst() == nil {
+		if root, err := definition.ParseText(); err == nil && !isReader && root.GetAConst() == nil {
 			continue // The type of the column does not affect the literals of this default.
 		}
-		if err := cmp.Or(qualifyTree(e.schema, root, bindings), e.castLiterals(root, bindings)); err != nil {
-			return err
-		}
-		scope := &catalog.Expression{HasExactDependencies: true, BindingVersion: definition.BindingVersion}
-		for _, function := range bindings.Calls {
-			for _, overload := range listOverloads(e.schema, function) {
-				scope.Dependencies = append(scope.Dependencies, overload.OID)
-			}
-		}
-		retyped, _, err := e.defineText(catalog.Definition{Expression: scope, Table: definition.Table}, root)
+		retyped, err := e.retypeExpression(oldDefinitions[index], definition.Table, true)
 		if err != nil {
 			return err
+		}
+		// The casts are written only if they matter, so that a wider column leaves the text as it is.
+		if plain, err := e.retypeExpression(oldDefinitions[index], definition.Table, false); err == nil && e.haveSameMeaning(definition.Table, plain, retyped) {
+			retyped = plain
 		}
 		definition.Text, definition.Dependencies, definition.HasExactDependencies = retyped.Text, retyped.Dependencies, true
 	}
 	return nil
+}
+
+// retypeExpression defines old again for the columns of owner. If keepsCasts, it keeps the implicit casts too, as PostgreSQL does.
+func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, keepsCasts bool) (*catalog.Expression, error) {
+	root, bindings, err := bindText(e.host, e.schema, old)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(qualifyTree(e.schema, root, bindings), e.castLiterals(root, bindings)); err != nil {
+		return nil, err
+	}
+	for _, call := range listNodes[*ast.FuncCall](root) {
+		if name := getLastName(call.Funcname); bindings.CitextOperators[call.Location] != nil && builtin.HasCaselessOverload(name) {
+			for _, argument := range call.Args[:min(len(call.Args), builtin.CountCaselessArguments(name))] {
+				delete(bindings.ImplicitCasts, argument) // The overload for citext is bound as that for text.
+			}
+		}
+	}
+	for node, target := range bindings.ImplicitCasts {
+		if keepsCasts && isCastInPostgres(bindings.ValueTypes[node], target) {
+			if err := e.castNode(node, target); err != nil {
+				return nil, err
+			}
+		}
+	}
+	scope := &catalog.Expression{HasExactDependencies: true, BindingVersion: old.BindingVersion}
+	for _, function := range bindings.Calls {
+		for _, overload := range listOverloads(e.schema, function) {
+			scope.Dependencies = append(scope.Dependencies, overload.OID)
+		}
+	}
+	retyped, _, err := e.defineText(catalog.Definition{Expression: scope, Table: owner}, root)
+	return retyped, err
+}
+
+// isCastInPostgres reports whether PostgreSQL converts an operand of type source to target. It has operators for each pair of
+// integer, floating-point and date-time types.
+func isCastInPostgres(source, target *types.Type) bool {
+	source, target = cmp.Or(source.Element, source), cmp.Or(target.Element, target)
+	isCrossType := source.IsInteger() && target.IsInteger() || source.Kind == types.KindFloat && target.Kind == types.KindFloat ||
+		source.Category == types.CategoryDateTime && target.Category == types.CategoryDateTime
+	return source.Kind != types.KindRecord && (!isCrossType || source.Is(target))
+}
+
+func (e *editor) haveSameMeaning(owner *catalog.Table, left, right *catalog.Expression) bool {
+	leftMeaning, leftErr := e.host.DescribeMeaning(e.schema, catalog.Definition{Expression: left, Table: owner})
+	rightMeaning, rightErr := e.host.DescribeMeaning(e.schema, catalog.Definition{Expression: right, Table: owner})
+	return leftErr == nil && rightErr == nil && leftMeaning == rightMeaning
+}
+
+func (c *change) castNode(node *ast.Node, target *types.Type) error {
+	name, err := parser.ParseTypeName(pgcatalog.Resolver{Catalog: c.schema}.FormatLiteralType(target))
+	if err == nil {
+		node.Node = newCastNode(&ast.Node{Node: node.Node}, name).Node
+	}
+	return err
 }
 
 // castLiterals gives each quoted constant in root an explicit cast to the type that bindings reports.
@@ -189,11 +236,9 @@ func (c *change) castLiterals(root *ast.Node, bindings *catalog.Bindings) error 
 		if !isLiteral || slices.Contains(exempt, node) {
 			continue
 		}
-		name, err := parser.ParseTypeName(pgcatalog.Resolver{Catalog: c.schema}.FormatLiteralType(literal.Type))
-		if err != nil {
+		if err := c.castNode(node, literal.Type); err != nil {
 			return err
 		}
-		node.Node = newCastNode(&ast.Node{Node: node.Node}, name).Node
 	}
 	return nil
 }
