@@ -90,6 +90,9 @@ func (b *Binder) newSubquery(added *tree.Subquery, valueType *types.Type) *tree.
 	q := added.Query
 	added.Number, b.Subqueries = len(b.Subqueries), append(b.Subqueries, added)
 	e := tree.NewExpression(tree.Expression{Kind: tree.SubqueryKind, Index: cmp.Or(q.Identity, b.newIdentity()), Subquery: added, ValueType: valueType})
+	if e.IsVolatile() && slices.ContainsFunc(q.Level.OuterColumns, hasRowValue) {
+		return e
+	}
 	if len(e.Inputs) == 0 {
 		return b.CacheValue(e)
 	} else if !e.IsVolatile() {
@@ -104,6 +107,10 @@ func (b *Binder) newSubquery(added *tree.Subquery, valueType *types.Type) *tree.
 		outermost.CachedValues = append(outermost.CachedValues, e.ID)
 	}
 	return e
+}
+
+func hasRowValue(e *tree.Expression) bool {
+	return e.IsRowValue || slices.ContainsFunc(e.Arguments, hasRowValue)
 }
 
 func (b *Binder) newExistenceTest(q *tree.Query) *tree.Expression {

@@ -207,6 +207,12 @@ func (s *scope) bindCommonTableReference(cte *withQuery, isNullable bool) *relat
 		result := s.newSubqueryRelation(q, isNullable)
 		result.columns = renameColumns(result.columns, cte.syntax.Aliascolnames, "WITH query", name)
 		result.node.IsUnlockable = true
+		for index, column := range result.columns {
+			if usage := cte.describeUsage(); len(column.Value.Inputs) == 0 && !usage.IsNotMaterialized && !usage.HasOneReference() {
+				result.columns[index].Value = new(*column.Value)
+				result.columns[index].Value.IsRowValue = true
+			}
+		}
 		return result
 	}
 	cte.ReferenceCount++

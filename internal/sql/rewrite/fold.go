@@ -35,7 +35,9 @@ func (r *Rewriter) FoldConstants(e *tree.Expression) *tree.Expression {
 	value, isValid := r.evaluator.EvaluateConstant(e)
 	r.foldingDuration += min(time.Since(start), maxFoldingDuration/8) // One pause of the process must not end the folding.
 	if isValid && value.GetSize() <= maxFoldedSize {
-		return tree.NewConstant(value, e.ValueType)
+		folded := tree.NewConstant(value, e.ValueType)
+		folded.IsRowValue = slices.ContainsFunc(e.Arguments, func(argument *tree.Expression) bool { return argument.IsRowValue })
+		return folded
 	}
 	return e
 }

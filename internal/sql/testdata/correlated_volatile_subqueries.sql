@@ -69,3 +69,24 @@ SELECT count(*), count(DISTINCT e.id) FROM generate_series(1, 300) s, LATERAL (S
 SELECT sum(cardinality(ARRAY(SELECT id FROM entries WHERE show_id = s ORDER BY random() LIMIT 1))) FROM generate_series(1, 300) s
     SELECT 1: sum bigint
     250
+-- A WITH query with several references has rows of its own, even if it is inlined and a column is constant.
+CREATE SEQUENCE draws
+    CREATE SEQUENCE
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT (SELECT nextval('draws') WHERE p.show_id = 10) AS draw, (SELECT count(*) FROM p) FROM p
+    SELECT 3: draw bigint, count bigint
+    1|3
+    2|3
+    3|3
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT count(*) FROM (SELECT show_id + 1 AS n FROM p) s WHERE EXISTS (TABLE p) AND (SELECT nextval('draws') % 3 WHERE n > 0) = 1
+    SELECT 1: count bigint
+    1
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT (SELECT nextval('draws') WHERE p.show_id = 10) AS draw FROM p
+    SELECT 3: draw bigint
+    7
+    7
+    7
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT (SELECT nextval('draws') WHERE n > 0) AS draw FROM (SELECT show_id + 1 AS n FROM p) s WHERE EXISTS (TABLE p)
+    SELECT 3: draw bigint
+    10
+    8
+    9

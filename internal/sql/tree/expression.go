@@ -106,6 +106,8 @@ type Expression struct {
 	AllowsProbes bool
 	// IsSessionCache is set for a CachedKind whose argument is evaluated again after a change of a setting or a sequence.
 	IsSessionCache bool
+	// IsRowValue is set for a column of an inlined WITH query that reads no slot, but that PostgreSQL reads from materialized rows.
+	IsRowValue bool
 	// Name is that of the function or operator, or of the type of a cast.
 	Name      string
 	ValueType *types.Type
