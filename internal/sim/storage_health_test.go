@@ -157,7 +157,8 @@ func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
 		require.ErrorIs(t, err, wal.ErrLostSlot)
 
 		withoutSlots := s.Store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot {
+			_, _, isHead := layout.Head.ParseName(request.Name)
+			if _, _, isSlot := layout.Slot.ParseName(request.Name); isSlot || isHead {
 				return objstore.ErrNotFound
 			}
 			return nil
@@ -167,6 +168,6 @@ func TestCollectorDoesNotMarkFromALogWithAGap(t *testing.T) {
 			node.Checkpoint.ReplaySlot = 0
 		}
 		_, err = recovery.ListFiles(s.ctx, withoutSlots, node, recovery.ListHeldRanges(view)[node.Id])
-		require.ErrorContains(t, err, "nor the log", "no later slot shows the loss")
+		require.ErrorContains(t, err, "nor the log", "neither a later slot nor the head shows the loss")
 	})
 }

@@ -75,7 +75,7 @@ func TestBackupOfKilledClusterEqualsItsRecovery(t *testing.T) {
 func TestBackupDecidesChainOfPreparedTransactions(t *testing.T) {
 	runChainScenario(t, func(t *testing.T, s *scenario, c *chain) {
 		requireBackupAmounts := func(expected ...int64) {
-			s.runBackupOfKilledCluster(t, objstoretest.ReadObjects(t, s.Store), func(t *testing.T, c *Cluster) {
+			s.runBackupOfKilledCluster(t, s.captureStore(t), func(t *testing.T, c *Cluster) {
 				(&scenario{Cluster: c, t: t}).requireAmounts(expected...)
 			})
 		}
@@ -96,7 +96,7 @@ func TestBackupOfKilledClusterIncludesSlotWithOneCopy(t *testing.T) {
 		s.nodes[0].Process.Kill(true)
 		time.Sleep(convergenceDelay)
 		s.loseObjects(slices.Sorted(maps.Keys(s.readEntries(s.nodes[0], s.nodes[0].GetDurableSlot()-1)))[1:]...)
-		s.runBackupOfKilledCluster(t, objstoretest.ReadObjects(t, s.Store), func(t *testing.T, c *Cluster) {
+		s.runBackupOfKilledCluster(t, s.captureStore(t), func(t *testing.T, c *Cluster) {
 			(&scenario{Cluster: c, t: t}).requireAmounts(1, 0, 0)
 		})
 	})

@@ -63,6 +63,16 @@ func readHead(ctx context.Context, store objstore.Store, node uint64) (storedHea
 	return stored, nil
 }
 
+// readHeadCount returns 0 for a corrupt head, which holds no record. It must precede a scan: a later count can include a slot that
+// was stored after its position was read.
+func readHeadCount(ctx context.Context, store objstore.Store, node uint64) (uint64, error) {
+	stored, err := readHead(ctx, store, node)
+	if errors.Is(err, layout.ErrCorrupt) {
+		return 0, nil
+	}
+	return stored.SlotCount, err
+}
+
 func (h head) encode(node uint64) []byte {
 	payload, _ := binary.Append(nil, binary.LittleEndian, h) // Every field has a fixed size.
 	return layout.Wrap(getHeadName(node), payload)

@@ -31,7 +31,9 @@ func TestHeadShowsThatAllCopiesOfTheLastSlotsWereUndone(t *testing.T) {
 				names = append(names, listEntryNames(testNode, index)...)
 			}
 			restoreObjects(t, f.store, earlier, names...)
-			_, err := Seal(t.Context(), f.store, testNode, 0)
+			_, err := readPayloads(t, f.store, UnknownEnd)
+			require.ErrorIs(t, err, ErrLostSlot)
+			_, err = Seal(t.Context(), f.store, testNode, 0)
 			require.ErrorIs(t, err, ErrLostSlot)
 			require.ErrorContains(t, err, getEntryName(testNode, 2*RingSize+3))
 			restoreObjects(t, f.store, objects, names...)

@@ -106,6 +106,11 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, op
 
 // readLiveTail scans a log that has at least storedCount slots.
 func readLiveTail(ctx context.Context, store objstore.Store, node, storedCount uint64) (tail ringTail, err error) {
+	headCount, err := readHeadCount(ctx, store, node)
+	if err != nil {
+		return tail, err
+	}
+	storedCount = max(storedCount, headCount)
 	for range 2 {
 		scan := &ringScan{store: store, node: node}
 		if tail, err = scan.readTail(ctx, storedCount, UnknownEnd); err == nil {

@@ -9,18 +9,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/objstore"
-	"spate/internal/objstore/layout"
 )
 
 // Seal fences the log of node and returns its end (I2). The node must be marked as sealing first, and every slot below
 // first must have been durable. Slots become durable in order, so the seal of a dead writer takes one position.
 func Seal(ctx context.Context, store objstore.Store, node, first uint64) (end uint64, err error) {
-	stored, err := readHead(ctx, store, node)             // Only a count from before the scan shows that a contested slot was decided.
-	if err != nil && !errors.Is(err, layout.ErrCorrupt) { // The head holds no record.
+	headCount, err := readHeadCount(ctx, store, node)
+	if err != nil {
 		return 0, err
 	}
-	end, err = sealRing(ctx, store, node, max(first, stored.SlotCount))
-	if errors.Is(err, ErrLostSlot) && first > stored.SlotCount { // The next controller must stop too.
+	end, err = sealRing(ctx, store, node, max(first, headCount))
+	if errors.Is(err, ErrLostSlot) && first > headCount { // The next controller must stop too.
 		_, writeErr := overwriteHead(ctx, store, node, first)
 		err = errors.Join(err, writeErr)
 	}

@@ -10,6 +10,9 @@ A restart also ended a recovery that a count had stopped, with the loss.
 is conditional, so a delayed duplicate cannot lower the count. A seal reads the head before the ring. If a count that the head lacks stops the seal, the sealer writes it there.
 `spec/double_fault.pml` was changed first.
 
+At first only the seal read the head. Another tester then took a backup of the stopped cluster, which succeeded with 97 of 102 rows (backup-ignores-log-head). Now every read of an unsealed
+log does, also for a branch, a stream and the collector.
+
 | Rejected | Why |
 |---|---|
 | The controller stores the counts | The window grows by a heartbeat, and has no bound while no controller is active |
@@ -21,7 +24,7 @@ no report reaches the controller that seals the node. Storage then equals that o
 report that arrives after the seal is logged only while the node is in the cluster state, for about a minute.
 
 **Cost.** Up to 5 PUTs a second for each node that commits. Each replaces half a slot, so the bounds on the PUT rate hold, and the slot interval grows: by 1% at 4 nodes, 5% at 60, and from 50 to
-57 ms from 150, which adds about 3 ms to the median commit there. A lone commit takes three PUTs instead of two. A seal takes one more round of GETs.
+57 ms from 150, which adds about 3 ms to the median commit there. A lone commit takes three PUTs instead of two. A seal, or a read of an unsealed log, takes one more round of GETs.
 
 **Test.** `wal.TestHeadShowsThatAllCopiesOfTheLastSlotsWereUndone`, `wal.TestCommitsDoNotWaitForTheHead`, `sim.TestUndoneSlotStopsRecoveryAfterEveryProcessThatCountedItHasEnded`,
 `sim.TestRecoveryThatACountHasStoppedStaysStoppedUnderANewController`.
