@@ -128,7 +128,7 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 	others, visitedCount := rowKeys[1:], len(rowKeys)
 	options.Wait = kv.Skip
 	err = kv.VisitRows(host.GetContext(), transaction, others, options, func(position int, stored []byte) error {
-		if len(batch.mutations) >= flushMutationCount || len(batch.buffer) >= flushSize {
+		if batch.isLarge || len(batch.mutations) >= flushMutationCount || len(batch.buffer) >= flushSize {
 			visitedCount = 1 + position
 			return errBackfillBatchFull
 		} else if stored == nil {
