@@ -18,6 +18,9 @@ import (
 // maxChannelCount bounds the channels of a connection, and the LISTEN and UNLISTEN commands of a transaction.
 const maxChannelCount = 10_000
 
+// channelBytes estimates the memory of one channel of a connection, in the client and in the feed.
+const channelBytes = 400
+
 // listenTimeout bounds the wait of a commit for the end of the notifications, which can follow a backlog.
 const listenTimeout = 5 * protocol.MaxPartitionWait
 
@@ -36,6 +39,11 @@ func (c *client) addChannelChange(change channelChange) error {
 	t := &c.transaction
 	if len(t.channelChanges) == maxChannelCount {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction exceeds the limit of %d LISTEN and UNLISTEN commands", maxChannelCount)
+	}
+	if change.isListen {
+		if err := c.proxy.retainedMemory.checkGrowth((len(c.channels) + len(t.channelChanges) + 1) * channelBytes); err != nil {
+			return err
+		}
 	}
 	if change.isListen || len(c.channels)+len(t.channelChanges) > 0 {
 		t.channelChanges = append(t.channelChanges, change)
@@ -67,6 +75,11 @@ func (c *client) commitWithChannelChanges() error {
 	union := maps.Clone(final)
 	maps.Copy(union, previous)
 	hasNewChannel, hasRemovedChannel := len(union) > len(previous), len(union) > len(final)
+	if hasNewChannel {
+		if err := c.proxy.retainedMemory.checkGrowth(len(union) * channelBytes); err != nil {
+			return err
+		}
+	}
 	var end protocol.NotificationPosition
 	if hasNewChannel || hasRemovedChannel {
 		if err := c.findNotificationEnd(&end, hasRemovedChannel); err != nil {

@@ -34,7 +34,7 @@ func newRetainedMemory(config Config, rowBytes int64) *retainedMemory {
 	}
 }
 
-// checkGrowth returns an error if the heap is too full for more statements, portals or rows of a connection, which take totalBytes.
+// checkGrowth returns an error if the heap is too full for more statements, portals, rows or channels of a connection, which take totalBytes.
 func (m *retainedMemory) checkGrowth(totalBytes int) error {
 	if totalBytes <= uncheckedRetainedBytes || m.getUsage() <= maxRetentionUsage {
 		return nil
@@ -48,6 +48,6 @@ func (m *retainedMemory) checkGrowth(totalBytes int) error {
 	if m.getUsage() <= maxRetentionUsage {
 		return nil
 	}
-	return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory for further prepared statements, portals or cursors").
+	return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory for further prepared statements, portals, cursors or channels").
 		WithHint("Close those that are not needed, on this or other connections.")
 }
