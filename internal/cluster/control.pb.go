@@ -67,7 +67,7 @@ func (x LookupResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LookupResponse_Status.Descriptor instead.
 func (LookupResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type StorageHealth_Condition int32
@@ -120,7 +120,7 @@ func (x StorageHealth_Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StorageHealth_Condition.Descriptor instead.
 func (StorageHealth_Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Empty struct {
@@ -1851,10 +1851,12 @@ func (x *SuggestSplitRequest) GetSubrangeCount() uint32 {
 
 // Also compute or admin to controller: pinned boundaries. The reply follows the splits.
 type Boundaries struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routes        [][]byte               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Routes [][]byte               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// If positive, MethodSplit refuses to let all pinned boundaries grow beyond this size.
+	MaxPinnedBytes int64 `protobuf:"varint,2,opt,name=max_pinned_bytes,json=maxPinnedBytes,proto3" json:"max_pinned_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Boundaries) Reset() {
@@ -1894,6 +1896,68 @@ func (x *Boundaries) GetRoutes() [][]byte {
 	return nil
 }
 
+func (x *Boundaries) GetMaxPinnedBytes() int64 {
+	if x != nil {
+		return x.MaxPinnedBytes
+	}
+	return 0
+}
+
+// Compute to controller: the partition groups of the node's catalog. A group below next_id that is not in used has no relation, and
+// gets no other one unless it has a name.
+type PartitionGroups struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Results of keys.GroupID.GetAllocated, ascending.
+	Used          []uint32 `protobuf:"varint,1,rep,packed,name=used,proto3" json:"used,omitempty"`
+	NextId        uint32   `protobuf:"varint,2,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionGroups) Reset() {
+	*x = PartitionGroups{}
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionGroups) ProtoMessage() {}
+
+func (x *PartitionGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionGroups.ProtoReflect.Descriptor instead.
+func (*PartitionGroups) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *PartitionGroups) GetUsed() []uint32 {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *PartitionGroups) GetNextId() uint32 {
+	if x != nil {
+		return x.NextId
+	}
+	return 0
+}
+
 // Proxy to the coordinator while it is live, else to the controller or any node: the outcome of requests whose
 // reply was lost (I11). Before asking a live coordinator, the proxy makes sure that none of the requests
 // is still running or can still start there.
@@ -1909,7 +1973,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1985,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[26]
+	mi := &file_internal_cluster_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1998,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupRequest) GetNode() uint64 {
@@ -1968,7 +2032,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2044,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[27]
+	mi := &file_internal_cluster_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2057,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupResponse) GetOutcomes() []*LookupResponse_Outcome {
@@ -2013,7 +2077,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2089,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[28]
+	mi := &file_internal_cluster_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2102,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchRequest) GetVersion() uint64 {
@@ -2062,7 +2126,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2138,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[29]
+	mi := &file_internal_cluster_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2151,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchResponse) GetDeltas() []*Delta {
@@ -2139,7 +2203,7 @@ type ProxyHeartbeat struct {
 
 func (x *ProxyHeartbeat) Reset() {
 	*x = ProxyHeartbeat{}
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2215,7 @@ func (x *ProxyHeartbeat) String() string {
 func (*ProxyHeartbeat) ProtoMessage() {}
 
 func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[30]
+	mi := &file_internal_cluster_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2228,7 @@ func (x *ProxyHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHeartbeat.ProtoReflect.Descriptor instead.
 func (*ProxyHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProxyHeartbeat) GetAddress() string {
@@ -2263,7 +2327,7 @@ type SlowTime struct {
 
 func (x *SlowTime) Reset() {
 	*x = SlowTime{}
-	mi := &file_internal_cluster_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2339,7 @@ func (x *SlowTime) String() string {
 func (*SlowTime) ProtoMessage() {}
 
 func (x *SlowTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[31]
+	mi := &file_internal_cluster_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2352,7 @@ func (x *SlowTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowTime.ProtoReflect.Descriptor instead.
 func (*SlowTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SlowTime) GetNode() uint64 {
@@ -2324,7 +2388,7 @@ type StorageHealth struct {
 
 func (x *StorageHealth) Reset() {
 	*x = StorageHealth{}
-	mi := &file_internal_cluster_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2400,7 @@ func (x *StorageHealth) String() string {
 func (*StorageHealth) ProtoMessage() {}
 
 func (x *StorageHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[32]
+	mi := &file_internal_cluster_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2413,7 @@ func (x *StorageHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageHealth.ProtoReflect.Descriptor instead.
 func (*StorageHealth) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StorageHealth) GetCondition() StorageHealth_Condition {
@@ -2378,7 +2442,7 @@ type DemandHistory_Observation struct {
 
 func (x *DemandHistory_Observation) Reset() {
 	*x = DemandHistory_Observation{}
-	mi := &file_internal_cluster_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2454,7 @@ func (x *DemandHistory_Observation) String() string {
 func (*DemandHistory_Observation) ProtoMessage() {}
 
 func (x *DemandHistory_Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[34]
+	mi := &file_internal_cluster_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2509,7 @@ type LookupResponse_Outcome struct {
 
 func (x *LookupResponse_Outcome) Reset() {
 	*x = LookupResponse_Outcome{}
-	mi := &file_internal_cluster_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2521,7 @@ func (x *LookupResponse_Outcome) String() string {
 func (*LookupResponse_Outcome) ProtoMessage() {}
 
 func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_control_proto_msgTypes[35]
+	mi := &file_internal_cluster_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2534,7 @@ func (x *LookupResponse_Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse_Outcome.ProtoReflect.Descriptor instead.
 func (*LookupResponse_Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_control_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_cluster_control_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *LookupResponse_Outcome) GetStatus() LookupResponse_Status {
@@ -2633,10 +2697,14 @@ const file_internal_cluster_control_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2\x14.spate.cluster.RangeR\x06ranges\"W\n" +
 	"\x13SuggestSplitRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12%\n" +
-	"\x0esubrange_count\x18\x02 \x01(\rR\rsubrangeCount\"$\n" +
+	"\x0esubrange_count\x18\x02 \x01(\rR\rsubrangeCount\"N\n" +
 	"\n" +
 	"Boundaries\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\fR\x06routes\"c\n" +
+	"\x06routes\x18\x01 \x03(\fR\x06routes\x12(\n" +
+	"\x10max_pinned_bytes\x18\x02 \x01(\x03R\x0emaxPinnedBytes\">\n" +
+	"\x0fPartitionGroups\x12\x12\n" +
+	"\x04used\x18\x01 \x03(\rR\x04used\x12\x17\n" +
+	"\anext_id\x18\x02 \x01(\rR\x06nextId\"c\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x04R\x04node\x12\x1d\n" +
 	"\n" +
@@ -2703,7 +2771,7 @@ func file_internal_cluster_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_cluster_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_cluster_control_proto_goTypes = []any{
 	(LookupResponse_Status)(0),        // 0: spate.cluster.LookupResponse.Status
 	(StorageHealth_Condition)(0),      // 1: spate.cluster.StorageHealth.Condition
@@ -2733,47 +2801,48 @@ var file_internal_cluster_control_proto_goTypes = []any{
 	(*GetHandoffsRequest)(nil),        // 25: spate.cluster.GetHandoffsRequest
 	(*SuggestSplitRequest)(nil),       // 26: spate.cluster.SuggestSplitRequest
 	(*Boundaries)(nil),                // 27: spate.cluster.Boundaries
-	(*LookupRequest)(nil),             // 28: spate.cluster.LookupRequest
-	(*LookupResponse)(nil),            // 29: spate.cluster.LookupResponse
-	(*WatchRequest)(nil),              // 30: spate.cluster.WatchRequest
-	(*WatchResponse)(nil),             // 31: spate.cluster.WatchResponse
-	(*ProxyHeartbeat)(nil),            // 32: spate.cluster.ProxyHeartbeat
-	(*SlowTime)(nil),                  // 33: spate.cluster.SlowTime
-	(*StorageHealth)(nil),             // 34: spate.cluster.StorageHealth
-	nil,                               // 35: spate.cluster.Heartbeat.PeerDurableSlotsEntry
-	(*DemandHistory_Observation)(nil), // 36: spate.cluster.DemandHistory.Observation
-	(*LookupResponse_Outcome)(nil),    // 37: spate.cluster.LookupResponse.Outcome
-	nil,                               // 38: spate.cluster.ProxyHeartbeat.DurableSlotsEntry
-	(*CheckpointReference)(nil),       // 39: spate.cluster.CheckpointReference
-	(*Intent)(nil),                    // 40: spate.cluster.Intent
-	(*Range)(nil),                     // 41: spate.cluster.Range
-	(*Delta)(nil),                     // 42: spate.cluster.Delta
-	(*State)(nil),                     // 43: spate.cluster.State
+	(*PartitionGroups)(nil),           // 28: spate.cluster.PartitionGroups
+	(*LookupRequest)(nil),             // 29: spate.cluster.LookupRequest
+	(*LookupResponse)(nil),            // 30: spate.cluster.LookupResponse
+	(*WatchRequest)(nil),              // 31: spate.cluster.WatchRequest
+	(*WatchResponse)(nil),             // 32: spate.cluster.WatchResponse
+	(*ProxyHeartbeat)(nil),            // 33: spate.cluster.ProxyHeartbeat
+	(*SlowTime)(nil),                  // 34: spate.cluster.SlowTime
+	(*StorageHealth)(nil),             // 35: spate.cluster.StorageHealth
+	nil,                               // 36: spate.cluster.Heartbeat.PeerDurableSlotsEntry
+	(*DemandHistory_Observation)(nil), // 37: spate.cluster.DemandHistory.Observation
+	(*LookupResponse_Outcome)(nil),    // 38: spate.cluster.LookupResponse.Outcome
+	nil,                               // 39: spate.cluster.ProxyHeartbeat.DurableSlotsEntry
+	(*CheckpointReference)(nil),       // 40: spate.cluster.CheckpointReference
+	(*Intent)(nil),                    // 41: spate.cluster.Intent
+	(*Range)(nil),                     // 42: spate.cluster.Range
+	(*Delta)(nil),                     // 43: spate.cluster.Delta
+	(*State)(nil),                     // 44: spate.cluster.State
 }
 var file_internal_cluster_control_proto_depIdxs = []int32{
-	39, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
+	40, // 0: spate.cluster.Heartbeat.checkpoint:type_name -> spate.cluster.CheckpointReference
 	11, // 1: spate.cluster.Heartbeat.requests:type_name -> spate.cluster.RequestLoad
 	12, // 2: spate.cluster.Heartbeat.partitions:type_name -> spate.cluster.PartitionLoad
 	10, // 3: spate.cluster.Heartbeat.usage:type_name -> spate.cluster.Usage
 	14, // 4: spate.cluster.Heartbeat.bursts:type_name -> spate.cluster.Burst
 	15, // 5: spate.cluster.Heartbeat.transactions:type_name -> spate.cluster.TransactionSample
 	6,  // 6: spate.cluster.Heartbeat.cache:type_name -> spate.cluster.CacheLoad
-	35, // 7: spate.cluster.Heartbeat.peer_durable_slots:type_name -> spate.cluster.Heartbeat.PeerDurableSlotsEntry
+	36, // 7: spate.cluster.Heartbeat.peer_durable_slots:type_name -> spate.cluster.Heartbeat.PeerDurableSlotsEntry
 	17, // 8: spate.cluster.PartitionLoad.samples:type_name -> spate.cluster.Access
-	36, // 9: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
+	37, // 9: spate.cluster.DemandHistory.observations:type_name -> spate.cluster.DemandHistory.Observation
 	16, // 10: spate.cluster.TransactionSample.uses:type_name -> spate.cluster.RouteUse
-	40, // 11: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
-	40, // 12: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
+	41, // 11: spate.cluster.ReshapeRequest.intent:type_name -> spate.cluster.Intent
+	41, // 12: spate.cluster.ReshapeBatch.intents:type_name -> spate.cluster.Intent
 	22, // 13: spate.cluster.ReshapeResults.results:type_name -> spate.cluster.ReshapeResult
-	41, // 14: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
+	42, // 14: spate.cluster.Handoff.range:type_name -> spate.cluster.Range
 	23, // 15: spate.cluster.AcquireRequest.handoffs:type_name -> spate.cluster.Handoff
-	41, // 16: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
-	37, // 17: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
-	42, // 18: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
-	43, // 19: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
+	42, // 16: spate.cluster.GetHandoffsRequest.ranges:type_name -> spate.cluster.Range
+	38, // 17: spate.cluster.LookupResponse.outcomes:type_name -> spate.cluster.LookupResponse.Outcome
+	43, // 18: spate.cluster.WatchResponse.deltas:type_name -> spate.cluster.Delta
+	44, // 19: spate.cluster.WatchResponse.state:type_name -> spate.cluster.State
 	10, // 20: spate.cluster.ProxyHeartbeat.usage:type_name -> spate.cluster.Usage
-	33, // 21: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
-	38, // 22: spate.cluster.ProxyHeartbeat.durable_slots:type_name -> spate.cluster.ProxyHeartbeat.DurableSlotsEntry
+	34, // 21: spate.cluster.ProxyHeartbeat.slow_times:type_name -> spate.cluster.SlowTime
+	39, // 22: spate.cluster.ProxyHeartbeat.durable_slots:type_name -> spate.cluster.ProxyHeartbeat.DurableSlotsEntry
 	1,  // 23: spate.cluster.StorageHealth.condition:type_name -> spate.cluster.StorageHealth.Condition
 	0,  // 24: spate.cluster.LookupResponse.Outcome.status:type_name -> spate.cluster.LookupResponse.Status
 	25, // [25:25] is the sub-list for method output_type
@@ -2795,7 +2864,7 @@ func file_internal_cluster_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_control_proto_rawDesc), len(file_internal_cluster_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -38,4 +38,8 @@ const (
 	MethodGetState         // WatchRequest, WatchResponse without deltas
 	MethodPoll             // PollRequest, PollResponse
 	MethodPreload          // Range, Empty
+	MethodListGroups       // Empty, PartitionGroups
 )
+
+// ErrTooManyBoundaries is the reply to a MethodSplit beyond Boundaries.MaxPinnedBytes.
+const ErrTooManyBoundaries = rpc.RemoteError("the pinned boundaries would exceed their limit")

@@ -30,6 +30,7 @@ import (
 	"spate/internal/engine/recovery"
 	"spate/internal/engine/wal"
 	"spate/internal/history"
+	"spate/internal/kv"
 	"spate/internal/kv/tuning"
 	"spate/internal/objstore"
 	"spate/internal/protocol"
@@ -54,6 +55,13 @@ const (
 )
 
 const maxPlanCacheBytes = 32 << 20
+
+// The boundaries of spate_split may take 1/boundaryDivisor of the memory limit, because a node holds about 30 times their size.
+// maxPinnedBytes protects the controllers and proxies, whose memory the node does not know.
+const (
+	boundaryDivisor = 64
+	maxPinnedBytes  = 8 << 20
+)
 
 const (
 	catalogRetryDelay = 20 * time.Millisecond
@@ -216,6 +224,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if config.Switches.IsEnabled(tuning.DelegatedReplay) {
 		(&recovery.Delegate{Store: n.Store, HasFreeMemory: types.HasFreeMemory}).Register(handlers)
 	}
+	rpc.Handle(handlers, cluster.MethodListGroups, func(ctx context.Context, _ *cluster.Empty) (*cluster.PartitionGroups, error) {
+		return listGroups(ctx, n.Engine, sqlEngine)
+	})
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.Handle(handlers, protocol.MethodRetainSnapshot, n.retainSnapshot)
 	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)
@@ -274,7 +285,12 @@ func (n *Node) loadCatalog() {
 }
 
 func (n *Node) splitAtRoutes(ctx context.Context, routes [][]byte) error {
-	return n.cluster.CallController(ctx, cluster.MethodSplit, &cluster.Boundaries{Routes: routes}, nil)
+	limit := min((n.config.MemoryBytes+n.config.FixedMemoryBytes)/boundaryDivisor, maxPinnedBytes)
+	err := n.cluster.CallController(ctx, cluster.MethodSplit, &cluster.Boundaries{Routes: routes, MaxPinnedBytes: limit}, nil)
+	if errors.Is(err, cluster.ErrTooManyBoundaries) {
+		return &kv.LimitError{Name: "the size of all partition boundaries that were set by hand", Limit: limit}
+	}
+	return err
 }
 
 // Leave asks the controller to move the node's partitions away and then to seal it.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/cluster"
 	"spate/internal/controller/allocator"
 	"spate/internal/controller/draft"
@@ -31,7 +32,26 @@ func (l *leader) takeSnapshot(state *cluster.State) *allocator.Snapshot {
 	}
 	l.trackerMu.Lock()
 	defer l.trackerMu.Unlock()
-	return l.tracker.TakeSnapshot(time.Now(), state, isUsable)
+	snapshot := l.tracker.TakeSnapshot(time.Now(), state, isUsable)
+	snapshot.Groups = l.groups.Load()
+	return snapshot
+}
+
+// runGroupListing finds the partition groups whose relations were dropped, so that their boundaries can be merged away.
+func (l *leader) runGroupListing() {
+	const listingsPerDelay = 4
+	for ctxtime.Sleep(l.ctx, max(l.Policy.ScaleInDelay/listingsPerDelay, sizeSplitInterval)) {
+		l.refreshGroups(l.ctx)
+	}
+}
+
+// refreshGroups asks the owner of the catalog. After a failure, no group counts as unused.
+func (l *leader) refreshGroups(ctx context.Context) {
+	view, groups := l.client.GetView(), &cluster.PartitionGroups{}
+	if owner := view.GetNode(view.Ranges[0].Owner); !owner.IsLive() || l.callNode(ctx, owner, cluster.MethodListGroups, &cluster.Empty{}, groups) != nil {
+		groups = nil
+	}
+	l.groups.Store(groups)
 }
 
 // addIntent records a reshape in the draft and in the load history.
@@ -138,7 +158,7 @@ func (l *leader) splitBySize(view *cluster.View, split allocator.SizeSplit) {
 		}
 		routes = slices.DeleteFunc(sortRoutes(routes), func(route []byte) bool { return bytes.Compare(route, current.Start) <= 0 })
 	}
-	if err != nil {
+	if routes = slices.DeleteFunc(routes, l.groups.Load().IsUnused); err != nil {
 		return
 	} else if len(routes) == 0 {
 		l.trackerMu.Lock()

@@ -13,8 +13,12 @@ import (
 	"spate/internal/kv/keys"
 )
 
-// maxBoundaryBytes bounds a boundary set by hand, because every process holds all boundaries.
-const maxBoundaryBytes = 4096
+const (
+	// maxBoundaryBytes bounds a boundary set by hand, because every process holds all boundaries.
+	maxBoundaryBytes = 4096
+	// boundaryOverheadBytes is the length of a boundary that costs as much memory as the rest of its partition.
+	boundaryOverheadBytes = 100
+)
 
 // updateUntilDone repeats step while it returns draft.ErrBusy, which it also does after it has recorded an
 // intent. So a command survives declined intents and failovers, and its reply follows its effect.
@@ -43,6 +47,32 @@ func findRangeByID(state *cluster.State, id uint64) (index int, err error) {
 	return index, nil
 }
 
+// exceedsPinnedLimit reports whether routes add a boundary to the pinned ones of state and its intents, and all then exceed maxBytes.
+func exceedsPinnedLimit(state *cluster.State, routes [][]byte, maxBytes int64) bool {
+	var totalBytes int64
+	isPinned := map[string]bool{}
+	addBoundary := func(route []byte) {
+		if !isPinned[string(route)] {
+			isPinned[string(route)] = true
+			totalBytes += int64(len(route) + boundaryOverheadBytes)
+		}
+	}
+	ranges := slices.Clip(state.Ranges)
+	for _, intent := range state.Intents {
+		ranges = append(ranges, intent.Outputs...)
+	}
+	for _, current := range ranges {
+		if current.IsPinned {
+			addBoundary(current.Start)
+		}
+	}
+	previousBytes := totalBytes
+	for _, route := range routes {
+		addBoundary(route)
+	}
+	return totalBytes > max(previousBytes, maxBytes)
+}
+
 // splitAt makes every route a pinned boundary, and spreads the new ranges over the nodes.
 func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error {
 	for _, route := range request.Routes {
@@ -51,7 +81,13 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 		}
 	}
 	routes := sortRoutes(request.Routes)
+	if slices.ContainsFunc(routes, l.groups.Load().IsUnused) { // A named group has a relation again.
+		l.groups.Store(nil)
+	}
 	return l.updateUntilDone(ctx, func(d *draft.Draft) (err error) {
+		if request.MaxPinnedBytes > 0 && exceedsPinnedLimit(d.State, routes, request.MaxPinnedBytes) {
+			return cluster.ErrTooManyBoundaries
+		}
 		var snapshot *allocator.Snapshot
 		for remaining := routes; len(remaining) > 0; {
 			index := d.FindRangeIndex(remaining[0])
@@ -153,6 +189,9 @@ func (l *leader) mergeRanges(ctx context.Context, request *MergeRequest) error {
 	}
 	boundary := view.Ranges[index].End
 	if allocator.IsGroupStart(boundary) {
+		l.refreshGroups(ctx)
+	}
+	if allocator.IsGroupStart(boundary) && (index == len(view.Ranges)-1 || !l.groups.Load().IsUnused(boundary)) {
 		return fmt.Errorf("partition %d is the last of its partition group, so it has no neighbour to merge with", request.RangeId)
 	}
 	return l.updateUntilDone(ctx, func(d *draft.Draft) error {

@@ -60,6 +60,9 @@ type leader struct {
 	// sharedLoads is a recent result of tracker.GetRangeLoads, or nil. A reply to a standby must not wait for trackerMu.
 	sharedLoads atomic.Pointer[allocator.RangeLoads]
 
+	// groups is the latest result of runGroupListing, or nil.
+	groups atomic.Pointer[cluster.PartitionGroups]
+
 	trackerMu sync.Mutex
 	tracker   *allocator.Tracker
 }
@@ -122,7 +125,7 @@ func (p *process) runAsLeader(ctx context.Context, failedTerm uint64, polls *nod
 		func() { runPeriodically(ctx, maxPendingDuration/4, l.recordPendingRanges) },
 		func() { gc.Run(ctx, l.newCollectorConfig()) },
 		l.runLoadReports, l.runChallengeResponses, l.runWitnessKeeper, l.runExitedInstanceDeletion,
-		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter, l.runSpreader, l.runUsageWrites,
+		l.runReconciler, l.runRetention, l.runStoreChecks, l.runBalancer, l.runSizeSplitter, l.runGroupListing, l.runSpreader, l.runUsageWrites,
 	} {
 		l.background.Go(run)
 	}

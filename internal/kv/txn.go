@@ -214,6 +214,9 @@ type Reporter interface {
 	ReadClock() uint64
 	// GetStatistics returns the counts so far.
 	GetStatistics() Statistics
+	// ReserveMemory counts byteCount further bytes, which the caller keeps for the transaction, toward the limits of the node's open
+	// transactions, until it ends. After *LimitError they do not count. A negative byteCount returns bytes, and cannot fail.
+	ReserveMemory(byteCount int64) error
 }
 
 // Committer ends a request or the transaction.

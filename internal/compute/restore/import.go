@@ -43,6 +43,12 @@ func encodeMarker(id string, isFinished bool) []byte {
 	return marker
 }
 
+// IsImporting reports whether an import has begun and not finished.
+func IsImporting(ctx context.Context, transaction kv.Txn) (bool, error) {
+	marker, err := transaction.Get(ctx, markerKey, kv.ReadOptions{})
+	return marker != nil && bytes.Equal(marker, encodeMarker(string(row.FindField(marker, 1).Bytes), false)), err
+}
+
 // runStep passes the marker to step, and commits.
 func (s *server) runStep(ctx context.Context, changesCatalog bool, step func(transaction kv.Txn, marker []byte) error) (*Response, error) {
 	transaction, err := s.db.Begin(ctx, kv.Options{})

@@ -14,7 +14,7 @@ func SpansGroups(span keys.Span) bool {
 }
 
 // IsGroupStart reports whether route is the lowest of its partition group, all shards taken together.
-// No merge removes such a boundary.
+// A merge removes such a boundary only once the group is unused.
 func IsGroupStart(route []byte) bool {
 	return len(route) == keys.GroupLength &&
 		(keys.GetGroup(route) == keys.GroupID(binary.BigEndian.Uint32(route)) || bytes.Equal(route, keys.AllRoutes().End))
@@ -32,7 +32,7 @@ func (p *planner) mergeColdRanges() {
 			next := &p.Ranges[end]
 			load += next.Load
 			sizeBytes += next.SizeBytes
-			if end > first && (next.IsPinned || IsGroupStart(next.Start)) {
+			if end > first && (next.IsPinned || IsGroupStart(next.Start)) && !p.Groups.IsUnused(next.Start) {
 				break
 			}
 			if !p.isCold(next) || load > p.config.getMinChildLoad(next.node.Cores) || sizeBytes > p.config.MaxPartitionBytes/2 {

@@ -110,6 +110,8 @@ type Snapshot struct {
 	// Nodes ascend by ID, and Ranges by route.
 	Nodes  []*Node
 	Ranges []Range
+	// Groups is set by the caller, and may be nil.
+	Groups *cluster.PartitionGroups
 
 	now          time.Time
 	config       Config

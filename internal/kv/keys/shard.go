@@ -43,6 +43,14 @@ func NewShardedGroup(allocated GroupID, sharding Sharding, position int) GroupID
 	return shardedBit | allocated<<allocatedShift | GroupID(sharding) | GroupID(position)<<positionShift
 }
 
+// GetAllocated returns the argument allocated of NewShardedGroup, or g if that is not sharded.
+func (g GroupID) GetAllocated() GroupID {
+	if g.IsSharded() {
+		return g &^ shardedBit >> allocatedShift
+	}
+	return g
+}
+
 // GetGroup returns the group of route, or its shard 0 if it is sharded.
 func GetGroup(route []byte) GroupID {
 	group := GroupID(binary.BigEndian.Uint32(route))

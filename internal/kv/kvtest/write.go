@@ -91,6 +91,8 @@ func (t *transaction) CreateSavepoint() kv.Savepoint {
 
 func (t *transaction) GetSavepoint() kv.Savepoint { return kv.Savepoint(len(t.undo) + 1) }
 
+func (t *transaction) ReserveMemory(int64) error { return nil }
+
 func (t *transaction) hasWrites() bool {
 	return slices.ContainsFunc(t.undo, func(record undoRecord) bool { return !record.isSavepoint })
 }

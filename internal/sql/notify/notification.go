@@ -8,6 +8,7 @@ package notify
 import (
 	"context"
 	"iter"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -26,8 +27,11 @@ const (
 	// maxTransactionBytes bounds the notifications of a transaction, each with entryBytes.
 	maxTransactionBytes = 16 << 20
 	entryBytes          = 32
-	// chunkBytes is the size at which a row of the outbox ends.
-	chunkBytes = 32 << 10
+	// entryMemoryBytes estimates the memory of an entry of Pending without its strings.
+	entryMemoryBytes = 192
+	// chunkBytes is the size at which a row of the outbox ends. One write has up to chunksPerWrite.
+	chunkBytes     = 32 << 10
+	chunksPerWrite = 16
 )
 
 // The first element of a key says what it holds.
@@ -100,8 +104,12 @@ type pendingEntry struct {
 
 func (n *Notification) getSize() int { return entryBytes + len(n.Name) + len(n.Payload) }
 
-// Add records n, whose strings it copies. position is the latest savepoint.
-func (p *Pending) Add(n Notification, position kv.Savepoint) error {
+func (n *Notification) getMemorySize() int64 {
+	return int64(entryMemoryBytes + len(n.Name) + len(n.Payload))
+}
+
+// Add records n, whose strings it copies, at the latest savepoint of txn.
+func (p *Pending) Add(txn kv.Txn, n Notification) error {
 	switch {
 	case n.Name == "":
 		return sqlerr.New(sqlerr.InvalidParameterValue, "channel name cannot be empty")
@@ -114,20 +122,27 @@ func (p *Pending) Add(n Notification, position kv.Savepoint) error {
 	case p.byteCount+n.getSize() > maxTransactionBytes:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "notifications of the transaction exceed the limit of %d bytes", maxTransactionBytes)
 	}
+	if err := txn.ReserveMemory(n.getMemorySize()); err != nil {
+		return err
+	}
 	n.Name, n.Payload = strings.Clone(n.Name), strings.Clone(n.Payload)
 	collect.SetEntry(&p.isPending, n, true)
-	p.entries, p.byteCount = append(p.entries, pendingEntry{n, position}), p.byteCount+n.getSize()
+	p.entries, p.byteCount = append(p.entries, pendingEntry{n, txn.GetSavepoint()}), p.byteCount+n.getSize()
 	return nil
 }
 
 // IsEmpty reports whether p holds no notification.
 func (p *Pending) IsEmpty() bool { return len(p.entries) == 0 }
 
-// RollBackTo removes the notifications since savepoint.
-func (p *Pending) RollBackTo(savepoint kv.Savepoint) {
+// RollBackTo removes the notifications since savepoint of txn.
+func (p *Pending) RollBackTo(txn kv.Txn, savepoint kv.Savepoint) {
 	for last := len(p.entries) - 1; last >= 0 && p.entries[last].position >= savepoint; last-- {
+		_ = txn.ReserveMemory(-p.entries[last].getMemorySize())
 		delete(p.isPending, p.entries[last].Notification)
 		p.byteCount, p.entries = p.byteCount-p.entries[last].getSize(), slices.Delete(p.entries, last, last+1)
+	}
+	if len(p.entries) < cap(p.entries)/4 { // Neither a slice nor a map shrinks by itself.
+		p.entries, p.isPending = append([]pendingEntry(nil), p.entries...), maps.Collect(maps.All(p.isPending))
 	}
 }
 
@@ -145,6 +160,12 @@ func (p *Pending) writeToOutbox(ctx context.Context, txn kv.Txn) error {
 			mutations = append(mutations, kv.Mutation{Key: getKey(outboxKind, timestamp, transactionID, int64(index)), Value: row.AppendBytes(nil, contentsColumn, chunk)})
 			chunk = chunk[:0]
 		}
+		if len(mutations) == chunksPerWrite || index == len(p.entries)-1 {
+			if err := txn.Write(ctx, mutations); err != nil {
+				return err
+			}
+			mutations = nil
+		}
 	}
-	return txn.Write(ctx, mutations)
+	return nil
 }

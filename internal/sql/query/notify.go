@@ -39,5 +39,5 @@ func (r *Runtime) addNotification(channel, payload string) error {
 	}
 	database := cmp.Or(r.session.DatabaseOID, catalog.DatabaseOID)
 	notification := notify.Notification{Channel: notify.Channel{Database: database, Name: channel}, ProcessID: r.session.ProcessID, Payload: payload}
-	return r.getTransactionState().notifications.Add(notification, r.Txn.GetSavepoint())
+	return r.getTransactionState().notifications.Add(r.Txn, notification)
 }

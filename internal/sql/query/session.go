@@ -105,7 +105,7 @@ func (s *Session) RollBackTo(savepoint kv.Savepoint) {
 	if s.transaction != nil {
 		s.transaction.deferred.RollBackTo(savepoint)
 		s.transaction.cursors.rollBackTo(savepoint)
-		s.transaction.notifications.RollBackTo(savepoint)
+		s.transaction.notifications.RollBackTo(s.transaction.txn, savepoint)
 		maps.DeleteFunc(s.transaction.advisoryTuples, func(_ string, position kv.Savepoint) bool { return position >= savepoint })
 	}
 }

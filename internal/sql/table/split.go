@@ -18,7 +18,10 @@ const maxSplitCount = 1 << 16
 type Splitter func(ctx context.Context, routes [][]byte) error
 
 // SplitRoutes collects the boundaries that one statement passes to spate_split. The zero value is empty.
-type SplitRoutes struct{ routes [][]byte }
+type SplitRoutes struct {
+	routes    [][]byte
+	byteCount int
+}
 
 // SplitHost is a Host that can run spate_split. It calls Flush on the routes when the statement has succeeded.
 type SplitHost interface {
@@ -30,7 +33,7 @@ type SplitHost interface {
 // undoes a split, so the operations that txn has speculated must succeed first.
 func (s *SplitRoutes) Flush(ctx context.Context, txn kv.Txn, split Splitter) error {
 	routes := s.routes
-	if s.routes = nil; routes == nil || split == nil {
+	if *s = (SplitRoutes{}); routes == nil || split == nil {
 		return nil
 	}
 	if err := txn.Confirm(ctx); err != nil {
@@ -57,6 +60,9 @@ func addSplitRoute(session builtin.Session, arguments []types.Value) (types.Valu
 	route, err := GetSplitRoute(host, arguments[0].Text(), arguments[1:])
 	if err != nil {
 		return types.Null, err
+	}
+	if collected.byteCount += len(route); collected.byteCount > types.GetMaxValueSize() {
+		return types.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "the boundaries of a statement exceed the limit of %d bytes", types.GetMaxValueSize())
 	}
 	collected.routes = append(collected.routes, route)
 	return types.NewText(""), nil

@@ -17,7 +17,7 @@ import (
 // its coordinator's copy; a schema change has every live node as a participant and writes all copies. So
 // schema changes serialize with other transactions by the ordinary rules.
 //
-// An entry is an object ID, a dropped index, or one of two locks.
+// An entry is an object ID, a range of dropped indexes, or one of two locks.
 const (
 	DroppedIndexBase = 1 << 32
 	// LockEntryID orders schema changes. Each holds it from its first change.
@@ -35,9 +35,10 @@ func EncodeKey(entry uint64) []byte {
 type State struct {
 	current  *kv.Catalog
 	IsLoaded bool
-	// ChangedAt holds the commit timestamp of each entry that changed while this node was live, and an upper
-	// bound for the indexes dropped before.
-	ChangedAt map[uint64]hlc.Timestamp
+	// changedAt holds the commit timestamp of each object that changed while this node was live, and after forgottenThrough.
+	changedAt        map[kv.ObjectID]hlc.Timestamp
+	forgottenThrough hlc.Timestamp
+	Dropped          DroppedIndexes
 	// lastCommit produced current, at timestamp LastChange.
 	lastCommit *catalogCommit
 	LastChange hlc.Timestamp
@@ -53,7 +54,7 @@ type catalogCommit struct {
 
 // NewState returns a catalog that is not loaded.
 func NewState() State {
-	return State{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, ChangedAt: map[uint64]hlc.Timestamp{}, lastCommit: &catalogCommit{}}
+	return State{current: &kv.Catalog{Objects: map[kv.ObjectID][]byte{}}, changedAt: map[kv.ObjectID]hlc.Timestamp{}, lastCommit: &catalogCommit{}}
 }
 
 // GetCurrent returns the latest version.
@@ -78,12 +79,38 @@ func (c *State) ApplyChanges(changes []*wire.CatalogChange, commit hlc.Timestamp
 	c.current = applyCatalogChanges(c.current, changes)
 	c.LastChange = max(c.LastChange, commit)
 	applied := &catalogCommit{timestamp: commit}
+	var dropped []droppedRange
 	for _, change := range changes {
-		c.ChangedAt[change.Entry] = commit
+		if change.Entry >= DroppedIndexBase {
+			dropped = append(dropped, droppedRange{change.Entry, change.Entry + 1, commit})
+			continue
+		}
+		c.changedAt[kv.ObjectID(change.Entry)] = commit
 		applied.changes = append(applied.changes, &wire.CatalogChange{Entry: change.Entry, IsAdditive: change.IsAdditive, IsAnnotation: change.IsAnnotation})
 	}
 	c.lastCommit.next = applied
 	c.lastCommit = applied
+	if dropped != nil {
+		c.Dropped = c.Dropped.mergeRanges(dropped, 0)
+	}
+}
+
+// HasChangedSince reports whether a change of the object with id may have committed after stamp.
+func (c *State) HasChangedSince(id kv.ObjectID, stamp hlc.Timestamp) bool {
+	return max(c.changedAt[id], c.forgottenThrough) > stamp
+}
+
+// minForgottenCount spares a small catalog the work of ForgetChanges.
+const minForgottenCount = 4096
+
+// ForgetChanges frees the timestamps up to through once most belong to dropped objects. For an earlier stamp, every object then
+// counts as changed, so through should not exceed the start of any open transaction.
+func (c *State) ForgetChanges(through hlc.Timestamp) {
+	through = min(through, c.LastChange)
+	if c.IsLoaded && through > c.forgottenThrough && len(c.changedAt) > 2*len(c.current.Objects)+minForgottenCount {
+		c.forgottenThrough = through
+		maps.DeleteFunc(c.changedAt, func(_ kv.ObjectID, commit hlc.Timestamp) bool { return commit <= through })
+	}
 }
 
 // IsWholeCatalog reports whether id is kv.WholeCatalog or its equivalent for a database.
@@ -92,7 +119,7 @@ func IsWholeCatalog(id kv.ObjectID) bool { return id >= 3<<30 }
 // HasUsedEarlierVersion reports whether one of uses has a version of a matching object that is not the latest.
 func (c *State) HasUsedEarlierVersion(uses []UsedObjects, matches func(kv.ObjectID) bool) bool {
 	return slices.ContainsFunc(uses, func(used UsedObjects) bool {
-		return slices.ContainsFunc(used.IDs, func(id kv.ObjectID) bool { return matches(id) && used.Stamp < c.ChangedAt[uint64(id)] })
+		return slices.ContainsFunc(used.IDs, func(id kv.ObjectID) bool { return matches(id) && c.HasChangedSince(id, used.Stamp) })
 	})
 }
 
@@ -100,19 +127,20 @@ func (c *State) HasUsedEarlierVersion(uses []UsedObjects, matches func(kv.Object
 func (c *State) LoadEntries(entries []kv.Entry, snapshot hlc.Timestamp) error {
 	// A change that was applied here while the load ran, and committed after it, takes precedence.
 	objects := maps.Clone(c.current.Objects)
-	maps.DeleteFunc(objects, func(id kv.ObjectID, _ []byte) bool { return c.ChangedAt[uint64(id)] <= snapshot })
+	maps.DeleteFunc(objects, func(id kv.ObjectID, _ []byte) bool { return c.changedAt[id] <= snapshot })
+	var dropped []droppedRange
 	for _, entry := range entries {
 		element, _, ok := keys.DecodeElement(entry.Key[keys.PrefixLength:])
 		if !ok {
 			return fmt.Errorf("catalog key %x has no entry ID", entry.Key)
 		}
-		if id := uint64(element.Integer); id >= DroppedIndexBase {
-			c.ChangedAt[id] = max(c.ChangedAt[id], snapshot)
-		} else if c.ChangedAt[id] <= snapshot {
-			objects[kv.ObjectID(id)] = bytes.Clone(entry.Value)
+		if start, end, isDropped := DecodeDroppedRange(entry); isDropped {
+			dropped = append(dropped, droppedRange{start, end, snapshot})
+		} else if id := kv.ObjectID(element.Integer); c.changedAt[id] <= snapshot {
+			objects[id] = bytes.Clone(entry.Value)
 		}
 	}
-	c.current = &kv.Catalog{Objects: objects}
+	c.current, c.Dropped = &kv.Catalog{Objects: objects}, c.Dropped.mergeRanges(dropped, 0)
 	c.IsLoaded = true
 	return nil
 }

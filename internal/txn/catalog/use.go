@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"spate/internal/base/collect"
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
 	"spate/internal/txn/wire"
@@ -48,12 +49,18 @@ type Use struct {
 	// positions holds the savepoint position of each change; changed caches committed plus changes.
 	positions []uint32
 	changed   *kv.Catalog
+	// lastIndexes maps an entry to the index of its last change, unless a rollback has removed a later one.
+	lastIndexes map[uint64]int
 }
 
-// RollBackTo undoes the changes made since savepoint, and with discardsUse also the dependencies.
-func (u *Use) RollBackTo(savepoint uint32, discardsUse bool) {
+// RollBackTo undoes the changes made since savepoint, and with discardsUse also the dependencies. It returns the size of the changes.
+func (u *Use) RollBackTo(savepoint uint32, discardsUse bool) (byteCount int64) {
 	if count, _ := slices.BinarySearch(u.positions, savepoint); count < len(u.Changes) {
-		u.Changes = u.Changes[:count]
+		for _, change := range u.Changes[count:] {
+			byteCount += getChangeSize(change)
+			delete(u.lastIndexes, change.Entry)
+		}
+		u.Changes = slices.Delete(u.Changes, count, len(u.Changes))
 		u.positions = u.positions[:count]
 		u.changed = nil
 	}
@@ -62,6 +69,7 @@ func (u *Use) RollBackTo(savepoint uint32, discardsUse bool) {
 	}
 	u.ConfirmedCount = min(u.ConfirmedCount, len(u.Used))
 	u.CompletedCount = min(u.CompletedCount, len(u.Used))
+	return byteCount
 }
 
 // UsesAny reports whether an object of uses matches.
@@ -71,7 +79,7 @@ func UsesAny(uses []UsedObjects, matches func(kv.ObjectID) bool) bool {
 
 // IsOutdated reports whether a schema change that committed at or below through affects u.
 func (u *Use) IsOutdated(catalog *State, through hlc.Timestamp) bool {
-	if !UsesAny(u.Used, func(id kv.ObjectID) bool { return catalog.ChangedAt[uint64(id)] > u.Stamp }) {
+	if !UsesAny(u.Used, func(id kv.ObjectID) bool { return catalog.HasChangedSince(id, u.Stamp) }) {
 		return false
 	}
 	for applied := u.lastCommit.next; applied != nil; applied = applied.next {
@@ -174,11 +182,54 @@ func (u *Use) AdvanceTo(state *State, stamp hlc.Timestamp) {
 	}
 }
 
+// changeOverheadBytes estimates the memory of a change without its data.
+const changeOverheadBytes = 200
+
+func getChangeSize(change *wire.CatalogChange) int64 {
+	return int64(changeOverheadBytes + len(change.Data))
+}
+
+// mergeChanges returns a change that has the result of later, and fails every dependency that either of the two fails.
+func mergeChanges(earlier, later *wire.CatalogChange) *wire.CatalogChange {
+	return &wire.CatalogChange{
+		Entry: later.Entry, Data: later.Data, IsDeleted: later.IsDeleted,
+		IsAdditive: earlier.IsAdditive && later.IsAdditive, IsAnnotation: earlier.IsAnnotation && later.IsAnnotation,
+	}
+}
+
+// findSuperseded returns the index of the last change of entry, if no savepoint in use lies between that and position.
+func (u *Use) findSuperseded(entry uint64, position uint32) (index int, exists bool) {
+	index, exists = u.lastIndexes[entry]
+	return index, exists && u.positions[index] >= position
+}
+
+// GetGrowth returns the bytes by which AddChange would grow the changes. It can be negative.
+func (u *Use) GetGrowth(change *wire.CatalogChange, position uint32) int64 {
+	if index, exists := u.findSuperseded(change.Entry, position); exists {
+		return getChangeSize(change) - getChangeSize(u.Changes[index])
+	}
+	return getChangeSize(change)
+}
+
 // AddChange records a change of the transaction at the savepoint position.
 func (u *Use) AddChange(change *wire.CatalogChange, position uint32) {
+	u.changed = nil
+	if index, exists := u.findSuperseded(change.Entry, position); exists {
+		u.Changes[index] = mergeChanges(u.Changes[index], change)
+		return
+	}
+	collect.SetEntry(&u.lastIndexes, change.Entry, len(u.Changes))
 	u.Changes = append(u.Changes, change)
 	u.positions = append(u.positions, position)
-	u.changed = nil
+}
+
+// ListNetChanges returns one change for each entry of u.Changes.
+func (u *Use) ListNetChanges() []*wire.CatalogChange {
+	var merged Use
+	for _, change := range u.Changes {
+		merged.AddChange(change, 0)
+	}
+	return merged.Changes
 }
 
 // ConfirmUses follows the validation of u in a Confirm.

@@ -81,41 +81,40 @@ func (t *Txn) LockCatalog(ctx context.Context) error {
 
 // WriteCatalog implements kv.Txn.
 func (t *Txn) WriteCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
-	return t.writeCatalogEntry(ctx, uint64(object), bytes.Clone(data))
+	return t.writeCatalogEntry(ctx, &wire.CatalogChange{Entry: uint64(object), Data: data})
 }
 
 // ExtendCatalog implements kv.Txn.
 func (t *Txn) ExtendCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
-	if err := t.WriteCatalog(ctx, object, data); err != nil {
-		return err
-	}
-	t.catalog.Changes[len(t.catalog.Changes)-1].IsAdditive = true
-	return nil
+	return t.writeCatalogEntry(ctx, &wire.CatalogChange{Entry: uint64(object), Data: data, IsAdditive: true})
 }
 
 // AnnotateCatalog implements kv.Txn.
 func (t *Txn) AnnotateCatalog(ctx context.Context, object kv.ObjectID, data []byte) error {
-	if err := t.ExtendCatalog(ctx, object, data); err != nil {
-		return err
-	}
-	t.catalog.Changes[len(t.catalog.Changes)-1].IsAnnotation = true
-	return nil
+	return t.writeCatalogEntry(ctx, &wire.CatalogChange{Entry: uint64(object), Data: data, IsAdditive: true, IsAnnotation: true})
 }
 
 // DropIndex implements kv.Txn.
 func (t *Txn) DropIndex(ctx context.Context, index keys.IndexID) error {
-	return t.writeCatalogEntry(ctx, catalog.DroppedIndexBase+uint64(index), []byte{})
+	return t.writeCatalogEntry(ctx, &wire.CatalogChange{Entry: catalog.DroppedIndexBase + uint64(index), Data: []byte{}})
 }
 
-func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) error {
+// writeCatalogEntry retains change, with a copy of its data.
+func (t *Txn) writeCatalogEntry(ctx context.Context, change *wire.CatalogChange) error {
 	if !t.schemaChanges.isLocked {
 		return errCatalogNotLocked
 	}
-	if err := t.Write(ctx, []kv.Mutation{{Key: catalog.EncodeKey(entry), Value: data}}); err != nil {
+	growth := t.catalog.GetGrowth(change, t.position)
+	if err := t.ReserveMemory(max(0, growth)); err != nil {
 		return err
 	}
-	t.catalog.AddChange(&wire.CatalogChange{Entry: entry, Data: data, IsDeleted: data == nil}, t.position)
-	return nil
+	change.Data, change.IsDeleted = bytes.Clone(change.Data), change.Data == nil
+	if err := t.Write(ctx, []kv.Mutation{{Key: catalog.EncodeKey(change.Entry), Value: change.Data}}); err != nil {
+		_ = t.ReserveMemory(-max(0, growth))
+		return err
+	}
+	t.catalog.AddChange(change, t.position)
+	return t.ReserveMemory(min(0, growth))
 }
 
 // announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
@@ -123,11 +122,13 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, entry uint64, data []byte) 
 func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.Changes) == 0 {
 		return nil
+	} else if err := t.mergeDroppedIndexes(ctx); err != nil {
+		return err
 	}
 	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
 		return err
 	}
-	return t.runOnAllNodes(ctx, &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, CatalogChanges: t.catalog.Changes})
+	return t.runOnAllNodes(ctx, &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, CatalogChanges: t.catalog.ListNetChanges()})
 }
 
 // LoadCatalog reads the stored catalog. The node must have registered. Transactions wait until it succeeds.
@@ -144,10 +145,13 @@ func (db *DB) LoadCatalog(ctx context.Context) error {
 	scan := &kv.ScanRequest{Span: keys.Span{Start: catalog.EncodeKey(0), End: catalog.EncodeKey(catalog.LockEntryID)}}
 	scan.Mode = kv.Shared
 	for !scan.Span.IsEmpty() {
+		mergedCount := max(0, len(entries)-1)
 		entries, err = t.Scan(ctx, scan, entries)
 		if err != nil {
 			return err
 		}
+		merged, _ := catalog.MergeDroppedEntries(entries[mergedCount:])
+		entries = entries[:mergedCount+len(merged)]
 	}
 	if err := t.Commit(ctx, kv.RequestRecord{}); err != nil {
 		return err

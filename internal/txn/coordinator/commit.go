@@ -170,6 +170,7 @@ func (t *Txn) mayReplyEarly() bool {
 // Rollback implements kv.Txn.
 func (t *Txn) Rollback() {
 	t.endSample()
+	t.memory.Release(t.db.participants)
 	if !t.isFinished {
 		t.isFinished = true
 		t.local.End()

@@ -41,6 +41,14 @@ func (h *handle) Rollback() {
 	}
 }
 
+// ReserveMemory implements kv.Txn.
+func (h *handle) ReserveMemory(byteCount int64) error {
+	if h.Txn == nil {
+		return nil
+	}
+	return h.Txn.ReserveMemory(byteCount)
+}
+
 // NotifyDeferred implements kv.Txn.
 func (h *handle) NotifyDeferred(done func(error)) {
 	if h.Txn != nil {

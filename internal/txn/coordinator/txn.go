@@ -98,6 +98,8 @@ type Txn struct {
 	// writtenBytes estimates the memory that the writes would take in lock tables.
 	writtenBytes int
 	isLarge      bool
+	// memory counts the catalog changes and the calls of ReserveMemory.
+	memory participant.MemoryAccount
 
 	interceptors interceptor.Chain
 	deferral     deferral
@@ -406,7 +408,7 @@ func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsRe
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
-	t.catalog.RollBackTo(uint32(savepoint), discardsReads)
+	_ = t.ReserveMemory(-t.catalog.RollBackTo(uint32(savepoint), discardsReads))
 	t.dropLostReaders()
 	for _, node := range t.listNodes(func(r *remote) bool {
 		return discardsReads || r.hasLocks && t.pinnedLockPosition >= uint32(savepoint) || !t.isFixedReader()
@@ -459,6 +461,14 @@ func (t *Txn) GetStatistics() kv.Statistics {
 	statistics := t.statistics
 	statistics.NodeCount = 1 + len(t.remotes)
 	return statistics
+}
+
+// ReserveMemory implements kv.Txn.
+func (t *Txn) ReserveMemory(byteCount int64) error {
+	if t.isFinished {
+		return nil
+	}
+	return t.memory.Reserve(t.db.participants, byteCount)
 }
 
 // selectKeys returns the elements of batch at the ascending indexes.

@@ -65,7 +65,7 @@ func (l *Local) HasOutdatedVersion(objects []kv.ObjectID) (isOutdated bool) {
 		isOutdated = slices.ContainsFunc(objects, func(id kv.ObjectID) bool {
 			isChange := func(change *wire.CatalogChange) bool { return change.Entry == uint64(id) }
 			writer := e.catalogWriter
-			return e.catalog.ChangedAt[uint64(id)] > l.catalog.Stamp || writer != nil && writer.isPrepared() && slices.ContainsFunc(writer.catalogChanges, isChange)
+			return e.catalog.HasChangedSince(id, l.catalog.Stamp) || writer != nil && writer.isPrepared() && slices.ContainsFunc(writer.catalogChanges, isChange)
 		})
 	})
 	return isOutdated

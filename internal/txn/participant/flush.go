@@ -121,47 +121,39 @@ func (e *Engine) getRetention() lsm.Retention {
 	horizon := min(max(e.Clock.Now(), versionRetention)-versionRetention, e.Log.GetDurableClock())
 	idleCutoff := e.getIdleCutoff()
 	horizon = min(horizon, e.getRetainedSnapshot(idleCutoff))
+	earliestStart := horizon
 	for _, p := range e.listActive() {
+		earliestStart = min(earliestStart, p.id.Start)
 		if !p.isIdle() || p.idleSince.After(idleCutoff) {
 			horizon = min(horizon, p.snapshot)
 		}
 	}
-	isDropped := map[keys.IndexID]bool{}
-	for entry, changedAt := range e.catalog.ChangedAt {
-		if entry >= catalog.DroppedIndexBase && changedAt <= horizon {
-			isDropped[keys.IndexID(entry-catalog.DroppedIndexBase)] = true
-		}
-	}
-	if len(isDropped) == 0 {
+	e.catalog.ForgetChanges(earliestStart)
+	e.catalog.MergeDrops(horizon)
+	dropped := e.catalog.Dropped
+	if !dropped.HasDropTime(func(droppedAt hlc.Timestamp) bool { return droppedAt <= horizon }) {
 		return lsm.Retention{Horizon: horizon}
 	}
-	return lsm.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return isDropped[index] }}
+	return lsm.Retention{Horizon: horizon, IsDropped: func(index keys.IndexID) bool { return dropped.GetDropTime(index) <= horizon }}
 }
 
-// listRetainedDrops returns the dropped indexes that only a snapshot at horizon still needs. It requires the exclusive level.
-func (e *Engine) listRetainedDrops(horizon hlc.Timestamp) (indexes []keys.IndexID) {
-	now := e.Clock.Now()
-	for entry, changedAt := range e.catalog.ChangedAt {
-		if entry >= catalog.DroppedIndexBase && changedAt > horizon && changedAt+versionRetention < now {
-			indexes = append(indexes, keys.IndexID(entry-catalog.DroppedIndexBase))
-		}
-	}
-	return indexes
-}
-
-// countRetainedDrops adds the size of indexes in views to supersededBytes, except what countedBytes holds, and returns the next
-// countedBytes. The size of a dropped index still grows while its last writes are flushed.
-func (e *Engine) countRetainedDrops(views []*lsm.View, indexes []keys.IndexID, countedBytes map[keys.IndexID]int64) map[keys.IndexID]int64 {
-	if len(indexes) == 0 {
+// countRetainedDrops adds the size in views of the dropped indexes that only a snapshot at horizon still needs to supersededBytes, except
+// what countedBytes holds, and returns the next countedBytes. The size of a dropped index still grows while its last writes are flushed.
+func (e *Engine) countRetainedDrops(views []*lsm.View, dropped catalog.DroppedIndexes, horizon hlc.Timestamp, countedBytes map[keys.IndexID]int64) map[keys.IndexID]int64 {
+	regularHorizon := max(e.Clock.Now(), versionRetention) - versionRetention
+	isRetained := func(droppedAt hlc.Timestamp) bool { return droppedAt > horizon && droppedAt < regularHorizon }
+	if !dropped.HasDropTime(isRetained) {
 		return nil
 	}
-	sizes := make(map[keys.IndexID]int64, len(indexes))
-	for _, index := range indexes {
-		sizes[index] = 0
+	sizes := map[keys.IndexID]int64{}
+	for index := range countedBytes {
+		if isRetained(dropped.GetDropTime(index)) {
+			sizes[index] = 0
+		}
 	}
 	for _, view := range views {
 		e.Files.VisitIndexSizes(view, func(index keys.IndexID, byteCount int64) {
-			if _, isDropped := sizes[index]; isDropped {
+			if isRetained(dropped.GetDropTime(index)) {
 				sizes[index] += byteCount
 			}
 		})
@@ -255,9 +247,9 @@ func (e *Engine) RunCompactions(ctx context.Context, onResult func(error)) {
 		running := large.Load() // If it ends after this, views may still have its inputs.
 		e.mu.Lock()
 		retention, views := e.getRetention(), e.listViews()
-		retainedDrops := e.listRetainedDrops(retention.Horizon)
+		dropped := e.catalog.Dropped
 		e.mu.Unlock()
-		countedBytes = e.countRetainedDrops(views, retainedDrops, countedBytes)
+		countedBytes = e.countRetainedDrops(views, dropped, retention.Horizon, countedBytes)
 		if e.removeDroppedTables(views, retention) {
 			onResult(nil)
 			continue

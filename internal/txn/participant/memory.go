@@ -15,27 +15,66 @@ const (
 
 // checkMemory returns the limit that keeps p from reading or writing more, or nil.
 func (p *participant) checkMemory() *kv.LimitError {
-	e := p.engine
-	if p.memoryBytes > e.MaxTransactionBytes {
-		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: e.MaxTransactionBytes}
-	} else if p.spill.sumReferenceBytes() > maxReferenceBytes {
+	if p.spill.sumReferenceBytes() > maxReferenceBytes {
 		return &kv.LimitError{Name: "the list of the files of a transaction on one node", Limit: maxReferenceBytes}
 	}
-	previousBytes, limit := p.countedBytes, totalMemoryFactor*e.MaxTransactionBytes
-	p.setCountedBytes(p.memoryBytes / memoryUnitBytes * memoryUnitBytes)
-	// A participant that does not grow is not refused for the growth of others.
-	if p.countedBytes > previousBytes || p.exceedsShare {
-		p.exceedsShare = p.countedBytes > max(0, memoryShareRatio*(limit-e.openBytes.Load()))
+	return p.memoryShare.resize(p.engine, p.memoryBytes)
+}
+
+// memoryShare is a part of Engine.openBytes.
+type memoryShare struct {
+	countedBytes int64
+	exceedsShare bool
+}
+
+// resize counts byteCount bytes, and returns the limit that they exceed, or nil.
+func (s *memoryShare) resize(e *Engine, byteCount int64) *kv.LimitError {
+	if byteCount > e.MaxTransactionBytes {
+		return &kv.LimitError{Name: "the size of a transaction on one node", Limit: e.MaxTransactionBytes}
 	}
-	if p.exceedsShare {
+	previousBytes, limit := s.countedBytes, totalMemoryFactor*e.MaxTransactionBytes
+	s.setSize(e, byteCount)
+	// A share that does not grow is not refused for the growth of others.
+	if s.countedBytes > previousBytes || s.exceedsShare {
+		s.exceedsShare = s.countedBytes > max(0, memoryShareRatio*(limit-e.openBytes.Load()))
+	}
+	if s.exceedsShare {
 		return &kv.LimitError{Name: "the size of all open transactions on one node", Limit: limit}
 	}
 	return nil
 }
 
-func (p *participant) setCountedBytes(byteCount int64) {
-	if byteCount != p.countedBytes {
-		p.engine.openBytes.Add(byteCount - p.countedBytes)
-		p.countedBytes = byteCount
+func (s *memoryShare) setSize(e *Engine, byteCount int64) {
+	if countedBytes := byteCount / memoryUnitBytes * memoryUnitBytes; countedBytes != s.countedBytes {
+		e.openBytes.Add(countedBytes - s.countedBytes)
+		s.countedBytes = countedBytes
+	}
+}
+
+// MemoryAccount counts what a coordinator keeps for its transaction, like the locks and writes of a further participant. It is
+// separate from Local, which a conflict can end while the client leaves the transaction open. The zero value is empty.
+type MemoryAccount struct {
+	share     memoryShare
+	byteCount int64
+}
+
+// Reserve is kv.Txn.ReserveMemory.
+func (a *MemoryAccount) Reserve(e *Engine, byteCount int64) error {
+	if byteCount > 0 {
+		if exceeded := a.share.resize(e, a.byteCount+byteCount); exceeded != nil {
+			a.share.setSize(e, a.byteCount)
+			return exceeded
+		}
+	}
+	a.byteCount = max(0, a.byteCount+byteCount)
+	a.share.setSize(e, a.byteCount)
+	return nil
+}
+
+// Release returns all bytes.
+func (a *MemoryAccount) Release(e *Engine) {
+	if a.byteCount > 0 {
+		a.share.setSize(e, 0)
+		*a = MemoryAccount{}
 	}
 }

@@ -93,9 +93,8 @@ type participant struct {
 	memoryBytes    int64
 	// deltaBytes is at least the size of the keys and values of the deltas.
 	deltaBytes int
-	// countedBytes is the part of memoryBytes that Engine.openBytes includes.
-	countedBytes int64
-	exceedsShare bool
+	// memoryShare counts memoryBytes.
+	memoryShare memoryShare
 	// hasTableExclusions is set while p is a holder in Engine.tableExclusions.
 	hasTableExclusions bool
 
@@ -224,7 +223,7 @@ func (p *participant) release(failure *kv.RetryError) {
 	}
 	p.failure = failure
 	p.releaseSpill()
-	p.setCountedBytes(0)
+	p.memoryShare.setSize(p.engine, 0)
 	if p.cancelFetch != nil {
 		p.cancelFetch()
 	}
