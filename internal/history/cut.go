@@ -144,6 +144,10 @@ func (r *cutReader) addNewLogs(view *cluster.View) {
 
 // readCheckpoints returns one checkpoint, or nil, for each node of base.
 func (r *cutReader) readCheckpoints(ctx context.Context, base *cluster.State) ([]*nodestate.Checkpoint, error) {
+	unrecorded, err := r.readUnrecordedCheckpoints(ctx, base)
+	if err != nil {
+		return nil, err
+	}
 	checkpoints := make([]*nodestate.Checkpoint, len(base.Nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readConcurrency)
@@ -152,9 +156,13 @@ func (r *cutReader) readCheckpoints(ctx context.Context, base *cluster.State) ([
 		if log.nextSlot, log.clock = node.Checkpoint.GetReplaySlot(), node.Checkpoint.GetTimestamp(); node.State == cluster.NodeState_RECOVERED {
 			log.nextSlot = logEnd
 		}
-		if node.Checkpoint != nil {
+		if checkpoints[index] = unrecorded[node.Id]; checkpoints[index] != nil || node.Checkpoint != nil {
 			group.Go(func() (err error) {
-				checkpoints[index], err = nodestate.ReadCheckpoint(ctx, r.store, node.Id, node.Checkpoint.Sequence)
+				if checkpoints[index] != nil {
+					log.clock = checkpoints[index].Timestamp // Its replay slot is unknown, so the earlier records are read and skipped.
+				} else {
+					checkpoints[index], err = nodestate.ReadCheckpoint(ctx, r.store, node.Id, node.Checkpoint.Sequence)
+				}
 				for _, prepared := range checkpoints[index].GetPrepared() {
 					log.addPrepared(prepared)
 				}

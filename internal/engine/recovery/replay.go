@@ -69,10 +69,10 @@ func readRecordedCheckpoint(ctx context.Context, store objstore.Store, node uint
 	return nodestate.ReadCheckpoint(ctx, store, node, reference.Sequence)
 }
 
-// readUnrecordedCheckpoint returns one of the last two checkpoints of a node that has written several since the recorded one,
+// ReadUnrecordedCheckpoint returns one of the last two checkpoints of a node that has written several since the recorded one,
 // as it does without a controller, and otherwise nil. Replay holds every later record in memory. The collector keeps such a
 // checkpoint, and its files are in the recorded one, in the log, or at or above the recorded upload watermark.
-func readUnrecordedCheckpoint(ctx context.Context, store objstore.Store, node *cluster.Node) *nodestate.Checkpoint {
+func ReadUnrecordedCheckpoint(ctx context.Context, store objstore.Store, node *cluster.Node) *nodestate.Checkpoint {
 	const minStride = 2
 	sequence := node.Checkpoint.GetSequence()
 	for stride := uint64(minStride); stride >= minStride; {
@@ -92,7 +92,7 @@ func readUnrecordedCheckpoint(ctx context.Context, store objstore.Store, node *c
 // replayPrefix returns the state of a fenced node after the slots below end.
 func replayPrefix(ctx context.Context, store objstore.Store, node *cluster.Node, end uint64) (*replayedLog, error) {
 	found := make(chan *nodestate.Checkpoint, 1)
-	go func() { found <- readUnrecordedCheckpoint(ctx, store, node) }()
+	go func() { found <- ReadUnrecordedCheckpoint(ctx, store, node) }()
 	recorded, err := readRecordedCheckpoint(ctx, store, node.Id, node.Checkpoint)
 	if err != nil {
 		return nil, err

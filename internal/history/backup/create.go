@@ -188,7 +188,7 @@ func (c *Client) pinInstant(ctx context.Context, pin *pin, snapshot *Snapshot) (
 		for _, id := range checkpoint.ListFiles() {
 			ids[id] = true
 		}
-		checkpoints = append(checkpoints, checkpoint)
+		checkpoints = append(checkpoints, splitRemainders(checkpoint, maxRemainderBytes)...)
 	}
 	if err := pin.limitToFiles(ctx, maps.Keys(ids)); err != nil {
 		return nil, nil, err

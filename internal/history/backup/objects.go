@@ -170,22 +170,25 @@ func listSizes(ctx context.Context, store objstore.Store, prefixes ...string) (m
 
 // openSnapshot returns the partitions of snapshot, which belong to files.
 func (c *Client) openSnapshot(ctx context.Context, snapshot *Snapshot, files *lsm.Store) (*history.Cut, error) {
-	checkpoints := make([]nodestate.Checkpoint, snapshot.CheckpointCount)
+	checkpoints := make([]*nodestate.Checkpoint, snapshot.CheckpointCount)
 	err := runInParallel(ctx, len(checkpoints), func(ctx context.Context, index int) error {
-		return c.readMessage(ctx, snapshot.getCheckpointName(index), &checkpoints[index])
+		checkpoints[index] = &nodestate.Checkpoint{}
+		return c.readMessage(ctx, snapshot.getCheckpointName(index), checkpoints[index])
 	})
 	if err != nil {
 		return nil, err
 	}
+	images, err := joinRemainders(checkpoints)
+	if err != nil {
+		return nil, err
+	}
 	cut := &history.Cut{Instant: snapshot.Floor}
-	for index := range checkpoints {
-		for _, owned := range checkpoints[index].Partitions {
-			p, err := files.Open(owned.Image)
-			if err != nil {
-				return nil, err
-			}
-			cut.Partitions = append(cut.Partitions, &history.Partition{Partition: p, Range: owned.Range})
+	for _, owned := range images {
+		p, err := files.Open(owned.Image)
+		if err != nil {
+			return nil, err
 		}
+		cut.Partitions = append(cut.Partitions, &history.Partition{Partition: p, Range: owned.Range})
 	}
 	return cut, nil
 }
