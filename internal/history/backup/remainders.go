@@ -31,11 +31,12 @@ func splitRemainders(checkpoint *nodestate.Checkpoint, maxBytes int) []*nodestat
 func joinRemainders(objects []*nodestate.Checkpoint) (images []*nodestate.OwnedImage, _ error) {
 	for _, object := range objects {
 		for _, owned := range object.Partitions {
-			if owned.Range != nil {
+			switch {
+			case owned.Range != nil:
 				images = append(images, owned)
-			} else if len(images) == 0 {
+			case len(images) == 0:
 				return nil, errors.New("the first partition of the snapshot has no range")
-			} else {
+			default:
 				image := images[len(images)-1].Image
 				image.Remainder = slices.Concat(image.Remainder, owned.Image.GetRemainder())
 			}
