@@ -216,6 +216,28 @@ func TestBranchReissuesNoSequenceValueAndHasNoCredentialsOrSessionLocks(t *testi
 	})
 }
 
+func TestBranchOfEarlierInstantNeedsNoCurrentCheckpoint(t *testing.T) {
+	runScenarioWithHistory(t, history.DefaultPeriod, func(t *testing.T, s *scenario) {
+		client := startSQLClient(t, s.Cluster)
+		client.mustRunScript("CREATE SEQUENCE numbers; CREATE TABLE orders AS SELECT 1 AS id")
+		instant := s.readSnapshot().instant
+		taken := parseInteger(client.mustRunScript("INSERT INTO orders VALUES (2) RETURNING nextval('numbers')")[0].Rows[0][0])
+		for account := range int64(len(s.nodes)) {
+			s.write(account, 1)
+		}
+		time.Sleep(5 * time.Second)
+		s.pauseAllControllers()
+		for _, node := range s.getView().Nodes {
+			s.findNode(node.Id).Process.Kill(true)
+			s.loseObjects(layout.Checkpoint.Name(node.Id, node.Checkpoint.GetSequence()))
+		}
+		s.runBranch(t, s.mustCreateBranch("rescue", instant), func(t *testing.T, c *Cluster) {
+			query := fmt.Sprint("SELECT id, now() < '2000-01-02', nextval('numbers') > ", taken, " FROM orders")
+			require.Equal(t, "1|t|t\n", queryText(startSQLClient(t, c), query))
+		})
+	})
+}
+
 func TestHistoryLevelsOffAtItsPeriod(t *testing.T) {
 	const period = 20 * time.Second
 	runScenarioWithHistory(t, period, func(t *testing.T, s *scenario) {

@@ -28,7 +28,7 @@ func OpenCut(ctx context.Context, parent objstore.Store, files *lsm.Store, insta
 	if err != nil {
 		return nil, 0, err
 	}
-	later, err := history.OpenCut(ctx, parent, files, history.Latest, getSystemRoutes())
+	later, err := history.OpenFinalCut(ctx, parent, files, getSystemRoutes())
 	if err != nil {
 		return nil, 0, err
 	}
