@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -46,4 +47,26 @@ func TestServiceFileConnectsWithoutPasswordArgument(t *testing.T) {
 	conn, err := pgx.Connect(t.Context(), "service=spate")
 	require.NoError(t, err)
 	require.NoError(t, conn.Ping(t.Context()))
+}
+
+func TestDevUsesOrRefusesAnEditedPassword(t *testing.T) {
+	c := NewCluster(t, smallClusterArguments...)
+	c.Run("init")
+	setPassword := func(password string) {
+		secrets, err := c.Directory.ReadSecrets()
+		require.NoError(t, err)
+		secrets.Password = password
+		encoded, err := json.Marshal(secrets)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(c.Directory.Join("credentials", "secrets.json"), encoded, 0o600))
+	}
+	setPassword("trailing space ")
+	_, err := c.TryRun("dev", "--port", "0", "--admin-port", "0")
+	require.ErrorContains(t, err, "ends with white space")
+	setPassword("half-\u00bd-price")
+	c.Start()
+	t.Setenv("PGSERVICEFILE", c.Directory.Join(datadir.ServiceFile))
+	conn, err := pgx.Connect(t.Context(), "service=spate")
+	require.NoError(t, err)
+	require.NoError(t, conn.Close(t.Context()))
 }

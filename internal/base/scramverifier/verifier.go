@@ -22,16 +22,20 @@ const (
 	SaltBytes  = 16
 )
 
+// Normalize returns the form of password that SCRAM hashes. Clients use the raw bytes of one that SASLprep rejects or empties.
+func Normalize(password string) string {
+	if prepared, err := stringprep.SASLprep.Prepare(password); err == nil && prepared != "" {
+		return prepared
+	}
+	return password
+}
+
 // New returns a salted SCRAM-SHA-256 verifier of password, in the format of PostgreSQL's pg_authid.
 func New(password string) (string, error) {
 	if password == "" {
 		return "", errors.New("the password is empty")
 	}
-	client, err := scram.SHA256.NewClient("", password, "")
-	if prepared, _ := stringprep.SASLprep.Prepare(password); err != nil || prepared == "" {
-		// Clients use the raw bytes of a password that SASLprep rejects or empties. That error would also quote the password.
-		client, err = scram.SHA256.NewClientUnprepped("", password, "")
-	}
+	client, err := scram.SHA256.NewClientUnprepped("", Normalize(password), "")
 	if err != nil {
 		return "", fmt.Errorf("create SCRAM client: %w", err)
 	}
