@@ -46,7 +46,7 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 		postgres.query(fmt.Sprintf("CREATE TABLE blocking%d AS SELECT 1 AS id", index))
 		spate.query(fmt.Sprintf("CREATE TABLE blocking%d (id int, local int DEFAULT public.wait_for_lock())", index))
 	}
-	names := []string{"extended", "partitioned", "rewritten", "truncated", "replaced"}
+	names := []string{"extended", "partitioned", "rewritten", "truncated", "replaced", "renamed"}
 	for _, name := range names {
 		spate.query("CREATE TABLE " + name + " (id int PRIMARY KEY, total bigint)")
 		if name == "partitioned" {
@@ -60,7 +60,7 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 		CREATE PUBLICATION roots FOR TABLE partitioned WITH (publish_via_partition_root); CREATE PUBLICATION everything FOR ALL TABLES`)
 	spate.query("CREATE TABLE successor (id int, total int)")
 	spate.subscribe(postgres, "roots, everything") // Spate has no table "leaf".
-	spate.query("DROP TABLE successor")
+	spate.query("DROP TABLE successor; ALTER TABLE renamed ADD former int")
 
 	releaseCopy, releaseSlot := spate.openTransaction("SELECT pg_advisory_xact_lock(1)"), postgres.openTransaction("SELECT pg_current_xact_id()")
 	spate.query("ALTER SUBSCRIPTION feed ENABLE")
@@ -70,7 +70,8 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 	releaseSlot()
 	postgres.waitUntil("SELECT count(*) = 8 " + sessions + "query LIKE '%blocking%'")
 	postgres.query(`SET lock_timeout = '30s'; ALTER TABLE rewritten ALTER total TYPE bigint; ALTER TABLE partitioned ALTER total TYPE bigint;
-		TRUNCATE truncated; INSERT INTO truncated VALUES (1, 0); DROP TABLE replaced; ALTER TABLE successor RENAME TO replaced`)
+		TRUNCATE truncated; INSERT INTO truncated VALUES (1, 0); DROP TABLE replaced; ALTER TABLE successor RENAME TO replaced;
+		ALTER TABLE renamed RENAME total TO former; ALTER TABLE renamed ADD total int; UPDATE renamed SET total = -id`)
 	releaseCopy()
 
 	spate.waitUntilApplied(postgres)
@@ -78,6 +79,11 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 	for _, name := range names {
 		require.Equal(t, expected[name], actual[name], name)
 	}
+
+	// A key update that Spate could not pass on stops the subscription.
+	spate.query("CREATE PUBLICATION archive FOR TABLE rewritten WITH (publish = 'insert, update')")
+	postgres.query("UPDATE rewritten SET id = 0 WHERE id = 1")
+	spate.waitUntil("SELECT last_error LIKE '0A000: an update of the primary key%' FROM spate_subscriptions")
 }
 
 func TestSubscriptionStaysWithinTheMemoryOfItsNode(t *testing.T) {

@@ -135,11 +135,13 @@ func hasSameKeys(before, after *catalog.Table) bool {
 	return before.Primary.Group == after.Primary.Group && slices.Equal(before.Primary.GetKeyColumns(), after.Primary.GetKeyColumns())
 }
 
-// hasConvertedKey reports whether a column of the primary key has another type in after, or may have other values.
+// hasConvertedKey reports whether a column of the primary key may have other values in after.
 func hasConvertedKey(before, after *catalog.Table) bool {
 	return before.KeyConversionCount != after.KeyConversionCount || slices.ContainsFunc(selectColumns(after, after.Primary.GetKeyColumns()), func(column *catalog.Column) bool {
 		old := before.GetColumn(column.ID).Type
-		return old.OID != column.Type.OID || old.Modifier != column.Type.Modifier
+		keepsValues := old.Kind == column.Type.Kind && old.Category == column.Type.Category &&
+			(old.Kind == types.KindText || old.Kind == types.KindInt && old.Category == types.CategoryNumeric)
+		return !keepsValues && (old.OID != column.Type.OID || old.Modifier != column.Type.Modifier)
 	})
 }
 

@@ -34,13 +34,13 @@ func AppendKeepalive(buffer []byte, position LSN, needsReply bool) []byte {
 }
 
 // encodeDescription returns the messages that precede the first change of r.
-func encodeDescription(schema *catalog.Catalog, r *relation, schemaName, name string) (messages [][]byte) {
+func encodeDescription(schema *catalog.Catalog, r *relation, schemaName string) (messages [][]byte) {
 	identity := byte('d')
-	if r.table.IsIdentifiedByAllColumns() {
+	if r.hasFullIdentity {
 		identity = 'f'
 	}
 	message := appendString(bigEndian.AppendUint32([]byte{'R'}, r.table.OID), schemaName)
-	message = bigEndian.AppendUint16(append(appendString(message, name), identity), uint16(len(r.columns)))
+	message = bigEndian.AppendUint16(append(appendString(message, r.table.Name), identity), uint16(len(r.columns)))
 	for _, column := range r.columns {
 		flags, oid := byte(0), column.Type.GetDeclaredOID()
 		if slices.Contains(r.identityColumns, column) {
@@ -133,7 +133,7 @@ func (e *encoder) appendChange(c *tableChanges, operation catalog.Operations, ch
 	start := e.beginChange(kind, c.table.OID)
 	switch {
 	case kind == 'I':
-	case c.table.IsIdentifiedByAllColumns():
+	case c.hasFullIdentity:
 		e.appendTuple('O', c, change.oldRow)
 	case kind == 'D' || c.hasChangedColumn(change, c.identityColumns):
 		e.appendTuple('K', c, change.oldRow)

@@ -55,7 +55,7 @@ func newTablePlan(ctx context.Context, changes *tableChanges, maxKeyCount int) (
 		})
 		return nil
 	})
-	if !p.table.IsIdentifiedByAllColumns() && !hasInsert {
+	if !p.hasFullIdentity && !hasInsert {
 		identifying &^= catalog.PublishesDelete // The conversion of a key would also be an insert.
 	}
 	if err == nil && identifying&p.operations != 0 {
@@ -81,7 +81,7 @@ func (*tablePlan) classifyChange(change rowChange) catalog.Operations {
 
 // needsOldIdentity reports whether the message for change has an old row or key.
 func (c *tableChanges) needsOldIdentity(change rowChange) bool {
-	return change.oldRow != nil && (change.newRow == nil || c.table.IsIdentifiedByAllColumns() || c.hasChangedColumn(change, c.identityColumns))
+	return change.oldRow != nil && (change.newRow == nil || c.hasFullIdentity || c.hasChangedColumn(change, c.identityColumns))
 }
 
 // getOperations returns the messages that the stream has for change.

@@ -13,7 +13,7 @@ func TestPlanOfALargeUpdateCountsABoundedNumberOfKeys(t *testing.T) {
 	const maxKeyCount = 10
 	columns := []*catalog.Column{{ID: 1, Typed: catalog.Typed{Type: types.Int8}}}
 	changes := &tableChanges{isCached: true, relation: &relation{
-		table: &catalog.Table{HasFullIdentity: true}, operations: catalog.AllOperations,
+		operations: catalog.AllOperations,
 		uniqueKeys: []uniqueKey{{&catalog.Index{}, columns, columns}},
 	}}
 	for value := range int64(maxKeyCount + 10) {

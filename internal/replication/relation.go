@@ -21,6 +21,7 @@ type relation struct {
 	environment types.Environment
 	// columns lists those that are sent, and identityColumns those that identify an old row.
 	columns, identityColumns []*catalog.Column
+	hasFullIdentity          bool
 	uniqueKeys               []uniqueKey
 	// description holds the Type messages and the Relation message.
 	description [][]byte
@@ -39,13 +40,14 @@ type uniqueKey struct {
 	columns, inputs []*catalog.Column
 }
 
-func newRelation(schema *catalog.Catalog, published *catalog.Table, operations catalog.Operations) *relation {
-	r := &relation{table: published, index: published.Primary, operations: operations, decoder: table.NewFullDecoder(published.Primary), columns: published.ListPublishedColumns()}
+func (s *stream) newRelation(schema *catalog.Catalog, published *catalog.Table, operations catalog.Operations) *relation {
+	r := &relation{table: published, index: published.Primary, operations: operations, decoder: table.NewFullDecoder(published.Primary)}
+	r.columns, r.hasFullIdentity = published.ListPublishedColumns(s.omitsGeneratedKeys), published.IsIdentifiedByAllColumns(s.omitsGeneratedKeys)
 	r.environment = environment{pgcatalog.Resolver{Catalog: schema, Access: schema.GetAccess(catalog.BootstrapRoleOID)}}
-	if r.identityColumns = r.columns; !published.IsIdentifiedByAllColumns() {
+	if r.identityColumns = r.columns; !r.hasFullIdentity {
 		r.identityColumns = selectColumns(published, published.Primary.GetKeyColumns())
 	}
-	r.description = encodeDescription(schema, r, schema.GetSchemaName(published.Schema), published.Name)
+	r.description = encodeDescription(schema, r, schema.GetSchemaName(published.Schema))
 	return r.withUniqueKeys(published)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
@@ -68,6 +69,9 @@ func (s *stream) loadRelations(ctx context.Context, snapshot hlc.Timestamp) (*ca
 		}
 		s.missingPublications[name] = publication == nil
 	}
+	if len(publications) > 0 {
+		s.omitsGeneratedKeys = !slices.ContainsFunc(publications, func(publication *catalog.Publication) bool { return !publication.OmitsGeneratedKeys })
+	}
 	s.relations = map[keys.IndexID]*relation{}
 	for _, owner := range catalog.List[*catalog.Table](schema) {
 		var operations catalog.Operations
@@ -77,7 +81,7 @@ func (s *stream) loadRelations(ctx context.Context, snapshot hlc.Timestamp) (*ca
 			}
 		}
 		if operations != 0 {
-			s.relations[owner.Primary.ID] = newRelation(schema, owner, operations)
+			s.relations[owner.Primary.ID] = s.newRelation(schema, owner, operations)
 		}
 	}
 	maps.DeleteFunc(s.encoder.descriptions, func(oid types.OID, _ [][]byte) bool { return schema.GetTable(oid) == nil })
@@ -91,23 +95,27 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 	if err != nil {
 		return nil, nil, err
 	}
+	previousRelations := s.relations
 	schema, err := s.loadRelations(ctx, commit)
 	if err != nil {
 		return nil, nil, err
 	}
 	relations, hasOtherColumns := maps.Clone(s.relations), map[types.OID]bool{}
+	if !schema.GetAllocations().RecordsEarlierWrites { // A table that has left the publications counts as written before that.
+		for _, before := range previousRelations {
+			if current := schema.GetTable(before.table.OID); current != nil && relations[current.Primary.ID] == nil {
+				relations[current.Primary.ID] = s.newRelation(schema, current, before.operations)
+			}
+		}
+	}
 	for _, record := range schema.ListEarlierWrites(previous.GetAllocations()) {
 		if previous.GetTable(record.Table) == nil { // It is in another database.
 			continue
+		} else if current := schema.GetTable(record.Table); current != nil {
+			delete(relations, current.Primary.ID)
 		}
-		version := schema
-		if schema.GetTable(record.Table) == nil {
-			version = previous
-		}
-		written := newRelation(version, version.GetTable(record.Table), s.selectOperations(record.Operations))
-		written.description = encodeDescription(version, written, record.SchemaName, record.Name)
-		if relations[written.table.Primary.ID], hasOtherColumns[record.Table] = written, record.HasOtherColumns; written.operations == 0 {
-			delete(relations, written.table.Primary.ID)
+		if written := s.newEarlierRelation(record, schema, previous); written.operations != 0 {
+			relations[written.table.Primary.ID], hasOtherColumns[record.Table] = written, record.HasOtherColumns
 		}
 	}
 	for id, after := range relations {
@@ -127,7 +135,8 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 				changes.outdatedIdentity = before
 			}
 		case hasSameKeys(before, after.table):
-			if changes.rewritten = newRelation(previous, before, 0); after.table.IsIdentifiedByAllColumns() || hasConvertedKey(before, after.table) {
+			if changes.rewritten = s.newRelation(previous, before, 0); after.hasFullIdentity ||
+				hasConvertedKey(before, after.table) && after.operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) {
 				changes.outdatedIdentity = before
 			}
 		default:
@@ -136,4 +145,19 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 		tables = append(tables, changes)
 	}
 	return relations, tables, err
+}
+
+// newEarlierRelation takes the types of record.Definition from the first of versions that has them all. Without that definition, it
+// uses the first version that has the table.
+func (s *stream) newEarlierRelation(record catalog.EarlierWrites, versions ...*catalog.Catalog) *relation {
+	operations := s.selectOperations(record.Operations)
+	for index := 0; record.UsesDefinition && index < len(versions); index++ {
+		if earlier, err := versions[index].DecodeTable(record.Definition); err == nil {
+			r := s.newRelation(versions[index], earlier, operations)
+			r.description = encodeDescription(versions[index], r, record.SchemaName)
+			return r
+		}
+	}
+	index := slices.IndexFunc(versions, func(version *catalog.Catalog) bool { return version.GetTable(record.Table) != nil })
+	return s.newRelation(versions[index], versions[index].GetTable(record.Table), operations)
 }

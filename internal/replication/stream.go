@@ -58,6 +58,8 @@ type stream struct {
 	cluster   *catalog.Catalog
 	relations map[keys.IndexID]*relation
 	isStarted bool
+	// omitsGeneratedKeys is set if all publications at position omit them.
+	omitsGeneratedKeys bool
 	// ignoredIndexes holds the indexes that are not unique, of any version of the catalog. No ID is reused.
 	ignoredIndexes      map[keys.IndexID]bool
 	missingPublications map[string]bool

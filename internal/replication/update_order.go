@@ -21,17 +21,18 @@ func (s *stream) findPredecessors(ctx context.Context, plan *tablePlan, parts []
 		return nil, nil
 	}
 	indexes := map[keys.IndexID]*relation{}
-	for _, index := range plan.table.Indexes {
-		if index.Unique {
-			indexes[index.ID] = &relation{table: plan.table, index: index, decoder: table.NewFullDecoder(index)}
+	for _, key := range plan.uniqueKeys {
+		if key.Unique {
+			indexes[key.ID] = &relation{table: key.Table, index: key.Index, decoder: table.NewFullDecoder(key.Index)}
 		}
 	}
 	predecessors := map[string][]string{}
 	written, err := s.addWrittenTables(nil, indexes, parts)
 	for index := 0; err == nil && index < len(written); index++ {
+		owner := written[index].table
 		err = written[index].visitChanges(ctx, func(entry rowChange) error {
 			if entry.oldRow != nil && entry.newRow != nil {
-				oldKey, newKey := table.AppendPrimaryKey(nil, plan.table, entry.oldRow), table.AppendPrimaryKey(nil, plan.table, entry.newRow)
+				oldKey, newKey := table.AppendPrimaryKey(nil, owner, entry.oldRow), table.AppendPrimaryKey(nil, owner, entry.newRow)
 				if !bytes.Equal(oldKey, newKey) {
 					predecessors[string(newKey)] = append(predecessors[string(newKey)], string(oldKey))
 				}

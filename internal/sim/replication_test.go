@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,10 +12,14 @@ import (
 
 	"spate/internal/base/collect"
 	"spate/internal/history"
+	"spate/internal/kv"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/protocol/pgoutput"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
+	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
+	"spate/internal/sql/types"
 )
 
 // streamFixture has the tables of streamedSchema, and a consumer that has copied them.
@@ -125,7 +130,9 @@ func TestStreamHasEachWriteAsItsTableWasPublishedThen(t *testing.T) {
 			{"DELETE FROM items WHERE id = 9; ALTER TABLE items RENAME TO goods", "D items (id=9)"},
 			{"ALTER TABLE goods RENAME TO items; DELETE FROM items WHERE id = 10", "D items (id=10)"},
 			{remove + "TRUNCATE items" + add, ""},
-			{"INSERT INTO loads VALUES (1, 1); DROP TABLE loads", "I loads (amount=1 id=1)"},
+			{"ALTER TABLE loads RENAME TO cargo", ""},
+			{"DELETE FROM cargo; ALTER TABLE cargo RENAME TO loads; INSERT INTO loads VALUES (2, 2)", "I loads (amount=2 id=2)"},
+			{"TRUNCATE loads; INSERT INTO loads VALUES (1, 1); DROP TABLE loads", "T loads, I loads (amount=1 id=1)"},
 		} {
 			require.Equal(f, step[1], strings.Join(f.readChanges(step[0]), "; "), step[0])
 		}
@@ -138,11 +145,13 @@ func TestStreamHasEachWriteAsItsTableWasPublishedThen(t *testing.T) {
 }
 
 func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
+	const replaceColumn = "ALTER TABLE loads DROP is_paid; ALTER TABLE loads RENAME next TO is_paid"
 	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("INSERT INTO events VALUES (1, 1), (2, 2); INSERT INTO loads VALUES (1, 1), (2, 2), (3, 3); DELETE FROM items WHERE id NOT IN (1, 2)")
 		for _, step := range [][2]string{
-			{"DELETE FROM events WHERE amount = 2; ALTER TABLE events DROP amount", "T events, I events (account=1)"},
-			{"UPDATE events SET account = 3; ALTER TABLE events ADD amount int DEFAULT 5", "T events, I events (account=3 amount=5)"},
+			{"DELETE FROM events WHERE amount = 2; ALTER TABLE events DROP amount; ALTER TABLE events ADD amount int", "D events (account=2 amount=2)"},
+			{"UPDATE events SET account = 3; ALTER TABLE events DROP amount; ALTER TABLE events ADD amount int; UPDATE events SET amount = 5", "T events, I events (account=3 amount=5)"},
+			{"DELETE FROM accounts WHERE id = 1; ALTER TABLE accounts DROP balance", "D accounts (balance=0 id=1)"},
 			{"ALTER TABLE events ADD note text; UPDATE events SET note = 'a'", "U events (account=3 amount=5) (account=3 amount=5 note=a)"},
 			{"UPDATE loads SET amount = 0 WHERE id = 1; ALTER TABLE loads DROP amount", "U loads (id=1)"},
 			{
@@ -150,7 +159,14 @@ func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
 				"U loads (id=1 is_paid=t), U loads (id=2 is_paid=f)",
 			},
 			{"UPDATE loads SET id = id WHERE id = 3", "U loads (id=3 is_paid=f)"},
-			{"ALTER TABLE loads ALTER id TYPE bigint; DELETE FROM loads WHERE id > 1", "D loads (id=2), D loads (id=3)"},
+			{
+				"ALTER TABLE loads ALTER id TYPE bigint USING id::bigint; DELETE FROM loads WHERE id > 1; INSERT INTO loads VALUES (4)",
+				"D loads (id=2), D loads (id=3), I loads (id=4)",
+			},
+			{
+				"ALTER TABLE loads ADD next bool; UPDATE loads SET next = true WHERE id = 1; DELETE FROM loads WHERE id = 4; " + replaceColumn,
+				"D loads (id=4), U loads (id=1 is_paid=t next=t)",
+			},
 			{"ALTER TABLE loads ALTER id TYPE text USING 'A' || id", "T loads, I loads (id=A1 is_paid=t)"},
 			{"ALTER TABLE loads ALTER id TYPE text USING lower(id)", "T loads, I loads (id=a1 is_paid=t)"},
 			{"ALTER TABLE items ALTER label TYPE numeric USING 2 * label", "D items (id=1), U items (amount=0 id=2 label=4), I items (amount=0 id=1 label=2)"},
@@ -162,7 +178,10 @@ func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
 			require.Equal(f, step[1], strings.Join(f.readChanges(step[0]), "; "), step[0])
 		}
 		f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = 'insert, update')")
-		f.requireState(f.admin.conn, "UPDATE events SET account = 4; ALTER TABLE events DROP note", "0A000")
+		f.requireState(f.admin.conn, "UPDATE events SET account = 4; ALTER TABLE events DROP note; DELETE FROM events", "0A000")
+		f.requireState(f.admin.conn, "ALTER TABLE loads ADD next bool; UPDATE loads SET next = true; "+replaceColumn+"; DELETE FROM loads", "0A000")
+		f.requireState(f.admin.conn, "INSERT INTO events VALUES (5); ALTER TABLE events ADD level int DEFAULT 0", "")
+		f.requireState(f.admin.conn, "DELETE FROM accounts; CREATE PUBLICATION other FOR TABLE accounts; DELETE FROM accounts", "")
 		f.requireState(f.admin.conn, "UPDATE items SET id = 9 WHERE id = 1", "0A000")
 		f.requireState(f.admin.conn, "UPDATE items SET id = id; UPDATE events SET account = 4", "")
 	})
@@ -177,6 +196,7 @@ func TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys(t *testing.T) {
 		require.Equal(f, []string{"U loads (amount=-2 id=2), U loads (amount=4 id=1)"}, f.readChanges(
 			"UPDATE loads SET amount = -2 WHERE id = 2; UPDATE loads SET amount = 4 WHERE id = 1"))
 		f.readChanges("UPDATE items SET label = -1 - label; UPDATE items SET label = -label")
+		f.readChanges("UPDATE items SET label = -1 WHERE id = 2; UPDATE items SET label = 3 WHERE id = 1; ALTER TABLE items DROP CONSTRAINT items_label_key")
 		f.requireEqualTables(f.T, f.admin)
 	})
 }
@@ -199,6 +219,38 @@ func TestStreamWithoutUpdatesHasAReplacedRow(t *testing.T) {
 		f.readChanges("DELETE FROM accounts WHERE id >= 100; INSERT INTO accounts SELECT id, 1, repeat('y', 1000) FROM generate_series(100, 6000) id")
 		require.False(f, slices.ContainsFunc(f.Tables["accounts"].ListRows(), func(row pgoutputtest.Row) bool { return strings.HasPrefix(row["note"], "x") }))
 		require.Empty(f, f.readChanges("UPDATE accounts SET note = repeat('z', 1000)"))
+	})
+}
+
+func TestKeyUpdateFailsAfterAConcurrentPublicationChange(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		mover, writer := f.connect(""), f.connect("")
+		f.requireState(mover, "BEGIN; UPDATE items SET id = 99 WHERE id = 1", "")
+		f.requireState(writer, "BEGIN; UPDATE items SET amount = 1 WHERE id = 2", "")
+		f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.requireState(mover, "COMMIT", "40001")
+		f.requireState(writer, "COMMIT", "")
+	})
+}
+
+// The catalog changes as release 0.5.0 changed it.
+func TestStreamKeepsTheRulesOfAnEarlierRelease(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER TABLE events ADD id int GENERATED ALWAYS AS (2 * account) STORED PRIMARY KEY; INSERT INTO loads VALUES (1, 1)")
+		mustRun(f.T, f.cluster, func(txn kv.Txn) error {
+			require.NoError(f, txn.LockCatalog(f.Context()))
+			schema, err := catalog.Decode(txn.GetCatalog(), nil)
+			require.NoError(f, err)
+			loads, publication, allocations := schema.FindRelation(nil, "public", "loads").(*catalog.Table), schema.FindPublication("changes"), schema.GetAllocations()
+			publication.OmitsGeneratedKeys, allocations.RecordsEarlierWrites = false, false
+			publication.Members = slices.DeleteFunc(publication.Members, func(member catalog.PublicationMember) bool { return member.Object == loads.OID })
+			for id, object := range map[kv.ObjectID]any{publication.GetObjectID(): publication, catalog.AllocationsID: allocations} {
+				data, err := catalog.Encode(object)
+				require.NoError(f, errors.Join(err, txn.WriteCatalog(f.Context(), id, data)))
+			}
+			return txn.Write(f.Context(), []kv.Mutation{{Key: table.AppendPrimaryKey(nil, loads, []types.Value{types.NewInt(1), types.Null})}})
+		})
+		require.Equal(f, []string{"D loads (id=1)", "I events (account=1 amount=1 id=2)"}, f.readChanges("INSERT INTO events VALUES (1, 1)"))
 	})
 }
 

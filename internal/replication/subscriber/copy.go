@@ -39,7 +39,7 @@ const (
 type tableCopy struct {
 	*subscription.PublishedTable
 	state subscription.TableState
-	// storageQuery is true if the table still has the files of the snapshot. It is empty for Spate, whose snapshots keep their files.
+	// storageQuery is true if the table still has the files and columns of the snapshot. It is empty for Spate, whose snapshots keep their files.
 	storageQuery string
 	// remainingCount counts the chunks that have not committed.
 	remainingCount atomic.Int64
@@ -88,7 +88,7 @@ func (w *worker) copyTables(ctx context.Context) error {
 	}
 	for _, current := range copies {
 		if current.isOutdated.Load() {
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher has rewritten, truncated or replaced table "%s" during its copy`, current.Name).
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the publisher has altered, truncated or replaced table "%s" during its copy`, current.Name).
 				WithDetail("The copy of that table starts again.")
 		}
 	}
@@ -216,13 +216,16 @@ func (w *worker) copyLockedChunk(ctx context.Context, reader *subscription.Publi
 	return err
 }
 
-// storageQueryFormat compares a table and its partitions in the snapshot, which a query of pg_class reads, with the current ones, which
-// regclass and the functions return. A rewritten table has no rows for an earlier snapshot.
+// storageQueryFormat compares a table, its partitions and the names of its columns in the snapshot, which a query of the system tables
+// reads, with the current ones, which regclass and the functions return.
+// A rewritten table has no rows for an earlier snapshot.
 const storageQueryFormat = `WITH RECURSIVE tree AS (
 	SELECT c.oid, relkind, relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = %s AND relname = %s
 	UNION SELECT c.oid, c.relkind, c.relfilenode FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE tree.relkind = 'p')
 SELECT ARRAY(SELECT (oid, relfilenode) FROM tree ORDER BY oid) = ARRAY(SELECT (oid, coalesce(pg_relation_filenode(oid), 0))
-	FROM (SELECT %[3]s::regclass::oid UNION SELECT relid FROM pg_partition_tree(%[3]s)) AS latest (oid) ORDER BY oid)`
+	FROM (SELECT %[3]s::regclass::oid UNION SELECT relid FROM pg_partition_tree(%[3]s)) AS latest (oid) ORDER BY oid)
+	AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = %[3]s::regclass AND attnum > 0 AND NOT attisdropped
+		AND attname::text IS DISTINCT FROM (pg_identify_object_as_address('pg_class'::regclass, attrelid, attnum)).object_names[3])`
 
 // listChunkQueries divides a table by ranges of pages, and sets storageQuery.
 func (c *tableCopy) listChunkQueries(ctx context.Context, planner *subscription.Publisher) (queries []string, err error) {

@@ -208,6 +208,10 @@ func (n *netChanges) writeRows() (err error) {
 		case row.current != nil && !hasUniqueIndex &&
 			slices.Equal(table.AppendPrimaryKey(nil, n.table, row.stored), table.AppendPrimaryKey(nil, n.table, row.current)):
 			err, row.current = n.batch.Update(n.writer, row.stored, row.current), nil
+		case row.current != nil:
+			if err = table.CheckKeyUpdate(n.host, n.table, row.stored, row.current); err == nil {
+				err = n.batch.Delete(n.writer, row.stored)
+			}
 		default:
 			err = n.batch.Delete(n.writer, row.stored)
 		}

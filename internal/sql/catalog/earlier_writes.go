@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/sql/types"
@@ -10,12 +12,35 @@ import (
 // The log does not have the order of statements, so a replication stream would otherwise apply the final catalog to those writes.
 type EarlierWrites struct {
 	// OID is allocated by the schema change, which tells the records of a transaction from older ones.
-	OID, Table       types.OID
-	SchemaName, Name string
+	OID, Table types.OID
 	// Operations is the result of Catalog.MapOperations. It holds for all writes, since later ones are refused while that differs.
 	Operations map[string]Operations `json:",omitempty"`
+	// Definition, unless it is nil, is the stored table at the last write, in SchemaName. With UsesDefinition, a stream sends all
+	// writes with it. A later write removes both.
+	Definition     []byte `json:",omitempty"`
+	SchemaName     string `json:",omitempty"`
+	UsesDefinition bool   `json:",omitempty"`
 	// HasOtherColumns is set if the final columns do not identify the old rows on a consumer.
 	HasOtherColumns bool `json:",omitempty"`
+}
+
+// DecodeTable decodes an EarlierWrites.Definition. If c lacks one of its types, it fails, but returns the names and IDs.
+func (c *Catalog) DecodeTable(data []byte) (*Table, error) {
+	stored, err := decodeEnvelope(0, data)
+	if err != nil {
+		return nil, err
+	}
+	return stored.Table, c.linkObject(stored.Table)
+}
+
+// HasDroppedColumn reports whether later lacks a column of t that a stream has.
+func (t *Table) HasDroppedColumn(later *Table) bool {
+	return slices.ContainsFunc(t.ListPublishedColumns(true), func(column *Column) bool { return later.GetColumn(column.ID) == nil })
+}
+
+// GetStoredForm returns the data of object, which is part of c.
+func (c *Catalog) GetStoredForm(object Object) []byte {
+	return c.source.Objects[object.GetHeader().GetObjectID()]
 }
 
 // ListEarlierWrites returns a copy of the records that have been added to c since the catalog with previous.

@@ -36,6 +36,8 @@ type Allocations struct {
 	RestoredOIDEnd types.OID `json:",omitempty"`
 	// EarlierWrites belongs to the last transaction that has changed the schema. Read it with ListEarlierWrites.
 	EarlierWrites []EarlierWrites `json:",omitempty"`
+	// RecordsEarlierWrites is false after a schema change of release 0.5.0, whose transactions a slot may still have to read.
+	RecordsEarlierWrites bool `json:",omitempty"`
 }
 
 // envelope is the stored form of an object. One field besides Version is set.

@@ -22,6 +22,11 @@ const (
 // Contains reports whether o has all of required.
 func (o Operations) Contains(required Operations) bool { return o&required == required }
 
+// SplitsKeyUpdates reports whether o selects changes of rows, but not both halves of an update of the primary key.
+func (o Operations) SplitsKeyUpdates() bool {
+	return o&^PublishesTruncate != 0 && !o.Contains(PublishesInsert|PublishesDelete)
+}
+
 // OperationNames lists the values of the option publish.
 var OperationNames = []string{"insert", "update", "delete", "truncate"}
 
@@ -35,6 +40,8 @@ type Publication struct {
 	Operations Operations
 	// UsesPartitionRoot records the declaration. No table is a declarative partition.
 	UsesPartitionRoot bool `json:",omitempty"`
+	// OmitsGeneratedKeys is false in a publication of release 0.5.0, whose consumers store the generated columns of a primary key.
+	OmitsGeneratedKeys bool `json:",omitempty"`
 }
 
 // PublicationMember adds the table or schema Object to a publication. OID identifies its row in pg_catalog.
@@ -84,15 +91,15 @@ func (c *Catalog) MapOperations(table *Table) map[string]Operations {
 	return result
 }
 
-// ListPublishedColumns returns the columns that a stream has: all but the generated ones.
-func (t *Table) ListPublishedColumns() []*Column {
-	return slices.DeleteFunc(slices.Clone(t.GetVisibleColumns()), func(column *Column) bool { return column.Generated != nil })
-}
-
-// HasPublishedKey reports whether t has a primary key, all of whose columns a stream has.
-func (t *Table) HasPublishedKey() bool {
-	return t.HasPrimaryKey() && !slices.ContainsFunc(t.Primary.GetKeyColumns(), func(id row.ColumnID) bool { return t.GetColumn(id).Generated != nil })
+// ListPublishedColumns returns the columns that a stream has. See Publication.OmitsGeneratedKeys.
+func (t *Table) ListPublishedColumns(omitsGeneratedKeys bool) []*Column {
+	return slices.DeleteFunc(slices.Clone(t.GetVisibleColumns()), func(column *Column) bool {
+		return column.Generated != nil && (omitsGeneratedKeys || !slices.Contains(t.Primary.GetKeyColumns(), column.ID))
+	})
 }
 
 // IsIdentifiedByAllColumns reports whether a stream identifies a changed row by all its old values, in place of its primary key.
-func (t *Table) IsIdentifiedByAllColumns() bool { return t.HasFullIdentity || !t.HasPublishedKey() }
+func (t *Table) IsIdentifiedByAllColumns(omitsGeneratedKeys bool) bool {
+	return t.HasFullIdentity || !t.HasPrimaryKey() ||
+		omitsGeneratedKeys && slices.ContainsFunc(t.Primary.GetKeyColumns(), func(id row.ColumnID) bool { return t.GetColumn(id).Generated != nil })
+}

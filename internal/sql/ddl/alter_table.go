@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -245,12 +246,14 @@ func (e *editor) dropIdentity(column *catalog.Column, command *ast.AlterTableCmd
 	return e.dropObjects([]catalog.Object{sequence}, false)
 }
 
-// countKeyConversions counts the commands ALTER COLUMN TYPE that have USING for a column of the primary key.
+// countKeyConversions counts the commands ALTER COLUMN TYPE for a column of the primary key whose USING is more than a cast of it.
 func (e *editor) countKeyConversions(commands []*ast.Node) {
 	for _, node := range commands {
 		command := node.GetAlterTableCmd()
-		column := e.table.FindColumn(command.Name)
-		if column != nil && command.Def.GetColumnDef().GetRawDefault() != nil && slices.Contains(e.table.Primary.GetKeyColumns(), column.ID) {
+		column, using := e.table.FindColumn(command.Name), command.Def.GetColumnDef().GetRawDefault()
+		operand := cmp.Or(using.GetTypeCast().GetArg(), using).GetColumnRef().GetFields()
+		isConversion := using != nil && (len(operand) != 1 || operand[0].GetString_().GetSval() != command.Name)
+		if column != nil && isConversion && slices.Contains(e.table.Primary.GetKeyColumns(), column.ID) {
 			e.table.KeyConversionCount++
 		}
 	}

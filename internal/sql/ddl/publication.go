@@ -23,7 +23,7 @@ func (c *change) createPublication(statement *ast.CreatePublicationStmt) error {
 	}
 	publication := &catalog.Publication{
 		Header: catalog.Header{OID: c.allocateOIDs(1), Name: statement.Pubname}, Database: database.OID,
-		HasAllTables: statement.ForAllTables, Operations: catalog.AllOperations,
+		HasAllTables: statement.ForAllTables, Operations: catalog.AllOperations, OmitsGeneratedKeys: true,
 	}
 	if err := cmp.Or(setPublicationOptions(publication, statement.Options), c.addPublicationMembers(publication, statement.Pubobjects)); err != nil {
 		return err
@@ -64,6 +64,8 @@ func (c *change) alterPublication(statement *ast.AlterPublicationStmt) error {
 		return err
 	}
 	return updateObject(c, object.GetHeader().OID, func(publication *catalog.Publication) error {
+		// An open transaction that has updated a key must then fail. See table.CheckKeyUpdate.
+		defer func() { c.isAdditive = !publication.Operations.SplitsKeyUpdates() }()
 		publication.Members = slices.DeleteFunc(publication.Members, func(member catalog.PublicationMember) bool {
 			return c.schema.GetObject(member.Object) == nil
 		})

@@ -46,11 +46,12 @@ func listPublishedTables(schema *catalog.Catalog, publication *catalog.Publicati
 
 // fillPublicationTables has a row for each pair of publication and table, which the size of the catalog does not bound.
 func (b *builder) fillPublicationTables() {
-	columnNames := map[*catalog.Table]types.Value{}
+	cachedNames := map[bool]map[*catalog.Table]types.Value{false: {}, true: {}}
 	for _, publication := range catalog.List[*catalog.Publication](b.Catalog) {
+		columnNames := cachedNames[publication.OmitsGeneratedKeys]
 		for _, table := range listPublishedTables(b.Catalog, publication) {
 			if columnNames[table].IsNull() {
-				names := collect.Map(table.ListPublishedColumns(), func(column *catalog.Column) string { return column.Name })
+				names := collect.Map(table.ListPublishedColumns(publication.OmitsGeneratedKeys), func(column *catalog.Column) string { return column.Name })
 				columnNames[table] = convertValue(types.Name.GetArrayType(), names)
 			}
 			b.addRow(columns{"pubname": publication.Name, "schemaname": b.Catalog.GetSchemaName(table.Schema), "tablename": table.Name, "attnames": columnNames[table]})
@@ -74,7 +75,7 @@ func (r registry) definePublicationFunctions() {
 		return table != nil && c.Catalog.IsPublishable(table)
 	}, "regclass")
 	r.define("pg_get_replica_identity_index", types.RegClass, withObject(func(_ call, table *catalog.Table) any {
-		return chooseValue(table.IsIdentifiedByAllColumns(), nil, table.Primary.OID)
+		return chooseValue(table.IsIdentifiedByAllColumns(false), nil, table.Primary.OID)
 	}), "regclass")
 }
 
@@ -91,7 +92,7 @@ func emitPublishedTables(session builtin.Session, names []types.Value, emit func
 			return sqlerr.New(sqlerr.UndefinedObject, `publication "%s" does not exist`, name.Text())
 		}
 		for _, table := range listPublishedTables(schema, publication) {
-			ids := collect.Map(table.ListPublishedColumns(), func(column *catalog.Column) row.ColumnID { return column.ID })
+			ids := collect.Map(table.ListPublishedColumns(publication.OmitsGeneratedKeys), func(column *catalog.Column) row.ColumnID { return column.ID })
 			if err := emit([]types.Value{types.NewInt(int64(publication.OID)), types.NewInt(int64(table.OID)), convertValue(types.Int2Vector, ids), types.Null}); err != nil {
 				return err
 			}

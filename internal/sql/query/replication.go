@@ -39,8 +39,15 @@ func (e *Engine) RunWithHost(ctx context.Context, txn kv.Txn, database types.OID
 	if err := e.requireUpgraded(ctx, txn); err != nil {
 		return err
 	}
+	schema, err := e.LoadCatalog(txn)
+	if err == nil {
+		schema, err = schema.SelectDatabase(database)
+	}
+	if err != nil {
+		return err
+	}
 	now := time.Now()
-	r := e.acquireRuntime(ctx, txn, &Session{DatabaseOID: database, TransactionTime: now, StatementTime: now})
+	r := e.acquireRuntime(ctx, txn, &Session{Database: schema.GetDatabase().Name, DatabaseOID: database, TransactionTime: now, StatementTime: now})
 	defer r.releaseAccounts() // After a panic the runtime may be inconsistent, so it is not reused.
 	defer e.sequences.ReleaseSurplus(ctx, &r.SequenceUsage)
 	return run(r)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
@@ -11,23 +12,78 @@ import (
 	"spate/internal/sql/types"
 )
 
-// CheckPublishedWrite refuses a write to a table that the transaction has already written under other publications. A stream could
-// not tell the two apart.
+// CheckPublishedWrite precedes a statement that writes the table with id, and updates the catalog.EarlierWrites of that.
 func CheckPublishedWrite(host Host, id kv.ObjectID) error {
-	if !host.GetTransaction().GetCatalog().Uncommitted {
+	txn := host.GetTransaction()
+	if !txn.GetCatalog().Uncommitted {
 		return nil
 	}
 	schema, err := host.LoadCatalog()
 	if err != nil || !schema.HasEarlierWrites() {
 		return err
 	}
-	committed, err := catalog.DecodeCommittedAllocations(host.GetTransaction())
+	committed, err := catalog.DecodeCommittedAllocations(txn)
 	if err != nil {
 		return err
 	}
-	for _, record := range schema.ListEarlierWrites(committed) {
-		if target := schema.GetTable(record.Table); target != nil && target.GetObjectID() == id && !maps.Equal(record.Operations, schema.MapOperations(target)) {
-			return sqlerr.NewUnsupported(`a write to table "%s" both before and after a change of its publications, in one transaction,`, target.Name)
+	allocations := schema.GetAllocations()
+	allocations.EarlierWrites = schema.ListEarlierWrites(committed)
+	for index, record := range allocations.EarlierWrites {
+		target := schema.GetTable(record.Table)
+		if target == nil || target.GetObjectID() != id || record.Definition == nil && maps.Equal(record.Operations, schema.MapOperations(target)) {
+			continue
+		} else if err := AdmitLaterWrite(host, schema, &allocations.EarlierWrites[index]); err != nil {
+			return err
+		}
+		data, err := catalog.Encode(allocations)
+		if err != nil {
+			return err
+		}
+		return txn.WriteCatalog(host.GetContext(), catalog.AllocationsID, data)
+	}
+	return nil
+}
+
+// AdmitLaterWrite changes record so that a stream sends all writes to its table as they are published in schema, since the log does
+// not tell them apart. It fails if that would be wrong for the earlier ones.
+func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.EarlierWrites) error {
+	target := schema.GetTable(record.Table)
+	refuse := func(change string) error {
+		return sqlerr.NewUnsupported(`a write to table "%s" both before and after %s, in one transaction,`, target.Name, change)
+	}
+	if operations := schema.MapOperations(target); !maps.Equal(record.Operations, operations) {
+		committed, err := catalog.Decode(host.GetTransaction().GetCatalogBefore(0), nil)
+		if err == nil {
+			committed, err = committed.SelectDatabase(schema.GetDatabase().OID)
+		}
+		if err != nil {
+			return err
+		}
+		for _, publication := range catalog.List[*catalog.Publication](committed) { // No consumer follows a new one.
+			if record.Operations[publication.Name] != operations[publication.Name] {
+				return refuse("a change of its publications")
+			}
+		}
+		record.Operations = operations
+	}
+	if record.Definition == nil {
+		return nil
+	}
+	earlier, err := schema.DecodeTable(record.Definition)
+	if earlier == nil {
+		return err
+	}
+	for _, column := range target.Columns {
+		if namesake := earlier.FindColumn(column.Name); namesake != nil && namesake.ID != column.ID && earlier.GetColumn(column.ID) != nil {
+			return refuse("a column has taken the name of another")
+		}
+	}
+	record.Definition, record.UsesDefinition = nil, false
+	record.HasOtherColumns = record.HasOtherColumns || !earlier.HasPrimaryKey() && earlier.HasDroppedColumn(target)
+	for _, operations := range record.Operations {
+		if record.HasOtherColumns && operations&(catalog.PublishesUpdate|catalog.PublishesDelete) != 0 &&
+			!operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) {
+			return refuse("DROP COLUMN, without a primary key and under a publication that lacks insert or truncate")
 		}
 	}
 	return nil
@@ -38,21 +94,43 @@ func CheckPublishedWrite(host Host, id kv.ObjectID) error {
 func (b *Batch) checkPublishedUpdate(w *Writer, oldValues, newValues []types.Value, changed row.Mask, assigned []row.ColumnID) (written row.Mask, err error) {
 	if changed != 0 && changed&w.keyColumns == 0 || len(assigned) == 0 {
 		return changed, nil
+	} else if changed != 0 {
+		return changed, CheckKeyUpdate(b.host, w.Table, oldValues, newValues)
 	}
 	schema, err := b.host.LoadCatalog()
 	if err != nil {
 		return 0, err
 	}
-	for name, operations := range schema.MapOperations(w.Table) {
-		switch {
-		case changed == 0 && operations.Contains(catalog.PublishesUpdate):
+	for _, operations := range schema.MapOperations(w.Table) {
+		if operations.Contains(catalog.PublishesUpdate) {
 			return row.GetMask(assigned[0]), nil
-		case changed == 0 || operations == catalog.PublishesTruncate || operations.Contains(catalog.PublishesInsert|catalog.PublishesDelete):
-		case !bytes.Equal(AppendPrimaryKey(nil, w.Table, oldValues), AppendPrimaryKey(nil, w.Table, newValues)):
-			return 0, sqlerr.NewUnsupported(`an update of the primary key of table "%s" under publication "%s"`, w.Table.Name, name).
+		}
+	}
+	return 0, nil
+}
+
+type publicationObjectsKey struct{}
+
+// CheckKeyUpdate refuses a change of the primary key of which a publication would send only a part. The transaction then depends on
+// the publications, so that it cannot commit after one has become such.
+func CheckKeyUpdate(host Host, target *catalog.Table, oldValues, newValues []types.Value) error {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	objects, _ := catalog.Memoize(schema, publicationObjectsKey{}, func() ([]kv.ObjectID, error) {
+		return collect.Map(catalog.List[*catalog.Publication](schema), (*catalog.Publication).GetObjectID), nil
+	})
+	if len(objects) == 0 || bytes.Equal(AppendPrimaryKey(nil, target, oldValues), AppendPrimaryKey(nil, target, newValues)) {
+		return nil
+	}
+	host.GetTransaction().UseCatalog(objects)
+	for name, operations := range schema.MapOperations(target) {
+		if operations.SplitsKeyUpdates() {
+			return sqlerr.NewUnsupported(`an update of the primary key of table "%s" under publication "%s"`, target.Name, name).
 				WithDetail("A stream has such an update as a delete and an insert, and the publication omits one of them.").
 				WithHint("Publish both insert and delete, or delete the row and insert another.")
 		}
 	}
-	return changed, nil
+	return nil
 }

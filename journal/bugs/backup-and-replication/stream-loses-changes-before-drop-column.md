@@ -4,11 +4,11 @@ Found by an independent tester (a model). A migration deleted and updated rows o
 
 **Cause.** The old rows had the final columns. So did those before `ADD COLUMN` with a default, and a unique index that the transaction dropped no longer ordered its updates.
 
-**Fix.** The schema change records that it follows a write, and the stream then sends `TRUNCATE` and all rows if it has an update or delete. If `publish` does not allow that, the statement gives 0A000.
-The unique indexes from before the transaction count too.
+**Fix.** The schema change records the definition at the write, and the stream uses that. If the transaction writes again, a table without a key is sent as `TRUNCATE` and all rows, or that write gives 0A000.
+The unique indexes from before the transaction count too. An added column needs the same default on the consumer.
 
-Deletes with the old columns would match only a consumer that has not yet made the change. Comparing the two catalogs, without a record, would also truncate for the ordinary `ADD COLUMN` and backfill.
+The first fix always sent `TRUNCATE`, also for `ADD COLUMN`, which [stopped subscribers with foreign keys](stream-sends-write-after-rename-under-old-name.md).
 
-**Cost.** Such a transaction sends the whole table.
+**Cost.** As behind PostgreSQL, a consumer must drop the column after the publisher.
 
 **Test.** `TestStreamFollowsAMigrationThatAlsoWrites`.

@@ -4,7 +4,7 @@ Found by an independent tester (a model). The first insert gave `has incompatibl
 
 **Cause.** The stream kept the generated columns of a key, so that an old row could be identified.
 
-**Fix.** As in PostgreSQL, no generated column is sent. Such a table is identified by all other columns.
+**Fix.** As in PostgreSQL, a new publication sends no generated column. Such a table is identified by all other columns.
 
 **Cost.** A consumer must compute the column. PostgreSQL applies an update only if its key has no generated column; as a publisher it refuses that update. A subscription in Spate scans the table.
 

@@ -4,6 +4,6 @@ Found by an independent tester (a model). A subscriber that had made the change 
 
 **Cause.** Only the IDs of the key columns were compared.
 
-**Fix.** If a key column got another type or had `USING`, and the transaction has an old key together with a new one, the stream has `TRUNCATE` and all rows. `int` to `bigint` still sends nothing, also with a `DELETE` in its transaction.
+**Fix.** If a key column got another kind of type, or had a `USING` that is more than a cast, and the transaction has an old key together with a new one, the stream has `TRUNCATE` and all rows. `int` to `bigint` still sends nothing, also with a `DELETE` in its transaction.
 
 **Test.** `TestStreamFollowsAMigrationThatAlsoWrites`.

@@ -11,5 +11,5 @@ Hashes of the key columns do not suffice: under a predicate, as in the first cas
 
 **Test.** `TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys`.
 
-**Open.** Rows that exchange their values have no valid order, and the log lacks the temporary value. A rewrite has new indexes without old entries. Both stop the subscriber with an error.
+**Open.** Rows that exchange their values have no valid order, and the log lacks the temporary value. A rewrite, or an index that the transaction creates, has no old entries. Both stop the subscriber with an error.
 `TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues` shows the first.

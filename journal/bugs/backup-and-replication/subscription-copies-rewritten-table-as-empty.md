@@ -8,6 +8,7 @@ One connection held all locks while others requested them again, behind a waitin
 
 **Fix.** The slot comes first, and the columns are listed in its snapshot. Each chunk locks its table within a savepoint, and compares the OIDs and `relfilenode` of the table and its partitions in the snapshot with the
 current ones. If they differ, only that table starts again.
+The names of its columns are compared too: a tester of this fix exchanged two between chunks (subscription-copy-mixes-columns-renamed-between-chunks).
 
 Locking before the slot deadlocks with a schema change for which the slot waits. Locking everything with `NOWAIT`, as `pg_dump` does, blocks the publisher for the whole copy, and a periodic `TRUNCATE`
 of a small table would restart a large one for ever. A transaction per chunk would fail on a Spate publisher, whose import fails after any schema change.
