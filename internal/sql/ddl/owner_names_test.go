@@ -141,3 +141,13 @@ func TestUpgradeResolvesNoObjectOfAnotherRole(t *testing.T) {
 		assert.Equal(t, []string{"private|t"}, session.mustRun(t, "SELECT body, bool_and(indisvalid) FROM secrets, pg_index GROUP BY 1"), kind)
 	}
 }
+
+func TestTriggerOfCascadeRunsNoTruncateTriggerOfAnotherRole(t *testing.T) {
+	session := newTestSession(t, append(slices.Clone(ownerNamesSchema),
+		"CREATE FUNCTION clear_codes() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN TRUNCATE codes; RETURN OLD; END'",
+		"CREATE TRIGGER clear_codes BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION clear_codes()", "SET ROLE shop", "CREATE TEMPORARY TABLE codes ()",
+		"CREATE FUNCTION shop.on_truncate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM shop.overwrite(); RETURN NULL; END'")...)
+	runAndRollBack(t, session, "DELETE FROM orders")
+	session.mustRun(t, "CREATE TRIGGER on_truncate BEFORE TRUNCATE ON codes EXECUTE FUNCTION shop.on_truncate()")
+	requireNameDenial(t, session, "DELETE FROM orders")
+}

@@ -26,4 +26,4 @@ as that role: it would still see the row, and choose the key. A caller can still
 
 **Cost.** A cascade that reaches a third role's routine through the session's path fails, where PostgreSQL runs it. Each limited call resolves its namespace again.
 
-**Test.** `ddl/owner_names_test.go`: five statements and the upgrade, with functions, views and domains, also temporary ones. Each statement must first succeed with an unqualified helper.
+**Test.** `sim.TestSubscriptionRunsNoOverloadOfAnotherRole`, and `ddl/owner_names_test.go`: five statements and the upgrade, with functions, views and domains, also temporary ones. Each statement must first succeed with an unqualified helper.
