@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxChildCacheBytes bounds the primary keys that a childCache loads, and those that it gains afterwards.
+	// maxChildCacheBytes bounds childCache.maxBytes.
 	maxChildCacheBytes = 16 << 20
 	// childBatchSize bounds the child rows of one read, which may be wide.
 	childBatchSize   = 16
@@ -25,6 +25,26 @@ type childCache struct {
 	primaryKeys map[string][][]byte
 	// addedBytes counts the primary keys that updateChildCaches has added since the last load.
 	addedBytes int
+	// maxBytes bounds the primary keys of a load, and addedBytes.
+	maxBytes int
+}
+
+// getChildCacheLimit divides the size limit of a value among the foreign keys that can get a cache in q, and the caches of the
+// enclosing statements.
+func (q *referenceQueue) getChildCacheLimit(host Host) int {
+	needsCache := map[*reference]bool{}
+	addReference := func(r *reference) {
+		if len(r.childOrder) < len(r.Columns) && q.childCaches[r] == nil {
+			needsCache[r] = true
+		}
+	}
+	for _, change := range slices.Concat(q.dueChanges, q.changes) {
+		addReference(change.reference)
+	}
+	for _, check := range slices.Concat(q.dueChecks, q.postponed) {
+		addReference(check.reference)
+	}
+	return min(maxChildCacheBytes, types.GetMaxValueSize()/max(1, len(needsCache)+len(*host.GetChildCaches())))
 }
 
 // updateChildCaches must be called for each inserted or updated row, with the columns that have changed.
@@ -38,7 +58,7 @@ func updateChildCaches(host Host, w *Writer, values []types.Value, changed row.M
 	}
 }
 
-// addChild adds the row values to the entry of its parent, if any. Beyond maxChildCacheBytes it removes that entry.
+// addChild adds the row values to the entry of its parent, if any. Beyond c.maxBytes it removes that entry.
 func (c *childCache) addChild(r *reference, values []types.Value) {
 	tuple, _ := appendTuple(nil, values, r.childPositions)
 	parentKey := string(r.appendParentKey(nil, tuple))
@@ -47,7 +67,7 @@ func (c *childCache) addChild(r *reference, values []types.Value) {
 		return
 	}
 	key := AppendPrimaryKey(nil, r.Table, values)
-	if c.addedBytes += cap(key) + sliceHeaderBytes; c.addedBytes > maxChildCacheBytes {
+	if c.addedBytes += cap(key) + sliceHeaderBytes; c.addedBytes > c.maxBytes {
 		delete(c.primaryKeys, parentKey)
 	} else {
 		c.primaryKeys[parentKey] = append(siblings, key)
@@ -96,15 +116,15 @@ func (q *referenceQueue) listLaterTuples(r *reference) (tuples [][]types.Value) 
 	return tuples
 }
 
-// loadChildCache caches the children of as many leading tuples as maxChildCacheBytes allows.
+// loadChildCache caches the children of as many leading tuples as getChildCacheLimit allows.
 func (q *referenceQueue) loadChildCache(host Host, r *reference, tuples [][]types.Value, before kv.Savepoint) error {
-	children, byteCount := make([][][]byte, len(tuples)), 0
+	children, byteCount, maxBytes := make([][][]byte, len(tuples)), 0, q.getChildCacheLimit(host)
 	err := r.findChildren(host, tuples, before, func(match int, values []types.Value) error {
 		if match < len(children) {
 			key := AppendPrimaryKey(nil, r.Table, values)
 			children[match], byteCount = append(children[match], key), byteCount+cap(key)+sliceHeaderBytes
 		}
-		for ; byteCount > maxChildCacheBytes; children = slices.Delete(children, len(children)-1, len(children)) {
+		for ; byteCount > maxBytes; children = slices.Delete(children, len(children)-1, len(children)) {
 			for _, key := range children[len(children)-1] {
 				byteCount -= cap(key) + sliceHeaderBytes
 			}
@@ -122,7 +142,7 @@ func (q *referenceQueue) loadChildCache(host Host, r *reference, tuples [][]type
 		cache = &childCache{foreignKey: r.OID}
 		q.childCaches[r], *host.GetChildCaches() = cache, append(*host.GetChildCaches(), cache)
 	}
-	cache.primaryKeys = make(map[string][][]byte, len(children))
+	cache.primaryKeys, cache.maxBytes = make(map[string][][]byte, len(children)), maxBytes
 	for match, primaryKeys := range slices.Backward(children) { // Only the first of equal tuples has matches.
 		cache.primaryKeys[string(r.appendParentKey(nil, tuples[match]))] = primaryKeys
 	}

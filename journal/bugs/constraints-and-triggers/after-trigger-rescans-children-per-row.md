@@ -12,7 +12,7 @@ In one run each, with 200,000 children, deleting 2,000 unreferenced parents took
 **Rejected.** Discarding the keys without children in advance: a trigger can give them children that an action must find, and cascades
 would stay quadratic.
 
-**Cost.** Up to 16 MiB of child keys per foreign key and statement, outside its memory limit; more children need further scans. So does each
+**Cost.** The child keys have [a limit](../resource-limits/child-caches-exceed-node-memory.md); more children need further scans. So does each
 row whose children an earlier trigger has written.
 
 **Test.** `TestDeleteWithAfterTriggerScansChildrenOnce` counts the scanned rows. `internal/sql/testdata/trigger_order.sql` covers invalidation.
