@@ -155,7 +155,7 @@ func (c *client) handleMessages() {
 			c.releaseMemory()
 		}
 		hasRunEverything := c.batch.isEmpty() && !c.input.hasBuffered()
-		if !c.canRead() {
+		if c.startInputWait(); !c.canRead() {
 			return
 		}
 		if messageType, size, err := c.waitForMessage(); err == nil {
@@ -169,6 +169,7 @@ func (c *client) handleMessages() {
 
 // admitMessage handles the next message, whose body has size bytes, once the proxy has the memory for it.
 func (c *client) admitMessage(messageType byte, size int) {
+	c.endInputWait()
 	c.memory.awaitsExecute = messageType == 'B' || messageType == 'D'
 	var err error
 	if messageType != pgwire.CopyData && size > 0 && size <= maxMessageBytes {
@@ -176,7 +177,9 @@ func (c *client) admitMessage(messageType byte, size int) {
 	}
 	switch {
 	case err == nil:
-		if _, body, err := c.readMessage(); err == nil {
+		c.startInputWait()
+		_, body, err := c.readMessage()
+		if c.endInputWait(); err == nil {
 			c.handleMessage(messageType, body)
 		}
 	case messageType != 'Q' && extendedHandlers[messageType] == nil:
@@ -310,12 +313,16 @@ func (c *client) handleMessage(messageType byte, body []byte) {
 	switch {
 	case messageType == 'X':
 		c.fatalErr = net.ErrClosed
+	case messageType == 'S' && c.transaction.isExplicit:
+		c.endSeries(c.checkUnexecutedPortals())
 	case messageType == 'S':
 		c.endSeries(nil)
 	case messageType == 'd' || messageType == 'c' || messageType == 'f': // the rest of a failed COPY
 	case messageType == 'H':
 		if !c.isSkipping {
-			err = c.flushBatch()
+			if err = c.checkUnexecutedPortals(); err == nil {
+				err = c.flushBatch()
+			}
 			if err == nil {
 				c.flushOutput()
 			}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"spate/internal/base/delay"
 	"spate/internal/base/latency"
@@ -44,6 +45,8 @@ type Config struct {
 	MemoryBytes int64
 	// GetMemoryUsage returns the live heap as a fraction of MemoryBytes. nil stands for unlimited memory.
 	GetMemoryUsage func() float64
+	// StalledMessageTimeout, unless 0, replaces defaultStalledMessageTimeout.
+	StalledMessageTimeout time.Duration
 	// Logger may be nil, which selects slog.Default.
 	Logger *slog.Logger
 	// Counters, if not nil, is updated while the proxy runs.

@@ -1,12 +1,14 @@
 package proxy_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -65,6 +67,7 @@ func startProxy(t *testing.T, cluster *sim.Cluster, name string, config proxy.Co
 	if config.SpillDirectories == nil {
 		config.SpillDirectories = []string{t.TempDir()}
 	}
+	config.StalledMessageTimeout = cmp.Or(config.StalledMessageTimeout, time.Hour) // Tests fill the pool with stalled messages.
 	config.Store = p.process.Store
 	config.Counters, config.Logger = &p.counters, slog.New(slog.DiscardHandler)
 	p.address = config.Listener.Addr().String()

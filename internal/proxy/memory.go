@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"spate/internal/admission"
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/quota"
 	"spate/internal/protocol"
+	"spate/internal/sql/sqlerr"
 )
 
 // A client reserves the memory of a large message before it reads that, and that of a large batch at its node before it sends that.
@@ -30,6 +32,61 @@ type messageMemory struct {
 	id   uint64
 	// admittedBytes is the size of that reservation once the node has granted it.
 	admittedBytes int64
+	// stopStallTimer is set while account waits for input, and stalledDuration sums the earlier such waits.
+	stopStallTimer  func()
+	stalledDuration time.Duration
+}
+
+// defaultStalledMessageTimeout is below the time after which the waiters of a pool without progress fail.
+const defaultStalledMessageTimeout = 20 * time.Second
+
+// startInputWait ends the connection if it holds memory that others wait for, and its input has taken StalledMessageTimeout in all.
+func (c *client) startInputWait() {
+	if c.memory.account.IsEmpty() || c.memory.stopStallTimer != nil {
+		return
+	}
+	start, timeout := time.Now(), cmp.Or(c.proxy.StalledMessageTimeout, defaultStalledMessageTimeout)
+	ctx, cancel := context.WithCancel(c.proxy.router.ctx)
+	timer := time.AfterFunc(max(timeout-c.memory.stalledDuration, time.Second), func() {
+		for ctx.Err() == nil && !c.proxy.messageMemory.HasWaiters() {
+			ctxtime.Sleep(ctx, time.Second)
+		}
+		if ctx.Err() == nil {
+			c.terminate(sqlerr.New(sqlerr.OutOfMemory, "terminating connection because its unfinished request has held memory for %v", timeout).
+				WithDetail("Other connections are waiting for the memory of large messages."))
+		}
+	})
+	c.memory.stopStallTimer = func() {
+		timer.Stop()
+		cancel()
+		c.memory.stalledDuration += time.Since(start)
+	}
+}
+
+func (c *client) endInputWait() {
+	if stop := c.memory.stopStallTimer; stop != nil {
+		c.memory.stopStallTimer = nil
+		stop()
+	}
+}
+
+// checkUnexecutedPortals precedes the release of the reservation for their parameters. If the proxy has no memory to retain
+// those, it closes the portals.
+func (c *client) checkUnexecutedPortals() error {
+	if c.isSkipping || c.memory.account.IsEmpty() {
+		return nil
+	}
+	isUnexecuted, byteCount := func(p *portal) bool { return !p.isStarted && len(p.binding) > maxRetainedBytes }, 0
+	for _, p := range c.portals.list() {
+		if isUnexecuted(p) {
+			byteCount += len(p.binding)
+		}
+	}
+	err := c.proxy.retainedMemory.checkGrowth(byteCount)
+	if err != nil {
+		c.portals.removeFunc(isUnexecuted)
+	}
+	return err
 }
 
 func (c *client) mayHoldLocks() bool { return c.transaction.link != nil || len(c.locks.held) > 0 }
@@ -52,8 +109,9 @@ func (c *client) reserveMemory(byteCount int) error {
 }
 
 func (c *client) releaseMemory() {
+	c.endInputWait()
 	c.proxy.messageMemory.Release(&c.memory.account)
-	c.memory.account = quota.Account{}
+	c.memory.account, c.memory.stalledDuration = quota.Account{}, 0
 }
 
 func (b *batch) isLarge() bool { return b.size >= admission.LargeBytes }

@@ -72,6 +72,41 @@ func TestLargeMessagesShareMemoryOfProxy(t *testing.T) {
 	})
 }
 
+func TestStalledMessagesYieldMemoryToWaiters(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		limited := startProxy(t, p.cluster, "limited", proxy.Config{MemoryBytes: 64 << 20, StalledMessageTimeout: 20 * time.Second})
+		defer limited.stop()
+		slow, waiter, value := limited.connect(t), limited.connect(t), strings.Repeat("x", 1<<20)
+		query, err := (&pgproto3.Query{String: "SELECT length('" + value + "')"}).Encode(nil)
+		require.NoError(t, err)
+		_, err = slow.PgConn().Conn().Write(query[:100])
+		require.NoError(t, err)
+		time.Sleep(time.Minute) // Nobody waits.
+		_, err = slow.PgConn().Conn().Write(query[100:])
+		require.NoError(t, err)
+		reply, err := slow.PgConn().ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		require.IsType(t, &pgproto3.RowDescription{}, reply)
+
+		defer announceMessages(t, limited, 4<<20, 5)()
+		assert.EqualValues(t, len(value), queryInteger(t, waiter, "SELECT length($1::text)", value))
+	})
+}
+
+func TestProxyWithoutMemoryRetainsNoUnexecutedParameters(t *testing.T) {
+	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
+		conn, value := p.connect(t), strings.Repeat("x", 1<<20)
+		bind := "P - SELECT length($1::text) | B - - " + value
+		execute(t, conn, "BEGIN")
+		assert.Contains(t, sendRequest(t, conn, bind), "BindComplete Ready[T]")
+		assert.Contains(t, sendRequest(t, conn, "E -"), fmt.Sprint(len(value)))
+		usagePercent.Store(70)
+		assert.Contains(t, sendRequest(t, conn, bind+" | E -"), fmt.Sprint(len(value)))
+		assert.Contains(t, sendRequest(t, conn, bind), "ERROR[53200]")
+		assert.Contains(t, sendRequest(t, conn, formatPipeline("rollback")), "Ready[I]")
+	})
+}
+
 func TestLargeCopyDataNeedsNoReservation(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)

@@ -105,6 +105,9 @@ func NewBoundedThrottle(capacity int64, getMaxBytes func() int64) *Pool {
 // Covers reports whether the account may use byteCount bytes without a call of Reserve.
 func (a *Account) Covers(byteCount int64) bool { return byteCount <= a.reservedBytes+chunkBytes }
 
+// IsEmpty reports whether the account takes nothing from its pool.
+func (a *Account) IsEmpty() bool { return a.reservedBytes == 0 }
+
 func (a *Account) hasPriorityOver(other *Account) bool {
 	if a.HoldsLocks != other.HoldsLocks && a.TransactionTime.IsZero() {
 		return a.HoldsLocks

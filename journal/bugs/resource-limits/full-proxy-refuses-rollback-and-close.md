@@ -9,7 +9,7 @@ Found by an independent tester (a model). It was a regression of [bounding what 
 **Fix.** Only what accumulates is checked: a prepared statement, a named portal, and rows that the file cannot take. Commands that free memory are
 exempt, also under a name, since drivers prepare them. Rows are not refused while the client fetches them.
 
-**Cost.** The parameters of one portal that a client binds and never executes are bounded only per connection, as are prepared commands that free memory.
+**Cost.** Prepared commands that free memory are bounded only per connection. The parameters of an unexecuted portal [are checked later](stalled-messages-block-large-requests.md).
 
 **Test.** `TestProxyWithoutMemoryRunsCommandsThatReleaseIt` and `TestProxyWithoutMemoryOrFileRefusesOnlyAccumulatedRows` in `internal/proxy`.
 

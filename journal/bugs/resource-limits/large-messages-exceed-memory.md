@@ -19,8 +19,8 @@ request of 256 KiB or more at its node before it sends that. Older transactions 
 **Rejected.** Reserving as the bytes arrive: partial messages fill the pool, and then one completes at a time. A window per link at the
 proxy: it knows neither the node's memory nor the other proxies. Pausing a link: the commit that frees memory is behind the large request.
 
-**Cost.** One round trip per large request. The second load takes 25 s instead of 7 s. Four clients that stall within messages of 64 MiB make
-other large messages fail with `53200`. What an idle connection retains, such as prepared statements, has [its own bound](idle-connections-exceed-proxy-memory.md).
+**Cost.** One round trip per large request. The second load takes 25 s instead of 7 s. Clients that stall within messages [lose their connection](stalled-messages-block-large-requests.md).
+What an idle connection retains, such as prepared statements, has [its own bound](idle-connections-exceed-proxy-memory.md).
 
 **Test.** `TestLargeMessagesShareMemoryOfProxy` and `TestLargeRequestsShareMemoryOfNode` in `proxy`,
 `TestOversizedReservationsRunOneAtATime` in `base/quota`.
