@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -103,4 +104,26 @@ func TestSlowReaderNeitherBlocksNorLeaksAdvisoryLocks(t *testing.T) {
 	require.True(t, tryLock("pg_try_advisory_lock_shared(1)"))
 	require.NoError(t, reader.Conn().Close())
 	WaitUntil(t, 20*time.Second, "the lock is free", func() bool { return tryLock("pg_try_advisory_xact_lock(2)") })
+}
+
+func TestStalledCopyGetsNoProbe(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0")
+	conn := c.Connect().PgConn()
+	require.NoError(t, conn.Exec(t.Context(), `CREATE TABLE items (id int);
+		CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW.id = 0 THEN PERFORM pg_sleep(3); END IF; RETURN NULL; END';
+		CREATE TRIGGER stall BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION stall()`).Close())
+	input, _ := (&pgproto3.Query{String: "COPY items FROM STDIN"}).Encode(nil)
+	input, _ = (&pgproto3.CopyData{Data: []byte("0\n")}).Encode(input)
+	for range 100 {
+		input, _ = (&pgproto3.CopyData{Data: bytes.Repeat([]byte("1"+strings.Repeat(" ", 998)+"\n"), 60)}).Encode(input)
+	}
+	input, _ = (&pgproto3.CopyDone{}).Encode(input)
+	_, err := conn.Conn().Write(input)
+	require.NoError(t, err)
+	for _, expected := range []pgproto3.BackendMessage{&pgproto3.CopyInResponse{}, &pgproto3.CommandComplete{}} {
+		message, err := conn.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		require.IsType(t, expected, message)
+	}
 }

@@ -134,7 +134,7 @@ func (c *client) applySettingChanges(result *protocol.Result, portalSequence uin
 	for _, change := range result.SettingChanges {
 		if change.Name == catalog.TemporarySchemaSetting {
 			c.settings.SetTemporarySchema(change.Value)
-		} else if err := c.settings.Set(change.Name, change.Value, change.IsLocal); err != nil {
+		} else if err := c.settings.Repeat(change.Name, change.Value, change.IsLocal); err != nil {
 			return err
 		}
 		c.publishSetRole()

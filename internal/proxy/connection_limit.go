@@ -88,7 +88,8 @@ func (c *client) closeAbandonedSocket() {
 // checkPresence collects the evidence for closeAbandonedSockets while a request waits. A client that has only shut down its
 // sending direction still reads, and only a write tells it from one that is gone.
 func (c *client) checkPresence() {
-	if c.needsProbe.CompareAndSwap(true, false) && c.fatalErr == nil {
+	// lib/pq fails at a ParameterStatus during COPY, so only a client that has hung up gets one then.
+	if c.needsProbe.CompareAndSwap(true, false) && c.fatalErr == nil && (!c.exchange.hasCopyInput || c.polled.IsHungUp()) {
 		probe := &pgproto3.ParameterStatus{Name: "integer_datetimes", Value: "on"}
 		_ = c.write(pgwire.Append(nil, probe)) // the write of the reply meets the same error
 	}

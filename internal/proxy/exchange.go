@@ -57,6 +57,8 @@ type exchange struct {
 	literalTypes []*types.Type
 	// hasDelivered is set once the client may have seen output of the request.
 	hasDelivered bool
+	// hasCopyInput is set once the request has asked the client for the data of a COPY.
+	hasCopyInput bool
 	// retryState passes from a transaction that had a conflict to the client's next one.
 	retryState *protocol.RetryState
 	// lostResponseGap is link.responseGapNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
@@ -122,7 +124,7 @@ func (c *client) sendAhead() bool {
 // buildRequest makes the batch the current request.
 func (c *client) buildRequest(isLast bool) {
 	e, t := &c.exchange, &c.transaction
-	e.hasDelivered = false
+	e.hasDelivered, e.hasCopyInput = false, false
 	e.predictor = nil
 	e.start = time.Now()
 	e.timer.startRequest(e.start)
@@ -223,7 +225,7 @@ func (c *client) beginTransaction(l *link) {
 // continueRequest returns the reply that follows a partial one.
 func (c *client) continueRequest(continuation *protocol.Continuation) (*protocol.Reply, error) {
 	e := &c.exchange
-	e.hasDelivered = true
+	e.hasDelivered, e.hasCopyInput = true, e.hasCopyInput || e.reply.GetState() == protocol.Reply_NEEDS_INPUT
 	e.request.ForbidsWrites = e.request.ForbidsWrites && !e.reply.GetMayWrite()
 	continuation.Transaction = c.transaction.id
 	return c.callNode(continuation)

@@ -19,22 +19,25 @@ const createGate = `CREATE FUNCTION wait_at(id int, gate int) RETURNS bool STABL
 	IF id = gate THEN PERFORM pg_advisory_xact_lock_shared(1); END IF; RETURN true; END$$`
 
 func TestSkipLockedReturnsMovedRowOnce(t *testing.T) {
-	for _, order := range []string{"LIMIT 3", "ORDER BY note, id"} {
-		t.Run(order, func(t *testing.T) {
+	for _, test := range []struct{ join, order string }{
+		{"", "LIMIT 3"}, {"", "ORDER BY note, id"},
+		{"LEFT JOIN (SELECT id AS other FROM counters) c ON other < 2", "LIMIT 5"}, {"LEFT JOIN generate_series(1, 2) ON true", "LIMIT 5"},
+	} {
+		t.Run(test.join+test.order, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 				updater := s.openSession(createScheduledJobs, createGate, "SELECT pg_advisory_lock(1)",
 					"INSERT INTO jobs SELECT g, 'new', 2000 FROM generate_series(6001, 10000) g") // several batches
 				worker, rows := s.openSession(), ""
 				claim := startCall(func() (err error) {
 					rows, err = worker.fetchRows(`SELECT count(*), count(DISTINCT id) FROM (
-						SELECT id FROM jobs WHERE state = 'new' AND abs(id) IN (3, 1500) AND wait_at(id, 3) ` + order + ` FOR UPDATE SKIP LOCKED) claimed`)
+						SELECT id FROM jobs ` + test.join + ` WHERE state = 'new' AND abs(id) IN (3, 1500) AND wait_at(id, 3) ` + test.order + ` FOR UPDATE OF jobs SKIP LOCKED) claimed`)
 					return err
 				})
 				claim.requireBlocked(t)
 				updater.requireRows("UPDATE jobs SET run_at = 9000 WHERE id = 3")
 				updater.requireRows("SELECT pg_advisory_unlock(1)")
 				require.NoError(t, claim.wait(t))
-				require.Equal(t, "[2 2]", rows)
+				require.Equal(t, map[bool]string{true: "[2 2]", false: "[4 2]"}[test.join == ""], rows)
 			})
 		})
 	}
@@ -179,5 +182,13 @@ func TestSkipLockedKeepsRowWhoseIndexExpressionHasChanged(t *testing.T) {
 		for _, condition := range []string{"true", "abs(id) > 0"} {
 			require.Equal(t, "[1][2]", worker.requireRows("SELECT id FROM jobs WHERE "+condition+" ORDER BY get_rank(priority) LIMIT 2 FOR UPDATE SKIP LOCKED"))
 		}
+	})
+}
+
+func TestClaimOverLargeBacklogStaysWithinStatementMemory(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		worker := s.openSession("CREATE TABLE jobs (id text PRIMARY KEY, priority int, run_at int); CREATE INDEX ON jobs (run_at)",
+			"INSERT INTO jobs SELECT repeat('x', 900) || g, g, g FROM generate_series(1, 10000) g")
+		require.Equal(t, "[10000]", worker.requireRows("SELECT priority FROM jobs WHERE run_at BETWEEN 1 AND 10000 ORDER BY priority DESC LIMIT 1 FOR UPDATE SKIP LOCKED"))
 	})
 }

@@ -90,15 +90,40 @@ func TestInterruptedParallelLockRoundKeepsNoRejectedRow(t *testing.T) {
 	})
 }
 
+const (
+	declareLockingCursor = "DECLARE claims CURSOR FOR WITH locked AS (SELECT id FROM counters ORDER BY id FOR UPDATE)"
+	listUnlockedCounters = "SELECT id FROM counters ORDER BY id FOR UPDATE SKIP LOCKED"
+)
+
 func TestCursorLocksRowsOfWithQueryAtTheirFetch(t *testing.T) {
+	for _, reader := range []string{" TABLE locked", ", copied AS MATERIALIZED (TABLE locked) TABLE copied"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			worker, other := s.openSession("BEGIN", declareLockingCursor+reader, "SAVEPOINT attempt", "FETCH claims"), s.openSession()
+			require.Equal(t, "[1][2]", other.requireRows(listUnlockedCounters))
+			require.Equal(t, "[1]", worker.requireRows("ROLLBACK TO attempt; FETCH claims"))
+			require.Equal(t, "[0][2]", other.requireRows(listUnlockedCounters))
+		})
+	}
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/cursor-over-locking-cte-returns-unlocked-rows.md.
+func TestKnownBugCursorLocksAheadBelowWindow(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		const listFree = "SELECT id FROM counters ORDER BY id FOR UPDATE SKIP LOCKED"
-		worker, other := s.openSession("BEGIN", "DECLARE claims CURSOR FOR WITH locked AS (SELECT id FROM counters ORDER BY id FOR UPDATE) TABLE locked",
-			"SAVEPOINT attempt", "FETCH claims"), s.openSession()
-		require.Equal(t, "[1][2]", other.requireRows(listFree))
-		require.Equal(t, "[1]", worker.requireRows("ROLLBACK TO attempt; FETCH claims"))
-		require.Equal(t, "[0][2]", other.requireRows(listFree))
+		s.openSession("BEGIN", declareLockingCursor+" SELECT row_number() OVER () FROM locked", "FETCH claims")
+		require.Empty(t, s.openSession().requireRows(listUnlockedCounters), "[1][2] means that the bug is fixed")
 	})
+}
+
+func TestMergeActsOnEachRowBeforeLaterSideEffects(t *testing.T) {
+	for _, action := range []string{
+		"AND nextval('numbers') > 0 THEN INSERT VALUES (g, currval('numbers'))",
+		"AND current_setting('app.last')::int = g - 1 THEN INSERT VALUES (g, set_config('app.last', g::text, false)::int - 10)",
+	} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			session := s.openSession("CREATE SEQUENCE numbers; SET app.last = 10", "MERGE INTO counters USING generate_series(11, 13) g ON id = g WHEN NOT MATCHED "+action)
+			require.Equal(t, "[1][2][3]", session.requireRows("SELECT total FROM counters WHERE id > 10 ORDER BY id"), action)
+		})
+	}
 }
 
 // The routine reads a count before a concurrent commit, and the rows after it.
@@ -143,5 +168,15 @@ func TestMergeOfWideRowsStaysWithinStatementMemory(t *testing.T) {
 			"MERGE INTO files USING (SELECT g, repeat(g::text, 40000) FROM generate_series(1, 900) g OFFSET 0) source (id, contents) ON source.id = files.id "+
 				"WHEN NOT MATCHED THEN INSERT VALUES (source.id, left(source.contents, 1))")
 		require.Equal(t, "[900]", session.requireRows("SELECT count(*) FROM files"))
+	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/foreign-key-check-takes-no-row-lock.md.
+func TestKnownBugInsertIgnoresLockOfReferencedRow(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		holder := s.openSession("CREATE TABLE children (parent int REFERENCES counters)", "BEGIN", "SELECT FROM counters WHERE id = 1 FOR UPDATE")
+		inserter := s.openSession("SET lock_timeout = '100ms'", "BEGIN", "INSERT INTO children VALUES (1)")
+		holder.requireRows("DELETE FROM counters WHERE id = 1; COMMIT")
+		inserter.requireSQLState("40001", "COMMIT")
 	})
 }

@@ -182,3 +182,19 @@ func TestPlannedMoveLeavesNoGapInSmallSequence(t *testing.T) {
 		require.NoError(t, calls.wait(t))
 	})
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md.
+func TestKnownBugLostVerifierLeavesGapInSmallSequence(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE SEQUENCE numbers AS smallint", formatNextval(0), formatNextval(1))
+		s.pauseAllControllers()
+		commit := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p == s.nodes[2].Process && len(request.Data) > 0
+		})
+		time.AfterFunc(100*time.Millisecond, func() { // The value is being committed.
+			s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
+			commit.release()
+		})
+		require.EqualValues(t, 4, session.requireInteger(formatNextval(1)), "3 means that the bug is fixed")
+	})
+}

@@ -179,6 +179,14 @@ func TestRequestWithSessionCommandIsRetried(t *testing.T) {
 	}
 }
 
+func TestSupersededSetConfigLeavesRoomForLaterOne(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("SELECT set_config('app.first', repeat('x', 40000), false)",
+			"SELECT set_config('app.first', '', false), set_config('app.second', repeat('x', 40000), false), set_config('app.first', 'done', false)")
+		require.Equal(t, "[done 40000]", session.requireRows("SELECT current_setting('app.first'), length(current_setting('app.second'))"))
+	})
+}
+
 func TestSettingBeyondLimitFailsBeforeCommit(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		session := s.openSession("SELECT set_config('app.context', repeat('x', 60000), false)", "BEGIN; SET LOCAL app.context = ''")

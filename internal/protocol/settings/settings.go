@@ -179,6 +179,10 @@ func isSnapshotLevel(level string) bool { return level == "serializable" || leve
 
 // With returns s with a validated value for name.
 func (s *Settings) With(name, value string) (*Settings, error) {
+	return s.withBounded(name, value, MaxEncodedBytes)
+}
+
+func (s *Settings) withBounded(name, value string, maxBytes int) (*Settings, error) {
 	if strings.TrimPrefix(name, "default_") == TransactionIsolation {
 		if level := strings.ToLower(value); name != TransactionIsolation || isSnapshotLevel(level) != s.RequestsSnapshot {
 			s = s.withValue(requestedPrefix+name, level)
@@ -191,7 +195,7 @@ func (s *Settings) With(name, value string) (*Settings, error) {
 	if current, found := s.lookUp(name); found && current == value {
 		return s, nil
 	}
-	if len(s.Encoded.Value())+len(name)+len(value)-len(s.values[name]) > MaxEncodedBytes {
+	if len(s.Encoded.Value())+len(name)+len(value)-len(s.values[name]) > maxBytes {
 		return nil, newSizeError()
 	}
 	return s.withValue(name, value), nil

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,7 +22,17 @@ type State struct {
 
 // Set applies SET, SET LOCAL or set_config.
 func (s *State) Set(name, value string, isLocal bool) error {
-	current, err := s.Current.With(name, value)
+	return s.setBounded(name, value, isLocal, MaxEncodedBytes)
+}
+
+// Repeat is Set for a change of which a node has checked the size. The node omits superseded changes, so the settings can exceed
+// the limit between two of the others.
+func (s *State) Repeat(name, value string, isLocal bool) error {
+	return s.setBounded(name, value, isLocal, math.MaxInt)
+}
+
+func (s *State) setBounded(name, value string, isLocal bool, maxBytes int) error {
+	current, err := s.Current.withBounded(name, value, maxBytes)
 	if err != nil {
 		return err
 	}
@@ -31,7 +42,7 @@ func (s *State) Set(name, value string, isLocal bool) error {
 	case session == s.Current:
 		session = current
 	default:
-		session, err = session.With(name, value)
+		session, err = session.withBounded(name, value, maxBytes)
 		if err != nil {
 			return err
 		}
@@ -42,7 +53,7 @@ func (s *State) Set(name, value string, isLocal bool) error {
 	}
 	s.Current, s.Session = current, session
 	if name == userName {
-		return s.Set(roleName, "none", isLocal)
+		return s.setBounded(roleName, "none", isLocal, maxBytes)
 	}
 	return nil
 }

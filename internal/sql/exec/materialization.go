@@ -80,9 +80,9 @@ func (m *materializer) emitRows(f *Frame, slots tree.SlotSet, demand *plan.Deman
 }
 
 func (b *Builder) linkCommonTable(o *plan.CommonTableOperator, next Step) Step {
-	rows, q := b.buildMaterialization(o.Materialized), o.Materialized.Table.Query
+	rows := b.buildMaterialization(o.Materialized)
 	cursorDemand := o.Demand
-	if cursorDemand == nil && q.Command == "" && q.HasVolatilePart() { // A cursor locks each row at its fetch.
+	if cursorDemand == nil && o.MayLockRows {
 		cursorDemand = plan.NewFixedDemand(1)
 		b.lockerCount++
 	}

@@ -24,7 +24,7 @@ type scanner struct {
 	listTuples func(f *Frame) ([]types.Value, error)
 	// spareCredit is the number of further executions that read spareCandidates.
 	spareCredit atomic.Int32
-	// outdatedRows holds the rows with a table.OutdatedEntry, and emittedRows all rows of a scan with HasMovableEntries.
+	// outdatedRows holds the rows with a table.OutdatedEntry, and emittedRows all rows of a scan with OmitsRepeatedRows.
 	outdatedRows, emittedRows stateKey[keyTable]
 	// prefixValues holds the values of the path's prefix during a run.
 	prefixValues tree.SlotSet
@@ -439,7 +439,7 @@ func (s *scanner) scanUnordered(f *Frame, state *scanState, next Step) error {
 
 // resetRowSets returns a step that empties s.outdatedRows and s.emittedRows, if the scan has them, and calls run.
 func (s *scanner) resetRowSets(run Step) Step {
-	if s.Classifier == nil && !s.HasMovableEntries {
+	if s.Classifier == nil && !s.OmitsRepeatedRows {
 		return run
 	}
 	return func(f *Frame) error {

@@ -45,7 +45,7 @@ func (s *scanner) hasEntryOrder(f *Frame, key []byte) (bool, error) {
 
 // omitRepeatedRows returns a step that calls next once for each row of a run of s.
 func (s *scanner) omitRepeatedRows(next Step) Step {
-	if !s.HasMovableEntries {
+	if !s.OmitsRepeatedRows {
 		return next
 	}
 	return func(f *Frame) error {
@@ -89,9 +89,17 @@ func appendOrderTerms(bound kv.OrderBound, f *Frame, terms []plan.OrderTerm) kv.
 	return bound
 }
 
+// buildDistinctInput links the input of s, without its repeated rows, to next.
+func (b *Builder) buildDistinctInput(s *plan.SkippingScanOperator, next Step) Step {
+	if !s.HasMovableEntries {
+		return b.Build(s.Input, next)
+	}
+	return b.linkDistinct(&plan.DistinctOperator{Input: s.Input, Keys: s.RowIdentity}, next)
+}
+
 func (b *Builder) linkSkippingScan(o *plan.SkippingScanOperator, next Step) Step {
 	outerScan := newState[kv.SkippingScanID](b)
-	run := b.Build(o.Input, newBoundRecorder(o.Bound, func(f *Frame) error {
+	run := b.buildDistinctInput(o, newBoundRecorder(o.Bound, func(f *Frame) error {
 		own := f.Execution.Txn.SwitchSkippingScan(*outerScan.get(f))
 		err := next(f)
 		if !errors.Is(err, context.Canceled) { // the transaction of a cursor may have ended

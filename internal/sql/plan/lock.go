@@ -116,6 +116,9 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	}
 	rechecks := listRechecks(q.From)
 	needed := request.needed.Union(tree.GetInputs(rechecks...))
+	if slices.ContainsFunc(q.Locks, func(lock *tree.RowLock) bool { return lock.Source.IsUnlocked }) {
+		needed = needed.Union(getRowIdentity(q.From))
+	}
 	oneTimeFilters, _ := splitOneTimeFilters(q.From, rechecks)
 	if oneTimeFilters == nil && !q.Locks[0].IsForWrite { // The lock is the side effect.
 		oneTimeFilters = collect.Filter(rechecks, q.From.IsOneTimeFilter)

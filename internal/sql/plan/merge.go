@@ -4,12 +4,24 @@ import (
 	"slices"
 
 	"spate/internal/base/collect"
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/tree"
 )
 
 type mergePlanner struct {
 	*modificationPlanner
 	*tree.Merge
+}
+
+// mustActOnEachRow reports whether it would be observable that the conditions of later rows precede the action of a row.
+func (m *mergePlanner) mustActOnEachRow() bool {
+	hasSideEffects := slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
+		return slices.ContainsFunc(action.Assignments, func(a tree.Assignment) bool { return a.Value.HasSideEffects() })
+	})
+	return m.CallsVolatileRoutine || m.Join.GetEffects().HasSideEffects() || slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
+		condition := action.Condition
+		return condition != nil && (condition.IsVolatile() || hasSideEffects && condition.Volatility != builtin.Immutable)
+	})
 }
 
 func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
@@ -26,7 +38,7 @@ func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	if slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool { return action.Command == "UPDATE" }) {
 		lock.Strength = tree.NoKeyUpdateLock
 	}
-	if operator.LockOptions = getLockOptions(lock, nil); m.CallsVolatileRoutine {
+	if operator.LockOptions = getLockOptions(lock, nil); m.mustActOnEachRow() {
 		operator.BatchSize = NewFixedDemand(1)
 	}
 	return newPlan("Merge on "+m.writer.Table.Name, input.Provides.Union(m.After.Slots, m.ActionName.Inputs), operator, input)

@@ -169,8 +169,10 @@ type SetCallOperator struct {
 // CommonTableOperator reads the stored rows of a WITH query.
 type CommonTableOperator struct {
 	Materialized *Materialization
-	Slots        tree.SlotSet
-	Demand       *Demand
+	// MayLockRows is set if a cursor must run the query one row at a time.
+	MayLockRows bool
+	Slots       tree.SlotSet
+	Demand      *Demand
 }
 
 // NestedLoopOperator runs its right input for each row of its left one. An outer join clears the nullable slots if that yields none.

@@ -90,6 +90,8 @@ type planner struct {
 	joinEstimates  map[joinEstimateKey]estimate
 	// candidates is the argument of the running planCandidates, or nil.
 	candidates *tree.FromNode
+	// movableScans holds the scans that can reach a row twice, until planDistinctRows.
+	movableScans []*TableScan
 }
 
 // ChooseOperators plans input. ReadSites is that of an earlier plan of the statement, which it extends, or nil.

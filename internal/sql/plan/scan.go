@@ -40,10 +40,12 @@ type TableScan struct {
 	Threshold *sortThreshold
 	// Classifier is set if the path can reach several entries of a row.
 	Classifier *table.EntryClassifier
-	// An Unlocked scan reads each batch and each row at another time. With HasMovableEntries, an update can therefore make it reach a
-	// row twice. OrderElements lists the positions of the key elements that give it its order, and that a fetched row may no longer have.
-	HasMovableEntries bool
+	// An Unlocked scan reads each batch and each row at another time. So an update can make it reach a row twice, which
+	// OmitsRepeatedRows prevents. OrderElements lists the positions of the key elements that give it its order, and that a fetched row
+	// may no longer have.
+	OmitsRepeatedRows bool
 	OrderElements     []int
+	hasMovableEntries bool
 	// The owners return a random sample with IsSampled, or the first rows in the order of SortKeys, as the state with SelectionID says.
 	IsSampled   bool
 	SortKeys    []kv.SortKey
@@ -129,7 +131,7 @@ func (p *planner) newPathScan(source *tree.TableSource, path *accessPath, reques
 	return s
 }
 
-// findMovableElements sets HasMovableEntries and OrderElements, and returns the slots that the latter read.
+// findMovableElements sets hasMovableEntries and OrderElements, and returns the slots that the latter read.
 func (s *TableScan) findMovableElements(order []tree.SortKey) (inputs tree.SlotSet) {
 	path, updatable := s.Path, s.Source.Slots.Subtract(s.Source.GetKeySlots())
 	for position, element := range path.Index.Elements {
@@ -137,7 +139,7 @@ func (s *TableScan) findMovableElements(order []tree.SortKey) (inputs tree.SlotS
 		if isFixed || !element.Value.Inputs.Overlaps(updatable) {
 			continue
 		}
-		s.HasMovableEntries = true
+		s.hasMovableEntries = true
 		isSortKey := slices.ContainsFunc(order, func(key tree.SortKey) bool { return key.Value.IsEqual(element.Value) })
 		if isSortKey && path.isOrdered {
 			s.OrderElements, inputs = append(s.OrderElements, position), inputs.Union(element.Value.Inputs)
@@ -154,6 +156,9 @@ func newValueDecoder(s *tree.TableSource, needed tree.SlotSet) *table.Decoder {
 }
 
 func (p *planner) planScan(s *TableScan) *Node {
+	if s.hasMovableEntries {
+		p.movableScans = append(p.movableScans, s)
+	}
 	s.Reduced = p.planReduction(s, p.reductions[s.Source])
 	result := s.describe(&ScanOperator{Scan: s})
 	result.isOrdered, result.IsSingleRow, result.scan = s.Path.isOrdered, s.Path.IsSingleKey(), s

@@ -17,7 +17,33 @@ func (p *planner) planSkippingScan(q *tree.Query, input *Node, readsAhead bool) 
 	if isOrdered && readsAhead {
 		bound = p.newOrderBound(q)
 	}
-	return input.wrap("", &SkippingScanOperator{Input: input, IsOrdered: isOrdered, Bound: bound})
+	operator := &SkippingScanOperator{Input: input, IsOrdered: isOrdered, Bound: bound}
+	p.planDistinctRows(q, operator)
+	return input.wrap("", operator)
+}
+
+// getRowIdentity returns the slots that tell the rows of from apart, or nil if it has a relation without a primary key.
+func getRowIdentity(from *tree.FromNode) (identity tree.SlotSet) {
+	if from.HasOnlyTables() {
+		from.VisitLeaves(func(leaf *tree.FromNode) { identity = identity.Union(leaf.Table.GetKeySlots()) })
+	}
+	return identity
+}
+
+// planDistinctRows makes operator omit the rows that one of the scans of q has reached again. It needs memory only for the
+// locked rows, unless those have no identity. The scans must then remember all their candidates.
+func (p *planner) planDistinctRows(q *tree.Query, operator *SkippingScanOperator) {
+	var own []*TableScan
+	own, p.movableScans = collect.Partition(p.movableScans, func(s *TableScan) bool {
+		return slices.ContainsFunc(q.Locks, func(lock *tree.RowLock) bool { return lock.Source == s.Source })
+	})
+	if identity := getRowIdentity(q.From); len(own) > 0 && identity != nil {
+		operator.HasMovableEntries, operator.RowIdentity = true, NewUntypedSlots(identity)
+		return
+	}
+	for _, scan := range own {
+		scan.OmitsRepeatedRows = true
+	}
 }
 
 // hasDefiniteOrder is false without ORDER BY, and for ORDER BY random().

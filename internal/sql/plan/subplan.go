@@ -69,7 +69,9 @@ func (p *planner) planCommonTableScan(source *tree.CommonTableSource, request pl
 		demand = nil
 	}
 	materialized := p.planMaterialization(cte, demand != nil)
-	result := newPlan("CTE Scan on "+cte.Name, slots, &CommonTableOperator{Materialized: materialized, Slots: slots, Demand: demand})
+	result := newPlan("CTE Scan on "+cte.Name, slots, &CommonTableOperator{
+		Materialized: materialized, Slots: slots, Demand: demand, MayLockRows: q.Command == "" && p.Effects.HasVolatilePart(),
+	})
 	result.isOrdered = isOrdered
 	return result
 }

@@ -9,9 +9,12 @@ import (
 
 // SkippingScanOperator lets the transaction validate the reads of its input, which skips locked rows.
 type SkippingScanOperator struct {
-	Input     *Node
-	IsOrdered bool
-	Bound     OrderBound
+	// With HasMovableEntries, Input can repeat a row. It omits those whose RowIdentity it has returned before.
+	HasMovableEntries bool
+	RowIdentity       []*tree.Expression
+	Input             *Node
+	IsOrdered         bool
+	Bound             OrderBound
 }
 
 // RoutineChangeFilterOperator omits the locked rows that a routine has changed, after evaluating outputs for them.

@@ -9,6 +9,9 @@ merge-of-equal-values-takes-no-row-lock, an update to equal values neither waite
 
 A batch also ends at 1 MiB. Bounded only by its row count, it gave a `MERGE` of wide rows 54000 (`sim.TestMergeOfWideRowsStaysWithinStatementMemory`).
 
+A second tester found that a batch evaluated all its `WHEN` conditions before the first action, so `currval` in an action gave the last row's value (merge-evaluates-conditions-ahead).
+A `MERGE` in which that order can be observed takes one row at a time (`sim.TestMergeActsOnEachRowBeforeLaterSideEffects`).
+
 **Cost.** One more round trip per batch.
 
 **Test.** `sim.TestMergeLocksMatchedRow`.

@@ -6,13 +6,15 @@ Found by an independent tester (a model). While other sessions updated an indexe
 **Cause.** Such a scan has no snapshot: each batch reads the latest versions. A row whose entry moved forward was found again, and the second lock succeeded because it
 was the transaction's own.
 
-**Fix.** A scan whose index can hold a row at several positions remembers the primary keys that it has emitted. That is done at the scan, because a join may repeat a row
-legitimately.
+**Fix.** If a scan's index can hold a row at several positions, the query remembers the primary keys of the joined rows that it has locked. Only if it also joins a function or
+subquery, whose rows have no key, does the scan itself remember its candidates.
+
+The first version always did the latter. A second tester found that `ORDER BY ... LIMIT 1` over 1,000,000 jobs then failed with 54000, so that no worker could reduce the backlog
+(skip-locked-row-set-exceeds-statement-memory, `sim.TestClaimOverLargeBacklogStaysWithinStatementMemory`).
 
 **Wrong guesses.** The first test passed without the fix, because its 1,500 entries were one batch. So did the first two generators: with many accepted rows, a claim
 reaches its limit within the first batch.
 
-**Cost.** About 70 bytes of statement memory for each row that passes the conditions of such a scan. An index whose free elements all belong to the primary key needs
-none.
+**Cost.** About 130 bytes of statement memory for each remembered row. An index whose free elements all belong to the primary key needs none.
 
 **Test.** `sim.TestSkipLockedReturnsMovedRowOnce`; `sim.TestGeneratedQueues`, which fails under the mutation `repeated-claim`.

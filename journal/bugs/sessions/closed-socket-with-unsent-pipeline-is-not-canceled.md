@@ -6,6 +6,9 @@ Found by an independent tester (a model). A client that was killed during an `ex
 
 **Fix.** A socket whose unread input is at least 16 KiB and has not changed for a second is probed too. The probe gets the reset.
 
+A second tester found that lib/pq fails at that message during `COPY` (presence-probe-breaks-lib-pq-copy). So a `COPY` is probed only after a hang-up, as before
+(`e2e.TestStalledCopyGetsNoProbe`). A notice would be accepted, but clients print it.
+
 **Cost.** A live client in that state receives a ParameterStatus twice per second.
 
 **Test.** `e2e.TestRequestOfClosedSocketWithUnsentPipelineIsCancelled`.
