@@ -189,6 +189,7 @@ func TestClaimOverLargeBacklogStaysWithinStatementMemory(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		worker := s.openSession("CREATE TABLE jobs (id text PRIMARY KEY, priority int, run_at int); CREATE INDEX ON jobs (run_at)",
 			"INSERT INTO jobs SELECT repeat('x', 900) || g, g, g FROM generate_series(1, 10000) g")
-		require.Equal(t, "[10000]", worker.requireRows("SELECT priority FROM jobs WHERE run_at BETWEEN 1 AND 10000 ORDER BY priority DESC LIMIT 1 FOR UPDATE SKIP LOCKED"))
+		require.Equal(t, "[10000]", worker.requireRows(`SELECT priority FROM jobs LEFT JOIN counters c ON c.id = priority - 10000
+			WHERE coalesce(c.total, 1) = 0 ORDER BY run_at LIMIT 1 FOR UPDATE OF jobs SKIP LOCKED`))
 	})
 }

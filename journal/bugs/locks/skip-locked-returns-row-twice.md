@@ -15,6 +15,8 @@ The first version always did the latter. A second tester found that `ORDER BY ..
 **Wrong guesses.** The first test passed without the fix, because its 1,500 entries were one batch. So did the first two generators: with many accepted rows, a claim
 reaches its limit within the first batch.
 
+Random reschedules then found it in one seed of 48. Pairs of one claim and one update, 700 ms apart so that no client lags behind its partner, find it in about every second seed.
+
 **Cost.** About 130 bytes of statement memory for each remembered row. An index whose free elements all belong to the primary key needs none.
 
 **Test.** `sim.TestSkipLockedReturnsMovedRowOnce`; `sim.TestGeneratedQueues`, which fails under the mutation `repeated-claim`.
