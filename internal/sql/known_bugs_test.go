@@ -188,3 +188,14 @@ func TestKnownBugConflictTargetIgnoresVariable(t *testing.T) {
 	assertKnownDifference(t, "1", "42702", "CREATE TABLE seats (id int PRIMARY KEY)",
 		"CREATE FUNCTION add_seat(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO seats VALUES (id) ON CONFLICT (id) DO NOTHING; RETURN id; END'", "SELECT add_seat(1)")
 }
+
+// See journal/bugs/queries/user-function-replaces-unimplemented-builtin.md.
+func TestKnownBugDomainReplacesUnimplementedType(t *testing.T) {
+	assertKnownDifference(t, "1.5", "$1.50", "CREATE DOMAIN money AS numeric", "SELECT 1.5::money::text")
+}
+
+// See journal/bugs/types/enum-variable-keeps-labels-after-rename.md.
+func TestKnownBugWholeRecordPrintsFormerLabel(t *testing.T) {
+	assertKnownDifference(t, "(paid)", "(settled)", "CREATE TYPE state AS ENUM ('paid')", `CREATE FUNCTION rename_label() RETURNS text LANGUAGE plpgsql AS $$
+		DECLARE r record; BEGIN SELECT 'paid'::state INTO r; ALTER TYPE state RENAME VALUE 'paid' TO 'settled'; RETURN r::text; END $$`, "SELECT rename_label()")
+}

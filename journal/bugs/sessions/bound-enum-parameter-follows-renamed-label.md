@@ -8,3 +8,4 @@ Found by an independent tester (a model).
 
 **Open.** No fix was tried. The node would have to return the parsed values at Bind, which changes the protocol between proxies and nodes. No tested driver sends
 another statement between Bind and Execute. `TestKnownBugBoundLabelIsParsedAtExecute` shows the bug.
+A prepared schema change converts its literals in the time zone of Parse, like a query, where PostgreSQL takes that of Execute (`TestKnownBugSchemaChangeHasZoneOfParse`).

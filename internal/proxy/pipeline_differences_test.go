@@ -1,0 +1,25 @@
+package proxy_test
+
+import "testing"
+
+// PostgreSQL gives 1. See journal/bugs/queries/cursor-loop-runs-side-effects-of-unfetched-rows.md.
+func TestKnownBugFirstBlockOfPipelinePrefetchesRows(t *testing.T) {
+	assertTranscript(t, "CREATE SEQUENCE numbers; CREATE PROCEDURE draw() LANGUAGE plpgsql AS "+
+		"$$DECLARE r record; BEGIN FOR r IN SELECT nextval('numbers') FROM generate_series(1, 20) LOOP EXIT; END LOOP; END$$",
+		`> P - call draw() | B - - | E - | P - select currval('numbers') | B - - | E - | S
+< ParseComplete BindComplete Done[CALL] ParseComplete BindComplete ["10"] Done[SELECT 1] Ready[I]
+`)
+}
+
+// PostgreSQL takes the time zone of Execute. See journal/bugs/sessions/bound-enum-parameter-follows-renamed-label.md.
+func TestKnownBugSchemaChangeHasZoneOfParse(t *testing.T) {
+	assertTranscript(t, "SET timezone = 'UTC'", `> P s create view starts as select extract(epoch from timestamptz '1970-01-01')::int as t | S
+< ParseComplete Ready[I]
+> Q set timezone = 'Asia/Tokyo'
+< Done[SET] Status[TimeZone=Asia/Tokyo] Ready[I]
+> B - s | E - | S
+< BindComplete Done[CREATE VIEW] Ready[I]
+> Q table starts
+< Columns[t:23:0] ["0"] Done[SELECT 1] Ready[I]
+`)
+}
