@@ -50,7 +50,7 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 	for _, name := range names {
 		spate.query("CREATE TABLE " + name + " (id int PRIMARY KEY, total bigint)")
 		if name == "partitioned" {
-			postgres.query("CREATE TABLE partitioned (id int PRIMARY KEY, total int) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF partitioned DEFAULT")
+			postgres.query("CREATE TABLE partitioned (id int PRIMARY KEY, total int) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF partitioned FOR VALUES FROM (0) TO (100)")
 		} else {
 			postgres.query("CREATE TABLE " + name + " (id int PRIMARY KEY, total int)")
 		}
@@ -58,6 +58,12 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 	}
 	postgres.query(`ALTER TABLE extended DROP total; CREATE TABLE successor AS SELECT -id AS id, total FROM replaced;
 		CREATE PUBLICATION roots FOR TABLE partitioned WITH (publish_via_partition_root); CREATE PUBLICATION everything FOR ALL TABLES`)
+	// This leaves a partition whose DETACH is pending.
+	postgres.query("CREATE TABLE detached PARTITION OF partitioned FOR VALUES FROM (100) TO (200)")
+	releaseReader := postgres.openTransaction("TABLE partitioned")
+	_, err := database{t, postgres.dsn + "&options=-cstatement_timeout%3D500"}.tryQuery("ALTER TABLE partitioned DETACH PARTITION detached CONCURRENTLY")
+	require.ErrorContains(t, err, "57014")
+	releaseReader()
 	spate.query("CREATE TABLE successor (id int, total int)")
 	spate.subscribe(postgres, "roots, everything") // Spate has no table "leaf".
 	spate.query("DROP TABLE successor; ALTER TABLE renamed ADD former int")
@@ -69,7 +75,7 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 	postgres.query("ALTER TABLE extended ADD total int; UPDATE extended SET total = -id")
 	releaseSlot()
 	postgres.waitUntil("SELECT count(*) = 8 " + sessions + "query LIKE '%blocking%'")
-	postgres.query(`SET lock_timeout = '30s'; ALTER TABLE rewritten ALTER total TYPE bigint; ALTER TABLE partitioned ALTER total TYPE bigint;
+	postgres.query(`SET lock_timeout = '30s'; ALTER TABLE rewritten ALTER total TYPE bigint; TRUNCATE leaf; INSERT INTO leaf VALUES (1, 0);
 		TRUNCATE truncated; INSERT INTO truncated VALUES (1, 0); DROP TABLE replaced; ALTER TABLE successor RENAME TO replaced;
 		ALTER TABLE renamed RENAME total TO former; ALTER TABLE renamed ADD total int; UPDATE renamed SET total = -id`)
 	releaseCopy()

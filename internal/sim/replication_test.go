@@ -210,6 +210,14 @@ func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	})
 }
 
+// See journal/bugs/backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md.
+func TestKnownBugOldRowLacksAColumnThatIsDroppedBetweenWrites(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.admin.mustRunScript("DELETE FROM accounts WHERE id = 1; ALTER TABLE accounts DROP balance; INSERT INTO accounts VALUES (99)")
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), "row (id=1) does not exist")
+	})
+}
+
 func TestStreamWithoutUpdatesHasAReplacedRow(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, delete')")

@@ -221,7 +221,8 @@ func (w *worker) copyLockedChunk(ctx context.Context, reader *subscription.Publi
 // A rewritten table has no rows for an earlier snapshot.
 const storageQueryFormat = `WITH RECURSIVE tree AS (
 	SELECT c.oid, relkind, relfilenode FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = %s AND relname = %s
-	UNION SELECT c.oid, c.relkind, c.relfilenode FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid WHERE tree.relkind = 'p')
+	UNION SELECT c.oid, c.relkind, c.relfilenode FROM tree JOIN pg_inherits ON inhparent = tree.oid JOIN pg_class c ON c.oid = inhrelid
+		WHERE tree.relkind = 'p' AND NOT inhdetachpending)
 SELECT ARRAY(SELECT (oid, relfilenode) FROM tree ORDER BY oid) = ARRAY(SELECT (oid, coalesce(pg_relation_filenode(oid), 0))
 	FROM (SELECT %[3]s::regclass::oid UNION SELECT relid FROM pg_partition_tree(%[3]s)) AS latest (oid) ORDER BY oid)
 	AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = %[3]s::regclass AND attnum > 0 AND NOT attisdropped
