@@ -10,8 +10,11 @@ Found by an independent tester (a model). It was a regression of [bounding what 
 their message was admitted. The limit of the control group now comes from the library automemlimit, which also finds that of a systemd unit.
 
 **Cost.** A proxy with less than 2 GiB admits fewer large messages at once. The case completes 670 to 900 statements in 15 s at a peak of 230 MiB;
-release dab598b completes 800 at 303 MiB. Unnamed statements with 3 MB of text each still get `53200` there, because their connections do retain 180 MB
-(peak 281 MiB; dab598b 498 MiB).
+release dab598b completes 800 at 303 MiB.
+
+**Open.** Unnamed statements with 3 MB of text each still get `53200` there, because their connections do retain 180 MB
+(peak 281 MiB; dab598b 498 MiB). A client may bind the unnamed statement again at any time, so its text would have to move to a file. That was not tried.
+`TestKnownBugLongUnnamedStatementIsRefusedByFullProxy` shows it.
 
 **Test.** `TestMessageMemoryFollowsMemoryOfProxy` and `TestProxyWithoutMemoryAcceptsParametersAndSpillsRows` in `internal/proxy`;
 `TestProxyHeapLimitIsMinimumOfRuntimeContainerAndMachine` in `cmd/spate`.
