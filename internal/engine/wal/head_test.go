@@ -42,6 +42,22 @@ func TestHeadShowsThatAllCopiesOfTheLastSlotsWereUndone(t *testing.T) {
 	}
 }
 
+// The node ends between the commit and the update of its head, and nobody reports the slot. This test passes while its bug shows. See
+// journal/bugs/log-and-files/reported-count-lost-with-controller.md.
+func TestKnownBugLossOfBothCopiesOfAnUncountedSlotIsUnnoticed(t *testing.T) {
+	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
+		f.commitRecords(RingSize)
+		time.Sleep(time.Second)
+		f.commitRecords(1)
+		earlier := objstoretest.ReadObjects(t, f.store)
+		f.commitRecords(1)
+		restoreObjects(t, f.store, earlier, listEntryNames(testNode, RingSize+1)...)
+		end, err := Seal(t.Context(), f.store, testNode, 0)
+		require.NoError(t, err)
+		require.Len(t, f.acknowledged, int(end)+1)
+	})
+}
+
 func TestCommitsDoNotWaitForTheHead(t *testing.T) {
 	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 		release := make(chan struct{})
