@@ -146,7 +146,7 @@ func (h *Health) addCausesOf(status *Status) {
 	if len(status.ListNodes(RoleProxy, StateServing)) == 0 {
 		h.addCause(HealthDown, "no proxy is running, so no client is served")
 	}
-	if err := status.CheckServing(1); err != nil && len(status.ListNodes(RoleCompute, StateServing)) == 0 {
+	if err := status.checkPartitionsServed(); err != nil && status.countOwningNodes() == 0 {
 		h.addCause(HealthDown, "%v", err)
 	} else if err != nil {
 		h.addCause(HealthDegraded, "%v", err)
@@ -165,7 +165,7 @@ func (h *Health) addCausesOf(status *Status) {
 func (s *Server) writeReadiness(writer http.ResponseWriter, request *http.Request) {
 	o := s.observeCluster(request.Context())
 	health := o.getHealth()
-	if health.State == HealthDown || o.source == nil || convertStatus(o.source).CheckServing(1) != nil {
+	if health.State == HealthDown || o.source == nil || convertStatus(o.source).checkPartitionsServed() != nil {
 		metrics.WriteCheck(writer, errors.New(health.String()))
 		return
 	}

@@ -122,6 +122,19 @@ func (s *Status) CheckServing(minNodeCount int) error {
 	return nil
 }
 
+// countOwningNodes counts the compute nodes that may serve partitions. A draining node does until another has taken them.
+func (s *Status) countOwningNodes() int {
+	return len(s.ListNodes(RoleCompute, StateServing)) + len(s.ListNodes(RoleCompute, "draining"))
+}
+
+// checkPartitionsServed is CheckServing for a cluster whose nodes may all be draining.
+func (s *Status) checkPartitionsServed() error {
+	if s.countOwningNodes() > 0 && s.CheckServing(0) == nil {
+		return nil
+	}
+	return s.CheckServing(1)
+}
+
 func convertStatus(source *controller.Status) *Status {
 	counters := source.Counters
 	status := &Status{
