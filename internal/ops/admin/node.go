@@ -90,6 +90,9 @@ func (g *groupName) addRelation(name string, table *catalog.Table, index *catalo
 	g.Relations = append(g.Relations, name)
 	for _, key := range index.Keys {
 		described := keyColumn{Name: "an expression", IsDescending: key.Descending}
+		if key.Type != nil && !isOwnKeyEncoding(key.Type) {
+			described.ParsedType = key.Type.OID
+		}
 		if column := table.GetColumn(key.Column); column != nil {
 			described.Name, described.Kind = cmp.Or(column.Name, "the hidden row ID"), column.Type.GetKeyKind()
 		}
