@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"spate/internal/cluster"
@@ -173,6 +174,7 @@ func (s *Snapshot) SpreadChildren(source uint64, childCount int) []uint64 {
 
 // ChooseNodesToDrain returns the nodes to drain so that ceiling remain, or none while any node is unhealthy.
 // They all drain at once, so that each range moves only once. Each comes from a zone with the most remaining nodes.
+// Nodes that cannot be stopped postpone the rest of a scale-in, rather than take the places of other zones.
 func (s *Snapshot) ChooseNodesToDrain(ceiling int, canStop func(node uint64) bool) []uint64 {
 	serving := s.getReceivers()
 	if slices.ContainsFunc(s.Nodes, func(node *Node) bool { return !node.IsHealthy }) {
@@ -189,6 +191,9 @@ func (s *Snapshot) ChooseNodesToDrain(ceiling int, canStop func(node uint64) boo
 	var drained []uint64
 	for range min(count, len(serving)) {
 		chosen := slices.MaxFunc(serving, func(a, b *Node) int { return cmp.Compare(zoneSizes[a.zone], zoneSizes[b.zone]) })
+		if evenSize := max(ceiling/len(zoneSizes), 1); zoneSizes[chosen.zone] <= evenSize && zoneSizes[chosen.zone] < slices.Max(slices.Collect(maps.Values(zoneSizes))) {
+			break
+		}
 		serving = slices.DeleteFunc(serving, func(node *Node) bool { return node == chosen })
 		zoneSizes[chosen.zone]--
 		drained = append(drained, chosen.ID)
