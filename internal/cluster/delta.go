@@ -13,7 +13,7 @@ func (s *State) copyHeader() *State {
 	return &State{
 		Version: s.Version, Term: s.Term, ControllerAddress: s.ControllerAddress, NextNodeId: s.NextNodeId,
 		NextEpoch: s.NextEpoch, Counters: s.Counters.CloneVT(), PinnedNodeCount: s.PinnedNodeCount, Witnesses: s.Witnesses,
-		ControllerId: s.ControllerId, NodeFloors: s.NodeFloors, ScaledNodeCount: s.ScaledNodeCount,
+		ControllerId: s.ControllerId, NodeFloors: s.NodeFloors, ScaledNodeCount: s.ScaledNodeCount, NodeStartNanos: s.NodeStartNanos,
 	}
 }
 

@@ -108,8 +108,10 @@ type State struct {
 	NodeFloors   []*NodeFloor `protobuf:"bytes,31,rep,name=node_floors,json=nodeFloors,proto3" json:"node_floors,omitempty"`
 	// The serving nodes that the autoscaler keeps, or 0 if that is its minimum. The next controller replaces those that fail.
 	ScaledNodeCount uint32 `protobuf:"varint,32,opt,name=scaled_node_count,json=scaledNodeCount,proto3" json:"scaled_node_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The measured time from the start of an instance until its node is ready, or 0 unless that exceeds the assumed time.
+	NodeStartNanos int64 `protobuf:"varint,33,opt,name=node_start_nanos,json=nodeStartNanos,proto3" json:"node_start_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -236,6 +238,13 @@ func (x *State) GetNodeFloors() []*NodeFloor {
 func (x *State) GetScaledNodeCount() uint32 {
 	if x != nil {
 		return x.ScaledNodeCount
+	}
+	return 0
+}
+
+func (x *State) GetNodeStartNanos() int64 {
+	if x != nil {
+		return x.NodeStartNanos
 	}
 	return 0
 }
@@ -1181,7 +1190,7 @@ var File_internal_cluster_state_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xd5\x04\n" +
+	"\x1cinternal/cluster/state.proto\x12\rspate.cluster\"\xff\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1200,7 +1209,8 @@ const file_internal_cluster_state_proto_rawDesc = "" +
 	"\rcontroller_id\x18\x1e \x01(\x04R\fcontrollerId\x129\n" +
 	"\vnode_floors\x18\x1f \x03(\v2\x18.spate.cluster.NodeFloorR\n" +
 	"nodeFloors\x12*\n" +
-	"\x11scaled_node_count\x18  \x01(\rR\x0fscaledNodeCount\"}\n" +
+	"\x11scaled_node_count\x18  \x01(\rR\x0fscaledNodeCount\x12(\n" +
+	"\x10node_start_nanos\x18! \x01(\x03R\x0enodeStartNanos\"}\n" +
 	"\tNodeFloor\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x12\n" +

@@ -37,6 +37,7 @@ func (m *State) CloneVT() *State {
 	r.Witnesses = m.Witnesses.CloneVT()
 	r.ControllerId = m.ControllerId
 	r.ScaledNodeCount = m.ScaledNodeCount
+	r.NodeStartNanos = m.NodeStartNanos
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -398,6 +399,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeStartNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeStartNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ScaledNodeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScaledNodeCount))
@@ -1372,6 +1380,9 @@ func (m *State) SizeVT() (n int) {
 	if m.ScaledNodeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScaledNodeCount))
 	}
+	if m.NodeStartNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NodeStartNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2106,6 +2117,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScaledNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeStartNanos", wireType)
+			}
+			m.NodeStartNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeStartNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4664,6 +4694,25 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScaledNodeCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeStartNanos", wireType)
+			}
+			m.NodeStartNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeStartNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

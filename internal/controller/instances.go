@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -56,6 +57,8 @@ type instanceSet struct {
 	// startTime follows slow starts at once and fast ones gradually.
 	startTime           time.Duration
 	isStartTimeMeasured bool
+	// slowStartNanos is the value for cluster.State.NodeStartNanos, or nil before the first measurement.
+	slowStartNanos atomic.Pointer[int64]
 	// extendedStartTimeout is 0 unless an instance has timed out since the last successful start.
 	extendedStartTimeout time.Duration
 	startBackoff         time.Duration
@@ -187,6 +190,11 @@ func (s *instanceSet) recordStartTime(measured time.Duration) {
 	}
 	s.startTime = measured
 	s.isStartTimeMeasured = true
+	var nanos int64
+	if measured > s.Policy.NodeStartTime {
+		nanos = int64(measured)
+	}
+	s.slowStartNanos.Store(&nanos)
 	s.extendedStartTimeout = 0
 }
 

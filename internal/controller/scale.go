@@ -36,8 +36,9 @@ type scaler struct {
 }
 
 func newScaler(l *leader, random *rand.Rand) *scaler {
+	startTime := max(l.Policy.NodeStartTime, time.Duration(l.client.GetView().NodeStartNanos))
 	s := &scaler{
-		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: l.Policy.NodeStartTime},
+		instanceSet: instanceSet{leader: l, random: random, instances: map[string]*instance{}, startTime: startTime},
 		autoscaler:  autoscaler.New(time.Now(), l.Policy.GetAutoscalerConfig(), *l.demandHistory.Load()),
 		stableSince: time.Now(),
 	}
@@ -54,7 +55,11 @@ func (l *leader) hasRecentWrites(view *cluster.View) bool {
 	})
 }
 
+// recordScaledCount also records the start time. The next controller needs both.
 func (s *scaler) recordScaledCount() {
+	if nanos := s.slowStartNanos.Load(); nanos != nil && *nanos != s.client.GetView().NodeStartNanos {
+		s.mustUpdate(func(d *draft.Draft) { d.NodeStartNanos, d.IsChanged = *nanos, true })
+	}
 	if count := s.scaledCount.Load(); count != nil && *count != s.client.GetView().ScaledNodeCount {
 		s.mustUpdate(func(d *draft.Draft) { d.ScaledNodeCount, d.IsChanged = *count, true })
 	}
