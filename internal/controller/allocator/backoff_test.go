@@ -70,3 +70,18 @@ func TestSplitsThatSpreadLoadDoNotBackOff(t *testing.T) {
 		now = now.Add(4 * time.Second)
 	}
 }
+
+// Each split divides the load of its hot keys. Two seconds later, other keys of one child are as hot.
+func TestKnownBugSplitsAfterShiftsOfHotKeysBackOff(t *testing.T) {
+	tracker, now := NewTracker(testConfig), time.Unix(0, 0)
+	parent := &cluster.Range{Id: 1}
+	for index, expected := range []time.Duration{time.Second, 4 * time.Second, 16 * time.Second, time.Minute} {
+		history, hotRoute := tracker.getRange(now, parent.Id), getRoute(100*index)
+		history.load, history.samples = average{1, now}, []sample{{hotRoute, hotRoute, 1, now}}
+		children := []*cluster.Range{{Id: 2 * parent.Id}, {Id: 2*parent.Id + 1}}
+		tracker.RecordIntent(now, &cluster.Intent{Inputs: []*cluster.Range{parent}, Outputs: children}, Reshape{Shares: []float64{0.5, 0.5}})
+		parent = children[0]
+		require.Equal(t, expected, tracker.getRange(now, parent.Id).splitBackoff)
+		now = now.Add(max(expected, 2*time.Second))
+	}
+}
