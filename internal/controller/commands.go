@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"spate/internal/cluster"
 	"spate/internal/controller/allocator"
@@ -31,8 +32,21 @@ func (l *leader) updateUntilDone(ctx context.Context, step func(*draft.Draft) er
 	}
 }
 
+// declineBackoff is how long a command leaves a range open after its owner has declined an intent.
+const declineBackoff = 300 * time.Millisecond
+
+func (l *leader) getDeclineTime(declined *cluster.Range) time.Time {
+	l.trackerMu.Lock()
+	defer l.trackerMu.Unlock()
+	return l.tracker.GetDeclineTime(declined.Id)
+}
+
 // startReshape returns draft.ErrBusy unless the reshape is invalid.
 func (l *leader) startReshape(d *draft.Draft, inputs []*cluster.Range, subranges ...draft.Subrange) error {
+	isMove := slices.ContainsFunc(subranges, func(subrange draft.Subrange) bool { return subrange.Owner != inputs[0].Owner })
+	if isMove && time.Since(l.getDeclineTime(inputs[0])) < declineBackoff {
+		return draft.ErrBusy
+	}
 	if err := l.addIntent(d, allocator.Reshape{Inputs: inputs, Subranges: subranges, Reason: allocator.ReasonManual}); err != nil {
 		return err
 	}
@@ -73,14 +87,15 @@ func exceedsPinnedLimit(state *cluster.State, routes [][]byte, maxBytes int64) b
 	return totalBytes > max(previousBytes, maxBytes)
 }
 
-// splitAt makes every route a pinned boundary, and spreads the new ranges over the nodes.
+// splitAt makes every route a pinned boundary, and spreads the new ranges over the nodes. A range whose owner declines that is split
+// in place, because the transaction that keeps it there may be the caller's.
 func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error {
 	for _, route := range request.Routes {
 		if len(route) < keys.GroupLength || len(route) > maxBoundaryBytes || !keys.AllRoutes().Contains(route) {
 			return fmt.Errorf("boundary %.32x is not a route of %d to %d bytes", route, keys.GroupLength, maxBoundaryBytes)
 		}
 	}
-	routes := sortRoutes(request.Routes)
+	routes, startedAt := sortRoutes(request.Routes), time.Now()
 	if slices.ContainsFunc(routes, l.groups.Load().IsUnused) { // A named group has a relation again.
 		l.groups.Store(nil)
 	}
@@ -107,7 +122,11 @@ func (l *leader) splitAt(ctx context.Context, request *cluster.Boundaries) error
 					snapshot = l.takeSnapshot(d.State)
 				}
 				subranges := make([]draft.Subrange, count+1)
-				for position, owner := range snapshot.SpreadChildren(current.Owner, len(subranges)) {
+				owners := slices.Repeat([]uint64{current.Owner}, len(subranges))
+				if l.getDeclineTime(current).Before(startedAt) {
+					owners = snapshot.SpreadChildren(current.Owner, len(subranges))
+				}
+				for position, owner := range owners {
 					subranges[position] = draft.Subrange{Start: remaining[max(0, position-1)], Owner: owner, IsPinned: true}
 				}
 				if err = l.startReshape(d, []*cluster.Range{current}, subranges...); !errors.Is(err, draft.ErrBusy) {

@@ -19,6 +19,10 @@ const (
 	processTimeout = 4 * cluster.ProxyHeartbeatInterval
 	// rateWindow is the time constant of the request rates in Status.
 	rateWindow = time.Second
+	// Transactions can delay the drain of a leaving node for plannedDrainDelay, which leaves half of the time after SIGTERM for
+	// the rest. For a node that is replaced after a fault, failureDrainDelay permits one postponement.
+	plannedDrainDelay = 12 * time.Second
+	failureDrainDelay = 2 * time.Second
 )
 
 // health is what a node's heartbeats say about it.
@@ -33,6 +37,8 @@ type health struct {
 	isReady, isAlarmed bool
 	// isLeaving means that the node must be drained: it has asked for that, is slow, or is in a zone with too many.
 	isLeaving bool
+	// urgentAt is when the moves of a leaving node stop waiting for transactions.
+	urgentAt time.Time
 	// isDrained means that the node is sealed because it has given up its ranges.
 	isDrained bool
 	// activeAt is when the node last coordinated a transaction.
@@ -40,6 +46,18 @@ type health struct {
 	requestRate, refusalRate float64
 	queueDelay               time.Duration
 	memoryBytes              int64
+}
+
+// setLeaving never postpones the urgency of a node that is leaving already.
+func (h *health) setLeaving(urgentAt time.Time) {
+	if !h.isLeaving || urgentAt.Before(h.urgentAt) {
+		h.isLeaving, h.urgentAt = true, urgentAt
+	}
+}
+
+// hasUrgentMoves reports whether the moves from the node abort even protected transactions, without a postponement.
+func (h health) hasUrgentMoves() bool {
+	return h.isAlarmed || h.isLeaving && time.Now().After(h.urgentAt)
 }
 
 type processKey struct {
@@ -144,7 +162,9 @@ func (m *monitor) observeHeartbeat(now time.Time, conn *rpc.Conn, heartbeat *clu
 	node.resolvedBefore = heartbeat.ResolvedBefore
 	node.memoryBytes = heartbeat.MemoryBytes
 	node.isReady = heartbeat.IsReady
-	node.isLeaving = node.isLeaving || heartbeat.IsLeaving
+	if heartbeat.IsLeaving {
+		node.setLeaving(now.Add(plannedDrainDelay))
+	}
 	requests := heartbeat.Requests
 	if requests.GetCompletedCount() > 0 || heartbeat.OpenTransactionCount > 0 {
 		node.activeAt = now
@@ -166,7 +186,7 @@ func (m *monitor) setAlarmed(id uint64, isAlarmed bool) {
 func (m *monitor) markLeaving(id uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.getNode(time.Now(), id).isLeaving = true
+	m.getNode(time.Now(), id).setLeaving(time.Now().Add(plannedDrainDelay))
 }
 
 func (m *monitor) markDrained(id uint64) {
@@ -190,7 +210,11 @@ func (m *monitor) checkNodes(now time.Time, view *cluster.View) (found findings)
 	m.updateResolvedBefore(now, view)
 	found.failures, found.probes = m.detector.Check(now, view)
 	for _, failure := range found.failures {
-		m.nodes[failure.Node].isLeaving = failure.CanDrain
+		if node := m.nodes[failure.Node]; failure.CanDrain {
+			node.setLeaving(now.Add(failureDrainDelay))
+		} else {
+			node.isLeaving = false
+		}
 	}
 	for _, node := range view.Nodes {
 		if conn := m.nodes[node.Id].conn; node.IsLive() && (conn == nil || conn.Context().Err() != nil) {

@@ -37,7 +37,7 @@ func (l *leader) completeIntents(intents []*cluster.Intent) error {
 			l.Logger.Debug("intents ended", "source", intents[0].Source, "count", len(intents), "duration", time.Since(start))
 			return nil
 		}
-		request := &cluster.ReshapeBatch{Intents: open, IsUrgent: l.monitor.getHealth(source.Id).isAlarmed}
+		request := &cluster.ReshapeBatch{Intents: open, IsUrgent: l.monitor.getHealth(source.Id).hasUrgentMoves()}
 		response := &cluster.ReshapeResults{}
 		if err := l.callNode(l.ctx, source, cluster.MethodReshape, request, response); err != nil {
 			return err

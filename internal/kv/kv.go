@@ -91,6 +91,8 @@ type Options struct {
 	RedirectDeadline time.Time
 	// IsRerunnable says that the caller repeats the transaction after a *RetryError, so a move need not wait for it.
 	IsRerunnable bool
+	// MoveProtection is the time from Begin in which only an urgent move aborts the transaction. Others wait or are declined.
+	MoveProtection time.Duration
 	// HolderAttempt, unless it is 0, makes Commit fail with reason CatalogHeld in place of a long wait for later holders, which would
 	// block other schema changes. It starts at 1, and the caller increments it after each such failure.
 	HolderAttempt int

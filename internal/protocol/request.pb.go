@@ -1122,7 +1122,7 @@ func (x *BindSettings) GetTimeZone() string {
 	return ""
 }
 
-// RetryState is what the next attempt of a transaction inherits from those that had a conflict.
+// RetryState is what the next attempt of a transaction inherits from those that had a conflict, or that a move aborted.
 type RetryState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Priority      uint64                 `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
@@ -1130,9 +1130,11 @@ type RetryState struct {
 	// A kv.IndexSet.
 	UpdatedIndexes uint64 `protobuf:"fixed64,3,opt,name=updated_indexes,json=updatedIndexes,proto3" json:"updated_indexes,omitempty"`
 	// An attempt has written or asked for a row lock.
-	NeedsLocks    bool `protobuf:"varint,4,opt,name=needs_locks,json=needsLocks,proto3" json:"needs_locks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsLocks bool `protobuf:"varint,4,opt,name=needs_locks,json=needsLocks,proto3" json:"needs_locks,omitempty"`
+	// The duration of the attempts that moves have aborted.
+	LostToMovesNanos int64 `protobuf:"varint,5,opt,name=lost_to_moves_nanos,json=lostToMovesNanos,proto3" json:"lost_to_moves_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RetryState) Reset() {
@@ -1191,6 +1193,13 @@ func (x *RetryState) GetNeedsLocks() bool {
 		return x.NeedsLocks
 	}
 	return false
+}
+
+func (x *RetryState) GetLostToMovesNanos() int64 {
+	if x != nil {
+		return x.LostToMovesNanos
+	}
+	return 0
 }
 
 type Statement struct {
@@ -2356,14 +2365,15 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fBindSettings\x12\x1f\n" +
 	"\vsearch_path\x18\x01 \x01(\tR\n" +
 	"searchPath\x12\x1b\n" +
-	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"\x99\x01\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"\xc8\x01\n" +
 	"\n" +
 	"RetryState\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12%\n" +
 	"\x0econflict_count\x18\x02 \x01(\rR\rconflictCount\x12'\n" +
 	"\x0fupdated_indexes\x18\x03 \x01(\x06R\x0eupdatedIndexes\x12\x1f\n" +
 	"\vneeds_locks\x18\x04 \x01(\bR\n" +
-	"needsLocks\"H\n" +
+	"needsLocks\x12-\n" +
+	"\x13lost_to_moves_nanos\x18\x05 \x01(\x03R\x10lostToMovesNanos\"H\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12'\n" +
 	"\x0fparameter_types\x18\x02 \x03(\rR\x0eparameterTypes\"s\n" +

@@ -277,6 +277,7 @@ func (m *RetryState) CloneVT() *RetryState {
 	r.ConflictCount = m.ConflictCount
 	r.UpdatedIndexes = m.UpdatedIndexes
 	r.NeedsLocks = m.NeedsLocks
+	r.LostToMovesNanos = m.LostToMovesNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1537,6 +1538,11 @@ func (m *RetryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostToMovesNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostToMovesNanos))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NeedsLocks {
 		i--
@@ -2997,6 +3003,9 @@ func (m *RetryState) SizeVT() (n int) {
 	}
 	if m.NeedsLocks {
 		n += 2
+	}
+	if m.LostToMovesNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostToMovesNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5633,6 +5642,25 @@ func (m *RetryState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsLocks = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostToMovesNanos", wireType)
+			}
+			m.LostToMovesNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostToMovesNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10496,6 +10524,25 @@ func (m *RetryState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsLocks = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostToMovesNanos", wireType)
+			}
+			m.LostToMovesNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostToMovesNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -29,8 +29,14 @@ const (
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
 	moveRetryWindow = protocol.MaxPartitionWait / 5
-	// maxMoveWindows bounds how often that window starts again.
-	maxMoveWindows = 8
+	// maxMoveWindows bounds how often that window starts again. Completed handoffs restart it for all of maxDrainDuration, in
+	// which a node that has received SIGTERM releases its partitions batch by batch.
+	maxMoveWindows   = 8
+	maxDrainDuration = 25 * time.Second
+	// A transaction that has lost minProtectedLoss to moves is protected from them for moveProtectionRatio times its loss. Each
+	// further abort multiplies the protection, so a transaction of any length commits.
+	minProtectedLoss    = time.Second
+	moveProtectionRatio = 4
 	// replyMargin is the part of MaxPartitionWait that is left for the last attempt and the reply.
 	replyMargin = 100 * time.Millisecond
 )
@@ -58,7 +64,13 @@ func (w *worker) runWithRetries() *protocol.Reply {
 	}
 	if inherited := w.request.RetryState; inherited != nil && w.request.IsFirst {
 		options.Priority = inherited.Priority
-		w.conflicts = conflictHistory{inherited.ConflictCount, kv.IndexSet(inherited.UpdatedIndexes), inherited.NeedsLocks}
+		w.conflicts = conflictHistory{
+			count: inherited.ConflictCount, updatedIndexes: kv.IndexSet(inherited.UpdatedIndexes), isWriter: inherited.NeedsLocks,
+			lostToMoves: time.Duration(inherited.LostToMovesNanos),
+		}
+	}
+	if w.request.IsFirst {
+		w.conflicts.runningSince = w.arrival
 	}
 	w.applyConflictHistory(&options)
 	if waited := time.Duration(w.request.WaitedNanos); waited > 0 {
@@ -109,7 +121,8 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		// The time before a handoff or the loss of a participant may have been spent on locks or work, so the window starts
 		// again. A recent request may also have spent it on the lost node, and so keeps its deadline for an owner.
 		isLate := retry.Cause == kv.Move && retry.Reason != kv.OwnerTimeout && time.Since(moveWaitStart) >= moveRetryWindow
-		if retry.Reason == kv.NewOwner && !hasSeenHandoff || isLate && windowCount < maxMoveWindows {
+		mayBeDrain := retry.Reason == kv.NewOwner && time.Since(w.arrival) < maxDrainDuration
+		if retry.Reason == kv.NewOwner && !hasSeenHandoff || isLate && (windowCount < maxMoveWindows || mayBeDrain) {
 			hasSeenHandoff = hasSeenHandoff || retry.Reason == kv.NewOwner
 			windowCount++
 			if deadline := moveWaitStart.Add(protocol.MaxPartitionWait); retry.Reason != kv.NewOwner && time.Now().Before(deadline) {
@@ -155,15 +168,28 @@ type conflictHistory struct {
 	updatedIndexes kv.IndexSet
 	// isWriter is also set by a shared row lock, which needs the latest version and so rules out a fixed snapshot.
 	isWriter bool
+	// lostToMoves is the time up to the last abort by a handoff, and runningSince the start of the time that it does not include.
+	lostToMoves  time.Duration
+	runningSince time.Time
+}
+
+func (h *conflictHistory) getMoveProtection() time.Duration {
+	if h.lostToMoves < minProtectedLoss {
+		return 0
+	}
+	return moveProtectionRatio * h.lostToMoves
 }
 
 func isConflict(retry *kv.RetryError) bool {
 	return retry.Cause == kv.Conflict || retry.Cause == kv.Deadlock
 }
 
-// recordConflict ignores a handoff, against which locking reads do not help.
+// recordConflict does not count a handoff as a conflict, because locking reads do not help against it.
 func (w *worker) recordConflict(retry *kv.RetryError) {
-	if isConflict(retry) && retry.Reason != kv.NewOwner && w.txn != nil {
+	if retry.Reason == kv.NewOwner {
+		w.conflicts.lostToMoves += time.Since(w.conflicts.runningSince)
+		w.conflicts.runningSince = time.Now()
+	} else if isConflict(retry) && w.txn != nil {
 		w.conflicts.count++
 		statistics := w.txn.GetStatistics()
 		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes
@@ -175,6 +201,7 @@ func (w *worker) recordConflict(retry *kv.RetryError) {
 // reads, and a reader by fixing its snapshot. A READ ONLY transaction that cannot run again does so from the start.
 func (w *worker) applyConflictHistory(options *kv.Options) {
 	keepsLosing, isWriter := w.conflicts.count >= lockReadsAfter, w.conflicts.isWriter
+	options.MoveProtection = w.conflicts.getMoveProtection()
 	options.UpdateIndexes = w.conflicts.updatedIndexes
 	options.LockReads = keepsLosing && isWriter
 	options.YieldsToRowHolders = options.LockReads && w.conflicts.count < maxYieldingConflicts
@@ -185,9 +212,10 @@ func (w *worker) applyConflictHistory(options *kv.Options) {
 func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *protocol.Reply {
 	reply := w.newFailureReply(err)
 	reply.IsRerunnable = w.ctx.Err() == nil && retry.Cause != kv.Overload && retry.Reason != kv.Outage && retry.Reason != kv.OwnerTimeout
-	if isConflict(retry) && w.txn != nil {
+	if (isConflict(retry) || retry.Reason == kv.NewOwner && w.conflicts.getMoveProtection() > 0) && w.txn != nil {
 		reply.RetryState = &protocol.RetryState{
 			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes), NeedsLocks: w.conflicts.isWriter,
+			LostToMovesNanos: int64(w.conflicts.lostToMoves),
 		}
 	}
 	return reply

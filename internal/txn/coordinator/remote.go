@@ -72,6 +72,7 @@ func (t *Txn) fillHeader(op *wire.Request) {
 	op.IsInteractive = t.options.ReadsProvisionally
 	op.IsLarge = t.isLarge
 	op.IsRerunnable = t.options.IsRerunnable
+	op.MoveProtectionNanos = int64(t.options.MoveProtection)
 	t.interceptors.FillHeader(op, t.hasDependencies)
 	op.ConfirmsResult = t.hasConfirmed && t.isFixedReader()
 	op.Coordinator = t.local.GetID().Coordinator

@@ -55,8 +55,8 @@ func (e *Engine) runDrains(delay time.Duration) {
 // pollDrains applies, together, the intents of all drains that have no holder left. It requires the exclusive level.
 func (e *Engine) pollDrains() {
 	e.mu.assertExclusive()
-	e.endPostponements()
 	closingCount, needsScan := len(e.closing), false
+	e.endPostponements()
 	e.closing = slices.DeleteFunc(slices.Clone(e.closing), func(c *closingRoutes) bool {
 		if c.drain == nil || c.isPostponed {
 			return false
@@ -94,17 +94,18 @@ func (e *Engine) pruneHolders(c *closingRoutes) error {
 	d := c.drain
 	elapsed := time.Since(d.startedAt)
 	d.holders = slices.DeleteFunc(d.holders, func(p *participant) bool { return p.hasEnded() || p.isOpen() && !c.isLockedBy(p) })
+	if slices.ContainsFunc(d.holders, func(p *participant) bool { return p.isOpen() && p.spill != nil }) {
+		return errors.New("a large transaction is writing to the range")
+	}
+	// No holder is aborted for a release that may still decline.
+	mayDecline := slices.ContainsFunc(d.holders, func(p *participant) bool { return p.isOpen() && slices.ContainsFunc(p.pinnedKeys, c.containsKey) })
+	if mayDecline && elapsed >= releaseGrace {
+		return errors.New("a transaction holds an advisory lock in the range")
+	}
 	isBlocked := false
 	for _, p := range d.holders {
 		switch {
-		case p.isOpen() && p.spill != nil:
-			return errors.New("a large transaction is writing to the range")
-		case p.isOpen() && slices.ContainsFunc(p.pinnedKeys, c.containsKey):
-			if elapsed >= releaseGrace {
-				return errors.New("a transaction holds an advisory lock in the range")
-			}
-			isBlocked = true
-		case p.isOpen() && elapsed >= p.getReleaseGrace():
+		case p.isOpen() && !mayDecline && elapsed >= p.getReleaseGrace():
 			e.Statistics.MoveAborts.Add(1)
 			p.end(wire.ErrMoved)
 		default:

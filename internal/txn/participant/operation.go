@@ -3,6 +3,7 @@ package participant
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
@@ -25,6 +26,7 @@ func (p *participant) beginOperation(op *request) {
 	p.isParallel = op.IsParallel
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
+	p.moveProtection = time.Duration(op.MoveProtectionNanos)
 	p.yieldsLocks = op.YieldsLocks
 	p.lastAcquiredAt = 0
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive

@@ -147,6 +147,8 @@ type participant struct {
 	hasOperatedElsewhere atomic.Bool
 	hasAdaptiveLocks     bool
 	idleSince            time.Time
+	// moveProtection is kv.Options.MoveProtection.
+	moveProtection time.Duration
 	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.
 	rankLimit                                                                hlc.Timestamp
 	hasLocksElsewhere, readsLatest, isProvisional, defersProof, isOneRequest bool

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -19,13 +20,20 @@ const (
 	maxAwaitedReadCount = 256
 )
 
+var errProtectedTransaction = errors.New("a transaction that an earlier move aborted is using the range")
+
+// isProtectedFromMoves reports whether p is within its kv.Options.MoveProtection.
+func (p *participant) isProtectedFromMoves() bool {
+	return p.moveProtection > 0 && time.Duration(p.engine.Clock.Now()-p.id.Start) < p.moveProtection
+}
+
 func (p *participant) isInteractiveWriter() bool {
 	return !p.isOneRequest && !p.isRerunnable && (!p.hasFixedSnapshot || p.mayBlockOthers())
 }
 
 // isAwaitedByMoves reports whether p postpones the moves of what it has read or locked.
 func (p *participant) isAwaitedByMoves() bool {
-	return p.isInteractiveWriter() && p.readLease == nil && p.spill == nil
+	return p.isInteractiveWriter() && p.readLease == nil && p.spill == nil || p.isProtectedFromMoves()
 }
 
 // listAwaitedSpans yields spans that cover the reads of p.
@@ -53,22 +61,30 @@ func (p *participant) recordReadPartition(owned *nodestate.Owned, index keys.Ind
 
 func isPostponed(c *closingRoutes) bool { return c.isPostponed }
 
-// endPostponements closes the postponed routes that need not wait any longer. It requires the exclusive level.
+// endPostponements closes the postponed routes that need not wait any longer, or declines their release if it would abort a
+// protected transaction. It requires the exclusive level.
 func (e *Engine) endPostponements() {
 	if !slices.ContainsFunc(e.closing, isPostponed) {
 		return
 	}
 	e.scanHolders()
-	for _, c := range e.closing {
+	e.closing = slices.DeleteFunc(slices.Clone(e.closing), func(c *closingRoutes) (isDeclined bool) {
 		if !c.isPostponed {
-			continue
+			return false
 		}
 		d := c.drain
 		// While such routes are closed for a prepared holder, the next interactive transaction would read them.
 		d.isUsedInteractively = d.isUsedInteractively || slices.ContainsFunc(d.holders, (*participant).isAwaitedByMoves)
-		if !d.isUsedInteractively || len(d.holders) == 0 || time.Since(d.startedAt) >= maxPostponement || d.isUrgent() {
-			c.isPostponed = false
-			d.startedAt = time.Now()
+		if !d.isUrgent() && d.isUsedInteractively && len(d.holders) > 0 {
+			if time.Since(d.startedAt) < maxPostponement {
+				return false
+			} else if slices.ContainsFunc(d.holders, (*participant).isProtectedFromMoves) {
+				d.results <- ReshapeResult{Intent: d.intent, Err: errProtectedTransaction}
+				return true
+			}
 		}
-	}
+		c.isPostponed = false
+		d.startedAt = time.Now()
+		return false
+	})
 }

@@ -371,6 +371,8 @@ type Operation struct {
 	ConfirmsResult bool `protobuf:"varint,80,opt,name=confirms_result,json=confirmsResult,proto3" json:"confirms_result,omitempty"`
 	// kv.Options.IsRerunnable
 	IsRerunnable bool `protobuf:"varint,81,opt,name=is_rerunnable,json=isRerunnable,proto3" json:"is_rerunnable,omitempty"`
+	// kv.Options.MoveProtection
+	MoveProtectionNanos int64 `protobuf:"varint,83,opt,name=move_protection_nanos,json=moveProtectionNanos,proto3" json:"move_protection_nanos,omitempty"`
 	// The transaction runs operations on other nodes at the same time, and may wait there too.
 	IsParallel bool `protobuf:"varint,82,opt,name=is_parallel,json=isParallel,proto3" json:"is_parallel,omitempty"`
 	// In preceding: if not empty, the operation fails unless its result has this encoding.
@@ -903,6 +905,13 @@ func (x *Operation) GetIsRerunnable() bool {
 		return x.IsRerunnable
 	}
 	return false
+}
+
+func (x *Operation) GetMoveProtectionNanos() int64 {
+	if x != nil {
+		return x.MoveProtectionNanos
+	}
+	return 0
 }
 
 func (x *Operation) GetIsParallel() bool {
@@ -2536,7 +2545,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\x91\x18\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc5\x18\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2620,7 +2629,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\x0eis_provisional\x18, \x01(\bR\risProvisional\x12%\n" +
 	"\x0eis_interactive\x18- \x01(\bR\risInteractive\x12'\n" +
 	"\x0fconfirms_result\x18P \x01(\bR\x0econfirmsResult\x12#\n" +
-	"\ris_rerunnable\x18Q \x01(\bR\fisRerunnable\x12\x1f\n" +
+	"\ris_rerunnable\x18Q \x01(\bR\fisRerunnable\x122\n" +
+	"\x15move_protection_nanos\x18S \x01(\x03R\x13moveProtectionNanos\x12\x1f\n" +
 	"\vis_parallel\x18R \x01(\bR\n" +
 	"isParallel\x12'\n" +
 	"\x0fexpected_result\x18Z \x01(\fR\x0eexpectedResult\x12\x1d\n" +

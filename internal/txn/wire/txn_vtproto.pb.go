@@ -81,6 +81,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsInteractive = m.IsInteractive
 	r.ConfirmsResult = m.ConfirmsResult
 	r.IsRerunnable = m.IsRerunnable
+	r.MoveProtectionNanos = m.MoveProtectionNanos
 	r.IsParallel = m.IsParallel
 	r.IsOrdered = m.IsOrdered
 	r.BufferedSince = m.BufferedSince
@@ -866,6 +867,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.MoveProtectionNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveProtectionNanos))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsParallel {
 		i--
@@ -3191,6 +3199,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.IsParallel {
 		n += 3
 	}
+	if m.MoveProtectionNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MoveProtectionNanos))
+	}
 	l = len(m.ExpectedResult)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5329,6 +5340,25 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsParallel = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveProtectionNanos", wireType)
+			}
+			m.MoveProtectionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveProtectionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedResult", wireType)
@@ -10766,6 +10796,25 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsParallel = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveProtectionNanos", wireType)
+			}
+			m.MoveProtectionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveProtectionNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedResult", wireType)
