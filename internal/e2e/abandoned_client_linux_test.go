@@ -127,3 +127,26 @@ func TestStalledCopyGetsNoProbe(t *testing.T) {
 		require.IsType(t, expected, message)
 	}
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md.
+func TestKnownBugClosedSocketWithUnsentCopyKeepsLocks(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0")
+	observer, conn := c.Connect(), c.Connect().PgConn()
+	require.NoError(t, conn.Exec(t.Context(), `CREATE TABLE items (name text);
+		CREATE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); RETURN NULL; END';
+		CREATE TRIGGER stall BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION stall(); COMMIT; BEGIN; SELECT pg_advisory_xact_lock(1)`).Close())
+	conn.Frontend().Send(&pgproto3.Query{String: "COPY items FROM STDIN"})
+	require.NoError(t, conn.Frontend().Flush())
+	_, err := conn.ReceiveMessage(t.Context())
+	require.NoError(t, err)
+	for data, _ := (&pgproto3.CopyData{Data: bytes.Repeat([]byte("name\n"), 10_000)}).Encode(nil); err == nil; {
+		require.NoError(t, conn.Conn().SetWriteDeadline(time.Now().Add(2*time.Second)))
+		_, err = conn.Conn().Write(data)
+	}
+	require.NoError(t, conn.Conn().Close())
+	time.Sleep(3 * time.Second)
+	var isFree bool
+	require.NoError(t, observer.QueryRow(t.Context(), "SELECT pg_try_advisory_xact_lock(1)").Scan(&isFree))
+	require.False(t, isFree, "true means that the bug is fixed")
+}

@@ -106,7 +106,7 @@ func TestCursorLocksRowsOfWithQueryAtTheirFetch(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/cursor-over-locking-cte-returns-unlocked-rows.md.
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/cursor-locks-ahead-below-window-or-second-cte.md.
 func TestKnownBugCursorLocksAheadBelowWindow(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.openSession("BEGIN", declareLockingCursor+" SELECT row_number() OVER () FROM locked", "FETCH claims")
@@ -178,5 +178,20 @@ func TestKnownBugInsertIgnoresLockOfReferencedRow(t *testing.T) {
 		inserter := s.openSession("SET lock_timeout = '100ms'", "BEGIN", "INSERT INTO children VALUES (1)")
 		holder.requireRows("DELETE FROM counters WHERE id = 1; COMMIT")
 		inserter.requireSQLState("40001", "COMMIT")
+	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/transactions/inconsistent-read-loops-forever.md.
+func TestKnownBugOneStatementRunsOnInconsistentReads(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession()
+		call := s.openSession("SET statement_timeout = '5s'").startScript(`DO $$DECLARE earlier int; BEGIN
+			UPDATE counters SET total = 1 WHERE id = 0;
+			SELECT total INTO earlier FROM counters WHERE id = 1;
+			PERFORM pg_sleep(0.5);
+			PERFORM pg_sleep(100 * (total - earlier)) FROM counters WHERE id = 2; END$$`)
+		writer.requireRows("SELECT pg_sleep(0.2)")
+		writer.requireRows("UPDATE counters SET total = 1 WHERE id > 0")
+		require.Equal(t, "57014", getSQLState(call.wait(t)), "success means that the bug is fixed")
 	})
 }

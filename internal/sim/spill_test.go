@@ -512,6 +512,19 @@ func TestKeyShareLockIgnoresSpilledChangesOfOtherRows(t *testing.T) {
 	})
 }
 
+// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/key-share-refused-beside-large-upsert.md.
+func TestKnownBugSpilledForUpdateCoversWholeIndex(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0])
+		_, err := large.Get(s.ctx, encodeKey(ledgerIndex, 0, 0), kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
+		require.NoError(t, err)
+		large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
+		options := kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | row.GetMask(2), LocksKeys: true}
+		_, err = s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, 1), options)
+		require.ErrorIs(t, err, kv.ErrLockUnavailable, "no error means that the bug is fixed")
+	})
+}
+
 func TestUnlockOfClaimKeepsEarlierReadProtected(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		key, reader := getAccountKey(0), s.beginWith(s.nodes[0], kv.Options{LockReads: true})

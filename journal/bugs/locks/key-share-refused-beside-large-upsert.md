@@ -6,6 +6,9 @@ Found by an independent tester (a model). `NOWAIT` gave 55P03, and `SKIP LOCKED`
 
 **Fix.** The test reads the columns of the writes of that key.
 
-**Cost.** None: the same blocks are read. One spilled `FOR UPDATE` or `DELETE` lock still makes all spilled keys of its index exclude `FOR KEY SHARE`.
+**Open.** One spilled `FOR UPDATE` or `DELETE` lock still makes all spilled keys of its index exclude `FOR KEY SHARE`, because the files do not record the mode of a lock
+(`sim.TestKnownBugSpilledForUpdateCoversWholeIndex`).
+
+**Cost.** None: the same blocks are read.
 
 **Test.** `sim.TestKeyShareLockIgnoresSpilledChangesOfOtherRows`.

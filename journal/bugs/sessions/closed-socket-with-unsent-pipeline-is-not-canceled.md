@@ -9,6 +9,8 @@ Found by an independent tester (a model). A client that was killed during an `ex
 A second tester found that lib/pq fails at that message during `COPY` (presence-probe-breaks-lib-pq-copy). So a `COPY` is probed only after a hang-up, as before
 (`e2e.TestStalledCopyGetsNoProbe`). A notice would be accepted, but clients print it.
 
+**Open.** So a killed client whose `COPY` is stalled keeps its locks until that continues (`e2e.TestKnownBugClosedSocketWithUnsentCopyKeepsLocks`).
+
 **Cost.** A live client in that state receives a ParameterStatus twice per second.
 
 **Test.** `e2e.TestRequestOfClosedSocketWithUnsentPipelineIsCancelled`.

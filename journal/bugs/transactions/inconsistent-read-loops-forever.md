@@ -6,6 +6,9 @@ Found by an independent tester (a model). It read a count before a concurrent co
 
 **Fix.** The next statement validates the reads once that has been pending for a second.
 
-**Cost.** One validation for a transaction that runs that long. A loop that runs no SQL statement is still ended only by a cancellation or `statement_timeout`.
+**Open.** Nothing validates within one statement, or in a loop that runs no SQL. Only a cancellation or `statement_timeout` ends those (`sim.TestKnownBugOneStatementRunsOnInconsistentReads`).
+A timer cannot do it, because a transaction belongs to one goroutine.
+
+**Cost.** One validation for a transaction that runs that long.
 
 **Test.** `sim.TestLoopOverInconsistentReadsEnds`.
