@@ -3,11 +3,15 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/kv"
 )
 
 const scaleInDelay = 20 * time.Second
@@ -56,6 +60,21 @@ func TestTransactionKeepsOneVersionOfTablePerSavepoint(t *testing.T) {
 		user.requireSQLState("54000", setComments("excessive", "SAVEPOINT t;", 100))
 		user.requireRows("ROLLBACK TO s;" + setComments("last", "SAVEPOINT t;", 10) + "COMMIT")
 		require.Equal(t, "[last 9]", s.openSession().requireRows(selectComment))
+	})
+}
+
+func TestTransactionFreesSupersededDefinition(t *testing.T) {
+	runWithSmallNode(t, func(t *testing.T, s *sqlScenario) {
+		const object = 1 << 20
+		transaction, err := s.nodes[0].Engine.Begin(t.Context(), kv.Options{})
+		require.NoError(t, err)
+		defer transaction.Rollback()
+		require.NoError(t, transaction.LockCatalog(t.Context()))
+		require.NoError(t, transaction.WriteCatalog(t.Context(), object, make([]byte, 100_000)))
+		superseded := weak.Make(&transaction.GetCatalog().Objects[object][0])
+		require.NoError(t, transaction.WriteCatalog(t.Context(), object, make([]byte, 100_000)))
+		runtime.GC()
+		require.Nil(t, superseded.Value())
 	})
 }
 

@@ -8,4 +8,4 @@ Found by an independent tester (a model). A migration of 2,000 statements on a t
 
 **Cost.** None measured. The migration succeeds at 194 MiB.
 
-**Test.** `sim.TestTransactionKeepsOneVersionOfTablePerSavepoint`, `catalog.TestMergedChangeIsAdditiveOnlyIfAllAre`.
+**Test.** `sim.TestTransactionFreesSupersededDefinition` fails without the fix. `sim.TestTransactionKeepsOneVersionOfTablePerSavepoint` rejects a limit without merging, or merging across savepoints. Also `catalog.TestMergedChangeIsAdditiveOnlyIfAllAre`.
