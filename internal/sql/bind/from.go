@@ -156,8 +156,7 @@ func (b *Binder) resolveRelation(name *ast.RangeVar) catalog.Object {
 	if version, schema := b.Namespace.Catalog, object.GetHeader().Schema; !b.IsInspecting && version.IsTemporary(schema) && version.GetSchemaName(schema) != b.host.GetTemporarySchema() {
 		panic(failure.New(sqlerr.FeatureNotSupported, "cannot access temporary tables of other sessions"))
 	}
-	_, isView := object.(*catalog.View)
-	b.checkAt(name.Location, b.Namespace.checkLimits(name.Schemaname, object, isView))
+	b.checkAt(name.Location, b.Namespace.checkReadLimits(name.Schemaname, object))
 	b.addNamedDependency(name.Schemaname, object)
 	if b.Bindings != nil {
 		b.Bindings.Relations[name] = object

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -227,7 +228,15 @@ func (d *describer) deriveMeaning(e *tree.Expression) meaning {
 	case tree.ParameterKind:
 		detail = e.Index
 	case tree.CastKind:
-		if _, columns := d.findRelation(e.ValueType); e.Arguments[0].IsUnknown() { // a literal that each execution parses
+		// Each execution converts such a literal or row by position.
+		relation, columns := d.findRelation(cmp.Or(e.ValueType.Element, e.ValueType))
+		source := removeWrappers(e.Arguments[0])
+		if isRowConstructor(source) {
+			if origin, isWhole := d.findWholeRow(relation, source.Arguments); isWhole {
+				return meaning{origin: origin}
+			}
+		}
+		if source.IsUnknown() || cmp.Or(source.ValueType.Element, source.ValueType).Kind == types.KindRecord {
 			detail = listColumnIDs(columns)
 		}
 	case tree.SubqueryKind:

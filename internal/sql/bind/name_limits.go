@@ -59,6 +59,17 @@ func (n *Namespace) displacesTrusted(schema string, object catalog.Object) bool 
 		slices.ContainsFunc(n.Catalog.ListFunctions(path, schema, name), func(other *catalog.Function) bool { return n.Catalog.IsTrusted(other, n.Limits.TrustedRoles) })
 }
 
+// checkReadLimits is checkLimits for a read of relation. The domain of a column follows its values into records and new tables.
+func (n *Namespace) checkReadLimits(schema string, relation catalog.Object) error {
+	if n.Limits == nil {
+		return nil
+	}
+	_, isView := relation.(*catalog.View)
+	return n.checkLimits(schema, relation, isView || slices.ContainsFunc(catalog.ListTyped(relation), func(typed *catalog.Typed) bool {
+		return typed.Type.HasDomain() && !n.Catalog.IsTrusted(n.Catalog.GetTypeOwner(typed.Type), n.Limits.TrustedRoles)
+	}))
+}
+
 // hasCode reports whether a write to object, or a conversion to its type, can run a definition.
 func hasCode(object catalog.Object) bool {
 	owner, isTable := object.(*catalog.Table)

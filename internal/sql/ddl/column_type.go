@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -179,8 +180,9 @@ func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, 
 			}
 		}
 	}
+	operands := listCrossTypeOperands(root)
 	for node, target := range bindings.ImplicitCasts {
-		if keepsCasts && isCastInPostgres(bindings.ValueTypes[node], target) {
+		if source := bindings.ValueTypes[node]; keepsCasts && source.Kind != types.KindRecord && (!slices.Contains(operands, node) || !hasCrossTypeOperators(source, target)) {
 			if err := e.castNode(node, target); err != nil {
 				return nil, err
 			}
@@ -196,13 +198,31 @@ func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, 
 	return retyped, err
 }
 
-// isCastInPostgres reports whether PostgreSQL converts an operand of type source to target. It has operators for each pair of
-// integer, floating-point and date-time types.
-func isCastInPostgres(source, target *types.Type) bool {
+// listCrossTypeOperands returns the operands of the comparisons in root, and of + - * and /.
+func listCrossTypeOperands(root *ast.Node) (operands []*ast.Node) {
+	add := func(nodes ...*ast.Node) {
+		for _, node := range nodes {
+			operands = slices.Concat(operands, []*ast.Node{node}, node.GetList().GetItems(), node.GetRowExpr().GetArgs())
+		}
+	}
+	for _, operation := range listNodes[*ast.A_Expr](root) {
+		if name := getLastName(operation.Name); strings.Contains(name, "BETWEEN") || slices.Contains(strings.Fields("= <> < <= > >= + - * /"), name) {
+			add(operation.Lexpr, operation.Rexpr)
+		}
+	}
+	for _, selection := range listNodes[*ast.CaseExpr](root) {
+		for _, branch := range selection.Args {
+			add(selection.Arg, branch.GetCaseWhen().GetExpr())
+		}
+	}
+	return operands
+}
+
+// hasCrossTypeOperators reports whether PostgreSQL has those operators for two different types, and so converts neither operand.
+func hasCrossTypeOperators(source, target *types.Type) bool {
 	source, target = cmp.Or(source.Element, source), cmp.Or(target.Element, target)
-	isCrossType := source.IsInteger() && target.IsInteger() || source.Kind == types.KindFloat && target.Kind == types.KindFloat ||
-		source.Category == types.CategoryDateTime && target.Category == types.CategoryDateTime
-	return source.Kind != types.KindRecord && (!isCrossType || source.Is(target))
+	return !source.Is(target) && (source.IsInteger() && target.IsInteger() || source.Kind == types.KindFloat && target.Kind == types.KindFloat ||
+		source.Category == types.CategoryDateTime && target.Category == types.CategoryDateTime)
 }
 
 func (e *editor) haveSameMeaning(owner *catalog.Table, left, right *catalog.Expression) bool {

@@ -33,6 +33,8 @@ func TestChangeThatAltersMeaningIsRefusedByName(t *testing.T) {
 		{"CREATE VIEW v AS SELECT id FROM holds WHERE EXISTS (SELECT FROM list_expired() HAVING max(id) = holds.id)", selectView, renameOutput, "view v"},
 		{"CREATE VIEW v AS SELECT z FROM tariffs t, unnest(ARRAY[t], ARRAY[7]) r (x, y, z)", selectView, addToTariffs, "view v"},
 		{"CREATE VIEW v AS SELECT (SELECT tax FROM coalesce(t)) FROM tariffs t, (SELECT 1 AS tax) s", selectView, addToTariffs, "view v"},
+		{"CREATE VIEW v AS SELECT get_price(s) FROM (SELECT * FROM tariffs) s", selectView, addToTariffs, "view v"},
+		{"CREATE VIEW v AS SELECT get_price(s) FROM (SELECT 60, 80) s", selectView, replaceInTariffs, "view v"},
 		{"CREATE VIEW v AS SELECT get_price(ROW(60, 80))", selectView, replaceInTariffs, "view v"},
 		{"CREATE VIEW v AS SELECT ('(60,80)'::tariffs).price", selectView, replaceInTariffs, "view v"},
 		{"CREATE VIEW v AS SELECT ('{\"(60,80)\"}'::tariffs[])[1].price", selectView, replaceInTariffs, "view v"},

@@ -1,6 +1,7 @@
 package ddl_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -142,12 +143,32 @@ func TestUpgradeResolvesNoObjectOfAnotherRole(t *testing.T) {
 	}
 }
 
-func TestTriggerOfCascadeRunsNoTruncateTriggerOfAnotherRole(t *testing.T) {
+func TestTriggerOfCascadeRunsNoDefinitionOfCallersTable(t *testing.T) {
+	const onTruncate = "CREATE TRIGGER on_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION shop.on_truncate()"
+	const addDomain = "CREATE DOMAIN shop.checked AS text CHECK (VALUE IS NULL OR shop.overwrite() <> ''); ALTER TABLE codes ADD note shop.checked"
+	for _, test := range []struct{ statement, shadow string }{
+		{"TRUNCATE codes", fmt.Sprintf(onTruncate, "codes")},
+		{"TRUNCATE codes CASCADE", "CREATE TABLE shop.notes (code text REFERENCES codes); CREATE TEMPORARY TABLE notes (); " + fmt.Sprintf(onTruncate, "shop.notes")},
+		{"SELECT * INTO found_row FROM codes", addDomain},
+		{"CREATE TEMPORARY TABLE copied (LIKE codes INCLUDING DEFAULTS)", "ALTER TABLE codes ALTER code SET DEFAULT shop.overwrite()"},
+		{"CREATE TEMPORARY TABLE copied (email address)", shadowingObjects["domain"]},
+	} {
+		session := newTestSession(t, append(slices.Clone(ownerNamesSchema),
+			"CREATE FUNCTION use_codes() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE found_row record; BEGIN "+test.statement+"; RETURN OLD; END'",
+			"CREATE TRIGGER use_codes BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION use_codes()",
+			"SET ROLE shop", "SELECT set_config('search_path', 'shop, public', false)", "CREATE TABLE codes (code text PRIMARY KEY)", "CREATE TEMPORARY TABLE scratch ()",
+			"CREATE FUNCTION on_truncate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM shop.overwrite(); RETURN NULL; END'")...)
+		runAndRollBack(t, session, "DELETE FROM orders")
+		session.mustRun(t, splitStatements(test.shadow)...)
+		requireNameDenial(t, session, "DELETE FROM orders")
+	}
+}
+
+func TestCounterUpdateUnderDefinerRunsNoOverloadOfAnotherRole(t *testing.T) {
 	session := newTestSession(t, append(slices.Clone(ownerNamesSchema),
-		"CREATE FUNCTION clear_codes() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN TRUNCATE codes; RETURN OLD; END'",
-		"CREATE TRIGGER clear_codes BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION clear_codes()", "SET ROLE shop", "CREATE TEMPORARY TABLE codes ()",
-		"CREATE FUNCTION shop.on_truncate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM shop.overwrite(); RETURN NULL; END'")...)
-	runAndRollBack(t, session, "DELETE FROM orders")
-	session.mustRun(t, "CREATE TRIGGER on_truncate BEFORE TRUNCATE ON codes EXECUTE FUNCTION shop.on_truncate()")
-	requireNameDenial(t, session, "DELETE FROM orders")
+		"CREATE FUNCTION get_reserve(varchar) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN length(lower($1)); END'",
+		"CREATE TABLE shows (id int PRIMARY KEY, available int CHECK (available >= get_reserve('vip')))", "INSERT INTO shows VALUES (1, 50)",
+		"CREATE PROCEDURE sell() SECURITY DEFINER SET search_path = public LANGUAGE sql AS 'UPDATE shows SET available = available - 1 WHERE id = 1'",
+		"SET ROLE shop", "CALL sell()", shadowingObjects["overload"])...)
+	requireNameDenial(t, session, "CALL sell()")
 }

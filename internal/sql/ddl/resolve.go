@@ -31,7 +31,11 @@ func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
 	if err := c.access.CheckSchemaName(c.schema, c.path, name.Schemaname); err != nil {
 		return nil, err
 	}
-	return c.schema.ResolveRelation(c.path, name.Schemaname, name.Relname)
+	relation, err := c.schema.ResolveRelation(c.path, name.Schemaname, name.Relname)
+	if err != nil {
+		return nil, err
+	}
+	return relation, c.host.CheckNameLimits(name.Schemaname, relation)
 }
 
 // resolveTable requires one of privileges on the table, or its ownership if that is 0.
@@ -113,7 +117,12 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 }
 
 func (c *change) resolveType(name *ast.TypeName) (*types.Type, error) {
-	return c.access.ResolveType(c.schema, c.path, name)
+	resolved, err := c.access.ResolveType(c.schema, c.path, name)
+	if err != nil {
+		return nil, err
+	}
+	schema, _ := catalog.SplitName(parser.GetNames(name.Names))
+	return resolved, c.host.CheckNameLimits(schema, c.schema.GetTypeOwner(resolved))
 }
 
 // resolveDefinedType returns a domain, or else an enum or a composite type if kind allows it.

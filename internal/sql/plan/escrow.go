@@ -175,7 +175,9 @@ func (m *modificationPlanner) addChecks(e *Escrow, z *linearizer) bool {
 	for _, check := range m.writer.Table.Checks {
 		bound := m.Definitions.BindStored(m.Before, &check.Expression)
 		onCounters, _ := tree.SplitByInputs(tree.SplitConjuncts(bound), z.counters)
-		if check.NotValid || bound.Volatility != builtin.Immutable || !z.addComparisons(&e.Checks, onCounters) {
+		// A routine must run as part of the stored expression, which limits its names, and not as part of the statement.
+		callsRoutine := slices.ContainsFunc(onCounters, func(conjunct *tree.Expression) bool { return conjunct.IsCostly })
+		if check.NotValid || bound.Volatility != builtin.Immutable || callsRoutine || !z.addComparisons(&e.Checks, onCounters) {
 			return false
 		}
 	}

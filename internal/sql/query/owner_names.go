@@ -90,3 +90,15 @@ func (r *Runtime) limitNames(version *catalog.Catalog, path catalog.SearchPath) 
 	}
 	return path, limits
 }
+
+// CheckNameLimits implements ddl.Host.
+func (r *Runtime) CheckNameLimits(schema string, object catalog.Object) error {
+	if r.ownerNames.trustedRoles == nil {
+		return nil
+	}
+	names, err := r.getNamespace()
+	if err != nil {
+		return err
+	}
+	return names.CheckTypeLimits(schema, object)
+}

@@ -84,12 +84,6 @@ func (r *Runtime) RunTrigger(call table.TriggerCall) (types.Value, error) {
 		return types.Null, err
 	}
 	trigger, owner := call.Trigger, call.Table
-	// The binder does not see the names of TRUNCATE. A table that the path does not reach had a qualified one.
-	if call.Event == catalog.OnTruncate && names.Catalog.FindRelation(names.Path, "", owner.Name) == names.Catalog.GetObject(owner.OID) {
-		if err := names.CheckTypeLimits("", owner); err != nil {
-			return types.Null, err
-		}
-	}
 	arguments := types.Null
 	if len(trigger.Arguments) > 0 {
 		arguments = types.NewVector(collect.Map(trigger.Arguments, types.NewText))

@@ -19,7 +19,12 @@ no client has chosen, skip such objects, so that no role can stop them.
 - A qualified call and a `SET` clause were exempt, although an overload takes over both (qualified-call-runs-overload-as-owner).
 - The owner's own session was exempt, although another role's code can run in it and set the path (owner-session-disables-name-limit).
 
-The lesson: a safety rule must refuse, never choose another meaning.
+The lesson: a safety rule must refuse, never choose another meaning. A third tester (a model) then found uses that the refusal did not see:
+
+- A counter update evaluated a check's routine as part of its statement (counter-update-runs-check-without-name-limit). Such a check now makes the update lock its row.
+- A read brought the domain of the caller's table into a record (cascade-trigger-reads-callers-domain-as-owner).
+- Schema statements resolve their own names (cascade-trigger-truncates-callers-table-as-owner). A test at the trigger of `TRUNCATE` missed the tables that `CASCADE` adds
+  (truncate-cascade-fires-hidden-callers-trigger-as-owner), so the test is now in the lookups of package `ddl`.
 
 **Rejected.** `pg_catalog` alone, as in PostgreSQL's index builds: a cascaded delete computes keys, so it would fail for every unqualified helper. Running the other role's function
 as that role: it would still see the row, and choose the key. A caller can still choose among the owner's objects of one name in schemas that it may use, as it can for its own writes.

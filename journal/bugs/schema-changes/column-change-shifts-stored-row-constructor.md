@@ -6,6 +6,8 @@ Found by an independent tester (a model). `ROW(60, 80)::tariffs` in a view, defa
 
 **Fix.** The [comparison of bound definitions](../../decisions/comparing-definitions.md) refuses the change with 0A000, and names the definition.
 
+Another tester (a model) found that the digest of a cast from a subquery's row lacked the target's columns (added-column-breaks-view-passing-subquery-row). It has them now.
+
 **Cost.** PostgreSQL accepts the change. Here the definition must be dropped and created again.
 
 **Test.** `ddl.TestChangeThatAltersMeaningIsRefusedByName`.

@@ -202,3 +202,79 @@ INSERT INTO refunds VALUES (1, 10, 'a'), (1, 11, 'b')
     INSERT 0 2
 INSERT INTO refunds VALUES (1, 12, 'A') ON CONFLICT (lower(code)) DO NOTHING
     INSERT 0 0
+
+CREATE TABLE offers (a int CHECK (coalesce(a, 5000000000) <> 1))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (1.2)
+    error 23514
+    new row for relation "offers" violates check constraint "offers_a_check" / Failing row contains (1.2).
+INSERT INTO offers VALUES (2)
+    INSERT 0 1
+DROP TABLE offers
+    DROP TABLE
+
+CREATE TABLE offers (a real CHECK (round(a) <> 2))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (2.5)
+    error 23514
+    new row for relation "offers" violates check constraint "offers_a_check" / Failing row contains (2.5).
+INSERT INTO offers VALUES (3)
+    INSERT 0 1
+DROP TABLE offers
+    DROP TABLE
+
+CREATE TABLE offers (a int CHECK (a % 5000000000 <> 1))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (1.2)
+    error 23514
+    new row for relation "offers" violates check constraint "offers_a_check" / Failing row contains (1.2).
+DROP TABLE offers
+    DROP TABLE
+
+CREATE TABLE offers (a int CHECK ((a | 5000000000) > 0))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (1)
+    INSERT 0 1
+DROP TABLE offers
+    DROP TABLE
+
+CREATE TABLE offers (a int2 CHECK (abs(a) <> 1 AND coalesce(a, 0) < 9))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (1.2)
+    INSERT 0 1
+INSERT INTO offers VALUES (8.7)
+    error 23514
+    new row for relation "offers" violates check constraint "offers_a_check" / Failing row contains (8.7).
+DROP TABLE offers
+    DROP TABLE
+
+CREATE TABLE offers (a int2 CHECK (a BETWEEN 0 AND 1 AND (a, 1) < (2, 2) AND CASE a WHEN 1 THEN false ELSE true END))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (1.2)
+    error 23514
+    new row for relation "offers" violates check constraint "offers_a_check" / Failing row contains (1.2).
+INSERT INTO offers VALUES (0.7)
+    INSERT 0 1
+DROP TABLE offers
+    DROP TABLE
+
+CREATE TABLE offers (a int2 CHECK (a NOT IN (1, 2) AND a <> ALL (ARRAY[1]) AND a IS DISTINCT FROM 1))
+    CREATE TABLE
+ALTER TABLE offers ALTER a TYPE numeric
+    ALTER TABLE
+INSERT INTO offers VALUES (1.2)
+    INSERT 0 1
+DROP TABLE offers
+    DROP TABLE

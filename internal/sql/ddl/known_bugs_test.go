@@ -1,0 +1,21 @@
+package ddl_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// These tests are expected to fail: each passes while its bug shows.
+
+// See journal/bugs/schema-changes/alter-table-checks-rows-before-set-expression.md.
+func TestKnownBugUsingClauseMissesColumnAfterDropOfKey(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE seats (id int PRIMARY KEY, price int, fee int)")
+	assert.Equal(t, "error 42703", session.run("ALTER TABLE seats DROP CONSTRAINT seats_pkey, DROP fee, ALTER price TYPE bigint USING price + fee", "")[0])
+}
+
+// See journal/bugs/dump/foreign-key-to-unlogged-table-breaks-dump.md.
+func TestKnownBugViewWithConflictingCollationsIsAccepted(t *testing.T) {
+	session := newTestSession(t, `CREATE TABLE codes (a text COLLATE "C", b text COLLATE "POSIX")`)
+	assert.Equal(t, []string{"CREATE VIEW"}, session.run("CREATE VIEW joined AS SELECT a || b AS code FROM codes", ""))
+}
