@@ -94,7 +94,7 @@ func TestOldViewCanBeReplacedByItsOwnQuery(t *testing.T) {
 	const query = " VIEW starts AS SELECT NULLIF(start::timestamp, now()) FROM shows"
 	c := newClient(t, sql.Options{}, "CREATE TABLE shows AS SELECT date '2030-01-01' AS start", "CREATE"+strings.Replace(query, "timestamp", "timestamptz", 1))
 	storeAsOldDefinitions(t, c, "start::timestamptz", "start::timestamp")
-	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+query+" WHERE true"), "another query")
+	requireCode(t, "42P16", c.run("CREATE OR REPLACE VIEW starts AS SELECT start::timestamp AS nullif FROM shows"), "another type under both rules")
 	c.mustRun(t, "CREATE OR REPLACE"+query)
 	assert.Equal(t, []string{"2030-01-01 00:00:00+00"}, c.mustRun(t, "TABLE starts"))
 }
@@ -106,4 +106,31 @@ func TestOldViewKeepsBaseTypeOfComputedDomainColumn(t *testing.T) {
 	storeAsOldDefinitions(t, c)
 	c.mustRun(t, replace)
 	assert.Equal(t, []string{"2|3"}, c.mustRun(t, "TABLE amounts"))
+}
+
+func TestColumnCanBeAppendedToOldView(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE DOMAIN amount AS numeric(6, 2)", "CREATE TABLE seats (id int, price amount)", "INSERT INTO seats VALUES (1, 2.5)",
+		"CREATE VIEW prices AS SELECT NULLIF(price, 0)::numeric(6, 2) AS price FROM seats")
+	const replace = "CREATE OR REPLACE VIEW prices AS SELECT NULLIF(price, 0) AS price, id"
+	requireCode(t, "42P16", c.run(replace+" FROM seats"), "a current view")
+	storeAsOldDefinitions(t, c, "0)::numeric(6, 2)", "0)")
+	requireCode(t, "42P16", c.run("CREATE OR REPLACE VIEW prices AS SELECT price / 3 AS price FROM seats"), "a value that the column would round")
+	c.mustRun(t, replace+" FROM seats")
+	c.mustRun(t, replace+" FROM seats")
+	c.mustRun(t, replace+", 3 AS tier FROM seats")
+	assert.Equal(t, []string{"2.50|1|3"}, c.mustRun(t, "TABLE prices"))
+}
+
+func TestConflictTargetMatchesOldIndexWithSameText(t *testing.T) {
+	const list = "code IN (first_label, second_label)"
+	for _, target := range []string{"(id) WHERE " + list, "(id, (" + list + "))"} {
+		c := newClient(t, sql.Options{}, "CREATE DOMAIN seat_list AS text[]",
+			"CREATE TABLE codes (id int, code char(2), first_label text, second_label varchar(10), seats seat_list)", "CREATE UNIQUE INDEX ON codes "+target,
+			"CREATE UNIQUE INDEX ON codes ((ARRAY[seats::text[]]))") // The current rules refuse it without the cast.
+		storeAsOldDefinitions(t, c, "seats::text[]", "seats")
+		const insert = "INSERT INTO codes VALUES (1, 'a', 'a', 'b') ON CONFLICT "
+		assert.Equal(t, []string{"1"}, c.mustRun(t, insert+target+" DO NOTHING RETURNING id"), target)
+		assert.Equal(t, []string{"2"}, c.mustRun(t, insert+target+" DO UPDATE SET id = 2 RETURNING id"), target)
+		requireCode(t, "42P10", c.run(insert+"(id) WHERE code IN (first_label, 'x') DO NOTHING"), "another predicate")
+	}
 }

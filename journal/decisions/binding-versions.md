@@ -14,7 +14,7 @@ generated column or view computes.
 - Record the version of the rules in each expression, and keep both in the binder.
 
 **Decision.** The third. `catalog.Expression.BindingVersion` is 0 in all released catalogs, so no upgrade step is needed. A rewrite of the text, as by a rename,
-keeps it. Each corrected rule asks `usesOldBinding`. Fixes of the number of evaluations apply to all text, because no result of those can be stored in an index.
+keeps it. So does `CREATE OR REPLACE` of a routine that a generated column can call, and of a view whose column types need it. Each corrected rule asks `usesOldBinding`. Fixes of the number of evaluations apply to all text, because no result of those can be stored in an index.
 
 **Cost.** An old definition keeps its difference from PostgreSQL until it is created again, and a dump restores it with the new rules. A routine with a quoted body
 gets the new rules, [unless an index or a generated column can call it](../bugs/upgrades/upgrade-rebinds-indexed-quoted-body.md).

@@ -172,18 +172,12 @@ func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) 
 		if definition.WriteOnly && !definition.IsEnforcedByScan() {
 			continue
 		}
-		index := n.BindIndex(n.Before, definition)
-		elements := tree.GetSortValues(index.Elements[:len(index.Keys)])
-		for position, key := range index.Keys {
-			if key.IsOperatorClassCast {
-				elements[position] = n.BindStored(n.Before, key.GetDeclaredExpression())
-			}
-		}
-		if target.Conname == index.Name && index.ConstraintOID != 0 {
-			n.Arbiters = append(n.Arbiters, index.Index)
-			n.recordConstraint(target, index.Index)
-		} else if index.IsDeclaredUnique() {
-			candidates = append(candidates, tree.ArbiterCandidate{Index: index.Index, Keys: elements, Predicate: index.Predicate})
+		candidate := n.bindArbiterCandidate(definition)
+		if target.Conname == definition.Name && definition.ConstraintOID != 0 {
+			n.Arbiters = append(n.Arbiters, definition)
+			n.recordConstraint(target, definition)
+		} else if definition.IsDeclaredUnique() {
+			candidates = append(append(candidates, candidate), n.rebindArbiterCandidate(definition)...)
 		}
 	}
 	switch {
@@ -197,4 +191,15 @@ func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) 
 	default:
 		n.Arbiters = tree.InferArbiters(&n.Budget, keys, conjuncts, candidates)
 	}
+}
+
+func (n *insertionBinder) bindArbiterCandidate(definition *catalog.Index) tree.ArbiterCandidate {
+	index := n.BindIndex(n.Before, definition)
+	elements := tree.GetSortValues(index.Elements[:len(index.Keys)])
+	for position, key := range index.Keys {
+		if key.IsOperatorClassCast {
+			elements[position] = n.BindStored(n.Before, key.GetDeclaredExpression())
+		}
+	}
+	return tree.ArbiterCandidate{Index: definition, Keys: elements, Predicate: index.Predicate}
 }

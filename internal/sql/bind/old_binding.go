@@ -5,6 +5,8 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/failure"
+	"spate/internal/sql/tree"
 )
 
 // usesOldBinding reports whether the current text was stored by a release up to 0.5.0. It keeps the types and the overloads of that
@@ -40,4 +42,38 @@ func (b *Binder) keepImmutable(function *builtin.Function) *builtin.Function {
 		b.Bindings.FormatsInterval = true
 	}
 	return function.AsImmutable()
+}
+
+// rebindArbiterCandidate binds index with the binding version of the conflict target, so that a target with the text of index
+// matches it. The result is empty if index has that version, or is invalid in it.
+func (n *insertionBinder) rebindArbiterCandidate(index *catalog.Index) (candidates []tree.ArbiterCandidate) {
+	version := uint8(catalog.CurrentBindingVersion)
+	if n.usesOldBinding() {
+		version = 0
+	}
+	expressions := index.ListExpressions()
+	if !slices.ContainsFunc(expressions, func(e *catalog.Expression) bool { return e.BindingVersion != version }) {
+		return nil
+	}
+	copyExpression := func(e *catalog.Expression) *catalog.Expression {
+		if e != nil {
+			e = new(*e)
+			e.BindingVersion = version
+		}
+		return e
+	}
+	copied := *index
+	copied.Keys, copied.Predicate = slices.Clone(index.Keys), copyExpression(index.Predicate)
+	for position, key := range index.Keys {
+		copied.Keys[position] = new(*key)
+		copied.Keys[position].Expression = copyExpression(key.Expression)
+	}
+	n.WithStoredNames(expressions[0], func() { // It restores the context of the statement, which a failure does not.
+		var candidate tree.ArbiterCandidate
+		if failure.Catch(func() { candidate = n.bindArbiterCandidate(&copied) }) == nil {
+			candidate.Index = index
+			candidates = append(candidates, candidate)
+		}
+	})
+	return candidates
 }

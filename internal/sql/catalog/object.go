@@ -227,7 +227,7 @@ type Function struct {
 	// StandardBody is set for RETURN and BEGIN ATOMIC. Body then repeats its text, whose names SearchPath does not affect.
 	StandardBody *Expression `json:",omitempty"`
 	// HasOldBinding gives a quoted Body the Expression.BindingVersion 0. The upgrade sets it if an index or a generated column can call
-	// the routine.
+	// the routine. A replacement inherits it if a generated column can.
 	HasOldBinding bool `json:",omitempty"`
 	// FirstLaterColumns holds, by table, the lowest ID of the columns that were added after StandardBody. The body can reach those
 	// only through a star, and does not depend on them.

@@ -25,6 +25,8 @@ func (c *change) defineText(definition catalog.Definition, root *ast.Node) (*cat
 	stored := &catalog.Expression{BindingVersion: catalog.CurrentBindingVersion}
 	if definition.Expression != nil {
 		stored.BindingVersion = definition.BindingVersion
+	} else if definition.Kind == catalog.BodyDefinition && definition.Function.HasOldBinding {
+		stored.BindingVersion = 0
 	}
 	definition.Expression = stored
 	if err := c.setText(definition, root, bindings); err != nil {

@@ -70,6 +70,7 @@ func (c *change) createFunction(statement *ast.CreateFunctionStmt) error {
 			return err
 		}
 		function.Header, function.Extension, function.HasTrustedOwner = existing.Header, existing.Extension, existing.HasTrustedOwner
+		function.HasOldBinding = keepsOldBinding(c.schema, existing)
 	}
 	if err := c.storeFunction(function, statement.SqlBody); err != nil || existing == nil {
 		return err
@@ -199,6 +200,7 @@ func (c *change) setInlineBody(function *catalog.Function, body *ast.Node) (err 
 		}
 	}
 	function.StandardBody, _, err = c.defineText(function.GetStandardBody(), oliphant.MakeListNode(statements))
+	function.HasOldBinding = false // StandardBody.BindingVersion has recorded it.
 	return err
 }
 

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -34,4 +36,17 @@ func findStoringRoutines(schema *catalog.Catalog) map[types.OID]bool {
 		}
 	}
 	return routines
+}
+
+// keepsOldBinding reports whether a replacement of function inherits the binding rules of releases up to 0.5.0, because a generated
+// column can call it. Unlike index entries, generated values are not computed again.
+func keepsOldBinding(schema *catalog.Catalog, function *catalog.Function) bool {
+	if !function.HasOldBinding && (function.StandardBody == nil || function.StandardBody.BindingVersion != 0) {
+		return false
+	}
+	return slices.ContainsFunc(catalog.List[*catalog.Table](schema), func(owner *catalog.Table) bool {
+		return slices.ContainsFunc(catalog.ListDefinitions(owner), func(definition catalog.Definition) bool {
+			return definition.Part.Kind == "generated" && schema.CallsRoutine(definition.Expression) && slices.Contains(schema.ListReachable(definition.Text), any(function))
+		})
+	})
 }

@@ -31,3 +31,28 @@ func TestUpgradeKeepsBindingOfIndexedQuotedBodies(t *testing.T) {
 		assert.Equal(t, "error 23505", session.run("INSERT INTO shows TABLE shows", "")[0], body)
 	}
 }
+
+func TestReplacedRoutineKeepsBindingOfGeneratedColumn(t *testing.T) {
+	const oldText = "nullif($1::timestamptz, now())::text"
+	bodies := []string{"LANGUAGE sql AS 'SELECT " + oldText + "'", "LANGUAGE plpgsql AS 'BEGIN RETURN " + oldText + "; END'", "RETURN " + oldText}
+	const create = "CREATE OR REPLACE FUNCTION format_start(timestamp) RETURNS text IMMUTABLE "
+	removeCast := strings.NewReplacer("::timestamptz", "").Replace
+	for _, body := range bodies {
+		session := newTestSession(t, create+body,
+			"CREATE FUNCTION get_key(timestamp) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.format_start($1)'",
+			"CREATE TABLE shows (start timestamp, key text GENERATED ALWAYS AS (get_key(start)) STORED UNIQUE)", "INSERT INTO shows VALUES ('2020-01-02')")
+		storeInVersion(t, session, "'shows'::regclass", 4, func(*catalog.Table) {})
+		storeInVersion(t, session, "'format_start'::regproc", 4, func(function *catalog.Function) {
+			if function.Body = removeCast(function.Body); function.StandardBody != nil {
+				function.StandardBody.Text, function.StandardBody.BindingVersion = function.Body, 0
+			}
+		})
+		const query = "SELECT format_start(start) FROM shows WHERE key = get_key('2020-01-02')"
+		for _, replacement := range append([]string{body}, bodies...) {
+			assert.Equal(t, []string{"2020-01-02 00:00:00+00"}, session.mustRun(t, create+removeCast(replacement), query), "%s, then %s", body, replacement)
+			assert.Equal(t, "error 23505", session.run("INSERT INTO shows VALUES ('2020-01-02')", "")[0], "%s, then %s", body, replacement)
+		}
+		assert.Equal(t, []string{"2020-01-02 00:00:00"},
+			session.mustRun(t, "ALTER TABLE shows DROP key", create+removeCast(body), "SELECT format_start(start) FROM shows"), body)
+	}
+}

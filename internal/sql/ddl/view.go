@@ -86,6 +86,9 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 		view.Query, view.Columns = old.Query, old.Columns
 		return nil
 	}
+	if err := c.keepOldBinding(old, view); err != nil {
+		return err
+	}
 	for position, column := range view.Columns {
 		if position >= len(old.Columns) {
 			if err := c.hideNewColumn(old, column.Name); err != nil {
@@ -93,10 +96,9 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 			}
 		} else if before := old.Columns[position]; before.Name != column.Name {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`, before.Name, column.Name)
-		} else if old.Query.BindingVersion == 0 && column.Type.HasDomain() && !before.Type.HasDomain() && before.Type.Is(column.Type) &&
-			before.Type.Modifier == column.Type.Modifier && before.Type.Collation == column.Type.Collation {
-			column.Type = before.Type // Earlier releases dropped the domain of a computed column.
-		} else if before.Type.GetDeclaredOID() != column.Type.GetDeclaredOID() || before.Type.Modifier != column.Type.Modifier {
+		} else if old.Query.BindingVersion == 0 && hasDroppedDomain(before, column) {
+			column.Type = before.Type
+		} else if !haveSameColumnType(before, column) {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`, column.Name, before.Type, column.Type)
 		} else if from, to := before.Type.Collation.GetDefinition().Name, column.Type.Collation.GetDefinition().Name; from != to {
 			return sqlerr.New(sqlerr.InvalidTableDefinition, `cannot change collation of view column "%s" from "%s" to "%s"`, column.Name, from, to)
@@ -109,11 +111,44 @@ func (c *change) prepareReplacement(view *catalog.View, existing catalog.Object)
 // query. A migration that runs again then keeps old.
 func hasOnlyOldTypes(old, replacement *catalog.View) bool {
 	hasSameName := func(a, b *catalog.Column) bool { return a.Name == b.Name }
-	hasSameType := func(a, b *catalog.Column) bool {
-		return a.Type.GetDeclaredOID() == b.Type.GetDeclaredOID() && a.Type.Modifier == b.Type.Modifier
-	}
 	return old.Query.BindingVersion == 0 && !old.Query.IsUncertain && old.Query.Text == replacement.Query.Text &&
-		slices.EqualFunc(old.Columns, replacement.Columns, hasSameName) && !slices.EqualFunc(old.Columns, replacement.Columns, hasSameType)
+		slices.EqualFunc(old.Columns, replacement.Columns, hasSameName) && !slices.EqualFunc(old.Columns, replacement.Columns, haveSameColumnType)
+}
+
+func haveSameColumnType(a, b *catalog.Column) bool {
+	return a.Type.GetDeclaredOID() == b.Type.GetDeclaredOID() && a.Type.Modifier == b.Type.Modifier
+}
+
+// hasDroppedDomain reports whether old has the base type of the domain of column, as releases up to 0.5.0 gave a computed column.
+func hasDroppedDomain(old, column *catalog.Column) bool {
+	return column.Type.HasDomain() && !old.Type.HasDomain() && old.Type.Is(column.Type) &&
+		old.Type.Modifier == column.Type.Modifier && old.Type.Collation == column.Type.Collation
+}
+
+// keepOldBinding gives replacement the binding rules of releases up to 0.5.0 if old has them, and only they preserve its column types.
+func (c *change) keepOldBinding(old, replacement *catalog.View) error {
+	if old.Query.BindingVersion != 0 || slices.EqualFunc(old.Columns, replacement.Columns[:len(old.Columns)], haveSameColumnType) {
+		return nil
+	}
+	query := replacement.Query
+	query.BindingVersion = 0
+	_, bindings, err := bindText(c.host, c.schema, catalog.Definition{Expression: &query, Kind: catalog.QueryDefinition})
+	if isTemporaryFailure(err) {
+		return err
+	} else if err != nil || len(bindings.Outputs) != len(replacement.Columns) {
+		return nil //nolint:nilerr // The caller compares the types of the current rules.
+	}
+	fields := deriveColumns(bindings.Outputs, nil)
+	for position, column := range replacement.Columns {
+		fields[position].Name = column.Name
+	}
+	columns, err := newViewColumns(fields)
+	if err == nil && slices.EqualFunc(old.Columns, columns[:len(old.Columns)], func(before, column *catalog.Column) bool {
+		return haveSameColumnType(before, column) || hasDroppedDomain(before, column)
+	}) {
+		replacement.Query, replacement.Columns = query, columns
+	}
+	return nil
 }
 
 // reachesObject reports whether query names the object with oid, directly or through views.

@@ -105,7 +105,7 @@ func impliesComparison(known, required *Expression) bool {
 func InferArbiters(limits *Budget, keys, conjuncts []*Expression, candidates []ArbiterCandidate) (arbiters []*catalog.Index) {
 	for _, candidate := range candidates {
 		if containsAll(keys, candidate.Keys) && containsAll(candidate.Keys, keys) && Implies(limits, conjuncts, candidate.Predicate) {
-			arbiters = append(arbiters, candidate.Index)
+			arbiters = collect.AppendMissing(arbiters, candidate.Index)
 		}
 	}
 	if arbiters == nil {

@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The stored column had the type of the [old rules](../../decisions/binding-versions.md), and the replacement that of the new ones.
 
-**Fix.** An old view whose own text would change its types is kept as it is. With another text, a column keeps the base type that an earlier release stored in place of a domain.
+**Fix.** An old view whose own text would change its types is kept as it is. With another text, the view [keeps the old rules if its types need them](upgrade-refuses-column-added-to-old-view.md).
 
 **Cost.** Only `DROP VIEW` gives such a view the new types.
 
