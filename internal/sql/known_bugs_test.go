@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -198,4 +199,19 @@ func TestKnownBugDomainReplacesUnimplementedType(t *testing.T) {
 func TestKnownBugWholeRecordPrintsFormerLabel(t *testing.T) {
 	assertKnownDifference(t, "(paid)", "(settled)", "CREATE TYPE state AS ENUM ('paid')", `CREATE FUNCTION rename_label() RETURNS text LANGUAGE plpgsql AS $$
 		DECLARE r record; BEGIN SELECT 'paid'::state INTO r; ALTER TYPE state RENAME VALUE 'paid' TO 'settled'; RETURN r::text; END $$`, "SELECT rename_label()")
+}
+
+// See journal/bugs/queries/create-table-as-ignores-routine-variables.md.
+func TestKnownBugSelectIntoRefusesUnion(t *testing.T) {
+	requireCode(t, "42601", newClient(t, sql.Options{}).run("SELECT 1 AS id INTO seats UNION SELECT 2"), "INTO in the first operand")
+}
+
+// See journal/bugs/types/interval-text-index-returns-deleted-row.md.
+func TestKnownBugOldArrayCastIsDumpedButNotRestored(t *testing.T) {
+	const create = "CREATE TABLE %s (tags text[], placeholder text, label text GENERATED ALWAYS AS (%s) STORED)"
+	c := newClient(t, sql.Options{}, fmt.Sprintf(create, "shows", "placeholder::text"))
+	storeAsOldDefinitions(t, c, "placeholder::", "tags::")
+	assert.Equal(t, []string{"{a}"}, c.mustRun(t, "INSERT INTO shows VALUES ('{a}') RETURNING label"))
+	dumped := c.mustRun(t, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'shows'::regclass")[0]
+	requireCode(t, "42P17", c.run(fmt.Sprintf(create, "restored", dumped)), dumped)
 }

@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** That is 22P04, as in PostgreSQL.
 
+**Open.** `spate check-schema` accepts an empty dump too. No fix was tried. `TestKnownBugEmptyDumpIsAccepted` shows it.
+
 **Cost.** None.
 
 **Test.** `copy.sql` in `internal/sql/ddl/testdata`.

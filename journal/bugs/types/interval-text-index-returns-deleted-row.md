@@ -14,6 +14,8 @@ A tester found two regressions of the first fix. It forced the default style on 
 applications whose sessions all use `iso_8601` (immutable-routine-index-misses-rows-in-iso-style, upgrade-keeps-iso-interval-index-entries). A routine now has the style of
 its session, as in PostgreSQL. And `ON CONFLICT` did not match the old index (upgrade-breaks-on-conflict-on-interval-text).
 
+**Open.** A dump of an existing definition has the conversion, gives no warning, and gets 42P17 at its restore. No fix was tried: no expression spells the old rule without a new routine. `TestKnownBugOldArrayCastIsDumpedButNotRestored` shows it.
+
 **Cost.** Queries no longer read an existing index on the text of an interval, because their conversion depends on the session. It still enforces uniqueness.
 
 **Test.** `text_cast_volatility.sql`, `TestOldDefinitionsFormatIntervalsInDefaultStyle` and `TestIndexedRoutineUsesIntervalStyleOfSession` in `internal/sql`.
