@@ -8,7 +8,7 @@ import (
 )
 
 // version is the release, which the first section of CHANGELOG.md describes. scripts/release reads it, and can replace it.
-var version = "0.5.0"
+var version = "0.6.0"
 
 func getVersion() string {
 	info, isKnown := debug.ReadBuildInfo()

@@ -1,0 +1,48 @@
+# Cost of the fixes in 0.6.0
+
+Subject: Benchmarks and spikes
+
+`eee31e8d` against `20fead54` (0.5.0). It has the fixes to counters, the log, claims and sequences, but not the later ones to moves and memory, which are not measured.
+
+- An interactive update of a hot row that also assigns a column falls from about 910 to 38 commits/s, because [it locks the row again](../bugs/transactions/counter-increment-lost-after-concurrent-assignments.md). Without the assignment it is unchanged.
+- The ranges of the on-sale's latency and CPU time, and of the hot row's rate, overlap. They follow the CPU time that the host withheld more than the commit.
+- The longest gap after a kill is about 130 ms longer in the quiet pair of runs. A seal now reads the whole ring and the head.
+- The gaps after a pause are not comparable. In all three runs of `20fead54`, no probed partition had a gap above 0.2 s, which is less than the detection of a pause takes, so the paused node seems to have owned none of them.
+  That was not confirmed. The 1.0 to 1.3 s of `eee31e8d` are at or slightly above the 0.9 to 1.1 s measured at `0af71be`.
+
+## Method
+
+A 32-core AMD EPYC virtual machine on a shared host ran nothing else. The commits ran in turn, `20fead54` first, three times each, without a warm-up. Three sequences ran at the same time on one disk:
+
+    taskset -c 0-11 scripts/run-spike --rate 30000 --lead 5s --ramp 45s --duration 20s --tail 1s
+
+    taskset -c 12-21 scripts/run-benchmark spate --max-nodes 4 --node-cores 1 -- onsale --rate 30000 --duration 20s --partitions 64 --hot-share 0
+    taskset -c 12-21 scripts/run-benchmark spate --max-nodes 4 --node-cores 2 -- hotrow --duration 15s --connections 4000 -- exec pgbench ...
+
+    taskset -c 22-31 go test -tags faults ./internal/e2e -run TestMeasureOutages -v -measure-count 1
+
+pgbench ran `BEGIN; UPDATE hot SET n = n + 1 WHERE id = 1; COMMIT` with 64 clients for 8 s, and then the same with `updated_at = now()`.
+
+## Results
+
+A cell lists every run in order. Every request completed and every check passed; pgbench's count equaled the stored counter each time. No node was sealed in the spike, steady and hot-row runs.
+
+| | `20fead54` | `eee31e8d` |
+|---|---|---|
+| **Spike to 30,000/s** | | |
+| p50, ms | 35.1, 34.0, 37.1 | 34.2, 33.6, 36.0 |
+| p99, ms | 51.2, 47.9, 63.0 | 48.5, 48.3, 54.2 |
+| Worst 5 s p99 of any class, ms | 65, 77, 105 | 104, 69, 102 |
+| CPU per request, µs | 211, 181, 256 | 199, 172, 243 |
+| Node-seconds | 354, 374, 395 | 382, 334, 395 |
+| **Steady 30,000/s** | | |
+| CPU per request, µs | 190, 147, 186 | 157, 147, 172 |
+| p99, ms | 162, 50, 82 | 67, 51, 64 |
+| **Hot row** | | |
+| Decrements per second, in one request | 68,328, 85,647, 68,620 | 78,381, 85,851, 72,520 |
+| Interactive increments per second | 919, 927, 906 | 928, 930, 905 |
+| The same with an assignment | 912, 926, 905 | 39, 38, 37 |
+| **Longest gap of a probed partition, ms** | | |
+| Owner killed | 494, 515, 727 | 684, 636, 743 |
+| Owner paused | 190, 195, 196 | 1,029, 1,056, 1,283 |
+| **Time that the machine waited for the host's CPUs, s** | 87, 1, 44 | 3, 1, 8 |
