@@ -223,6 +223,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 
 - [baseline](decisions/baseline.md): The baseline
 - [cost-of-correctness-fixes](decisions/cost-of-correctness-fixes.md): Cost of the correctness fixes
+- [cost-of-fixes-in-0.6.0](decisions/cost-of-fixes-in-0.6.0.md): Cost of the fixes in 0.6.0
 - [first-spike](decisions/first-spike.md): The first spikes to 100,000 requests/s
 - [full-scale-runs](decisions/full-scale-runs.md): The four full-scale runs before bd62fbc
 - [full-scale-tail](decisions/full-scale-tail.md): The tail at 400,000 requests/s

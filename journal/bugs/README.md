@@ -10,8 +10,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A stopped branch could not be backed up after its parent's `spate dev` had restarted](backup-and-replication/backup-of-stopped-branch-uses-former-ports.md)
 - fixed: [A restored cluster has the session locks and temporary tables of the original](backup-and-replication/backup-restores-session-locks.md)
 - fixed: [A backup stalled across a restart of `spate dev`](backup-and-replication/backup-stalls-across-dev-restart.md)
+- fixed: [Without a controller, a backup replayed the whole log into one object](backup-and-replication/backup-without-controller-exceeds-object-limit.md)
 - fixed: [Backups and new clusters were accepted under prefixes that another cluster deletes](backup-and-replication/branch-delete-removes-backup-of-branch.md)
-- fixed: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
+- **partly fixed**: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
 - fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
 - fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
@@ -19,6 +20,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A rerun under an imported snapshot left the transaction marked as lost](backup-and-replication/imported-snapshot-fails-after-successful-rerun.md)
 - fixed: [Two interrupted restores could not continue](backup-and-replication/interrupted-restore-cannot-continue.md)
 - fixed: [SET TRANSACTION SNAPSHOT accepted an ID that nobody had exported](backup-and-replication/invented-snapshot-reads-erased-rows.md)
+- fixed: [A lost checkpoint failed the creation of a branch at every earlier instant](backup-and-replication/lost-object-of-present-fails-earlier-branch.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
 - fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
 - fixed: [`spate restore --at` restored transactions that began after that time](backup-and-replication/restore-at-includes-later-commits.md)
@@ -32,6 +34,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A restore of rows named a healthy file of the source as corrupt](backup-and-replication/row-restore-names-wrong-corrupt-object.md)
 - fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
 - fixed: [Two overlapping commands deleted a running branch](backup-and-replication/second-branch-delete-removes-running-branch.md)
+- **partly fixed**: [A consumer without the primary key missed the changes before DROP COLUMN](backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md)
 - fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
 - fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](backup-and-replication/stream-of-generated-key-stops-postgresql-subscriber.md)
@@ -41,12 +44,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The plan of a large update of a unique column grew without a bound](backup-and-replication/stream-plan-grows-with-unique-updates.md)
 - fixed: [Requests for a reply filled the memory of a proxy](backup-and-replication/stream-reply-requests-exceed-proxy-memory.md)
 - fixed: [The stream applied the final publications to all writes of a transaction](backup-and-replication/stream-sends-changes-made-outside-the-publication.md)
+- fixed: [The first record of earlier writes misrouted later ones](backup-and-replication/stream-sends-write-after-rename-under-old-name.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
 - fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)
 - fixed: [A subscription copied a partition that is published through its root](backup-and-replication/subscription-copies-partition-published-through-root.md)
 - fixed: [A subscription copied a rewritten table as empty](backup-and-replication/subscription-copies-rewritten-table-as-empty.md)
 - fixed: [A subscription changed another row if the key had a generated column](backup-and-replication/subscription-generated-key.md)
+- fixed: [Stored code in a subscription had no database name](backup-and-replication/subscription-has-no-database-name.md)
 - fixed: [A subscription refused its own slot after an early keepalive](backup-and-replication/subscription-rejects-own-slot-after-early-keepalive.md)
 - fixed: [A large change of a table without a key stopped a subscription](backup-and-replication/subscription-stops-at-large-delete-without-key.md)
 - fixed: [A default that created a temporary table panicked in a subscription](backup-and-replication/subscription-temporary-table-panics.md)
@@ -62,16 +67,22 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [Two controllers kept deposing each other](cluster/controllers-depose-each-other.md)
 - fixed: [A cut just after another node's interruption sealed both nodes](cluster/cut-after-brief-loss-seals-healthy-node.md)
 - fixed: [Cut-off nodes were not replaced if the only proxy ran beside the controller](cluster/cut-off-nodes-never-replaced-with-local-proxy.md)
+- fixed: [A move that was then declined aborted every long migration](cluster/declined-drain-starves-schema-change.md)
+- fixed: [Each dropped table left a partition](cluster/dropped-tables-leave-partitions.md)
 - fixed: [The batches of a failover were warmed in turn](cluster/failover-batches-warm-in-turn.md)
 - fixed: [A failover took 42 s because of an earlier cut](cluster/failover-waits-for-controller-tcp-backoff.md)
 - **partly fixed**: [Failovers waited for unreachable witnesses](cluster/failovers-wait-for-unreachable-witnesses.md)
 - fixed: [A handoff continued after its flush had failed](cluster/handoff-continues-after-failed-flush.md)
 - fixed: [No node started for 50 s after a cut had healed](cluster/healed-cut-waits-for-agent-tcp-backoff.md)
+- fixed: [`spate health` reported `down` while a draining node served](cluster/health-down-while-draining-node-serves.md)
+- **open**: [A hot show waits up to a minute for the backoff of earlier splits](cluster/hot-shift-waits-for-split-backoff.md)
 - fixed: [An idle transaction with a large cursor kept a drained node running](cluster/idle-streaming-cursor-blocks-scale-in.md)
 - **partly fixed**: [Intermittent queues on all nodes kept a saturated one from being relieved](cluster/intermittent-queues-block-relief.md)
 - fixed: [A controller that had lost most nodes sealed them if their load stopped](cluster/isolated-controller-seals-nodes-whose-load-stops.md)
 - fixed: [An isolated controller sealed the majority](cluster/isolated-controller-seals-the-majority.md)
 - fixed: [A stalled provisioner blocked drains](cluster/kubernetes-api-stall-blocks-drain.md)
+- **open**: [A node that is saturated by queries of 25 ms sheds no load](cluster/long-statements-never-relieve-node.md)
+- **partly fixed**: [A long transaction never committed, because its CPU time caused moves](cluster/long-transaction-aborted-by-moves-that-it-causes.md)
 - **partly fixed**: [A node with lossy links to its peers got healthy nodes sealed](cluster/lossy-peer-links-seal-healthy-node.md)
 - **partly fixed**: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
 - **partly fixed**: [A node whose path to storage loses packets was never replaced](cluster/lossy-storage-link-never-replaced.md)
@@ -79,6 +90,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A new term seals a healthy node after a storage outage](cluster/new-term-seals-node-after-storage-outage.md)
 - fixed: [A node that received nothing from storage kept its partitions for 10 s](cluster/one-way-storage-cut-stalls-node-10-seconds.md)
 - fixed: [An open schema change kept new nodes from serving](cluster/open-schema-change-blocks-joining-nodes.md)
+- **open**: [An overload of 40 ms queries waits for 10 s instead of being refused](cluster/overload-of-long-statements-waits-10-seconds.md)
 - fixed: [The deadline of a first request aborted a later statement](cluster/owner-deadline-outlives-request.md)
 - fixed: [Partitions moved to a node that no proxy reached](cluster/partitions-move-to-node-without-proxy-path.md)
 - fixed: [An outage of the provisioner counted as the start time of a node](cluster/provisioner-outage-counts-as-start-time.md)
@@ -89,12 +101,17 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
 - fixed: [Every replacement started on the faulty machine](cluster/replacements-restart-on-faulty-machine.md)
 - fixed: [Resets at the controller sealed every node](cluster/resetting-firewall-seals-healthy-nodes.md)
+- fixed: [A restart with 8,192 partitions failed transactions of one request](cluster/restart-with-many-partitions-fails-single-requests.md)
 - fixed: [A rolling restart failed a request that was older than 400 ms](cluster/rolling-restart-fails-slow-single-request.md)
+- fixed: [A scale-in kept only the zone whose agent was down](cluster/scale-in-keeps-only-zone-of-stopped-agent.md)
+- fixed: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
 - **open**: [Most nodes cut off at once are sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
 - fixed: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
+- fixed: [`spate_split` waited for its own transaction](cluster/split-after-bulk-write-never-returns.md)
 - fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)
+- fixed: [`--spread` of a uuid key spread an empty range](cluster/spread-of-uuid-key-does-nothing.md)
 - fixed: [The start of 900 clients grew the cluster to its maximum](cluster/start-of-clients-grows-cluster-to-maximum.md)
 - fixed: [An undecided schema change stopped every transaction](cluster/undecided-schema-change-stops-all-nodes.md)
 - fixed: [Partitions went to a node that the controller could not dial](cluster/undialable-successor-never-gets-partitions.md)
@@ -154,7 +171,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A whole row in a dumped view lacked later columns](dump/dump-whole-row-lacks-added-column.md)
 - fixed: [A whole row of a view in a dumped view lacked later columns](dump/dump-whole-row-of-view-lacks-added-column.md)
 - fixed: [A foreign key between different array types did not restore](dump/foreign-key-between-array-types-breaks-dump.md)
-- fixed: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
+- **partly fixed**: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
 - fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
 - fixed: [A dump added an identity twice](dump/serial-changed-to-identity-breaks-dump.md)
 
@@ -176,6 +193,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
 - fixed: [A counter update waited for one on another column of its sum](locks/counter-update-waits-for-other-column-of-sum.md)
 - fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
+- **partly fixed**: [A cursor locks ahead below a window function, and did below a second WITH query](locks/cursor-locks-ahead-below-window-or-second-cte.md)
 - fixed: [A cursor over a locking WITH query returned unlocked rows](locks/cursor-over-locking-cte-returns-unlocked-rows.md)
 - fixed: [A cursor over a join locked its first table ahead](locks/cursor-over-locking-join-locks-ahead.md)
 - fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
@@ -201,7 +219,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [FOR KEY SHARE did not protect the keys](locks/key-share-lock-does-not-protect-keys.md)
 - fixed: [A retried transaction with shared row locks starved](locks/key-share-of-updated-row-starves.md)
 - fixed: [FOR KEY SHARE ended a node during CREATE UNIQUE INDEX CONCURRENTLY](locks/key-share-panics-on-prepared-counter.md)
-- fixed: [One new row of a large upsert blocked FOR KEY SHARE on all its rows](locks/key-share-refused-beside-large-upsert.md)
+- **partly fixed**: [One new row of a large upsert blocked FOR KEY SHARE on all its rows](locks/key-share-refused-beside-large-upsert.md)
 - fixed: [FOR KEY SHARE of a retry skipped, or failed on, a row without a conflicting lock](locks/key-share-retry-skips-unlocked-row.md)
 - fixed: [Overlapping FOR KEY SHARE locks starve a deletion](locks/key-share-stream-starves-delete.md)
 - fixed: [A large `UPDATE` never commits beside foreign key checks](locks/large-write-starves-behind-foreign-key-checks.md)
@@ -209,6 +227,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A retry skipped the row that its own earlier attempt had locked](locks/lock-of-abandoned-attempt.md)
 - fixed: [FOR UPDATE returned a row that a routine in its select list changed](locks/lock-returns-row-changed-by-its-output.md)
 - fixed: [FOR UPDATE returned a row that its own WITH query had changed](locks/lock-returns-row-changed-by-with-query.md)
+- **open**: [LOCK TABLE admits FOR UPDATE through a node that joined later](locks/lock-table-admits-for-update-through-new-node.md)
 - fixed: [lock_timeout failed a plain SELECT](locks/lock-timeout-fails-plain-select.md)
 - fixed: [A waiter past its lock timeout spun on an undone reservation](locks/lock-timeout-spins-on-undone-reservation.md)
 - fixed: [lock_timeout summed the waits for several holders of FOR KEY SHARE](locks/lock-timeout-sums-key-share-holders.md)
@@ -284,7 +303,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A page evicts the filter that it was loaded with](log-and-files/page-evicts-filter-in-use.md)
 - fixed: [Recovery failed for good on a row with over 256 MiB of versions](log-and-files/recovery-file-exceeds-object-limit.md)
 - fixed: [Recovery held the whole replayed log in the controller's memory](log-and-files/recovery-holds-whole-log-in-memory.md)
-- fixed: [The loss of the last slots went unnoticed after a crash of the controllers](log-and-files/reported-count-lost-with-controller.md)
+- **partly fixed**: [The loss of the last slots went unnoticed after a crash of the controllers](log-and-files/reported-count-lost-with-controller.md)
 - **open**: [A running reader retains every later version](log-and-files/running-reader-retains-every-version.md)
 - fixed: [Slots under spare names outlived their collection](log-and-files/spare-slots-outlive-collection.md)
 - fixed: [Stale reads through witnesses](log-and-files/stale-reads-through-witnesses.md)
@@ -343,6 +362,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A copy's proxy deletes the original's rows](operations/copy-reaches-original-cluster.md)
 - fixed: [The steps for copying a cluster failed on the same built-in store](operations/copy-steps-omit-store-key.md)
 - fixed: [The demo's cluster did not grow on 2 or 16 cores](operations/demo-does-not-grow.md)
+- fixed: [`spate dev` never became ready with some passwords](operations/dev-cannot-log-in-with-normalized-password.md)
 - fixed: [`spate dev` on a deployed machine destroyed commits](operations/dev-on-deployed-directory-loses-commits.md)
 - fixed: [One failed `spate dev --store` destroyed the recorded location](operations/dev-overwrites-store-location.md)
 - fixed: [`spate dev` never became ready with `PGSERVICE` set](operations/dev-readiness-uses-libpq-variables.md)
@@ -406,9 +426,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A call on the nullable side of an outer join ran for unmatched rows](queries/call-on-nullable-side-ignores-on-clause.md)
 - fixed: [CASE, IN and BETWEEN compared composite values field by field](queries/case-of-row-does-not-match-null-field.md)
 - fixed: [table.column%TYPE meant a field of a variable](queries/column-type-reference-prefers-record-variable.md)
-- fixed: [COPY with HEADER MATCH accepted an empty file](queries/copy-header-match-accepts-empty-file.md)
+- **partly fixed**: [COPY with HEADER MATCH accepted an empty file](queries/copy-header-match-accepts-empty-file.md)
 - fixed: [A STABLE function saw the rows of its own COPY](queries/copy-stable-function-sees-own-rows.md)
-- fixed: [CREATE TABLE AS saw no variable or parameter](queries/create-table-as-ignores-routine-variables.md)
+- **partly fixed**: [CREATE TABLE AS saw no variable or parameter](queries/create-table-as-ignores-routine-variables.md)
 - **partly fixed**: [A FOR loop over a cursor ran ahead of its body](queries/cursor-loop-runs-side-effects-of-unfetched-rows.md)
 - fixed: [FOR ... IN EXECUTE and OPEN ... FOR EXECUTE ran every statement of their text](queries/cursor-over-execute-runs-stacked-statements.md)
 - fixed: [An ordered aggregate evaluated a volatile argument twice](queries/distinct-aggregate-evaluates-volatile-argument-twice.md)
@@ -463,7 +483,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An upsert overwrote a row of its own statement](queries/upsert-overwrites-sibling-insert.md)
 - fixed: [An upsert with a parameter in its conflict target found no index](queries/upsert-predicate-with-parameter-finds-no-index.md)
 - **partly fixed**: [A column beat a variable under use_variable](queries/use-variable-loses-to-column.md)
-- fixed: [A routine silently replaced an unimplemented function of PostgreSQL](queries/user-function-replaces-unimplemented-builtin.md)
+- **partly fixed**: [A routine silently replaced an unimplemented function of PostgreSQL](queries/user-function-replaces-unimplemented-builtin.md)
 - fixed: [VALUES ... ORDER BY random() was not shuffled](queries/values-list-ignores-order-by-random.md)
 - fixed: [A volatile condition ran for each joined row](queries/volatile-condition-runs-per-joined-row.md)
 - fixed: [A volatile WITH query ignored the outer LIMIT](queries/volatile-cte-ignores-outer-limit.md)
@@ -479,6 +499,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [One long call of a built-in function ignored statement_timeout](resource-limits/builtin-call-ignores-timeout.md)
 - fixed: [The catalog exceeded a node's memory](resource-limits/catalog-exceeds-memory-limit.md)
 - fixed: [A chain of WITH queries exceeded the limit of relations](resource-limits/chained-ctes-exceed-relation-limit.md)
+- fixed: [`AFTER` triggers kept 16 MiB of child keys for each foreign key](resource-limits/child-caches-exceed-node-memory.md)
 - fixed: [`CREATE INDEX CONCURRENTLY` exhausted one node after another](resource-limits/concurrent-index-batch-kills-nodes.md)
 - fixed: [Concurrent long statements took three times a node's memory](resource-limits/concurrent-long-statements-exceed-memory.md)
 - fixed: [COPY with a routine exceeded the memory of its transaction](resource-limits/copy-with-function-default-exceeds-memory.md)
@@ -487,17 +508,20 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A transaction of many counter updates ended its node](resource-limits/counter-updates-exceed-log-object-limit.md)
 - **partly fixed**: [Cursors and sorts together exceeded the memory limit of a node](resource-limits/cursor-pool-exceeds-node-memory-limit.md)
 - **partly fixed**: [A large DELETE from a referenced table took seven times the node's memory](resource-limits/delete-of-referenced-rows-exceeds-memory.md)
+- fixed: [Every dropped index stayed in the catalog and in memory](resource-limits/dropped-index-entries-grow-without-bound.md)
 - fixed: [statement_timeout never ended a fetch that produced rows](resource-limits/fetch-ignores-statement-timeout.md)
 - fixed: [A long INSERT without nesting exceeded the limit on backtracking](resource-limits/flat-statement-exceeds-backtracking-limit.md)
 - fixed: [A full proxy refused ROLLBACK, CLOSE and FETCH](resource-limits/full-proxy-refuses-rollback-and-close.md)
+- fixed: [The GIN entries of one row exhausted a node](resource-limits/gin-entries-of-one-row-exceed-node-memory.md)
 - fixed: [A GIN search for 40,000 elements ended compute nodes](resource-limits/gin-search-stalls-node.md)
 - fixed: [What idle connections retained had no bound in sum](resource-limits/idle-connections-exceed-proxy-memory.md)
 - fixed: [An idle transaction lost its snapshot below the memory limit](resource-limits/idle-snapshot-lost-below-memory-limit.md)
 - fixed: [Large parameters and statements had no memory bound in sum](resource-limits/large-messages-exceed-memory.md)
-- fixed: [Statements with large parameters got 53200 instead of waiting](resource-limits/large-parameters-get-53200-instead-of-waiting.md)
+- **partly fixed**: [Statements with large parameters got 53200 instead of waiting](resource-limits/large-parameters-get-53200-instead-of-waiting.md)
 - fixed: [A large row closed the link to its node](resource-limits/large-row-closes-node-link.md)
 - **partly fixed**: [A large statement whose BEFORE trigger wrote its own table got 54000](resource-limits/large-soft-delete-exceeds-memory.md)
 - fixed: [One large `UPDATE` exceeds the transaction limit if rows keep their values](resource-limits/large-update-of-unchanged-rows-exceeds-limit.md)
+- fixed: [The channels of `LISTEN` exhausted a proxy](resource-limits/listened-channels-exceed-proxy-memory.md)
 - fixed: [A lock holder queued for plan memory behind the waiters for its lock](resource-limits/lock-holder-waits-for-plan-memory.md)
 - fixed: [Large statements on one row waited for each other's memory](resource-limits/lock-holder-waits-for-statement-memory.md)
 - **partly fixed**: [Statements that waited for a row lock blocked every other large message](resource-limits/lock-waiters-block-unrelated-large-messages.md)
@@ -516,12 +540,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
 - fixed: [A 430-byte statement occupied a core for hours](resource-limits/parser-backtracking-ignores-timeout.md)
 - fixed: [Cached regular expressions filled a node's memory](resource-limits/pattern-cache-exceeds-memory-limit.md)
+- fixed: [The notifications of open transactions exhausted a node](resource-limits/pending-notifications-exceed-node-memory.md)
 - fixed: [Rows and variables of PL/pgSQL had no total bound](resource-limits/plpgsql-held-rows-exceed-node-memory.md)
 - fixed: [The proxy buffered a query string's whole output](resource-limits/proxy-buffers-whole-query-string-output.md)
 - fixed: [A small proxy refused a cursor before it wrote any row to its file](resource-limits/proxy-refuses-cursor-before-it-spills.md)
 - fixed: [quote_literal built values of any size](resource-limits/quote-functions-ignore-value-limit.md)
 - fixed: [A domain whose CHECK cast to itself ended every node](resource-limits/recursive-domain-check-overflows-node-stack.md)
 - fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
+- fixed: [A transaction kept every version of a table that it changed](resource-limits/repeated-table-changes-exceed-node-memory.md)
 - fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
 - **open**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
 - fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
@@ -529,6 +555,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [Lock waiters block large messages sooner on a small proxy](resource-limits/small-proxy-lock-waiters-refuse-other-statements.md)
 - fixed: [A sort that had begun ignored statement_timeout](resource-limits/sort-ignores-cancellation.md)
 - fixed: [ORDER BY on a short column kept the whole table in memory](resource-limits/sort-retains-blocks-of-wide-rows.md)
+- fixed: [`spate_split` exhausted every process](resource-limits/split-boundaries-exceed-node-memory.md)
+- fixed: [Stalled clients blocked all large requests, and unexecuted parameters had no total bound](resource-limits/stalled-messages-block-large-requests.md)
 - fixed: [A few clients that stopped reading made a node refuse every request](resource-limits/stalled-readers-block-whole-node.md)
 - fixed: [The plans of a link kept old catalog versions in memory](resource-limits/statement-table-retains-old-catalogs.md)
 - **partly fixed**: [A volatile query with a fetch size kept its sort memory while its client was idle](resource-limits/suspended-portal-holds-statement-memory.md)
@@ -549,7 +577,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ADD COLUMN made a view return the new column in place of another](schema-changes/added-column-leaks-through-view-over-row-function.md)
 - fixed: [An additive schema change aborted a statement that was sent with COMMIT](schema-changes/additive-ddl-aborts-commit-with-statement.md)
 - **partly fixed**: [Additive schema changes aborted a running COPY](schema-changes/additive-schema-change-aborts-copy.md)
-- fixed: [ALTER TABLE validated its constraints before its SET EXPRESSION](schema-changes/alter-table-checks-rows-before-set-expression.md)
+- **partly fixed**: [ALTER TABLE validated its constraints before its SET EXPRESSION](schema-changes/alter-table-checks-rows-before-set-expression.md)
 - fixed: [ALTER TABLE validated a half-converted table](schema-changes/alter-types-validates-between-commands.md)
 - fixed: [ANALYZE failed on a lock of its own transaction](schema-changes/analyze-waits-for-own-transaction.md)
 - fixed: [Reads of system tables were not validated](schema-changes/catalog-reads-not-validated.md)
@@ -604,10 +632,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A row variable kept its layout after ALTER TABLE](schema-changes/row-variable-keeps-layout-after-alter.md)
 - fixed: [A new column or concurrent index aborted a COPY whose trigger upserts](schema-changes/schema-change-aborts-copy-with-upsert-trigger.md)
 - fixed: [A body with SELECT * depended on a later column](schema-changes/setof-body-blocks-change-of-added-column.md)
+- fixed: [A stored literal between a timestamptz and a date changed its value](schema-changes/stored-between-literal-is-pinned-for-one-type.md)
 - fixed: [Stored text lost the qualifier public](schema-changes/stored-expression-loses-public-qualifier.md)
 - fixed: [A subquery in a select list failed with 0A000](schema-changes/subquery-fails-deparse-round-trip.md)
 - fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
 - fixed: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
+- fixed: [ALTER COLUMN TYPE changed the operators of a check](schema-changes/type-change-alters-meaning-of-check.md)
 - fixed: [A virtual generated column kept the rounding of its old type](schema-changes/type-change-keeps-rounded-virtual-column.md)
 - fixed: [A type change parsed a literal again](schema-changes/type-change-reinterprets-default-literal.md)
 - fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
@@ -641,7 +671,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A cancelled or terminated session went on committing](sessions/cancel-lost-between-requests.md)
 - fixed: [AND CHAIN and RESET ALL forgot REPEATABLE READ](sessions/chained-transaction-forgets-repeatable-read.md)
 - fixed: [A closed cursor kept running, and failed COMMIT](sessions/closed-cursor-times-out-commit.md)
-- fixed: [The request of a killed client with a large pipeline was not cancelled](sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md)
+- **partly fixed**: [The request of a killed client with a large pipeline was not cancelled](sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md)
 - fixed: [A simple query reported success before its commit failed](sessions/command-complete-precedes-failed-commit.md)
 - fixed: [COPY accepted an end marker without a newline](sessions/copy-accepts-unterminated-end-marker.md)
 - **partly fixed**: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
@@ -721,10 +751,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An escrow update changed a primary key](transactions/escrow-update-corrupts-primary-key.md)
 - fixed: [A counter update discarded its subquery's error](transactions/escrow-update-discards-subquery-error.md)
 - fixed: [An escrow update ignored a narrowing cast](transactions/escrow-update-ignores-explicit-cast.md)
-- fixed: [A routine looped forever on reads of two different states](transactions/inconsistent-read-loops-forever.md)
+- **partly fixed**: [A routine looped forever on reads of two different states](transactions/inconsistent-read-loops-forever.md)
 - fixed: [A large `UPDATE` conflicts with readers of other columns](transactions/large-update-conflicts-on-unchanged-columns.md)
 - fixed: [A move aborts a transaction whose last write made it large](transactions/last-write-does-not-mark-transaction-large.md)
-- fixed: [READ ONLY after a first query fixed no snapshot](transactions/late-set-transaction-read-only-gets-conflict.md)
+- **partly fixed**: [READ ONLY after a first query fixed no snapshot](transactions/late-set-transaction-read-only-gets-conflict.md)
 - fixed: [The last notification of concurrent counter updates did not carry the stored value](transactions/notifications-out-of-commit-order-with-counter-update.md)
 - fixed: [Provisional reads showed half of a transfer](transactions/provisional-read-sees-half-a-transfer.md)
 - fixed: [RAISE internal_error was taken for a panic](transactions/raised-internal-error-skips-confirmation.md)
@@ -763,10 +793,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A signature with a domain matched the function of its base type](types/domain-signature-matches-base-function.md)
 - fixed: [A domain violation did not name its domain](types/domain-violation-lacks-type-name.md)
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
-- fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
+- **partly fixed**: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
-- fixed: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
+- **partly fixed**: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
 - fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
 - fixed: [Nested rows with a NULL field were not equal](types/nested-row-equality-gives-null.md)
 - fixed: [A NULL row from a set-returning SQL function became a row of NULLs](types/null-composite-in-set-has-fields.md)
@@ -799,6 +829,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A later schema change started the upgrade again](upgrades/later-ddl-restarts-finished-upgrade.md)
 - fixed: [A snapshot after an upgrade hid the earlier ones from the previous release](upgrades/new-snapshot-hides-old-snapshots-from-previous-release.md)
 - fixed: [A dump changed an earlier version's quoted interval argument](upgrades/old-interval-argument-changes-meaning.md)
+- fixed: [Replacing a routine by its own text made a generated column stale](upgrades/replaced-routine-changes-old-generated-column.md)
 - fixed: [A rolling upgrade corrupts an index](upgrades/rolling-upgrade-from-format-2-corrupts-data.md)
 - fixed: [An upgrade switched to a proxy that could not bind `--admin-listen`](upgrades/staged-proxy-with-unusable-admin-address-exits-after-switch.md)
 - fixed: [Storage nodes started empty with the data directory of an upgrade](upgrades/storage-starts-empty-after-upgrade.md)
@@ -806,6 +837,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [spate upgrade accepted a build whose processes cannot hand over](upgrades/upgrade-accepts-build-without-handover.md)
 - fixed: [The upgrade of the store's disks accepted a diverged copy](upgrades/upgrade-accepts-diverged-directory.md)
 - fixed: [An upgrade at new addresses waits for the old witnesses](upgrades/upgrade-at-new-addresses-waits-for-old-witnesses.md)
+- fixed: [ON CONFLICT did not match an old index with an IN list of columns](upgrades/upgrade-breaks-on-conflict-on-in-list-index.md)
 - fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)
 - fixed: [The upgrade disabled a correct procedure of 0.4.0](upgrades/upgrade-disables-procedure-with-inout-argument.md)
 - fixed: [An upgrade ended a continuous backup](upgrades/upgrade-ends-continuous-backup.md)
@@ -823,6 +855,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The upgrade replaced correct index entries by wrong ones](upgrades/upgrade-rebuild-corrupts-correct-index.md)
 - fixed: [The upgrade rebuilt an index with another function](upgrades/upgrade-rebuilds-index-with-other-search-path.md)
 - **open**: [The upgrade of the store's disks waits if one replica has an old disk (open)](upgrades/upgrade-refused-with-one-old-disk.md)
+- fixed: [No column could be appended to an old view with NULLIF of a domain](upgrades/upgrade-refuses-column-added-to-old-view.md)
 - fixed: [CREATE OR REPLACE VIEW refused the text of an old view](upgrades/upgrade-refuses-unchanged-view-replacement.md)
 - fixed: [After an upgrade, a zone such as posix/Europe/Oslo blocked logins and inserts](upgrades/upgrade-rejects-host-time-zone-names.md)
 - fixed: [A function's own error code kept the upgrade from ending](upgrades/upgrade-retries-raised-internal-error-forever.md)

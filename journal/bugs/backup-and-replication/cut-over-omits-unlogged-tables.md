@@ -9,3 +9,5 @@ Found by an independent tester (a model). Every step succeeded, and the table wa
 No subscriber can follow those rows. Refusing the subscription would break the ordinary case of a scratch table, and publishing Spate's unlogged tables would stop the existing subscribers that lack them.
 
 **Tests.** `TestPublicationAndSubscriptionNameTheUnloggedTablesThatTheyOmit`, `TestUnloggedTableIsAWarning`.
+
+**Open.** The rows are still omitted if the guide's step and the warnings are ignored.

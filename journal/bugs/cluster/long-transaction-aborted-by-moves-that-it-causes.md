@@ -12,3 +12,5 @@ A node with a queue or a burst ignores the protection. So does one that has been
 
 **Test.** `sim.TestTransactionThatMovesAbortCommitsAtRetry`, `sim.TestMoveProtectionIsBounded`. A first version of the former moved four partitions in a circle, and sometimes
 saw no abort: a partition that has returned validates as if it had stayed.
+
+**Open.** A node with a queue or a burst ignores the protection, since one transaction must not hold a hot show on a saturated node. So a retry can still starve during an overload (`sim.TestKnownBugOverloadedNodeAbortsProtectedRetry`).

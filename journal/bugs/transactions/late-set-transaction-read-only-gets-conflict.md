@@ -13,3 +13,5 @@ ordinary reader.
 **Cost.** One clock round, as for `BEGIN READ ONLY`.
 
 **Test.** `sim.TestLateReadOnlyFixesSnapshot`, `sim.TestLateReadOnlyKeepsSnapshotOfChangedRead`.
+
+**Open.** If an earlier read has already changed, the snapshot cannot be fixed at the present, and a later read of a changed row gets 40001 (`sim.TestKnownBugLateReadOnlyAfterChangedReadGetsConflict`).
