@@ -5,6 +5,7 @@ package sim
 import (
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"testing"
 	"testing/cryptotest"
 
@@ -19,6 +20,8 @@ func init() {
 	beforeRun = func(t *testing.T, seed uint64) {
 		getVerifier() // only the first run of a process would draw its salt
 		cryptotest.SetGlobalRandom(t, seed)
+		// An element of a sync.Pool survives one collection, and may hold state of the previous run, as lsm's workspace does.
+		runtime.GC()
 		runtime.GC()
 	}
 }
@@ -33,4 +36,14 @@ func TestSeedFixesTheRun(t *testing.T) {
 		fingerprints[fingerprint] = true
 	}
 	require.Len(t, fingerprints, int(*seedCount))
+}
+
+func TestSeedFixesTheRunWithEmptyPools(t *testing.T) {
+	var pool sync.Pool
+	for range 2 {
+		Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, _ *Cluster) {
+			require.Nil(t, pool.Get(), "an element of the previous run is still pooled")
+			pool.Put(new(int))
+		})
+	}
 }
