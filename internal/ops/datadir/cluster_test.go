@@ -1,7 +1,10 @@
 package datadir
 
 import (
+	"context"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +86,20 @@ func TestCopyIsRefusedUntilAdoptedAndThenCannotReachOriginal(t *testing.T) {
 			require.NoError(t, connectToProduction(production, productionURL+"/"))
 		})
 	}
+}
+
+func TestAdoptionRetriesRefusedConnections(t *testing.T) {
+	directory, store := createProduction(t)
+	var requestCount atomic.Int64
+	store.(*memstore.Client).SetHook(func(_ context.Context, request memstore.Request) error {
+		if request.Phase == memstore.BeforeEffect && requestCount.Add(1)%2 == 1 {
+			return syscall.ECONNREFUSED
+		}
+		return nil
+	})
+	require.NoError(t, directory.AdoptCluster(t.Context(), store, stagingURL))
+	_, err := directory.JoinCluster(t.Context(), store, stagingURL, asController)
+	require.NoError(t, err)
 }
 
 func TestRunningClusterIsNotAdopted(t *testing.T) {
