@@ -10,6 +10,6 @@ Found by an independent tester (a model). A trigram index on 2,100 texts of 4 kB
 
 **Failed attempt.** The first fix returned the other rows like locked ones, which are indexed one transaction at a time. An independent tester (a model) measured builds that were 2 to 8 times slower: concurrent-index-of-large-entries-runs-serially.
 
-**Cost.** At most eight transactions of 512 KiB wait for storage at a time.
+**Cost.** At most eight transactions of 512 KiB wait for storage at a time. A GIN build of 4,000 rows with up to 400 elements took 7 s instead of 3 s on a busy machine, as another tester (a model) measured: concurrent-gin-build-is-slower-than-release.
 
 **Test.** `sim.TestConcurrentIndexBuildBoundsEachTransactionByBytes`, `sim.TestConcurrentIndexBuildOfLargeEntriesOverlapsItsCommits`.
