@@ -100,7 +100,7 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 	if err != nil {
 		return nil, nil, err
 	}
-	relations, hasOtherColumns := maps.Clone(s.relations), map[types.OID]bool{}
+	relations, records := maps.Clone(s.relations), map[types.OID]catalog.EarlierWrites{}
 	if !schema.GetAllocations().RecordsEarlierWrites { // A table that has left the publications counts as written before that.
 		for _, before := range previousRelations {
 			if current := schema.GetTable(before.table.OID); current != nil && relations[current.Primary.ID] == nil {
@@ -115,7 +115,7 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 			delete(relations, current.Primary.ID)
 		}
 		if written := s.newEarlierRelation(record, schema, previous); written.operations != 0 {
-			relations[written.table.Primary.ID], hasOtherColumns[record.Table] = written, record.HasOtherColumns
+			relations[written.table.Primary.ID], records[record.Table] = written, record
 		}
 	}
 	for id, after := range relations {
@@ -131,10 +131,10 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 		case before == nil || before.TruncationCount != after.table.TruncationCount:
 			changes.isTruncated = before != nil
 		case !changes.isReplaced:
-			if hasOtherColumns[before.OID] {
+			if records[before.OID].HasOtherColumns {
 				changes.outdatedIdentity = before
 			}
-		case hasSameKeys(before, after.table):
+		case hasSameKeys(before, after.table) && !records[before.OID].ResendsRows:
 			if changes.rewritten = s.newRelation(previous, before, 0); after.hasFullIdentity ||
 				hasConvertedKey(before, after.table) && after.operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) {
 				changes.outdatedIdentity = before

@@ -187,6 +187,62 @@ func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
 	})
 }
 
+func TestStreamHasTheDefaultOfAColumnAddedAfterAnUpdate(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO events VALUES (1, 1)")
+		f.Tables["events"] = &pgoutputtest.Table{} // The consumer adds the column first, with the same default.
+		require.NoError(f, f.Tables["events"].Insert(pgoutputtest.NewRow([]string{"account", "amount", "level"}, [][]byte{{'1'}, {'1'}, {'5'}})))
+		require.Equal(f, []string{"U events (account=1 amount=1 level=5) (account=3 amount=1 level=5)"},
+			f.readChanges("UPDATE events SET account = 3; ALTER TABLE events ADD level int DEFAULT 5"))
+		f.requireEqualTables(f.T, f.admin)
+	})
+}
+
+func TestStreamResendsATableWhosePrimaryKeyIsReplaced(t *testing.T) {
+	const backfill = "ALTER TABLE loads ADD new_id bigint; UPDATE loads SET new_id = id + 1; ALTER TABLE loads RENAME id TO old_id; " +
+		"ALTER TABLE loads RENAME new_id TO id; ALTER TABLE loads DROP CONSTRAINT loads_pkey; "
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO loads VALUES (1, 1)")
+		require.Equal(f, []string{"T loads, I loads (amount=1 id=2 old_id=1)"}, f.readChanges(backfill+"ALTER TABLE loads ADD PRIMARY KEY (id)"))
+		f.readChanges("ALTER TABLE loads DROP old_id")
+		require.Equal(f, []string{"T loads, I loads (amount=1 id=3 old_id=2)"}, f.readChanges(backfill+"ALTER TABLE loads ADD PRIMARY KEY (old_id)"))
+		f.admin.mustRunScript("ALTER TABLE loads DROP id; ALTER TABLE loads RENAME old_id TO id; ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.requireState(f.admin.conn, backfill+"ALTER TABLE loads ADD PRIMARY KEY (id)", "0A000")
+	})
+}
+
+func TestStreamTruncatesATableUnderItsNameAtThatTime(t *testing.T) {
+	const swapTables = "ALTER TABLE loads RENAME TO cargo; ALTER TABLE events RENAME TO loads; ALTER TABLE cargo RENAME TO events"
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		for _, step := range [][2]string{
+			{"TRUNCATE loads; " + swapTables, "T loads"},
+			{swapTables + "; TRUNCATE loads", "T loads"},
+			{"CREATE SCHEMA archive; TRUNCATE accounts; ALTER TABLE accounts RENAME TO closed; ALTER TABLE closed SET SCHEMA archive", "T accounts"},
+			{
+				"TRUNCATE loads; " + swapTables + "; ALTER TABLE events RENAME id TO code; ALTER TABLE events RENAME amount TO id; INSERT INTO events VALUES (1, 2)",
+				"T events, I events (code=1 id=2)",
+			},
+		} {
+			require.Equal(f, []string{step[1]}, f.readChanges(step[0]), step[0])
+		}
+	})
+}
+
+func TestStreamResendsATableAfterACastThatChangesItsKeys(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER TABLE loads ALTER id TYPE text; INSERT INTO loads VALUES ('01234', 1)")
+		for _, step := range [][2]string{
+			{"varchar(4) USING id::varchar(4)", "T loads, I loads (amount=1 id=0123)"},
+			{"varchar(8) USING id::varchar(3)", "T loads, I loads (amount=1 id=012)"},
+			{"text USING id::int", "T loads, I loads (amount=1 id=12)"},
+			{"varchar(2)", ""},
+			{"varchar(9) USING id::varchar(9); DELETE FROM loads; INSERT INTO loads VALUES ('a', 1)", "D loads (id=12), I loads (amount=1 id=a)"},
+		} {
+			require.Equal(f, step[1], strings.Join(f.readChanges("ALTER TABLE loads ALTER id TYPE "+step[0]), "; "), step[0])
+		}
+	})
+}
+
 func TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges(`CREATE UNIQUE INDEX ON loads ((amount % 10)) WHERE amount >= 0; INSERT INTO loads VALUES (1, 1), (2, 3), (3, 2), (4, -4);

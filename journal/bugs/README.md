@@ -21,6 +21,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Two interrupted restores could not continue](backup-and-replication/interrupted-restore-cannot-continue.md)
 - fixed: [SET TRANSACTION SNAPSHOT accepted an ID that nobody had exported](backup-and-replication/invented-snapshot-reads-erased-rows.md)
 - fixed: [A lost checkpoint failed the creation of a branch at every earlier instant](backup-and-replication/lost-object-of-present-fails-earlier-branch.md)
+- fixed: [The replacement of a published table's primary key was refused](backup-and-replication/primary-key-replacement-is-refused-in-published-table.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
 - fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
 - fixed: [`spate restore --at` restored transactions that began after that time](backup-and-replication/restore-at-includes-later-commits.md)
@@ -38,6 +39,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
 - fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](backup-and-replication/stream-of-generated-key-stops-postgresql-subscriber.md)
+- fixed: [A cast that changed key values was streamed without TRUNCATE](backup-and-replication/stream-of-key-cast-lacks-truncate.md)
 - fixed: [A conversion of a key column was streamed as deletes and inserts](backup-and-replication/stream-of-key-column-rewrite-lacks-truncate.md)
 - fixed: [A change of the type of a unique column stopped the subscriber](backup-and-replication/stream-of-type-change-misorders-unique-updates.md)
 - fixed: [The stream omitted updates that changed no stored value](backup-and-replication/stream-omits-update-to-default-of-added-column.md)
@@ -45,6 +47,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Requests for a reply filled the memory of a proxy](backup-and-replication/stream-reply-requests-exceed-proxy-memory.md)
 - fixed: [The stream applied the final publications to all writes of a transaction](backup-and-replication/stream-sends-changes-made-outside-the-publication.md)
 - fixed: [The first record of earlier writes misrouted later ones](backup-and-replication/stream-sends-write-after-rename-under-old-name.md)
+- fixed: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
 - fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)

@@ -22,6 +22,8 @@ type EarlierWrites struct {
 	UsesDefinition bool   `json:",omitempty"`
 	// HasOtherColumns is set if the final columns do not identify the old rows on a consumer.
 	HasOtherColumns bool `json:",omitempty"`
+	// ResendsRows is set if a stream has TRUNCATE and all rows instead of the writes, so that their column names do not matter.
+	ResendsRows bool `json:",omitempty"`
 }
 
 // DecodeTable decodes an EarlierWrites.Definition. If c lacks one of its types, it fails, but returns the names and IDs.

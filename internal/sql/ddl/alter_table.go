@@ -246,15 +246,27 @@ func (e *editor) dropIdentity(column *catalog.Column, command *ast.AlterTableCmd
 	return e.dropObjects([]catalog.Object{sequence}, false)
 }
 
-// countKeyConversions counts the commands ALTER COLUMN TYPE for a column of the primary key whose USING is more than a cast of it.
+// countKeyConversions counts the commands ALTER COLUMN TYPE for a column of the primary key whose USING is more than a cast of it
+// to its new type.
 func (e *editor) countKeyConversions(commands []*ast.Node) {
 	for _, node := range commands {
 		command := node.GetAlterTableCmd()
 		column, using := e.table.FindColumn(command.Name), command.Def.GetColumnDef().GetRawDefault()
 		operand := cmp.Or(using.GetTypeCast().GetArg(), using).GetColumnRef().GetFields()
 		isConversion := using != nil && (len(operand) != 1 || operand[0].GetString_().GetSval() != command.Name)
+		if cast := using.GetTypeCast(); cast != nil && !isConversion {
+			isConversion = !isSameTypeName(cast.TypeName, command.Def.GetColumnDef().TypeName)
+		}
 		if column != nil && isConversion && slices.Contains(e.table.Primary.GetKeyColumns(), column.ID) {
 			e.table.KeyConversionCount++
 		}
 	}
+}
+
+// isSameTypeName compares the unqualified names, the modifiers and the array dimensions of left and right.
+func isSameTypeName(left, right *ast.TypeName) bool {
+	return left.Names[len(left.Names)-1].GetString_().GetSval() == right.Names[len(right.Names)-1].GetString_().GetSval() &&
+		len(left.ArrayBounds) == len(right.ArrayBounds) && slices.EqualFunc(left.Typmods, right.Typmods, func(left, right *ast.Node) bool {
+		return left.GetAConst().GetIval().GetIval() == right.GetAConst().GetIval().GetIval()
+	})
 }

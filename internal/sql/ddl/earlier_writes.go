@@ -28,7 +28,8 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 			continue
 		}
 		operations := before.MapOperations(old)
-		usesDefinition := len(operations) > 0 && (current == nil || isWritten && changesMessages(old, current, before, c.schema))
+		renamesTruncatedTable := !isWritten && current != nil && changesName(old, current, before, c.schema) && isTruncated(txn, before, old)
+		usesDefinition := len(operations) > 0 && (current == nil || renamesTruncatedTable || isWritten && changesMessages(old, current, before, c.schema))
 		needsDefinition := usesDefinition || len(operations) > 0 && isWritten && old.HasDroppedColumn(current) // Another may take its name.
 		index := slices.IndexFunc(records, func(record catalog.EarlierWrites) bool { return record.Table == old.OID })
 		if index < 0 && (needsDefinition || current != nil && !maps.Equal(operations, c.schema.MapOperations(current))) {
@@ -38,7 +39,7 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 			records[index].Definition, records[index].SchemaName = before.GetStoredForm(old), before.GetSchemaName(old.Schema)
 		}
 		if usesDefinition {
-			records[index].UsesDefinition = true
+			records[index].UsesDefinition, records[index].ResendsRows = true, records[index].ResendsRows || renamesTruncatedTable
 		}
 		if index >= 0 && current != nil && current.Primary.ID != old.Primary.ID { // TRUNCATE and a rewrite are writes.
 			if err := table.AdmitLaterWrite(c.host, c.schema, &records[index]); err != nil {
@@ -50,9 +51,19 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 	return nil
 }
 
+// isTruncated reports whether txn has truncated target, which is part of schema and older than txn.
+func isTruncated(txn kv.Txn, schema *catalog.Catalog, target *catalog.Table) bool {
+	committed, _ := schema.DecodeTable(txn.GetCatalogBefore(0).Objects[target.GetObjectID()]) // A missing type does not affect the count.
+	return committed != nil && committed.TruncationCount != target.TruncationCount
+}
+
+func changesName(old, current *catalog.Table, before, after *catalog.Catalog) bool {
+	return old.Name != current.Name || before.GetSchemaName(old.Schema) != after.GetSchemaName(current.Schema)
+}
+
 // changesMessages reports whether a consumer could apply a change of old to another row or column if it were sent as one of current.
 func changesMessages(old, current *catalog.Table, before, after *catalog.Catalog) bool {
-	return old.Name != current.Name || before.GetSchemaName(old.Schema) != after.GetSchemaName(current.Schema) ||
+	return changesName(old, current, before, after) ||
 		old.IsIdentifiedByAllColumns(true) && old.HasDroppedColumn(current) ||
 		slices.ContainsFunc(old.Columns, func(column *catalog.Column) bool {
 			renamed := current.GetColumn(column.ID)

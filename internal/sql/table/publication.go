@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"maps"
+	"slices"
 
 	"spate/internal/base/collect"
 	"spate/internal/kv"
@@ -75,11 +76,16 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 	}
 	for _, column := range target.Columns {
 		if namesake := earlier.FindColumn(column.Name); namesake != nil && namesake.ID != column.ID && earlier.GetColumn(column.ID) != nil {
-			return refuse("a column has taken the name of another")
+			// A change of the key columns resends the table anyway.
+			record.ResendsRows = record.ResendsRows ||
+				!slices.Equal(earlier.Primary.GetKeyColumns(), target.Primary.GetKeyColumns()) && canResendRows(record)
+			if !record.ResendsRows {
+				return refuse("a column has taken the name of another")
+			}
 		}
 	}
 	record.Definition, record.UsesDefinition = nil, false
-	record.HasOtherColumns = record.HasOtherColumns || !earlier.HasPrimaryKey() && earlier.HasDroppedColumn(target)
+	record.HasOtherColumns = record.HasOtherColumns || !record.ResendsRows && !earlier.HasPrimaryKey() && earlier.HasDroppedColumn(target)
 	for _, operations := range record.Operations {
 		if record.HasOtherColumns && operations&(catalog.PublishesUpdate|catalog.PublishesDelete) != 0 &&
 			!operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) {
@@ -87,6 +93,16 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		}
 	}
 	return nil
+}
+
+// canResendRows reports whether each publication of record has both truncate and insert.
+func canResendRows(record *catalog.EarlierWrites) bool {
+	for _, operations := range record.Operations {
+		if !operations.Contains(catalog.PublishesTruncate | catalog.PublishesInsert) {
+			return false
+		}
+	}
+	return true
 }
 
 // checkPublishedUpdate returns the columns to write for an update that changes the stored values of changed. If that is empty, a
