@@ -215,3 +215,20 @@ func TestKnownBugOldArrayCastIsDumpedButNotRestored(t *testing.T) {
 	dumped := c.mustRun(t, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'shows'::regclass")[0]
 	requireCode(t, "42P17", c.run(fmt.Sprintf(create, "restored", dumped)), dumped)
 }
+
+// See journal/bugs/schema-changes/type-change-drops-cast-of-date-difference.md.
+func TestKnownBugTypeChangeDropsCastOfDateDifference(t *testing.T) {
+	assertKnownDifference(t, "integer", "interval", "CREATE TABLE visits (departure timestamp, arrival date)", "CREATE INDEX durations ON visits ((departure - arrival))",
+		"ALTER TABLE visits ALTER departure TYPE date", "SELECT format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = 'durations'::regclass")
+}
+
+// See journal/bugs/upgrades/upgrade-refuses-old-view-replacement-with-overload.md.
+func TestKnownBugOldViewWithOverloadCannotBeReplaced(t *testing.T) {
+	const view = " VIEW report AS SELECT NULLIF(price, 0)%s AS price, label(NULLIF(sold_at%s, now()))%s FROM sales"
+	c := newClient(t, sql.Options{}, "CREATE DOMAIN amount AS numeric(6, 2)", "CREATE TABLE sales (id int, price amount, sold_at timestamp)",
+		"CREATE FUNCTION label(timestamptz) RETURNS text RETURN 'zone'", "CREATE FUNCTION label(timestamp) RETURNS text RETURN 'plain'",
+		"CREATE"+fmt.Sprintf(view, "::numeric(6, 2)", "::timestamptz", ""))
+	storeAsOldDefinitions(t, c, "0)::numeric(6, 2)", "0)", "sold_at::timestamptz", "sold_at")
+	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+fmt.Sprintf(view, "", "", ", id")), "an appended column")
+	c.mustRun(t, "CREATE OR REPLACE"+fmt.Sprintf(view, "", "::timestamptz", ", id"))
+}

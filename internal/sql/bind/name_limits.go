@@ -7,7 +7,6 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/ddl"
-	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -39,12 +38,28 @@ func (n *Namespace) checkLimits(schema string, object catalog.Object, runsCode b
 			version.GetSchemaName(header.Schema) == n.Access.Role.Name || version.GetAccess(limits.PathAuthor).HasAny(version.GetObject(header.Schema), catalog.Usage) {
 			return nil
 		}
-	} else if isChosen := schema != "" || isPathTrusted && !isTemporary; !limits.IsExpression && (isChosen || !runsCode) || isChosen && !n.displacesTrusted(schema, object) {
+	} else if isChosen := !isTemporary && (schema != "" || isPathTrusted); !limits.IsExpression && (isChosen || !runsCode) || isChosen && !n.displacesTrusted(schema, object) {
 		return nil
 	}
-	denial := sqlerr.New(sqlerr.InsufficientPrivilege, `%s %s of role "%s" cannot be used by this name in code that runs as role "%s"`,
-		object.GetKind(), version.FormatName(nil, object), version.GetRoleName(catalog.GetOwner(object)), n.Access.Role.Name).
-		WithHint("Make the calling routine's owner the owner of that object. If no other object has its name, qualifying it is enough.")
+	hint := "Make the calling routine's owner the owner of that object. If no other object has its name, qualifying it is enough."
+	if isTemporary {
+		hint = "Drop the temporary object, and create it in the calling routine."
+	}
+	return n.newLimitError(object, "by this name", hint)
+}
+
+// CheckTruncateCascadeLimits fails if the limits of n refuse the TRUNCATE triggers of child, a table that only CASCADE has selected.
+func (n *Namespace) CheckTruncateCascadeLimits(child *catalog.Table) error {
+	if n.Limits == nil || n.Catalog.IsTrusted(child, n.Limits.TrustedRoles) ||
+		!slices.ContainsFunc(child.Triggers, func(trigger *catalog.RowTrigger) bool { return trigger.Events&catalog.OnTruncate != 0 }) {
+		return nil
+	}
+	return n.newLimitError(child, "by TRUNCATE ... CASCADE", "The table has a TRUNCATE trigger. List its qualified name in the statement.")
+}
+
+func (n *Namespace) newLimitError(object catalog.Object, use, hint string) error {
+	denial := sqlerr.New(sqlerr.InsufficientPrivilege, `%s %s of role "%s" cannot be used %s in code that runs as role "%s"`,
+		object.GetKind(), n.Catalog.FormatName(nil, object), n.Catalog.GetRoleName(catalog.GetOwner(object)), use, n.Access.Role.Name).WithHint("%s", hint)
 	denial.Routine = sqlerr.NameLimitRoutine
 	return denial
 }
@@ -70,10 +85,11 @@ func (n *Namespace) checkReadLimits(schema string, relation catalog.Object) erro
 	}))
 }
 
-// hasCode reports whether a write to object, or a conversion to its type, can run a definition.
+// hasCode reports whether a call of object, a write to it, or a conversion to its type can run a definition.
 func hasCode(object catalog.Object) bool {
 	owner, isTable := object.(*catalog.Table)
-	return len(catalog.ListDefinitions(object)) > 0 || isTable && len(owner.Triggers) > 0 ||
+	_, isFunction := object.(*catalog.Function)
+	return isFunction || len(catalog.ListDefinitions(object)) > 0 || isTable && len(owner.Triggers) > 0 ||
 		slices.ContainsFunc(catalog.ListTyped(object), func(typed *catalog.Typed) bool { return typed.Type.HasDomain() })
 }
 
@@ -83,17 +99,16 @@ func (n *Namespace) ResolveType(syntax *ast.TypeName) (*types.Type, error) {
 	if err != nil || n.Limits == nil {
 		return resolved, err
 	}
-	names, owner := parser.GetNames(syntax.Names), n.Catalog.GetTypeOwner(resolved)
-	schema, _ := catalog.SplitName(names)
-	if syntax.PctType {
-		var name string
-		schema, name = catalog.SplitName(names[:len(names)-1])
-		owner = n.Catalog.FindRelation(n.Path, schema, name)
-	}
-	return resolved, n.CheckTypeLimits(schema, owner)
+	return resolved, n.CheckTypeLimits(ddl.FindTypeSource(n.Catalog, n.Path, syntax, resolved))
+}
+
+// CheckStatementLimits fails if the limits of n refuse object, which may be nil, in a schema statement. schema is its qualifier.
+// usesDefinitions is false if the statement neither runs nor copies the definitions of object.
+func (n *Namespace) CheckStatementLimits(schema string, object catalog.Object, usesDefinitions bool) error {
+	return n.checkLimits(schema, object, usesDefinitions && n.Limits != nil && hasCode(object))
 }
 
 // CheckTypeLimits fails if the limits of n refuse the type that owner defines. owner may be nil, and schema is its qualifier.
 func (n *Namespace) CheckTypeLimits(schema string, owner catalog.Object) error {
-	return n.checkLimits(schema, owner, n.Limits != nil && hasCode(owner))
+	return n.CheckStatementLimits(schema, owner, true)
 }

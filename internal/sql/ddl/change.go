@@ -37,6 +37,8 @@ type change struct {
 	// allowsPendingChecks permits a change of a table that has deferred foreign-key checks. A check finds its constraint by OID
 	// when it runs, so the change must keep the types of the key columns, or drop the constraint.
 	allowsPendingChecks bool
+	// ignoresDefinitions is set for DROP, which runs no definition of the objects that it names.
+	ignoresDefinitions bool
 	// hasPermanentChange is set once an object that is not temporary has changed, and hasReplacement if that was not additive.
 	hasPermanentChange, hasReplacement bool
 	// hasSharedChange is set once a role or a database has changed.

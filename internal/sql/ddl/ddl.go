@@ -43,8 +43,10 @@ type Host interface {
 	// DescribeMeaning binds definition in schema, for a comparison with its meaning in the catalog of LoadCatalog.
 	DescribeMeaning(schema *catalog.Catalog, definition catalog.Definition) (catalog.Meaning, error)
 	// CheckNameLimits fails if the statement runs for the owner of a table, and a name with the qualifier schema must not mean object,
-	// which may be nil.
-	CheckNameLimits(schema string, object catalog.Object) error
+	// which may be nil. usesDefinitions is false if the statement neither runs nor copies the definitions of object.
+	CheckNameLimits(schema string, object catalog.Object, usesDefinitions bool) error
+	// CheckTruncateCascadeLimits fails if the statement runs for the owner of a table, and must not fire the TRUNCATE triggers of child.
+	CheckTruncateCascadeLimits(child *catalog.Table) error
 	// DescribeQuery returns the result columns of query, whose names resolve with GetSearchPath.
 	DescribeQuery(query *ast.Node) ([]types.Field, error)
 	// RunQuery runs query, whose names resolve with GetSearchPath, and calls emit for each row. emit may

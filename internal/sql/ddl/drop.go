@@ -27,6 +27,7 @@ func (c *change) newDropper(isCascading bool) *dropper {
 }
 
 func (c *change) drop(statement *ast.DropStmt) error {
+	c.ignoresDefinitions = true
 	c.allowsPendingChecks = statement.RemoveType == ast.ObjectType_OBJECT_INDEX || statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER
 	if statement.RemoveType == ast.ObjectType_OBJECT_TRIGGER {
 		return c.dropTrigger(parser.GetNames(statement.Objects[0].GetList().GetItems()), statement.MissingOk)

@@ -172,3 +172,62 @@ func TestCounterUpdateUnderDefinerRunsNoOverloadOfAnotherRole(t *testing.T) {
 		"SET ROLE shop", "CALL sell()", shadowingObjects["overload"])...)
 	requireNameDenial(t, session, "CALL sell()")
 }
+
+// newCascadeSession returns a session of shop, in which DELETE FROM orders fires a trigger with body as the superuser.
+func newCascadeSession(t *testing.T, setClause, body string, setup ...string) *spateSession {
+	return newTestSession(t, slices.Concat(ownerNamesSchema, setup, []string{
+		"CREATE FUNCTION audit() RETURNS trigger " + setClause + " LANGUAGE plpgsql AS $$BEGIN " + body + "; RETURN OLD; END$$",
+		"CREATE TRIGGER audit BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION audit()",
+		"SET ROLE shop", "SELECT set_config('search_path', 'shop, public', false)", "CREATE TEMP TABLE unused ()",
+		"CREATE FUNCTION shop.on_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM shop.overwrite(); RETURN NEW; END'",
+	})...)
+}
+
+func TestTriggerOfCascadeRunsNoDefinitionOfQualifiedTemporaryTable(t *testing.T) {
+	for _, shadow := range []string{
+		"CREATE TRIGGER on_write BEFORE INSERT ON deleted FOR EACH ROW EXECUTE FUNCTION on_write()",
+		"ALTER TABLE deleted ADD note text DEFAULT shop.overwrite()", "ALTER TABLE deleted ADD CHECK (shop.overwrite() <> '')",
+	} {
+		session := newCascadeSession(t, "SET search_path = pg_catalog, pg_temp", "CREATE TEMP TABLE IF NOT EXISTS deleted (id int DEFAULT 0); INSERT INTO pg_temp.deleted VALUES (1)")
+		assert.Equal(t, []string{"DELETE 1"}, runAndRollBack(t, session, "DELETE FROM orders"))
+		session.mustRun(t, "CREATE TEMP TABLE deleted (id int)")
+		assert.Equal(t, []string{"DELETE 1"}, runAndRollBack(t, session, "DELETE FROM orders"))
+		session.mustRun(t, shadow)
+		requireNameDenial(t, session, "DELETE FROM orders")
+	}
+}
+
+func TestTruncateCascadeFiresNoTriggerOfAnotherRoleUnderSetPath(t *testing.T) {
+	session := newCascadeSession(t, "SET search_path = public, pg_temp", "TRUNCATE cache CASCADE", "CREATE TABLE cache (id int PRIMARY KEY)", "GRANT REFERENCES ON cache TO shop")
+	session.mustRun(t, "CREATE TABLE shop.notes (id int DEFAULT 0 REFERENCES cache)")
+	assert.Equal(t, []string{"DELETE 1"}, runAndRollBack(t, session, "DELETE FROM orders"))
+	session.mustRun(t, "CREATE TRIGGER on_write BEFORE TRUNCATE ON notes EXECUTE FUNCTION on_write()")
+	requireNameDenial(t, session, "DELETE FROM orders")
+}
+
+func TestTruncateCascadeReachesPrivateChildOfOwner(t *testing.T) {
+	session := newCascadeSession(t, "", "TRUNCATE private.reports CASCADE", "CREATE SCHEMA private", "CREATE TABLE private.reports (id int PRIMARY KEY)",
+		"CREATE TABLE private.lines (id int REFERENCES private.reports)", "INSERT INTO private.lines VALUES (NULL)")
+	assert.Equal(t, []string{"0"}, session.mustRun(t, "DELETE FROM orders", "SELECT set_config('role', 'none', false)", "SELECT count(*) FROM private.lines"))
+}
+
+func TestCreatedTriggerResolvesNoFunctionOfCaller(t *testing.T) {
+	session := newCascadeSession(t, "", "CREATE TEMP TABLE work (id int); CREATE TRIGGER stamp BEFORE INSERT ON work FOR EACH ROW EXECUTE FUNCTION stamp(); INSERT INTO work VALUES (1)",
+		"CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'")
+	assert.Equal(t, []string{"DELETE 1"}, runAndRollBack(t, session, "DELETE FROM orders"))
+	session.mustRun(t, "ALTER FUNCTION on_write RENAME TO stamp")
+	requireNameDenial(t, session, "DELETE FROM orders")
+}
+
+func TestCreatedRoutineTakesNoDomainOfCallerByPercentType(t *testing.T) {
+	session := newCascadeSession(t, "", "CREATE FUNCTION pg_temp.measure(codes.code%TYPE) RETURNS int RETURN 1; PERFORM pg_temp.measure('a')")
+	assert.Equal(t, []string{"DELETE 1"}, runAndRollBack(t, session, "DELETE FROM orders"))
+	session.mustRun(t, shadowingObjects["domain"], "CREATE TEMP TABLE codes (code shop.address)")
+	requireNameDenial(t, session, "DELETE FROM orders")
+}
+
+func TestTriggerOfCascadeDropsTemporaryTableOfCaller(t *testing.T) {
+	session := newCascadeSession(t, "", "DROP TABLE IF EXISTS scratch; CREATE TEMP TABLE scratch (id int, note text DEFAULT ''); INSERT INTO scratch VALUES (1)")
+	session.mustRun(t, "CREATE TEMP TABLE scratch (id int, note text DEFAULT shop.overwrite())")
+	assert.Equal(t, []string{"private"}, session.mustRun(t, "DELETE FROM orders", "SELECT set_config('role', 'none', false)", "TABLE secrets"))
+}

@@ -35,7 +35,7 @@ func (c *change) resolveRelation(name *ast.RangeVar) (catalog.Object, error) {
 	if err != nil {
 		return nil, err
 	}
-	return relation, c.host.CheckNameLimits(name.Schemaname, relation)
+	return relation, c.host.CheckNameLimits(name.Schemaname, relation, !c.ignoresDefinitions)
 }
 
 // resolveTable requires one of privileges on the table, or its ownership if that is 0.
@@ -121,8 +121,20 @@ func (c *change) resolveType(name *ast.TypeName) (*types.Type, error) {
 	if err != nil {
 		return nil, err
 	}
-	schema, _ := catalog.SplitName(parser.GetNames(name.Names))
-	return resolved, c.host.CheckNameLimits(schema, c.schema.GetTypeOwner(resolved))
+	schema, source := FindTypeSource(c.schema, c.path, name, resolved)
+	return resolved, c.host.CheckNameLimits(schema, source, !c.ignoresDefinitions)
+}
+
+// FindTypeSource returns the qualifier in syntax and the object that it names: the relation of %TYPE, or else the object that defines
+// resolved, the type of syntax. The object is nil for a built-in one.
+func FindTypeSource(version *catalog.Catalog, path catalog.SearchPath, syntax *ast.TypeName, resolved *types.Type) (string, catalog.Object) {
+	names := parser.GetNames(syntax.Names)
+	if syntax.PctType {
+		schema, name := catalog.SplitName(names[:len(names)-1])
+		return schema, version.FindRelation(path, schema, name)
+	}
+	schema, _ := catalog.SplitName(names)
+	return schema, version.GetTypeOwner(resolved)
 }
 
 // resolveDefinedType returns a domain, or else an enum or a composite type if kind allows it.
@@ -177,7 +189,7 @@ func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalo
 		case 0:
 			return nil, sqlerr.New(sqlerr.UndefinedFunction, `could not find a %s named "%s"`, kind, functionName)
 		case 1:
-			return functions[0], nil
+			return functions[0], c.host.CheckNameLimits(schema, functions[0], !c.ignoresDefinitions)
 		}
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, `%s name "%s" is not unique`, kind, functionName).
 			WithHint("Specify the argument list to select the %s unambiguously.", kind)
@@ -196,7 +208,7 @@ func (c *change) resolveFunction(kind string, name *ast.ObjectWithArgs) (*catalo
 	case kind != "routine" && function.GetKind() != kind:
 		return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(functionName, inputs), kind)
 	}
-	return function, nil
+	return function, c.host.CheckNameLimits(schema, function, !c.ignoresDefinitions)
 }
 
 func formatSignature(name string, inputs []*types.Type) string {

@@ -185,7 +185,7 @@ func (c *change) truncate(statement *ast.TruncateStmt) error {
 					WithDetail(`Table "%s" references "%s".`, child.Name, c.schema.GetTable(oids[next]).Name).
 					WithHint(`Truncate table "%s" at the same time, or use TRUNCATE ... CASCADE.`, child.Name)
 			}
-			if err := cmp.Or(c.access.Check(child, catalog.Truncate), c.host.CheckNameLimits("", child)); err != nil {
+			if err := cmp.Or(c.access.Check(child, catalog.Truncate), c.host.CheckTruncateCascadeLimits(child)); err != nil {
 				return err
 			}
 			c.sendNotice(`truncate cascades to table "%s"`, child.Name)

@@ -92,7 +92,7 @@ func (r *Runtime) limitNames(version *catalog.Catalog, path catalog.SearchPath) 
 }
 
 // CheckNameLimits implements ddl.Host.
-func (r *Runtime) CheckNameLimits(schema string, object catalog.Object) error {
+func (r *Runtime) CheckNameLimits(schema string, object catalog.Object, usesDefinitions bool) error {
 	if r.ownerNames.trustedRoles == nil {
 		return nil
 	}
@@ -100,5 +100,17 @@ func (r *Runtime) CheckNameLimits(schema string, object catalog.Object) error {
 	if err != nil {
 		return err
 	}
-	return names.CheckTypeLimits(schema, object)
+	return names.CheckStatementLimits(schema, object, usesDefinitions)
+}
+
+// CheckTruncateCascadeLimits implements ddl.Host.
+func (r *Runtime) CheckTruncateCascadeLimits(child *catalog.Table) error {
+	if r.ownerNames.trustedRoles == nil {
+		return nil
+	}
+	names, err := r.getNamespace()
+	if err != nil {
+		return err
+	}
+	return names.CheckTruncateCascadeLimits(child)
 }
