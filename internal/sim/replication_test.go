@@ -274,6 +274,24 @@ func TestKnownBugOldRowLacksAColumnThatIsDroppedBetweenWrites(t *testing.T) {
 	})
 }
 
+// See journal/bugs/backup-and-replication/stream-of-key-cast-lacks-truncate.md.
+func TestKnownBugStreamWithoutDeletesDuplicatesAConvertedKey(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO loads VALUES (1, 1)")
+		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		require.Equal(f, []string{"I loads (amount=1 id=2)"}, f.readChanges("ALTER TABLE loads ALTER id TYPE bigint USING id + 1"))
+	})
+}
+
+// See journal/bugs/backup-and-replication/stream-truncates-other-table-after-name-swap.md.
+func TestKnownBugRewriteBeforeANameSwapHasTheFinalName(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO loads VALUES (1, 1)")
+		require.Equal(f, []string{"T events, I events (amount=1 id=2)"}, f.readChanges("ALTER TABLE loads ALTER id TYPE bigint USING id + 1; "+
+			"ALTER TABLE loads RENAME TO cargo; ALTER TABLE events RENAME TO loads; ALTER TABLE cargo RENAME TO events"))
+	})
+}
+
 func TestStreamWithoutUpdatesHasAReplacedRow(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, delete')")

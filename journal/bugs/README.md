@@ -39,7 +39,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
 - fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](backup-and-replication/stream-of-generated-key-stops-postgresql-subscriber.md)
-- fixed: [A cast that changed key values was streamed without TRUNCATE](backup-and-replication/stream-of-key-cast-lacks-truncate.md)
+- **partly fixed**: [A cast that changed key values was streamed without TRUNCATE](backup-and-replication/stream-of-key-cast-lacks-truncate.md)
 - fixed: [A conversion of a key column was streamed as deletes and inserts](backup-and-replication/stream-of-key-column-rewrite-lacks-truncate.md)
 - fixed: [A change of the type of a unique column stopped the subscriber](backup-and-replication/stream-of-type-change-misorders-unique-updates.md)
 - fixed: [The stream omitted updates that changed no stored value](backup-and-replication/stream-omits-update-to-default-of-added-column.md)
@@ -47,7 +47,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Requests for a reply filled the memory of a proxy](backup-and-replication/stream-reply-requests-exceed-proxy-memory.md)
 - fixed: [The stream applied the final publications to all writes of a transaction](backup-and-replication/stream-sends-changes-made-outside-the-publication.md)
 - fixed: [The first record of earlier writes misrouted later ones](backup-and-replication/stream-sends-write-after-rename-under-old-name.md)
-- fixed: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
+- **partly fixed**: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
 - fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)
@@ -60,6 +60,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A default that created a temporary table panicked in a subscription](backup-and-replication/subscription-temporary-table-panics.md)
 - fixed: [A subscription exhausted one node after another](backup-and-replication/subscription-update-of-wide-rows-kills-nodes.md)
 - fixed: [A subscription kept writing after its owner had lost its privileges](backup-and-replication/subscription-writes-after-owner-loses-privileges.md)
+- **open**: [A transaction that was prepared at a crash fails the branch that replaces a lost checkpoint](backup-and-replication/undecided-notify-fails-rescue-branch.md)
 
 ## cluster
 
@@ -388,9 +389,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## privileges
 
 - fixed: [ALTER COLUMN TYPE needed USAGE on the schemas in stored text](privileges/alter-type-needs-usage-on-stored-names.md)
+- fixed: [A cascade's trigger could not drop the caller's temporary table](privileges/cascade-trigger-refuses-drop-of-own-scratch-table.md)
 - fixed: [A role became a superuser through a routine that ran as a table's owner](privileges/cascaded-delete-runs-callers-function-as-owner.md)
 - fixed: [has_column_privilege failed queries over pg_attribute](privileges/column-privilege-fails-on-dropped-column.md)
 - fixed: [has_column_privilege ignored its column](privileges/column-privilege-ignores-column.md)
+- fixed: [%TYPE in a created routine ran the caller's domain check as the owner](privileges/created-routine-takes-callers-domain-by-percent-type.md)
+- fixed: [CREATE TRIGGER in code that runs as the owner took the caller's function](privileges/created-trigger-resolves-callers-function.md)
 - fixed: [A cursor's functions kept the role of its DECLARE](privileges/cursor-functions-keep-role-of-declare.md)
 - fixed: [Any role could drop another session's temporary tables](privileges/drop-other-sessions-temp-tables.md)
 - fixed: [An empty password in secrets.json opened the superuser](privileges/empty-password-in-secrets-opens-superuser.md)
@@ -404,6 +408,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A table owner's functions ran as whoever maintained the table](privileges/owner-code-runs-as-current-role.md)
 - fixed: [One session's temporary type was used in every session's calls](privileges/plpgsql-types-shared-between-roles.md)
 - fixed: [Three statements checked other privileges than PostgreSQL](privileges/privilege-checks-differ-in-three-statements.md)
+- fixed: [A qualified temporary table ran the caller's trigger as the owner](privileges/qualified-temporary-table-runs-callers-trigger.md)
 - fixed: [RESET ALL ended SET LOCAL ROLE](privileges/reset-all-drops-local-role.md)
 - fixed: [SET SESSION AUTHORIZATION kept the role of SET ROLE](privileges/reset-session-authorization-keeps-role.md)
 - fixed: [Renaming a role broke the sessions that had set it](privileges/role-rename-breaks-set-role.md)
@@ -418,6 +423,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The cleanup of a temporary schema ran a role's code as the superuser](privileges/temp-schema-cleanup-runs-as-superuser.md)
 - fixed: [Any role could create objects in another session's temporary schema](privileges/temp-schema-open-to-all-roles.md)
 - fixed: [A trigger condition used the caller's temporary type](privileges/trigger-condition-uses-callers-temp-type.md)
+- fixed: [TRUNCATE CASCADE refused the owner's child table in a private schema](privileges/truncate-cascade-refuses-owners-private-child.md)
+- fixed: [TRUNCATE CASCADE ran the caller's trigger as the owner under a SET clause](privileges/truncate-cascade-with-set-path-runs-callers-trigger.md)
 
 ## queries
 
@@ -641,6 +648,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
 - fixed: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
 - fixed: [ALTER COLUMN TYPE changed the operators of a check](schema-changes/type-change-alters-meaning-of-check.md)
+- **open**: [A type change drops the cast in a difference of a timestamp and a date](schema-changes/type-change-drops-cast-of-date-difference.md)
 - fixed: [A virtual generated column kept the rounding of its old type](schema-changes/type-change-keeps-rounded-virtual-column.md)
 - fixed: [A type change parsed a literal again](schema-changes/type-change-reinterprets-default-literal.md)
 - fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
@@ -731,9 +739,11 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 
 ## testing
 
+- fixed: [An adoption exited while the built-in store started](testing/adoption-exits-while-store-starts.md)
 - fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
 - fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)
 - fixed: [The test of planned moves failed when a range stayed in use](testing/planned-move-test-fails-on-busy-range.md)
+- fixed: [A pooled workspace carried state from one simulated run to the next](testing/pooled-workspace-outlives-simulated-run.md)
 - fixed: [x IS NULL IS TRUE was a syntax error](testing/postfix-test-chain-is-syntax-error.md)
 - fixed: [The list-append test finds a cycle on PostgreSQL](testing/postgresql-history-test-fails-on-shared-server.md)
 - fixed: [A scenario's move raced with an automatic split](testing/scenario-move-races-with-split.md)
@@ -859,6 +869,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The upgrade rebuilt an index with another function](upgrades/upgrade-rebuilds-index-with-other-search-path.md)
 - **open**: [The upgrade of the store's disks waits if one replica has an old disk (open)](upgrades/upgrade-refused-with-one-old-disk.md)
 - fixed: [No column could be appended to an old view with NULLIF of a domain](upgrades/upgrade-refuses-column-added-to-old-view.md)
+- **open**: [An old view with an overloaded call cannot be replaced after the upgrade](upgrades/upgrade-refuses-old-view-replacement-with-overload.md)
 - fixed: [CREATE OR REPLACE VIEW refused the text of an old view](upgrades/upgrade-refuses-unchanged-view-replacement.md)
 - fixed: [After an upgrade, a zone such as posix/Europe/Oslo blocked logins and inserts](upgrades/upgrade-rejects-host-time-zone-names.md)
 - fixed: [A function's own error code kept the upgrade from ending](upgrades/upgrade-retries-raised-internal-error-forever.md)

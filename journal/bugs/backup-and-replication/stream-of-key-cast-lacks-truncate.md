@@ -9,3 +9,6 @@ Found by an independent tester (a model), in the fix of [stream-sends-write-afte
 **Cost.** A transaction that narrows a text key, and also deletes and inserts rows, resends the table.
 
 **Test.** `TestStreamResendsATableAfterACastThatChangesItsKeys`.
+
+**Open.** If `publish` has `insert` but lacks `truncate` and `delete`, a consumer that has not converted its keys keeps each old row beside the new one.
+The statement cannot tell whether a conversion changes a value before it has run, and ending the stream had stopped harmless ones. `TestKnownBugStreamWithoutDeletesDuplicatesAConvertedKey`.

@@ -10,3 +10,6 @@ A rewrite alone keeps the final names: PostgreSQL sends nothing for it, so a con
 **Cost.** A rename decodes the committed table once, if the database has a publication.
 
 **Test.** `TestStreamTruncatesATableUnderItsNameAtThatTime`.
+
+**Open.** So the rows of a rewrite before an exchange of names reach the other table of a consumer that renames afterwards. The earlier name would do that to one that has migrated first.
+`TestKnownBugRewriteBeforeANameSwapHasTheFinalName`.
