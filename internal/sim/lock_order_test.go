@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -193,5 +194,40 @@ func TestKnownBugOneStatementRunsOnInconsistentReads(t *testing.T) {
 		writer.requireRows("SELECT pg_sleep(0.2)")
 		writer.requireRows("UPDATE counters SET total = 1 WHERE id > 0")
 		require.Equal(t, "57014", getSQLState(call.wait(t)), "success means that the bug is fixed")
+	})
+}
+
+func TestMergeConditionReadsSettingOfEarlierReturning(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		require.Equal(t, "[11][12][13]", s.openSession("SET app.last = 10").requireRows(`MERGE INTO counters USING generate_series(11, 13) g ON id = g
+			WHEN NOT MATCHED AND current_setting('app.last')::int = g - 1 THEN INSERT VALUES (g, 0) RETURNING set_config('app.last', g::text, false)`))
+	})
+}
+
+func TestMergeActionReadsSessionStateOfItsSourceRow(t *testing.T) {
+	for write, read := range map[string]string{
+		"nextval('numbers')":                            "currval('numbers')",
+		"set_config('app.last', (g - 10)::text, false)": "current_setting('app.last')::int",
+	} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			session := s.openSession("CREATE SEQUENCE numbers", "MERGE INTO counters USING (SELECT g, "+write+
+				" FROM generate_series(11, 13) g) source ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, "+read+")")
+			require.Equal(t, "[1][2][3]", session.requireRows("SELECT total FROM counters WHERE id > 10 ORDER BY id"), read)
+		})
+	}
+}
+
+// The duration is in simulated time. One round trip for each of the 1,000 rows would take more than 2 s.
+func TestCursorWithVolatileOutputBatchesLookups(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("INSERT INTO counters SELECT g, 0 FROM generate_series(10, 5000) g", "ANALYZE counters")
+		for range 5 { // The node that runs the transaction varies.
+			session.requireRows(`BEGIN; DECLARE export CURSOR FOR WITH requested AS MATERIALIZED (SELECT generate_series(0, 999) AS id)
+				SELECT total, gen_random_uuid() FROM requested JOIN counters USING (id)`)
+			start := time.Now()
+			session.requireRows("FETCH ALL export")
+			require.Less(t, time.Since(start), time.Second)
+			session.requireRows("COMMIT")
+		}
 	})
 }

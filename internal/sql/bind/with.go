@@ -7,6 +7,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
 
+	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/rewrite"
@@ -29,6 +30,8 @@ type withQuery struct {
 	getNameCounts func() map[string]int
 	// comparesRowOrders returns the result of that method for the same statement.
 	comparesRowOrders func() bool
+	// mayHaveVolatilePart returns the result of that method for the same statement.
+	mayHaveVolatilePart func() bool
 	// owner is the scope in which the query is defined.
 	owner  *scope
 	fields []types.Field
@@ -93,6 +96,24 @@ func (b *Binder) comparesRowOrders(statement queryStatement) bool {
 	return limitCount > 1 || limitCount == 1 && hasCopies
 }
 
+// mayHaveVolatilePart reports whether statement has a call with the name of a volatile function, a row lock, or a
+// LATERAL subquery, which can read a volatile view.
+func (b *Binder) mayHaveVolatilePart(statement queryStatement) (isFound bool) {
+	isVolatile := func(function *catalog.Function) bool { return function.Volatility == builtin.Volatile }
+	b.visitSyntax(statement, func(node proto.Message) {
+		switch node := node.(type) {
+		case *ast.LockingClause:
+			isFound = true
+		case *ast.RangeSubselect:
+			isFound = isFound || node.Lateral
+		case *ast.FuncCall:
+			schema, name := b.splitCallName(node)
+			isFound = isFound || builtin.HasVolatileOverload(name) || slices.ContainsFunc(b.Namespace.Catalog.ListFunctions(b.Namespace.Path, schema, name), isVolatile)
+		}
+	})
+	return isFound
+}
+
 // countReferences returns, for each WITH query of statement, more than 1 if it may have several references. Without RECURSIVE, its
 // name means another relation in its own definition and in earlier ones.
 func (b *Binder) countReferences(statement queryStatement) map[string]int {
@@ -124,6 +145,7 @@ func (s *scope) bindWith(statement queryStatement, q *tree.Query) {
 	}
 	getNameCounts := sync.OnceValue(func() map[string]int { return s.countReferences(statement) })
 	comparesRowOrders := sync.OnceValue(func() bool { return s.comparesRowOrders(statement) })
+	mayHaveVolatilePart := sync.OnceValue(func() bool { return s.mayHaveVolatilePart(statement) })
 	for _, node := range clause.GetCtes() {
 		syntax := node.GetCommonTableExpr()
 		s.AddWork(len(s.ctes))
@@ -139,6 +161,7 @@ func (s *scope) bindWith(statement queryStatement, q *tree.Query) {
 		s.ctes = append(s.ctes, &withQuery{
 			CommonTable: &tree.CommonTable{Name: syntax.Ctename, ID: s.AllocateState()},
 			syntax:      syntax, getNameCounts: getNameCounts, comparesRowOrders: comparesRowOrders, owner: s.withRelations(),
+			mayHaveVolatilePart: mayHaveVolatilePart,
 		})
 	}
 	for _, cte := range s.ctes {
@@ -181,9 +204,10 @@ func (s *scope) findCommonTable(name string) *withQuery {
 // describeUsage returns what the rule for inlining must know of the statement that defines t.
 func (t *withQuery) describeUsage() rewrite.WithUsage {
 	return rewrite.WithUsage{
-		IsNotMaterialized: t.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever,
-		HasOneReference:   func() bool { return t.getNameCounts()[t.Name] == 1 },
-		ComparesRowOrders: t.comparesRowOrders,
+		IsNotMaterialized:   t.syntax.Ctematerialized == ast.CTEMaterialize_CTEMaterializeNever,
+		HasOneReference:     func() bool { return t.getNameCounts()[t.Name] == 1 },
+		ComparesRowOrders:   t.comparesRowOrders,
+		MayHaveVolatilePart: t.mayHaveVolatilePart,
 	}
 }
 

@@ -134,6 +134,11 @@ func IsAggregate(name string) bool {
 // IsSetReturning reports whether name is a built-in set-returning function.
 func IsSetReturning(name string) bool { return len(overloads[name]) > 0 && overloads[name][0].isSet }
 
+// HasVolatileOverload reports whether a built-in function with name is volatile.
+func HasVolatileOverload(name string) bool {
+	return slices.ContainsFunc(overloads[name], func(function *Function) bool { return function.Volatility == Volatile })
+}
+
 // ListFunctions returns the unresolved overloads of all built-in functions, ordered by name.
 func ListFunctions() []*Function {
 	return slices.DeleteFunc(listOverloads(), func(function *Function) bool { return isOperatorName(function.Name) })

@@ -15,7 +15,7 @@ type mergePlanner struct {
 
 // mustActOnEachRow reports whether it would be observable that the conditions of later rows precede the action of a row.
 func (m *mergePlanner) mustActOnEachRow() bool {
-	hasSideEffects := slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
+	hasSideEffects := m.CallsSetConfig || slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
 		return slices.ContainsFunc(action.Assignments, func(a tree.Assignment) bool { return a.Value.HasSideEffects() })
 	})
 	return m.CallsVolatileRoutine || m.Join.GetEffects().HasSideEffects() || slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
@@ -24,12 +24,28 @@ func (m *mergePlanner) mustActOnEachRow() bool {
 	})
 }
 
+// readsSessionState reports whether e calls a function that returns a value left by nextval or set_config.
+func readsSessionState(e *tree.Expression) bool {
+	return e != nil && (e.Function != nil && slices.Contains([]string{"currval", "lastval", "current_setting"}, e.Function.Name) ||
+		slices.ContainsFunc(e.Arguments, readsSessionState))
+}
+
+// getJoinDemand returns a demand for one row if an action can read the side effects of later source rows, and otherwise nil.
+func (m *mergePlanner) getJoinDemand() *Demand {
+	if m.Join.GetEffects().HasSideEffects() && slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
+		return readsSessionState(action.Condition) || slices.ContainsFunc(tree.GetAssignedValues(action.Assignments), readsSessionState)
+	}) {
+		return NewFixedDemand(1)
+	}
+	return nil
+}
+
 func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	needed = needed.Union(m.Before.Slots, m.HasSource.Inputs)
 	for _, action := range m.Actions {
 		needed = needed.Union(tree.GetInputs(tree.SplitConjuncts(action.Condition)...), tree.GetAssignmentInputs(action.Assignments))
 	}
-	input := m.planFrom(tree.NewJoin(tree.InnerJoin, nil, m.Join), planRequest{needed: needed})
+	input := m.planFrom(tree.NewJoin(tree.InnerJoin, nil, m.Join), planRequest{needed: needed, demand: m.getJoinDemand()})
 	targets := collect.Map(m.Actions, func(action *tree.MergeAction) ChangeTarget {
 		return m.newModificationPlanner(action.Modification).getTarget()
 	})

@@ -70,7 +70,7 @@ func (p *planner) planCommonTableScan(source *tree.CommonTableSource, request pl
 	}
 	materialized := p.planMaterialization(cte, demand != nil)
 	result := newPlan("CTE Scan on "+cte.Name, slots, &CommonTableOperator{
-		Materialized: materialized, Slots: slots, Demand: demand, MayLockRows: q.Command == "" && p.Effects.HasVolatilePart(),
+		Materialized: materialized, Slots: slots, Demand: demand, MayLockRows: q.Command == "" && (q.HasSideEffects() || q.DependsOnTiming()),
 	})
 	result.isOrdered = isOrdered
 	return result

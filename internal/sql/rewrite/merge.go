@@ -36,6 +36,8 @@ type WithUsage struct {
 	HasOneReference   func() bool
 	// ComparesRowOrders reports whether several LIMIT or OFFSET clauses without ORDER BY may read the query.
 	ComparesRowOrders func() bool
+	// MayHaveVolatilePart reports whether the syntax of the statement suggests a volatile subquery or FROM item.
+	MayHaveVolatilePart func() bool
 }
 
 // CanInline reports whether each reference may have its own copy of table. All copies must yield the same rows.
@@ -48,5 +50,10 @@ func (r *Rewriter) CanInline(table *tree.CommonTable, usage WithUsage) bool {
 	if table.IsMaterialized || !q.IsSimple() || len(q.Level.OuterInputs) > 0 || !r.switches.IsEnabled(tuning.WithInlining) {
 		return false
 	}
-	return usage.IsNotMaterialized || usage.HasOneReference() || !q.DependsOnPlan() && !usage.ComparesRowOrders()
+	if usage.IsNotMaterialized || usage.HasOneReference() {
+		return true
+	}
+	// A volatile subquery or FROM item that reads only a constant column would lose its dependency on the rows of q.
+	hasConstantColumn := slices.ContainsFunc(q.Columns, func(column tree.Column) bool { return len(column.Value.Inputs) == 0 })
+	return !q.DependsOnPlan() && !usage.ComparesRowOrders() && (!hasConstantColumn || !usage.MayHaveVolatilePart())
 }

@@ -90,3 +90,12 @@ WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT (SELECT nextval('draws')
     10
     8
     9
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT count(DISTINCT n) FROM p, LATERAL (SELECT nextval('draws') AS n WHERE p.show_id = 10) s WHERE EXISTS (TABLE p)
+    SELECT 1: count bigint
+    3
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT count(DISTINCT n) FROM p, unnest(ARRAY(SELECT gen_random_uuid() WHERE p.show_id = 10)) n WHERE EXISTS (TABLE p)
+    SELECT 1: count bigint
+    3
+WITH p AS (SELECT id, 10 AS show_id FROM orders) SELECT count(DISTINCT (SELECT nextval('draws') WHERE n = 10)) FROM (SELECT (SELECT show_id) AS n FROM p) s WHERE EXISTS (TABLE p)
+    SELECT 1: count bigint
+    3
