@@ -200,6 +200,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [A cursor locks ahead below a window function, and did below a second WITH query](locks/cursor-locks-ahead-below-window-or-second-cte.md)
 - fixed: [A cursor over a locking WITH query returned unlocked rows](locks/cursor-over-locking-cte-returns-unlocked-rows.md)
 - fixed: [A cursor over a join locked its first table ahead](locks/cursor-over-locking-join-locks-ahead.md)
+- fixed: [A cursor with a volatile output joined a WITH query one row at a time](locks/cursor-with-volatile-output-joins-row-by-row.md)
 - fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
 - fixed: [The cause of an abort on another node was lost](locks/deadlock-reported-as-conflict.md)
 - **open**: [Deadlock victims that retry at once slow the oldest writer](locks/deadlock-victims-slow-the-oldest-writer.md)
@@ -240,6 +241,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [FOR UPDATE evaluated outputs out of order](locks/locking-select-reorders-outputs.md)
 - fixed: [Locks outlived an acknowledged commit](locks/locks-outlive-acknowledged-commit.md)
 - fixed: [A long deadlock cycle was never detected](locks/long-deadlock-cycle-not-detected.md)
+- fixed: [An action of MERGE read the currval of the last source row](locks/merge-action-reads-last-value-of-source.md)
+- fixed: [MERGE evaluated later conditions before the RETURNING list of a row](locks/merge-evaluates-conditions-before-returning.md)
 - fixed: [MERGE took no lock before it changed a row](locks/merge-ignores-commit-of-earlier-lock-holder.md)
 - fixed: [Younger transactions keep overtaking the oldest waiter for a row](locks/overtaken-oldest-waiter.md)
 - fixed: [Rejected rows stayed locked after an interrupted parallel round](locks/parallel-lock-round-keeps-rejected-rows.md)
@@ -498,6 +501,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A volatile condition ran for each joined row](queries/volatile-condition-runs-per-joined-row.md)
 - fixed: [A volatile WITH query ignored the outer LIMIT](queries/volatile-cte-ignores-outer-limit.md)
 - fixed: [A volatile FROM item ran again for each outer row](queries/volatile-from-item-rerun-per-outer-row.md)
+- fixed: [A volatile LATERAL subquery over a shared WITH query ran once](queries/volatile-lateral-over-shared-with-query-runs-once.md)
 - fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
 - fixed: [A volatile subquery ran only for the first row of an inlined WITH query](queries/volatile-subquery-over-with-query-runs-once.md)
 - fixed: [A window aggregate evaluated the rows that FILTER excludes](queries/window-filter-evaluates-excluded-rows.md)
