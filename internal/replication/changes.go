@@ -139,9 +139,8 @@ func hasSameKeys(before, after *catalog.Table) bool {
 func hasConvertedKey(before, after *catalog.Table) bool {
 	return before.KeyConversionCount != after.KeyConversionCount || slices.ContainsFunc(selectColumns(after, after.Primary.GetKeyColumns()), func(column *catalog.Column) bool {
 		old := before.GetColumn(column.ID).Type
-		keepsLength := column.Type.Modifier < 0 || old.Modifier >= 0 && old.Modifier <= column.Type.Modifier
 		keepsValues := old.Kind == column.Type.Kind && old.Category == column.Type.Category &&
-			(old.Kind == types.KindText && keepsLength || old.Kind == types.KindInt && old.Category == types.CategoryNumeric)
+			(old.Kind == types.KindText || old.Kind == types.KindInt && old.Category == types.CategoryNumeric)
 		return !keepsValues && (old.OID != column.Type.OID || old.Modifier != column.Type.Modifier)
 	})
 }

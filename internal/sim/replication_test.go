@@ -237,6 +237,8 @@ func TestStreamResendsATableAfterACastThatChangesItsKeys(t *testing.T) {
 			{"text USING id::int", "T loads, I loads (amount=1 id=12)"},
 			{"varchar(2)", ""},
 			{"varchar(9) USING id::varchar(9); DELETE FROM loads; INSERT INTO loads VALUES ('a', 1)", "D loads (id=12), I loads (amount=1 id=a)"},
+			{"varchar(20) USING id::text; UPDATE loads SET id = 'b'", "D loads (id=a), I loads (amount=1 id=b)"},
+			{"varchar(5); UPDATE loads SET id = 'c'", "D loads (id=b), I loads (amount=1 id=c)"},
 		} {
 			require.Equal(f, step[1], strings.Join(f.readChanges("ALTER TABLE loads ALTER id TYPE "+step[0]), "; "), step[0])
 		}

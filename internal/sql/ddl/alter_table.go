@@ -10,6 +10,7 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 // getCommandOrder ranks the commands of one ALTER TABLE as PostgreSQL's passes do.
@@ -254,13 +255,22 @@ func (e *editor) countKeyConversions(commands []*ast.Node) {
 		column, using := e.table.FindColumn(command.Name), command.Def.GetColumnDef().GetRawDefault()
 		operand := cmp.Or(using.GetTypeCast().GetArg(), using).GetColumnRef().GetFields()
 		isConversion := using != nil && (len(operand) != 1 || operand[0].GetString_().GetSval() != command.Name)
-		if cast := using.GetTypeCast(); cast != nil && !isConversion {
-			isConversion = !isSameTypeName(cast.TypeName, command.Def.GetColumnDef().TypeName)
+		if cast := using.GetTypeCast(); cast != nil && !isConversion && column != nil {
+			isConversion = e.mayCastChangeValues(column.Type, cast.TypeName, command.Def.GetColumnDef().TypeName)
 		}
 		if column != nil && isConversion && slices.Contains(e.table.Primary.GetKeyColumns(), column.ID) {
 			e.table.KeyConversionCount++
 		}
 	}
+}
+
+// mayCastChangeValues reports whether an explicit cast from old can give other values than an assignment to newType does.
+func (e *editor) mayCastChangeValues(old *types.Type, cast, newType *ast.TypeName) bool {
+	target, err := e.resolveType(cast) // setColumnTypes reports an error.
+	if err == nil && old.Kind == types.KindText && target.Kind == types.KindText && old.Category == target.Category {
+		return target.Modifier >= 0 && (old.Modifier < 0 || old.Modifier > target.Modifier) // Only an explicit cast truncates.
+	}
+	return !isSameTypeName(cast, newType)
 }
 
 // isSameTypeName compares the unqualified names, the modifiers and the array dimensions of left and right.

@@ -4,9 +4,11 @@ Found by an independent tester (a model), in the fix of [stream-sends-write-afte
 
 **Cause.** Any single cast counted as keeping the values, and so did any change between text types.
 
-**Fix.** A cast counts as a conversion unless it names the column's new type, with the same modifiers. So does a text type with a lower length limit.
+**Fix.** A cast between text types counts as a conversion if it lowers the length limit, and any other unless it names the column's new type, with the same modifiers.
 
-**Cost.** A transaction that narrows a text key, and also deletes and inserts rows, resends the table.
+**Failed attempt.** The first fix also counted `USING id::text`, and a lower limit without a cast, which gives an error instead of truncating. Another tester (a model) showed that the needless `TRUNCATE` stopped a subscriber with a foreign key: key-type-change-without-new-values-stops-subscriber.
+
+**Cost.** A transaction that narrows a text key by a cast, and also deletes and inserts rows, resends the table. Narrowing without a cast that only removes trailing spaces is still sent as deletes and inserts.
 
 **Test.** `TestStreamResendsATableAfterACastThatChangesItsKeys`.
 
