@@ -232,3 +232,10 @@ func TestKnownBugOldViewWithOverloadCannotBeReplaced(t *testing.T) {
 	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+fmt.Sprintf(view, "", "", ", id")), "an appended column")
 	c.mustRun(t, "CREATE OR REPLACE"+fmt.Sprintf(view, "", "::timestamptz", ", id"))
 }
+
+// See journal/bugs/sequences/merge-default-and-returning-read-last-value-of-source.md.
+func TestKnownBugMergeDefaultReadsLastValueOfSource(t *testing.T) {
+	assertKnownDifference(t, "{4,4,4,4}", "{1,2,3,4}", "CREATE SEQUENCE numbers", "CREATE TABLE entries (id int PRIMARY KEY, number bigint DEFAULT currval('numbers'))",
+		"MERGE INTO entries USING (SELECT g, nextval('numbers') FROM generate_series(1, 4) g) source ON id = g WHEN NOT MATCHED THEN INSERT (id) VALUES (g)",
+		"SELECT array_agg(number ORDER BY id)::text FROM entries")
+}

@@ -665,6 +665,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [After a retry, lastval returned a value of the aborted attempt](sequences/currval-keeps-value-of-retried-attempt.md)
 - fixed: [currval and lastval returned a value of a rolled-back sequence](sequences/currval-reads-rolled-back-sequence.md)
 - **open**: [The failure of the verifier leaves a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
+- **open**: [A default and `RETURNING` of `MERGE` read the `currval` of the last source row](sequences/merge-default-and-returning-read-last-value-of-source.md)
 - fixed: [A planned move left gaps in a small sequence](sequences/move-leaves-gaps-in-gapless-sequence.md)
 - fixed: [nextval repeated a value after a failover](sequences/nextval-repeats-value-after-owner-failure.md)
 - fixed: [An open transaction used the counter from before setval](sequences/open-transaction-uses-counter-from-before-setval.md)

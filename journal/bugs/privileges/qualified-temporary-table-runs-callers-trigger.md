@@ -13,3 +13,6 @@ an audit table of another role, which the manual allows. Only the lookup knows w
 **Cost.** A cascade's trigger gets 42501 for a write to the caller's temporary table with a default, check or trigger, also by a qualified name.
 
 **Test.** `TestTriggerOfCascadeRunsNoDefinitionOfQualifiedTemporaryTable`.
+
+Another tester (a model) showed a further cost, cascade-trigger-refuses-own-qualified-temporary-objects: a cascade's trigger also gets 42501 for a temporary routine, or a temporary table with any default, that it created itself when the session's role
+fired it earlier. That stays, because such an object belongs to that role, which can replace it.

@@ -12,3 +12,5 @@ for a subquery in an expression that is volatile only through a view or an opera
 **Cost.** Such a query is materialized, as in PostgreSQL, so outer conditions do not reach its indexes. `NOT MATERIALIZED` restores that.
 
 **Test.** `correlated_volatile_subqueries.sql` in `internal/sql/testdata`.
+
+Another tester (a model) measured the cost, shared-with-query-with-constant-loses-index: two point lookups in such a query over 200,000 rows take 242 ms instead of 25 ms, also if the volatile call is only in the outer select list.
