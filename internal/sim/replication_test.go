@@ -239,6 +239,10 @@ func TestStreamResendsATableAfterACastThatChangesItsKeys(t *testing.T) {
 			{"varchar(9) USING id::varchar(9); DELETE FROM loads; INSERT INTO loads VALUES ('a', 1)", "D loads (id=12), I loads (amount=1 id=a)"},
 			{"varchar(20) USING id::text; UPDATE loads SET id = 'b'", "D loads (id=a), I loads (amount=1 id=b)"},
 			{"varchar(5); UPDATE loads SET id = 'c'", "D loads (id=b), I loads (amount=1 id=c)"},
+			{"varchar(3) USING id::varchar(3); UPDATE loads SET id = 'd '", "D loads (id=c), I loads (amount=1 id=d )"},
+			{"varchar(1)", "T loads, I loads (amount=1 id=d)"},
+			{"text USING lower(id); UPDATE loads SET id = repeat('e', 64)", "D loads (id=d), I loads (amount=1 id=" + strings.Repeat("e", 64) + ")"},
+			{"text USING id::name", "T loads, I loads (amount=1 id=" + strings.Repeat("e", 63) + ")"},
 		} {
 			require.Equal(f, step[1], strings.Join(f.readChanges("ALTER TABLE loads ALTER id TYPE "+step[0]), "; "), step[0])
 		}

@@ -44,7 +44,7 @@ type Table struct {
 	HasFullIdentity bool `json:",omitempty"`
 	// TruncationCount lets a replication stream tell TRUNCATE from a rewrite.
 	TruncationCount int `json:",omitempty"`
-	// KeyConversionCount tells it that a rewrite may have changed the values of the primary key, although not their types.
+	// KeyConversionCount tells it that a rewrite has changed a value of the primary key, which the types may not show.
 	KeyConversionCount int `json:",omitempty"`
 	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.
 	RowType *types.Type `json:"-"`

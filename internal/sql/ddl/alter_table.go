@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/types"
 )
 
 // getCommandOrder ranks the commands of one ALTER TABLE as PostgreSQL's passes do.
@@ -70,10 +68,7 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 			}
 		case command.Subtype == ast.AlterTableType_AT_AlterColumnType:
 			if node == typeCommands[0] {
-				err = c.editTable(target.OID, func(e *editor) error {
-					e.countKeyConversions(typeCommands)
-					return e.setColumnTypes(typeCommands, relation.(*catalog.Table))
-				})
+				err = c.editTable(target.OID, func(e *editor) error { return e.setColumnTypes(typeCommands, relation.(*catalog.Table)) })
 			}
 		case command.Subtype == ast.AlterTableType_AT_DropConstraint:
 			if _, err = (&editor{change: c, table: target}).resolveConstraint(command.Name); err == nil {
@@ -245,38 +240,4 @@ func (e *editor) dropIdentity(column *catalog.Column, command *ast.AlterTableCmd
 		return err
 	}
 	return e.dropObjects([]catalog.Object{sequence}, false)
-}
-
-// countKeyConversions counts the commands ALTER COLUMN TYPE for a column of the primary key whose USING is more than a cast of it
-// to its new type.
-func (e *editor) countKeyConversions(commands []*ast.Node) {
-	for _, node := range commands {
-		command := node.GetAlterTableCmd()
-		column, using := e.table.FindColumn(command.Name), command.Def.GetColumnDef().GetRawDefault()
-		operand := cmp.Or(using.GetTypeCast().GetArg(), using).GetColumnRef().GetFields()
-		isConversion := using != nil && (len(operand) != 1 || operand[0].GetString_().GetSval() != command.Name)
-		if cast := using.GetTypeCast(); cast != nil && !isConversion && column != nil {
-			isConversion = e.mayCastChangeValues(column.Type, cast.TypeName, command.Def.GetColumnDef().TypeName)
-		}
-		if column != nil && isConversion && slices.Contains(e.table.Primary.GetKeyColumns(), column.ID) {
-			e.table.KeyConversionCount++
-		}
-	}
-}
-
-// mayCastChangeValues reports whether an explicit cast from old can give other values than an assignment to newType does.
-func (e *editor) mayCastChangeValues(old *types.Type, cast, newType *ast.TypeName) bool {
-	target, err := e.resolveType(cast) // setColumnTypes reports an error.
-	if err == nil && old.Kind == types.KindText && target.Kind == types.KindText && old.Category == target.Category {
-		return target.Modifier >= 0 && (old.Modifier < 0 || old.Modifier > target.Modifier) // Only an explicit cast truncates.
-	}
-	return !isSameTypeName(cast, newType)
-}
-
-// isSameTypeName compares the unqualified names, the modifiers and the array dimensions of left and right.
-func isSameTypeName(left, right *ast.TypeName) bool {
-	return left.Names[len(left.Names)-1].GetString_().GetSval() == right.Names[len(right.Names)-1].GetString_().GetSval() &&
-		len(left.ArrayBounds) == len(right.ArrayBounds) && slices.EqualFunc(left.Typmods, right.Typmods, func(left, right *ast.Node) bool {
-		return left.GetAConst().GetIval().GetIval() == right.GetAConst().GetIval().GetIval()
-	})
 }

@@ -50,9 +50,17 @@ func (e *editor) setColumnTypes(commands []*ast.Node, original *catalog.Table) e
 		}
 	}
 	if err == nil && needsRewrite {
+		keyColumns, conversionCount := e.table.Primary.GetKeyColumns(), e.table.KeyConversionCount
+		var buffer []byte
 		err = e.rewriteRowsFrom(source, func(oldValues, newValues []types.Value) (err error) {
 			for index := 0; err == nil && index < len(changes); index++ {
-				newValues[changes[index].column.Position], err = changes[index].transform.Evaluate(e.host, oldValues)
+				change := &changes[index]
+				value := &newValues[change.column.Position]
+				oldValue := *value
+				if *value, err = change.transform.Evaluate(e.host, oldValues); err == nil && slices.Contains(keyColumns, change.column.ID) &&
+					change.hasComparableValues() && !table.IsIdentical(&buffer, change.column, oldValue, *value) {
+					e.table.KeyConversionCount = conversionCount + 1
+				}
 			}
 			return err
 		})
@@ -65,6 +73,12 @@ func (e *editor) setColumnTypes(commands []*ast.Node, original *catalog.Table) e
 		err = e.revalidateColumn(changes[index].column, foreignKeys)
 	}
 	return err
+}
+
+// hasComparableValues reports whether a value of the old type is also one of the new. A stream assumes that any other change converts each key.
+func (c *typeChange) hasComparableValues() bool {
+	kind := c.newType.Kind
+	return c.oldType.OID == c.newType.OID || c.oldType.Kind == kind && (kind == types.KindText || kind == types.KindInt)
 }
 
 // restoreDroppedColumns returns a copy of the stored table that also has those columns of original whose values its rows still hold.

@@ -231,7 +231,7 @@ func (b *Batch) PreferEarlierError(err error) error {
 // findChanges returns the columns whose stored form differs.
 func (b *Batch) findChanges(table *catalog.Table, oldValues, newValues []types.Value) (changed row.Mask) {
 	for position, column := range table.Columns {
-		if !isIdentical(&b.buffer, column, oldValues[position], newValues[position]) {
+		if !IsIdentical(&b.buffer, column, oldValues[position], newValues[position]) {
 			changed |= row.GetMask(column.ID)
 		}
 	}
@@ -241,15 +241,15 @@ func (b *Batch) findChanges(table *catalog.Table, oldValues, newValues []types.V
 // isKeyChanged is findChanges for the columns at positions. A mask is not exact, because the late columns share one bit.
 func (b *Batch) isKeyChanged(table *catalog.Table, positions []int, oldValues, newValues []types.Value) bool {
 	for _, position := range positions {
-		if !isIdentical(&b.buffer, table.Columns[position], oldValues[position], newValues[position]) {
+		if !IsIdentical(&b.buffer, table.Columns[position], oldValues[position], newValues[position]) {
 			return true
 		}
 	}
 	return false
 }
 
-// isIdentical compares stored forms. It uses the space after the contents of buffer.
-func isIdentical(buffer *[]byte, column *catalog.Column, left, right types.Value) bool {
+// IsIdentical compares stored forms. It uses the space after the contents of buffer.
+func IsIdentical(buffer *[]byte, column *catalog.Column, left, right types.Value) bool {
 	if left.Kind() != right.Kind() {
 		return false
 	}

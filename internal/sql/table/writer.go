@@ -226,7 +226,7 @@ func isBeforeUpdate(trigger *catalog.RowTrigger) bool {
 }
 
 func checkChangedDomainValue(host Host, column *catalog.Column, oldValues, values []types.Value) error {
-	if oldValues != nil && isIdentical(new([]byte), column, oldValues[column.Position], values[column.Position]) {
+	if oldValues != nil && IsIdentical(new([]byte), column, oldValues[column.Position], values[column.Position]) {
 		return nil
 	}
 	return builtin.CheckDomain(host, column.Type, values[column.Position])

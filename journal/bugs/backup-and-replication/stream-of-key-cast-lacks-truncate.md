@@ -4,11 +4,13 @@ Found by an independent tester (a model), in the fix of [stream-sends-write-afte
 
 **Cause.** Any single cast counted as keeping the values, and so did any change between text types.
 
-**Fix.** A cast between text types counts as a conversion if it lowers the length limit, and any other unless it names the column's new type, with the same modifiers.
+**Fix.** The rewrite compares each key value with its result, and records whether one has changed.
 
-**Failed attempt.** The first fix also counted `USING id::text`, and a lower limit without a cast, which gives an error instead of truncating. Another tester (a model) showed that the needless `TRUNCATE` stopped a subscriber with a foreign key: key-type-change-without-new-values-stops-subscriber.
+**Failed attempts.** Two fixes judged by the statement's text, and a further tester (a model) broke each.
+The first counted every cast to another type name and every lower length limit; the needless `TRUNCATE` stopped a subscriber with a foreign key: key-type-change-without-new-values-stops-subscriber.
+The second counted only casts that lower the limit. That still stopped it if no value was too long (narrowing-key-cast-without-new-values-stops-subscriber), and missed the limit of `name` (key-cast-to-name-lacks-truncate).
 
-**Cost.** A transaction that narrows a text key by a cast, and also deletes and inserts rows, resends the table. Narrowing without a cast that only removes trailing spaces is still sent as deletes and inserts.
+**Cost.** One comparison for each rewritten key.
 
 **Test.** `TestStreamResendsATableAfterACastThatChangesItsKeys`.
 
