@@ -141,7 +141,7 @@ func hasConvertedKey(before, after *catalog.Table) bool {
 		old := before.GetColumn(column.ID).Type
 		keepsValues := old.Kind == column.Type.Kind && old.Category == column.Type.Category &&
 			(old.Kind == types.KindText || old.Kind == types.KindInt && old.Category == types.CategoryNumeric)
-		return !keepsValues && (old.OID != column.Type.OID || old.Modifier != column.Type.Modifier)
+		return !keepsValues && old.OID != column.Type.OID // Otherwise the rewrite has compared the values.
 	})
 }
 

@@ -243,6 +243,9 @@ func TestStreamResendsATableAfterACastThatChangesItsKeys(t *testing.T) {
 			{"varchar(1)", "T loads, I loads (amount=1 id=d)"},
 			{"text USING lower(id); UPDATE loads SET id = repeat('e', 64)", "D loads (id=d), I loads (amount=1 id=" + strings.Repeat("e", 64) + ")"},
 			{"text USING id::name", "T loads, I loads (amount=1 id=" + strings.Repeat("e", 63) + ")"},
+			{"numeric(6, 2) USING 1.25", "T loads, I loads (amount=1 id=1.25)"},
+			{"numeric(9, 2); UPDATE loads SET id = 2.25", "D loads (id=1.25), I loads (amount=1 id=2.25)"},
+			{"numeric(9, 1)", "T loads, I loads (amount=1 id=2.3)"},
 		} {
 			require.Equal(f, step[1], strings.Join(f.readChanges("ALTER TABLE loads ALTER id TYPE "+step[0]), "; "), step[0])
 		}

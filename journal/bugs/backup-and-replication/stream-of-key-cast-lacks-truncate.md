@@ -9,6 +9,7 @@ Found by an independent tester (a model), in the fix of [stream-sends-write-afte
 **Failed attempts.** Two fixes judged by the statement's text, and a further tester (a model) broke each.
 The first counted every cast to another type name and every lower length limit; the needless `TRUNCATE` stopped a subscriber with a foreign key: key-type-change-without-new-values-stops-subscriber.
 The second counted only casts that lower the limit. That still stopped it if no value was too long (narrowing-key-cast-without-new-values-stops-subscriber), and missed the limit of `name` (key-cast-to-name-lacks-truncate).
+The stream also still took any new modifier of a numeric or timestamp key for a conversion, which another tester (a model) found: widening-numeric-key-stops-subscriber. It now relies on the comparison whenever the type is the same.
 
 **Cost.** One comparison for each rewritten key.
 
