@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/rand"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,16 +85,24 @@ func TestRecoveryUsesCheckpointsThatNoControllerRecorded(t *testing.T) {
 			}
 		}
 		uploads := s.recordRequests(matchOwnObjects(objstore.OpPut, layout.File))
-		var readCount atomic.Int64
+		// Hedges and the search for the replay slot fetch a segment again at random, so its slots count once.
+		var readCount, requestCount atomic.Int64
+		var readNames sync.Map
 		s.recordRequests(func(_ *Process, request memstore.Request) bool {
-			readCount.Add(countReadSlots(old, request))
+			if slotCount := countReadSlots(old, request); slotCount > 0 {
+				requestCount.Add(1)
+				if _, isRepeated := readNames.LoadOrStore(request.Name, true); !isRepeated {
+					readCount.Add(slotCount)
+				}
+			}
 			return false
 		})
 
 		s.StartController()
 		s.waitForRemoval(old)
 		require.Zero(t, len(uploads.listHits()), "recovery writes files only if it holds more than 8 MiB of rows")
-		require.Less(t, readCount.Load(), int64(200))
+		require.Less(t, readCount.Load(), int64(150))
+		require.Less(t, requestCount.Load(), int64(24))
 		s.requireDurableAmounts(3)
 	})
 }

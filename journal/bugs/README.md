@@ -751,6 +751,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A pooled workspace carried state from one simulated run to the next](testing/pooled-workspace-outlives-simulated-run.md)
 - fixed: [x IS NULL IS TRUE was a syntax error](testing/postfix-test-chain-is-syntax-error.md)
 - fixed: [The list-append test finds a cycle on PostgreSQL](testing/postgresql-history-test-fails-on-shared-server.md)
+- fixed: [A test of recovery counted a segment once for each request](testing/recovery-test-counts-repeated-segment-reads.md)
 - fixed: [A scenario's move raced with an automatic split](testing/scenario-move-races-with-split.md)
 - fixed: [v IS JSON IS TRUE gave 42601 and not 0A000](testing/unsupported-test-chain-is-syntax-error.md)
 
