@@ -149,9 +149,12 @@ type CatalogReader interface {
 
 // CatalogWriter changes the schema.
 type CatalogWriter interface {
-	// LockCatalog excludes other schema changes until the transaction ends, and makes GetCatalog return
-	// the latest catalog. It must precede WriteCatalog and DropIndex.
+	// LockCatalog excludes its other callers until the transaction ends, and makes GetCatalog return the latest catalog.
+	// It must precede DropIndex, and it or LockDatabaseCatalog must precede WriteCatalog.
 	LockCatalog(ctx context.Context) error
+	// LockDatabaseCatalog is LockCatalog among the callers with the same database. It must precede the replacement of an object
+	// of database, and suffices for that if the caller uses the object. To prevent deadlocks, it precedes LockCatalog.
+	LockDatabaseCatalog(ctx context.Context, database ObjectID) error
 	// WriteCatalog replaces an object, or deletes it if data is nil. Every node applies the change at commit.
 	WriteCatalog(ctx context.Context, object ObjectID, data []byte) error
 	// ExtendCatalog is WriteCatalog for a change under which the results and writes of completed statements stay valid.

@@ -61,16 +61,16 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 }
 
 // See journal/bugs/sequences/setval-waits-for-other-database.md.
-func TestKnownBugSetvalWaitsForOtherDatabase(t *testing.T) {
+func TestKnownBugSchemaChangeWaitsForOtherDatabase(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		const setValue = "SELECT setval('numbers', 10)"
-		holder := s.openSession("CREATE DATABASE other", "CREATE SEQUENCE numbers")
+		const create = "CREATE SEQUENCE numbers"
+		holder := s.openSession("CREATE DATABASE other")
 		waiter := holder.connectToDatabase("other")
-		require.NoError(t, waiter.Exec(t.Context(), "CREATE SEQUENCE numbers; SET lock_timeout = '1s'").Close())
-		holder.requireRows("BEGIN; " + setValue)
-		require.Equal(t, "55P03", getSQLState(waiter.Exec(t.Context(), setValue).Close()))
+		require.NoError(t, waiter.Exec(t.Context(), "SET lock_timeout = '1s'").Close())
+		holder.requireRows("BEGIN; " + create)
+		require.Equal(t, "55P03", getSQLState(waiter.Exec(t.Context(), create).Close()))
 		holder.requireRows("COMMIT")
-		require.NoError(t, waiter.Exec(t.Context(), setValue).Close())
+		require.NoError(t, waiter.Exec(t.Context(), create).Close())
 		require.NoError(t, waiter.Close(t.Context()))
 	})
 }

@@ -256,18 +256,32 @@ func TestLoadHoldsTableOfPathThatNestedTriggerInherits(t *testing.T) {
 	})
 }
 
+func TestAddColumnAwaitsLaterLoadWithoutCatalogLock(t *testing.T) {
+	for _, script := range []string{"%s", "BEGIN; %s; COMMIT"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			migrator := s.openSession(createLoadTables)
+			first := s.openLoad()
+			migration := migrator.startScript(fmt.Sprintf(script, "ALTER TABLE archive ADD note text"))
+			migration.requireBlocked(t)
+			second := s.openLoad()
+			first.requireRows("COMMIT")
+			time.Sleep(time.Second)
+			s.openSession("SET lock_timeout = '10s'", "CREATE TEMP TABLE report (id int)")
+			second.requireRows("CREATE TEMP TABLE totals (id int); COMMIT")
+			require.NoError(t, migration.wait(t))
+		})
+	}
+}
+
 // This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/concurrent-index-holds-catalog-lock-during-load.md.
 func TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		migrator := s.openSession(createLoadTables)
-		first := s.openLoad()
-		migration := migrator.startScript("ALTER TABLE archive ADD note text")
-		migration.requireBlocked(t)
-		second := s.openLoad()
-		first.requireRows("COMMIT")
+		migrator := s.openSession(createLoadTables, "BEGIN; ALTER TABLE archive ADD note text")
+		load := s.openLoad()
+		migration := migrator.startScript("COMMIT")
 		time.Sleep(time.Second)
 		s.openSession("SET lock_timeout = '10s'").requireSQLState("55P03", "CREATE TEMP TABLE report (id int)")
-		second.requireRows("COMMIT")
+		load.requireRows("COMMIT")
 		require.NoError(t, migration.wait(t))
 	})
 }

@@ -60,6 +60,10 @@ func (t *transaction) LockCatalog(ctx context.Context) error {
 	return nil
 }
 
+func (t *transaction) LockDatabaseCatalog(ctx context.Context, _ kv.ObjectID) error {
+	return t.LockCatalog(ctx)
+}
+
 var errCatalogNotLocked = errors.New("kvtest: LockCatalog must precede a catalog change")
 
 func (*transaction) WaitForEarlierWriters(context.Context, kv.ObjectID) error { return nil }

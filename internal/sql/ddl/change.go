@@ -64,7 +64,9 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 		}
 		progress.isRunning = true
 		defer func() { *progress = Progress{} }()
-		if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
+		if err := table.LockDatabaseCatalog(host); err != nil {
+			return err
+		} else if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 
+	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
@@ -63,15 +64,26 @@ func RestartSequence(sequence *catalog.Sequence, state catalog.SequenceState) {
 	sequence.CounterID, sequence.Initial = rand.Int64(), state
 }
 
-// SetSequenceValue is setval. It is a schema change, because every node must discard its block.
+// LockDatabaseCatalog excludes the schema changes and the calls of setval in the database of host.
+func LockDatabaseCatalog(host Host) error {
+	schema, err := host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	return host.GetTransaction().LockDatabaseCatalog(host.GetContext(), schema.GetDatabase().GetObjectID())
+}
+
+// SetSequenceValue is setval. It is a schema change, because every node must discard its block. It allocates no ID, and so
+// needs no lock that other databases share.
 func SetSequenceValue(host Host, sequences *Sequences, oid types.OID, value int64, isCalled bool) error {
-	if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
+	if err := LockDatabaseCatalog(host); err != nil {
 		return err
 	}
 	schema, sequence, err := findSequence(host, oid)
 	if err != nil {
 		return err
 	}
+	host.GetTransaction().UseCatalog([]kv.ObjectID{sequence.GetObjectID()}) // a session of another database can drop it
 	if value < sequence.Minimum || value > sequence.Maximum {
 		return sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`,
 			value, sequence.Name, sequence.Minimum, sequence.Maximum)

@@ -17,13 +17,15 @@ import (
 // its coordinator's copy; a schema change has every live node as a participant and writes all copies. So
 // schema changes serialize with other transactions by the ordinary rules.
 //
-// An entry is an object ID, a range of dropped indexes, or one of two locks.
+// An entry is an object ID, a range of dropped indexes, or a lock.
 const (
 	DroppedIndexBase = 1 << 32
 	// LockEntryID orders schema changes. Each holds it from its first change.
 	LockEntryID = 1 << 33
 	// JoinLockEntryID orders schema changes and joining nodes. A schema change holds it only while it commits.
 	JoinLockEntryID = LockEntryID + 1
+	// DatabaseLockBase plus the object ID of a database orders the changes of its objects. It is locked before LockEntryID.
+	DatabaseLockBase = JoinLockEntryID + 1
 )
 
 // EncodeKey returns the stored key of entry.

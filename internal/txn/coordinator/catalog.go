@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
@@ -14,7 +15,8 @@ import (
 
 // schemaChangeState concerns the transaction's own schema change, and those for which it waits.
 type schemaChangeState struct {
-	isLocked bool
+	// locks lists the lock entries of the catalog that the transaction holds.
+	locks []uint64
 	// awaited lists the objects of WaitForHolders.
 	awaited []kv.ObjectID
 	// waitStart is the time of the first WaitForOpenWriters.
@@ -67,15 +69,26 @@ func (t *Txn) CompleteStatements(isStreaming bool) {
 
 // LockCatalog implements kv.Txn.
 func (t *Txn) LockCatalog(ctx context.Context) error {
-	if t.schemaChanges.isLocked {
+	return t.lockCatalogEntry(ctx, catalog.LockEntryID)
+}
+
+// LockDatabaseCatalog implements kv.Txn.
+func (t *Txn) LockDatabaseCatalog(ctx context.Context, database kv.ObjectID) error {
+	return t.lockCatalogEntry(ctx, catalog.DatabaseLockBase+uint64(database))
+}
+
+func (t *Txn) lockCatalogEntry(ctx context.Context, entry uint64) error {
+	if slices.Contains(t.schemaChanges.locks, entry) {
 		return nil
 	}
-	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.LockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+	if _, err := t.Get(ctx, catalog.EncodeKey(entry), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
 		return err
 	}
 	t.catalog.IsLocking = true
 	err := t.refreshCatalog(ctx)
-	t.schemaChanges.isLocked = err == nil
+	if err == nil {
+		t.schemaChanges.locks = append(t.schemaChanges.locks, entry)
+	}
 	return err
 }
 
@@ -101,7 +114,7 @@ func (t *Txn) DropIndex(ctx context.Context, index keys.IndexID) error {
 
 // writeCatalogEntry retains change, with a copy of its data.
 func (t *Txn) writeCatalogEntry(ctx context.Context, change *wire.CatalogChange) error {
-	if !t.schemaChanges.isLocked {
+	if len(t.schemaChanges.locks) == 0 {
 		return errCatalogNotLocked
 	}
 	growth := t.catalog.GetGrowth(change, t.position)

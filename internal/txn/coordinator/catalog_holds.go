@@ -15,13 +15,15 @@ const (
 	// that outlast maxGateTimeout.
 	firstGateTimeout = 250 * time.Millisecond
 	maxGateTimeout   = 2 * time.Second
+	// maxHolderWaitCount bounds the waits of WaitForHolders, which holders that always overlap would prolong forever.
+	maxHolderWaitCount = 4
 )
 
 // HoldCatalog implements kv.Txn.
 func (t *Txn) HoldCatalog(ctx context.Context, objects []kv.ObjectID) error {
 	held := t.catalog.ListHeld()
 	// A change fails none of these in a way that the client sees.
-	isUnaffected := t.options.IsRerunnable || t.schemaChanges.isLocked || t.options.FixesSnapshot && !t.hasLocks && !t.statistics.HasWrites
+	isUnaffected := t.options.IsRerunnable || len(t.schemaChanges.locks) > 0 || t.options.FixesSnapshot && !t.hasLocks && !t.statistics.HasWrites
 	if isUnaffected || !slices.ContainsFunc(objects, func(id kv.ObjectID) bool { return !slices.Contains(held, id) }) {
 		return nil
 	}
@@ -56,7 +58,17 @@ func (t *Txn) WaitForHolders(ctx context.Context, object kv.ObjectID) error {
 		return nil
 	}
 	t.schemaChanges.awaited = append(t.schemaChanges.awaited, object)
-	return t.waitForEarlierHolders(ctx, []kv.ObjectID{object})
+	if t.options.HolderAttempt > 0 {
+		return t.waitForEarlierHolders(ctx, []kv.ObjectID{object})
+	}
+	// Commit would await the holders that began during a long wait with the catalog locked.
+	for range maxHolderWaitCount {
+		start := time.Now()
+		if err := t.waitForEarlierHolders(ctx, []kv.ObjectID{object}); err != nil || time.Since(start) < firstGateTimeout {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *Txn) waitForEarlierHolders(ctx context.Context, objects []kv.ObjectID) error {

@@ -5,6 +5,8 @@ Found by an independent tester (a model). A migration updated a row and added a 
 
 **Cause.** Deadlock detection [no longer follows the timed wait at a gate](concurrent-index-holds-catalog-lock-during-load.md), so all four gates run to their timeouts.
 
-**Not changed.** It is a cost of that fix, and within the documented waits of `ADD COLUMN`. Following that wait again for `ADD COLUMN` alone was not tried.
+**Open.** It is a cost of that fix, and within the documented waits of `ADD COLUMN`. Two changes were rejected by reading the code. Committing as soon as the wait between two gates finds the deadlock
+also fails the holders that are not part of it. Making that wait the oldest transaction, so that the holder is the victim, can hide the cycle: a probe from another node
+sees the priority of the waiter's parent. The probe would have to name the holder through which it left.
 
 **Test.** `sim.TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts`.

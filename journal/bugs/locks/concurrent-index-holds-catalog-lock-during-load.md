@@ -12,8 +12,12 @@ Deadlock probes no longer follow the wait behind a gate, which has a timeout, so
 
 **Cost.** The build still blocks other schema changes during each of its at most four attempts, for 0.25 s at first and about 4 s in the last.
 
-**Open.** `ADD COLUMN` has always awaited later holders with the lock. It runs in the client's transaction, which may have made other
-changes and cannot release it (`sim.TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad`). No fix was tried for a statement that runs alone.
+**Later fix.** `ADD COLUMN` cannot release the lock, because it runs in the client's transaction. It now repeats its wait before the lock, at most four times, while
+a wait lasts 0.25 s or more (`sim.TestAddColumnAwaitsLaterLoadWithoutCatalogLock`). Under holders that always overlap, that adds three of their durations.
+Doing the same for the build made `TestConcurrentIndexEndsUnderOverlappingLoads` time out, because each of its attempts then waited four times.
+
+**Open.** A holder that begins between the statement and its commit is still awaited with the lock (`sim.TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad`).
+PostgreSQL would make that holder wait instead, and with it every user of the table.
 
 **Test.** `sim.TestConcurrentIndexAwaitsLaterLoadWithoutCatalogLock`, `sim.TestLoadCreatesTemporaryTableWhileGateIsClosed`,
 `sim.TestConcurrentIndexEndsUnderOverlappingLoads`.
