@@ -88,7 +88,7 @@ type monitor struct {
 
 func newMonitor(now time.Time, view *cluster.View) *monitor {
 	return &monitor{
-		clock: hlc.NewClock(time.Now), detector: liveness.NewDetector(now), nodes: map[uint64]*health{}, nextNodeID: view.NextNodeId,
+		clock: hlc.NewRelayClock(time.Now), detector: liveness.NewDetector(now), nodes: map[uint64]*health{}, nextNodeID: view.NextNodeId,
 		proxies: map[processKey]processReport{}, standbys: map[processKey]processReport{},
 	}
 }

@@ -24,11 +24,14 @@ func (s *scenario) isolateWithWitnesses(witnesses []*Process, successor *Process
 	}
 }
 
-// extendLeases makes every hybrid clock, and so every lease, run a minute ahead of real time.
+// extendLeases makes every hybrid clock, and so every lease, stand still a minute ahead of real time.
 func (s *scenario) extendLeases() {
 	s.nodes[1].Process.JumpClock(time.Minute)
 	time.Sleep(time.Second)
 	s.nodes[1].Process.JumpClock(-time.Minute)
+	for _, node := range s.nodes {
+		s.network.update(func() { node.Process.clockStoppedAt = time.Now() })
+	}
 	time.Sleep(3 * cluster.HeartbeatInterval) // Until heartbeats have spread the highest value, a clock can still pass its lease.
 }
 

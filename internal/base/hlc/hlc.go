@@ -3,6 +3,7 @@ package hlc
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -20,14 +21,22 @@ const maxWaitingLead = Timestamp(time.Second)
 type Clock struct {
 	readWallClock func() time.Time
 	last          atomic.Uint64
-	createdAt     time.Time
-	// slewOrigin is the value that the slewed clock would have had at createdAt. It only rises.
-	slewOrigin atomic.Uint64
+	isRelay       bool
+
+	slewMutex sync.Mutex
+	// slewed is the last result of advanceSlewedClock, and slewedAt the wall clock of that call.
+	slewed   Timestamp
+	slewedAt int64
 }
 
 // NewClock returns a clock that follows readWallClock, normally time.Now.
 func NewClock(readWallClock func() time.Time) *Clock {
-	return &Clock{readWallClock: readWallClock, createdAt: time.Now()}
+	return &Clock{readWallClock: readWallClock}
+}
+
+// NewRelayClock returns a clock that only waits while it is ahead of readWallClock, for a process that passes timestamps on and measures no ages.
+func NewRelayClock(readWallClock func() time.Time) *Clock {
+	return &Clock{readWallClock: readWallClock, isRelay: true}
 }
 
 // Now returns a timestamp above every timestamp issued or observed before the call.
@@ -36,8 +45,8 @@ func (c *Clock) Now() Timestamp {
 	for {
 		last := c.last.Load()
 		next := max(last+1, wall)
-		if last > wall+maxWaitingLead {
-			next = max(next, c.readSlewedClock(last))
+		if last > wall+maxWaitingLead && !c.isRelay {
+			next = max(next, c.advanceSlewedClock(last))
 		}
 		if c.last.CompareAndSwap(last, next) {
 			return next
@@ -45,19 +54,17 @@ func (c *Clock) Now() Timestamp {
 	}
 }
 
-// readSlewedClock returns a value of at least last that advances at half the rate of the monotonic clock. After a wall clock was
-// corrected backward, ages and timeouts in timestamps therefore still elapse, and the lead still shrinks. The caller must read last
-// before the call: a later value would count the same interval twice.
-func (c *Clock) readSlewedClock(last Timestamp) Timestamp {
-	elapsed := min(Timestamp(time.Since(c.createdAt)/2), last)
-	for {
-		origin := c.slewOrigin.Load()
-		if origin >= last-elapsed {
-			return origin + elapsed
-		} else if c.slewOrigin.CompareAndSwap(origin, last-elapsed) {
-			return last
-		}
+// advanceSlewedClock returns a value of at least last that advances at half the rate of the wall clock. After a fast clock was corrected,
+// ages and timeouts in timestamps therefore still elapse, and the lead still shrinks. An interval over maxWaitingLead may be a step, and is omitted.
+func (c *Clock) advanceSlewedClock(last Timestamp) Timestamp {
+	c.slewMutex.Lock()
+	defer c.slewMutex.Unlock()
+	wall := c.readWallClock().UnixNano()
+	if elapsed := wall - c.slewedAt; elapsed > 0 && elapsed <= int64(maxWaitingLead) {
+		c.slewed += Timestamp(elapsed / 2)
 	}
+	c.slewed, c.slewedAt = max(c.slewed, last), wall
+	return c.slewed
 }
 
 // Observe raises the clock to at least timestamp.
