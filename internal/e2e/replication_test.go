@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -194,6 +195,18 @@ func requireBranchLeavesSlot(t *testing.T, parent *Cluster) {
 	require.ErrorContains(t, err, "55000")
 }
 
+// createGuidePublication publishes all tables after the check of docs/guides/migration.md, which must refuse an unlogged one.
+func (s database) createGuidePublication(name string) {
+	guide, err := os.ReadFile("../../docs/guides/migration.md")
+	require.NoError(s.t, err)
+	script := string(regexp.MustCompile(`(?s)DO \$\$.*?\$\$;`).Find(guide)) + "CREATE PUBLICATION " + name + " FOR ALL TABLES"
+	s.query("CREATE UNLOGGED TABLE seat_holds (seat int)")
+	_, err = s.tryQuery(script)
+	require.ErrorContains(s.t, err, "ALTER TABLE seat_holds SET LOGGED;")
+	s.query("DROP TABLE seat_holds")
+	s.query(script)
+}
+
 // The steps are those of docs/guides/migration.md.
 func TestCutOverFromPostgresAndBack(t *testing.T) {
 	postgres := createPostgresDatabase(t)
@@ -203,7 +216,7 @@ func TestCutOverFromPostgresAndBack(t *testing.T) {
 	postgres.query(`CREATE TABLE documents (id serial PRIMARY KEY, name text UNIQUE, body text); ALTER TABLE documents ALTER body SET STORAGE EXTERNAL;
 		INSERT INTO documents (name, body) VALUES ('a', repeat('a', 20000)), ('b', '')`)
 	copySchema(t, postgres, spate)
-	postgres.query("CREATE PUBLICATION to_spate FOR ALL TABLES")
+	postgres.createGuidePublication("to_spate")
 
 	load := exec.CommandContext(t.Context(), "pgbench", "--no-vacuum", "--client=4", "--jobs=2", "--time=10", "--rate=4000", postgres.dsn)
 	require.NoError(t, load.Start())
@@ -228,7 +241,7 @@ func TestCutOverFromPostgresAndBack(t *testing.T) {
 	}
 	requireEqualTables(t, postgres.readTables(), spate.readTables())
 
-	spate.query("CREATE PUBLICATION to_postgres FOR ALL TABLES")
+	spate.createGuidePublication("to_postgres")
 	postgres.query("CREATE SUBSCRIPTION from_spate CONNECTION " + types.QuoteLiteral(spate.dsn) + " PUBLICATION to_postgres WITH (copy_data = false)")
 	t.Cleanup(func() { postgres.query("DROP SUBSCRIPTION from_spate") })
 	require.Equal(t, "t", spate.query("INSERT INTO documents (name) VALUES ('d') RETURNING id > 70002 AS is_new")[0]["is_new"])

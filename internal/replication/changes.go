@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"spate/internal/base/collect"
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
@@ -36,6 +38,10 @@ type tableChanges struct {
 	rewritten               *relation
 	// outdatedIdentity is the table before the transaction, if an old row or key may identify no row of a consumer. Otherwise it is nil.
 	outdatedIdentity *catalog.Table
+	// isUnchanged is set if a new primary key has left all rows as they were.
+	isUnchanged bool
+	// dropped, unless it is nil, extends each change that has an old row.
+	dropped *droppedColumns
 	// With isCached, cached holds all changes. readBytes is the size of the rows that have been read for it.
 	cached    []rowChange
 	isCached  bool
@@ -45,6 +51,8 @@ type tableChanges struct {
 // visitChanges may be called repeatedly, and has the same order each time. Its memory does not depend on the number of rows.
 func (c *tableChanges) visitChanges(ctx context.Context, visit func(rowChange) error) (err error) {
 	switch {
+	case c.isUnchanged:
+		return nil
 	case c.isReplaced:
 		return c.visitReplacedRows(ctx, visit)
 	case len(c.ingestedFiles) > 0 || len(c.loggedKeys) > maxBatchRows:
@@ -84,6 +92,11 @@ func (c *tableChanges) visitKeys(ctx context.Context, batch [][]byte, visit func
 				return err
 			} else if change.newRow, err = c.decodeRow(batch[index], newValue); err != nil || change.oldRow == nil && change.newRow == nil {
 				return err
+			}
+			if c.dropped != nil && change.oldRow != nil {
+				if err := c.dropped.extendChange(&change, batch[index], oldValues[index]); err != nil {
+					return err
+				}
 			}
 			if change.oldRow != nil && change.newRow != nil && c.operations&^catalog.PublishesTruncate == replacement {
 				if change.isReinserted, err = c.rows.hasChangedExistence(ctx, batch[index], c.commit); err != nil {
@@ -128,6 +141,37 @@ func (c *tableChanges) resendAllRows(ctx context.Context, before *catalog.Table)
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `cannot send the rewrite of table "%s" at position %s`, c.table.Name, LSN(c.commit)).
 			WithDetail("It needs a publication that publishes both truncate and insert.").WithHint("Drop the slot, and copy the tables again with a new one.")
 	})
+}
+
+// hasSameRows reports whether the table has the rows of before, in any order and without the dropped columns.
+func (c *tableChanges) hasSameRows(ctx context.Context, before *relation) (bool, error) {
+	oldColumns := collect.Map(c.columns, func(column *catalog.Column) *catalog.Column { return before.table.GetColumn(column.ID) })
+	if slices.ContainsFunc(oldColumns, func(column *catalog.Column) bool { return !slices.Contains(before.columns, column) }) {
+		return false, nil
+	}
+	oldSum, err := c.sumRowHashes(ctx, before, oldColumns, c.commit-1)
+	if err != nil {
+		return false, err
+	}
+	newSum, err := c.sumRowHashes(ctx, c.relation, c.columns, c.commit)
+	return oldSum == newSum, err
+}
+
+// sumRowHashes returns a checksum of the texts of columns in version, which does not depend on the order of its rows.
+func (c *tableChanges) sumRowHashes(ctx context.Context, version *relation, columns []*catalog.Column, snapshot hlc.Timestamp) (sum uint64, err error) {
+	var text []byte
+	err = c.joinRows(ctx, version, snapshot, nil, 0, func(values, _ []types.Value) error {
+		text = text[:0]
+		for _, column := range columns {
+			if value := values[column.Position]; !value.IsNull() {
+				text = column.Type.AppendText(append(text, 't'), value, nil)
+			}
+			text = append(text, 0) // No text contains a zero byte.
+		}
+		sum += xxhash.Sum64(text)
+		return nil
+	})
+	return sum, err
 }
 
 // hasSameKeys reports whether a row that has kept its key columns differs only in the index ID of its key.

@@ -34,12 +34,12 @@ func AppendKeepalive(buffer []byte, position LSN, needsReply bool) []byte {
 }
 
 // encodeDescription returns the messages that precede the first change of r.
-func encodeDescription(schema *catalog.Catalog, r *relation, schemaName string) (messages [][]byte) {
+func encodeDescription(schema *catalog.Catalog, r *relation) (messages [][]byte) {
 	identity := byte('d')
 	if r.hasFullIdentity {
 		identity = 'f'
 	}
-	message := appendString(bigEndian.AppendUint32([]byte{'R'}, r.table.OID), schemaName)
+	message := appendString(bigEndian.AppendUint32([]byte{'R'}, r.table.OID), r.schemaName)
 	message = bigEndian.AppendUint16(append(appendString(message, r.table.Name), identity), uint16(len(r.columns)))
 	for _, column := range r.columns {
 		flags, oid := byte(0), column.Type.GetDeclaredOID()
@@ -121,6 +121,9 @@ func (e *encoder) appendTruncate(relations []*relation) {
 
 // appendChange takes one operation.
 func (e *encoder) appendChange(c *tableChanges, operation catalog.Operations, change rowChange) {
+	if c.dropped != nil && change.oldRow != nil {
+		c = &tableChanges{relation: c.dropped.extended}
+	}
 	e.appendHeader(c.relation)
 	kind := byte('U')
 	switch operation {

@@ -13,7 +13,8 @@ import (
 
 // relation is one version of a published table.
 type relation struct {
-	table *catalog.Table
+	table      *catalog.Table
+	schemaName string
 	// index is the primary one, except in findPredecessors.
 	index       *catalog.Index
 	operations  catalog.Operations
@@ -47,7 +48,8 @@ func (s *stream) newRelation(schema *catalog.Catalog, published *catalog.Table, 
 	if r.identityColumns = r.columns; !r.hasFullIdentity {
 		r.identityColumns = selectColumns(published, published.Primary.GetKeyColumns())
 	}
-	r.description = encodeDescription(schema, r, schema.GetSchemaName(published.Schema))
+	r.schemaName = schema.GetSchemaName(published.Schema)
+	r.description = encodeDescription(schema, r)
 	return r.withUniqueKeys(published)
 }
 

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -16,7 +15,7 @@ import (
 	storedcatalog "spate/internal/txn/catalog"
 )
 
-// loadCatalog returns the catalog of the cluster at snapshot, and adds its indexes that are not unique to s.ignoredIndexes.
+// loadCatalog returns the catalog of the cluster at snapshot, and sets s.ignoredIndexes for it.
 func (s *stream) loadCatalog(ctx context.Context, snapshot hlc.Timestamp) (*catalog.Catalog, error) {
 	stored := storedcatalog.NewState()
 	var entries []kv.Entry
@@ -31,9 +30,10 @@ func (s *stream) loadCatalog(ctx context.Context, snapshot hlc.Timestamp) (*cata
 	} else if s.cluster, err = catalog.Decode(stored.GetCurrent(), s.cluster); err != nil {
 		return nil, err
 	}
+	s.ignoredIndexes = map[keys.IndexID]bool{}
 	for _, owner := range catalog.List[*catalog.Table](s.cluster) {
 		for _, index := range owner.Indexes {
-			if !index.Unique {
+			if !index.IsDeclaredUnique() {
 				s.ignoredIndexes[index.ID] = true
 			}
 		}
@@ -133,6 +133,8 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 		case !changes.isReplaced:
 			if records[before.OID].HasOtherColumns {
 				changes.outdatedIdentity = before
+			} else if records[before.OID].KeepsDroppedColumns && after.hasFullIdentity {
+				changes.dropped = newDroppedColumns(schema, s.newRelation(previous, before, 0), after)
 			}
 		case hasSameKeys(before, after.table) && !records[before.OID].ResendsRows:
 			if changes.rewritten = s.newRelation(previous, before, 0); after.hasFullIdentity ||
@@ -140,11 +142,19 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 				changes.outdatedIdentity = before
 			}
 		default:
-			err = cmp.Or(err, changes.resendAllRows(ctx, before))
+			if !records[before.OID].ResendsRows {
+				changes.isUnchanged, err = changes.hasSameRows(ctx, s.newRelation(previous, before, 0))
+			}
+			if err == nil && !changes.isUnchanged {
+				err = changes.resendAllRows(ctx, before)
+			}
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 		tables = append(tables, changes)
 	}
-	return relations, tables, err
+	return relations, tables, nil
 }
 
 // newEarlierRelation takes the types of record.Definition from the first of versions that has them all. Without that definition, it
@@ -154,7 +164,8 @@ func (s *stream) newEarlierRelation(record catalog.EarlierWrites, versions ...*c
 	for index := 0; record.UsesDefinition && index < len(versions); index++ {
 		if earlier, err := versions[index].DecodeTable(record.Definition); err == nil {
 			r := s.newRelation(versions[index], earlier, operations)
-			r.description = encodeDescription(versions[index], r, record.SchemaName)
+			r.schemaName = record.SchemaName
+			r.description = encodeDescription(versions[index], r)
 			return r
 		}
 	}

@@ -60,7 +60,7 @@ type stream struct {
 	isStarted bool
 	// omitsGeneratedKeys is set if all publications at position omit them.
 	omitsGeneratedKeys bool
-	// ignoredIndexes holds the indexes that are not unique, of any version of the catalog. No ID is reused.
+	// ignoredIndexes holds the indexes that are not unique in cluster.
 	ignoredIndexes      map[keys.IndexID]bool
 	missingPublications map[string]bool
 }
@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer sqlerr.RecoverPanic(&err)
 	s := &stream{
 		Config: config, files: lsm.NewStore(config.Store, 0, cacheBytes), encoder: encoder{isBinary: config.IsBinary, descriptions: map[types.OID][][]byte{}},
-		position: config.Start, ignoredIndexes: map[keys.IndexID]bool{}, missingPublications: map[string]bool{},
+		position: config.Start, missingPublications: map[string]bool{},
 	}
 	for err == nil {
 		err = s.followBase(ctx)

@@ -266,6 +266,15 @@ func TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys(t *testing.T) {
 	})
 }
 
+func TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO loads VALUES (1, 1), (2, 2); ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.admin.mustRunScript("CREATE UNIQUE INDEX CONCURRENTLY ON loads (amount)")
+		require.Equal(f, []string{"U loads (amount=3 id=2), U loads (amount=2 id=1)"}, f.readChanges(
+			"UPDATE loads SET amount = 3 WHERE id = 2; UPDATE loads SET amount = 2 WHERE id = 1"))
+	})
+}
+
 // See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
 func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
@@ -275,29 +284,76 @@ func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	})
 }
 
-// See journal/bugs/backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md.
-func TestKnownBugOldRowLacksAColumnThatIsDroppedBetweenWrites(t *testing.T) {
+func TestOldRowHasAColumnThatIsDroppedBetweenWrites(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.admin.mustRunScript("DELETE FROM accounts WHERE id = 1; ALTER TABLE accounts DROP balance; INSERT INTO accounts VALUES (99)")
-		require.ErrorContains(f, f.catchUp(f.T, f.admin), "row (id=1) does not exist")
+		require.Equal(f, []string{"D accounts (balance=0 id=1), U accounts (balance=0 id=2) (balance=0 id=2 note=a), I accounts (id=99)"}, f.readChanges(
+			"DELETE FROM accounts WHERE id = 1; ALTER TABLE accounts DROP balance; INSERT INTO accounts VALUES (99); UPDATE accounts SET note = 'a' WHERE id = 2"))
+		f.readChanges("ALTER TABLE accounts ADD level int; TRUNCATE accounts; INSERT INTO accounts VALUES (1, 'a', 1), (2, 'b', 2)")
+		require.Equal(f, []string{"D accounts (id=1 level=1 note=a), D accounts (id=2 level=2 note=b)"}, f.readChanges(
+			"DELETE FROM accounts WHERE id = 1; ALTER TABLE accounts DROP note; DELETE FROM accounts; ALTER TABLE accounts DROP level"))
+		f.readChanges("ALTER TABLE accounts ADD note text; INSERT INTO accounts VALUES (1)")
+		require.Equal(f, []string{"U accounts (id=1) (id=1 note=5)"}, f.readChanges(
+			"DELETE FROM accounts WHERE id = 2; ALTER TABLE accounts DROP note; ALTER TABLE accounts ADD note int; UPDATE accounts SET note = 5"))
 	})
 }
 
-// See journal/bugs/backup-and-replication/stream-of-key-cast-lacks-truncate.md.
-func TestKnownBugStreamWithoutDeletesDuplicatesAConvertedKey(t *testing.T) {
+func TestRewriteFailsIfItsPublicationLacksAMessage(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("INSERT INTO loads VALUES (1, 1)")
-		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, update')")
-		require.Equal(f, []string{"I loads (amount=1 id=2)"}, f.readChanges("ALTER TABLE loads ALTER id TYPE bigint USING id + 1"))
+		f.readChanges("INSERT INTO loads VALUES (1, 1), (2, 2); INSERT INTO events VALUES (1, 1)")
+		const convertKey = "ALTER TABLE loads ALTER id TYPE bigint USING id + 2 * (id / 2)"
+		for _, step := range [][3]string{
+			{"insert, update", convertKey, "0A000"},
+			{"insert, truncate", convertKey, "0A000"},
+			{"insert", "ALTER TABLE loads ALTER id TYPE text", "0A000"},
+			{"insert", "ALTER TABLE loads DROP CONSTRAINT loads_pkey; " + convertKey + "; ALTER TABLE loads ADD PRIMARY KEY (id)", "0A000"},
+			{"insert, update, delete", "ALTER TABLE events ALTER account TYPE numeric(5, 2)", "0A000"},
+			{"insert, update, delete", "ALTER TABLE events ADD id serial PRIMARY KEY", "0A000"},
+			{"insert, update, delete", "ALTER TABLE accounts ALTER balance TYPE int USING 1", "0A000"},
+			{"insert, update", "ALTER TABLE loads ALTER id TYPE bigint USING id::bigint, ALTER amount TYPE int USING 2 * amount", ""},
+			{"insert, update", "ALTER TABLE loads DROP CONSTRAINT loads_pkey; ALTER TABLE loads ALTER amount TYPE int USING 3; ALTER TABLE loads ADD PRIMARY KEY (id)", ""},
+			{"insert, update", "ALTER TABLE events ALTER account TYPE numeric", ""},
+			{"insert, update, delete", convertKey, ""},
+			{"insert, truncate", "TRUNCATE loads; INSERT INTO loads VALUES (2, 2); " + convertKey, ""},
+		} {
+			f.readChanges("ALTER PUBLICATION changes SET (publish = '" + step[0] + "')")
+			f.requireState(f.admin.conn, step[1], step[2])
+			require.NoError(f, f.catchUp(f.T, f.admin), step[1])
+			f.requireEqualTables(f.T, f.admin)
+		}
 	})
 }
 
-// See journal/bugs/backup-and-replication/stream-truncates-other-table-after-name-swap.md.
-func TestKnownBugRewriteBeforeANameSwapHasTheFinalName(t *testing.T) {
+func TestRewrittenTableCannotTakeTheNameOfAnother(t *testing.T) {
+	const swapTables = "; ALTER TABLE loads RENAME TO cargo; ALTER TABLE events RENAME TO loads; ALTER TABLE cargo RENAME TO events"
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("INSERT INTO loads VALUES (1, 1)")
-		require.Equal(f, []string{"T events, I events (amount=1 id=2)"}, f.readChanges("ALTER TABLE loads ALTER id TYPE bigint USING id + 1; "+
-			"ALTER TABLE loads RENAME TO cargo; ALTER TABLE events RENAME TO loads; ALTER TABLE cargo RENAME TO events"))
+		f.readChanges("INSERT INTO loads VALUES (1, 1); INSERT INTO events VALUES (5, 5); CREATE SCHEMA staging; CREATE TABLE staging.loads ()")
+		for _, script := range []string{
+			"ALTER TABLE loads ALTER id TYPE bigint USING id + 1" + swapTables,
+			"ALTER TABLE loads ALTER id TYPE text" + swapTables,
+			"ALTER TABLE events ADD id serial" + swapTables,
+			"ALTER TABLE loads ALTER amount TYPE numeric; ALTER TABLE loads ADD note text" + swapTables,
+			"ALTER TABLE loads ALTER amount TYPE int USING 0; ALTER SCHEMA staging RENAME TO archive; ALTER SCHEMA public RENAME TO staging",
+		} {
+			f.requireState(f.admin.conn, script, "0A000")
+		}
+		require.Empty(f, f.readChanges("ALTER TABLE loads ALTER amount TYPE numeric; ALTER TABLE events ADD PRIMARY KEY (account)"+swapTables))
+		require.Empty(f, f.readChanges(swapTables))
+		require.Equal(f, []string{"U loads (amount=2 id=1)"}, f.readChanges(
+			"ALTER TABLE loads ALTER amount TYPE int USING 2; ALTER TABLE loads RENAME TO cargo; ALTER TABLE cargo RENAME TO loads"))
+		f.requireState(f.admin.conn, "ALTER TABLE loads ALTER amount TYPE int USING 3; DROP TABLE events; ALTER TABLE loads RENAME TO events", "")
+	})
+}
+
+func TestStreamOmitsANewPrimaryKeyThatChangesNoRow(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO events VALUES (2, NULL), (1, 3), (3, 1)")
+		const addKey, dropKey = "ALTER TABLE events ADD PRIMARY KEY (account); ", "ALTER TABLE events DROP CONSTRAINT events_pkey; "
+		require.Empty(f, f.readChanges(addKey))
+		require.Len(f, f.readChanges(dropKey+"UPDATE events SET amount = 4 - amount"), 1)
+		require.Len(f, f.readChanges("DELETE FROM events WHERE amount IS NULL; "+addKey), 1)
+		f.requireEqualTables(f.T, f.admin)
+		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, update, delete')")
+		require.Empty(f, f.readChanges(dropKey))
 	})
 }
 
@@ -352,14 +408,15 @@ func TestStreamOmitsAGeneratedColumnOfThePrimaryKey(t *testing.T) {
 	})
 }
 
-func TestStreamRefusesARewriteThatNeedsAnUnpublishedOperation(t *testing.T) {
+// See journal/bugs/backup-and-replication/rewrite-ends-stream-without-truncate.md.
+func TestKnownBugWriteBesideARewriteEndsAStreamWithoutTruncate(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("INSERT INTO events VALUES (1, 1); ALTER PUBLICATION changes SET (publish = 'insert')")
 		require.Empty(f, f.readChanges("ALTER TABLE events ALTER account TYPE numeric(5, 1); ALTER TABLE loads DROP CONSTRAINT loads_pkey"))
 		for _, step := range [][2]string{
-			{"insert, update, delete", "ALTER TABLE events ALTER account TYPE numeric(5, 2)"},
-			{"insert", "ALTER TABLE events ADD PRIMARY KEY (account)"},
-			{"truncate", "ALTER TABLE events DROP CONSTRAINT events_pkey"},
+			{"insert, update, delete", "ALTER TABLE events ALTER account TYPE numeric; UPDATE events SET amount = 2"},
+			{"insert", "ALTER TABLE events ADD PRIMARY KEY (account); UPDATE events SET amount = 3"},
+			{"truncate", "ALTER TABLE events DROP CONSTRAINT events_pkey; UPDATE events SET amount = 4"},
 		} {
 			f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = '" + step[0] + "'); " + step[1])
 			require.ErrorContains(f, f.catchUp(f.T, f.admin), `cannot send the rewrite of table "events"`, step[1])

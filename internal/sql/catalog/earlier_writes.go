@@ -22,6 +22,8 @@ type EarlierWrites struct {
 	UsesDefinition bool   `json:",omitempty"`
 	// HasOtherColumns is set if the final columns do not identify the old rows on a consumer.
 	HasOtherColumns bool `json:",omitempty"`
+	// KeepsDroppedColumns is set if a stream adds the dropped columns to each old row, because the table has a full identity.
+	KeepsDroppedColumns bool `json:",omitempty"`
 	// ResendsRows is set if a stream has TRUNCATE and all rows instead of the writes, so that their column names do not matter.
 	ResendsRows bool `json:",omitempty"`
 }

@@ -28,7 +28,13 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 			continue
 		}
 		operations := before.MapOperations(old)
-		renamesTruncatedTable := !isWritten && current != nil && changesName(old, current, before, c.schema) && isTruncated(txn, before, old)
+		renamesUnwrittenTable := !isWritten && current != nil && changesName(old, current, before, c.schema)
+		if renamesUnwrittenTable && len(operations) > 0 {
+			if err := c.checkRenameAfterRewrite(current); err != nil {
+				return err
+			}
+		}
+		renamesTruncatedTable := renamesUnwrittenTable && isTruncated(txn, before, old)
 		usesDefinition := len(operations) > 0 && (current == nil || renamesTruncatedTable || isWritten && changesMessages(old, current, before, c.schema))
 		needsDefinition := usesDefinition || len(operations) > 0 && isWritten && old.HasDroppedColumn(current) // Another may take its name.
 		index := slices.IndexFunc(records, func(record catalog.EarlierWrites) bool { return record.Table == old.OID })
@@ -53,7 +59,7 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 
 // isTruncated reports whether txn has truncated target, which is part of schema and older than txn.
 func isTruncated(txn kv.Txn, schema *catalog.Catalog, target *catalog.Table) bool {
-	committed, _ := schema.DecodeTable(txn.GetCatalogBefore(0).Objects[target.GetObjectID()]) // A missing type does not affect the count.
+	committed := decodeCommittedTable(txn, schema, target)
 	return committed != nil && committed.TruncationCount != target.TruncationCount
 }
 

@@ -107,7 +107,7 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 	}
 	var batch table.Batch
 	batch.Start(e.host)
-	newValues := make([]types.Value, len(sources))
+	newValues, check := make([]types.Value, len(sources)), e.newRewriteCheck(sources)
 	err = table.Scan(e.host, old, kv.Shared, func(oldValues []types.Value) error {
 		for position, source := range sources {
 			if newValues[position] = types.Null; source != nil {
@@ -116,6 +116,8 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 		}
 		if convert != nil {
 			if err := convert(oldValues, newValues); err != nil {
+				return err
+			} else if err := check.compareRow(oldValues, newValues); err != nil {
 				return err
 			}
 		}

@@ -53,10 +53,7 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		return sqlerr.NewUnsupported(`a write to table "%s" both before and after %s, in one transaction,`, target.Name, change)
 	}
 	if operations := schema.MapOperations(target); !maps.Equal(record.Operations, operations) {
-		committed, err := catalog.Decode(host.GetTransaction().GetCatalogBefore(0), nil)
-		if err == nil {
-			committed, err = committed.SelectDatabase(schema.GetDatabase().OID)
-		}
+		committed, err := DecodeCommittedCatalog(host.GetTransaction(), schema)
 		if err != nil {
 			return err
 		}
@@ -85,6 +82,7 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		}
 	}
 	record.Definition, record.UsesDefinition = nil, false
+	record.KeepsDroppedColumns = record.KeepsDroppedColumns || earlier.HasPrimaryKey() && earlier.IsIdentifiedByAllColumns(true) && earlier.HasDroppedColumn(target)
 	record.HasOtherColumns = record.HasOtherColumns || !record.ResendsRows && !earlier.HasPrimaryKey() && earlier.HasDroppedColumn(target)
 	for _, operations := range record.Operations {
 		if record.HasOtherColumns && operations&(catalog.PublishesUpdate|catalog.PublishesDelete) != 0 &&
@@ -93,6 +91,15 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		}
 	}
 	return nil
+}
+
+// DecodeCommittedCatalog returns the database of schema without the changes of txn.
+func DecodeCommittedCatalog(txn kv.Txn, schema *catalog.Catalog) (*catalog.Catalog, error) {
+	committed, err := catalog.Decode(txn.GetCatalogBefore(0), nil)
+	if err != nil {
+		return nil, err
+	}
+	return committed.SelectDatabase(schema.GetDatabase().OID)
 }
 
 // canResendRows reports whether each publication of record has both truncate and insert.
@@ -143,10 +150,14 @@ func CheckKeyUpdate(host Host, target *catalog.Table, oldValues, newValues []typ
 	host.GetTransaction().UseCatalog(objects)
 	for name, operations := range schema.MapOperations(target) {
 		if operations.SplitsKeyUpdates() {
-			return sqlerr.NewUnsupported(`an update of the primary key of table "%s" under publication "%s"`, target.Name, name).
-				WithDetail("A stream has such an update as a delete and an insert, and the publication omits one of them.").
-				WithHint("Publish both insert and delete, or delete the row and insert another.")
+			return NewKeyUpdateError(target, name).WithHint("Publish both insert and delete, or delete the row and insert another.")
 		}
 	}
 	return nil
+}
+
+// NewKeyUpdateError refuses a change of a primary key under a publication for which catalog.Operations.SplitsKeyUpdates holds.
+func NewKeyUpdateError(target *catalog.Table, publicationName string) *sqlerr.Error {
+	return sqlerr.NewUnsupported(`an update of the primary key of table "%s" under publication "%s"`, target.Name, publicationName).
+		WithDetail("A stream has such an update as a delete and an insert, and the publication omits one of them.")
 }

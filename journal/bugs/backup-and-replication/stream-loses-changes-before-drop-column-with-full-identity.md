@@ -6,7 +6,11 @@ Found by an independent tester (a model), with `REPLICA IDENTITY FULL` on a tabl
 
 **Fix.** Every table with a full identity is sent with [its definition at the write](stream-sends-write-after-rename-under-old-name.md).
 
-**Test.** `TestStreamFollowsAMigrationThatAlsoWrites`.
+If the transaction writes the table again, its updates and deletes have the final columns and then the dropped ones, with their old values. So the consumer drops the column afterwards, as with PostgreSQL.
+Inserts have the final columns. If a new column has the name of a dropped one, only a consumer that has migrated first can store it, so all changes have the final columns.
 
-**Open.** If the transaction writes the table again after `DROP COLUMN`, all its changes have the final columns. PostgreSQL's stream then loses the later changes on such a consumer, and Spate's the earlier ones too.
-`TRUNCATE` and all rows would stop the ordinary consumer, which has the key and foreign keys to it, and 0A000 would refuse ordinary migrations. `TestKnownBugOldRowLacksAColumnThatIsDroppedBetweenWrites` shows it.
+**Rejected.** `TRUNCATE` and all rows would stop the ordinary consumer, which has the key and foreign keys to it, and 0A000 would refuse ordinary migrations.
+
+**Cost.** Those old rows are decoded twice.
+
+**Tests.** `TestStreamFollowsAMigrationThatAlsoWrites`, `TestOldRowHasAColumnThatIsDroppedBetweenWrites`.

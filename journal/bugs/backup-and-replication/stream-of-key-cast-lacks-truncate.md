@@ -13,7 +13,7 @@ The stream also still took any new modifier of a numeric or timestamp key for a 
 
 **Cost.** One comparison for each rewritten key.
 
-**Test.** `TestStreamResendsATableAfterACastThatChangesItsKeys`.
+**Without deletes.** If `publish` had `insert` but lacked `delete`, a consumer that had not converted its keys kept each old row beside the new one, also with `truncate`. One that had converted them stopped at a duplicate.
+A rewrite now gives 0A000 at the first changed key, under the publications that refuse an `UPDATE` of a key. It compares the columns of the committed primary key, because migrations drop the key first and add it again.
 
-**Open.** If `publish` has `insert` but lacks `truncate` and `delete`, a consumer that has not converted its keys keeps each old row beside the new one.
-The statement cannot tell whether a conversion changes a value before it has run, and ending the stream had stopped harmless ones. `TestKnownBugStreamWithoutDeletesDuplicatesAConvertedKey`.
+**Tests.** `TestStreamResendsATableAfterACastThatChangesItsKeys`, `TestRewriteFailsIfItsPublicationLacksAMessage`.

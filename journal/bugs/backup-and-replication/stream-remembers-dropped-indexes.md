@@ -1,0 +1,11 @@
+# A stream remembered every index that had ever existed
+
+Found by a model, by reading. Each `TRUNCATE`, rewrite or temporary table added the IDs of its indexes to a set that a stream kept for its whole life.
+
+**Cause.** The set of indexes whose writes the stream skips was only added to.
+
+**Fix.** It is rebuilt with each version of the catalog. A unique index that is being built concurrently no longer counts as not unique: it stayed in the set, so its updates were not [ordered](stream-without-deletes-misorders-unique-updates.md).
+
+**Cost.** None.
+
+**Test.** `TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently`.
