@@ -715,9 +715,11 @@ type Step struct {
 	// The cursors that the client has closed since the previous step of the request.
 	ClosedCursors []uint64 `protobuf:"varint,22,rep,packed,name=closed_cursors,json=closedCursors,proto3" json:"closed_cursors,omitempty"`
 	// Absent if they are those of the previous step of the request or, for the first step, if there are none.
-	OpenPortals   *OpenPortals `protobuf:"bytes,23,opt,name=open_portals,json=openPortals,proto3" json:"open_portals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OpenPortals *OpenPortals `protobuf:"bytes,23,opt,name=open_portals,json=openPortals,proto3" json:"open_portals,omitempty"`
+	// No explicit or implicit block had begun when the client sent the statement, although later steps may be in one.
+	StartsPipeline bool `protobuf:"varint,30,opt,name=starts_pipeline,json=startsPipeline,proto3" json:"starts_pipeline,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -881,6 +883,13 @@ func (x *Step) GetOpenPortals() *OpenPortals {
 		return x.OpenPortals
 	}
 	return nil
+}
+
+func (x *Step) GetStartsPipeline() bool {
+	if x != nil {
+		return x.StartsPipeline
+	}
+	return false
 }
 
 // OpenPortals describes the cursors and other named portals of a session.
@@ -1739,9 +1748,12 @@ type Result struct {
 	CursorError     []byte `protobuf:"bytes,6,opt,name=cursor_error,json=cursorError,proto3" json:"cursor_error,omitempty"`
 	CursorErrorCode string `protobuf:"bytes,7,opt,name=cursor_error_code,json=cursorErrorCode,proto3" json:"cursor_error_code,omitempty"`
 	// The OIDs of the relations that the query of Step.cursor reads.
-	RelationIds   []uint32 `protobuf:"varint,8,rep,packed,name=relation_ids,json=relationIds,proto3" json:"relation_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RelationIds []uint32 `protobuf:"varint,8,rep,packed,name=relation_ids,json=relationIds,proto3" json:"relation_ids,omitempty"`
+	// The further settings that this query has read ahead of its fetches: in expressions, and for the text of records. "*" is any.
+	EvaluatedSettings []string `protobuf:"bytes,9,rep,name=evaluated_settings,json=evaluatedSettings,proto3" json:"evaluated_settings,omitempty"`
+	FormattedSettings []string `protobuf:"bytes,10,rep,name=formatted_settings,json=formattedSettings,proto3" json:"formatted_settings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1826,6 +1838,20 @@ func (x *Result) GetCursorErrorCode() string {
 func (x *Result) GetRelationIds() []uint32 {
 	if x != nil {
 		return x.RelationIds
+	}
+	return nil
+}
+
+func (x *Result) GetEvaluatedSettings() []string {
+	if x != nil {
+		return x.EvaluatedSettings
+	}
+	return nil
+}
+
+func (x *Result) GetFormattedSettings() []string {
+	if x != nil {
+		return x.FormattedSettings
 	}
 	return nil
 }
@@ -2322,7 +2348,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18\x15 \x01(\bR\n" +
 	"isReported\x12\x19\n" +
-	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xa1\x06\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xca\x06\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x127\n" +
 	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12%\n" +
@@ -2344,7 +2370,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x11literal_time_zone\x18\x14 \x01(\tR\x0fliteralTimeZone\x12A\n" +
 	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\x12%\n" +
 	"\x0eclosed_cursors\x18\x16 \x03(\x04R\rclosedCursors\x12>\n" +
-	"\fopen_portals\x18\x17 \x01(\v2\x1b.spate.protocol.OpenPortalsR\vopenPortals\"\x84\x01\n" +
+	"\fopen_portals\x18\x17 \x01(\v2\x1b.spate.protocol.OpenPortalsR\vopenPortals\x12'\n" +
+	"\x0fstarts_pipeline\x18\x1e \x01(\bR\x0estartsPipeline\"\x84\x01\n" +
 	"\vOpenPortals\x120\n" +
 	"\aportals\x18\x01 \x03(\v2\x16.spate.protocol.PortalR\aportals\x12 \n" +
 	"\fis_too_large\x18\x02 \x01(\bR\n" +
@@ -2428,7 +2455,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"REDIRECTED\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
-	"\r_resume_token\"\xef\x02\n" +
+	"\r_resume_token\"\xcd\x03\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2438,7 +2465,10 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\x0e2\x1b.spate.protocol.CursorStateR\x06cursor\x12!\n" +
 	"\fcursor_error\x18\x06 \x01(\fR\vcursorError\x12*\n" +
 	"\x11cursor_error_code\x18\a \x01(\tR\x0fcursorErrorCode\x12!\n" +
-	"\frelation_ids\x18\b \x03(\rR\vrelationIds\"T\n" +
+	"\frelation_ids\x18\b \x03(\rR\vrelationIds\x12-\n" +
+	"\x12evaluated_settings\x18\t \x03(\tR\x11evaluatedSettings\x12-\n" +
+	"\x12formatted_settings\x18\n" +
+	" \x03(\tR\x11formattedSettings\"T\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x19\n" +

@@ -173,7 +173,7 @@ func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol
 		message.Cursor, p.mayBeOnNode = p.sequence, true
 	}
 	c.addPortalChanges(message)
-	message.SendsRowDescription = p.isSimple
+	message.SendsRowDescription, message.StartsPipeline = p.isSimple, !c.transaction.isExplicit && !c.transaction.isImplicitBlock
 	message.PositionOffset = uint32(p.positionOffset)
 	// A queued statement may call set_config.
 	if statement.settings != nil && statement.parseStep == 0 && (statement.settings != c.settings.Current || b.firstExecute > 0) {

@@ -92,6 +92,9 @@ func (c *client) materializeHeldCursors() error {
 		if p.hasRowsOnNode {
 			err = cmp.Or(c.fetchFromNode(p, math.MaxInt), c.finishStreaming(true))
 		}
+		if !p.isCommitted {
+			p.settingReads.finishEvaluation(c.settings.Current)
+		}
 		err = cmp.Or(err, p.deferredErr)
 	}
 	c.transaction.hasSkippedSteps = false // err is an error of the commit

@@ -24,13 +24,6 @@ func assertTranscript(t *testing.T, setup, script string) {
 	})
 }
 
-// PostgreSQL gives 09:00:00+09.
-func TestKnownBugBufferedCursorEvaluatesWithTimeZoneOfDeclare(t *testing.T) {
-	assertTranscript(t, "BEGIN; DECLARE times CURSOR FOR SELECT timestamptz '2030-01-01Z'::text AS t; SET timezone = 'Asia/Tokyo'", `> Q fetch times
-< Columns[t:25:0] ["2030-01-01 00:00:00+00"] Done[FETCH 1] Ready[T]
-`)
-}
-
 // PostgreSQL sends the result of the first statement before the error.
 func TestKnownBugConflictReplacesEarlierResults(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {

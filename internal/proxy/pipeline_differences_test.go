@@ -2,12 +2,15 @@ package proxy_test
 
 import "testing"
 
-// PostgreSQL gives 1. See journal/bugs/queries/cursor-loop-runs-side-effects-of-unfetched-rows.md.
-func TestKnownBugFirstBlockOfPipelinePrefetchesRows(t *testing.T) {
+func TestOnlyFirstCallOfPipelineFetchesSingleRows(t *testing.T) {
 	assertTranscript(t, "CREATE SEQUENCE numbers; CREATE PROCEDURE draw() LANGUAGE plpgsql AS "+
 		"$$DECLARE r record; BEGIN FOR r IN SELECT nextval('numbers') FROM generate_series(1, 20) LOOP EXIT; END LOOP; END$$",
 		`> P - call draw() | B - - | E - | P - select currval('numbers') | B - - | E - | S
-< ParseComplete BindComplete Done[CALL] ParseComplete BindComplete ["10"] Done[SELECT 1] Ready[I]
+< ParseComplete BindComplete Done[CALL] ParseComplete BindComplete ["1"] Done[SELECT 1] Ready[I]
+> P - select 1 | B - - | E - | P - call draw() | B - - | E - | P - select currval('numbers') | B - - | E - | S
+< ParseComplete BindComplete ["1"] Done[SELECT 1] ParseComplete BindComplete Done[CALL] ParseComplete BindComplete ["11"] Done[SELECT 1] Ready[I]
+> Q call draw(); select currval('numbers')
+< Done[CALL] Columns[currval:20:0] ["21"] Done[SELECT 1] Ready[I]
 `)
 }
 

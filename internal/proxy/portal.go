@@ -52,6 +52,7 @@ type portal struct {
 	relationIDs []uint32
 	// outputSettings are those in which the node has formatted the rows, or nil.
 	outputSettings *settings.Settings
+	settingReads   settingReads
 	// completion is the CommandComplete message of a portal that a further Execute can still reach, or empty.
 	completion []byte
 	// deferredErr follows the last row.

@@ -60,6 +60,7 @@ func (s *portalSet) bufferResult(p *portal, result *protocol.Result, messages []
 	if len(result.RelationIds) > 0 && !p.isClosed {
 		s.setRelations(p, result.RelationIds)
 	}
+	p.settingReads.add(result)
 	if result.IsComplete {
 		p.hasRowsOnNode = result.Cursor == protocol.CursorState_SUSPENDED
 		p.isOnNode = p.isOnNode || p.hasRowsOnNode

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"spate/internal/protocol"
+	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -26,7 +27,14 @@ func (c *client) fetchRows(p *portal, rowLimit int, consume rowConsumer) error {
 
 func (c *client) consumeRows(p *portal, rowLimit int, consume rowConsumer) error {
 	for {
-		err := c.portals.consumeBuffered(p, consume)
+		err := c.portals.consumeBuffered(p, func(messages []byte) ([]byte, error) {
+			if len(messages) > 0 && messages[0] != pgwire.CommandComplete {
+				if err := p.settingReads.check(c.settings.Current); err != nil {
+					return messages, err
+				}
+			}
+			return consume(messages)
+		})
 		switch {
 		case err != nil || p.isSuspended:
 			return err

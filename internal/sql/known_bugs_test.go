@@ -176,14 +176,6 @@ func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
 	})
 }
 
-// See journal/bugs/queries/cursor-loop-runs-side-effects-of-unfetched-rows.md.
-func TestKnownBugOpenReadsAllRows(t *testing.T) {
-	assertKnownDifference(t, "before", "after", `CREATE FUNCTION read_step() RETURNS text LANGUAGE plpgsql AS $$
-		DECLARE steps CURSOR FOR SELECT current_setting('app.step'); step text;
-		BEGIN PERFORM set_config('app.step', 'before', true); OPEN steps; PERFORM set_config('app.step', 'after', true); FETCH steps INTO step; RETURN step; END $$`,
-		"SELECT read_step()")
-}
-
 // See journal/bugs/queries/use-variable-loses-to-column.md.
 func TestKnownBugConflictTargetIgnoresVariable(t *testing.T) {
 	assertKnownDifference(t, "1", "42702", "CREATE TABLE seats (id int PRIMARY KEY)",
@@ -231,11 +223,4 @@ func TestKnownBugOldViewWithOverloadCannotBeReplaced(t *testing.T) {
 	storeAsOldDefinitions(t, c, "0)::numeric(6, 2)", "0)", "sold_at::timestamptz", "sold_at")
 	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+fmt.Sprintf(view, "", "", ", id")), "an appended column")
 	c.mustRun(t, "CREATE OR REPLACE"+fmt.Sprintf(view, "", "::timestamptz", ", id"))
-}
-
-// See journal/bugs/sequences/merge-default-and-returning-read-last-value-of-source.md.
-func TestKnownBugMergeDefaultReadsLastValueOfSource(t *testing.T) {
-	assertKnownDifference(t, "{4,4,4,4}", "{1,2,3,4}", "CREATE SEQUENCE numbers", "CREATE TABLE entries (id int PRIMARY KEY, number bigint DEFAULT currval('numbers'))",
-		"MERGE INTO entries USING (SELECT g, nextval('numbers') FROM generate_series(1, 4) g) source ON id = g WHEN NOT MATCHED THEN INSERT (id) VALUES (g)",
-		"SELECT array_agg(number ORDER BY id)::text FROM entries")
 }

@@ -32,10 +32,9 @@ so the generator now emits divisions only on their own. 5,000 programs then agre
 
 ## Cursors
 
-The executor pushes rows, so a query cannot pause between two `FETCH` statements without a goroutine and a runtime of its own. `OPEN` therefore
-reads all rows, within the limit that a `FOR` loop has, and every direction is an index into them. That is invisible only for a query without side
-effects, so any other gives 0A000; a `FOR` loop over a bound cursor is an ordinary query loop, and allows them. A data exception waits for the `FETCH`
-that would reach its row. A cursor ends with its call, because the portals that a client can name are in the proxy.
+The executor pushes rows, so a query can pause between two `FETCH` statements only as a coroutine. `OPEN` uses one [if the routine could tell](../bugs/queries/routine-cursors-read-ahead.md), and otherwise
+reads all rows. It keeps the rows, within the limit that a `FOR` loop has, and every direction is an index into them. A query with side
+effects gives 0A000; a `FOR` loop over a bound cursor is an ordinary query loop, and allows them. A cursor ends with its call, because the portals that a client can name are in the proxy.
 
 1,000 random sequences of `FETCH` and `MOVE` were compared with PostgreSQL 18. They found one wrong guess: `MOVE BACKWARD ALL` before the first row is
 valid in a `NO SCROLL` cursor.

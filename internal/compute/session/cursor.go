@@ -20,7 +20,7 @@ const maxCursorCount = 1024
 const uncheckedCursorCount = 4
 
 // cursor is a volatile query that runs as a coroutine, so that it calls functions and locks rows when they are fetched.
-// Any other query gives the same rows at any time, so it runs when it is opened, and the proxy buffers its rows.
+// Any other query runs when it is opened, and the proxy buffers its rows.
 type cursor struct {
 	statement  *sql.Statement
 	parameters []types.Value
@@ -72,6 +72,15 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 		}
 	}
 	return w.reportCursor(step.Cursor, isSuspended)
+}
+
+// reportSettingRead is sql.Request.ReportSettingRead.
+func (w *worker) reportSettingRead(name string, isFormat bool) {
+	if result := w.output.getCurrentResult(); isFormat {
+		result.FormattedSettings = append(result.FormattedSettings, name)
+	} else {
+		result.EvaluatedSettings = append(result.EvaluatedSettings, name)
+	}
 }
 
 // deferCursorError leaves an error in a row of a query without side effects to the fetch that reaches that row.

@@ -184,7 +184,10 @@ func (w *worker) executeStatement(step *protocol.Step, prepared *sql.Statement) 
 // executeBound runs prepared with w.parameters.
 func (w *worker) executeBound(step *protocol.Step, prepared *sql.Statement) error {
 	out := &w.output
-	request := sql.Request{Parameters: w.parameters, Rows: out, IsInTransactionBlock: !w.isAlone()}
+	request := sql.Request{Parameters: w.parameters, Rows: out, IsInTransactionBlock: !w.isAlone(), StartsPipeline: step.StartsPipeline}
+	if step.Cursor != 0 && prepared.IsQuery() {
+		request.ReportSettingRead = w.reportSettingRead
+	}
 	if prepared.IsStandalone {
 		request.CommitProgress, request.ResumeToken = w.commitProgress, w.request.ResumeToken
 	}

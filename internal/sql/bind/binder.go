@@ -59,6 +59,8 @@ type Binder struct {
 	relationAccess *catalog.Access
 	// Text is the client's statement, for error positions. It is empty in any other statement.
 	Text string
+	// IsRoutineCursor is set for the query of a PL/pgSQL loop or cursor, whose literals keep the time zone of its start.
+	IsRoutineCursor bool
 	// InfersParameters is set in a client's statement, and variables in that of a routine.
 	InfersParameters bool
 	Variables        plpgsql.Scope

@@ -76,7 +76,7 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 		b.pinLiteral(b.quotedLiterals[e.ID-1], catalog.Literal{Type: target, Value: value}, usage.DependsOnSession)
 	}
 	if usage.DependsOnSession {
-		if function.Volatility = max(function.Volatility, builtin.Stable); b.Text != "" {
+		if function.Volatility = max(function.Volatility, builtin.Stable); b.Text != "" || b.IsRoutineCursor {
 			converted.Kind = tree.SessionLiteralKind
 		}
 		return b.CacheValue(tree.NewExpression(converted))

@@ -13,7 +13,7 @@ import (
 // Program is the part of a program that its expressions and prefetching use. It is immutable.
 type Program struct {
 	// NewLiteralEnvironment returns the environment in which the literals of a client's statement are converted.
-	NewLiteralEnvironment func(host Host) builtin.Session
+	NewLiteralEnvironment func(f *Frame) builtin.Session
 	subqueries            []linkedSubquery
 	writers               []*table.Writer
 	// Finalizers run the data-modifying WITH queries that the statement has not read.

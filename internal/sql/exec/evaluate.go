@@ -81,7 +81,7 @@ func (*Frame) evaluateRefusal(e *tree.Expression) (types.Value, error) {
 }
 
 func (f *Frame) evaluateSessionLiteral(e *tree.Expression) (types.Value, error) {
-	return e.Function.Call1(f.Program.NewLiteralEnvironment(f.Execution.Host), e.Arguments[0].Value)
+	return e.Function.Call1(f.Program.NewLiteralEnvironment(f), e.Arguments[0].Value)
 }
 
 func (f *Frame) evaluateCall(e *tree.Expression) (types.Value, error) {

@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"errors"
+	"time"
 	"unsafe"
 
 	"spate/internal/kv"
@@ -40,6 +41,8 @@ type Frame struct {
 	Batch *table.Batch
 	// AwaitedStatistics is set while a query that can start again runs on a plan made without statistics.
 	AwaitedStatistics interface{ HasStatistics() bool }
+	// LiteralZone is the time zone of the literals of a cursor or loop, between whose rows the setting can change. Otherwise it is nil.
+	LiteralZone *time.Location
 	// IsCursor is set once the body of a FOR loop has run between two rows.
 	IsCursor bool
 	// IsFolding is set in the frame that evaluates constants during compilation.

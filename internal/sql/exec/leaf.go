@@ -44,7 +44,7 @@ func (b *Builder) linkValues(o *plan.ValuesOperator, next Step) Step {
 func (b *Builder) linkLiteralRows(o *plan.LiteralRowsOperator, next Step) Step {
 	items, conversions, slots, width := o.Source.Items, o.Source.Conversions, o.Source.Slots, len(o.Source.Slots)
 	return func(f *Frame) (err error) {
-		row, environment := f.GetRange(slots), f.Program.NewLiteralEnvironment(f.Execution.Host)
+		row, environment := f.GetRange(slots), f.Program.NewLiteralEnvironment(f)
 		for start := 0; err == nil && start < len(items); start += width {
 			for position := 0; err == nil && position < width; position++ {
 				row[position] = items[start+position].Value

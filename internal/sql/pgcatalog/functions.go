@@ -80,10 +80,19 @@ func (implement implementation) evaluateRepeatably(host Host, result *types.Type
 	return value, nil
 }
 
+// reportedSettings maps a function to the setting whose value it returns. A call reads that, so that a buffered cursor notices a change.
+var reportedSettings = map[string]string{
+	"current_user": "role", "current_role": "role", "user": "role", "current_schema": "search_path", "current_schemas": "search_path",
+}
+
 // define adds a strict, stable function with one overload per signature, which lists argument types. implement may be called again
 // after a schema change, so it must have no side effects.
 func (r registry) define(name string, result *types.Type, implement implementation, signatures ...string) {
+	setting := reportedSettings[name]
 	r.addOverloads(name, result, signatures, func(host Host, arguments []types.Value) (types.Value, error) {
+		if setting != "" {
+			host.GetSetting(setting)
+		}
 		return implement.evaluateRepeatably(host, result, arguments)
 	})
 }

@@ -24,17 +24,10 @@ func (m *mergePlanner) mustActOnEachRow() bool {
 	})
 }
 
-// readsSessionState reports whether e calls a function that returns a value left by nextval or set_config.
-func readsSessionState(e *tree.Expression) bool {
-	return e != nil && (e.Function != nil && slices.Contains([]string{"currval", "lastval", "current_setting"}, e.Function.Name) ||
-		slices.ContainsFunc(e.Arguments, readsSessionState))
-}
-
-// getJoinDemand returns a demand for one row if an action can read the side effects of later source rows, and otherwise nil.
+// getJoinDemand returns a demand for one row if the join has side effects, and otherwise nil. The conditions, assignments, defaults,
+// checks, triggers and RETURNING clause of an action could all read those of later source rows.
 func (m *mergePlanner) getJoinDemand() *Demand {
-	if m.Join.GetEffects().HasSideEffects() && slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
-		return readsSessionState(action.Condition) || slices.ContainsFunc(tree.GetAssignedValues(action.Assignments), readsSessionState)
-	}) {
+	if m.Join.GetEffects().HasSideEffects() {
 		return NewFixedDemand(1)
 	}
 	return nil

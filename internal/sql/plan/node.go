@@ -31,6 +31,17 @@ func (p *Node) wrap(label string, operator any) *Node {
 	return &Node{Label: label, Provides: p.Provides, Operator: operator, Children: []*Node{p}, isOrdered: p.isOrdered, IsSingleRow: p.IsSingleRow}
 }
 
+// EndsWithSort reports whether all rows are sorted before the first is returned.
+func (p *Node) EndsWithSort() bool {
+	switch p.Operator.(type) {
+	case *SortOperator, *PartialSortOperator, *MultiPassSortOperator:
+		return true
+	case *LimitOperator, *ResetOperator, *DistinctOperator:
+		return p.Children[0].EndsWithSort()
+	}
+	return false
+}
+
 // Demand is the number of further rows that the consumer expects to need, at least 1. It sizes reads and locks, and never changes
 // a result. A nil demand means all rows.
 type Demand struct {

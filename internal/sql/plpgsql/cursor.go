@@ -8,7 +8,7 @@ import (
 	"spate/internal/sql/types"
 )
 
-// A cursor belongs to one call, and holds all its rows from OPEN on. See journal/decisions/plpgsql.md.
+// A cursor belongs to one call, and holds the rows that its query has returned. See journal/decisions/plpgsql.md.
 
 // cursorDeclaration is the part of a cursor variable that its declaration fixes. query is nil for a refcursor.
 type cursorDeclaration struct {
@@ -22,10 +22,15 @@ type cursorDeclaration struct {
 type cursorState struct {
 	rowType *types.Type
 	rows    rowBuffer
+	// statement is the query of OPEN. query is set while it can return further rows, of which a fetch needs those up to neededCount.
+	statement   Statement
+	query       Cursor
+	neededCount int64
 	// position is 0 before the first row, and rowCount+1 after the last.
 	rowCount, position int64
-	// err is the data exception of the row after the last.
-	err error
+	// err is the error of the row after the last. hasFailed is set once a fetch has reached that.
+	err       error
+	hasFailed bool
 	// number is frame.openCount after the OPEN.
 	number                            int
 	isClosed, isInLoop, isForwardOnly bool
@@ -33,7 +38,32 @@ type cursorState struct {
 
 func (s *cursorState) AddRow(row []types.Value) (hasCapacity bool, err error) {
 	s.rowCount++
-	return true, s.rows.appendValues(row)
+	return s.rowCount < s.neededCount, s.rows.appendValues(row)
+}
+
+// readRows continues the query until it has returned rowCount rows in total, or has ended.
+func (s *cursorState) readRows(rowCount int64) {
+	if s.query == nil || s.rowCount >= rowCount {
+		return
+	}
+	if s.neededCount = rowCount; s.statement.IsSorted() {
+		s.neededCount = unlimitedRows
+	}
+	var hasEnded bool
+	if hasEnded, s.err = s.query.Fetch(); hasEnded {
+		s.query = nil
+	}
+}
+
+func (s *cursorState) close(host Host) {
+	if s.query != nil {
+		s.query.Close()
+	}
+	if s.statement != nil {
+		s.statement.ReleaseRelations(host)
+		s.rows.truncate(bufferMark{})
+	}
+	*s = cursorState{isClosed: true}
 }
 
 func (c *compiler) isAtCursorType() bool { return c.isAt("cursor", "scroll", "no", "refcursor") }
@@ -68,7 +98,10 @@ func (c *compiler) parseCursorDeclaration(name string) action {
 	declared := c.declareVariable(name, types.Text)
 	declared.cursor = declaration
 	return func(f *frame) error {
-		delete(f.cursors, declared)
+		if state := f.cursors[declared]; state != nil {
+			state.close(f.host)
+			delete(f.cursors, declared)
+		}
 		return nil
 	}
 }
@@ -125,7 +158,7 @@ func (f *frame) addCursor(v *variable, state *cursorState) {
 func (f *frame) closeCursorsSince(openCount int) {
 	for _, state := range f.cursors {
 		if state.number > openCount {
-			*state = cursorState{isClosed: true}
+			state.close(f.host)
 		}
 	}
 }
@@ -164,21 +197,36 @@ func (c *compiler) parseOpen() action {
 		case prepared.statement.HasSideEffects():
 			return sqlerr.NewUnsupported("OPEN of a query that has side effects or locks rows").WithHint("Use a FOR loop.")
 		}
-		state := &cursorState{rowType: prepared.resultType, rows: rowBuffer{stack: f.stack}, isForwardOnly: isForwardOnly}
-		if _, state.err = prepared.statement.Run(f.host, f.parameters, state); state.err != nil && !isDataException(state.err) {
-			return state.err
-		} else if state.err != nil { // Only the error of a row waits for its FETCH.
-			if err := prepared.statement.CheckConstants(f.host, f.parameters); err != nil {
-				return err
-			}
+		state := &cursorState{
+			rowType: prepared.resultType, statement: prepared.statement, rows: rowBuffer{stack: f.stack}, neededCount: unlimitedRows, isForwardOnly: isForwardOnly,
 		}
+		if err := state.startQuery(f); err != nil {
+			state.rows.truncate(bufferMark{})
+			return err
+		}
+		state.statement.HoldRelations(f.host)
 		f.addCursor(v, state)
 		return nil
 	}})
 }
 
-func isDataException(err error) bool {
-	return isCatchable(err) && strings.HasPrefix(sqlerr.GetCode(err), "22")
+// startQuery reads all rows unless the query is incremental. Only the error of a row waits for its FETCH.
+func (s *cursorState) startQuery(f *frame) (err error) {
+	if s.statement.IsIncremental() {
+		if err = s.statement.CheckConstants(f.host, f.parameters); err == nil {
+			s.query, err = s.statement.Open(f.host, f.parameters, s)
+		}
+		return err
+	}
+	if _, s.err = s.statement.Run(f.host, f.parameters, s); s.err == nil || !isRowError(s.err) {
+		return s.err
+	}
+	return s.statement.CheckConstants(f.host, f.parameters)
+}
+
+// isRowError reports whether the values of one row have caused err: a cardinality violation, a data exception, or a domain's constraint.
+func isRowError(err error) bool {
+	return isCatchable(err) && slices.Contains([]string{"21", "22", "23"}, sqlerr.GetCode(err)[:2])
 }
 
 func (c *compiler) parseClose() action {
@@ -186,8 +234,7 @@ func (c *compiler) parseClose() action {
 	return func(f *frame) error {
 		state, err := f.findOpenCursor(v)
 		if err == nil {
-			state.rows.truncate(bufferMark{})
-			*state = cursorState{isClosed: true}
+			state.close(f.host)
 		}
 		return err
 	}

@@ -93,17 +93,26 @@ func (c *compiler) parseFetch(isMove bool) action {
 func (s *cursorState) moveBy(d direction, distance int64, isMove bool) (rowCount int64, err error) {
 	start, isFromEnd := s.position, d.isAbsolute && distance < 0
 	end := start + distance
-	if isFromEnd {
-		end = s.rowCount + 1 + distance
-	} else if d.isAbsolute {
+	if d.isAbsolute {
 		end = distance
 	}
 	rereadsRow := end == start && start > 0 && (d.isAbsolute || !isMove && start <= s.rowCount)
 	isIdleRewind := start == 0 && d.factor == -allRows
-	if s.isForwardOnly && (isFromEnd || end < start && !isIdleRewind || rereadsRow) {
+	if s.hasFailed {
+		return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal cannot be run")
+	} else if s.isForwardOnly && (isFromEnd || end < start && !isIdleRewind || rereadsRow) {
+		s.hasFailed = true
 		return 0, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "cursor can only scan forward").WithHint("Declare it with SCROLL option to enable backward scan.")
-	} else if s.err != nil && (isFromEnd || end > s.rowCount) {
-		return 0, new(*sqlerr.Convert(s.err)) // callers add context
+	}
+	neededCount := end
+	if isFromEnd {
+		neededCount = unlimitedRows
+	}
+	if s.readRows(neededCount); s.err != nil && (neededCount > s.rowCount || neededCount > 0 && s.statement.IsSorted() || !isRowError(s.err)) {
+		s.hasFailed = true
+		return 0, s.err
+	} else if isFromEnd {
+		end = s.rowCount + 1 + distance
 	}
 	s.position = min(max(end, 0), s.rowCount+1)
 	switch {

@@ -80,8 +80,9 @@ func (s *CallStack) pushFrame(routine *Routine, host Host) *frame {
 }
 
 func (s *CallStack) popFrame() {
+	f := s.frames[s.depth-1]
+	f.closeCursorsSince(0)
 	s.depth--
-	f := s.frames[s.depth]
 	s.heldBytes = f.callerBytes
 	*f = frame{variables: recycleValues(f.variables), parameters: recycleValues(f.parameters), rows: rowBuffer{values: recycleValues(f.rows.values)}}
 }

@@ -101,11 +101,25 @@ type Statement interface {
 	HasSideEffects() bool
 	// CheckConstants evaluates the parts of the query of a cursor that depend only on parameters, as PostgreSQL does when it plans.
 	CheckConstants(host Host, parameters []types.Value) error
-	// IsIncremental reports whether Run needs a LoopSink.
+	// IsIncremental reports whether the query of a loop or cursor must not run ahead of its fetches. Run then needs a LoopSink.
 	IsIncremental() bool
+	// IsSorted reports whether PostgreSQL evaluates all rows of the query of a loop or cursor before it returns the first.
+	IsSorted() bool
+	// HoldRelations makes schema changes of the tables of a query fail until ReleaseRelations is called.
+	HoldRelations(host Host)
+	ReleaseRelations(host Host)
+	// Open gives an incremental query without side effects its snapshot, and evaluates no row.
+	Open(host Host, parameters []types.Value, sink RowSink) (Cursor, error)
 	// Run executes the statement as a new command, which sees the writes of earlier ones, and returns the
 	// number of rows returned or changed. It must not retain or modify parameters.
 	Run(host Host, parameters []types.Value, sink RowSink) (rowCount int64, err error)
+}
+
+// Cursor is a suspended query. The call that has opened it must close it.
+type Cursor interface {
+	// Fetch continues the query until the sink has no capacity. It must not be called after the end, or after an error.
+	Fetch() (hasEnded bool, err error)
+	Close()
 }
 
 // RowUsage describes how a routine consumes the rows of a statement. The zero value means all rows at once.

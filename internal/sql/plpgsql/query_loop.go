@@ -46,15 +46,27 @@ func (l *queryLoop) run(f *frame) error {
 	cursor := &f.cursor
 	*cursor = loopCursor{queryLoop: l, frame: f, rowType: prepared.resultType, start: f.rows.getMark(), batchSize: unlimitedRows}
 	defer f.rows.truncate(cursor.start)
-	if prepared.statement.IsIncremental() {
-		if cursor.batchSize = 1; !l.isCursor && f.host.IsAtomic() {
-			cursor.batchSize = firstBatchRows
+	statement := prepared.statement
+	statement.HoldRelations(f.host)
+	defer statement.ReleaseRelations(f.host)
+	if statement.IsIncremental() {
+		cursor.batchSize = l.getFirstBatchSize(f)
+	}
+	if _, err = statement.Run(f.host, f.parameters, cursor); err != nil {
+		if statement.IsIncremental() || statement.HasSideEffects() || statement.IsSorted() || !isRowError(err) {
+			return err
 		}
-	}
-	if _, err := prepared.statement.Run(f.host, f.parameters, cursor); err != nil {
-		return err
-	}
-	if !cursor.isFound {
+		// The body runs for the batches before that of the error, and can end the loop.
+		if l.getFirstBatchSize(f) == firstBatchRows {
+			if cursor.rowCount < firstBatchRows {
+				return err
+			}
+			cursor.rowCount -= (cursor.rowCount - firstBatchRows) % laterBatchRows
+		}
+		if cursor.iterateBatch(); !cursor.hasEnded {
+			return err
+		}
+	} else if !cursor.isFound {
 		cursor.err = l.targets.assignRow(f, nil, cursor.rowType)
 	} else if !cursor.hasEnded {
 		cursor.iterateBatch()
@@ -63,6 +75,13 @@ func (l *queryLoop) run(f *frame) error {
 		f.setFound(cursor.isFound)
 	}
 	return cursor.err
+}
+
+func (l *queryLoop) getFirstBatchSize(f *frame) int64 {
+	if l.isCursor || !f.host.IsAtomic() {
+		return 1
+	}
+	return firstBatchRows
 }
 
 func (c *loopCursor) AddRow(row []types.Value) (hasCapacity bool, err error) {

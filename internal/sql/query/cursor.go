@@ -36,6 +36,7 @@ func (p *Program) runRequest(r *Runtime) (rowCount int64, err error) {
 	}
 	if r.request.WaitForFetch != nil {
 		defer r.getTransactionState().cursors.addProgram(p)()
+		f.LiteralZone = r.getLiteralZone()
 		if r.CursorPosition, err = r.request.WaitForFetch(); err != nil {
 			p.finish(f)
 			return 0, err

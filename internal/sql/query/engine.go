@@ -85,6 +85,11 @@ type RowSink interface {
 type Request struct {
 	// IsInTransactionBlock is set unless the statement is the only one of its transaction.
 	IsInTransactionBlock bool
+	// StartsPipeline is set for the first statement of a pipeline, which PostgreSQL runs before its implicit block begins.
+	StartsPipeline bool
+	// ReportSettingRead, if set, is called once for each setting that the statement's expressions have read, and with isFormat once
+	// for each that the text of a record in its result has.
+	ReportSettingRead func(name string, isFormat bool)
 	// Parameters holds one value per parameter type of the statement.
 	Parameters []types.Value
 	// Literals is set by the engine for a template, which has no other parameters.
@@ -221,7 +226,9 @@ func (s *clientSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 	if s.request.Rows == nil {
 		return true, nil
 	}
+	s.settingReads.formattedRow = row
 	err = s.request.Rows.AddRow(row, (*Runtime)(s))
+	s.settingReads.formattedRow = nil
 	(*Runtime)(s).resumeCursor()
 	return true, err
 }

@@ -19,17 +19,25 @@ type environmentProbe struct {
 	*Runtime
 	namespace *bind.Namespace
 	isStored  bool
+	// zone replaces the time zone of the session if it is set.
+	zone *time.Location
 	bind.LiteralUsage
 }
 
 func (p *environmentProbe) GetTimeZone() *time.Location {
-	p.DependsOnSession = true
-	if name := p.session.LiteralTimeZone; name != "" {
+	if p.DependsOnSession = true; p.zone != nil {
+		return p.zone
+	}
+	return p.getLiteralZone()
+}
+
+func (r *Runtime) getLiteralZone() *time.Location {
+	if name := r.session.LiteralTimeZone; name != "" {
 		if location, err := types.LoadTimeZone(name); err == nil {
 			return location
 		}
 	}
-	return p.Runtime.GetTimeZone()
+	return r.session.GetTimeZone()
 }
 
 func (p *environmentProbe) GetAbbreviationZone() *time.Location {

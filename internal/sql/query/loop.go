@@ -16,18 +16,51 @@ func (c *compiler) applyRowUsage(p *Program, q *tree.Query) *plan.Demand {
 	}
 	switch {
 	case !q.HasSideEffects():
-		if c.rowUsage.IsCursor && c.rowUsage.IsLoop { // The body can change what a later row evaluates, such as a setting, or end the loop before its error.
-			p.isLoop, p.mayWrite = true, true
-		}
 	case c.rowUsage.Limit > 0:
 		c.optimizesAllRows = true
 		return plan.NewFixedDemand(c.rowUsage.Limit)
 	case c.rowUsage.IsLoop && len(c.TargetTables) == 0:
 		c.optimizesAllRows = true
-		p.isLoop, p.mayWrite = true, true // The query must not see the writes of the body.
+		p.isLoop = true
 		return &plan.Demand{IsLoop: true}
 	}
 	return nil
+}
+
+// chooseIncrementalEvaluation decides whether the planned query q of a loop or cursor, if it has no side effects, waits for its fetches.
+// It must if the routine can change what a later row evaluates, such as a setting. A system table has no snapshot, so its rows are read at once.
+func (c *compiler) chooseIncrementalEvaluation(p *Program, q *tree.Query) {
+	usage := c.rowUsage
+	if !c.IsRoutineCursor || q.HasSideEffects() {
+		return
+	}
+	// PostgreSQL computes the outputs before a sort, unless they are volatile.
+	p.isSorted = c.planned.Root.EndsWithSort() && !q.DependsOnTiming()
+	switch {
+	case q.ReadsCatalog():
+	case usage.IsLoop:
+		p.isLoop = !p.isSorted && (usage.IsCursor || q.ReadsSession())
+	default:
+		p.isLoop = q.ReadsSession()
+	}
+}
+
+// IsSorted implements plpgsql.Statement.
+func (p *Program) IsSorted() bool { return p.isSorted }
+
+// HoldRelations implements plpgsql.Statement.
+func (p *Program) HoldRelations(host plpgsql.Host) {
+	if r := host.(*Runtime); !p.hasBatch {
+		r.heldPrograms = append(r.heldPrograms, p)
+	}
+}
+
+// ReleaseRelations implements plpgsql.Statement.
+func (p *Program) ReleaseRelations(host plpgsql.Host) {
+	r := host.(*Runtime)
+	if index := slices.Index(r.heldPrograms, p); index >= 0 {
+		r.heldPrograms = slices.Delete(r.heldPrograms, index, index+1)
+	}
 }
 
 // IsIncremental implements plpgsql.Statement.
@@ -50,5 +83,5 @@ func (r *Runtime) IsAtomic() bool {
 			return true
 		}
 	}
-	return r.request.IsInTransactionBlock || r.definer != 0 || r.routinePath != nil
+	return r.request.IsInTransactionBlock && !r.request.StartsPipeline || r.definer != 0 || r.routinePath != nil
 }

@@ -38,8 +38,9 @@ func (c *openCursors) addProgram(p *Program) (remove func()) {
 
 // hasOpenCursor reports whether a cursor of the transaction reads target.
 func (r *Runtime) hasOpenCursor(target *catalog.Table) bool {
-	return r.session.Portals != nil && r.session.Portals.ReadsRelation(target.OID) || r.session.transaction != nil &&
-		slices.ContainsFunc(r.getTransactionState().cursors.programs, func(p *Program) bool { return slices.Contains(p.usedRelations, target.OID) })
+	readsTarget := func(p *Program) bool { return slices.Contains(p.usedRelations, target.OID) }
+	return r.session.Portals != nil && r.session.Portals.ReadsRelation(target.OID) || slices.ContainsFunc(r.heldPrograms, readsTarget) ||
+		r.session.transaction != nil && slices.ContainsFunc(r.getTransactionState().cursors.programs, readsTarget)
 }
 
 // trackedTargets holds the tables whose rows a statement is changing. depth is the length of Runtime.running in that statement.
@@ -139,7 +140,8 @@ func (r *Runtime) RecordKeyChange(target *catalog.Table, key []byte, savepoint k
 // discardTrackedChanges frees the recorded changes unless an unfinished statement can need them.
 func (r *Runtime) discardTrackedChanges() {
 	cursors := &r.getTransactionState().cursors
-	if len(cursors.programs)+len(r.trackedTargets) == 0 && !slices.ContainsFunc(r.running, func(p *Program) bool { return len(p.trackedTables) > 0 }) {
+	if len(r.trackedTargets) == 0 && !slices.ContainsFunc(cursors.programs, func(p *Program) bool { return p.writeCommand != "" }) &&
+		!slices.ContainsFunc(r.running, func(p *Program) bool { return len(p.trackedTables) > 0 }) {
 		cursors.updates, cursors.undoLog = nil, nil
 	}
 }

@@ -68,8 +68,10 @@ type Program struct {
 	isPlainDelete  bool
 	isVolatile     bool
 	hasSideEffects bool
-	// isLoop is set for the query of a FOR loop that runs only as far as the loop does.
+	// isLoop is set for the query of a FOR loop or of OPEN that runs only as far as its rows are fetched.
 	isLoop bool
+	// isSorted is the result of IsSorted, and isRoutineCursor is as in bind.Binder.
+	isSorted, isRoutineCursor bool
 	// cursorExpressions is set for the query of a PL/pgSQL cursor. See CheckConstants.
 	cursorExpressions []*tree.Expression
 	// setsRowCount is the result of SetsRowCount.
@@ -96,8 +98,8 @@ func (p *Program) EstimateSize() int {
 func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
 	p := &Program{namespace: c.Namespace}
 	c.program = p
-	p.linked.NewLiteralEnvironment = func(host exec.Host) builtin.Session {
-		return &environmentProbe{Runtime: host.(*Runtime), namespace: p.namespace}
+	p.linked.NewLiteralEnvironment = func(f *exec.Frame) builtin.Session {
+		return &environmentProbe{Runtime: getRuntime(f), namespace: p.namespace, zone: f.LiteralZone}
 	}
 	if err := failure.Catch(func() {
 		fill(p)
@@ -116,7 +118,7 @@ func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
 	p.heldObjects = slices.Concat(c.HeldRowTypes, c.HeldTables)
 	p.writtenTables = collect.Map(slices.Concat(c.TargetTables, c.LoadedTables), (*catalog.Table).GetObjectID)
 	p.rowLockedTables = collect.Map(c.LockingClauseTables, (*catalog.Table).GetObjectID)
-	p.usedRelations, p.assumptions = c.UsedRelations, c.planned.Assumptions
+	p.usedRelations, p.assumptions, p.isRoutineCursor = c.UsedRelations, c.planned.Assumptions, c.IsRoutineCursor
 	p.mayWrite = p.mayWrite || p.hasBatch || c.CallsVolatileRoutine
 	p.isPlainDelete = p.command == "DELETE" && len(c.TargetTables) == 1 && !c.CallsVolatileRoutine
 	p.isVolatile = p.mayWrite || c.effects.HasVolatilePart()
@@ -133,8 +135,10 @@ func (c *compiler) compile(fill func(p *Program)) (*Program, error) {
 // compileStatement compiles any statement into p.
 func (c *compiler) compileStatement(p *Program, node *ast.Node) {
 	if !c.compileUtility(p, node) {
+		c.IsRoutineCursor = c.rowUsage.IsLoop || c.rowUsage.IsCursor
 		q := c.BindRoot(node)
 		c.compileQuery(p, q, c.applyRowUsage(p, q))
+		c.chooseIncrementalEvaluation(p, q)
 	}
 }
 
@@ -236,9 +240,12 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*exec.Frame, erro
 	f := p.acquireFrame(r, parameters)
 	r.running = append(r.running, p)
 	if !r.isPinned {
-		if r.before = 0; p.mayWrite {
+		if r.before = 0; p.mayWrite || p.isLoop { // The query of a loop must not see the writes of the body.
 			r.before = r.Txn.CreateSavepoint()
 		}
+	}
+	if p.isRoutineCursor {
+		f.LiteralZone = r.session.GetTimeZone()
 	}
 	if f.Before = r.before; p.hasBatch {
 		f.Batch.Start(r)
@@ -295,7 +302,7 @@ func (p *Program) releaseFrame(f *exec.Frame) {
 		f.Batch.Close()
 	}
 	getRuntime(f).before = f.CallerBefore
-	f.Execution, f.Parameters, f.Sink, f.AwaitedStatistics, f.IsCursor = nil, nil, nil, nil, false
+	f.Execution, f.Parameters, f.Sink, f.AwaitedStatistics, f.LiteralZone, f.IsCursor = nil, nil, nil, nil, nil, false
 	p.frames.Put(f)
 }
 

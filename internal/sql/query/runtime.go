@@ -70,6 +70,9 @@ type statementState struct {
 	childCaches           table.ChildCaches
 	// trackedTargets holds the running calls of TrackRoutineChanges, outermost first.
 	trackedTargets []trackedTargets
+	// heldPrograms holds the queries of the open loops and cursors of routines.
+	heldPrograms []*Program
+	settingReads settingReads
 	// exceptionDepth counts the open exception blocks, and blockLocks holds the advisory locks that a cursor's query has taken in them.
 	exceptionDepth int
 	blockLocks     []blockLock
@@ -180,14 +183,17 @@ func (r *Runtime) compileSpeculatively(names *bind.Namespace, fill func(c *compi
 func (r *Runtime) GetContext() context.Context { return r.Context }
 
 // GetTimeZone implements types.Environment.
-func (r *Runtime) GetTimeZone() *time.Location { return r.session.GetTimeZone() }
+func (r *Runtime) GetTimeZone() *time.Location {
+	r.reportSettingRead("timezone")
+	return r.session.GetTimeZone()
+}
 
 // GetAbbreviationZone implements types.AbbreviationEnvironment.
 func (r *Runtime) GetAbbreviationZone() *time.Location {
 	if r.usesZoneAbbreviations = true; r.isInImmutableExpression {
 		return time.UTC
 	}
-	return r.GetTimeZone()
+	return r.session.GetTimeZone()
 }
 
 // GetTransactionTime implements types.Environment.
@@ -201,7 +207,8 @@ func (r *Runtime) GetDatabaseName() string { return r.session.Database }
 
 // GetSetting implements builtin.Session.
 func (r *Runtime) GetSetting(name string) (value string, found bool) {
-	if name = strings.ToLower(name); name != "search_path" {
+	name = strings.ToLower(name)
+	if r.reportSettingRead(name); name != "search_path" {
 		return r.session.GetSetting(name)
 	}
 	if r.routinePath != nil {

@@ -61,3 +61,30 @@ SELECT * FROM stock
     6|1|UPDATE|2
 SELECT merge_action()
     error 42601
+-- Every part of an action reads the currval of its own source row.
+CREATE SEQUENCE entry_numbers
+    CREATE SEQUENCE
+CREATE TABLE entries (id int PRIMARY KEY, number bigint DEFAULT currval('entry_numbers'), other bigint)
+    CREATE TABLE
+CREATE FUNCTION get_entry_number() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN currval('entry_numbers'); END $$
+    CREATE FUNCTION
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_series(1, 4) g) source ON id = g WHEN NOT MATCHED THEN INSERT (id) VALUES (g)
+    MERGE 4
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_series(5, 8) g) source ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, get_entry_number(), nextval('entry_numbers'))
+    MERGE 4
+TABLE entries
+    SELECT 8: id integer, number bigint, other bigint
+    1|1|null
+    2|2|null
+    3|3|null
+    4|4|null
+    5|5|6
+    6|7|8
+    7|9|10
+    8|11|12
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_series(7, 10) g) source ON id = g WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (g, 0, (SELECT currval('entry_numbers') + g)) RETURNING id, other, currval('entry_numbers')
+    MERGE 4: id integer, other bigint, currval bigint
+    10|26|16
+    7|10|13
+    8|12|14
+    9|24|15

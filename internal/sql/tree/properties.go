@@ -22,6 +22,10 @@ const (
 	sideEffect
 	// rowOrderEffect is a query whose rows can depend on the order of a scan.
 	rowOrderEffect
+	// sessionEffect is a stable operation, whose result can depend on a setting, or a call of a stored routine.
+	sessionEffect
+	// catalogEffect is a scan of a system table.
+	catalogEffect
 
 	// WriteEffects are those of a write or a row lock.
 	WriteEffects = timingEffect | sideEffect
@@ -39,6 +43,12 @@ func (e Effects) HasSideEffects() bool { return e&sideEffect != 0 }
 // DependsOnPlan reports whether the order of a scan can decide the result.
 func (e Effects) DependsOnPlan() bool { return e&rowOrderEffect != 0 }
 
+// ReadsSession reports whether a later evaluation in the same snapshot could be told from an earlier one.
+func (e Effects) ReadsSession() bool { return e&(sessionEffect|timingEffect) != 0 }
+
+// ReadsCatalog reports whether a system table is scanned.
+func (e Effects) ReadsCatalog() bool { return e&catalogEffect != 0 }
+
 // StoredRoutine is the builtin.Function.Definition of a function that calls a routine of the catalog.
 type StoredRoutine struct {
 	OID types.OID
@@ -50,9 +60,11 @@ type StoredRoutine struct {
 var readOnlyVolatileFunctions = []string{"clock_timestamp", "uuidv7", "currval", "lastval"}
 
 func getFunctionEffects(function *builtin.Function) Effects {
-	switch stored, _ := function.Definition.(StoredRoutine); {
+	switch stored, isStored := function.Definition.(StoredRoutine); {
 	case function.Volatility != builtin.Volatile && stored.HasVolatileAccess:
 		return sideEffect
+	case function.Volatility == builtin.Stable, function.Volatility == builtin.Immutable && isStored:
+		return sessionEffect
 	case function.Volatility != builtin.Volatile:
 		return 0
 	case function.IsRandom:
@@ -111,7 +123,9 @@ func deriveProperties(e *Expression) Properties {
 	case SlotKind:
 		p.Inputs = SlotSet{e.Index}
 	case RowComparisonKind, RowOperatorKind, AnyKind, AllKind:
-		p.addVolatility(e.Comparator.Volatility)
+		if p.addVolatility(e.Comparator.Volatility); e.Comparator.Volatility == builtin.Stable {
+			p.Effects |= sessionEffect
+		}
 	case OperandKind, DomainCheckKind, FieldDomainCheckKind: // ALTER DOMAIN can change the outcome, but not the value.
 		p.Volatility = max(p.Volatility, builtin.Stable)
 	case DefaultKind:
@@ -160,7 +174,7 @@ func (n *FromNode) HasSideEffects() bool {
 	return false
 }
 
-func (*SystemSource) getEffects() Effects      { return 0 }
+func (*SystemSource) getEffects() Effects      { return catalogEffect }
 func (*SequenceSource) getEffects() Effects    { return 0 }
 func (*LiteralRowsSource) getEffects() Effects { return 0 }
 func (*WorkTableSource) getEffects() Effects   { return 0 }

@@ -8,9 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** A loop over a cursor runs its body inside the query, after each row, whatever the effects of the query. `OPEN` has its own compiled form of the query.
 
-**Open.** `OPEN`, and a loop over a query without side effects, still read all rows first. `OPEN` would need a suspended execution for each cursor, and
-backward fetches. `TestKnownBugOpenReadsAllRows` shows it. A `DO` or `CALL` that starts a pipeline prefetches in a loop over a query, because a node does not
-tell a pipeline from a query string of several statements (`TestKnownBugFirstBlockOfPipelinePrefetchesRows`).
+`OPEN`, loops over queries and pipelines have [their own entry](routine-cursors-read-ahead.md).
 
 **Cost.** `TRUNCATE` or `ALTER TABLE` of a table that the cursor reads gives 55006, as in PostgreSQL.
 

@@ -4,6 +4,8 @@ Found by an independent tester (a model). With `nextval` in the source, `DEFAULT
 
 **Cause.** The join reads its source in batches unless a condition or an explicit assignment reads the session's state. Defaults, `RETURNING`, subqueries, routines and `nextval` are not examined.
 
-**Open.** Reading one row at a time whenever the source has side effects would cover all of them, at a round trip for each row. It was not tried.
+**Fix.** The join reads one row at a time whenever it has side effects. The list of calls that could observe them is deleted.
 
-**Test.** `sql.TestKnownBugMergeDefaultReadsLastValueOfSource`.
+**Cost.** A round trip for each row of a source with side effects.
+
+**Test.** The last statements of `internal/sql/testdata/merge.sql`.

@@ -8,7 +8,7 @@ Found by an independent tester (a model), and by comparing transcripts with Post
 gives `55006`. After a change of `TimeZone` or `IntervalStyle`, the proxy formats `timestamptz` and `interval` columns and their arrays again.
 
 **Rejected.** Suspending every cursor on its node: each would hold statement memory while its client is idle, and any fetch could get `40001`.
-So expressions, and values within records, keep the settings of `DECLARE`.
+Expressions, and values within records, have [their own entry](buffered-cursor-keeps-settings.md).
 
 **Cost.** As in PostgreSQL, a cursor must be closed before its table is altered.
 
