@@ -168,10 +168,15 @@ const (
 	// UnskippedRows makes an Unlocked read return locked rows, none of which counts as skipped. It is for a read without the
 	// conditions of its query.
 	UnskippedRows
+	// ReferencedRow is ExistingRow for the check of a foreign key, a Shared Get with LocksKeys. It does not wait for an open insert. Its lock
+	// may be taken as late as the next Confirm or Commit (see Hints.Speculate), and after very many such locks validation replaces it.
+	ReferencedRow
 )
 
-// RequiresRow reports whether s is ExistingRow or DecidedRow.
-func (s LockScope) RequiresRow() bool { return s == ExistingRow || s == DecidedRow }
+// RequiresRow reports whether s is ExistingRow, DecidedRow or ReferencedRow.
+func (s LockScope) RequiresRow() bool {
+	return s == ExistingRow || s == DecidedRow || s == ReferencedRow
+}
 
 // ReadOptions configures a read. The zero value is a snapshot read of all columns.
 type ReadOptions struct {

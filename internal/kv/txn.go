@@ -96,7 +96,7 @@ type Locker interface {
 	// HasTableUse reports whether the transaction holds lowest or a higher use of table.
 	HasTableUse(table ObjectID, lowest TableUse) bool
 	// ExcludeTableUses waits for the other transactions with lowest or a higher use of table, and makes new ones wait. It makes every
-	// live node a participant, and does not cover one that joins later. RollbackTo releases the locks of both methods.
+	// live node a participant, and also covers one that joins later. RollbackTo releases the locks of both methods.
 	ExcludeTableUses(ctx context.Context, table ObjectID, lowest TableUse, wait WaitPolicy) error
 	// SetLockTimeout bounds each later wait for a requested lock, which then fails with ErrLockUnavailable. 0 is no bound.
 	SetLockTimeout(timeout time.Duration)

@@ -28,12 +28,13 @@ func TestGeneratedSQL(t *testing.T) {
 }
 
 // These tests use few features, no fault and no switch, so that scripts/check-mutations needs few seeds.
-func TestGeneratedClaims(t *testing.T)    { runFeature(t, "claims", 24) }
-func TestGeneratedQueues(t *testing.T)    { runFeature(t, "queues", 8) }
-func TestGeneratedResets(t *testing.T)    { runFeature(t, "resets", 24) }
-func TestGeneratedItems(t *testing.T)     { runFeature(t, "items", 8) }
-func TestGeneratedLocks(t *testing.T)     { runFeature(t, "locks", 32) }
-func TestGeneratedSequences(t *testing.T) { runFeature(t, "sequences,counters", 12) }
+func TestGeneratedClaims(t *testing.T)     { runFeature(t, "claims", 24) }
+func TestGeneratedQueues(t *testing.T)     { runFeature(t, "queues", 8) }
+func TestGeneratedResets(t *testing.T)     { runFeature(t, "resets", 24) }
+func TestGeneratedItems(t *testing.T)      { runFeature(t, "items", 8) }
+func TestGeneratedLocks(t *testing.T)      { runFeature(t, "locks", 32) }
+func TestGeneratedReferences(t *testing.T) { runFeature(t, "references", 8) }
+func TestGeneratedSequences(t *testing.T)  { runFeature(t, "sequences,counters", 12) }
 
 func runFeature(t *testing.T, featureList string, seedCount uint64) {
 	skipUnlessSelected(t)

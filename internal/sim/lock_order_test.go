@@ -172,16 +172,6 @@ func TestMergeOfWideRowsStaysWithinStatementMemory(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/foreign-key-check-takes-no-row-lock.md.
-func TestKnownBugInsertIgnoresLockOfReferencedRow(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		holder := s.openSession("CREATE TABLE children (parent int REFERENCES counters)", "BEGIN", "SELECT FROM counters WHERE id = 1 FOR UPDATE")
-		inserter := s.openSession("SET lock_timeout = '100ms'", "BEGIN", "INSERT INTO children VALUES (1)")
-		holder.requireRows("DELETE FROM counters WHERE id = 1; COMMIT")
-		inserter.requireSQLState("40001", "COMMIT")
-	})
-}
-
 // This test is expected to fail: it passes while its bug shows. See journal/bugs/transactions/inconsistent-read-loops-forever.md.
 func TestKnownBugOneStatementRunsOnInconsistentReads(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -173,19 +173,3 @@ func TestLockTableDelaysCopy(t *testing.T) {
 		require.NoError(t, load.wait(t))
 	})
 }
-
-// See journal/decisions/lock-table.md.
-func TestKnownBugLockTableAdmitsForUpdateThroughNewNode(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", "LOCK counters")
-		require.NoError(t, s.Admin.Scale(s.ctx, 4))
-		WaitUntil(t, "a fourth node is live", func() bool { return len(s.ListNodes()) == 4 })
-		s.client.mustRunScript("CREATE TABLE notes (name text PRIMARY KEY); INSERT INTO notes VALUES ('b')")
-		s.client.mustRunScript("SELECT spate_split('notes', 'a')")
-		view, err := s.State.Refresh(s.ctx)
-		require.NoError(t, err)
-		s.move(view.Ranges[len(view.Ranges)-1].Start, s.ListNodes()[3])
-		time.Sleep(convergenceDelay)
-		s.openSession("SET lock_timeout = '100ms'", "BEGIN", "SELECT FROM notes WHERE name = 'b' FOR UPDATE", "SELECT FROM counters WHERE id = 1 FOR UPDATE")
-	})
-}

@@ -57,3 +57,11 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	e.Service.Register(handlers)
 	e.rounds.Register(handlers)
 }
+
+// LoadCatalog is coordinator.DB.LoadCatalog that first loads the table locks, so that no statement runs without them.
+func (e *Engine) LoadCatalog(ctx context.Context) error {
+	if err := e.LoadEarlierExclusions(ctx); err != nil {
+		return err
+	}
+	return e.DB.LoadCatalog(ctx)
+}

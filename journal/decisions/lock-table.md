@@ -32,7 +32,6 @@ Data changes, `COPY FROM`, locking clauses, the checks and actions of foreign ke
 | An exclusion held by a child transaction | Deadlock probes would end at the child |
 | No range lock | A node that joins while the lock is held has no exclusion |
 
-The cost is that the holder has a participant on every node, so the loss of any node gives it 40001. The range lock remains for the writers
-that a new node coordinates; a `FOR UPDATE` there does not wait (`TestKnownBugLockTableAdmitsForUpdateThroughNewNode`). A new node could ask the owner of the table's
-key before its first use of each table. That was not built: the first writes of every new node, in a spike or a failover, would then depend on one partition. Plain reads and schema
+The cost is that the holder has a participant on every node, so the loss of any node gives it 40001. A node that joins later
+[copies the exclusions from an older one](../bugs/locks/lock-table-admits-for-update-through-new-node.md). The range lock remains as a second protection against writers. Plain reads and schema
 changes take no table lock. Ten statements on five tables pay 140 to 146 ns in all (`BenchmarkUseTables`, 5 runs on a busy machine).

@@ -43,8 +43,7 @@ func addLocks(g *grammar) {
 		id := g.drawKey()
 		statements := g.drawFragments(pickRandom(g.shape, 0, 0, 1))
 		lock := newStatement(g.pickText(lockTexts...), id)
-		// A node that joins during a LOCK TABLE admits FOR UPDATE. See journal/decisions/lock-table.md.
-		if strings.Contains(lock.Text, "mutexes") && g.Faults != AllFaults && g.values.IntN(8) == 0 {
+		if strings.Contains(lock.Text, "mutexes") && g.values.IntN(8) == 0 {
 			lock, g.needsBlock = newStatement("LOCK mutexes IN "+pickRandom(g.values, "EXCLUSIVE", "ACCESS EXCLUSIVE")+" MODE"), true
 		}
 		statements = append(statements, lock.withAnnotation(lockGrant{id}), readVersion(id))

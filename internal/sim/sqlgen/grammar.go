@@ -17,7 +17,7 @@ import (
 var (
 	tableFeatures = map[string]func(*grammar){
 		"counters": addCounters, "items": addItems, "foreign-keys": addForeignKeys, "claims": addClaims, "locks": addLocks, "sequences": addSequences,
-		"resets": addResets, "queues": addQueues,
+		"resets": addResets, "queues": addQueues, "references": addReferenceLocks,
 	}
 	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addProvisionalReads, addSchemaChanges, addLockingReads}
 )

@@ -129,6 +129,7 @@ const (
 	CheckClaimScans      Check = "claim-scans"
 	CheckReadAfterLock   Check = "read-after-lock"
 	CheckMutualExclusion Check = "mutual-exclusion"
+	CheckReferenceLocks  Check = "reference-locks"
 	CheckSequences       Check = "sequence-order"
 )
 

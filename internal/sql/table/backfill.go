@@ -176,7 +176,7 @@ func pollForLocks(host Host, entryKeys [][]byte) ([][]byte, error) {
 
 // ValidateForeignKey checks every row of the table of foreignKey, which is part of schema.
 func ValidateForeignKey(host Host, schema *catalog.Catalog, foreignKey *catalog.ForeignKey) error {
-	var queue referenceQueue
+	queue := referenceQueue{isValidation: true}
 	r := newReference(schema, foreignKey)
 	err := Scan(host, foreignKey.Table, kv.Shared, func(values []types.Value) error {
 		if queue.addChildRow(r, values, 0); len(queue.checks) < lookupBatchSize {

@@ -104,6 +104,10 @@ func (r *reference) findChildren(host Host, tuples [][]types.Value, before kv.Sa
 	if err := useTable(host, child, kv.LocksRows); err != nil {
 		return err
 	}
+	// The change of the parent may have waited for the transaction that inserted a child.
+	if err := transaction.SyncWithLockHolders(host.GetContext()); err != nil {
+		return err
+	}
 	transaction.UseCatalog(r.childObjects)
 	matches := make(map[string]int, len(tuples))
 	var prefixes []string

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"spate/internal/kv"
-	"spate/internal/kv/row"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -64,6 +62,8 @@ type referenceQueue struct {
 	postponed []referenceCheck
 	// childrenMayHaveChanged is set once an action or an AFTER trigger has run.
 	childrenMayHaveChanged bool
+	// isValidation is set for the rows that a new foreign key finds. As in PostgreSQL, their parents are not locked.
+	isValidation bool
 	// childCaches holds the caches that the queue has registered with the transaction.
 	childCaches map[*reference]*childCache
 	rounds      referenceRounds
@@ -80,7 +80,7 @@ type referenceQueue struct {
 }
 
 func (q *referenceQueue) reset() {
-	*q = referenceQueue{checks: q.checks[:0], tuples: q.tuples[:0], keyBuffer: q.keyBuffer[:0], lookups: q.lookups, childCaches: q.childCaches}
+	*q = referenceQueue{checks: q.checks[:0], tuples: q.tuples[:0], keyBuffer: q.keyBuffer[:0], lookups: q.lookups, childCaches: q.childCaches, isValidation: q.isValidation}
 }
 
 func (q *referenceQueue) isEmpty() bool { return len(q.checks)+len(q.changes)+len(q.postponed) == 0 }
@@ -188,19 +188,7 @@ func (q *referenceQueue) keepOrphans(host Host) error {
 	for remaining := q.checks; len(remaining) > 0; {
 		chunk := remaining[:min(len(remaining), host.GetSwitches().GetThreshold(tuning.ParentLookups, lookupBatchSize))]
 		remaining = remaining[len(chunk):]
-		q.lookups = q.lookups[:0]
-		options := kv.ReadOptions{Columns: row.Existence, IsExpected: true}
-		for index := range chunk {
-			if r := chunk[index].reference; index == 0 || r != chunk[index-1].reference {
-				if err := useTable(host, r.parent, kv.LocksRows); err != nil {
-					return err
-				}
-			}
-			q.lookups = append(q.lookups, chunk[index].parentKey)
-			// A parent that was deleted or changed is normally absent.
-			options.IsExpected = options.IsExpected && !chunk[index].isParentChange
-		}
-		parents, err := host.GetTransaction().GetBatch(host.GetContext(), q.lookups, options)
+		parents, err := q.readParents(host, chunk)
 		if err != nil {
 			return err
 		}

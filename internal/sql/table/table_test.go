@@ -153,7 +153,7 @@ func TestInsertChecksEachParentOnceWithoutAllocation(t *testing.T) {
 		_ = batch.Finish()
 	}))
 	assert.Equal(t, 2, transaction.lookupCount)
-	assert.Equal(t, kv.ReadOptions{Columns: row.Existence, IsExpected: true}, transaction.options)
+	assert.Equal(t, kv.ReadOptions{Mode: kv.Shared, Scope: kv.ReferencedRow, LocksKeys: true, Columns: row.Existence, IsExpected: true}, transaction.options)
 }
 
 func BenchmarkInsert(b *testing.B) {

@@ -32,6 +32,9 @@ func (c *callbacks) GetState() interceptor.TransactionState {
 
 // ReadCopies implements interceptor.Transaction.
 func (c *callbacks) ReadCopies(owner uint64, excluded host.NodeSet, op *wire.Request, result *wire.Result) bool {
+	if op.LocksKeys && c.options.IsInteractive { // Confirm would take the lock, and could not wait for it
+		return false
+	}
 	op.Snapshot, op.Position = c.snapshot, c.position
 	isRead := c.local.ReadCopies(owner, excluded, op, result)
 	c.mayHaveLostLocks = c.mayHaveLostLocks || result.HasMovedPartition

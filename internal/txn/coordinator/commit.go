@@ -31,6 +31,11 @@ func (t *Txn) confirmResults(ctx context.Context, isLast bool) error {
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err
 	}
+	if !isLast {
+		if err := t.replaceCopies(ctx, true); err != nil {
+			return err
+		}
+	}
 	if t.lockEpoch.hasBypassedLock {
 		t.lockEpoch.hasBypassedLock, t.requiredSnapshot = false, db.Clock.Now()
 	}
@@ -327,13 +332,24 @@ func (t *Txn) completeCommit(done func(error)) {
 
 // runOnAllNodes runs op on every node that is live in a current cluster state, and raises the clock above those of the other nodes.
 func (t *Txn) runOnAllNodes(ctx context.Context, op *wire.Operation) error {
+	return t.runOnOtherLiveNodes(ctx, op, map[uint64]bool{})
+}
+
+// runOnOtherLiveNodes is runOnAllNodes for the nodes that isCovered lacks, and adds them to it.
+func (t *Txn) runOnOtherLiveNodes(ctx context.Context, op *wire.Operation, isCovered map[uint64]bool) error {
 	if err := cmp.Or(t.failure, t.conflict); err != nil {
 		return err
 	}
 	return t.db.RunWithLiveNodes(ctx, func(nodes []uint64) error {
 		t.conflict = nil // it is the ErrUnavailable of the previous call
-		_, err := t.runOnNodes(ctx, nodes, op)
-		return err
+		nodes = slices.DeleteFunc(nodes, func(node uint64) bool { return isCovered[node] })
+		if _, err := t.runOnNodes(ctx, nodes, op); err != nil {
+			return err
+		}
+		for _, node := range nodes {
+			isCovered[node] = true
+		}
+		return nil
 	})
 }
 

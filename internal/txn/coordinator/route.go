@@ -35,6 +35,9 @@ func (t *Txn) attemptAtOwner(ctx context.Context, owner uint64, route []byte, op
 	if err := t.callParticipant(ctx, owner, op, result); err != nil {
 		return nil, false, err
 	}
+	if op.IsReferenceCheck() && result.LockNanos+result.WriterNanos > 0 {
+		t.recordLockRequest()
+	}
 	t.hasOperated = t.hasOperated || result.Status != wire.Result_NOT_OWNER || result.DoneCount > 0
 	if result.Status == wire.Result_SNAPSHOT_TOO_OLD {
 		err = t.resolveUncertainty(ctx, owner, result.AdvanceTo)

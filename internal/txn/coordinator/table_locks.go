@@ -9,7 +9,9 @@ import (
 
 // UseTable implements kv.Txn.
 func (t *Txn) UseTable(ctx context.Context, table kv.ObjectID, use kv.TableUse, wait kv.WaitPolicy) error {
-	if t.local.TryUseTable(table, use, t.position) {
+	if err := t.waitForEarlierExclusions(ctx, table, use, wait); err != nil {
+		return err
+	} else if t.local.TryUseTable(table, use, t.position) {
 		return nil
 	}
 	t.recordLockRequest()
@@ -17,6 +19,29 @@ func (t *Txn) UseTable(ctx context.Context, table kv.ObjectID, use kv.TableUse, 
 	op.Wait, op.CatalogChanges = uint32(wait), []*wire.CatalogChange{{Entry: uint64(table), IsWait: true, TableUse: uint32(use)}}
 	_, err := t.runAt(ctx, t.db.Node, op)
 	return err
+}
+
+// waitForEarlierExclusions waits for the conflicting holders that have locked table before this node joined.
+func (t *Txn) waitForEarlierExclusions(ctx context.Context, table kv.ObjectID, use kv.TableUse, wait kv.WaitPolicy) error {
+	for {
+		exclusion := t.db.participants.FindEarlierExclusion(table, use)
+		if exclusion == nil {
+			return nil
+		}
+		t.recordLockRequest()
+		if !t.db.Cluster.GetView().IsFenced(exclusion.Coordinator) {
+			if err := t.flushBufferedOperations(ctx); err != nil {
+				return err
+			}
+			change := &wire.CatalogChange{Entry: uint64(table), IsWait: true, TableUse: exclusion.LowestUse, WaitStart: exclusion.Start}
+			op := t.newRequest(wire.Operation_CHANGE_CATALOG)
+			op.Wait, op.CatalogChanges = uint32(wait), []*wire.CatalogChange{change}
+			if _, err := t.runAt(ctx, exclusion.Coordinator, op); err != nil {
+				return err
+			}
+		}
+		t.db.participants.RemoveEarlierExclusion(exclusion)
+	}
 }
 
 // HasTableUse implements kv.Txn.
@@ -29,5 +54,12 @@ func (t *Txn) ExcludeTableUses(ctx context.Context, table kv.ObjectID, lowest kv
 	t.recordLockRequest()
 	t.hasPinnedLocks, t.pinnedLockPosition = true, max(t.pinnedLockPosition, t.position)
 	exclusion := &wire.CatalogChange{Entry: uint64(table), IsWait: true, TableUse: uint32(lowest), ExcludesTableUse: true}
-	return t.runOnAllNodes(ctx, &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, Wait: uint32(wait), CatalogChanges: []*wire.CatalogChange{exclusion}})
+	op := &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, Wait: uint32(wait), CatalogChanges: []*wire.CatalogChange{exclusion}}
+	// A node that registers meanwhile can miss the exclusion in LoadEarlierExclusions.
+	for isCovered := map[uint64]bool{}; ; {
+		coveredCount := len(isCovered)
+		if err := t.runOnOtherLiveNodes(ctx, op, isCovered); err != nil || len(isCovered) == coveredCount {
+			return err
+		}
+	}
 }

@@ -218,7 +218,9 @@ func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, 
 	op.Scope = uint32(options.Scope)
 	op.LocksKeys, op.UnlockedColumns = options.LocksKeys, options.UnlockedColumns
 	op.HighColumns, op.UnusedColumns = options.HighColumns, options.UnusedColumns
-	if (options.Mode == kv.Shared || options.Mode == kv.Exclusive) && (options.IsPinned || keys.GetIndex(span.Start) >= keys.FirstUserID) {
+	if options.Scope == kv.ReferencedRow { // only a check that has met another transaction counts as a lock request
+		t.lockEpoch.hasNewLock = true
+	} else if (options.Mode == kv.Shared || options.Mode == kv.Exclusive) && (options.IsPinned || keys.GetIndex(span.Start) >= keys.FirstUserID) {
 		t.recordLockRequest()
 	}
 	if options.IsPinned {
@@ -404,6 +406,7 @@ func (t *Txn) RollbackAndUnlock(ctx context.Context, savepoint kv.Savepoint) err
 
 func (t *Txn) rollBackTo(ctx context.Context, savepoint kv.Savepoint, discardsReads bool) error {
 	t.interceptors.DropLockedRows()
+	t.local.UnlockCopiesSince(uint32(savepoint))
 	t.recoverFromCancellation(uint32(savepoint))
 	if err := t.flushBufferedOperations(ctx); err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// copyReader serves plain reads by key from the node's read copies.
+// copyReader serves plain reads by key, and the speculated checks of foreign keys, from the node's read copies.
 type copyReader struct {
 	// requiredNodes holds the nodes that no copy can stand for. The transaction's own writes are there, so a copy never hides one.
 	requiredNodes host.NodeSet
@@ -18,7 +18,9 @@ type copyReader struct {
 func (*copyReader) getOptimization() tuning.Optimization { return tuning.ReadCopies }
 
 func (r *copyReader) interceptOperation(_ context.Context, c *Chain, node uint64, op *wire.Request, result *wire.Result) (bool, error) {
-	if op.Kind != wire.Operation_GET || kv.ReadMode(op.Mode) != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK {
+	if op.IsReferenceCheck() && !c.maySpeculate() {
+		return false, nil
+	} else if op.Kind != wire.Operation_GET || kv.ReadMode(op.Mode) != kv.Snapshot && !op.IsReferenceCheck() || op.ImplicitLock != wire.Operation_NO_LOCK {
 		r.requiredNodes.Add(node)
 	}
 	return !r.requiredNodes.Contains(node) && !op.IsTrackingOnly && c.transaction.ReadCopies(node, r.requiredNodes, op, result), nil

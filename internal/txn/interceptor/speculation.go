@@ -50,12 +50,12 @@ func (c *Chain) MayBuffer(keyCount int) bool {
 // HasBuffered reports whether any operation is buffered.
 func (c *Chain) HasBuffered() bool { return len(c.speculation.buffered) > 0 }
 
-// HasBufferedLock reports whether a locking read or a delta is buffered. A put or delete follows such a read, unless it is an insert, which
-// its participant refuses after a concurrent holder.
+// HasBufferedLock reports whether a delta, or a locking read other than the check of a foreign key, is buffered. A put or delete follows
+// such a read, unless it is an insert, which its participant refuses after a concurrent holder.
 func (c *Chain) HasBufferedLock() bool {
 	return slices.ContainsFunc(c.speculation.buffered, func(buffered bufferedOperations) bool {
 		return slices.ContainsFunc(buffered.operations, func(op *wire.Operation) bool {
-			return op.Kind == wire.Operation_ADD || op.Kind == wire.Operation_GET && kv.ReadMode(op.Mode) != kv.Snapshot
+			return op.Kind == wire.Operation_ADD || op.Kind == wire.Operation_GET && kv.ReadMode(op.Mode) != kv.Snapshot && !op.IsReferenceCheck()
 		})
 	})
 }

@@ -40,6 +40,9 @@ func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 	if len(e.waiters) == 0 || request.IsForExistence() && !request.LocksKeys || request.Preempts && e.isUserKey() {
 		return false
 	}
+	if request.IsForExistence() && !e.HasWaitingKeyExcluder() { // this spares each check of a foreign key the search below
+		return false
+	}
 	own := owner.FindLock(e)
 	if own != nil && slices.ContainsFunc(e.waiters, func(waiter *Owner) bool { return own.isAwaitedBy(waiter.request) }) {
 		return false
@@ -61,6 +64,11 @@ func (e *Entry) isBehindWaiter(owner *Owner, request Request) bool {
 		}
 	}
 	return false
+}
+
+// HasWaitingKeyExcluder reports whether a waiter of e has an exclusive request with LocksKeys.
+func (e *Entry) HasWaitingKeyExcluder() bool {
+	return e != nil && slices.ContainsFunc(e.waiters, func(waiter *Owner) bool { return waiter.request.excludesKeys() })
 }
 
 // ListBlockers returns the owners for which owner waits, directly or behind another waiter, if it is in the queue of an entry.

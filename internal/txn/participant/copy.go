@@ -43,6 +43,8 @@ type rowCopy struct {
 	owner   uint64
 	key     []byte
 	columns row.Mask
+	// sharesKeys is wire.ReadLeaseRequest.SharesKeys.
+	sharesKeys bool
 	// value is nil until the owner has granted the copy. It is the row at every snapshot from validFrom to revokedAt.
 	value     []byte
 	validFrom hlc.Timestamp
@@ -53,11 +55,12 @@ type rowCopy struct {
 	isUsed bool
 }
 
-// copyUse is a transaction's read of a copy.
+// copyUse is a transaction's read of a copy. With locksKeys, the copy stands for the lock of kv.ReferencedRow.
 type copyUse struct {
 	*rowCopy
 	readColumns row.Mask
 	position    uint32
+	locksKeys   bool
 }
 
 // readCounter counts the remote reads of the key with one hash.
@@ -66,6 +69,7 @@ type readCounter struct {
 	start, requestedAt time.Time
 	count              int
 	columns            row.Mask
+	locksKeys          bool
 }
 
 // copyTable holds the copies that a node has leased or asked for.
@@ -90,10 +94,10 @@ func (l *Local) ReadCopies(node uint64, excluded host.NodeSet, op *wire.Request,
 	defer host.ExitOnPanic()
 	isComplete := true
 	for _, key := range op.Keys {
-		if held := e.copies.byKey[string(key)]; held == nil || columns&^held.columns != 0 {
+		if held := e.copies.byKey[string(key)]; held == nil || columns&^held.columns != 0 || op.LocksKeys && !held.sharesKeys {
 			isComplete = false
 			if len(op.Keys) <= maxCopyKeys {
-				e.countRemoteRead(node, key, columns)
+				e.countRemoteRead(node, key, columns, op.LocksKeys)
 			}
 		} else if held.validFrom > op.Snapshot || excluded.Contains(held.owner) {
 			isComplete = false
@@ -107,8 +111,10 @@ func (l *Local) ReadCopies(node uint64, excluded host.NodeSet, op *wire.Request,
 		result.HasMovedPartition = result.HasMovedPartition || held.grantedAt > l.id.Start
 		held.isUsed = true
 		result.Values = append(result.Values, held.value)
-		if !slices.ContainsFunc(l.copyUses, func(use copyUse) bool { return use.rowCopy == held && columns&^use.readColumns == 0 }) {
-			l.copyUses = append(l.copyUses, copyUse{held, columns, op.Position})
+		if !slices.ContainsFunc(l.copyUses, func(use copyUse) bool {
+			return use.rowCopy == held && columns&^use.readColumns == 0 && (use.locksKeys || !op.LocksKeys)
+		}) {
+			l.copyUses = append(l.copyUses, copyUse{held, columns, op.Position, op.LocksKeys})
 		}
 	}
 	result.DoneCount = uint32(len(op.Keys))
@@ -116,7 +122,7 @@ func (l *Local) ReadCopies(node uint64, excluded host.NodeSet, op *wire.Request,
 	return true
 }
 
-func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
+func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask, locksKeys bool) {
 	hasher := fnv.New64a()
 	_, _ = hasher.Write(key) // cannot fail
 	hash, now := hasher.Sum64(), time.Now()
@@ -132,6 +138,7 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 		return
 	}
 	counter.columns |= columns
+	counter.locksKeys = counter.locksKeys || locksKeys
 	counter.count += weight
 	if counter.count < copyThreshold || now.Sub(counter.requestedAt) < copyRequestInterval || len(e.copies.byID) >= maxCopyCount {
 		return
@@ -140,9 +147,10 @@ func (e *Engine) countRemoteRead(owner uint64, key []byte, columns row.Mask) {
 	counter.requestedAt = now
 	counter.count = copyThreshold / 2
 	// It is registered first, because its revocation can arrive before the grant.
-	id, pending := e.Clock.Now(), &rowCopy{owner: owner, key: bytes.Clone(key), columns: counter.columns}
+	id, pending := e.Clock.Now(), &rowCopy{owner: owner, key: bytes.Clone(key), columns: counter.columns, sharesKeys: counter.locksKeys}
 	if held := e.copies.byKey[string(key)]; held != nil {
 		pending.columns |= held.columns
+		pending.sharesKeys = pending.sharesKeys || held.sharesKeys
 	}
 	e.copies.byID[id] = pending
 	go e.requestCopy(id, pending)
@@ -154,7 +162,9 @@ func (e *Engine) requestCopy(id uint64, pending *rowCopy) {
 	grant := &wire.Grant{}
 	conn, err := e.ConnectToNode(ctx, pending.owner)
 	if err == nil {
-		err = conn.Call(ctx, wire.MethodReadLease, &wire.ReadLeaseRequest{Holder: e.Node, CopyId: id, Key: pending.key, Columns: pending.columns}, grant)
+		err = conn.Call(ctx, wire.MethodReadLease, &wire.ReadLeaseRequest{
+			Holder: e.Node, CopyId: id, Key: pending.key, Columns: pending.columns, SharesKeys: pending.sharesKeys,
+		}, grant)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -227,15 +237,16 @@ func (e *Engine) handleRevocation(call rpc.Request, revocation *vote.Revocation)
 	countUser()
 }
 
-// ReplaceRevokedCopies stops validating each read of a revoked copy once trackAtOwner has succeeded for it.
-func (l *Local) ReplaceRevokedCopies(trackAtOwner func(key []byte, columns row.Mask, position uint32) error) error {
+// ReplaceCopies stops validating each read of a revoked copy once trackAtOwner has succeeded for it. includesLocks adds the
+// other copies that stand for a lock.
+func (l *Local) ReplaceCopies(includesLocks bool, trackAtOwner func(key []byte, columns row.Mask, position uint32, locksKeys bool) error) error {
 	for {
-		index := slices.IndexFunc(l.copyUses, func(use copyUse) bool { return use.revokedAt.Load() != 0 })
+		index := slices.IndexFunc(l.copyUses, func(use copyUse) bool { return use.revokedAt.Load() != 0 || includesLocks && use.locksKeys })
 		if index < 0 {
 			return nil
 		}
 		use := l.copyUses[index]
-		if err := trackAtOwner(use.key, use.readColumns, use.position); err != nil {
+		if err := trackAtOwner(use.key, use.readColumns, use.position, use.locksKeys); err != nil {
 			return err
 		}
 		l.removeCopyUses(func(other copyUse) bool { return other == use })
@@ -248,6 +259,15 @@ func (l *Local) HasReadCopies() bool { return len(l.copyUses) > 0 }
 // DropCopyReadsSince stops validating the reads of copies made since savepoint.
 func (l *Local) DropCopyReadsSince(savepoint uint32) {
 	l.removeCopyUses(func(use copyUse) bool { return use.position >= savepoint })
+}
+
+// UnlockCopiesSince leaves the reads of copies made since savepoint to validation alone.
+func (l *Local) UnlockCopiesSince(savepoint uint32) {
+	for index, use := range l.copyUses {
+		if use.locksKeys && use.position >= savepoint {
+			l.engine.runLocked(func() { l.copyUses[index].locksKeys = false })
+		}
+	}
 }
 
 func (l *Local) removeCopyUses(matches func(copyUse) bool) {

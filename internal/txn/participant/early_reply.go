@@ -13,8 +13,8 @@ import (
 	"spate/internal/txn/wire"
 )
 
-// A participant that only inserts rows lets its coordinator reply to the client before the outcome has arrived. Its locks
-// can then outlive the acknowledgement, so kv.NoWait, kv.Skip and the lock timeout wait for it instead of reporting them (I16).
+// A participant that only inserts rows and checks foreign keys lets its coordinator reply to the client before the outcome has arrived.
+// Its locks can then outlive the acknowledgement, so kv.NoWait, kv.Skip and the lock timeout wait for it instead of reporting them (I16).
 // See journal/decisions/steady-tail.md.
 
 // mayAllowEarlyReply requires that op is the prepare of p.
@@ -25,7 +25,7 @@ func (p *participant) mayAllowEarlyReply(op *request) bool {
 		return false
 	}
 	requestsLock := func(buffered *wire.Operation) bool {
-		return buffered.Kind != wire.Operation_WRITE && (buffered.Kind != wire.Operation_GET || kv.ReadMode(buffered.Mode) != kv.Snapshot)
+		return buffered.Kind != wire.Operation_WRITE && (buffered.Kind != wire.Operation_GET || kv.ReadMode(buffered.Mode) != kv.Snapshot && !buffered.IsReferenceCheck())
 	}
 	isOtherWrite := func(lock *locktable.Lock) bool {
 		write := lock.GetWrite()

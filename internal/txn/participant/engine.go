@@ -17,6 +17,7 @@ import (
 	"spate/internal/txn/host"
 	"spate/internal/txn/locktable"
 	"spate/internal/txn/waitgraph"
+	"spate/internal/txn/wire"
 )
 
 // Engine holds the partitions of a node, and the participants that use them.
@@ -39,7 +40,9 @@ type Engine struct {
 	catalogGate atomic.Pointer[catalogGate]
 	// tableExclusions is nil if there are none. The holder of the central mutex replaces it.
 	tableExclusions atomic.Pointer[[]tableExclusion]
-	_               cpu.CacheLinePad
+	// earlierExclusions is nil until LoadEarlierExclusions has succeeded. The holder of the central mutex then replaces it.
+	earlierExclusions atomic.Pointer[[]*wire.TableExclusion]
+	_                 cpu.CacheLinePad
 	// openBytes is the sum of participant.countedBytes.
 	openBytes atomic.Int64
 

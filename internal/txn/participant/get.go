@@ -113,11 +113,16 @@ func (p *participant) getKey(op *request, key []byte, result *wire.Result) ([]by
 		return nil, next
 	}
 	read := locktable.Read{Span: keys.Span{Start: key}, Columns: op.GetReadColumns()}
-	if op.IsTrackingOnly {
-		p.trackRead(owned, trackedRead{Read: read, position: op.Before})
-		return nil, blocker{}
-	}
 	target := keyRead{read, owned, p.shard.locks.Find(key)}
+	if op.IsTrackingOnly {
+		if op.LocksKeys {
+			next = p.lockCopiedReference(op, &target, result)
+		}
+		if next.isZero() {
+			p.trackRead(owned, trackedRead{Read: read, position: op.Before})
+		}
+		return nil, next
+	}
 	own, ok := p.findOwnWrite(target.entry, key, op.Before)
 	if !ok {
 		return nil, blocker{isMiss: true}
@@ -132,7 +137,7 @@ func (p *participant) getKey(op *request, key []byte, result *wire.Result) ([]by
 		case next.needsCentral:
 			return nil, next
 		case kv.ReadMode(op.Mode) == kv.Snapshot:
-			isLocking = false // validation replaces the implicit lock, so a foreign key check does not wait
+			isLocking = false // validation replaces the implicit lock
 		default:
 			return nil, applyWaitPolicy(op, next, result)
 		}

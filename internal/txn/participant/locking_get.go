@@ -27,6 +27,9 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	case op.InheritsLock && p.isLatchOnly:
 		return nil, blocker{needsCentral: true}
 	}
+	if op.IsReferenceCheck() && hasPreparedInteractiveHolder(entry) {
+		lockRequest.RankLimit = 0
+	}
 	isBlocked := entry.IsBlocked(&p.owner, lockRequest)
 	if op.InheritsLock && p.releaseInheritedLock(entry) {
 		entry = p.shard.locks.Find(key)
@@ -38,7 +41,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	hasFilter := len(op.RowConditions) > 0 && !p.holdsOrChangesRow(entry) && !entry.HasPreparedWrite(op.GetConditionColumns())
 	needsRow := kv.LockScope(op.Scope).RequiresRow()
 	var stored []byte
-	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts {
+	if !isBlocked || hasFilter || needsRow && lockRequest.Preempts || op.IsReferenceCheck() {
 		var ok bool
 		stored, ok = target.owned.Get(p.startRead(target.Columns&^op.UnusedColumns), key)
 		if !ok {
@@ -47,7 +50,7 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	}
 	isRejected := hasFilter && stored != nil && !row.Matches(stored, op.RowConditions)
 	isAbsent := needsRow && entry.ApplyBase(stored) == nil
-	if isRejected && (!op.LocksReads || p.isLockTableFull()) ||
+	if isRejected && (!op.LocksReads || p.isLockTableFull()) || isAbsentReference(op, entry, stored) && (isBlocked || !op.LocksReads || !p.mayLockReference()) ||
 		isBlocked && lockRequest.Preempts && (isRejected || isAbsent && !entry.HasPreparedWrite(row.Existence)) {
 		p.acceptRejectedRow(op, target, result)
 		return nil, blocker{}
@@ -62,6 +65,12 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 			lockRequest.Columns = row.Existence
 		}
 		lockRequest.Origin, lockRequest.LocksKeys = min(lockRequest.Origin, p.chooseUnrequestedOrigin(isAbsent)), false
+	} else if op.IsReferenceCheck() {
+		p.grantReferenceLock(op, target, lockRequest)
+		p.acceptLatestRead(target.owned, result)
+		return entry.ApplyPrepared(stored, target.Columns), blocker{}
+	} else if next := p.revokeKeyLeases(entry, lockRequest); !next.isZero() {
+		return nil, next
 	}
 	if lockRequest.Mode == locktable.Exclusive && !p.owner.FindLock(entry).IsExclusive() {
 		p.history.addLockedRow(stored)
@@ -102,7 +111,7 @@ func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRe
 	if kv.LockScope(op.Scope).RequiresRow() && next.other.isOpen() {
 		if stored, ok := target.owned.Get(p.startRead(target.Columns), target.Span.Start); !ok {
 			return blocker{isMiss: true}
-		} else if stored == nil && (lockRequest.Preempts || op.LockTimeoutNanos > 0) {
+		} else if stored == nil && (lockRequest.Preempts || op.LockTimeoutNanos > 0 || op.IsReferenceCheck()) {
 			p.acceptRejectedRow(op, target, result)
 			return blocker{}
 		}
@@ -117,6 +126,9 @@ func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRe
 func (p *participant) lockKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *wire.Result) ([]byte, blocker) {
 	key, entry := target.Span.Start, target.entry
 	isSpilled := !p.owner.FindLock(entry).IsExclusive()
+	if next := p.revokeKeyLeases(entry, lockRequest); !next.isZero() {
+		return nil, next
+	}
 	switch {
 	case p.needsCentralToLock(entry, lockRequest) || isSpilled && p.isLatchOnly:
 		return nil, blocker{needsCentral: true}

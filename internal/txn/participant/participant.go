@@ -93,6 +93,8 @@ type participant struct {
 	memoryBytes    int64
 	// deltaBytes is at least the size of the keys and values of the deltas.
 	deltaBytes int
+	// referenceLockCount counts the keys that grantReferenceLock has locked.
+	referenceLockCount int
 	// memoryShare counts memoryBytes.
 	memoryShare memoryShare
 	// hasTableExclusions is set while p is a holder in Engine.tableExclusions.

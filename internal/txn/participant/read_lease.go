@@ -33,6 +33,8 @@ const (
 type readLease struct {
 	// revoke ends the wait between two checks.
 	revoke context.CancelFunc
+	// sharesKeys is wire.ReadLeaseRequest.SharesKeys. isAwaited is set by revokeKeyLeases.
+	sharesKeys, isAwaited bool
 }
 
 // readLeaseTable counts the read leases of a node by holder. The log lists the holders, so that recovery can revoke their copies.
@@ -70,7 +72,7 @@ func (e *Engine) handleReadLeaseRequest(call rpc.Request, leaseRequest *wire.Rea
 		return
 	}
 	ctx, revoke := context.WithCancel(e.Context)
-	p.readLease = &readLease{revoke}
+	p.readLease = &readLease{revoke: revoke, sharesKeys: leaseRequest.SharesKeys}
 	e.centralActive.add(p)
 	p.owner.Transaction = p
 	p.grantLock(p.shard.locks.Find(leaseRequest.Key), leaseRequest.Key, newReadLeaseRequest(leaseRequest.Columns|row.Existence))
@@ -93,7 +95,7 @@ func (p *participant) readForReadLease(key []byte, columns row.Mask) *wire.Grant
 	p.enterShard(owned)
 	entry := p.shard.locks.Find(key)
 	if owned == nil || e.readLeases.count >= maxReadLeaseCount || p.mustYieldToRelease(key) || !p.findSpilledLock(key).isZero() ||
-		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newReadLeaseRequest(columns)) {
+		entry.GetExclusiveOwner() != nil || entry.IsBlocked(&p.owner, newReadLeaseRequest(columns)) || entry.HasWaitingKeyExcluder() || hasAwaitedKeyLease(entry) {
 		return &wire.Grant{}
 	}
 	stableSince := max(e.Clock.Now(), minStableAge) - minStableAge

@@ -27,6 +27,7 @@ func (e *Engine) Register(handlers *rpc.Handlers) {
 	rpc.HandleInline(handlers, wire.MethodPrefetch, e.handlePrefetch)
 	rpc.HandleInline(handlers, wire.MethodRetainVersions, e.handleRetention)
 	rpc.HandleInline(handlers, wire.MethodReadLease, e.handleReadLeaseRequest)
+	rpc.HandleInline(handlers, wire.MethodListExclusions, e.handleExclusionQuery)
 	rpc.HandleInline(handlers, vote.MethodRevoke, e.handleRevocation)
 }
 

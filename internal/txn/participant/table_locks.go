@@ -9,7 +9,7 @@ import (
 )
 
 // A transaction records its kv.TableUse only at its coordinator, and an exclusion goes to every node. Both only order transactions:
-// validation and row locks keep them serializable, also on a node that joins later. See journal/decisions/lock-table.md.
+// validation and row locks keep them serializable. See journal/decisions/lock-table.md.
 
 // tableLock is a use of table, or in a tableExclusion the lowest excluded one. position is that of its request.
 type tableLock struct {
@@ -94,7 +94,9 @@ func (l *Local) listTableExcluders(table kv.ObjectID, use kv.TableUse) (holders 
 // listTableLockBlockers returns the transactions that wait, which has a TableUse, conflicts with.
 func (p *participant) listTableLockBlockers(wait *wire.CatalogChange) []*participant {
 	lock := tableLock{table: kv.ObjectID(wait.Entry), use: kv.TableUse(wait.TableUse)}
-	if !wait.ExcludesTableUse {
+	if wait.WaitStart != 0 {
+		return p.engine.listEarlierExcluders(wait)
+	} else if !wait.ExcludesTableUse {
 		return p.local.listTableExcluders(lock.table, lock.use)
 	}
 	return p.engine.filterActive(func(other *participant) bool { return other.isExcludedBy(tableExclusion{lock, p}) })
@@ -103,7 +105,7 @@ func (p *participant) listTableLockBlockers(wait *wire.CatalogChange) []*partici
 // lockTable is the step of kv.Txn.UseTable and ExcludeTableUses. kv.NoWait waits for prepared and abandoned transactions, which end by themselves.
 func (p *participant) lockTable(op *request, wait *wire.CatalogChange, result *wire.Result) blocker {
 	lock := tableLock{table: kv.ObjectID(wait.Entry), position: op.Position, use: kv.TableUse(wait.TableUse)}
-	if !wait.ExcludesTableUse && p.local.TryUseTable(lock.table, lock.use, lock.position) {
+	if !wait.ExcludesTableUse && wait.WaitStart == 0 && p.local.TryUseTable(lock.table, lock.use, lock.position) {
 		return blocker{}
 	}
 	if exclusions, added := p.engine.listTableExclusions(), (tableExclusion{lock, p}); wait.ExcludesTableUse && !slices.Contains(exclusions, added) {

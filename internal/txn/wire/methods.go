@@ -22,4 +22,5 @@ const (
 	MethodAnnounceTenure                                          // TenureAnnouncement
 	MethodUpdateVerifier                                          // VerifierUpdate, VerifierUpdate
 	MethodNotifyPrepare                                           // PrepareNotice
+	MethodListExclusions                                          // TableExclusions, TableExclusions
 )

@@ -125,6 +125,9 @@ func (op *Request) CloneForBuffer() *Operation {
 	return clone
 }
 
+// IsReferenceCheck reports whether op has the scope kv.ReferencedRow.
+func (op *Operation) IsReferenceCheck() bool { return kv.LockScope(op.Scope) == kv.ReferencedRow }
+
 // GetReadColumns returns the columns on which the result of op depends.
 func (op *Request) GetReadColumns() row.Mask {
 	if op.Columns == 0 || kv.ReadMode(op.Mode) == kv.Exclusive {

@@ -1322,6 +1322,7 @@ type CatalogChange struct {
 	// Set, with is_additive, by AnnotateCatalog.
 	IsAnnotation bool `protobuf:"varint,10,opt,name=is_annotation,json=isAnnotation,proto3" json:"is_annotation,omitempty"`
 	// With is_wait: if not 0, the kv.TableUse of UseTable for entry, or with excludes_table_use that of ExcludeTableUses.
+	// With wait_start, it takes no lock, and awaits only the transaction with that start, which the receiver coordinates.
 	TableUse         uint32 `protobuf:"varint,11,opt,name=table_use,json=tableUse,proto3" json:"table_use,omitempty"`
 	ExcludesTableUse bool   `protobuf:"varint,12,opt,name=excludes_table_use,json=excludesTableUse,proto3" json:"excludes_table_use,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2360,11 +2361,13 @@ func (x *RetainedSnapshot) GetIdleSeconds() uint64 {
 
 // ReadLeaseRequest asks the owner of key for a read copy of some columns.
 type ReadLeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        uint64                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	CopyId        uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Columns       uint64                 `protobuf:"varint,4,opt,name=columns,proto3" json:"columns,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Holder  uint64                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	CopyId  uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	Key     []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Columns uint64                 `protobuf:"varint,4,opt,name=columns,proto3" json:"columns,omitempty"`
+	// The copy also serves the checks of foreign keys, so FOR UPDATE must revoke it.
+	SharesKeys    bool `protobuf:"varint,5,opt,name=shares_keys,json=sharesKeys,proto3" json:"shares_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2425,6 +2428,13 @@ func (x *ReadLeaseRequest) GetColumns() uint64 {
 		return x.Columns
 	}
 	return 0
+}
+
+func (x *ReadLeaseRequest) GetSharesKeys() bool {
+	if x != nil {
+		return x.SharesKeys
+	}
+	return false
 }
 
 type Grant struct {
@@ -2814,12 +2824,14 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\v2\x1b.spate.txn.RetainedSnapshotR\tsnapshots\"Q\n" +
 	"\x10RetainedSnapshot\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
-	"\fidle_seconds\x18\x02 \x01(\x04R\vidleSeconds\"o\n" +
+	"\fidle_seconds\x18\x02 \x01(\x04R\vidleSeconds\"\x90\x01\n" +
 	"\x10ReadLeaseRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x18\n" +
-	"\acolumns\x18\x04 \x01(\x04R\acolumns\"[\n" +
+	"\acolumns\x18\x04 \x01(\x04R\acolumns\x12\x1f\n" +
+	"\vshares_keys\x18\x05 \x01(\bR\n" +
+	"sharesKeys\"[\n" +
 	"\x05Grant\x12\x1d\n" +
 	"\n" +
 	"is_granted\x18\x01 \x01(\bR\tisGranted\x12\x14\n" +

@@ -623,6 +623,7 @@ func (m *ReadLeaseRequest) CloneVT() *ReadLeaseRequest {
 	r.Holder = m.Holder
 	r.CopyId = m.CopyId
 	r.Columns = m.Columns
+	r.SharesKeys = m.SharesKeys
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2757,6 +2758,16 @@ func (m *ReadLeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharesKeys {
+		i--
+		if m.SharesKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Columns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Columns))
 		i--
@@ -3763,6 +3774,9 @@ func (m *ReadLeaseRequest) SizeVT() (n int) {
 	}
 	if m.Columns != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Columns))
+	}
+	if m.SharesKeys {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8987,6 +9001,26 @@ func (m *ReadLeaseRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14426,6 +14460,26 @@ func (m *ReadLeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

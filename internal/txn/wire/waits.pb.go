@@ -90,6 +90,120 @@ func (x *WaitDeclaration) GetPriority() uint64 {
 	return 0
 }
 
+// TableExclusion is a strong table lock of one transaction. See kv.Txn.ExcludeTableUses.
+type TableExclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Table         uint32                 `protobuf:"varint,3,opt,name=table,proto3" json:"table,omitempty"`
+	LowestUse     uint32                 `protobuf:"varint,4,opt,name=lowest_use,json=lowestUse,proto3" json:"lowest_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableExclusion) Reset() {
+	*x = TableExclusion{}
+	mi := &file_internal_txn_wire_waits_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableExclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableExclusion) ProtoMessage() {}
+
+func (x *TableExclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_wire_waits_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableExclusion.ProtoReflect.Descriptor instead.
+func (*TableExclusion) Descriptor() ([]byte, []int) {
+	return file_internal_txn_wire_waits_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TableExclusion) GetCoordinator() uint64 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *TableExclusion) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *TableExclusion) GetTable() uint32 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableExclusion) GetLowestUse() uint32 {
+	if x != nil {
+		return x.LowestUse
+	}
+	return 0
+}
+
+// TableExclusions holds every exclusion that may be in effect without covering the requesting node. The request is empty.
+type TableExclusions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Exclusions    []*TableExclusion      `protobuf:"bytes,1,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableExclusions) Reset() {
+	*x = TableExclusions{}
+	mi := &file_internal_txn_wire_waits_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableExclusions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableExclusions) ProtoMessage() {}
+
+func (x *TableExclusions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_txn_wire_waits_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableExclusions.ProtoReflect.Descriptor instead.
+func (*TableExclusions) Descriptor() ([]byte, []int) {
+	return file_internal_txn_wire_waits_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TableExclusions) GetExclusions() []*TableExclusion {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
+}
+
 var File_internal_txn_wire_waits_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_waits_proto_rawDesc = "" +
@@ -99,7 +213,17 @@ const file_internal_txn_wire_waits_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\x04R\bpriorityB\x19Z\x17spate/internal/txn/wireb\x06proto3"
+	"\bpriority\x18\x04 \x01(\x04R\bpriority\"}\n" +
+	"\x0eTableExclusion\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\rR\x05table\x12\x1d\n" +
+	"\n" +
+	"lowest_use\x18\x04 \x01(\rR\tlowestUse\"L\n" +
+	"\x0fTableExclusions\x129\n" +
+	"\n" +
+	"exclusions\x18\x01 \x03(\v2\x19.spate.txn.TableExclusionR\n" +
+	"exclusionsB\x19Z\x17spate/internal/txn/wireb\x06proto3"
 
 var (
 	file_internal_txn_wire_waits_proto_rawDescOnce sync.Once
@@ -113,16 +237,19 @@ func file_internal_txn_wire_waits_proto_rawDescGZIP() []byte {
 	return file_internal_txn_wire_waits_proto_rawDescData
 }
 
-var file_internal_txn_wire_waits_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_txn_wire_waits_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_txn_wire_waits_proto_goTypes = []any{
 	(*WaitDeclaration)(nil), // 0: spate.txn.WaitDeclaration
+	(*TableExclusion)(nil),  // 1: spate.txn.TableExclusion
+	(*TableExclusions)(nil), // 2: spate.txn.TableExclusions
 }
 var file_internal_txn_wire_waits_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: spate.txn.TableExclusions.exclusions:type_name -> spate.txn.TableExclusion
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_txn_wire_waits_proto_init() }
@@ -136,7 +263,7 @@ func file_internal_txn_wire_waits_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_txn_wire_waits_proto_rawDesc), len(file_internal_txn_wire_waits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,10 +1,14 @@
-# LOCK TABLE admits FOR UPDATE through a node that joined later
+# LOCK TABLE admitted FOR UPDATE through a node that joined later
 
-Known since [the design of table locks](../../decisions/lock-table.md). A writer on that node waits only at its commit. No result is wrong.
+Known since [the design of table locks](../../decisions/lock-table.md). A writer on that node waited only at its commit.
 
-**Cause.** A strong table lock is published on the nodes that are live at that time, and a weak one is tested only at its own coordinator.
+**Cause.** A strong table lock was published on the nodes that were live at that time, and a weak one is tested only at its own coordinator.
 
-**Open.** The remedy that was examined lets a new node ask the owner of the table's lock key before its first use of each table. It was not built: the first writes of every node in a spike or a
-failover would depend on one partition, and that key does not tell the modes apart.
+**Fix.** The holder publishes until a current cluster state shows no further node. A new node copies the list of strong locks from any one older node before it runs SQL. A statement that conflicts with an entry waits at
+that holder's coordinator, as an ordinary wait, and then removes the entry.
 
-**Test.** `sim.TestKnownBugLockTableAdmitsForUpdateThroughNewNode` is expected to show it.
+**Rejected.** Asking the owner of the table's lock key before the first use of each table: the first writes of every new node would depend on one partition, and that key does not tell the modes apart.
+
+**Cost.** One round trip before a node is ready, and a second read of the cluster state for each strong `LOCK TABLE`. A new node is not ready until an older one has replied, or all are sealed.
+
+**Test.** `internal/sim/lock_table_join_test.go`. The generated critical sections now use `LOCK TABLE` under all faults.
