@@ -10,6 +10,9 @@ import (
 // A load lasts once minAboveLimitShare of the recent reports show it, which takes about 3 s. See journal/decisions/slow-machine.md.
 const minAboveLimitShare = 0.8
 
+// minOverloadThreshold is the cost of a rebalancing, as the time at twice the limit.
+const minOverloadThreshold = cooldown / 2
+
 // overloadDetector is a CUSUM test on each node's load. A node is overloaded once its load above a limit, summed over
 // time, equals what a rebalancing costs. So a large excess is acted on at once, a small one after seconds, and a
 // stall or a compaction not at all. See journal/decisions/overload-test.md.
@@ -41,7 +44,7 @@ func getLastingLimit(meanUtilization, targetUtilization float64) float64 {
 // getThreshold rises with each recent rebalancing in the cluster. Its pauses leave backlogs on any node, which would
 // otherwise cause the next one.
 func (d *overloadDetector) getThreshold(now time.Time) float64 {
-	return cooldown.Seconds() / 2 * (1 + d.getRecentCount(now))
+	return minOverloadThreshold.Seconds() * (1 + d.getRecentCount(now))
 }
 
 func (d *overloadDetector) getRecentCount(now time.Time) float64 {
@@ -73,6 +76,10 @@ func (d *overloadDetector) observeReport(node *nodeHistory, interval time.Durati
 func (d *overloadDetector) isOverloaded(node *nodeHistory) bool {
 	// A node that refuses requests does not wait for a threshold that other rebalancings have raised.
 	if node.IsSaturated && node.IsRefusing && node.excessSeconds >= cooldown.Seconds()/10 {
+		return true
+	}
+	// Nor does one that a single range saturates, as after a shift of the hot keys.
+	if node.IsSaturated && node.hasDominantRange && node.excessSeconds >= minOverloadThreshold.Seconds() {
 		return true
 	}
 	return node.excessSeconds >= d.getThreshold(node.ReportedAt) || node.aboveLimitShare >= minAboveLimitShare

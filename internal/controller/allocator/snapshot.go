@@ -265,6 +265,7 @@ func (t *Tracker) describeRanges(now time.Time, state *cluster.State, nodes map[
 	ranges, reshaping := make([]Range, len(state.Ranges)), draft.GetInputIDs(state)
 	for index, current := range state.Ranges {
 		history, node := t.getRange(now, current.Id), nodes[current.Owner]
+		history.updateBackoff(now)
 		described := &ranges[index]
 		*described = Range{
 			Range: current, SizeBytes: history.sizeBytes, IsBusy: true, IsIndivisible: history.sizeBytes <= 0 || history.sizeBytes == history.indivisibleBytes,

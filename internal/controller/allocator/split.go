@@ -78,6 +78,11 @@ func isDrifting(samples []sample) bool {
 		}
 		weightBefore += current.weight
 	}
+	return haveDifferentKeys(first, last)
+}
+
+// haveDifferentKeys reports whether the shares of first and of last below some route differ by more than a half.
+func haveDifferentKeys(first, last []sample) bool {
 	older, newer := newDistribution(first, sample.getHigh), newDistribution(last, sample.getHigh)
 	return slices.ContainsFunc(slices.Concat(older, newer), func(point weightedRoute) bool {
 		return math.Abs(older.getShareBelow(point.route)-newer.getShareBelow(point.route)) > 0.5

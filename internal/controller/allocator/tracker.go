@@ -67,7 +67,7 @@ type rangeHistory struct {
 	previousOwners [3]uint64
 	// splitBackoff is how long the range stays as it is after the split that made it. It grows while splits do not help.
 	splitBackoff time.Duration
-	parentLoad   float64
+	origin       *splitOrigin
 	// commandedAt is when a command placed the range, or the range from which it was split.
 	commandedAt time.Time
 	warmAt      time.Time
@@ -277,15 +277,6 @@ func (t *Tracker) combineInputs(now time.Time, inputs []*cluster.Range) (combine
 	return combined
 }
 
-// getChildBackoff returns the splitBackoff of the children of a split by load. The previous split has helped unless h
-// has kept two thirds of the load.
-func (h *rangeHistory) getChildBackoff(now time.Time) time.Duration {
-	if now.Sub(h.changedAt) >= h.splitBackoff+2*load.SlowTimeConstant || 3*h.load.value < 2*h.parentLoad {
-		return cooldown
-	}
-	return min(max(cooldown, 4*h.splitBackoff), returnDelay)
-}
-
 // RecordIntent passes the history of the inputs of an intent, which carries out reshape, on to its outputs.
 func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Reshape) {
 	inputs, parent := t.combineInputs(now, intent.Inputs), t.getRange(now, intent.Inputs[0].Id)
@@ -297,8 +288,12 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 		source.burstPlannedAt = now
 	}
 	var splitBackoff time.Duration
+	var childIDs []uint64
 	if len(reshape.Shares) > 1 {
-		splitBackoff = parent.getChildBackoff(now)
+		for _, output := range intent.Outputs {
+			childIDs = append(childIDs, output.Id)
+		}
+		splitBackoff = t.getChildBackoff(now, parent)
 		if reshape.Reason == ReasonBurst && splitBackoff == cooldown && !parent.isBurstChild {
 			splitBackoff = burstTransitTime // the children were sized from a few samples
 			// Frequent bursts must not stop all other moves.
@@ -313,8 +308,7 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 	for index, output := range intent.Outputs {
 		history := t.getRange(now, output.Id)
 		history.changedAt, history.inTransitAt = now, now
-		history.splitBackoff = splitBackoff
-		history.parentLoad = inputs.load.value
+		history.splitBackoff, history.origin = splitBackoff, nil
 		history.isBurstChild = reshape.Reason == ReasonBurst
 		history.commandedAt = parent.commandedAt
 		if output.Owner != intent.Source {
@@ -334,6 +328,9 @@ func (t *Tracker) RecordIntent(now time.Time, intent *cluster.Intent, reshape Re
 			if output.Span().Contains(inherited.high) {
 				history.samples = append(history.samples, inherited)
 			}
+		}
+		if history.wasSplitByLoad {
+			history.origin = &splitOrigin{inputs.load.value, childIDs, history.samples}
 		}
 		if inputs.sizeBytes >= 0 && history.sizeBytes < 0 {
 			history.sizeBytes = inputs.sizeBytes / int64(len(intent.Outputs))
