@@ -101,9 +101,12 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 		return cmp.Compare(other.due, due)
 	})
 	preempted.entries = slices.Insert(preempted.entries, index, entry)
-	isBacklog := t.totalTime < backlogTaskTime && t.queue != nil // a cursor is closed after its request
-	if isBacklog {
-		t.queue.addBacklog(t.lastYieldCheck, isFirst)
+	q, isShort := t.queue, t.totalTime < backlogTaskTime // q is nil for a cursor that is closed after its request
+	if q != nil {
+		q.longBacklog.addTask(t.lastYieldCheck, q.startCount, isFirst)
+		if isShort {
+			q.addBacklog(t.lastYieldCheck, isFirst)
+		}
 	}
 	if !preempted.isResuming.Load() {
 		preempted.isResuming.Store(true)
@@ -114,8 +117,8 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	case <-entry.resume:
 	case <-ctx.Done():
 	}
-	if isBacklog {
-		s.removeBacklog(t)
+	if q != nil {
+		s.removeBacklog(q, isShort)
 	}
 	t.quantumTime = 0
 	t.lastYieldCheck = time.Since(s.createdAt)
@@ -131,13 +134,17 @@ func (q *queue) addBacklog(now time.Duration, isNewTask bool) {
 	}
 }
 
-func (s *Scheduler) removeBacklog(t *Task) {
+func (s *Scheduler) removeBacklog(q *queue, isShort bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	q := t.queue
-	q.preemptedCount--
+	isUnblocked := q.longBacklog.removeTask()
+	if isShort {
+		q.preemptedCount--
+	}
 	if q.isBacklogged && q.preemptedCount < backlogCount {
-		q.isBacklogged = false
+		q.isBacklogged, isUnblocked = false, true
+	}
+	if isUnblocked {
 		s.unblockQueues(s.blocked.Len())
 		s.wakeSpare()
 	}

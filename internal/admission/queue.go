@@ -39,6 +39,7 @@ type queue struct {
 	preemptedCount int
 	backlogSince   time.Duration
 	isBacklogged   bool
+	longBacklog    longBacklog
 }
 
 func (s *Scheduler) getQueue(key Key) *queue {
@@ -64,7 +65,7 @@ func (s *Scheduler) deleteIfUnused(q *queue) {
 }
 
 func (s *Scheduler) isStartable(q *queue) bool {
-	return q == &s.woken || !q.isPaused && !q.isBacklogged && s.hasMemory(q)
+	return q == &s.woken || !q.isPaused && !q.isBacklogged && !q.longBacklog.isBlocking(s.createdAt) && s.hasMemory(q)
 }
 
 // listQueue sets the state of q, which is in neither list.
