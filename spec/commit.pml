@@ -199,6 +199,7 @@ active [NODE_COUNT] proctype Node() {
   :: d_step { n == 0 && status[0] == LIVE && memory[0] == OPEN -> look_up(PREPARED) }
 #endif
   :: d_step { n == 0 && status[0] == LIVE && (memory[0] == ENDED || durable[0] >= PREPARED) -> look_up(PREPARED) }
+  :: d_step { n == 0 && status[0] == SEALED -> look_up(PREPARED) } // MethodLookupSealed
 #ifdef NO_FINAL_IN_LOOKUP
   :: d_step { n == 0 && status[0] == RECOVERED -> look_up(ABORTED) }
 #else

@@ -22,6 +22,8 @@ const (
 	MethodSplit                                // Boundaries, Empty
 	MethodWatch                                // WatchRequest, WatchResponse
 	MethodProxyHeartbeat                       // ProxyHeartbeat, Empty
+	// MethodLookupSealed is MethodLookup without the wait for the recovery. Only the status NOT_COMMITTED of its response is final.
+	MethodLookupSealed // LookupRequest, LookupResponse
 )
 
 // Methods that a compute node serves.

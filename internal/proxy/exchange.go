@@ -61,7 +61,8 @@ type exchange struct {
 	hasCopyInput bool
 	// retryState passes from a transaction that had a conflict to the client's next one.
 	retryState *protocol.RetryState
-	// lostResponseGap is link.responseGapNanos of the last node that was lost. With isReplayOfLoss, the next request has waited that long (I12).
+	// lostResponseGap is link.responseGapNanos of the last node that was lost, plus a lookup that ended before its recovery.
+	// With isReplayOfLoss, the next request has waited that long (I12).
 	lostResponseGap time.Duration
 	isReplayOfLoss  bool
 	attempts        attemptHistory
@@ -278,13 +279,13 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 		c.applySessionState(l, e.reply.Reply)
 		return e.reply.Reply, nil
 	}
+	e.lostResponseGap = min(time.Since(e.start), time.Duration(l.responseGapNanos.Load()))
 	if unsent, ok := errors.AsType[unsentError](err); ok {
 		c.loseTransaction()
 		return nil, unsent.cause
 	}
 	l.close()
 	c.loseTransaction()
-	e.lostResponseGap = min(time.Since(e.start), time.Duration(l.responseGapNanos.Load()))
 	c.locks.owner.Generation++
 	e.request.LockGeneration = uint32(c.locks.owner.Generation)
 	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.ForbidsWrites || e.request.IsFirst && c.batch.firstExecute == 0 {
@@ -292,8 +293,13 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	c.proxy.Counters.Lookups.Add(1)
 	defer e.timer.endInterval(delay.Retry)
-	switch outcome := c.waitForOutcome(c.proxy.router.startLookup(l, t.id, e.firstSlot)); outcome.GetStatus() {
+	lookupStart := time.Now()
+	pending := c.proxy.router.startLookup(l, t.id, e.firstSlot)
+	switch outcome := c.waitForOutcome(pending); outcome.GetStatus() {
 	case cluster.LookupResponse_NOT_COMMITTED:
+		if pending.precedesRecovery {
+			e.lostResponseGap += time.Since(lookupStart)
+		}
 		return nil, errNodeLost
 	case cluster.LookupResponse_COMMITTED:
 		err := e.reply.UnmarshalVT(outcome.Result)

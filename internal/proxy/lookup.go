@@ -34,9 +34,19 @@ type lookupQueue struct {
 type lookup struct {
 	requestID []byte
 	firstSlot uint64
-	// outcome is nil if it is unknown. It is final once done is closed.
-	outcome *cluster.LookupResponse_Outcome
-	done    chan struct{}
+	// outcome is nil if it is unknown. It and precedesRecovery are final once done is closed.
+	outcome          *cluster.LookupResponse_Outcome
+	precedesRecovery bool
+	done             chan struct{}
+	finishOnce       sync.Once
+}
+
+// finishLookup ignores every call but the first.
+func (l *lookup) finishLookup(outcome *cluster.LookupResponse_Outcome, precedesRecovery bool) {
+	l.finishOnce.Do(func() {
+		l.outcome, l.precedesRecovery = outcome, precedesRecovery
+		close(l.done)
+	})
 }
 
 // startLookup finds out whether the last request of a transaction on the closed link l has committed
@@ -64,8 +74,12 @@ func (r *router) startLookup(l *link, transaction, firstSlot uint64) *lookup {
 func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) {
 	ctx, cancel := context.WithDeadline(r.ctx, deadline)
 	defer cancel()
+	startSealedLookup := sync.OnceFunc(func() { go r.resolveUncommitted(ctx, l, lookups) })
 	for unknownCount := 0; len(lookups) > 0 && ctx.Err() == nil; ctxtime.Sleep(ctx, lookupRetryDelay) {
 		isFenced := r.cluster.GetView().IsFenced(l.peer.Node)
+		if r.cluster.GetView().GetNode(l.peer.Node).IsRecovering() {
+			startSealedLookup()
+		}
 		outcomes, err := r.requestOutcomes(ctx, l, lookups, isFenced)
 		if err != nil {
 			continue
@@ -75,8 +89,7 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 			if outcome.GetStatus() == cluster.LookupResponse_UNKNOWN {
 				unknown = append(unknown, lookups[index])
 			} else {
-				lookups[index].outcome = outcome
-				close(lookups[index].done)
+				lookups[index].finishLookup(outcome, false)
 			}
 		}
 		lookups = unknown
@@ -97,16 +110,34 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 	}
 	for _, entry := range lookups {
 		r.logger.Warn("outcome of a request is unknown", "node", l.peer.Node, "first_slot", entry.firstSlot)
-		close(entry.done)
+		entry.finishLookup(nil, false)
 	}
 }
 
-func (r *router) requestOutcomes(ctx context.Context, l *link, lookups []*lookup, isFenced bool) ([]*cluster.LookupResponse_Outcome, error) {
+// resolveUncommitted finishes the lookups whose requests the sealed log shows not to have committed, so that they do not wait
+// for the recovery (I12). A commit is reported only after that (I10). resolveLookups covers any failure.
+func (r *router) resolveUncommitted(ctx context.Context, l *link, lookups []*lookup) {
+	response := &cluster.LookupResponse{}
+	if r.cluster.CallController(ctx, cluster.MethodLookupSealed, newLookupRequest(l, lookups), response) != nil || len(response.Outcomes) != len(lookups) {
+		return
+	}
+	for index, outcome := range response.Outcomes {
+		if outcome.GetStatus() == cluster.LookupResponse_NOT_COMMITTED {
+			lookups[index].finishLookup(outcome, true)
+		}
+	}
+}
+
+func newLookupRequest(l *link, lookups []*lookup) *cluster.LookupRequest {
 	request := &cluster.LookupRequest{Node: l.peer.Node, FirstSlot: lookups[0].firstSlot}
 	for _, entry := range lookups {
 		request.RequestIds = append(request.RequestIds, entry.requestID)
 	}
-	response := &cluster.LookupResponse{}
+	return request
+}
+
+func (r *router) requestOutcomes(ctx context.Context, l *link, lookups []*lookup, isFenced bool) ([]*cluster.LookupResponse_Outcome, error) {
+	request, response := newLookupRequest(l, lookups), &cluster.LookupResponse{}
 	var err error
 	if isFenced {
 		response, err = r.lookUpFenced(ctx, request)

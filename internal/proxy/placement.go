@@ -103,8 +103,8 @@ func (c *client) sendFirstRequest() (*protocol.Reply, error) {
 		case errors.Is(err, errNodeLost) && rerunCount < maxReruns && exitCount < maxNodeExits:
 			rerunCount++
 			c.proxy.Counters.Reruns.Add(1)
-			// The node's last response gap counts as waiting (I12). The time in which it worked, and a lookup, do not.
-			waited := min(time.Since(start), time.Duration(l.responseGapNanos.Load()))
+			// The node's last response gap counts as waiting (I12). The time in which it worked does not, nor a lookup that outlasted its recovery.
+			waited := min(time.Since(start), c.exchange.lostResponseGap)
 			start, request.WaitedNanos = time.Now().Add(-waited), int64(waited)
 			continue
 		case err != nil || reply.State != protocol.Reply_REDIRECTED:

@@ -178,3 +178,53 @@ func TestRequestWaitsAtMostTwoSecondsForPartition(t *testing.T) {
 		}
 	}
 }
+
+// holdRecovery stops each failover after its seal.
+func (s *sqlScenario) holdRecovery() *breakpoint {
+	return s.holdRequests(matchObjects(s.getActiveController(), objstore.OpPut, layout.Checkpoint, memstore.BeforeEffect))
+}
+
+func TestWriteSentToPausedNodeDoesNotWaitForItsRecovery(t *testing.T) {
+	const increment = "UPDATE counters SET total = total + 1 WHERE id = 0"
+	for name, statements := range map[string][]string{"single request": {increment}, "commit": {"BEGIN", increment, "COMMIT"}} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				last := len(statements) - 1
+				writer, recovery := s.openSession(increment, increment), s.holdRecovery()
+				for _, statement := range statements[:last] {
+					writer.requireRows(statement)
+				}
+				s.nodes[0].Process.Pause(false)
+				start := time.Now()
+				require.Equal(t, "40001", getSQLState(writer.startScript(statements[last]).wait(t)))
+				require.Less(t, time.Since(start), 2*time.Second+10*time.Millisecond)
+				require.EqualValues(t, 1, s.proxy.Counters.Lookups.Load())
+				s.nodes[0].Process.Resume()
+				recovery.release()
+				require.Equal(t, []string{"[2]"}, formatRows(s.client.mustRunScript("SELECT total FROM counters WHERE id = 0")[0]))
+			})
+		})
+	}
+}
+
+func TestWriteInSealedLogIsNotRefusedBeforeRecovery(t *testing.T) {
+	for condition, expectedTotals := range map[string][]string{"id = 0": {"[1]", "[0]", "[0]"}, "id IN (0, 1)": {"[1]", "[1]", "[0]"}} {
+		t.Run(condition, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				recovery, slot := s.holdRecovery(), s.holdRequests(matchRecords(nil, memstore.AfterEffect, hasRequestID))
+				increment := s.startIncrement(condition)
+				hit := slot.waitForHit(nil)
+				increment.requireBlocked(t)
+				coordinator := s.nodes[slices.IndexFunc(s.nodes, func(node *Node) bool { return node.Process == hit.process })]
+				coordinator.Process.Kill(false)
+				slot.release()
+				s.waitForState(coordinator, cluster.NodeState_SEALED)
+				time.Sleep(3 * time.Second)
+				increment.requireBlocked(t)
+				recovery.release()
+				require.NoError(t, increment.wait(t))
+				s.requireOneRun(expectedTotals...)
+			})
+		})
+	}
+}

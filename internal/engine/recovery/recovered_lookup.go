@@ -22,6 +22,8 @@ type RecoveredLookups struct {
 	MaxParallelSlots int
 	// loadFinal is nil, or replaces readFinal by a cache.
 	loadFinal func(context.Context, uint64, *cluster.CheckpointReference) (*Final, error)
+	// precedesRecovery makes LookUp wait only for the seal, and leave a prepare without an outcome UNKNOWN.
+	precedesRecovery bool
 
 	mu sync.Mutex
 	// lastBatches holds, by node, the newest batch that has not finished.
@@ -39,7 +41,11 @@ type lookupBatch struct {
 
 // LookUp waits until the node of request, which must be fenced, is recovered.
 func (l *RecoveredLookups) LookUp(ctx context.Context, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
-	node, err := waitForState(ctx, l.Cluster, request.Node, cluster.NodeState_RECOVERED)
+	state := cluster.NodeState_RECOVERED
+	if l.precedesRecovery {
+		state = cluster.NodeState_SEALED
+	}
+	node, err := waitForState(ctx, l.Cluster, request.Node, state)
 	if err != nil || node == nil {
 		return newLookupResponse(request), err
 	}
@@ -98,6 +104,9 @@ func (l *RecoveredLookups) runBatch(ctx context.Context, node *cluster.Node, bat
 
 func (l *RecoveredLookups) readOutcomes(ctx context.Context, node *cluster.Node, request *cluster.LookupRequest) (*cluster.LookupResponse, error) {
 	options := wal.ReadOptions{IsLegacy: !node.HasRing, MaxParallelSlots: l.MaxParallelSlots}
+	if l.precedesRecovery {
+		return lookUp(ctx, l.Store, request, node.TruncatedSlot, node.EndSlot, options, nil)
+	}
 	return lookUp(ctx, l.Store, request, node.TruncatedSlot, node.EndSlot, options, func() (*Final, error) {
 		if l.loadFinal != nil {
 			return l.loadFinal(ctx, node.Id, node.Checkpoint)

@@ -75,6 +75,8 @@ func (s *Service) Register(handlers *rpc.Handlers) {
 	lookups := &RecoveredLookups{Store: s.store, Cluster: s.cluster, loadFinal: s.LoadFinal}
 	rpc.Handle(handlers, vote.MethodQuery, s.queryVote)
 	rpc.Handle(handlers, cluster.MethodLookup, lookups.LookUp)
+	sealedLookups := &RecoveredLookups{Store: s.store, Cluster: s.cluster, precedesRecovery: true}
+	rpc.Handle(handlers, cluster.MethodLookupSealed, sealedLookups.LookUp)
 }
 
 // loadOnce returns cache[key], loading it once however many callers ask. The load outlives ctx.
