@@ -33,6 +33,8 @@ type backupFlags struct {
 	directory datadir.Directory
 	// openedEndpoints are those of the cluster at the last snapshot.
 	openedEndpoints []string
+	// hasStoredSnapshot is set if the last error of createSnapshot has followed the storing of its snapshot.
+	hasStoredSnapshot bool
 }
 
 func (f *backupFlags) addFlags(command *cobra.Command) {
@@ -59,7 +61,13 @@ func (f *backupFlags) openStore(ctx context.Context, url string) (_ objstore.Sto
 	if err != nil {
 		return nil, err
 	}
-	return objstore.NewReliable(store), nil
+	reliable := objstore.NewReliable(store)
+	return reliable, location.RunFirstRead(ctx, func(ctx context.Context) error {
+		if _, err := reliable.Head(ctx, cluster.RootName); ctx.Err() != nil { // Any response suffices.
+			return err
+		}
+		return nil
+	})
 }
 
 // checkTarget returns an error if a backup at url would share a prefix with the objects of a cluster that f names. The deletion of
@@ -126,13 +134,14 @@ func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Clie
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		if client.Store, err = f.openStore(ctx, url); err != nil {
-			return err
+			client.Store = nil
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		f.openedEndpoints = location.Endpoints
 	}
 	snapshot, err := client.Create(ctx)
 	if err != nil {
-		client.Store = nil
+		client.Store, f.hasStoredSnapshot = nil, snapshot != nil
 		return fmt.Errorf("backup %s: %w", url, cmp.Or(context.Cause(ctx), err))
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Stored the snapshot of %s in %.1f s: %s, of which %s were copied.\n",
@@ -182,8 +191,10 @@ interrupted, run it again.
 		if err := flags.checkTarget(command.Context(), arguments[0]); err != nil {
 			return err
 		}
-		if err := flags.createSnapshot(command, client, arguments[0]); err != nil || *interval == 0 {
+		if err := flags.createSnapshot(command, client, arguments[0]); *interval == 0 || err != nil && !flags.hasStoredSnapshot {
 			return err
+		} else if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), err)
 		}
 		return flags.repeatSnapshots(command, client, arguments[0], *interval)
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
+	"spate/internal/objstore"
 	"spate/internal/ops/datadir"
 	"spate/internal/s3server/s3servertest"
 )
@@ -54,6 +56,11 @@ func TestBackupRefusesPrefixOfClusterOnlyOnItsServers(t *testing.T) {
 	}
 	require.NoError(t, branchFlags.checkTarget(t.Context(), "s3://spate/backups"))
 	require.ErrorContains(t, runInit(t.TempDir(), otherEndpoints[0], "--store", "s3://other/cluster/_branch/nested"), "overlaps the objects of the cluster")
+	nested := datadir.Store{URL: "s3://other/cluster/_history/moved", Endpoints: otherEndpoints}
+	nestedStore, err := datadir.Directory(otherDirectory).OpenStore(t.Context(), nested)
+	require.NoError(t, err)
+	require.NoError(t, cluster.Initialize(t.Context(), objstore.NewReliable(nestedStore)))
+	require.ErrorContains(t, runInit(t.TempDir(), otherEndpoints[0], "--adopt", "--store", nested.URL), "overlaps the objects of the cluster")
 
 	flags := backupFlags{node: nodeFlags{directory: datadir.Directory(directory)}}
 	require.NoError(t, flags.checkTarget(t.Context(), "s3://spate/backups/monday"))
@@ -95,4 +102,50 @@ func TestSnapshotEndsWhenTheRecordedEndpointsChange(t *testing.T) {
 	flags, client := backupFlags{node: nodeFlags{directory: directory}}, newBackupClient(command, "%d of %d")
 	require.ErrorContains(t, flags.createSnapshot(command, client, "s3://backups/a"), "endpoints changed")
 	require.NoError(t, flags.createSnapshot(command, client, "s3://backups/a"))
+}
+
+// cancelingWriter calls cancel after each write.
+type cancelingWriter struct {
+	strings.Builder
+	cancel func()
+}
+
+func (w *cancelingWriter) Write(data []byte) (int, error) {
+	defer w.cancel()
+	return w.Builder.Write(data)
+}
+
+func TestContinuousBackupOutlastsARefusedDeletion(t *testing.T) {
+	target, err := url.Parse(s3servertest.NewCluster(t, 3, nil).GetClientConfig().Endpoints[0])
+	require.NoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, "/backups") && (r.Method == http.MethodPost || r.Method == http.MethodDelete) {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		forwarder.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	directory := t.TempDir()
+	require.NoError(t, prepareInit(t)(directory, server.URL))
+	flags := backupFlags{node: nodeFlags{directory: datadir.Directory(directory)}}
+	store, err := flags.openStore(t.Context(), "s3://backups/a")
+	require.NoError(t, err)
+	_, err = store.Put(t.Context(), "files/0000000000000000-1-1", []byte("unused"), objstore.Condition{})
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	command, output := newBackupCommand(), &cancelingWriter{cancel: cancel}
+	command.SetErr(output)
+	command.SetArgs([]string{"s3://backups/a", "--every", "1h", "--data-dir", directory})
+	require.NoError(t, command.ExecuteContext(ctx))
+	require.Contains(t, output.String(), "unused objects remain")
+
+	server.Close()
+	ctx, cancel = context.WithCancel(t.Context())
+	cancel()
+	_, err = flags.openStore(ctx, "s3://backups/a")
+	require.ErrorContains(t, err, "if a `spate dev` runs that store, start it")
 }

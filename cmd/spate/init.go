@@ -81,7 +81,7 @@ func adoptCluster(command *cobra.Command, directory datadir.Directory, store dat
 	if err := directory.CheckSingleStore(command.Context(), store); err != nil {
 		return err
 	}
-	if err := directory.AdoptCluster(command.Context(), client, store.URL); err != nil {
+	if err := directory.AdoptStore(command.Context(), client, store); err != nil {
 		return err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s is now a separate cluster with the credentials in %s.\n", store.URL, directory)

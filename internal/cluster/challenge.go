@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/priority"
 	"spate/internal/objstore"
 )
@@ -13,6 +15,15 @@ import (
 // ChallengeName is the object by which another process asks whether an unresponsive controller still works. The active controller
 // deletes it if it reaches most of the cluster. Safety does not depend on it.
 const ChallengeName = "cluster/takeover"
+
+const (
+	// challengeTimeout covers a takeover, the back-off of the controller's storage requests, and its checks for ChallengeName.
+	challengeTimeout      = 4 * time.Second
+	challengePollInterval = 250 * time.Millisecond
+	// After a read that takes longer than maxChallengeLatency, challengeTimeout starts again, until maxChallengeDuration has passed.
+	maxChallengeLatency  = time.Second
+	maxChallengeDuration = time.Minute
+)
 
 // Challenge is one ChallengeName object. Its random contents tell it from the next.
 type Challenge struct {
@@ -38,4 +49,20 @@ func (c *Challenge) IsDeleted(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	return err == nil && !bytes.Equal(current, c.contents), err
+}
+
+// HasWorkingController reports whether a controller of the cluster under prefix answers a challenge. Otherwise that stays in store.
+func HasWorkingController(ctx context.Context, store objstore.Store, prefix string) (isAnswered bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxChallengeDuration)
+	defer cancel()
+	challenge, err := OpenChallenge(ctx, store, prefix)
+	// Only the time in which storage responds counts, since no controller could answer otherwise.
+	for responsiveSince := time.Now(); err == nil && !isAnswered && time.Since(responsiveSince) < challengeTimeout; {
+		start := time.Now()
+		ctxtime.Sleep(ctx, challengePollInterval)
+		if isAnswered, err = challenge.IsDeleted(ctx); time.Since(start) > challengePollInterval+maxChallengeLatency {
+			responsiveSince = time.Now()
+		}
+	}
+	return isAnswered, err
 }

@@ -196,7 +196,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{
 		StatementMemoryBytes: config.MemoryBytes / statementDivisor, PlanCacheBytes: min(config.MemoryBytes/planCacheDivisor, maxPlanCacheBytes),
 		Split: n.splitAtRoutes, Activity: reporter, Context: n.ctx, SpillDirectories: config.SpillDirectories, Switches: config.Switches,
-		ReplicationSlots: replication.Slots{Store: n.Store}, Connector: connector,
+		ReplicationSlots: replication.Slots{Store: n.Store}, Connector: connector, GuardSpace: n.guardSpace,
 	})
 	n.sessions = session.NewServer(session.Config{
 		DB: n.Engine, Engine: sqlEngine, Node: n, Scheduler: scheduler, SlowLog: &reporter.SlowLog, Proxies: &reporter.ProxyDirectory,

@@ -73,6 +73,8 @@ func (r *cutReader) readCut(ctx context.Context, files *lsm.Store) (*Cut, error)
 	}
 	if r.countsVotes {
 		resolvePrepared(r.logs)
+	} else if r.presumesCommit {
+		commitPrepared(r.logs)
 	}
 	return newCut(files, r.instant, base, checkpoints, r.logs)
 }
@@ -85,6 +87,8 @@ type cutReader struct {
 	routes  keys.Span
 	// countsVotes makes Latest decide the transactions that have no outcome.
 	countsVotes bool
+	// presumesCommit counts each of those as committed, and each undecided slot as part of its log.
+	presumesCommit bool
 	// logs has a reader for each node of the base, and for each later one below nextNodeID.
 	logs       []*logReader
 	nextNodeID uint64
@@ -128,7 +132,7 @@ func findBaseEntry(ctx context.Context, store objstore.Store, instant hlc.Timest
 }
 
 func (r *cutReader) addLog(node uint64) *logReader {
-	log := &logReader{store: r.store, node: node, routes: r.routes, instant: r.instant, prepared: map[vote.TransactionID]*nodestate.Prepared{}}
+	log := &logReader{store: r.store, node: node, routes: r.routes, instant: r.instant, acceptsUndecidedSlots: r.presumesCommit, prepared: map[vote.TransactionID]*nodestate.Prepared{}}
 	if r.countsVotes {
 		log.votes = &logVotes{State: nodestate.NewState(node, nil)}
 	}
@@ -199,7 +203,7 @@ func (r *cutReader) readLogs(ctx context.Context) error {
 				count += log.votes.changeCount
 			}
 		}
-		undecided := slices.IndexFunc(r.logs, func(log *logReader) bool { return !log.isDecided() && !r.countsVotes })
+		undecided := slices.IndexFunc(r.logs, func(log *logReader) bool { return !log.isDecided() && !r.countsVotes && !r.presumesCommit })
 		if count == previousCount && undecided < 0 {
 			return nil
 		}

@@ -44,6 +44,8 @@ type logReader struct {
 	newestClock hlc.Timestamp
 	// votes is nil unless the cut decides transactions itself. It then reads no packs, which lack votes, and accepts undecided slots as a seal would.
 	votes *logVotes
+	// acceptsUndecidedSlots does that without votes.
+	acceptsUndecidedSlots bool
 
 	// A read ends once readBytes, the size of the writes that it has visited, reaches maxReadBytes, unless that is 0.
 	readBytes, maxReadBytes int
@@ -193,7 +195,7 @@ func (r *logReader) visitSlot(slot *wal.Slot) error {
 		if err := r.votes.addSlot(slot, r.clock, r.instant); err != nil {
 			return err
 		}
-	} else if slot.IsUndecided {
+	} else if slot.IsUndecided && !r.acceptsUndecidedSlots {
 		r.newestClock = max(r.newestClock, slot.Clock)
 		r.hasUndecidedSlot = r.hasUndecidedSlot || slices.ContainsFunc(entries, func(entry *Entry) bool {
 			return entry.Stamp > r.clock && (r.isNeeded(entry.Stamp, entry.Record) || entry.Stamp <= r.instant && len(entry.Record.Handoffs) > 0)

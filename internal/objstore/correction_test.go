@@ -112,6 +112,7 @@ func TestErrorsOfDeletedKeysAreClassified(t *testing.T) {
 	require.ErrorIs(t, deleteKeys("AllAccessDisabled", "NoSuchKey"), ErrRejected)
 	require.True(t, IsTransient(deleteKeys("AccessDenied", "InternalError")))
 	require.True(t, isThrottled(deleteKeys("SlowDown")))
+	require.True(t, IsTransient(deleteKeys("SlowDownWrite")), "MinIO lacks its write quorum")
 }
 
 func TestThrottlingLengthensTheBackoff(t *testing.T) {

@@ -63,7 +63,7 @@ func (e *ResponseError) isFull() bool {
 // isTransientCode reports whether an error code is transient under any HTTP status.
 func isTransientCode(code string) bool {
 	switch code {
-	case "InternalError", "ServiceUnavailable", "OperationAborted",
+	case "InternalError", "ServiceUnavailable", "OperationAborted", "SlowDownRead", "SlowDownWrite",
 		"RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch",
 		// A request signed before a long pause is stale on arrival; its retry is signed afresh.
 		"RequestTimeTooSkewed", "ExpiredToken", "TokenRefreshRequired":

@@ -176,6 +176,8 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 	ctx, client := newTimeoutContext(t), cluster.OpenClient()
 	requireObjects(t, client, objects)
 	require.False(t, objstore.NewReliable(client).IsSpaceLow())
+	guard := objstore.NewReliable(client).NewSpaceGuard()
+	require.NoError(t, guard.WaitForSpace(ctx))
 	cluster.Disks[1].FreeBytes.Store(1 << 20)
 	isRefused := func(name string, size int) bool {
 		_, err := client.Put(ctx, name, make([]byte, size), objstore.Condition{})
@@ -195,6 +197,9 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 	require.ErrorIs(t, err, objstore.ErrNotFound)
 	requireObjects(t, client, objects)
 	require.True(t, store.IsSpaceLow())
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	require.ErrorIs(t, guard.WaitForSpace(canceled), context.Canceled)
 	require.NoError(t, store.Delete(ctx, []string{"object/0", "object/1"}))
 
 	cluster.Disks[1].FreeBytes.Store(1 << 40)

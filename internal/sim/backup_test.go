@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,9 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
 	"spate/internal/history/backup"
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 	"spate/internal/objstore/objstoretest"
 )
@@ -189,5 +192,52 @@ func TestRestoreShowsNothingUntilItIsComplete(t *testing.T) {
 		startSQLClient(t, c).mustRunScript("CREATE TABLE existing (id int)")
 		_, err := restorer.Restore(t.Context())
 		require.ErrorContains(t, err, "not new")
+	})
+}
+
+func TestBackupReportsACorruptFileAndKeepsEarlierSnapshots(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		store := memstore.New(StoreOptions)
+		creator := newBackupClient(s.Cluster, store)
+		creator.IsIncremental, creator.Retention = true, time.Second
+		first, err := creator.Create(s.ctx)
+		require.NoError(t, err)
+		s.writePadding(false)
+		var largest objstore.Object
+		require.NoError(t, objstore.VisitObjects(s.ctx, s.Store, layout.File, func(_, _ uint64, file objstore.Object) {
+			if file.Size > largest.Size {
+				largest = file
+			}
+		}))
+		original, _, err := s.Store.Get(s.ctx, largest.Name)
+		require.NoError(t, err)
+		corrupt := slices.Clone(original)
+		corrupt[len(corrupt)/2] ^= 1
+		putObjects(t, s.Store, map[string][]byte{largest.Name: corrupt})
+		for range 2 {
+			_, err = creator.Create(s.ctx)
+			require.ErrorIs(t, err, backup.ErrCorruptFile)
+			require.ErrorContains(t, err, largest.Name)
+		}
+		listSnapshotFiles := func() []string {
+			return slices.DeleteFunc(slices.Collect(maps.Keys(objstoretest.ReadObjects(t, store))), func(name string) bool { return !strings.HasSuffix(name, "/files") })
+		}
+		require.Len(t, listSnapshotFiles(), 3)
+
+		putObjects(t, s.Store, map[string][]byte{largest.Name: original})
+		_, err = creator.Create(s.ctx)
+		require.NoError(t, err)
+		require.NotContains(t, listSnapshotFiles(), "snapshots/"+first.Id+"/files")
+	})
+}
+
+func TestFirstBackupRefusesADestinationWithACluster(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		for prefix, isRefused := range map[string]bool{"": true, "live/production/": true, "my": false} {
+			store := memstore.New(StoreOptions)
+			putObjects(t, store, map[string][]byte{prefix + cluster.RootName: {1}})
+			_, err := newBackupClient(s.Cluster, store).Create(s.ctx)
+			require.Equal(t, isRefused, err != nil, "%s: %v", prefix, err)
+		}
 	})
 }

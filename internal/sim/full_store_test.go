@@ -98,6 +98,23 @@ func TestBranchIsNotDeletedWithoutChallenge(t *testing.T) {
 	})
 }
 
+func TestRefusedDeletionLeavesBranchIntact(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.mustCreateBranch("copy", history.Latest)
+		names, operator := s.listNames(layout.BranchDirectory), s.NewProcess("operator")
+		s.AddStoreHook(func(p *Process, request memstore.Request) error {
+			if p == operator && request.Operation == objstore.OpDelete && request.Phase == memstore.BeforeEffect {
+				return &objstore.ResponseError{StatusCode: http.StatusForbidden, Code: "AccessDenied"}
+			}
+			return nil
+		})
+		require.ErrorContains(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"), "AccessDenied")
+		time.Sleep(40 * time.Second) // two cycles of the collector
+		require.Subset(t, s.listNames(layout.BranchDirectory), names)
+		require.NoError(t, branch.Delete(s.ctx, s.Store, "copy"))
+	})
+}
+
 func TestOverlappingDeletionsRefuseRunningBranch(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.runBranch(t, s.mustCreateBranch("copy", history.Latest), func(t *testing.T, _ *Cluster) {

@@ -62,6 +62,8 @@ type Options struct {
 	// ReplicationSlots and Connector may be nil.
 	ReplicationSlots pgcatalog.ReplicationSlots
 	Connector        *subscription.Connector
+	// GuardSpace, which may be nil, implements ddl.Transactions.GuardSpace.
+	GuardSpace func() (waitForSpace func(context.Context) error)
 	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
 	Context context.Context
 	// Switches is for tests.
@@ -80,7 +82,7 @@ func NewEngine(db kv.DB, options Options) *Engine {
 		queries: query.NewEngine(db, cmp.Or(options.StatementMemoryBytes, 256<<20), options.Split),
 		cache:   newStatementCache(cmp.Or(options.PlanCacheBytes, 32<<20)),
 	}
-	e.queries.ReplicationSlots, e.queries.Connector = options.ReplicationSlots, options.Connector
+	e.queries.ReplicationSlots, e.queries.Connector, e.queries.GuardSpace = options.ReplicationSlots, options.Connector, options.GuardSpace
 	e.queries.Activity, e.queries.SpillDirectories, e.queries.Switches = options.Activity, options.SpillDirectories, options.Switches
 	e.queries.Notifications = notify.NewQueue(options.Context, db)
 	if options.Context != nil {

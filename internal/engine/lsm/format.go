@@ -31,6 +31,7 @@ const (
 	typeBlob
 	typeCompressedBlob
 	typeLeaf
+	typeCount
 )
 
 // blockAddress locates a block, trailer included.

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	sync "sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,24 +35,42 @@ var (
 	// ErrIncompatible reports a backup to which no snapshot of this cluster can be added.
 	ErrIncompatible = errors.New("the destination holds a backup of another cluster, or of an earlier release; choose another prefix")
 
+	// ErrCorruptFile reports that a snapshot has been stored with a file that is corrupt in the cluster.
+	ErrCorruptFile = errors.New("the cluster has a corrupt file")
+
 	errConcurrentBackup = errors.New("another command has added a snapshot to the destination meanwhile")
 
-	ownNamePattern = regexp.MustCompile(`^(` + fileDirectory + `[0-9a-f]{16}-\d+-\d+|` + snapshotDirectory + `[A-Z2-7]{26}/(files|\d+))$`)
+	ownNamePattern = regexp.MustCompile(`^(` + fileDirectory + `[0-9a-f]{16}-\d+-\d+(\` + corruptSuffix + `)?|` + snapshotDirectory + `[A-Z2-7]{26}/(files|\d+))$`)
 )
 
 // Create stores a snapshot that includes every commit acknowledged before the call. It copies only the files that the destination
-// lacks, so it also continues an interrupted call.
+// lacks, so it also continues an interrupted call. It returns a stored snapshot with an error if a file is corrupt or a deletion fails.
 func (c *Client) Create(ctx context.Context) (*Snapshot, error) {
-	if _, _, err := c.readOwnManifest(ctx); err != nil { // before a listing, which can be long
+	if _, etag, err := c.readOwnManifest(ctx); err != nil { // before a listing, which can be long
 		return nil, err
+	} else if etag == "" {
+		if err := c.checkNoCluster(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for attempt := 1; ; attempt++ {
 		snapshot, err := c.addSnapshot(ctx)
-		if attempt == maxAttemptCount || !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, cluster.ErrForeignState) {
+		if attempt == maxAttemptCount || snapshot != nil || !errors.Is(err, objstore.ErrNotFound) && !errors.Is(err, cluster.ErrForeignState) {
 			return snapshot, err
 		}
 		c.ReportRestart(err)
 	}
+}
+
+// checkNoCluster fails if the destination contains a cluster, which the deletion of the backup's prefix would destroy.
+func (c *Client) checkNoCluster(ctx context.Context) error {
+	existing, err := listSizes(ctx, c.Store, "")
+	for name := range existing {
+		if strings.HasSuffix("/"+name, "/"+cluster.RootName) {
+			return fmt.Errorf("the destination contains a cluster, whose state is %s: use another prefix or bucket", name)
+		}
+	}
+	return err
 }
 
 func (c *Client) addSnapshot(ctx context.Context) (*Snapshot, error) {
@@ -65,7 +84,8 @@ func (c *Client) addSnapshot(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{Id: rand.Text(), UnixNanos: time.Now().UnixNano()}
-	if err := c.copyInstant(ctx, snapshot, existing); err != nil {
+	corruption, err := c.copyInstant(ctx, snapshot, existing)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := c.readClusterID(ctx); err != nil { // An upgrade may have preceded the instant.
@@ -73,16 +93,18 @@ func (c *Client) addSnapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	manifest.Snapshots = append(manifest.Snapshots, snapshot)
 	getAge := func(earlier *Snapshot) time.Duration { return time.Duration(snapshot.UnixNanos - earlier.UnixNanos) }
-	hasExpired := c.Retention > 0 && getAge(manifest.Snapshots[0])-c.Retention > c.Retention/retentionSlackDivisor
+	hasExpired := corruption == nil && c.Retention > 0 && getAge(manifest.Snapshots[0])-c.Retention > c.Retention/retentionSlackDivisor
 	if hasExpired {
 		manifest.Snapshots = slices.DeleteFunc(manifest.Snapshots, func(earlier *Snapshot) bool { return getAge(earlier) > c.Retention })
 	}
 	if err := c.swapManifest(ctx, manifest, etag); err != nil {
 		return nil, err
 	}
-	if hasExpired || etag == "" {
+	if corruption != nil {
+		return snapshot, fmt.Errorf("the snapshot of %s is stored, but %w; it has the same damage, so no earlier one is deleted", snapshot.FormatTime(), corruption)
+	} else if hasExpired || etag == "" {
 		if err := c.deleteUnused(ctx, manifest, existing); err != nil {
-			return nil, fmt.Errorf("the snapshot of %s is stored, but unused objects remain: %w", snapshot.FormatTime(), err)
+			return snapshot, fmt.Errorf("the snapshot of %s is stored, but unused objects remain: %w", snapshot.FormatTime(), err)
 		}
 	}
 	return snapshot, nil
@@ -132,23 +154,33 @@ func (c *Client) swapManifest(ctx context.Context, manifest *Manifest, etag stri
 	return err
 }
 
-// copyInstant stores the objects of snapshot, except the files in existing, and completes its fields.
-func (c *Client) copyInstant(ctx context.Context, snapshot *Snapshot, existing map[string]uint64) error {
+// copyInstant stores the objects of snapshot, except the files in existing, and completes its fields. corruption names a file that it has
+// copied with a corrupt block, since the other rows still need a backup.
+func (c *Client) copyInstant(ctx context.Context, snapshot *Snapshot, existing map[string]uint64) (corruption, err error) {
 	pin := newPin(c.ClusterStore)
 	defer pin.release(ctx)
 	checkpoints, files, err := c.pinInstant(ctx, pin, snapshot)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer pin.startRenewals(ctx)()
 	var missing []*File
 	for _, file := range files {
-		if snapshot.SizeBytes += file.SizeBytes; existing[file.getName()] != file.SizeBytes+layout.TrailerLength {
+		if snapshot.SizeBytes += file.SizeBytes; existing[file.getName()] != file.SizeBytes+layout.TrailerLength || existing[file.getName()+corruptSuffix] > 0 {
 			missing, snapshot.CopiedBytes = append(missing, file), snapshot.CopiedBytes+file.SizeBytes
 		}
 	}
-	if err := c.copyFiles(ctx, missing, c.copyToBackup); err != nil {
+	var firstCorruption sync.Once
+	err = c.copyFiles(ctx, missing, func(ctx context.Context, file *File) error {
+		err := c.copyToBackup(ctx, file, existing[file.getName()+corruptSuffix] > 0)
+		if errors.Is(err, ErrCorruptFile) {
+			firstCorruption.Do(func() { corruption = err })
+			return nil
+		}
 		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	names, messages := []string{snapshot.getFileListName()}, []rpc.Message{&FileList{Files: files}}
 	for index, checkpoint := range checkpoints {
@@ -157,7 +189,7 @@ func (c *Client) copyInstant(ctx context.Context, snapshot *Snapshot, existing m
 		snapshot.CopiedBytes += uint64(checkpoint.SizeVT())
 	}
 	snapshot.CheckpointCount = uint64(len(checkpoints))
-	return runInParallel(ctx, len(names), func(ctx context.Context, index int) error {
+	return corruption, runInParallel(ctx, len(names), func(ctx context.Context, index int) error {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
 		return cluster.WriteObject(ctx, c.Store, names[index], messages[index])
@@ -222,13 +254,26 @@ func (c *Client) describeFiles(ctx context.Context, ids []lsm.FileID) ([]*File, 
 	})
 }
 
-func (c *Client) copyToBackup(ctx context.Context, file *File) error {
+// copyToBackup returns ErrCorruptFile after it has copied and marked such a file.
+func (c *Client) copyToBackup(ctx context.Context, file *File, isMarked bool) error {
 	data, _, err := c.ClusterStore.Get(ctx, file.getOriginalName())
 	if err != nil {
 		return fmt.Errorf("read %s of the cluster: %w", file.getOriginalName(), err)
 	}
-	if _, err = c.Store.Put(ctx, file.getName(), layout.Wrap(file.getName(), data), objstore.Condition{}); err != nil {
+	corruption, markerName := lsm.VerifyFile(data, file.getID()), file.getName()+corruptSuffix
+	if corruption != nil {
+		_, err = c.Store.Put(ctx, markerName, []byte(corruption.Error()), objstore.Condition{})
+	}
+	if err == nil {
+		_, err = c.Store.Put(ctx, file.getName(), layout.Wrap(file.getName(), data), objstore.Condition{})
+	}
+	switch {
+	case err != nil:
 		return fmt.Errorf("write %s: %w", file.getName(), err)
+	case corruption != nil:
+		return fmt.Errorf("%w, %s (%w)", ErrCorruptFile, file.getOriginalName(), corruption)
+	case isMarked:
+		return c.Store.Delete(ctx, []string{markerName})
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ const (
 	manifestName      = "manifest"
 	fileDirectory     = "files/"
 	snapshotDirectory = "snapshots/"
+	// An object with corruptSuffix after the name of a file marks that as corrupt in the cluster, so that each snapshot reads it again.
+	corruptSuffix = ".corrupt"
 
 	// At most copyConcurrency objects with maxCopyBytes in all are in flight.
 	copyConcurrency = 64

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"spate/internal/base/ctxtime"
 	"spate/internal/base/hlc"
 	"spate/internal/base/priority"
 	"spate/internal/cluster"
@@ -23,12 +22,6 @@ const (
 	// MaxCount bounds the branches of a cluster, whose collector holds the file list of each in memory.
 	MaxCount       = 100
 	cleanupTimeout = 30 * time.Second
-	// challengeTimeout covers a takeover, the back-off of the controller's storage requests, and its checks for cluster.ChallengeName.
-	challengeTimeout      = 4 * time.Second
-	challengePollInterval = 250 * time.Millisecond
-	// After a read that takes longer than maxChallengeLatency, challengeTimeout starts again, until maxChallengeDuration has passed.
-	maxChallengeLatency  = time.Second
-	maxChallengeDuration = time.Minute
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -138,27 +131,19 @@ func Delete(ctx context.Context, parent objstore.Store, name string) error {
 
 // checkStopped fails if the branch has a working controller. Its nodes would go on acknowledging commits after the deletion.
 func checkStopped(ctx context.Context, parent objstore.Store, entry *history.Branch) error {
-	ctx, cancel := context.WithTimeout(ctx, maxChallengeDuration)
-	defer cancel()
-	challenge, err := cluster.OpenChallenge(ctx, parent, layout.GetBranchPrefix(entry.Id))
-	// Only the time in which storage responds counts, since no controller could answer otherwise.
-	for responsiveSince := time.Now(); err == nil && time.Since(responsiveSince) < challengeTimeout; {
-		start, isRunning := time.Now(), false
-		ctxtime.Sleep(ctx, challengePollInterval)
-		if isRunning, err = challenge.IsDeleted(ctx); isRunning {
-			return fmt.Errorf("branch %q is running, or another command is deleting it; stop its processes, then delete it", entry.Name)
-		} else if time.Since(start) > challengePollInterval+maxChallengeLatency {
-			responsiveSince = time.Now()
-		}
-	}
-	if err != nil {
+	if isRunning, err := cluster.HasWorkingController(ctx, parent, layout.GetBranchPrefix(entry.Id)); err != nil {
 		return fmt.Errorf("check whether branch %q is running: %w", entry.Name, err)
+	} else if isRunning {
+		return fmt.Errorf("branch %q is running, or another command is deleting it; stop its processes, then delete it", entry.Name)
 	}
 	return nil
 }
 
 func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *history.Branch) error {
 	err := parent.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
+	if err == nil { // The branch must be unable to start before the collector may delete it.
+		err = parent.Delete(ctx, []string{layout.GetBranchPrefix(entry.Id) + cluster.RootName})
+	}
 	if err == nil {
 		err = deleteByID(ctx, parent, entry.Id)
 	}

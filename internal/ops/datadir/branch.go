@@ -34,12 +34,21 @@ func (d Directory) OpenOwnStore(ctx context.Context, store Store) (*objstore.Rel
 	if err != nil {
 		return nil, err
 	}
-	readCtx, cancel := context.WithTimeout(ctx, firstReadTimeout)
+	return reliable, store.RunFirstRead(ctx, func(ctx context.Context) error {
+		_, err := m.client.ReadID(ctx, m.expected)
+		return err
+	})
+}
+
+// RunFirstRead calls read, and names s in the error if that does not respond.
+func (s Store) RunFirstRead(ctx context.Context, read func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, firstReadTimeout)
 	defer cancel()
-	if _, err = m.client.ReadID(readCtx, m.expected); err != nil && readCtx.Err() != nil {
-		return nil, fmt.Errorf("%s at %v does not respond; if a `spate dev` runs that store, start it: %w", store.URL, store.Endpoints, err)
+	err := read(ctx)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%s at %v does not respond; if a `spate dev` runs that store, start it: %w", s.URL, s.Endpoints, err)
 	}
-	return reliable, err
+	return err
 }
 
 // withParentEndpoints returns s with the endpoints that its ParentDirectory, if any, now records.

@@ -179,6 +179,13 @@ func (d Directory) AdoptCluster(ctx context.Context, store objstore.Store, store
 				return fmt.Errorf("the process at %s is running on %s; stop the cluster before adopting it", addresses[index], storeURL)
 			}
 		}
+		if view.ControllerAddress != "" { // No connection reaches the processes of a cluster with other credentials.
+			if isRunning, err := cluster.HasWorkingController(ctx, objstore.NewReliable(store), ""); err != nil {
+				return fmt.Errorf("check whether a cluster is running on %s: %w", storeURL, err)
+			} else if isRunning {
+				return fmt.Errorf("a controller is running on %s; stop the cluster before adopting it", storeURL)
+			}
+		}
 	}
 	if view, err := m.client.Refresh(ctx); err != nil {
 		return err

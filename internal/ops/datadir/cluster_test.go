@@ -108,6 +108,20 @@ func TestRunningClusterIsNotAdopted(t *testing.T) {
 	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), "is running on")
 }
 
+func TestRunningClusterWithOtherCredentialsIsNotAdopted(t *testing.T) {
+	directory, store := createProduction(t)
+	startController(t, directory, store)
+	store.(*memstore.Client).SetHook(func(ctx context.Context, request memstore.Request) error {
+		if request.Name == cluster.ChallengeName && request.Operation == objstore.OpGet && request.Phase == memstore.BeforeEffect {
+			return store.Delete(ctx, []string{cluster.ChallengeName}) // as the active controller does
+		}
+		return nil
+	})
+	require.ErrorContains(t, newDirectory(t).AdoptCluster(t.Context(), store, productionURL), "a controller is running")
+	_, err := directory.JoinCluster(t.Context(), store, productionURL, asMember)
+	require.NoError(t, err)
+}
+
 func TestRunningClusterWithoutIdentityIsNotAdopted(t *testing.T) {
 	directory, store := newDirectory(t), newStore()
 	require.NoError(t, cluster.Initialize(t.Context(), store))

@@ -77,3 +77,21 @@ func (d Directory) checkNotNested(ctx context.Context, store Store) error {
 		return objstore.NewReliable(client), nil
 	})
 }
+
+// AdoptStore is AdoptCluster for client, which has opened store. It refuses a copy among the objects of another cluster.
+func (d Directory) AdoptStore(ctx context.Context, client objstore.Store, store Store) error {
+	checkCtx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	m, err := d.newMembership(client, store.URL)
+	if err != nil {
+		return err
+	}
+	root, err := cluster.ReadRoot(checkCtx, objstore.NewReliable(client))
+	if err == nil && root.Identity.GetLocation() != m.expected.Location && !isBranchURL(store.URL) {
+		err = d.checkNotNested(checkCtx, store)
+	}
+	if err != nil {
+		return err
+	}
+	return d.AdoptCluster(ctx, client, store.URL)
+}

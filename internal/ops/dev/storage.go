@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -66,6 +67,10 @@ func (c *Cluster) startStorage(ctx context.Context, addresses []string) (datadir
 // startBuiltInStore takes the S3 addresses of the storage nodes, followed by their peer addresses.
 func (c *Cluster) startBuiltInStore(addresses []string) datadir.Store {
 	store, group := datadir.Store{URL: builtInStoreURL, IsBuiltInStore: true}, c.newProcessGroup(c.config.Executable, c.config.Directory)
+	// checkStoreIsLocal would refuse a directory in which only one node had started. A node reports the error itself.
+	for index := range storageNodeCount {
+		_ = os.MkdirAll(c.config.Directory.Join(storageDirectory, strconv.Itoa(index)), 0o700)
+	}
 	for index, address := range addresses[:storageNodeCount] {
 		replicaDirectory := c.config.Directory.Join(storageDirectory, strconv.Itoa(index))
 		p := c.startProcess(group, fmt.Sprintf("storage-%d", index), admin.RoleStorage, slices.Concat(c.config.StorageArguments, []string{

@@ -73,11 +73,14 @@ func Check(ctx context.Context, dump io.Reader) ([]Problem, error) {
 	c := &checker{ctx: ctx, db: db, engine: sql.NewEngine(db, sql.Options{}), routines: map[types.OID]Problem{}, session: sql.Session{
 		User: initial.User, UserOID: catalog.BootstrapRoleOID, Database: initial.Database, Settings: &sessionSettings{Current: initial, Session: initial}, TransactionTime: time.Now(),
 	}}
-	for ctx.Err() == nil {
+	for isEmpty := true; ctx.Err() == nil; {
 		statements, line, err := reader.readStatements()
 		if syntaxErr, isSyntaxErr := errors.AsType[*sqlerr.Error](err); isSyntaxErr {
 			c.problems = append(c.problems, Problem{Line: line, Subject: "statement", Err: syntaxErr})
 		} else if errors.Is(err, io.EOF) {
+			if isEmpty && len(c.problems) == 0 {
+				return nil, errors.New("the dump has no statement; check whether pg_dump has failed")
+			}
 			err = c.checkRoutines()
 			slices.SortStableFunc(c.problems, func(a, b Problem) int { return a.Line - b.Line })
 			return c.problems, err
@@ -85,7 +88,7 @@ func Check(ctx context.Context, dump io.Reader) ([]Problem, error) {
 			return nil, err
 		}
 		for _, statement := range statements {
-			c.current = Problem{Line: line, Subject: getSubject(statement.Text)}
+			c.current, isEmpty = Problem{Line: line, Subject: getSubject(statement.Text)}, false
 			c.checkStatement(statement)
 		}
 	}

@@ -98,3 +98,10 @@ func TestUnloggedTableIsAWarning(t *testing.T) {
 	assert.Contains(t, problems[0].String(), "public.seat_holds: warning")
 	assert.False(t, problems[0].IsRefusal())
 }
+
+func TestEmptyDumpIsRefused(t *testing.T) {
+	for _, dump := range []string{"", "--\n-- PostgreSQL database dump\n--\n\n"} {
+		_, err := schemacheck.Check(t.Context(), strings.NewReader(dump))
+		require.ErrorContains(t, err, "no statement")
+	}
+}

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"syscall"
@@ -17,7 +18,9 @@ const (
 	// new one has its port.
 	reconnectionDelay = stagedPollInterval + 100*time.Millisecond
 	bindInterval      = time.Millisecond
-	bindTimeout       = 30 * time.Second
+	// After bindWarningDelay, a proxy logs each failed attempt, and makes one per slowBindInterval.
+	bindWarningDelay = 10 * time.Second
+	slowBindInterval = time.Second
 	// serviceTimeout bounds how long the clients of a new proxy wait in its backlog for the first owners.
 	serviceTimeout = 10 * time.Second
 )
@@ -110,12 +113,15 @@ func CheckListen(listen func() (net.Listener, error)) error {
 	return err
 }
 
-// ListenWhenFree repeats listen while a process of the old generation may still have its address.
+// ListenWhenFree repeats listen while a process of the old generation may still have its address. A paused one can keep it for any time.
 func ListenWhenFree(ctx context.Context, listen func() (net.Listener, error)) (net.Listener, error) {
-	for deadline := time.Now().Add(bindTimeout); ; {
+	for start, interval := time.Now(), bindInterval; ; {
 		listener, err := listen()
-		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) || !ctxtime.Sleep(ctx, bindInterval) {
+		if !errors.Is(err, syscall.EADDRINUSE) || !ctxtime.Sleep(ctx, interval) {
 			return listener, err
+		} else if time.Since(start) > bindWarningDelay {
+			slog.Warn("waiting for another process to release the address; end it if it is a paused proxy", "error", err)
+			interval = slowBindInterval
 		}
 	}
 }

@@ -50,6 +50,7 @@ type Options struct {
 // Node is one run of a storage node. After a failure it is closed, and a new Node recovers from the disk.
 type Node struct {
 	isSpaceLow atomic.Bool
+	freeBytes  atomic.Int64
 
 	options Options
 	logger  *slog.Logger

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math"
 	"net/http"
 
 	"spate/internal/base/priority"
@@ -41,12 +42,20 @@ func NewRequestContext(r *http.Request) context.Context {
 // IsSpaceLow reports whether clients should delete what they can do without.
 func (n *Node) IsSpaceLow() bool { return n.isSpaceLow.Load() }
 
+// GetFreeBytes returns how much the disk can store before it refuses PUTs, or math.MaxInt64 if that is unknown.
+func (n *Node) GetFreeBytes() int64 { return n.freeBytes.Load() }
+
 // checkFreeSpace updates n.space.
 func (n *Node) checkFreeSpace() (isFull bool) {
 	usage, err := n.options.FileSystem.GetDiskUsage(n.options.DataDirectory)
 	level, minFreeBytes := spaceAvailable, uint64(n.options.MinFreeBytes)
 	for err == nil && level < spaceExhausted && usage.AvailBytes < minFreeBytes*minFreeEighths[level]/8 {
 		level++
+	}
+	if err == nil {
+		n.freeBytes.Store(int64(max(usage.AvailBytes, minFreeBytes) - minFreeBytes))
+	} else {
+		n.freeBytes.Store(math.MaxInt64)
 	}
 	n.isSpaceLow.Store(err == nil && usage.AvailBytes < minFreeBytes+min(usage.TotalBytes/lowSpaceDivisor, maxLowSpaceBytes))
 	n.runUnderLock(func() {

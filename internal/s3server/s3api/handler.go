@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -146,8 +147,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
 	if err != nil {
 		reply = newErrorResponse(w, err)
 	}
-	if node := h.options.GetNode(); node != nil && node.IsSpaceLow() {
-		w.Header().Set(placement.LowSpaceHeader, "1")
+	if node := h.options.GetNode(); node != nil {
+		if node.IsSpaceLow() {
+			w.Header().Set(placement.LowSpaceHeader, "1")
+		}
+		if freeBytes := node.GetFreeBytes(); freeBytes < placement.MaxReportedFreeBytes {
+			w.Header().Set(placement.FreeSpaceHeader, strconv.FormatInt(freeBytes, 10))
+		}
 	}
 	r.delay.Wait()
 	time.Sleep(latency - r.delay.EndTime.Sub(start))

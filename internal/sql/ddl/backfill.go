@@ -34,9 +34,14 @@ func (b *indexBuild) backfillNextRows() error {
 	})
 	// The last batch commits with the resume token, which a transaction without writes would not store.
 	if count := len(rowKeys) - batchSize; err == nil && count > 0 {
-		rowKeys = append(b.backfillUnlockedRows(rowKeys[:count], batchSize), rowKeys[count:]...)
+		var remaining [][]byte
+		remaining, err = b.backfillUnlockedRows(rowKeys[:count], batchSize)
+		rowKeys = append(remaining, rowKeys[count:]...)
 	}
 	for err == nil {
+		if err := b.waitForSpace(); err != nil {
+			return err
+		}
 		var skipped [][]byte
 		count := min(len(rowKeys), batchSize)
 		batch, later := rowKeys[:count], rowKeys[count:]
@@ -59,7 +64,7 @@ func (b *indexBuild) backfillNextRows() error {
 
 // backfillUnlockedRows gives each batch of rowKeys one attempt, without waiting for the commit of the previous one. It returns the keys of
 // the rows that were locked or absent, and those of failed batches: their next attempt reports a lasting error.
-func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (remaining [][]byte) {
+func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (remaining [][]byte, spaceErr error) {
 	var pending []func()
 	hasFailed := false
 	for count := batchSize; len(rowKeys) > 0; {
@@ -67,7 +72,7 @@ func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (rema
 			pending[0]()
 			pending = pending[1:]
 		}
-		if hasFailed {
+		if spaceErr = b.waitForSpace(); hasFailed || spaceErr != nil {
 			remaining = append(remaining, rowKeys...)
 			break
 		}
@@ -92,7 +97,7 @@ func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (rema
 	for _, finishBatch := range pending {
 		finishBatch()
 	}
-	return remaining
+	return remaining, spaceErr
 }
 
 // errReadOnlyStep ends a transaction without committing a resume token, so that its reads need no validation.

@@ -22,6 +22,9 @@ type Transactions interface {
 	RunTransaction(step func(host Host) (resumeToken []byte, err error)) error
 	// StartTransaction runs step once, which must wait for no lock, and starts its commit. waitForCommit returns the first error of both.
 	StartTransaction(step func(host Host) error) (waitForCommit func() error)
+	// GuardSpace returns a function that waits while later commits have taken too much of the store's free space. It fails with
+	// kv.ErrStoreFull if that lasts.
+	GuardSpace() (waitForSpace func() error)
 }
 
 // buildState is the resume token of CREATE INDEX CONCURRENTLY. OID is 0 while no index exists.
@@ -35,6 +38,8 @@ type buildState struct {
 type indexBuild struct {
 	transactions Transactions
 	committed    buildState
+	// waitForSpace precedes each batch. A full store would not accept the commit that drops the index.
+	waitForSpace func() error
 }
 
 // CreateIndexConcurrently publishes a write-only index, which every later writer maintains, adds the existing rows in short
@@ -56,6 +61,7 @@ func CreateIndexConcurrently(transactions Transactions, statement *ast.IndexStmt
 		return err
 	}
 	err = b.commitStep((*buildState).waitForEarlierWriters)
+	b.waitForSpace = transactions.GuardSpace()
 	for err == nil && !b.committed.Remaining.IsEmpty() {
 		err = b.backfillNextRows()
 	}

@@ -35,6 +35,7 @@ type Engine struct {
 	Activity         pgcatalog.Activity
 	ReplicationSlots pgcatalog.ReplicationSlots
 	Connector        *subscription.Connector
+	GuardSpace       func() (waitForSpace func(context.Context) error)
 	Statistics       *statistics.Cache
 	Notifications    *notify.Queue
 

@@ -79,6 +79,15 @@ func (r *Runtime) StartTransaction(step func(host ddl.Host) error) (waitForCommi
 	return func() error { return <-result }
 }
 
+// GuardSpace implements ddl.Transactions.
+func (r *Runtime) GuardSpace() (waitForSpace func() error) {
+	if r.engine.GuardSpace == nil {
+		return func() error { return nil }
+	}
+	wait := r.engine.GuardSpace()
+	return func() error { return wait(r.Context) }
+}
+
 func (r *Runtime) startCommit(txn kv.Txn, step func(host ddl.Host) error) error {
 	defer txn.Rollback()
 	txn.SetLockTimeout(r.session.Locks.Timeout)

@@ -12,4 +12,6 @@ Hashes of the key columns do not suffice: under a predicate, as in the first cas
 **Test.** `TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys`.
 
 **Open.** Rows that exchange their values have no valid order, and the log lacks the temporary value. A rewrite, or an index that the transaction creates, has no old entries. Both stop the subscriber with an error.
+Nothing is skipped, and the subscriber continues once its index is dropped. Refusing the statement would fail an application's ordinary exchange, also where no consumer has the index.
+An invented temporary value, such as NULL, would show every consumer a row that never existed, and can violate its checks.
 `TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues` shows the first.

@@ -4,6 +4,10 @@ Found by an independent tester (a model). It shows that [the fix for a lost chec
 
 **Cause.** The sequences then come from a replay of the history to its end. That waits for the outcome of any prepared transaction with a system row, and no node is left to decide it.
 
-**Open.** A cut can count the votes itself, but not from the history's packs, which lack them. Ignoring undecided transactions that write no sequence would cover most cases; it was not tried.
+**Fix.** That replay counts a transaction without an outcome as committed, and an undecided slot as part of its log. Only the sequence counters are taken from it, and a counter never decreases, so that can only skip values.
 
-**Test.** `sim.TestKnownBugUndecidedSystemWriteFailsBranchWithoutCheckpoints`.
+**Rejected.** Counting votes needs the history's packs, which lack them. Ignoring the transactions that write no counter would still wait for a reservation, which is often prepared behind another.
+
+**Cost.** None.
+
+**Test.** `sim.TestUndecidedSystemWriteDoesNotFailBranchWithoutCheckpoints`.

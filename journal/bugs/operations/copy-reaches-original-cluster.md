@@ -25,6 +25,6 @@ so it also refuses while compute nodes run without a controller.
 Cost: one object of one byte for each process start, which stays. A server reads once for each younger process that connects, so that first
 connection takes one more storage round, and needs storage at both ends. Growing to 300 nodes makes at most 45,000 such reads.
 
-`--adopt` still cannot see a running cluster that has other credentials. Its controllers stop at their next read of the state, and its nodes are sealed.
+`--adopt` finds a running cluster that has other credentials [through storage](adopt-misses-cluster-with-other-credentials.md).
 
 `TestCopyCannotReachOriginalWhoseControllerIsDown` shows it.

@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** That is 22P04, as in PostgreSQL.
 
-**Open.** `spate check-schema` accepts an empty dump too. No fix was tried. `TestKnownBugEmptyDumpIsAccepted` shows it.
+**Also.** `spate check-schema` accepted an empty dump, as from a failed `pg_dump`. It now refuses one without a statement (`TestEmptyDumpIsRefused`).
 
 **Cost.** None.
 

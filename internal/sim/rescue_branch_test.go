@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/history"
+	"spate/internal/history/branch"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
@@ -16,10 +18,13 @@ import (
 	"spate/internal/objstore/memstore"
 )
 
-// This test passes while its bug shows. See journal/bugs/backup-and-replication/undecided-notify-fails-rescue-branch.md.
-func TestKnownBugUndecidedSystemWriteFailsBranchWithoutCheckpoints(t *testing.T) {
+func TestUndecidedSystemWriteDoesNotFailBranchWithoutCheckpoints(t *testing.T) {
 	runScenarioWithHistory(t, history.DefaultPeriod, func(t *testing.T, s *scenario) {
-		instant := s.readSnapshot().instant
+		snapshot := s.readSnapshot()
+		systemKey := keys.AppendInteger(keys.AppendPrefix(nil, keys.SequenceCounterIndex, keys.SystemGroup), 1)
+		s.runAtOwner(2, func(txn kv.Txn) error {
+			return txn.Write(s.ctx, []kv.Mutation{{Key: systemKey, Value: row.AppendInteger(nil, 1, 1)}})
+		})
 		for account := range int64(len(s.nodes)) {
 			s.write(account, 1)
 		}
@@ -27,9 +32,8 @@ func TestKnownBugUndecidedSystemWriteFailsBranchWithoutCheckpoints(t *testing.T)
 		s.pauseAllControllers()
 		// Node 2 owns the system rows, and prepares. The prepare of node 0 is never stored.
 		s.holdRequests(matchRecords(s.nodes[0].Process, memstore.BeforeEffect, func(record *nodestate.Record) bool { return record.Kind == nodestate.Record_PREPARE }))
-		systemKey := keys.AppendInteger(keys.AppendPrefix(nil, keys.SubscriptionIndex, keys.SystemGroup), 1)
 		undecided := s.begin(s.nodes[0]).put(0, 2)
-		require.NoError(t, undecided.Write(undecided.ctx, []kv.Mutation{{Key: systemKey, Value: row.AppendInteger(nil, 1, 1)}}))
+		require.NoError(t, undecided.Write(undecided.ctx, []kv.Mutation{{Key: systemKey, Value: row.AppendInteger(nil, 1, 2)}}))
 		startCall(undecided.commit)
 		time.Sleep(200 * time.Millisecond)
 		for _, node := range s.nodes {
@@ -38,10 +42,13 @@ func TestKnownBugUndecidedSystemWriteFailsBranchWithoutCheckpoints(t *testing.T)
 		for _, node := range s.getView().Nodes {
 			s.loseObjects(layout.Checkpoint.Name(node.Id, node.Checkpoint.GetSequence()))
 		}
-		start := time.Now()
-		_, err := s.createBranch(s.NewProcess("operator"), "rescue", instant)
-		require.ErrorIs(t, err, objstore.ErrNotFound)
-		require.ErrorContains(t, err, "checkpoint")
-		require.Greater(t, time.Since(start), 30*time.Second, "it must have waited for the outcome")
+		files := lsm.NewStore(s.Store, 0, 1<<20)
+		cut, _, err := branch.OpenCut(s.ctx, objstore.NewReliable(s.NewProcess("operator").Store), files, snapshot.instant)
+		require.NoError(t, err)
+		counters, err := branch.ScanSystemIndex(s.ctx, files, cut, keys.SequenceCounterIndex)
+		require.NoError(t, err)
+		require.Len(t, counters, 1)
+		require.EqualValues(t, 2, row.FindField(counters[0].Value, 1).Integer, "the undecided reservation may have been used")
+		s.requireBranchRows(s.mustCreateBranch("rescue", snapshot.instant), snapshot)
 	})
 }

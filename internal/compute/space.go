@@ -1,0 +1,21 @@
+package compute
+
+import (
+	"context"
+	"errors"
+
+	"spate/internal/kv"
+	"spate/internal/objstore"
+)
+
+// guardSpace implements sql.Options.GuardSpace.
+func (n *Node) guardSpace() (waitForSpace func(context.Context) error) {
+	guard := objstore.NewReliable(n.Store).NewSpaceGuard()
+	return func(ctx context.Context) error {
+		err := guard.WaitForSpace(ctx)
+		if errors.Is(err, objstore.ErrFull) {
+			return kv.ErrStoreFull
+		}
+		return err
+	}
+}
