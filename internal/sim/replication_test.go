@@ -266,15 +266,6 @@ func TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys(t *testing.T) {
 	})
 }
 
-func TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently(t *testing.T) {
-	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("INSERT INTO loads VALUES (1, 1), (2, 2); ALTER PUBLICATION changes SET (publish = 'insert, update')")
-		f.admin.mustRunScript("CREATE UNIQUE INDEX CONCURRENTLY ON loads (amount)")
-		require.Equal(f, []string{"U loads (amount=3 id=2), U loads (amount=2 id=1)"}, f.readChanges(
-			"UPDATE loads SET amount = 3 WHERE id = 2; UPDATE loads SET amount = 2 WHERE id = 1"))
-	})
-}
-
 // See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
 func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {

@@ -4,8 +4,10 @@ Found by a model, by reading. Each `TRUNCATE`, rewrite or temporary table added 
 
 **Cause.** The set of indexes whose writes the stream skips was only added to.
 
-**Fix.** It is rebuilt with each version of the catalog. A unique index that is being built concurrently no longer counts as not unique: it stayed in the set, so its updates were not [ordered](stream-without-deletes-misorders-unique-updates.md).
+**Fix.** It is rebuilt with each version of the catalog.
+
+**Wrong guess.** A unique index that is being built concurrently was thought to enter the set too. The test for that passed without the fix.
 
 **Cost.** None.
 
-**Test.** `TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently`.
+**Test.** `TestStreamForgetsTheIndexesThatItsCatalogLacks`.
