@@ -718,8 +718,10 @@ type Step struct {
 	OpenPortals *OpenPortals `protobuf:"bytes,23,opt,name=open_portals,json=openPortals,proto3" json:"open_portals,omitempty"`
 	// No explicit or implicit block had begun when the client sent the statement, although later steps may be in one.
 	StartsPipeline bool `protobuf:"varint,30,opt,name=starts_pipeline,json=startsPipeline,proto3" json:"starts_pipeline,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Result.bound_parameters of the step that has checked binding, if there was one.
+	BoundParameters []byte `protobuf:"bytes,31,opt,name=bound_parameters,json=boundParameters,proto3" json:"bound_parameters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -890,6 +892,13 @@ func (x *Step) GetStartsPipeline() bool {
 		return x.StartsPipeline
 	}
 	return false
+}
+
+func (x *Step) GetBoundParameters() []byte {
+	if x != nil {
+		return x.BoundParameters
+	}
+	return nil
 }
 
 // OpenPortals describes the cursors and other named portals of a session.
@@ -1752,8 +1761,10 @@ type Result struct {
 	// The further settings that this query has read ahead of its fetches: in expressions, and for the text of records. "*" is any.
 	EvaluatedSettings []string `protobuf:"bytes,9,rep,name=evaluated_settings,json=evaluatedSettings,proto3" json:"evaluated_settings,omitempty"`
 	FormattedSettings []string `protobuf:"bytes,10,rep,name=formatted_settings,json=formattedSettings,proto3" json:"formatted_settings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a step that only checks its binding: the parameters whose parsing a schema change can alter, as a row.
+	BoundParameters []byte `protobuf:"bytes,11,opt,name=bound_parameters,json=boundParameters,proto3" json:"bound_parameters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1852,6 +1863,13 @@ func (x *Result) GetEvaluatedSettings() []string {
 func (x *Result) GetFormattedSettings() []string {
 	if x != nil {
 		return x.FormattedSettings
+	}
+	return nil
+}
+
+func (x *Result) GetBoundParameters() []byte {
+	if x != nil {
+		return x.BoundParameters
 	}
 	return nil
 }
@@ -2348,7 +2366,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"held_nanos\x18\x14 \x01(\x03R\theldNanos\x12\x1f\n" +
 	"\vis_reported\x18\x15 \x01(\bR\n" +
 	"isReported\x12\x19\n" +
-	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xca\x06\n" +
+	"\bis_retry\x18\x16 \x01(\bR\aisRetry\"\xf5\x06\n" +
 	"\x04Step\x12%\n" +
 	"\x0estatement_slot\x18\x01 \x01(\rR\rstatementSlot\x127\n" +
 	"\tstatement\x18\x02 \x01(\v2\x19.spate.protocol.StatementR\tstatement\x12%\n" +
@@ -2371,7 +2389,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\rbind_settings\x18\x15 \x01(\v2\x1c.spate.protocol.BindSettingsR\fbindSettings\x12%\n" +
 	"\x0eclosed_cursors\x18\x16 \x03(\x04R\rclosedCursors\x12>\n" +
 	"\fopen_portals\x18\x17 \x01(\v2\x1b.spate.protocol.OpenPortalsR\vopenPortals\x12'\n" +
-	"\x0fstarts_pipeline\x18\x1e \x01(\bR\x0estartsPipeline\"\x84\x01\n" +
+	"\x0fstarts_pipeline\x18\x1e \x01(\bR\x0estartsPipeline\x12)\n" +
+	"\x10bound_parameters\x18\x1f \x01(\fR\x0fboundParameters\"\x84\x01\n" +
 	"\vOpenPortals\x120\n" +
 	"\aportals\x18\x01 \x03(\v2\x16.spate.protocol.PortalR\aportals\x12 \n" +
 	"\fis_too_large\x18\x02 \x01(\bR\n" +
@@ -2455,7 +2474,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"REDIRECTED\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
-	"\r_resume_token\"\xcd\x03\n" +
+	"\r_resume_token\"\xf8\x03\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2468,7 +2487,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\frelation_ids\x18\b \x03(\rR\vrelationIds\x12-\n" +
 	"\x12evaluated_settings\x18\t \x03(\tR\x11evaluatedSettings\x12-\n" +
 	"\x12formatted_settings\x18\n" +
-	" \x03(\tR\x11formattedSettings\"T\n" +
+	" \x03(\tR\x11formattedSettings\x12)\n" +
+	"\x10bound_parameters\x18\v \x01(\fR\x0fboundParameters\"T\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x19\n" +

@@ -41,6 +41,8 @@ type step struct {
 	outputOffset int
 	statement    *preparedStatement
 	portal       *portal
+	// checkedPortal is the portal of a bindStep.
+	checkedPortal *portal
 	// portalSequence is the sequence of the last portal that was created before the step was queued.
 	portalSequence uint64
 	// heldDescription is the description that a parseStep asks the node to check.
@@ -167,7 +169,7 @@ func (c *client) queueExecute(p *portal, statement *preparedStatement, arguments
 func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol.Step {
 	b := &c.batch
 	message := b.addMessage(statement)
-	message.Binding, message.RowLimit = p.binding, uint32(p.rowLimit)
+	message.Binding, message.RowLimit, message.BoundParameters = p.binding, uint32(p.rowLimit), p.boundParameters
 	// As in PostgreSQL, the statement of an EXECUTE command runs to its end.
 	if p.rowLimit > 0 && statement == p.statement || p.isOpened && !p.isStarted {
 		message.Cursor, p.mayBeOnNode = p.sequence, true
@@ -185,7 +187,7 @@ func (c *client) addExecution(p *portal, statement *preparedStatement) *protocol
 		message.BindSettings.TimeZone, _ = p.settings.Get("timezone")
 		b.size += len(message.BindSettings.SearchPath)
 	}
-	b.size += len(p.binding)
+	b.size += len(p.binding) + len(p.boundParameters)
 	if b.firstExecute == 0 {
 		b.firstExecute = len(b.steps) + 1
 	}

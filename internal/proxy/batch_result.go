@@ -93,7 +93,10 @@ func (c *client) mergeResult(result *protocol.Result) error {
 	if !result.IsComplete {
 		return nil
 	}
-	if s.kind == parseStep {
+	if p := s.checkedPortal; p != nil && !p.isClosed {
+		c.portals.usedBytes += len(result.BoundParameters) - len(p.boundParameters)
+		p.boundParameters = slices.Clone(result.BoundParameters)
+	} else if s.kind == parseStep {
 		s.statement.description, s.statement.parseStep, s.statement.settings = s.heldDescription, 0, c.settings.Current
 		if result.Description != nil {
 			s.statement.description = result.Description

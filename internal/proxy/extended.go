@@ -206,7 +206,7 @@ func (c *client) queueBindingCheck(messageType byte, body []byte) {
 		message := c.batch.addMessage(p.statement)
 		message.IsDescribeOnly, message.Binding = true, p.binding
 		c.batch.size += len(p.binding)
-		c.addStep(step{kind: bindStep, statement: p.statement})
+		c.addStep(step{kind: bindStep, statement: p.statement, checkedPortal: p})
 	}
 }
 

@@ -14,8 +14,7 @@ func TestOnlyFirstCallOfPipelineFetchesSingleRows(t *testing.T) {
 `)
 }
 
-// PostgreSQL takes the time zone of Execute. See journal/bugs/sessions/bound-enum-parameter-follows-renamed-label.md.
-func TestKnownBugSchemaChangeHasZoneOfParse(t *testing.T) {
+func TestSchemaChangeHasZoneOfExecute(t *testing.T) {
 	assertTranscript(t, "SET timezone = 'UTC'", `> P s create view starts as select extract(epoch from timestamptz '1970-01-01')::int as t | S
 < ParseComplete Ready[I]
 > Q set timezone = 'Asia/Tokyo'
@@ -23,6 +22,14 @@ func TestKnownBugSchemaChangeHasZoneOfParse(t *testing.T) {
 > B - s | E - | S
 < BindComplete Done[CREATE VIEW] Ready[I]
 > Q table starts
-< Columns[t:23:0] ["0"] Done[SELECT 1] Ready[I]
+< Columns[t:23:0] ["-32400"] Done[SELECT 1] Ready[I]
+> P c create table copies as select extract(epoch from timestamptz '1970-01-01')::int as t | P d do $$begin create view ends as select extract(epoch from timestamptz '1970-01-01')::int as t; end$$ | S
+< ParseComplete ParseComplete Ready[I]
+> Q set timezone = 'UTC'
+< Done[SET] Status[TimeZone=UTC] Ready[I]
+> B - c | E - | B - d | E - | S
+< BindComplete Done[SELECT 1] BindComplete Done[DO] Ready[I]
+> Q table copies union all table ends
+< Columns[t:23:0] ["-32400"] ["0"] Done[SELECT 2] Ready[I]
 `)
 }

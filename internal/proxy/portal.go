@@ -28,6 +28,8 @@ type portal struct {
 	// binding is as in protocol.Step, and ends with resultFormats.
 	binding       []byte
 	resultFormats pgwire.Formats
+	// boundParameters is as in protocol.Step.
+	boundParameters []byte
 	// settings are those of the Bind message, or nil.
 	settings *settings.Settings
 	// sequence orders the creation of portals and savepoints.
@@ -148,7 +150,7 @@ func (s *portalSet) remove(name string) {
 		delete(s.named, name)
 	}
 	if p != nil {
-		s.usedBytes -= portalOverheadBytes + len(name) + len(p.binding)
+		s.usedBytes -= portalOverheadBytes + len(name) + len(p.binding) + len(p.boundParameters)
 		s.close(p)
 		s.removeListing(p)
 		if p.mayBeOnNode {

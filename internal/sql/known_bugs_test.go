@@ -136,12 +136,6 @@ func TestKnownBugSelectedStableSortKeyIsCalledTwice(t *testing.T) {
 	}
 }
 
-// See journal/bugs/types/citext-second-argument-matches-case.md.
-func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
-	assertKnownDifference(t, "1|t", "0|f", "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
-		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
-}
-
 // See journal/bugs/schema-changes/rename-refused-after-add-column-with-returning-star.md.
 func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",
@@ -182,11 +176,6 @@ func TestKnownBugConflictTargetIgnoresVariable(t *testing.T) {
 		"CREATE FUNCTION add_seat(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO seats VALUES (id) ON CONFLICT (id) DO NOTHING; RETURN id; END'", "SELECT add_seat(1)")
 }
 
-// See journal/bugs/queries/user-function-replaces-unimplemented-builtin.md.
-func TestKnownBugDomainReplacesUnimplementedType(t *testing.T) {
-	assertKnownDifference(t, "1.5", "$1.50", "CREATE DOMAIN money AS numeric", "SELECT 1.5::money::text")
-}
-
 // See journal/bugs/types/enum-variable-keeps-labels-after-rename.md.
 func TestKnownBugWholeRecordPrintsFormerLabel(t *testing.T) {
 	assertKnownDifference(t, "(paid)", "(settled)", "CREATE TYPE state AS ENUM ('paid')", `CREATE FUNCTION rename_label() RETURNS text LANGUAGE plpgsql AS $$
@@ -206,21 +195,4 @@ func TestKnownBugOldArrayCastIsDumpedButNotRestored(t *testing.T) {
 	assert.Equal(t, []string{"{a}"}, c.mustRun(t, "INSERT INTO shows VALUES ('{a}') RETURNING label"))
 	dumped := c.mustRun(t, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'shows'::regclass")[0]
 	requireCode(t, "42P17", c.run(fmt.Sprintf(create, "restored", dumped)), dumped)
-}
-
-// See journal/bugs/schema-changes/type-change-drops-cast-of-date-difference.md.
-func TestKnownBugTypeChangeDropsCastOfDateDifference(t *testing.T) {
-	assertKnownDifference(t, "integer", "interval", "CREATE TABLE visits (departure timestamp, arrival date)", "CREATE INDEX durations ON visits ((departure - arrival))",
-		"ALTER TABLE visits ALTER departure TYPE date", "SELECT format_type(atttypid, NULL) FROM pg_attribute WHERE attrelid = 'durations'::regclass")
-}
-
-// See journal/bugs/upgrades/upgrade-refuses-old-view-replacement-with-overload.md.
-func TestKnownBugOldViewWithOverloadCannotBeReplaced(t *testing.T) {
-	const view = " VIEW report AS SELECT NULLIF(price, 0)%s AS price, label(NULLIF(sold_at%s, now()))%s FROM sales"
-	c := newClient(t, sql.Options{}, "CREATE DOMAIN amount AS numeric(6, 2)", "CREATE TABLE sales (id int, price amount, sold_at timestamp)",
-		"CREATE FUNCTION label(timestamptz) RETURNS text RETURN 'zone'", "CREATE FUNCTION label(timestamp) RETURNS text RETURN 'plain'",
-		"CREATE"+fmt.Sprintf(view, "::numeric(6, 2)", "::timestamptz", ""))
-	storeAsOldDefinitions(t, c, "0)::numeric(6, 2)", "0)", "sold_at::timestamptz", "sold_at")
-	requireCode(t, "42P16", c.run("CREATE OR REPLACE"+fmt.Sprintf(view, "", "", ", id")), "an appended column")
-	c.mustRun(t, "CREATE OR REPLACE"+fmt.Sprintf(view, "", "::timestamptz", ", id"))
 }

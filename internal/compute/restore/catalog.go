@@ -135,8 +135,11 @@ func listOIDFields(object catalog.Object) []*types.OID {
 	}
 	addGrants(header.Grants)
 	if role, isRole := object.(*catalog.Role); isRole {
-		for index := range role.Memberships {
+		for index, membership := range role.Memberships {
 			oids = append(oids, &role.Memberships[index].Role)
+			for position := range membership.Grantors {
+				oids = append(oids, &membership.Grantors[position])
+			}
 		}
 		for index, defaults := range role.DefaultPrivileges {
 			oids = append(oids, &role.DefaultPrivileges[index].Schema)

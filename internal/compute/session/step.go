@@ -83,6 +83,9 @@ func (w *worker) runStep(step *protocol.Step) (err error) {
 	case !isHeldByProxy(step, w.descriptions[w.nextStep]):
 		result.Description = w.descriptions[w.nextStep]
 	}
+	if step.IsDescribeOnly && len(step.Binding) > 0 && !prepared.IsEmpty {
+		result.BoundParameters = encodeBoundParameters(prepared.ParameterTypes, w.parameters)
+	}
 	return w.output.completeResult()
 }
 
@@ -272,13 +275,19 @@ func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*
 	}
 	environment := w.server.config.Engine.GetEnvironment(&w.session, prepared)
 	for index, data := range w.binding.Parameters {
+		if value, isBound, err := decodeBoundEnum(step.BoundParameters, index, prepared.ParameterTypes[index]); isBound {
+			if w.parameters = append(w.parameters, value); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		value, err := w.server.config.Engine.ParseParameter(w.ctx, prepared.ParameterTypes[index], data, w.binding.ParameterFormats.IsBinary(index), environment)
 		if err != nil {
 			return nil, sqlerr.Convert(err).WithContext("portal parameter $%d", index+1)
 		}
 		w.parameters = append(w.parameters, value)
 	}
-	return prepared, nil
+	return prepared, checkBoundComposites(step.BoundParameters, prepared.ParameterTypes, w.parameters)
 }
 
 // evaluateArguments sets w.parameters to the values of the expressions of an EXECUTE statement.

@@ -74,9 +74,20 @@ func (a *Access) IsAdmin(role *Role) bool {
 	if a.IsSuperuser() || role.IsSuperuser {
 		return a.IsSuperuser()
 	}
-	return slices.ContainsFunc(a.inherited, func(member types.OID) bool {
-		return slices.ContainsFunc(a.catalog.GetRole(member).Memberships, func(m Membership) bool { return m.Role == role.OID && m.IsAdmin })
-	})
+	return a.FindGrantor(role) != 0
+}
+
+// FindGrantor returns the role through whose ADMIN option a can grant role, or 0 if a needs none or has none.
+func (a *Access) FindGrantor(role *Role) types.OID {
+	if a.IsSuperuser() {
+		return 0
+	}
+	for _, member := range a.inherited {
+		if slices.ContainsFunc(a.catalog.GetRole(member).Memberships, func(m Membership) bool { return m.Role == role.OID && m.IsAdmin }) {
+			return member
+		}
+	}
+	return 0
 }
 
 // HasAny reports whether a has one of privileges on object.

@@ -39,6 +39,8 @@ type Membership struct {
 	Role types.OID
 	// The member may grant Role, has its privileges, and may name it in SET ROLE.
 	IsAdmin, Inherits, CanSet bool
+	// Grantors lists the roles that have granted it through their ADMIN option. It is empty if the membership depends on no such option.
+	Grantors []types.OID `json:",omitempty"`
 }
 
 // DefaultPrivileges holds the grants of the objects of Kind that a role creates. Those for a schema are added to

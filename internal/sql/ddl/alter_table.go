@@ -52,6 +52,9 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 	typeCommands := slices.DeleteFunc(slices.Clone(statement.Cmds), func(node *ast.Node) bool {
 		return node.GetAlterTableCmd().Subtype != ast.AlterTableType_AT_AlterColumnType
 	})
+	if len(typeCommands) > 0 {
+		c.retypedTable = c.schema.GetTable(relation.GetHeader().OID)
+	}
 	for _, node := range statement.Cmds {
 		command := node.GetAlterTableCmd()
 		target := c.schema.GetTable(relation.GetHeader().OID)
@@ -68,7 +71,7 @@ func (c *change) alterTable(statement *ast.AlterTableStmt) error {
 			}
 		case command.Subtype == ast.AlterTableType_AT_AlterColumnType:
 			if node == typeCommands[0] {
-				err = c.editTable(target.OID, func(e *editor) error { return e.setColumnTypes(typeCommands, relation.(*catalog.Table)) })
+				err = c.editTable(target.OID, func(e *editor) error { return e.setColumnTypes(typeCommands) })
 			}
 		case command.Subtype == ast.AlterTableType_AT_DropConstraint:
 			if _, err = (&editor{change: c, table: target}).resolveConstraint(command.Name); err == nil {

@@ -51,6 +51,8 @@ type change struct {
 	storedQueries []types.OID
 	// definedTexts holds the definitions that the statement has created, whose meaning checkMeaningsKept does not compare.
 	definedTexts map[string]bool
+	// retypedTable, in a statement with ALTER COLUMN TYPE, is the table with the columns from before the statement and its current rows.
+	retypedTable *catalog.Table
 	// isUpgrade is set in the upgrade, which no existing definition may fail.
 	isUpgrade bool
 }

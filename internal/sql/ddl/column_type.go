@@ -26,9 +26,9 @@ type typeChange struct {
 }
 
 // setColumnTypes runs the ALTER COLUMN TYPE commands of one statement, in one pass over the rows. Every USING clause reads
-// original, the table before the statement, and the constraints see only the final rows.
-func (e *editor) setColumnTypes(commands []*ast.Node, original *catalog.Table) error {
-	source, err := e.restoreDroppedColumns(original)
+// the columns from before the statement, and the constraints see only the final rows.
+func (e *editor) setColumnTypes(commands []*ast.Node) error {
+	source, err := e.restoreDroppedColumns(e.retypedTable)
 	if err != nil {
 		return err
 	}
@@ -84,16 +84,38 @@ func (c *typeChange) hasComparableValues() bool {
 // restoreDroppedColumns returns a copy of the stored table that also has those columns of original whose values its rows still hold.
 func (e *editor) restoreDroppedColumns(original *catalog.Table) (*catalog.Table, error) {
 	source, err := catalog.Clone(e.schema, e.schema.GetTable(e.table.OID))
-	if err != nil || source.Primary.ID != original.Primary.ID {
-		return source, err
+	if err == nil && source.Primary.ID == original.Primary.ID {
+		insertDroppedColumns(source, original)
 	}
+	return source, err
+}
+
+// insertDroppedColumns gives target the columns of original that it lacks, without their constraints and expressions.
+func insertDroppedColumns(target, original *catalog.Table) {
 	for _, column := range original.Columns {
-		if source.GetColumn(column.ID) == nil {
-			source.Columns = slices.Insert(source.Columns, column.Position, new(*column))
+		if target.GetColumn(column.ID) == nil {
+			dropped := &catalog.Column{ID: column.ID, Name: column.Name, Typed: column.Typed, Missing: column.Missing}
+			target.Columns = slices.Insert(target.Columns, column.Position, dropped)
 		}
 	}
-	source.Link()
-	return source, nil
+	target.Link()
+}
+
+// rewriteRowsForTypeChange is rewriteRows that keeps the values of the columns that the statement has dropped, which its
+// USING clauses can still read.
+func (e *editor) rewriteRowsForTypeChange() error {
+	source, err := e.restoreDroppedColumns(e.retypedTable)
+	if err != nil {
+		return err
+	}
+	remaining := slices.Clone(e.table.Columns)
+	insertDroppedColumns(e.table, e.retypedTable)
+	if err := e.rewriteRowsFrom(source, nil); err != nil {
+		return err
+	}
+	e.retypedTable, e.table.Columns = e.schema.GetTable(e.table.OID), remaining
+	e.table.Link()
+	return nil
 }
 
 func (e *editor) prepareTypeChange(command *ast.AlterTableCmd, source *catalog.Table) (change typeChange, err error) {
@@ -188,15 +210,19 @@ func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, 
 		return nil, err
 	}
 	for _, call := range listNodes[*ast.FuncCall](root) {
-		if name := getLastName(call.Funcname); bindings.CitextOperators[call.Location] != nil && builtin.HasCaselessOverload(name) {
+		if call.Funcformat == ast.CoercionForm_COERCE_SQL_SYNTAX { // PostgreSQL prints these arguments without their implicit casts.
+			for _, argument := range call.Args {
+				delete(bindings.ImplicitCasts, argument)
+			}
+		} else if name := getLastName(call.Funcname); bindings.CitextOperators[call.Location] != nil && builtin.HasCaselessOverload(name) {
 			for _, argument := range call.Args[:min(len(call.Args), builtin.CountCaselessArguments(name))] {
 				delete(bindings.ImplicitCasts, argument) // The overload for citext is bound as that for text.
 			}
 		}
 	}
-	operands := listCrossTypeOperands(root)
+	operators := mapCrossTypeOperands(root)
 	for node, target := range bindings.ImplicitCasts {
-		if source := bindings.ValueTypes[node]; keepsCasts && source.Kind != types.KindRecord && (!slices.Contains(operands, node) || !hasCrossTypeOperators(source, target)) {
+		if source := bindings.ValueTypes[node]; keepsCasts && source.Kind != types.KindRecord && !hasCrossTypeOperator(operators[node], source, target) {
 			if err := e.castNode(node, target); err != nil {
 				return nil, err
 			}
@@ -212,31 +238,46 @@ func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, 
 	return retyped, err
 }
 
-// listCrossTypeOperands returns the operands of the comparisons in root, and of + - * and /.
-func listCrossTypeOperands(root *ast.Node) (operands []*ast.Node) {
-	add := func(nodes ...*ast.Node) {
+// operatorKind groups the operators that PostgreSQL defines for the same pairs of different types.
+type operatorKind int
+
+const (
+	comparisonOperator operatorKind = iota + 1
+	arithmeticOperator
+)
+
+// mapCrossTypeOperands returns the operands of the comparisons in root, and of + - * and /.
+func mapCrossTypeOperands(root *ast.Node) map[*ast.Node]operatorKind {
+	operators := map[*ast.Node]operatorKind{}
+	add := func(kind operatorKind, nodes ...*ast.Node) {
 		for _, node := range nodes {
-			operands = slices.Concat(operands, []*ast.Node{node}, node.GetList().GetItems(), node.GetRowExpr().GetArgs())
+			for _, operand := range slices.Concat([]*ast.Node{node}, node.GetList().GetItems(), node.GetRowExpr().GetArgs()) {
+				operators[operand] = kind
+			}
 		}
 	}
 	for _, operation := range listNodes[*ast.A_Expr](root) {
-		if name := getLastName(operation.Name); strings.Contains(name, "BETWEEN") || slices.Contains(strings.Fields("= <> < <= > >= + - * /"), name) {
-			add(operation.Lexpr, operation.Rexpr)
+		if name := getLastName(operation.Name); strings.Contains(name, "BETWEEN") || slices.Contains(strings.Fields("= <> < <= > >="), name) {
+			add(comparisonOperator, operation.Lexpr, operation.Rexpr)
+		} else if slices.Contains(strings.Fields("+ - * /"), name) {
+			add(arithmeticOperator, operation.Lexpr, operation.Rexpr)
 		}
 	}
 	for _, selection := range listNodes[*ast.CaseExpr](root) {
 		for _, branch := range selection.Args {
-			add(selection.Arg, branch.GetCaseWhen().GetExpr())
+			if selection.Arg != nil {
+				add(comparisonOperator, selection.Arg, branch.GetCaseWhen().GetExpr())
+			}
 		}
 	}
-	return operands
+	return operators
 }
 
-// hasCrossTypeOperators reports whether PostgreSQL has those operators for two different types, and so converts neither operand.
-func hasCrossTypeOperators(source, target *types.Type) bool {
+// hasCrossTypeOperator reports whether PostgreSQL has operators of kind for two different types, and so converts neither operand.
+func hasCrossTypeOperator(kind operatorKind, source, target *types.Type) bool {
 	source, target = cmp.Or(source.Element, source), cmp.Or(target.Element, target)
-	return !source.Is(target) && (source.IsInteger() && target.IsInteger() || source.Kind == types.KindFloat && target.Kind == types.KindFloat ||
-		source.Category == types.CategoryDateTime && target.Category == types.CategoryDateTime)
+	return kind != 0 && !source.Is(target) && (source.IsInteger() && target.IsInteger() || source.Kind == types.KindFloat && target.Kind == types.KindFloat ||
+		kind == comparisonOperator && source.Category == types.CategoryDateTime && target.Category == types.CategoryDateTime)
 }
 
 func (e *editor) haveSameMeaning(owner *catalog.Table, left, right *catalog.Expression) bool {

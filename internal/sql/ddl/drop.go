@@ -213,6 +213,9 @@ func (e *editor) removeIndex(oid types.OID) error {
 	index := findIndex(e.table, oid)
 	if index.IsPrimary() {
 		e.useRowID()
+		if e.retypedTable != nil && e.retypedTable.OID == e.table.OID {
+			return e.rewriteRowsForTypeChange()
+		}
 		return e.rewriteRows(nil)
 	}
 	e.table.Indexes = slices.DeleteFunc(e.table.Indexes, func(other *catalog.Index) bool { return other == index })

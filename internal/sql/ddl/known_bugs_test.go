@@ -8,12 +8,6 @@ import (
 
 // These tests are expected to fail: each passes while its bug shows.
 
-// See journal/bugs/schema-changes/alter-table-checks-rows-before-set-expression.md.
-func TestKnownBugUsingClauseMissesColumnAfterDropOfKey(t *testing.T) {
-	session := newTestSession(t, "CREATE TABLE seats (id int PRIMARY KEY, price int, fee int)")
-	assert.Equal(t, "error 42703", session.run("ALTER TABLE seats DROP CONSTRAINT seats_pkey, DROP fee, ALTER price TYPE bigint USING price + fee", "")[0])
-}
-
 // See journal/bugs/dump/foreign-key-to-unlogged-table-breaks-dump.md.
 func TestKnownBugViewWithConflictingCollationsIsAccepted(t *testing.T) {
 	session := newTestSession(t, `CREATE TABLE codes (a text COLLATE "C", b text COLLATE "POSIX")`)

@@ -5,8 +5,10 @@ import (
 
 	"github.com/sqlc-dev/oliphant/ast"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
+	"spate/internal/sql/types"
 )
 
 func (c *change) checkAdmin(group *catalog.Role) error {
@@ -52,6 +54,9 @@ func (c *change) grantRoles(statement *ast.GrantRoleStmt) error {
 		}); err != nil {
 			return err
 		}
+		if err := c.removeDependentMembers(group, statement.Behavior == ast.DropBehavior_DROP_CASCADE); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -74,12 +79,19 @@ func (c *change) addMember(group, member *catalog.Role, options map[string]bool)
 		return sqlerr.New(sqlerr.InvalidGrantOperation, `role "%s" is a member of role "%s"`, group.Name, member.Name)
 	}
 	return updateObject(c, member.OID, func(member *catalog.Role) error {
-		if findMembership(member, group) < 0 {
+		isNew := findMembership(member, group) < 0
+		if isNew {
 			member.Memberships = append(member.Memberships, catalog.Membership{Role: group.OID, Inherits: member.Inherits, CanSet: true})
 		} else if len(options) == 0 {
 			c.sendNotice(`role "%s" has already been granted membership in role "%s"`, member.Name, group.Name)
 		}
-		applyMembershipOptions(&member.Memberships[findMembership(member, group)], options)
+		membership := &member.Memberships[findMembership(member, group)]
+		if grantor := c.access.FindGrantor(group); grantor == 0 {
+			membership.Grantors = nil
+		} else if isNew || membership.Grantors != nil {
+			membership.Grantors = collect.AppendMissing(membership.Grantors, grantor)
+		}
+		applyMembershipOptions(membership, options)
 		return nil
 	})
 }
@@ -94,6 +106,53 @@ func (c *change) removeMember(group, member *catalog.Role, options map[string]bo
 	return updateObject(c, member.OID, func(member *catalog.Role) error {
 		if applyMembershipOptions(&member.Memberships[index], options); len(options) == 0 {
 			member.Memberships = slices.Delete(member.Memberships, index, index+1)
+		}
+		return nil
+	})
+}
+
+// removeDependentMembers ends the memberships in group whose grantors have all lost the ADMIN option, or fails unless isCascading.
+func (c *change) removeDependentMembers(group *catalog.Role, isCascading bool) error {
+	dependents := collect.Filter(catalog.List[*catalog.Role](c.schema), func(member *catalog.Role) bool { return findMembership(member, group) >= 0 })
+	isAdmin := map[types.OID]bool{}
+	for count := -1; count != len(dependents); {
+		count = len(dependents)
+		dependents = slices.DeleteFunc(dependents, func(member *catalog.Role) bool {
+			membership := member.Memberships[findMembership(member, group)]
+			isGranted := membership.Grantors == nil || slices.ContainsFunc(membership.Grantors, func(grantor types.OID) bool { return isAdmin[grantor] })
+			isAdmin[member.OID] = isGranted && membership.IsAdmin
+			return isGranted
+		})
+	}
+	for _, member := range dependents {
+		if !isCascading {
+			return sqlerr.New(sqlerr.DependentObjectsStillExist, "dependent privileges exist").
+				WithDetail(`The membership of role "%s" in role "%s" depends on the ADMIN option.`, member.Name, group.Name).WithHint("Use CASCADE to revoke them too.")
+		} else if err := c.removeMember(group, member, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceGrantor makes the memberships that dropped has granted to member depend on the grantors of dropped.
+func (c *change) replaceGrantor(member, dropped *catalog.Role) error {
+	isAffected := func(membership catalog.Membership) bool { return slices.Contains(membership.Grantors, dropped.OID) }
+	if !slices.ContainsFunc(member.Memberships, isAffected) {
+		return nil
+	}
+	return updateObject(c, member.OID, func(member *catalog.Role) error {
+		for index, membership := range member.Memberships {
+			if !isAffected(membership) {
+				continue
+			}
+			grantors := membership.Grantors
+			if own := findMembership(dropped, c.schema.GetRole(membership.Role)); own >= 0 && dropped.Memberships[own].IsAdmin {
+				if grantors = dropped.Memberships[own].Grantors; grantors != nil {
+					grantors = collect.AppendMissing(membership.Grantors, grantors...)
+				}
+			}
+			member.Memberships[index].Grantors = slices.DeleteFunc(grantors, func(grantor types.OID) bool { return grantor == dropped.OID })
 		}
 		return nil
 	})

@@ -204,7 +204,9 @@ func removeExtensionSchema(name []*ast.Node) []*ast.Node {
 func (w *nameWriter) rewriteTypes() {
 	for syntax, t := range w.bindings.Types {
 		if owner := w.target.GetTypeOwner(t); owner != nil {
-			w.replaceName(&syntax.Names, owner, func(name string) bool { return w.target.FindType(nil, "", name) != nil })
+			w.replaceName(&syntax.Names, owner, func(name string) bool {
+				return w.target.FindType(nil, "", name) != nil || types.IsUnimplementedName(name)
+			})
 			if t.Element != nil && t.Domain == 0 {
 				syntax.ArrayBounds = []*ast.Node{oliphant.MakeIntNode(-1)}
 			}

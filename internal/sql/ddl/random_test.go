@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,8 +17,7 @@ import (
 
 var seedCount = flag.Int("seeds", 4, "number of seeds of TestRandomSchemaChanges")
 
-// randomGrammar maps each placeholder to its expansions.
-var randomGrammar = map[string][]string{
+var randomGrammar = pgtest.Grammar{
 	"table": {"t", "u", "w"}, "column": {"a", "b", "c", "d"}, "view": {"v1", "v2"}, "name": {"k1", "k2", "k3"},
 	"value": {"1", "2", "3", "4", "5", "NULL"}, "type": {"int", "bigint", "smallint"}, "cascade": {"", "CASCADE"},
 	"action": {"NO ACTION", "CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT"},
@@ -54,13 +52,6 @@ var randomGrammar = map[string][]string{
 	},
 }
 
-var placeholder = regexp.MustCompile(`\{\w+\}`)
-
-func expandRandomly(grammar map[string][]string, random *rand.Rand, name string) string {
-	choices := grammar[strings.Trim(name, "{}")]
-	return placeholder.ReplaceAllStringFunc(choices[random.IntN(len(choices))], func(name string) string { return expandRandomly(grammar, random, name) })
-}
-
 var stateQueries = []string{
 	"SELECT * FROM t", "SELECT * FROM u", "SELECT * FROM w", "SELECT * FROM v1", "SELECT * FROM v2",
 	"SELECT * FROM t WHERE b > 0", "SELECT * FROM u WHERE c = 2", "SELECT * FROM w WHERE a < 4",
@@ -69,9 +60,12 @@ var stateQueries = []string{
 	"SELECT table_name, column_name, data_type, is_nullable FROM information_schema.columns WHERE table_schema = 'public'",
 }
 
+// readState rolls back each of queries.
 func readState(session runner, queries []string) (state [][]string) {
 	for _, query := range queries {
-		if outcome := session.run(query, ""); strings.HasPrefix(outcome[0], "error") {
+		session.run("BEGIN", "")
+		outcome := session.run(query, "")
+		if session.run("ROLLBACK", ""); strings.HasPrefix(outcome[0], "error") {
 			state = append(state, outcome[:1])
 		} else {
 			state = append(state, slices.Sorted(slices.Values(outcome)))
@@ -83,10 +77,10 @@ func readState(session runner, queries []string) (state [][]string) {
 // TestRandomSchemaChanges looks for internal errors. With SPATE_TEST_POSTGRES_DSN it also requires that
 // the same statements succeed on PostgreSQL, and leave the same rows and schema. A statement can be invalid
 // in several ways, so the errors need not be the same.
-func TestRandomSchemaChanges(t *testing.T) { runRandomStatements(t, randomGrammar, stateQueries) }
+func TestRandomSchemaChanges(t *testing.T) { runRandomStatements(t, randomGrammar, nil, stateQueries) }
 
 // definitionGrammar creates views and routines whose names can collide, and changes the objects that they use.
-var definitionGrammar = map[string][]string{
+var definitionGrammar = pgtest.Grammar{
 	"table": {"t", "u", "w"}, "column": {"a", "b", "c", "f"}, "view": {"v1", "v2", "v3", "v4"}, "function": {"f", "g", "sign"}, "routine": {"r1", "r2"},
 	"type": {"int", "bigint", "smallint"}, "value": {"1", "2", "3"}, "cascade": {"", "", "CASCADE"},
 	"query": {
@@ -110,10 +104,16 @@ var definitionGrammar = map[string][]string{
 
 // TestRandomStoredDefinitions is TestRandomSchemaChanges for definitionGrammar.
 func TestRandomStoredDefinitions(t *testing.T) {
-	runRandomStatements(t, definitionGrammar, append([]string{"TABLE v3", "TABLE v4", "SELECT r1(1)", "SELECT r2(2)"}, stateQueries...))
+	runRandomStatements(t, definitionGrammar, nil, append([]string{"TABLE v3", "TABLE v4", "SELECT r1(1)", "SELECT r2(2)"}, stateQueries...))
 }
 
-func runRandomStatements(t *testing.T, grammar map[string][]string, queries []string) {
+// TestRandomChangesUnderDefinitions is TestRandomSchemaChanges for the results of views, routines, checks, defaults, generated
+// columns and indexes, while the columns, types and functions that they use change.
+func TestRandomChangesUnderDefinitions(t *testing.T) {
+	runRandomStatements(t, pgtest.DependentGrammar, pgtest.DependentSetup, pgtest.DependentProbes)
+}
+
+func runRandomStatements(t *testing.T, grammar pgtest.Grammar, setup, queries []string) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -123,8 +123,14 @@ func runRandomStatements(t *testing.T, grammar map[string][]string, queries []st
 				reference = connectPostgres(t)
 			}
 			var history []string
+			for _, statement := range setup {
+				require.NotContains(t, session.run(statement, "")[0], "error", statement)
+				if reference != nil {
+					require.NotContains(t, reference.run(statement, "")[0], "error", statement)
+				}
+			}
 			for range 400 {
-				statement := expandRandomly(grammar, random, "statement")
+				statement := grammar.Expand(random, "statement")
 				outcome := session.run(statement, "")
 				require.NotContains(t, outcome[0], "error XX", "%s: %q", statement, outcome)
 				hasFailed := strings.HasPrefix(outcome[0], "error")
@@ -142,7 +148,9 @@ func runRandomStatements(t *testing.T, grammar map[string][]string, queries []st
 				state := readState(session, queries)
 				require.NotContains(t, fmt.Sprint(state), "error XX", statement)
 				if reference != nil {
-					require.Equal(t, readState(reference, queries), state, strings.Join(history, ";\n"))
+					for index, expected := range readState(reference, queries) {
+						require.Equal(t, expected, state[index], "%s, after:\n%s", queries[index], strings.Join(history, ";\n"))
+					}
 				}
 			}
 		})

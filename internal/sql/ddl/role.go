@@ -296,6 +296,9 @@ func (c *change) dropRole(role *catalog.Role) error {
 			WithDetail("%s", strings.Join(dependents, "\n"))
 	}
 	for _, member := range catalog.List[*catalog.Role](c.schema) {
+		if err := c.replaceGrantor(member, role); err != nil {
+			return err
+		}
 		if findMembership(member, role) >= 0 {
 			if err := c.removeMember(role, member, nil); err != nil {
 				return err

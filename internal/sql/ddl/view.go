@@ -132,6 +132,7 @@ func (c *change) keepOldBinding(old, replacement *catalog.View) error {
 	}
 	query := replacement.Query
 	query.BindingVersion = 0
+	query.Dependencies = slices.Compact(slices.Sorted(slices.Values(slices.Concat(query.Dependencies, old.Query.Dependencies)))) // The old rules can select other overloads.
 	_, bindings, err := bindText(c.host, c.schema, catalog.Definition{Expression: &query, Kind: catalog.QueryDefinition})
 	if isTemporaryFailure(err) {
 		return err
@@ -146,6 +147,7 @@ func (c *change) keepOldBinding(old, replacement *catalog.View) error {
 	if err == nil && slices.EqualFunc(old.Columns, columns[:len(old.Columns)], func(before, column *catalog.Column) bool {
 		return haveSameColumnType(before, column) || hasDroppedDomain(before, column)
 	}) {
+		query.Dependencies = listDependencies(c.schema, bindings)
 		replacement.Query, replacement.Columns = query, columns
 	}
 	return nil

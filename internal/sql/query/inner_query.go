@@ -15,7 +15,8 @@ import (
 
 // innerQueryScope holds the variables and the parameters of the statement around an inner query.
 type innerQueryScope struct {
-	// variables is set in a routine, and parameterTypes in a client's statement.
+	// variables is set in a routine, and text and parameterTypes in a client's statement.
+	text           string
 	variables      plpgsql.Scope
 	parameterTypes []*types.Type
 	values         []types.Value
@@ -46,7 +47,7 @@ func (c *compiler) declareInnerQuery(node *ast.Node) innerQueryScope {
 		inner.InfersParameters, inner.ParameterTypes = c.InfersParameters, c.ParameterTypes
 		inner.compileQuery(p, inner.BindRoot(query), nil)
 	})).ParameterTypes
-	return innerQueryScope{variables: c.Variables, parameterTypes: c.ParameterTypes}
+	return innerQueryScope{text: c.Text, variables: c.Variables, parameterTypes: c.ParameterTypes}
 }
 
 // enterInnerQueryScope gives inner queries scope, with values, until leave is called.
@@ -59,7 +60,7 @@ func (r *Runtime) enterInnerQueryScope(scope innerQueryScope, values []types.Val
 
 func (r *Runtime) compileInnerQuery(node *ast.Node) (*Program, error) {
 	return r.compile(nil, func(c *compiler, p *Program) {
-		c.Context, p.mayWrite = r.getCompilationContext(), true
+		c.Context, c.Text, p.mayWrite = r.getCompilationContext(), r.innerQueryScope.text, true
 		c.Variables, c.ParameterTypes = r.innerQueryScope.variables, slices.Clone(r.innerQueryScope.parameterTypes)
 		c.InfersParameters = len(c.ParameterTypes) > 0
 		c.compileQuery(p, c.BindRoot(node), nil)

@@ -76,6 +76,10 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 			return err
 		}
 		r.declareRunningWriters()
+		if len(r.running) > 1 || node.GetCreateTableAsStmt() == nil && node.GetSelectStmt() == nil { // PostgreSQL analyzes only these at Parse.
+			defer func(zone string) { r.session.LiteralTimeZone = zone }(r.session.LiteralTimeZone)
+			r.session.LiteralTimeZone = ""
+		}
 		var result ddl.Result
 		if node.GetIndexStmt().GetConcurrent() {
 			result.Command = "CREATE INDEX"

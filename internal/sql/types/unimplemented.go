@@ -19,3 +19,8 @@ func IsUnimplemented(schema, name string) bool {
 	return schema == "information_schema" ||
 		(schema == "" || schema == "pg_catalog") && (slices.Contains(unimplementedTypes, name) || strings.HasPrefix(name, "pg_"))
 }
+
+// IsUnimplementedName reports whether the unqualified name means a type in PostgreSQL's pg_catalog that this package lacks.
+func IsUnimplementedName(name string) bool {
+	return slices.Contains(unimplementedTypes, strings.TrimPrefix(name, "_"))
+}

@@ -8,8 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** If a routine wins, the call is resolved again among the routines and the signatures of PostgreSQL. If one of those matches as well, the routine is no candidate. Stored text keeps its routine.
 
-**Open.** A domain with the name of an unimplemented type, such as `money`, still replaces it. Refusing the name would fail every column that uses such a domain, so no
-fix was tried. `TestKnownBugDomainReplacesUnimplementedType` shows it.
+**Later fix.** A domain, enum or table with the name of an unimplemented type, such as `money` or `line`, replaced that type too. The unqualified name now gives 0A000, and is printed with its schema.
+Existing columns refer to the type by OID, and stored text and routines under an index keep their meaning (`sql.TestUserTypeDoesNotReplaceUnimplementedType`, `ddl/testdata/hidden_types.sql`).
 
 **Cost.** A routine that stands in for such a function must be qualified, or its schema must precede `pg_catalog` in the search path.
 

@@ -6,8 +6,8 @@ Found by an independent tester (a model). `ADD UNIQUE` gave 23505 for the old va
 
 **Fix.** It runs after `ADD COLUMN`, as in PostgreSQL.
 
-**Open.** A statement that drops the primary key and a column that its `USING` clause reads gives 42703, because the first rewrite can remove that column. It needs one rewrite for the
-whole statement, which was not attempted (`ddl.TestKnownBugUsingClauseMissesColumnAfterDropOfKey`).
+**Later fix.** A statement that dropped the primary key and a column that its `USING` clause read gave 42703, because the first rewrite removed that column. If a type change follows, that
+rewrite now keeps the values of the dropped columns (`ddl/testdata/using_dropped_columns.sql`). Dropping the key first was rejected: the order of the drops decides which dependents need `CASCADE`.
 
 **Cost.** None.
 

@@ -4,6 +4,12 @@ Found by an independent tester (a model). A check or an index had `departure - a
 PostgreSQL keeps an interval: 42883 in a comparison with an interval, otherwise another value.
 
 **Cause.** `hasCrossTypeOperators` assumes that `-` exists for each pair of date-time types. PostgreSQL has only comparisons for those, and casts the date.
-A date before `AT TIME ZONE` loses its cast too when it becomes a `timestamp`.
 
-**Open.** No fix was tried. `TestKnownBugTypeChangeDropsCastOfDateDifference` shows it.
+**Fix.** Only a comparison of two date-time types has no cast.
+
+**Wrong guess.** The report said that a date before `AT TIME ZONE` loses its cast too. It is PostgreSQL that loses it, because it prints the arguments of SQL-syntax calls without implicit casts
+before it parses them again. Spate kept the cast, and now drops it.
+
+**Cost.** None.
+
+**Test.** `ddl/testdata/retyped_dates.sql`, recorded from PostgreSQL, and `ddl.TestRandomChangesUnderDefinitions`.

@@ -6,6 +6,14 @@ Found by an independent tester (a model).
 
 **Cause.** The proxy keeps the bytes of a binding, and the node parses them again at Execute.
 
-**Open.** No fix was tried. The node would have to return the parsed values at Bind, which changes the protocol between proxies and nodes. No tested driver sends
-another statement between Bind and Execute. `TestKnownBugBoundLabelIsParsedAtExecute` shows the bug.
-A prepared schema change converts its literals in the time zone of Parse, like a query, where PostgreSQL takes that of Execute (`TestKnownBugSchemaChangeHasZoneOfParse`).
+**Fix.** A node already checks the parameters whenever Execute does not follow Bind directly. It now returns those of enum and composite types in their stored form, which the
+proxy sends back with Execute. An enum keeps its member. A composite that would be parsed differently after `ALTER TYPE` gives 0A000.
+
+**Rejected.** A digest and 0A000 for enums too was built first; the stored form needs as little code and gives PostgreSQL's answer.
+
+A prepared schema change converted its literals in the time zone of Parse, like a query, and a prepared `CREATE TABLE AS` in that of Execute. PostgreSQL does the opposite,
+because it analyzes only the second at Parse. Both now follow it.
+
+**Cost.** One field in a step and in its result.
+
+**Test.** `proxy.TestBoundParameterDoesNotFollowChangeOfItsType`, `proxy.TestSchemaChangeHasZoneOfExecute`.

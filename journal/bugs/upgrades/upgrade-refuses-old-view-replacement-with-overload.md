@@ -5,4 +5,8 @@ the overload of a call in the view. It is a regression of 6c8dd7a6.
 
 **Cause.** From reading the code: `keepOldBinding` binds with the old rules but with the dependencies of the current ones, which lack the old overload, and ignores the failure.
 
-**Open.** No fix was tried. `TestKnownBugOldViewWithOverloadCannotBeReplaced` shows it.
+**Fix.** It binds with the dependencies of both, and stores those that it has used.
+
+**Cost.** None.
+
+**Test.** `sql.TestOldViewKeepsItsOverloadWhenReplaced`.
