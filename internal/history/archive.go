@@ -25,6 +25,8 @@ const (
 	nodesPerArchiver = 8
 	maxArchiverCount = 16
 	maxParallelSlots = 4 * wal.SlotsPerSegment
+	// maxReadAheadBytes bounds the read-ahead of one log whose slots are large.
+	maxReadAheadBytes = 32 << 20
 )
 
 // decodeEntries returns the records of slot that change rows or ownership, without the fields that only a running cluster needs.
@@ -122,7 +124,7 @@ func (a *logArchiver) archiveLog(ctx context.Context, node *cluster.Node) error 
 }
 
 func (a *logArchiver) copySlots(ctx context.Context, node *cluster.Node, readEnd, packEnd uint64) error {
-	options := wal.ReadOptions{IsLegacy: !node.HasRing, MaxParallelSlots: maxParallelSlots}
+	options := wal.ReadOptions{IsLegacy: !node.HasRing, MaxParallelSlots: maxParallelSlots, MaxReadAheadBytes: maxReadAheadBytes}
 	return wal.Read(ctx, a.Store, a.node, a.position.Slot, readEnd, options, func(slot *wal.Slot) error {
 		entries, err := decodeEntries(slot)
 		for _, entry := range entries {

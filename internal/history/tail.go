@@ -37,7 +37,8 @@ func (r *logReader) readLive(ctx context.Context, pool *rpc.Pool, node *cluster.
 	if pool.Call(callCtx, node.GetPeer(), methodReadTail, &TailRequest{Timestamp: timestamp, FirstSlot: r.nextSlot}, tail) != nil {
 		return r.readSlots(ctx, node)
 	}
-	err := wal.ReadWithTail(ctx, r.store, r.node, r.nextSlot, tail.Start, tail.Slots, wal.ReadOptions{MaxParallelSlots: maxParallelSlots}, r.visitSlot)
+	options := wal.ReadOptions{MaxParallelSlots: maxParallelSlots, MaxReadAheadBytes: maxReadAheadBytes}
+	err := wal.ReadWithTail(ctx, r.store, r.node, r.nextSlot, tail.Start, tail.Slots, options, r.visitSlot)
 	if errors.Is(err, errReadEnded) {
 		return nil
 	}

@@ -63,12 +63,12 @@ func repairChain(ctx context.Context, store objstore.Store, node, end uint64, ch
 func fetchLegacySlots(ctx context.Context, store objstore.Store, node, first, end uint64, options ReadOptions, visit func(*Slot) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	absentIndex, err := fetchSlots(first, end, options, func(index uint64) slotFetch {
+	absentIndex, err := fetchSlots(ctx, first, end, options, func(index uint64) slotFetch {
 		read := readSlot
 		if index == end-1 {
 			read = resolveSlot
 		}
-		return func() (*Slot, error) { return read(ctx, store, node, index) }
+		return func(ctx context.Context, _ *slotReservation) (*Slot, error) { return read(ctx, store, node, index) }
 	}, visit)
 	switch {
 	case err != nil || absentIndex == end:

@@ -35,13 +35,13 @@ func ReadWithTail(ctx context.Context, store objstore.Store, node, first, tailSt
 		}
 	}
 	reader := &logReader{store: store, node: node, end: tailStart + uint64(len(tail)), firstUndecided: UnknownEnd}
-	_, err := fetchSlots(tailStart, reader.end, options, func(index uint64) slotFetch {
-		return func() (*Slot, error) {
+	_, err := fetchSlots(ctx, tailStart, reader.end, options, func(index uint64) slotFetch {
+		return func(ctx context.Context, reservation *slotReservation) (*Slot, error) {
 			encoded := encodedSlot(tail[index-tailStart])
 			if len(encoded) < slotHeaderLength || encoded.getIndex() != index {
 				return nil, fmt.Errorf("%w: node %d has sent an invalid slot %d", layout.ErrCorrupt, node, index)
 			}
-			return reader.decodeSlot(ctx, encoded)
+			return reader.decodeSlot(ctx, encoded, reservation)
 		}
 	}, visit)
 	return err

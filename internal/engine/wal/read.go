@@ -46,6 +46,8 @@ type ReadOptions struct {
 	IsLegacy bool
 	// MaxParallelSlots lowers readAhead, unless it is 0.
 	MaxParallelSlots int
+	// MaxReadAheadBytes bounds the decoded slots that wait to be visited, unless it is 0 or IsLegacy is set. A larger slot is read alone.
+	MaxReadAheadBytes int64
 	// ReducePayload, if not nil, replaces each payload of a slot that waits to be visited. Its result must not alias its argument.
 	// It runs concurrently, and may be omitted for any slot.
 	ReducePayload func([]byte) []byte
@@ -86,19 +88,19 @@ func Read(ctx context.Context, store objstore.Store, node, first, end uint64, op
 		r.end, r.firstUndecided = tail.getEnd(), tail.findFirstUndecided()
 	}
 	var getSegment func() ([]encodedSlot, error)
-	_, err := fetchSlots(first, r.end, options, func(index uint64) slotFetch {
+	_, err := fetchSlots(ctx, first, r.end, options, func(index uint64) slotFetch {
 		if index == first || index%SlotsPerSegment == 0 {
 			getSegment = shareResult(func() ([]encodedSlot, error) { return r.readSegment(ctx, index/SlotsPerSegment) })
 		}
 		getOwnSegment := getSegment
-		return func() (*Slot, error) {
+		return func(ctx context.Context, reservation *slotReservation) (*Slot, error) {
 			slots, err := getOwnSegment()
 			if err != nil {
 				return nil, err
 			} else if index%SlotsPerSegment >= uint64(len(slots)) {
 				return nil, newMissingSlotError(listEntryNames(node, index), r.end)
 			}
-			return r.decodeSlot(ctx, slots[index%SlotsPerSegment])
+			return r.decodeSlot(ctx, slots[index%SlotsPerSegment], reservation)
 		}
 	}, visit)
 	return err
@@ -186,9 +188,12 @@ func (r *logReader) readPayload(ctx context.Context, names []string, matches fun
 	return nil, nil
 }
 
-func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot) (slot *Slot, err error) {
+func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot, reservation *slotReservation) (slot *Slot, err error) {
 	slot = &Slot{Index: encoded.getIndex(), IsUndecided: encoded.getIndex() >= r.firstUndecided}
 	name, body := layout.Body.Name(r.node, slot.Index), []byte(encoded[slotHeaderLength:])
+	if err := reservation.reserveBytes(ctx, estimateDecodedBytes(body)); err != nil {
+		return nil, err
+	}
 	if len(body) == 0 {
 		names := []string{name, objstore.GetSpareName(name)}
 		body, err = r.readPayload(ctx, names, func(payload []byte) bool {
@@ -197,19 +202,24 @@ func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot) (slot *
 		if body == nil {
 			return nil, cmp.Or(err, newMissingSlotError(names, r.end))
 		}
+		reservation.shrinkTo(estimateDecodedBytes(body))
 	}
 	return slot, slot.decodeBody(name, body)
 }
 
-type slotFetch func() (*Slot, error)
+type slotFetch func(context.Context, *slotReservation) (*Slot, error)
 
 // fetchSlots runs the fetches from first up to end in parallel, and calls newFetch and visit in order. It returns the index of
 // the first fetch that gives no slot, or end.
-func fetchSlots(first, end uint64, options ReadOptions, newFetch func(index uint64) slotFetch, visit func(*Slot) error) (uint64, error) {
+func fetchSlots(ctx context.Context, first, end uint64, options ReadOptions, newFetch func(index uint64) slotFetch, visit func(*Slot) error) (uint64, error) {
 	type fetchResult struct {
-		slot *Slot
-		err  error
+		slot        *Slot
+		reservation *slotReservation
+		err         error
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	budget := newReadBudget(options.MaxReadAheadBytes)
 	var queue []chan fetchResult
 	maxDepth := min(cmp.Or(options.MaxParallelSlots, readAhead), readAhead)
 	depth := maxDepth
@@ -218,12 +228,13 @@ func fetchSlots(first, end uint64, options ReadOptions, newFetch func(index uint
 	}
 	for index, next := first, first; index < end; index++ {
 		for ; next < end && len(queue) < depth; next++ {
-			fetch, fetched := newFetch(next), make(chan fetchResult, 1)
+			fetch, reservation, fetched := newFetch(next), budget.newReservation(), make(chan fetchResult, 1)
 			queue = append(queue, fetched)
 			go func() {
-				slot, err := fetch()
+				slot, err := fetch(ctx, reservation)
+				_ = reservation.reserveBytes(ctx, 0) // Later slots wait for this one, also if fetch has reserved nothing.
 				options.reduceSlot(slot)
-				fetched <- fetchResult{slot, err}
+				fetched <- fetchResult{slot, reservation, err}
 			}()
 		}
 		result := <-queue[0]
@@ -234,6 +245,7 @@ func fetchSlots(first, end uint64, options ReadOptions, newFetch func(index uint
 		if err := visit(result.slot); err != nil {
 			return index, err
 		}
+		result.reservation.shrinkTo(0)
 	}
 	return end, nil
 }
