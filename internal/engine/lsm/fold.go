@@ -14,10 +14,11 @@ type versionCombiner struct {
 	horizon      hlc.Timestamp
 	summaryBytes int
 
-	folded, sum accumulator
-	summaries   []encodedSummary
-	encoded     []byte
-	records     []byte
+	// recent holds the deltas after sum. Adding each to sum would copy its whole row.
+	folded, sum, recent accumulator
+	summaries           []encodedSummary
+	encoded             []byte
+	records             []byte
 }
 
 // encodedSummary is the record in versionCombiner.encoded[start:end] that precedes the version at index.
@@ -64,15 +65,24 @@ func (c *versionCombiner) summarize(versions []Version) {
 		return
 	}
 	c.sum.reset()
+	c.sum.Value = nil
+	c.recent.reset()
 	distance := 0
 	for index, version := range slices.Backward(versions) {
-		c.sum.addNewer(&version)
 		if version.Kind != Delta {
+			c.sum.addNewer(&version)
+			c.recent.reset()
 			distance = 0
 			continue
 		}
+		c.recent.addNewer(&version)
 		distance += recordOverheadBytes + len(version.Value)
-		if index == 0 || distance >= max(c.summaryBytes, 2*len(c.sum.Value)) {
+		if index == 0 || distance >= max(c.summaryBytes, 2*len(c.sum.Value), 2*len(c.recent.Value)) {
+			if !c.sum.isSet { // It would alias the buffers of c.recent.
+				c.recent.Value = slices.Clone(c.recent.Value)
+			}
+			c.sum.addNewer(&c.recent.Version)
+			c.recent.reset()
 			start := len(c.encoded)
 			c.encoded = appendRecord(c.encoded, &c.sum.Version, flagSummary)
 			c.summaries, distance = append(c.summaries, encodedSummary{index, start, len(c.encoded)}), 0
