@@ -160,11 +160,11 @@ func TestCancellationEndsCompilationWithinStatement(t *testing.T) {
 }
 
 func TestCancellationEndsOneCall(t *testing.T) {
-	c := newClient(t, sql.Options{})
+	c := newClient(t, sql.Options{}, "CREATE EXTENSION pg_trgm")
 	const array = "array_fill(repeat('a', 10000), ARRAY[1000])"
 	for _, call := range []string{
 		"array_sort(" + array + ")", array + " @> " + array, array + " && " + array, "array_remove(" + array + ", 'b')", "array_position(" + array + ", 'b')",
-		"regexp_count(repeat('a', 10000), 'a')",
+		"regexp_count(repeat('a', 10000), 'a')", "similarity(repeat('ab ', 2000000), 'a')",
 	} {
 		err := c.execute(newExpiringContext(t, 100), t, "SELECT "+call, func() error { return assert.AnError })
 		assert.ErrorIs(t, err, context.Canceled, call)

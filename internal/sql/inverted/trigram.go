@@ -1,9 +1,8 @@
 package inverted
 
 import (
-	"maps"
-	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"spate/internal/base/collect"
 	"spate/internal/sql/builtin"
@@ -13,16 +12,17 @@ import (
 var trigramClass = &Class{
 	Name: "gin_trgm_ops", Extension: "pg_trgm",
 	acceptsType:    func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) || t.Is(types.Citext) },
-	listTokens:     func(text types.Value) ([]Token, error) { return hashTrigrams(builtin.ListTrigrams(text.Text())), nil },
+	listTokens:     func(text types.Value) ([]Token, error) { return hashTrigrams(builtin.ListTrigrams(nil, text.Text())) },
 	searchBuilders: map[string]searchBuilder{"~~": requirePatternTrigrams, "~~*": requirePatternTrigrams},
 }
 
-func hashTrigrams(trigrams []string) []Token {
-	return collect.Map(trigrams, func(trigram string) Token { return hashBytes([]byte(trigram)) })
+func hashTrigrams(trigrams []builtin.Trigram, err error) ([]Token, error) {
+	var buffer [3 * utf8.UTFMax]byte
+	return collect.Map(trigrams, func(trigram builtin.Trigram) Token { return hashBytes(trigram.AppendUTF8(buffer[:0])) }), err
 }
 
 func requirePatternTrigrams(pattern types.Value) (Search, error) {
-	set, isEscaped := map[string]bool{}, false
+	set, isEscaped := new(builtin.TrigramSet), false
 	var fragment strings.Builder
 	fragment.WriteByte(' ')
 	for _, character := range pattern.Text() {
@@ -33,10 +33,11 @@ func requirePatternTrigrams(pattern types.Value) (Search, error) {
 		case character == '\\':
 			isEscaped = true
 		default:
-			builtin.AddTrigrams(set, fragment.String())
+			set.AddFragment(fragment.String())
 			fragment.Reset()
 		}
 	}
-	builtin.AddTrigrams(set, fragment.String()+" ")
-	return Search{Tokens: hashTrigrams(slices.Collect(maps.Keys(set)))}, nil
+	set.AddFragment(fragment.String() + " ")
+	tokens, err := hashTrigrams(set.ListSorted())
+	return Search{Tokens: tokens}, err
 }
