@@ -27,12 +27,14 @@ func (d *Domain) GetValueTable() *Table {
 }
 
 // ListDomains returns the domain that t is, if any, followed by those on which it is based.
-func (c *Catalog) ListDomains(t *types.Type) []*Domain {
-	domain, isDomain := c.objects[t.Domain].(*Domain)
-	if !isDomain {
-		return nil
+func (c *Catalog) ListDomains(t *types.Type) (domains []*Domain) {
+	for {
+		domain, isDomain := c.objects[t.Domain].(*Domain)
+		if !isDomain {
+			return domains
+		}
+		domains, t = append(domains, domain), domain.Base.Type
 	}
-	return append([]*Domain{domain}, c.ListDomains(domain.Base.Type)...)
 }
 
 // HasUnvalidatedCheck reports whether a domain of t or of its elements has a NOT VALID check.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,7 +39,7 @@ func (e *editor) chooseGroup(index *catalog.Index) keys.GroupID {
 	case isGrowing:
 		group := keys.NewShardedGroup(e.allocateGroup(), sharding, position)
 		if column.Sequence != 0 && !isGeneric {
-			e.allocations.Groups[name] = group
+			e.nameGroup(name, group)
 		}
 		return group
 	case isGeneric:
@@ -130,9 +131,26 @@ func getKeyFamily(t *types.Type) string {
 
 func (c *change) getNamedGroup(name string) keys.GroupID {
 	if c.allocations.Groups[name] == 0 {
-		c.allocations.Groups[name] = c.allocateGroup()
+		c.nameGroup(name, c.allocateGroup())
 	}
 	return c.allocations.Groups[name]
+}
+
+// groupPruneInterval is the number of new names between two removals of the unused ones.
+const groupPruneInterval = 256
+
+func (c *change) nameGroup(name string, group keys.GroupID) {
+	names := c.allocations.Groups
+	if len(names) > 0 && len(names)%groupPruneInterval == 0 {
+		isUsed := map[keys.GroupID]bool{}
+		for _, index := range catalog.List[*catalog.Index](c.schema.GetCluster()) {
+			isUsed[index.Group], isUsed[index.RowGroup] = true, true
+		}
+		// The statement may not have stored the indexes of its own groups yet.
+		firstNewGroup := c.schema.GetAllocations().NextGroupID
+		maps.DeleteFunc(names, func(_ string, named keys.GroupID) bool { return !isUsed[named] && named.GetAllocated() < firstNewGroup })
+	}
+	names[name] = group
 }
 
 func (c *change) allocateGroup() keys.GroupID {
