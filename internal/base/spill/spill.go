@@ -1,4 +1,4 @@
-// Package spill queues records in memory and, beyond a bound that the queues share, in one temporary file.
+// Package spill holds queues, arrays and maps in memory and, beyond a bound that they share, in one temporary file.
 package spill
 
 import (

@@ -65,8 +65,7 @@ func TestIndexScanRunsNoRoutineOfReaderAsOwner(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/resource-limits/nested-routine-index-exceeds-statement-memory.md.
-func TestKnownBugScanOfIndexOnRoutineWithUnqualifiedCallNeedsMemoryPerRow(t *testing.T) {
+func TestScanOfIndexOnRoutineWithUnqualifiedCallNeedsNoMemoryPerRow(t *testing.T) {
 	const query = "SELECT count(*) FROM seats WHERE show = 1"
 	db := kvtest.New()
 	session := newSpateSession(db, sql.NewEngine(db, sql.Options{}))
@@ -74,8 +73,11 @@ func TestKnownBugScanOfIndexOnRoutineWithUnqualifiedCallNeedsMemoryPerRow(t *tes
 		"CREATE FUNCTION normalize_code(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN trim_code($1); END'",
 		"CREATE TABLE seats (id int PRIMARY KEY, show int, code text)", "CREATE INDEX ON seats (show, normalize_code(code))",
 		"INSERT INTO seats SELECT i, 1, i FROM generate_series(1, 20000) i")
-	session = newSpateSession(db, sql.NewEngine(db, sql.Options{StatementMemoryBytes: 512 << 10}))
-	assert.Equal(t, "error 54000", session.run(query, "")[0])
-	session.mustRun(t, "ALTER FUNCTION normalize_code SET search_path = public")
+	// Each of these rows gets a second entry, and keeps its first one.
+	session.mustRun(t, "CREATE OR REPLACE FUNCTION trim_code(text) RETURNS text IMMUTABLE RETURN 'new' || $1",
+		"UPDATE seats SET code = code || 'a' WHERE id % 100 = 0")
+	session = newSpateSession(db, sql.NewEngine(db, sql.Options{StatementMemoryBytes: 512 << 10, SpillDirectories: []string{t.TempDir()}}))
 	assert.Equal(t, []string{"20000"}, session.mustRun(t, query))
+	session = newSpateSession(db, sql.NewEngine(db, sql.Options{StatementMemoryBytes: 512 << 10}))
+	assert.Equal(t, "error 54000", session.run(query, "")[0], "without a directory")
 }

@@ -25,7 +25,30 @@ func accumulateRow(c tree.Call, f *Frame, aggregator builtin.Aggregator, argumen
 type accumulator struct {
 	builtin.Aggregator
 	// pending holds the arguments and sort keys of an ordered aggregate until the group is complete.
-	pending *sortBuffer
+	pending *pendingRows
+}
+
+type pendingRows struct {
+	sortBuffer
+	// distinctCount is the number of rows that the latest removeDuplicates has left.
+	distinctCount int
+}
+
+// minDuplicateCount is the least number of new rows in a group for which removeDuplicates runs.
+const minDuplicateCount = 8
+
+// removeDuplicates keeps the first of the rows that are equal in keys, which start at index offset of each row.
+func (p *pendingRows) removeDuplicates(f *Frame, keys []tree.SortKey, offset int) error {
+	if err := p.sort(f, keys, offset); err != nil {
+		return err
+	}
+	isDuplicate := make([]bool, p.RowCount)
+	for index := 1; index < p.RowCount; index++ {
+		isDuplicate[p.order[index]] = compareKeys(keys, p.getSorted(index)[offset:], p.getSorted(index - 1)[offset:]) == 0
+	}
+	err := p.deleteRows(f, isDuplicate)
+	p.distinctCount = p.RowCount
+	return err
 }
 
 // accumulatorSize estimates the bytes of an accumulator of fixed size.
@@ -99,7 +122,12 @@ func (r *aggregateRunner) accumulateRow(f *Frame, a accumulator) error {
 		return err
 	}
 	if a.pending != nil {
-		return a.pending.AddRow(f, values)
+		// Sorting early takes time, so it waits until the statement uses much of its memory.
+		if err := a.pending.AddRow(f, values); err != nil || !r.IsDistinct || a.pending.RowCount < 2*a.pending.distinctCount+minDuplicateCount ||
+			f.Execution.MemoryBytes <= f.Execution.MemoryLimit/prunedMemoryDivisor {
+			return err
+		}
+		return a.pending.removeDuplicates(f, r.Order, len(r.Arguments))
 	}
 	return accumulateRow(r.Call, f, a, values)
 }
@@ -151,7 +179,7 @@ func (b *Builder) linkAggregate(o *plan.AggregateOperator, next Step) Step {
 		for _, aggregate := range o.Aggregates {
 			added := accumulator{Aggregator: aggregate.Function.NewAggregator()}
 			if len(aggregate.Order) > 0 {
-				added.pending = new(sortBuffer)
+				added.pending = new(pendingRows)
 			}
 			state.accumulators = append(state.accumulators, added)
 		}

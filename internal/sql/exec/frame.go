@@ -190,11 +190,29 @@ func (b *RowBuffer) AddRow(f *Frame, row []types.Value) error {
 func (b *RowBuffer) finishRow(f *Frame, start int) error {
 	b.RowCount++
 	b.width = len(b.values) - start
-	if err := b.reserve(f, int(unsafe.Sizeof(0))+getRowSize(b.values[start:])); err != nil {
+	if err := b.reserve(f, getBufferedRowSize(b.values[start:])); err != nil {
 		return err
 	}
 	types.CloneValues(b.values[start:])
 	return nil
+}
+
+func getBufferedRowSize(row []types.Value) int { return int(unsafe.Sizeof(0)) + getRowSize(row) }
+
+// deleteRows removes the rows whose element of isDeleted is true, and keeps the order of the others.
+func (b *RowBuffer) deleteRows(f *Frame, isDeleted []bool) error {
+	keptCount, keptBytes := 0, 0
+	for index := range b.RowCount {
+		if !isDeleted[index] {
+			keptBytes += getBufferedRowSize(b.GetRow(index))
+			copy(b.GetRow(keptCount), b.GetRow(index))
+			keptCount++
+		}
+	}
+	clear(b.values[keptCount*b.width:])
+	b.values, b.RowCount = b.values[:keptCount*b.width], keptCount
+	b.Release(f)
+	return b.reserve(f, keptBytes)
 }
 
 // emitRows restores each row to slots and calls next.

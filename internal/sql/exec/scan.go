@@ -25,7 +25,7 @@ type scanner struct {
 	// spareCredit is the number of further executions that read spareCandidates.
 	spareCredit atomic.Int32
 	// outdatedRows holds the rows with a table.OutdatedEntry, and emittedRows all rows of a scan with OmitsRepeatedRows.
-	outdatedRows, emittedRows stateKey[keyTable]
+	outdatedRows, emittedRows stateKey[keySet]
 	// prefixValues holds the values of the path's prefix during a run.
 	prefixValues tree.SlotSet
 	// fetchState holds the conditions of the fetch.
@@ -39,7 +39,7 @@ func (b *Builder) newScanner(scan *plan.TableScan) *scanner {
 	width := len(scan.Path.Prefix)
 	s := &scanner{
 		TableScan: scan, prefixValues: tree.NewSlotRange(b.AllocateSlots(width), width),
-		outdatedRows: newState[keyTable](b), emittedRows: newState[keyTable](b),
+		outdatedRows: newState[keySet](b), emittedRows: newState[keySet](b),
 		state: newState[scanState](b), fetchState: newState[scanState](b),
 	}
 	if list := scan.Path.List; list != nil && list.Input != nil {
@@ -457,8 +457,7 @@ func (s *scanner) acceptEntry(f *Frame, key, primaryKey []byte) (bool, error) {
 	}
 	rows := s.outdatedRows.get(f)
 	rows.key = append(rows.key[:0], primaryKey...)
-	_, isNew, err := rows.add(f)
-	return isNew, err
+	return rows.addKey(f)
 }
 
 // readBatch reads keys together, and passes each row, or nil, to consume.

@@ -51,7 +51,7 @@ func (s *scanner) omitRepeatedRows(next Step) Step {
 	return func(f *Frame) error {
 		rows := s.emittedRows.get(f)
 		rows.key = table.AppendPrimaryKey(rows.key[:0], s.Source.Table, f.GetRange(s.Source.Slots))
-		if _, isNew, err := rows.add(f); err != nil || !isNew {
+		if isNew, err := rows.addKey(f); err != nil || !isNew {
 			return err
 		}
 		return next(f)

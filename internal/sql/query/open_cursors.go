@@ -13,19 +13,9 @@ import (
 // openCursors holds what the other statements of a transaction must know about its suspended cursors, and tell them.
 type openCursors struct {
 	programs []*Program
-	// updates maps the key of a row to the savepoint of the last statement that has changed it while Runtime.tracksChanges.
-	updates map[string]kv.Savepoint
-	undoLog []updateUndo
+	// rowChanges holds the changes that were made while Runtime.tracksChanges.
+	rowChanges
 }
-
-// updateUndo restores an entry of openCursors.updates. previous is 0 if it was absent.
-type updateUndo struct {
-	key      string
-	previous kv.Savepoint
-}
-
-// heapCheckPeriod is the number of recorded updates between two checks of the node's free memory.
-const heapCheckPeriod = 4096
 
 func (c *openCursors) addProgram(p *Program) (remove func()) {
 	c.programs = append(c.programs, p)
@@ -68,7 +58,7 @@ func (r *Runtime) IsChangedByRoutine(target *catalog.Table, values []types.Value
 // ForgetRoutineChanges implements table.Host.
 func (r *Runtime) ForgetRoutineChanges(target *catalog.Table, values []types.Value) {
 	cursors := &r.getTransactionState().cursors
-	if len(cursors.updates) > 0 && !r.tracksChanges(target) &&
+	if !cursors.isEmpty() && !r.tracksChanges(target) &&
 		!slices.ContainsFunc(r.running, func(p *Program) bool { return slices.Contains(p.trackedTables, target.OID) }) {
 		cursors.removeUpdates(string(table.AppendPrimaryKey(nil, target, values)))
 	}
@@ -98,7 +88,7 @@ func (r *Runtime) RecordRowChange(target *catalog.Table, oldValues []types.Value
 	if !r.tracksChanges(target) {
 		return nil
 	}
-	return r.getTransactionState().cursors.addUpdate(table.AppendPrimaryKey(nil, target, oldValues), r.before)
+	return r.getTransactionState().cursors.addUpdate(table.AppendPrimaryKey(nil, target, oldValues), r.before, r.GetSpillOptions())
 }
 
 // RecordNewRow implements table.Host.
@@ -121,7 +111,7 @@ func (r *Runtime) hasLockingCaller(target *catalog.Table) bool {
 
 // IsRowChangedSince implements exec.Host.
 func (r *Runtime) IsRowChangedSince(target *catalog.Table, values []types.Value, savepoint kv.Savepoint) bool {
-	return len(r.getTransactionState().cursors.updates) > 0 && r.IsKeyChangedSince(table.AppendPrimaryKey(nil, target, values), savepoint)
+	return !r.getTransactionState().cursors.isEmpty() && r.IsKeyChangedSince(table.AppendPrimaryKey(nil, target, values), savepoint)
 }
 
 // IsKeyChangedSince implements exec.Host.
@@ -134,7 +124,7 @@ func (r *Runtime) RecordKeyChange(target *catalog.Table, key []byte, savepoint k
 	if !r.tracksChanges(target) {
 		return nil
 	}
-	return r.getTransactionState().cursors.addUpdate(key, savepoint)
+	return r.getTransactionState().cursors.addUpdate(key, savepoint, r.GetSpillOptions())
 }
 
 // discardTrackedChanges frees the recorded changes unless an unfinished statement can need them.
@@ -142,7 +132,7 @@ func (r *Runtime) discardTrackedChanges() {
 	cursors := &r.getTransactionState().cursors
 	if len(r.trackedTargets) == 0 && !slices.ContainsFunc(cursors.programs, func(p *Program) bool { return p.writeCommand != "" }) &&
 		!slices.ContainsFunc(r.running, func(p *Program) bool { return len(p.trackedTables) > 0 }) {
-		cursors.updates, cursors.undoLog = nil, nil
+		cursors.removeAll()
 	}
 }
 
@@ -150,50 +140,4 @@ func (r *Runtime) hasLockingCursor(target *catalog.Table) bool {
 	return r.session.transaction != nil && slices.ContainsFunc(r.getTransactionState().cursors.programs, func(p *Program) bool {
 		return p.writeCommand != "" && slices.Contains(p.usedRelations, target.OID)
 	})
-}
-
-// addUpdate records that the statement with the savepoint position has changed the row with key.
-func (c *openCursors) addUpdate(key []byte, position kv.Savepoint) error {
-	if c.isUpdatedSince(key, position) {
-		return nil
-	}
-	if c.updates == nil {
-		c.updates = map[string]kv.Savepoint{}
-	}
-	entry := updateUndo{key: string(key), previous: c.updates[string(key)]}
-	c.undoLog, c.updates[entry.key] = append(c.undoLog, entry), position
-	if len(c.undoLog)%heapCheckPeriod == 0 {
-		return types.CheckHeap(types.LargeValueSize)
-	}
-	return nil
-}
-
-// removeUpdates takes time in proportion to the entries of undoLog since the first one of key.
-func (c *openCursors) removeUpdates(key string) {
-	if _, found := c.updates[key]; !found {
-		return
-	}
-	delete(c.updates, key)
-	first := len(c.undoLog) - 1
-	for c.undoLog[first] != (updateUndo{key: key}) {
-		first--
-	}
-	kept := slices.DeleteFunc(c.undoLog[first:], func(entry updateUndo) bool { return entry.key == key })
-	c.undoLog = c.undoLog[:first+len(kept)]
-}
-
-func (c *openCursors) isUpdatedSince(key []byte, savepoint kv.Savepoint) bool {
-	return c.updates[string(key)] >= savepoint
-}
-
-func (c *openCursors) rollBackTo(savepoint kv.Savepoint) {
-	for index, entry := range slices.Backward(c.undoLog) {
-		if c.updates[entry.key] < savepoint {
-			return
-		}
-		c.undoLog, c.updates[entry.key] = c.undoLog[:index], entry.previous
-		if entry.previous == 0 {
-			delete(c.updates, entry.key)
-		}
-	}
 }

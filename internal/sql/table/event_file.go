@@ -6,6 +6,7 @@ import (
 	"spate/internal/base/spill"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -20,6 +21,16 @@ type SpillOptions struct {
 	// Directories lists the locations in order of preference. Without one, everything stays in memory.
 	Directories    []string
 	ThresholdBytes int64
+}
+
+// NewPool returns a pool that keeps in memory only what its file cannot take.
+func (o SpillOptions) NewPool() *spill.Pool {
+	return &spill.Pool{Directories: o.Directories, MaxFileBytes: maxEventFileBytes}
+}
+
+// NewSpillError reports the failure of a temporary file to the client.
+func NewSpillError(cause error) *sqlerr.Error {
+	return sqlerr.New(sqlerr.IOError, "could not access a temporary file: %v", cause)
 }
 
 // eventSegment holds consecutive events. Each list is ordered by row number.
@@ -54,7 +65,7 @@ type segmentHeader struct {
 
 // eventFile is a queue of segments in a temporary file. The garbage collector closes the file of an abandoned one.
 type eventFile struct {
-	pool          spill.Pool
+	pool          *spill.Pool
 	records       spill.Queue
 	headers       []segmentHeader
 	sources       []eventSource
@@ -64,7 +75,7 @@ type eventFile struct {
 }
 
 func newEventFile(options SpillOptions) *eventFile {
-	return &eventFile{pool: spill.Pool{Directories: options.Directories, MaxFileBytes: maxEventFileBytes}, sourceIndexes: map[eventSource]int64{}}
+	return &eventFile{pool: options.NewPool(), sourceIndexes: map[eventSource]int64{}}
 }
 
 // isEmpty, hasChanges, getMemoryBytes and close accept a nil f.
@@ -84,7 +95,7 @@ func (f *eventFile) getMemoryBytes() int64 {
 
 func (f *eventFile) close() {
 	if f != nil {
-		f.records.Clear(&f.pool)
+		f.records.Clear(f.pool)
 		f.filtered.close()
 		f.headers = nil
 	}
@@ -101,7 +112,7 @@ func (f *eventFile) appendSegment(segment eventSegment, lastRow int64) {
 		}
 		record = row.AppendInteger(row.AppendInteger(record[:0], eventColumn, index), eventColumn, rowNumber)
 		record = source.appendValues(source.appendValues(record, oldValues), newValues)
-		f.records.Append(&f.pool, record)
+		f.records.Append(f.pool, record)
 	}
 	for _, checks := range [][]referenceCheck{segment.postponed, segment.checks} {
 		for _, check := range checks {
@@ -168,7 +179,7 @@ func (f *eventFile) readSegment(index int) (segment eventSegment, _ error) {
 func (f *eventFile) takeSegment() (_ eventSegment, lastRow int64, _ error) {
 	header := f.headers[0]
 	segment, err := f.readSegment(0)
-	f.records.Discard(&f.pool, header.byteCount)
+	f.records.Discard(f.pool, header.byteCount)
 	f.headers = f.headers[1:]
 	if err == nil && !f.filtered.isEmpty() {
 		var kept eventSegment

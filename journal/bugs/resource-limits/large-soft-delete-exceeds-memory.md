@@ -11,6 +11,12 @@ an enclosing statement or a cursor needs them.
 
 **Test.** `sql.TestLargeSoftDeleteNeedsNoMemoryPerRow`. A node with 128 MiB now soft-deletes 1,000,000 rows.
 
-**Open.** The entries stay for other rows than the trigger's own, and in a `MERGE`, a join or a statement with several changes, which can reach a row twice.
-Dropping or capping those would miss `27000`, so they need a keyed temporary file. The transaction's write set cannot replace them,
-because an update to equal values writes nothing. `sql.TestKnownBugTriggersThatChangeManyOtherRowsExceedMemory` shows it.
+**Second fix.** The entries stay for other rows than the trigger's own, and in a `MERGE`, a join or a statement with several changes, which can reach a row twice.
+Dropping or capping those would miss `27000`. The transaction's write set cannot replace them, because an update to equal values writes nothing.
+Beyond an eighth of the statement memory they now go to a hash table and an undo log in a temporary file, by 128 bits of the SHA-256 of their keys.
+
+**Rejected.** Charging them to the transaction: a node with 128 MiB would have refused 200,000 rows instead of 700,000.
+
+**Cost.** Four system calls and about 50 bytes of disk for each further row.
+
+**Test.** `sql.TestTriggersThatChangeManyOtherRowsNeedNoMemoryPerRow`, `sql.TestSpilledRowChangesAreFoundAndRolledBack` and `spill.TestMapEqualsMapInMemory`.
