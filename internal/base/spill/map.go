@@ -86,7 +86,8 @@ func (m *Map) SwapValue(pool *Pool, entry Entry) (previous uint32, _ error) {
 	}
 	if err != nil {
 		return 0, err
-	} else if offset < len(m.buffer) {
+	}
+	if offset < len(m.buffer) {
 		previous = DecodeEntry(m.buffer[offset:]).Value
 	} else {
 		m.pages[page].byteCount += uint16(EntryBytes)
