@@ -128,8 +128,7 @@ func TestStalledCopyGetsNoProbe(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md.
-func TestKnownBugClosedSocketWithUnsentCopyKeepsLocks(t *testing.T) {
+func TestCopyOfClosedSocketWithUnsentInputIsCancelled(t *testing.T) {
 	t.Parallel()
 	c := StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--storage-latency", "0")
 	observer, conn := c.Connect(), c.Connect().PgConn()
@@ -145,8 +144,6 @@ func TestKnownBugClosedSocketWithUnsentCopyKeepsLocks(t *testing.T) {
 		_, err = conn.Conn().Write(data)
 	}
 	require.NoError(t, conn.Conn().Close())
-	time.Sleep(3 * time.Second)
-	var isFree bool
-	require.NoError(t, observer.QueryRow(t.Context(), "SELECT pg_try_advisory_xact_lock(1)").Scan(&isFree))
-	require.False(t, isFree, "true means that the bug is fixed")
+	_, err = observer.Exec(t.Context(), "SET lock_timeout = '2min'; SELECT pg_advisory_xact_lock(1)")
+	require.NoError(t, err)
 }

@@ -69,7 +69,7 @@ type RetryError struct {
 	Cause  Cause
 	Reason Reason
 	Detail string
-	// Key is the key on which the transaction conflicted, or nil. Columns holds those that it read and another changed.
+	// Key is the key on which the transaction conflicted or waited in a deadlock, or nil. Columns holds those that it read and another changed.
 	Key     []byte
 	Columns row.Mask
 	// WaitStart, unless zero, is when a wait for a partition began that a retry continues.

@@ -69,6 +69,8 @@ type Options struct {
 	// YieldsToRowHolders lets the holder of the first row that the transaction waits for write despite those locks, until the first
 	// Confirm. The transaction then has a conflict in place of a deadlock, so it can starve.
 	YieldsToRowHolders bool
+	// KeepsReadLocks keeps those locks against the lock timeout of a younger transaction, which then waits longer or has a conflict.
+	KeepsReadLocks bool
 	// UpdateIndexes holds the indexes that earlier attempts changed, or tried to.
 	UpdateIndexes IndexSet
 	// ReadsProvisionally lets Confirm succeed before what was read is committed and durable, and under locks before a

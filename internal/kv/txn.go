@@ -41,6 +41,9 @@ type Reader interface {
 	// order. With a reduction, each entry stands for a group of rows; see DecodeGroup. visit may use the transaction, and
 	// may make request.Conditions stricter.
 	ScanParallel(ctx context.Context, request *ScanRequest, reduction *Reduction, visit func([]Entry) error) error
+	// ValidateOverdueReads fails with *RetryError if the reads have been inconsistent for a second, and is otherwise cheap. Whatever can
+	// run for a time that depends on them must call it regularly.
+	ValidateOverdueReads(ctx context.Context) error
 	// Prefetch asks the owners of keys to load their blocks from storage. It reads nothing and does not wait.
 	Prefetch(keys [][]byte)
 }

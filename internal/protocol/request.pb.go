@@ -1151,8 +1151,10 @@ type RetryState struct {
 	NeedsLocks bool `protobuf:"varint,4,opt,name=needs_locks,json=needsLocks,proto3" json:"needs_locks,omitempty"`
 	// The duration of the attempts that moves have aborted.
 	LostToMovesNanos int64 `protobuf:"varint,5,opt,name=lost_to_moves_nanos,json=lostToMovesNanos,proto3" json:"lost_to_moves_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The row for which the last attempt waited, if a deadlock has ended it.
+	DeadlockKey   []byte `protobuf:"bytes,6,opt,name=deadlock_key,json=deadlockKey,proto3" json:"deadlock_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetryState) Reset() {
@@ -1218,6 +1220,13 @@ func (x *RetryState) GetLostToMovesNanos() int64 {
 		return x.LostToMovesNanos
 	}
 	return 0
+}
+
+func (x *RetryState) GetDeadlockKey() []byte {
+	if x != nil {
+		return x.DeadlockKey
+	}
+	return nil
 }
 
 type Statement struct {
@@ -2411,7 +2420,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\fBindSettings\x12\x1f\n" +
 	"\vsearch_path\x18\x01 \x01(\tR\n" +
 	"searchPath\x12\x1b\n" +
-	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"\xc8\x01\n" +
+	"\ttime_zone\x18\x02 \x01(\tR\btimeZone\"\xeb\x01\n" +
 	"\n" +
 	"RetryState\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x04R\bpriority\x12%\n" +
@@ -2419,7 +2428,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x0fupdated_indexes\x18\x03 \x01(\x06R\x0eupdatedIndexes\x12\x1f\n" +
 	"\vneeds_locks\x18\x04 \x01(\bR\n" +
 	"needsLocks\x12-\n" +
-	"\x13lost_to_moves_nanos\x18\x05 \x01(\x03R\x10lostToMovesNanos\"H\n" +
+	"\x13lost_to_moves_nanos\x18\x05 \x01(\x03R\x10lostToMovesNanos\x12!\n" +
+	"\fdeadlock_key\x18\x06 \x01(\fR\vdeadlockKey\"H\n" +
 	"\tStatement\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12'\n" +
 	"\x0fparameter_types\x18\x02 \x03(\rR\x0eparameterTypes\"s\n" +

@@ -284,6 +284,11 @@ func (m *RetryState) CloneVT() *RetryState {
 	r.UpdatedIndexes = m.UpdatedIndexes
 	r.NeedsLocks = m.NeedsLocks
 	r.LostToMovesNanos = m.LostToMovesNanos
+	if rhs := m.DeadlockKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DeadlockKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1580,6 +1585,13 @@ func (m *RetryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeadlockKey) > 0 {
+		i -= len(m.DeadlockKey)
+		copy(dAtA[i:], m.DeadlockKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeadlockKey)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.LostToMovesNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostToMovesNanos))
@@ -3080,6 +3092,10 @@ func (m *RetryState) SizeVT() (n int) {
 	}
 	if m.LostToMovesNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostToMovesNanos))
+	}
+	l = len(m.DeadlockKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5805,6 +5821,40 @@ func (m *RetryState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlockKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeadlockKey = append(m.DeadlockKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.DeadlockKey == nil {
+				m.DeadlockKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10836,6 +10886,37 @@ func (m *RetryState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlockKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeadlockKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -289,6 +289,7 @@ func (c *client) exchangeBatch(isLast bool) error {
 		}
 		continuation := &protocol.Continuation{}
 		switch p, isLastStep := b.findSuspended(); {
+		case p == nil && reply.State == protocol.Reply_PARTIAL && len(reply.Results) == 0: // a flush would prevent a replay
 		case p == nil:
 			c.flushOutput()
 		// A write completes before it is reported as suspended, unless its rows would fill the buffer.

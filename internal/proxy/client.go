@@ -53,7 +53,7 @@ type client struct {
 	secretKey  [4]byte
 	isCounted  bool
 	// isSlotReleased undoes isCounted.
-	isSlotReleased, hasSentTerminate, needsProbe atomic.Bool
+	isSlotReleased, hasSentTerminate, needsProbe, needsCopyProbe atomic.Bool
 	// proxy.mu guards isAbandoned, hangUpCount, the consecutive checks at which the client may have hung up, and unreadBytes of the last.
 	isAbandoned bool
 	hangUpCount uint32

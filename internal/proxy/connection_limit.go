@@ -21,6 +21,9 @@ const (
 	// A client counts as gone once it has closed its socket for hangUpCheckCount checks. Until then, what it sent last can finish.
 	hangUpCheckInterval = 500 * time.Millisecond
 	hangUpCheckCount    = 3
+	// A stalled COPY is probed by a notice after firstCopyProbeCheck checks, and then once per copyProbeCheckCount.
+	firstCopyProbeCheck = 10
+	copyProbeCheckCount = 60
 	// minStalledInputBytes is below the contents of any full receive buffer.
 	minStalledInputBytes = 16 << 10
 )
@@ -59,6 +62,9 @@ func (p *proxy) closeAbandonedSockets() {
 			if c.hangUpCount >= hangUpCheckCount && (c.polled.IsReset() || c.hasSentTerminate.Load()) {
 				c.closeAbandonedSocket()
 			} else if c.hangUpCount >= hangUpCheckCount-1 {
+				if c.hangUpCount%copyProbeCheckCount == firstCopyProbeCheck {
+					c.needsCopyProbe.Store(true)
+				}
 				c.needsProbe.Store(true)
 				wakeup.Send(c.noticeNeeded)
 				c.Wake()
@@ -88,9 +94,17 @@ func (c *client) closeAbandonedSocket() {
 // checkPresence collects the evidence for closeAbandonedSockets while a request waits. A client that has only shut down its
 // sending direction still reads, and only a write tells it from one that is gone.
 func (c *client) checkPresence() {
-	// lib/pq fails at a ParameterStatus during COPY, so only a client that has hung up gets one then.
-	if c.needsProbe.CompareAndSwap(true, false) && c.fatalErr == nil && (!c.exchange.hasCopyInput || c.polled.IsHungUp()) {
-		probe := &pgproto3.ParameterStatus{Name: "integer_datetimes", Value: "on"}
+	var probe pgproto3.BackendMessage
+	switch needsProbe, needsCopyProbe := c.needsProbe.Swap(false), c.needsCopyProbe.Swap(false); {
+	case c.fatalErr != nil:
+	case needsProbe && (!c.exchange.hasCopyInput || c.polled.IsHungUp()):
+		probe = &pgproto3.ParameterStatus{Name: "integer_datetimes", Value: "on"}
+	case needsCopyProbe: // lib/pq fails at a ParameterStatus during COPY. Clients may print a notice, so it is rare.
+		probe = &pgproto3.NoticeResponse{
+			Severity: "DEBUG", SeverityUnlocalized: "DEBUG", Code: "00000", Message: "COPY is waiting, and checks that its client is still connected",
+		}
+	}
+	if probe != nil {
 		_ = c.write(pgwire.Append(nil, probe)) // the write of the reply meets the same error
 	}
 	c.checkForTerminate()

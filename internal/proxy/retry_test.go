@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -156,5 +157,37 @@ func TestKnownBugRetryLeavesGapInSequence(t *testing.T) {
 		execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1")
 		require.NoError(t, <-completed)
 		assert.EqualValues(t, 2, queryInteger(t, conn, "SELECT number FROM invoices"), "1 means that the bug is fixed")
+	})
+}
+
+func TestQueryStringThatWritesThroughQueryIsRetried(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn, other := p.connect(t), p.connect(t)
+		createSpreadTable(t, p, conn)
+		time.AfterFunc(1500*time.Millisecond, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+		results, err := conn.PgConn().Exec(t.Context(), `BEGIN; SELECT total FROM counters WHERE id = 1; SET LOCAL app.step = 2;
+			SELECT pg_sleep(2); WITH added AS (INSERT INTO events VALUES (1, 1)) SELECT 1; COMMIT`).ReadAll()
+		require.NoError(t, err)
+		assert.Equal(t, "7", string(results[1].Rows[0][0]))
+		assert.EqualValues(t, 1, queryInteger(t, conn, "SELECT count(*) FROM events"))
+	})
+}
+
+func TestDroppedNoticesAreReported(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		frontend := p.connect(t).PgConn().Frontend()
+		frontend.Send(&pgproto3.Query{String: "DO $$BEGIN FOR n IN 1..18 LOOP RAISE NOTICE '%', repeat('x', 1000000); END LOOP; END$$"})
+		require.NoError(t, frontend.Flush())
+		var lastCode string
+		for {
+			message, err := frontend.Receive()
+			require.NoError(t, err)
+			notice, isNotice := message.(*pgproto3.NoticeResponse)
+			if !isNotice {
+				break
+			}
+			lastCode = notice.Code
+		}
+		assert.Equal(t, "54000", lastCode)
 	})
 }

@@ -88,3 +88,13 @@ func TestParentDeletionThroughIndexOnRoutineIgnoresOtherChildren(t *testing.T) {
 		s.requireConflict(false, "DELETE FROM shows WHERE id = 1", "INSERT INTO tickets VALUES (2, 2, 'B')")
 	})
 }
+
+func TestMergeThatOnlyInsertsConflictsOnlyOnColumnsThatItUses(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		const merge = "MERGE INTO counters USING (VALUES (1)) source (id) ON source.id = counters.id "
+		const insert, update = "WHEN NOT MATCHED THEN INSERT VALUES (source.id, 0)", "UPDATE counters SET total = total + 1 WHERE id = 1"
+		s.requireConflict(false, merge+insert, update)
+		s.requireConflict(true, merge+"AND total >= 0 "+insert, update)
+		s.requireConflict(true, merge+insert, "DELETE FROM counters WHERE id = 1")
+	})
+}

@@ -124,40 +124,6 @@ func TestScanOfRetryStopsWaitingForWriterBehindIdleReader(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md.
-func TestKnownBugScanOfRetryWaitsForIdleTransactionThroughBlockedReader(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		key, otherKey := getAccountKey(0), encodeKey(ledgerIndex, 0, 0)
-		idle, reader, deleter := s.begin(s.nodes[0]), s.begin(s.nodes[0]), s.begin(s.nodes[0])
-		_, err := idle.Get(s.ctx, otherKey, kv.ReadOptions{Mode: kv.Exclusive})
-		require.NoError(t, err)
-		_, err = reader.Get(s.ctx, key, kv.ReadOptions{Mode: kv.Shared, Columns: row.Existence, LocksKeys: true})
-		require.NoError(t, err)
-		read := startCall(func() error {
-			_, err := reader.Get(s.ctx, otherKey, kv.ReadOptions{Mode: kv.Exclusive})
-			return err
-		})
-		read.requireBlocked(t)
-		deletion := startCall(func() error { return deleter.Write(s.ctx, []kv.Mutation{{Key: key}}) })
-		deletion.requireBlocked(t)
-		retry := s.beginWith(s.nodes[0], kv.Options{LockReads: true})
-		scan := startCall(func() error {
-			_, err := scanAll(s.ctx, retry, kv.ScanRequest{Span: getIndexSpan(accountIndex)})
-			return err
-		})
-		time.Sleep(5 * time.Second)
-		require.Empty(t, scan, "the scan no longer waits: replace this test")
-
-		idle.Rollback()
-		require.NoError(t, read.wait(t))
-		reader.Rollback()
-		require.NoError(t, deletion.wait(t))
-		deleter.Rollback()
-		require.NoError(t, scan.wait(t))
-		retry.Rollback()
-	})
-}
-
 func TestRetryLockLastsWhileTransactionIsActiveOnAnotherNode(t *testing.T) {
 	for name, coordinator := range map[string]int{"local lock": 0, "remote lock": 1} {
 		t.Run(name, func(t *testing.T) {

@@ -107,14 +107,6 @@ func TestCursorLocksRowsOfWithQueryAtTheirFetch(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/cursor-locks-ahead-below-window-or-second-cte.md.
-func TestKnownBugCursorLocksAheadBelowWindow(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		s.openSession("BEGIN", declareLockingCursor+" SELECT row_number() OVER () FROM locked", "FETCH claims")
-		require.Empty(t, s.openSession().requireRows(listUnlockedCounters), "[1][2] means that the bug is fixed")
-	})
-}
-
 func TestMergeActsOnEachRowBeforeLaterSideEffects(t *testing.T) {
 	for _, action := range []string{
 		"AND nextval('numbers') > 0 THEN INSERT VALUES (g, currval('numbers'))",
@@ -169,21 +161,6 @@ func TestMergeOfWideRowsStaysWithinStatementMemory(t *testing.T) {
 			"MERGE INTO files USING (SELECT g, repeat(g::text, 40000) FROM generate_series(1, 900) g OFFSET 0) source (id, contents) ON source.id = files.id "+
 				"WHEN NOT MATCHED THEN INSERT VALUES (source.id, left(source.contents, 1))")
 		require.Equal(t, "[900]", session.requireRows("SELECT count(*) FROM files"))
-	})
-}
-
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/transactions/inconsistent-read-loops-forever.md.
-func TestKnownBugOneStatementRunsOnInconsistentReads(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		writer := s.openSession()
-		call := s.openSession("SET statement_timeout = '5s'").startScript(`DO $$DECLARE earlier int; BEGIN
-			UPDATE counters SET total = 1 WHERE id = 0;
-			SELECT total INTO earlier FROM counters WHERE id = 1;
-			PERFORM pg_sleep(0.5);
-			PERFORM pg_sleep(100 * (total - earlier)) FROM counters WHERE id = 2; END$$`)
-		writer.requireRows("SELECT pg_sleep(0.2)")
-		writer.requireRows("UPDATE counters SET total = 1 WHERE id > 0")
-		require.Equal(t, "57014", getSQLState(call.wait(t)), "success means that the bug is fixed")
 	})
 }
 

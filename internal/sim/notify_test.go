@@ -264,3 +264,26 @@ func TestIdleListenerCausesNoLogWritesAndCanBeEnded(t *testing.T) {
 		require.Equal(t, "57P05", getSQLState(err))
 	})
 }
+
+func TestNotificationFollowsThatOfHolderOfBufferedLock(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const update = "UPDATE counters SET total = total * 2 WHERE id = 0; UPDATE counters SET total = total + 1 WHERE id = 1"
+		waiter, holder := s.openSession(update, update, update), s.openSession() // A delta is buffered once it has applied.
+		listenerProxy := s.StartProxy()
+		l := startListener(t, s.Cluster, listenerProxy, "LISTEN jobs")
+		time.Sleep(convergenceDelay)
+		holder.requireRows("BEGIN; SELECT FROM counters WHERE id = 1 FOR UPDATE")
+		listenerProxy.Pause(false) // one batch then takes both notifications
+		time.Sleep(1100 * time.Millisecond)
+		sender := s.nodes[0].Process
+		s.network.update(func() {
+			sender.link = degradedLink{delay: 200 * time.Millisecond, receivers: []*Process{s.nodes[1].Process}}
+		})
+		call := waiter.startScript(update + "; NOTIFY jobs, 'waiter'")
+		time.Sleep(50 * time.Millisecond)
+		holder.requireRows("NOTIFY jobs, 'holder'; COMMIT")
+		require.NoError(t, call.wait(t))
+		listenerProxy.Resume()
+		l.requirePayloads(t, "holder", "waiter")
+	})
+}

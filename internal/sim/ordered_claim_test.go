@@ -118,14 +118,3 @@ func TestRollbackKeepsAdvisoryLockFromExceptionBlockOfOlderCursor(t *testing.T) 
 		require.Equal(t, "[f][f][t][f]", s.openSession().requireRows("SELECT pg_try_advisory_xact_lock(g) FROM generate_series(1, 4) g"))
 	})
 }
-
-// See journal/decisions/requested-locks.md.
-func TestKnownBugLockTimeoutOfWriterFailsRetry(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		writer := s.openSession(createTickets, "SET lock_timeout = 20")
-		retry := s.openRetry()
-		retry.requireRows("SELECT buyer FROM tickets WHERE id = 1")
-		writer.requireRows("UPDATE tickets SET buyer = 1 WHERE id = 1")
-		retry.requireSQLState("40001", "UPDATE tickets SET buyer = 1 WHERE id = 2; COMMIT")
-	})
-}

@@ -188,3 +188,28 @@ func TestOverlappingInsertsDoNotStarveDeletionOfTheirParent(t *testing.T) {
 		}
 	})
 }
+
+func TestLockOfRejectedRowIgnoresInsertsOfChildren(t *testing.T) {
+	const start = "BEGIN; SET LOCAL lock_timeout = '100ms'"
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.createChildren("id", "")
+		for _, earlier := range []string{
+			"SELECT", "UPDATE counters SET total = total + 1 WHERE id = 1", "UPDATE counters SET total = total * 2 WHERE id = 1",
+			"SELECT FROM counters WHERE id = 1 FOR NO KEY UPDATE",
+		} {
+			for _, condition := range []string{"id = 1 AND total < 0", "id = 1 AND total::text LIKE 'x%'", "code = 1 AND total < 0", "code = 1 AND NOT EXISTS (TABLE counters)",
+				"id = 1 AND NOT EXISTS (SELECT FROM counters other WHERE other.id = counters.id)"} {
+				for _, statement := range []string{"DELETE FROM counters WHERE " + condition, "SELECT FROM counters WHERE " + condition + " FOR UPDATE"} {
+					inserter := s.openSession(start, insertChild)
+					rejecter := s.openSession(start, earlier, statement)
+					s.openSession(start, insertChild, "ROLLBACK")
+					rejecter.requireRows("ROLLBACK")
+					inserter.requireRows("ROLLBACK")
+				}
+			}
+			holder := s.openSession(start, earlier, "SELECT FROM counters WHERE id = 1 AND total >= 0 FOR UPDATE")
+			s.openSession(start).requireSQLState("55P03", insertChild)
+			holder.requireRows("ROLLBACK")
+		}
+	})
+}

@@ -183,8 +183,7 @@ func TestPlannedMoveLeavesNoGapInSmallSequence(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md.
-func TestKnownBugLostVerifierLeavesGapInSmallSequence(t *testing.T) {
+func TestLossOfAnotherCallerLeavesNoGapInSmallSequence(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		session := s.openSession("CREATE SEQUENCE numbers AS smallint", formatNextval(0), formatNextval(1))
 		s.pauseAllControllers()
@@ -195,6 +194,6 @@ func TestKnownBugLostVerifierLeavesGapInSmallSequence(t *testing.T) {
 			s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
 			commit.release()
 		})
-		require.EqualValues(t, 4, session.requireInteger(formatNextval(1)), "3 means that the bug is fixed")
+		require.EqualValues(t, 3, session.requireInteger(formatNextval(1)))
 	})
 }

@@ -450,8 +450,7 @@ func TestRolledBackSpillConflictsOnlyWithItsOwnKeys(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/transactions/retried-bulk-update-fails-100-times.md.
-func TestKnownBugRetryLosesSpilledLocksAtRollbackToSavepoint(t *testing.T) {
+func TestRetryKeepsSpilledLocksAtRollbackToSavepoint(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		startRetry := func(rowCount int64) *scriptedTxn {
 			retry := s.beginWith(s.nodes[0], kv.Options{LockReads: true})
@@ -461,17 +460,14 @@ func TestKnownBugRetryLosesSpilledLocksAtRollbackToSavepoint(t *testing.T) {
 			require.NoError(t, retry.RollbackAndUnlock(s.ctx, savepoint))
 			return retry
 		}
-		unspilled := startRetry(10)
-		write := startCall(func() error { return s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(2, 0)).commit() })
-		write.requireBlocked(t)
-		require.NoError(t, unspilled.put(0, 1).commit())
-		require.NoError(t, write.wait(t))
-
-		spilled := startRetry(spilledRowCount)
-		startedAt := time.Now()
-		require.NoError(t, s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(2, 0)).commit())
-		require.Less(t, time.Since(startedAt), 500*time.Millisecond, "the retry keeps its spilled locks: replace this test")
-		requireRetryable(t, kv.Conflict, spilled.put(0, 1).commit())
+		for _, rowCount := range []int64{10, spilledRowCount} {
+			retry := startRetry(rowCount)
+			require.NoError(t, s.tryLedgerLock(0), "nobody has requested the remaining locks")
+			write := startCall(func() error { return s.begin(s.nodes[0]).writeLedger(0, 1, newAmountUpdate(2, 0)).commit() })
+			write.requireBlocked(t)
+			require.NoError(t, retry.put(0, 1).commit())
+			require.NoError(t, write.wait(t))
+		}
 	})
 }
 

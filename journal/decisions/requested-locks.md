@@ -39,7 +39,7 @@ from the owner, so the owner alone cannot tell whether a rejected row's lock is 
 That bounded the reads to validate, but gave `55P03` for a row that does not exist. Those locks now have the origin `AbsentKey`: unrequested, but not validated, so an insert waits for them.
 Sorted files store no origin, so a read that meets a spilled lock checks whether the row exists.
 
-**Open.** A writer's `lock_timeout` removes a retry's locks, so the retry can starve. Keeping them would exceed that timeout for a lock that nobody requested.
+A retry with six conflicts [keeps its locks](../bugs/locks/lock-timeout-of-writers-starves-retry.md) against the `lock_timeout` of younger writers.
 
 **Cost.** Each caught exception now releases locks. It visits only those of its block, unless the block has strengthened an older lock.
 

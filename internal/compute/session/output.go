@@ -346,7 +346,11 @@ func (o *output) addNotice(notice *sqlerr.Error) {
 		duplicate.Severity, notice = "NOTICE", &duplicate
 	}
 	if len(o.buffer) < maxNoticeBytes && o.worker.state.Current.IsNoticeSent(notice.Severity) {
-		o.buffer = pgwire.AppendError(o.buffer, notice)
+		if o.buffer = pgwire.AppendError(o.buffer, notice); len(o.buffer) >= maxNoticeBytes {
+			warning := sqlerr.New(sqlerr.ProgramLimitExceeded, "notices exceed the limit of %d bytes; further ones are dropped until the next rows are sent", maxNoticeBytes)
+			warning.Severity = "WARNING"
+			o.buffer = pgwire.AppendError(o.buffer, warning)
+		}
 	}
 }
 

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -18,6 +20,8 @@ const (
 	maxAttempts = 100
 	// lockReadsAfter is the number of conflicts after which a transaction locks what it reads.
 	lockReadsAfter = 2
+	// keepReadLocksAfter is the number of conflicts after which the lock timeouts of younger writers no longer remove those locks.
+	keepReadLocksAfter = 6
 	// maxYieldingConflicts is the number of conflicts from which those locks no longer yield to the holder of a row.
 	maxYieldingConflicts = 32
 	// yieldingAttemptCount is the number of attempts that may end in order to read from another node without their locks.
@@ -26,6 +30,8 @@ const (
 	waitForOutcomesAfter = 16
 	// No pause follows an attempt of longAttemptDuration. It would only let the younger waiters for a row go first.
 	longAttemptDuration = 500 * time.Millisecond
+	// maxDeadlockPause bounds waitForDeadlockWinner, because the connection's next transaction may not need that row.
+	maxDeadlockPause = time.Second
 	// moveRetryWindow is how long a request is retried for a moving partition. The last attempt may itself
 	// wait for the rest of MaxPartitionWait.
 	moveRetryWindow = protocol.MaxPartitionWait / 5
@@ -66,7 +72,7 @@ func (w *worker) runWithRetries() *protocol.Reply {
 		options.Priority = inherited.Priority
 		w.conflicts = conflictHistory{
 			count: inherited.ConflictCount, updatedIndexes: kv.IndexSet(inherited.UpdatedIndexes), isWriter: inherited.NeedsLocks,
-			lostToMoves: time.Duration(inherited.LostToMovesNanos),
+			lostToMoves: time.Duration(inherited.LostToMovesNanos), deadlockKey: bytes.Clone(inherited.DeadlockKey),
 		}
 	}
 	if w.request.IsFirst {
@@ -171,6 +177,8 @@ type conflictHistory struct {
 	// lostToMoves is the time up to the last abort by a handoff, and runningSince the start of the time that it does not include.
 	lostToMoves  time.Duration
 	runningSince time.Time
+	// deadlockKey is the row for which the previous attempt waited when a deadlock ended it, or nil.
+	deadlockKey []byte
 }
 
 func (h *conflictHistory) getMoveProtection() time.Duration {
@@ -191,6 +199,9 @@ func (w *worker) recordConflict(retry *kv.RetryError) {
 		w.conflicts.runningSince = time.Now()
 	} else if isConflict(retry) && w.txn != nil {
 		w.conflicts.count++
+		if w.conflicts.deadlockKey = nil; retry.Cause == kv.Deadlock {
+			w.conflicts.deadlockKey = retry.Key
+		}
 		statistics := w.txn.GetStatistics()
 		w.conflicts.updatedIndexes |= statistics.UpdatedIndexes
 		w.conflicts.isWriter = w.conflicts.isWriter || statistics.HoldsLocks() || statistics.NeedsLatestVersions
@@ -205,6 +216,7 @@ func (w *worker) applyConflictHistory(options *kv.Options) {
 	options.UpdateIndexes = w.conflicts.updatedIndexes
 	options.LockReads = keepsLosing && isWriter
 	options.YieldsToRowHolders = options.LockReads && w.conflicts.count < maxYieldingConflicts
+	options.KeepsReadLocks = options.LockReads && w.conflicts.count >= keepReadLocksAfter
 	options.FixesSnapshot = keepsLosing && !isWriter || w.settings.IsReadOnly && !w.request.IsLast
 }
 
@@ -215,7 +227,7 @@ func (w *worker) newRetryableReply(err error, retry *kv.RetryError) *protocol.Re
 	if (isConflict(retry) || retry.Reason == kv.NewOwner && w.conflicts.getMoveProtection() > 0) && w.txn != nil {
 		reply.RetryState = &protocol.RetryState{
 			Priority: w.txn.GetPriority(), ConflictCount: w.conflicts.count, UpdatedIndexes: uint64(w.conflicts.updatedIndexes), NeedsLocks: w.conflicts.isWriter,
-			LostToMovesNanos: int64(w.conflicts.lostToMoves),
+			LostToMovesNanos: int64(w.conflicts.lostToMoves), DeadlockKey: w.conflicts.deadlockKey,
 		}
 	}
 	return reply
@@ -281,6 +293,25 @@ func (w *worker) pauseBeforeRetry(attemptCount int) {
 		}
 		defer w.delays.StartSpan().End(delay.Retry)
 		time.Sleep(rand.N(time.Duration(min(attemptCount, 20)) * time.Millisecond))
+	}
+}
+
+// waitForDeadlockWinner precedes an attempt, which must hold no lock yet. A victim that keeps losing waits for the row at which it was
+// blocked. Otherwise it would retake its earlier locks, and lose another deadlock at each further write of that row's holder.
+func (w *worker) waitForDeadlockWinner(priority uint64) {
+	key := w.conflicts.deadlockKey
+	if w.conflicts.deadlockKey = nil; len(key) == 0 || w.conflicts.count <= lockReadsAfter {
+		return
+	}
+	pause := maxDeadlockPause
+	for _, timeout := range [...]time.Duration{w.settings.LockTimeout, w.settings.StatementTimeout} {
+		pause = min(pause, cmp.Or(timeout/2, pause))
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, pause)
+	defer cancel()
+	if waiter, err := w.server.config.DB.Begin(ctx, kv.Options{IsInternal: true, IsRerunnable: true, Priority: priority}); err == nil {
+		_, _ = waiter.Get(ctx, key, kv.ReadOptions{Mode: kv.Shared, Scope: kv.ExistingRow}) // the attempt meets any lasting error itself
+		waiter.Rollback()
 	}
 }
 

@@ -192,6 +192,8 @@ func (*transaction) TryFixSnapshot(context.Context) error { return nil }
 
 func (*transaction) SyncWithLockHolders(context.Context) error { return nil }
 
+func (*transaction) ValidateOverdueReads(context.Context) error { return nil }
+
 func (*transaction) FinishSkippingScan(context.Context, bool) error { return nil }
 
 func (*transaction) StartSkippingScan(bool) kv.SkippingScanID               { return 0 }

@@ -76,6 +76,7 @@ type testSession struct {
 }
 
 func (s testSession) GetTimeZone() *time.Location { return s.zone }
+func (testSession) Yield() error                  { return nil }
 func (testSession) GetContext() context.Context   { return context.Background() }
 
 // formatSQL returns the query that evaluates c.

@@ -18,6 +18,8 @@ type Session interface {
 	types.Environment
 	// GetContext returns the context of the running statement.
 	GetContext() context.Context
+	// Yield lets other statements run. It fails if the statement is canceled, or runs on inconsistent reads.
+	Yield() error
 	// GetStatementTime returns the start of the client's current statement.
 	GetStatementTime() time.Time
 	// GetSetting returns the value that SHOW prints. Besides the usual settings, functions read

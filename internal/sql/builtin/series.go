@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
-	"spate/internal/admission"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -65,7 +64,7 @@ func generateSeries(session Session, start, stop value, direction int, advance f
 		row[0] = current
 		err := emit(row)
 		if err == nil && count%cancellationCheckPeriod == 0 && session != nil {
-			err = admission.Yield(session.GetContext())
+			err = session.Yield()
 		}
 		if err != nil {
 			return err

@@ -25,11 +25,17 @@ func init() {
 		const maxSeconds = math.MaxInt32
 		timer := time.NewTimer(time.Duration(max(0, min(seconds.Float(), maxSeconds)) * float64(time.Second)))
 		defer timer.Stop()
-		select {
-		case <-timer.C:
-			return types.NewText(""), nil
-		case <-session.GetContext().Done():
-			return null, session.GetContext().Err()
+		for {
+			select {
+			case <-timer.C:
+				return types.NewText(""), nil
+			case <-session.GetContext().Done():
+				return null, session.GetContext().Err()
+			case <-time.After(time.Second):
+				if err := session.Yield(); err != nil {
+					return null, err
+				}
+			}
 		}
 	})
 }

@@ -81,7 +81,15 @@ func (r *Execution) addSteps(count int) error {
 		return r.Context.Err()
 	}
 	r.stepCount = 0
-	return admission.Yield(r.Context)
+	return r.Yield()
+}
+
+// Yield implements builtin.Session.
+func (r *Execution) Yield() error {
+	if err := admission.Yield(r.Context); err != nil || r.Txn == nil {
+		return err
+	}
+	return r.Txn.ValidateOverdueReads(r.Context)
 }
 
 // CheckCancellation is addSteps for one row.

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math"
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/plan"
@@ -74,6 +75,8 @@ type windowCursor struct {
 	scratch tree.SlotSet
 	// shifts holds the signed offsets of a ROWS frame.
 	shifts [2]int
+	// isStreaming makes each row of a cursor leave before the next is read, and so locked.
+	isStreaming bool
 
 	current, start, end                int
 	peerStart, peerEnd, peerGroupCount int
@@ -226,7 +229,7 @@ func (w *windowCursor) evaluateShifts() error {
 		case value.Int() < 0:
 			return sqlerr.New(sqlerr.InvalidPrecedingOrFollowingSize, "frame offset must not be negative")
 		}
-		if shift := int(min(value.Int(), int64(w.rows.RowCount))); w.Options&(tree.StartOffsetBefore<<index) != 0 {
+		if shift := int(min(value.Int(), math.MaxInt32)); w.Options&(tree.StartOffsetBefore<<index) != 0 {
 			w.shifts[index] = -shift
 		} else if w.Options&(tree.StartOffsetAfter<<index) != 0 {
 			w.shifts[index] = shift
@@ -241,19 +244,9 @@ func (b *Builder) linkWindow(o *plan.WindowOperator, next Step) Step {
 	if compute == nil {
 		compute = (*windowCursor).computeAggregate
 	}
-	key, inputs := newState[sortBuffer](b), newState[RowBuffer](b)
+	key, inputs, cursors := newState[sortBuffer](b), newState[RowBuffer](b), newState[windowCursor](b)
 	scratch := tree.NewSlotRange(b.AllocateSlots(1+len(w.Arguments)), 1+len(w.Arguments))
-	run := b.Build(o.Input, func(f *Frame) error { return key.get(f).addSlots(f, o.Saved, expressions...) })
-	return func(f *Frame) (err error) {
-		cursor := &windowCursor{Window: w, frame: f, rows: key.get(f), saved: o.Saved, keyOffset: len(o.Saved), inputs: inputs.get(f), scratch: scratch}
-		cursor.rows.reset(f)
-		cursor.inputs.reset(f)
-		if err = run(f); err == nil {
-			err = cursor.evaluateShifts()
-		}
-		if err == nil {
-			err = cursor.rows.sort(f, w.Keys, len(o.Saved))
-		}
+	emitRows := func(f *Frame, cursor *windowCursor) (err error) {
 		for ; err == nil && cursor.current < cursor.rows.RowCount; cursor.current++ {
 			cursor.locateFrame()
 			if f.slots[w.Result.Index], err = compute(cursor); err == nil {
@@ -263,4 +256,55 @@ func (b *Builder) linkWindow(o *plan.WindowOperator, next Step) Step {
 		}
 		return err
 	}
+	run := b.Build(o.Input, func(f *Frame) error {
+		cursor := cursors.get(f)
+		if err := cursor.rows.addSlots(f, o.Saved, expressions...); err != nil || !cursor.isStreaming {
+			return err
+		}
+		cursor.rows.order = append(cursor.rows.order, cursor.current)
+		if cursor.current > 0 { // All rows are peers.
+			cursor.end, cursor.peerEnd = cursor.rows.RowCount, cursor.rows.RowCount
+		}
+		return emitRows(f, cursor)
+	})
+	isIncremental := needsNoLaterRow(w)
+	return func(f *Frame) (err error) {
+		cursor := cursors.get(f)
+		*cursor = windowCursor{Window: w, frame: f, rows: key.get(f), saved: o.Saved, keyOffset: len(o.Saved), inputs: inputs.get(f), scratch: scratch}
+		defer func() { *cursor = windowCursor{} }() // the frame is reused
+		cursor.rows.reset(f)
+		cursor.inputs.reset(f)
+		if cursor.isStreaming = isIncremental && f.isCursorAt(f.Before); cursor.isStreaming {
+			if err := cursor.evaluateShifts(); err != nil {
+				return err
+			}
+			return run(f)
+		}
+		if err = run(f); err == nil {
+			err = cursor.evaluateShifts()
+		}
+		if err == nil {
+			err = cursor.rows.sort(f, w.Keys, len(o.Saved))
+		}
+		if err != nil {
+			return err
+		}
+		return emitRows(f, cursor)
+	}
+}
+
+// needsNoLaterRow reports whether w keeps the order of its input, and computes each result from the rows up to the current one.
+func needsNoLaterRow(w *tree.Window) bool {
+	if len(w.Keys) > 0 {
+		return false
+	}
+	switch w.Name {
+	case "row_number", "rank", "dense_rank":
+		return true
+	case "lag":
+		return len(w.Arguments) == 1
+	case "lead", "ntile", "percent_rank", "cume_dist":
+		return false
+	}
+	return w.Options&tree.FrameRows != 0 && w.Options&(tree.EndUnbounded|tree.StartOffsetAfter|tree.StartOffsetAfter<<1) == 0
 }

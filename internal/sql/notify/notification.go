@@ -149,6 +149,9 @@ func (p *Pending) RollBackTo(txn kv.Txn, savepoint kv.Savepoint) {
 // writeToOutbox writes rows that conflict with nothing. Their keys start with a timestamp above the clock of the outbox's owner, and so
 // follow those of every transaction whose commit was acknowledged, or whose locks txn has taken over.
 func (p *Pending) writeToOutbox(ctx context.Context, txn kv.Txn) error {
+	if err := txn.AcquireBufferedLocks(ctx); err != nil {
+		return err
+	}
 	if _, err := txn.Get(ctx, getKey(outboxKind, math.MaxInt64), kv.ReadOptions{Mode: kv.Unlocked, Scope: kv.Unvalidated}); err != nil {
 		return err
 	}

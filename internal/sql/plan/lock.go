@@ -184,10 +184,20 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 		lock.Wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
 		return nil
 	}
+	if p.mustTestBeforeLock(lock, scan.Filter) {
+		return nil
+	}
 	if p.lockOnRead(scan, lock); lock.Wait == kv.Skip && (readsOtherRows(q.From) || path.List != nil && path.List.Input != nil) {
 		scan.Options.Scope = kv.DecidedRow
 	}
 	return scan
+}
+
+// mustTestBeforeLock reports whether lock, if it preceded the test of conjuncts, could wait for the inserts that reference a rejected row.
+// The row's owner tests what newLockFilter returns before it grants the lock.
+func (p *planner) mustTestBeforeLock(lock *tree.RowLock, conjuncts []*tree.Expression) bool {
+	return lock.Strength == tree.UpdateLock && len(conjuncts) > 0 && len(p.Catalog.ListReferences(lock.Source.Table.OID)) > 0 &&
+		len(p.newLockFilter(lock, conjuncts)) < len(conjuncts)
 }
 
 // mayChangeEarlier reports whether another part of the statement can change a row before lock is taken on it.
@@ -204,7 +214,7 @@ func (p *planner) omitConditionsOfUniqueRow(q *tree.Query) *tree.FromNode {
 		return q.From
 	}
 	path := p.choosePath(source, planRequest{conjuncts: conjuncts})
-	if !path.IsSingleKey() {
+	if !path.IsSingleKey() || p.mustTestBeforeLock(q.Locks[0], path.residual) {
 		return q.From
 	}
 	enforced := collect.Filter(conjuncts, func(e *tree.Expression) bool { return !slices.Contains(path.residual, e) })

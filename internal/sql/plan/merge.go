@@ -34,8 +34,11 @@ func (m *mergePlanner) getJoinDemand() *Demand {
 }
 
 func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
-	needed = needed.Union(m.Before.Slots, m.HasSource.Inputs)
+	needed = needed.Union(m.HasTarget.Inputs, m.HasSource.Inputs)
 	for _, action := range m.Actions {
+		if action.Command == "UPDATE" || action.Command == "DELETE" {
+			needed = needed.Union(m.Before.Slots)
+		}
 		needed = needed.Union(tree.GetInputs(tree.SplitConjuncts(action.Condition)...), tree.GetAssignmentInputs(action.Assignments))
 	}
 	input := m.planFrom(tree.NewJoin(tree.InnerJoin, nil, m.Join), planRequest{needed: needed, demand: m.getJoinDemand()})

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 
-	"spate/internal/admission"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -24,10 +23,10 @@ func (l *loop) iterate(f *frame) (continues bool, err error) {
 		return false, nil
 	}
 	f.iterationCount++
-	if ctx := f.host.GetContext(); f.iterationCount == 0 {
-		err = admission.Yield(ctx)
+	if f.iterationCount == 0 {
+		err = f.host.Yield()
 	} else {
-		err = ctx.Err()
+		err = f.host.GetContext().Err()
 	}
 	return err == nil, err
 }

@@ -84,7 +84,7 @@ type SequenceCaller struct {
 func NewSequences(db kv.DB) *Sequences {
 	s := &Sequences{db: db, caches: map[counterRules]*sequenceCache{}}
 	s.allocator = allocator{owner: s, awaitedCounts: map[int64]int64{}}
-	s.client = allocatorClient{db: db, queues: map[int64]*requestQueue{}}
+	s.client = allocatorClient{owner: s, queues: map[int64]*requestQueue{}}
 	db.RegisterProcedure(keys.SequenceAllocatorIndex, s.allocator.serveCall)
 	db.MaintainTenure(allocatorKey)
 	db.RegisterProcedure(counterIndex, s.serveAllocation)
@@ -272,7 +272,7 @@ func (s *Sequences) getCache(sequence *catalog.Sequence) *sequenceCache {
 func (s *Sequences) GetState(ctx context.Context, sequence *catalog.Sequence) (catalog.SequenceState, error) {
 	s.waitForReturn(ctx, sequence.CounterID)
 	state, err := s.readStoredState(ctx, sequence)
-	if err == nil && state.IsCalled && isOrdered(sequence) {
+	if err == nil && state.IsCalled && isOrdered(sequence) && !isSmall(sequence) {
 		err = s.readAllocatorState(ctx, sequence, &state)
 	}
 	return state, err

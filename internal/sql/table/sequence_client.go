@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 )
 
@@ -21,7 +20,7 @@ const (
 // allocatorClient batches this node's requests to the allocator. One takeOperation is in flight at a time, and the next carries
 // all requests that have arrived meanwhile, for every sequence. Methods need the mutex unless they take it.
 type allocatorClient struct {
-	db kv.DB
+	owner *Sequences
 
 	mutex sync.Mutex
 	// queues is indexed by counter ID. unsent holds those for the next takeOperation.
@@ -104,6 +103,10 @@ func (c *allocatorClient) discardShared(counterID int64) {
 }
 
 func (c *allocatorClient) scheduleQueue(q *requestQueue) {
+	if isSmall(q.sequence) {
+		go c.allocateDirectly(q)
+		return
+	}
 	c.unsent = append(c.unsent, q)
 	if !c.isCalling {
 		c.isCalling = true
@@ -142,7 +145,7 @@ func (c *allocatorClient) callAllocator(operation int64, batch []*requestQueue) 
 		arguments = append(arguments, q.buildRequest().listFields().encodeValues()...)
 	}
 	c.mutex.Unlock()
-	results, sentAt, err := c.db.CallInTenure(context.Background(), allocatorKey, arguments)
+	results, sentAt, err := c.owner.db.CallInTenure(context.Background(), allocatorKey, arguments)
 	c.mutex.Lock()
 	var grant valueGrant
 	grantFields := grant.listFields()

@@ -28,7 +28,8 @@ func (s *Sequences) runTransaction(ctx context.Context, run func(context.Context
 			// Only values are lost; the outcome of the caller's transaction is not in doubt.
 			return &kv.RetryError{Cause: kv.Overload, Detail: "sequence counter is unavailable: " + err.Error()}
 		}
-		if _, isRetryable := errors.AsType[*kv.RetryError](err); !isRetryable || attempt == allocationAttempts {
+		retry, isRetryable := errors.AsType[*kv.RetryError](err)
+		if !isRetryable || attempt == allocationAttempts || retry.Reason == kv.OwnerTimeout || retry.Reason == kv.Outage { // I12
 			return err
 		}
 	}

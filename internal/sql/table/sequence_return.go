@@ -26,6 +26,9 @@ type pendingReturn struct {
 func (s *Sequences) returnValues(ctx context.Context, taken *statementValues) {
 	if taken.values.isEmpty() {
 		return
+	} else if isSmall(taken.sequence) {
+		s.returnDirectly(ctx, taken)
+		return
 	}
 	pending, counterID := &pendingReturn{values: taken.values, done: make(chan struct{})}, taken.sequence.CounterID
 	last := pending.values.getValue(pending.values.count-1, taken.sequence.Increment)

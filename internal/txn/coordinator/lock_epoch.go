@@ -43,7 +43,7 @@ func (t *Txn) SetKeepsSnapshot(keepsSnapshot bool) { t.options.KeepsSnapshot = k
 
 // SyncWithLockHolders implements kv.Txn.
 func (t *Txn) SyncWithLockHolders(ctx context.Context) error {
-	if err := t.validateIfOverdue(ctx); err != nil {
+	if err := t.ValidateOverdueReads(ctx); err != nil {
 		return err
 	}
 	epoch := &t.lockEpoch

@@ -59,7 +59,7 @@ func (t *Txn) listNodes(matches func(*remote) bool) []uint64 {
 
 func (t *Txn) fillHeader(op *wire.Request) {
 	t.local.RecordOperation(true)
-	op.LocksReads = t.options.LockReads
+	op.LocksReads, op.KeepsReadLocks = t.options.LockReads, t.options.KeepsReadLocks
 	op.YieldsLocks = (!t.options.LockReads || t.options.YieldsToRowHolders) && !t.statistics.HasWrites && !t.hasConfirmed
 	op.HasLocks = t.hasLocks
 	op.IsInternal, op.SessionId = t.options.IsInternal, t.options.SessionID

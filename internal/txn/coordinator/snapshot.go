@@ -80,8 +80,8 @@ func (t *Txn) requireSnapshot(ctx context.Context, target hlc.Timestamp) error {
 // maxValidationDelay bounds the time for which a transaction runs statements on reads that may be inconsistent.
 const maxValidationDelay = time.Second
 
-// validateIfOverdue ends a routine whose loop terminates only in a consistent state, and so never reaches its commit.
-func (t *Txn) validateIfOverdue(ctx context.Context) error {
+// ValidateOverdueReads implements kv.Txn. It ends a computation that terminates only in a consistent state, and so never reaches its commit.
+func (t *Txn) ValidateOverdueReads(ctx context.Context) error {
 	if t.validationDeferredAt.IsZero() || time.Since(t.validationDeferredAt) < maxValidationDelay {
 		return nil
 	}

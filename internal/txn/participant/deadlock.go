@@ -1,7 +1,9 @@
 package participant
 
 import (
+	"bytes"
 	"spate/internal/engine/vote"
+	"spate/internal/kv/keys"
 	"spate/internal/rpc"
 	"spate/internal/txn/waitgraph"
 	"spate/internal/txn/wire"
@@ -80,7 +82,11 @@ func (p *participant) startProbe() {
 func (p *participant) resolveDeadlock() {
 	if p.isOpen() && !p.bypassReaders() {
 		p.engine.Statistics.Deadlocks.Add(1)
-		p.end(wire.ErrDeadlock)
+		failure := *wire.ErrDeadlock
+		if entry := p.blocker.entry; entry != nil && keys.GetIndex(entry.GetKey()) >= keys.FirstUserID {
+			failure.Key = bytes.Clone(entry.GetKey())
+		}
+		p.end(&failure)
 	}
 }
 

@@ -142,6 +142,11 @@ func (p *participant) getKey(op *request, key []byte, result *wire.Result) ([]by
 			return nil, applyWaitPolicy(op, next, result)
 		}
 	}
+	if lockRequest.Mode == locktable.Exclusive && op.LocksKeys && len(op.RowConditions) > 0 && (own != nil || p.holdsOrChangesRow(target.entry)) {
+		if isMatch, next := p.matchOwnRow(op, &target, lockRequest, own, result); !isMatch {
+			return nil, next
+		}
+	}
 	var value []byte
 	switch {
 	case own.IsComplete() && own.Kind == lsm.Put && lockRequest.Mode == locktable.Exclusive && op.LocksKeys:

@@ -46,7 +46,7 @@ func (p *participant) mustReadWithoutLock(op *request, wait *waitState) bool {
 	avoidsLastingLocks := !op.LocksReads && (op.ImplicitLock == wire.Operation_UPDATE_LOCK || time.Since(wait.startedAt) >= idleTimeout)
 	return slices.ContainsFunc(p.listBlockers(), func(other *participant) bool {
 		other.excludeLatchOnlySteps()
-		return other.isIdle() || avoidsLastingLocks && other.hasLastingLocks() || p.blocker.isRangeWait && other.isBlockedByIdleReader()
+		return other.isIdle() || other.isStalled() || avoidsLastingLocks && other.hasLastingLocks() || p.blocker.isRangeWait && other.isBlockedByIdleReader()
 	})
 }
 
@@ -93,7 +93,9 @@ func (p *participant) reportIdleTime() {
 func (e *Engine) handleIdleReport(_ rpc.Request, report *wire.IdleReport) {
 	e.mu.LockCentral()
 	defer e.mu.Unlock()
-	if p := e.distributed[vote.TransactionID{Coordinator: report.Coordinator, Start: report.Start}]; p != nil {
+	if p := e.distributed[vote.TransactionID{Coordinator: report.Coordinator, Start: report.Start}]; p != nil && report.IsStalled {
+		p.markStalled()
+	} else if p != nil {
 		p.idleDuration = min(p.idleDuration, time.Duration(report.IdleNanos))
 	}
 }

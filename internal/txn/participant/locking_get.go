@@ -58,6 +58,10 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 	if kv.WaitPolicy(op.Wait) == kv.Skip {
 		p.ensureSkippingScan(op).recordLockAttempt(key)
 	}
+	if isRejected && isBlocked && lockRequest.Mode == locktable.Exclusive && lockRequest.LocksKeys && !p.isLatchOnly {
+		lockRequest.LocksKeys = false // the implicit lock of a retry need not wait for the holders of the row's keys
+		isBlocked = entry.IsBlocked(&p.owner, lockRequest)
+	}
 	if isBlocked {
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	} else if isRejected || isAbsent {
@@ -141,6 +145,21 @@ func (p *participant) lockKeysOfOwnRow(op *request, target *keyRead, lockRequest
 		p.spill.findBound(key).excludeKeys(op.Position)
 	}
 	return value, blocker{}
+}
+
+// matchOwnRow reports whether a row that p has locked or changed satisfies the conditions of op. own may be nil. It takes lockRequest without
+// LocksKeys, so that a rejected row excludes no check of a foreign key.
+func (p *participant) matchOwnRow(op *request, target *keyRead, lockRequest locktable.Request, own *locktable.Write, result *wire.Result) (bool, blocker) {
+	var value []byte
+	if !own.IsComplete() {
+		var next blocker
+		lockRequest.LocksKeys = false
+		if value, next = p.readLocked(op, target, lockRequest, result); value == nil {
+			return false, next
+		}
+	}
+	value = own.ApplyTo(value)
+	return value != nil && row.Matches(value, op.RowConditions), blocker{}
 }
 
 // acceptRejectedRow records that the latest version of a row fails the conditions of op, in place of locking it.

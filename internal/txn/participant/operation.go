@@ -27,7 +27,7 @@ func (p *participant) beginOperation(op *request) {
 	p.idleDuration = 0
 	p.isRerunnable = op.IsRerunnable
 	p.moveProtection = time.Duration(op.MoveProtectionNanos)
-	p.yieldsLocks = op.YieldsLocks
+	p.yieldsLocks, p.keepsReadLocks = op.YieldsLocks, op.KeepsReadLocks
 	p.lastAcquiredAt = 0
 	p.isOneRequest = op.MayTakeOver && !op.IsInteractive
 	p.hasLocksElsewhere = op.HasLocks
@@ -140,7 +140,7 @@ func (p *participant) runStep(op *request, result *wire.Result) blocker {
 		p.engine.Clock.Observe(op.Target)
 		return p.validateReads(op.Target, result)
 	case wire.Operation_ROLLBACK_TO:
-		p.rollBackTo(op.Before, op.DiscardsReads)
+		p.rollBackTo(op)
 		p.rollBackLocks(op)
 		p.rollBackTableLocks(op)
 	case wire.Operation_TRACK_SKIPPING_SCAN:

@@ -149,6 +149,10 @@ type participant struct {
 	hasOperatedElsewhere atomic.Bool
 	hasAdaptiveLocks     bool
 	idleSince            time.Time
+	// stalledUntil is set by markStalled.
+	stalledUntil time.Time
+	// keepsReadLocks is kv.Options.KeepsReadLocks.
+	keepsReadLocks bool
 	// moveProtection is kv.Options.MoveProtection.
 	moveProtection time.Duration
 	// rankLimit is locktable.Request.RankLimit. It and the next four are set by each operation.

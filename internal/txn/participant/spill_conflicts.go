@@ -173,8 +173,8 @@ func (p *participant) listPinnedSpans() []keys.Span {
 }
 
 // rollBackSpill drops the keys that were spilled since savepoint. They also stood for locks, so validation must protect
-// what was read under them. Their partitions were pinned, so the node still owns each.
-func (p *participant) rollBackSpill(savepoint uint32) {
+// what was read under them. Their partitions were pinned, so the node still owns each. With keepsLocks, implicit range locks replace them.
+func (p *participant) rollBackSpill(savepoint uint32, keepsLocks bool) {
 	e := p.engine
 	if p.spill == nil {
 		return
@@ -196,6 +196,10 @@ func (p *participant) rollBackSpill(savepoint uint32) {
 			}
 			read := locktable.Read{Span: owned.ClipSpan(bound.Span), Columns: row.AllColumns, Predicate: locktable.NewKeyPredicate(p.spill.keyFilter)}
 			p.trackRead(owned, trackedRead{Read: read, lastRecord: e.Clock.GetLatest(), position: savepoint})
+			if keepsLocks {
+				read.Span = p.retainSpan(read.Span)
+				e.locks.GrantRange(&p.owner, locktable.Range{Read: read})
+			}
 		}
 	}
 	p.spill.rollBackTo(e.Files, savepoint)

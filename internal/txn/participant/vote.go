@@ -137,6 +137,7 @@ func (e *Engine) RunSweeper(ctx context.Context) {
 			p.countIdleTime()
 			p.reportIdleTime()
 			p.countLockedTime()
+			p.detectStall()
 		}
 		e.markInDoubt()
 		e.deadlocks.DropExpiredHistory()

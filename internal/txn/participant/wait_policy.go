@@ -103,7 +103,8 @@ func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *
 	}
 	op.preempts = true
 	for _, other := range p.listBlockers() {
-		if p.blocker.entry == nil && !p.blocker.isUnrequested && other.hasImplicitLocks() && other.isOpen() {
+		if p.blocker.entry == nil && !p.blocker.isUnrequested && other.hasImplicitLocks() && other.isOpen() &&
+			(!other.keepsReadLocks || p.owner.IsOlderThan(&other.owner)) {
 			other.releaseImplicitLocks()
 		}
 	}

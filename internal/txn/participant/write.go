@@ -128,8 +128,9 @@ func (p *participant) pushWrite(target *locktable.Lock, write locktable.Write) {
 	p.memoryBytes += int64(len(write.Value)) + writeOverheadBytes
 }
 
-// rollBackTo undoes the writes made since savepoint. Locks and escrow invariants stay.
-func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
+// rollBackTo undoes the writes made since op.Before. Locks and escrow invariants stay.
+func (p *participant) rollBackTo(op *request) {
+	savepoint := op.Before
 	for len(p.undo) > 0 {
 		target := p.undo[len(p.undo)-1]
 		if target.GetWrite().Position < savepoint {
@@ -144,8 +145,8 @@ func (p *participant) rollBackTo(savepoint uint32, discardsReads bool) {
 		p.undo = p.undo[:len(p.undo)-1]
 	}
 	p.orderedCount = min(p.orderedCount, len(p.undo))
-	p.rollBackSpill(savepoint)
-	if discardsReads {
+	p.rollBackSpill(savepoint, op.LocksReads && !op.DiscardsReads)
+	if op.DiscardsReads {
 		p.dropReadsSince(savepoint)
 	}
 }

@@ -15,7 +15,7 @@ import (
 var omittedFields = strings.Fields(
 	// The operation that carries the buffered one supplies the header.
 	"coordinator start priority is_first is_deferrable snapshot lock_timeout_nanos is_internal lock_epoch skipping_scan locks_skipping_scan " +
-		"yields_locks preceding may_take_over is_large locks_reads has_locks reads_latest observed_timestamp is_interactive confirms_result " +
+		"yields_locks keeps_read_locks preceding may_take_over is_large locks_reads has_locks reads_latest observed_timestamp is_interactive confirms_result " +
 		"is_rerunnable move_protection_nanos is_parallel is_ordered buffered_since has_credit held_nanos is_reported run_nanos lock_clock proof_start session_id skipping_scan_slot " +
 		// These belong to operations that are no access.
 		"target discards_reads order_terms catalog_changes participants proves_locks rank chain_id releases_locks is_provisional reports_prepare " +

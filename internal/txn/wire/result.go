@@ -25,6 +25,9 @@ func (r *Result) SetRetryError(err *kv.RetryError) {
 	r.Cause = uint32(err.Cause)
 	r.Reason = uint32(err.Reason)
 	r.Detail = err.Detail
+	if err.Key != nil {
+		r.ConflictKey = err.Key
+	}
 }
 
 // RestoreAbsentRows makes exactly the absent rows of a decoded result nil.

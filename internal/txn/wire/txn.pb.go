@@ -390,8 +390,10 @@ type Operation struct {
 	RunNanos int64 `protobuf:"varint,63,opt,name=run_nanos,json=runNanos,proto3" json:"run_nanos,omitempty"`
 	// SCAN: long statements wait for a processor at the coordinator.
 	IsCoordinatorBusy bool `protobuf:"varint,64,opt,name=is_coordinator_busy,json=isCoordinatorBusy,proto3" json:"is_coordinator_busy,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// kv.Options.KeepsReadLocks.
+	KeepsReadLocks bool `protobuf:"varint,171,opt,name=keeps_read_locks,json=keepsReadLocks,proto3" json:"keeps_read_locks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -973,6 +975,13 @@ func (x *Operation) GetRunNanos() int64 {
 func (x *Operation) GetIsCoordinatorBusy() bool {
 	if x != nil {
 		return x.IsCoordinatorBusy
+	}
+	return false
+}
+
+func (x *Operation) GetKeepsReadLocks() bool {
+	if x != nil {
+		return x.KeepsReadLocks
 	}
 	return false
 }
@@ -2096,10 +2105,12 @@ func (x *Probe) GetNumber() uint64 {
 
 // IdleReport tells a participant how long its whole transaction has been idle. It has no reply.
 type IdleReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Coordinator   uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	IdleNanos     int64                  `protobuf:"varint,3,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator uint64                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Start       uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	IdleNanos   int64                  `protobuf:"varint,3,opt,name=idle_nanos,json=idleNanos,proto3" json:"idle_nanos,omitempty"`
+	// The transaction waits for an idle one, directly or through others. idle_nanos is then unused.
+	IsStalled     bool `protobuf:"varint,4,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2153,6 +2164,13 @@ func (x *IdleReport) GetIdleNanos() int64 {
 		return x.IdleNanos
 	}
 	return 0
+}
+
+func (x *IdleReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
 }
 
 // Prefetch asks an owner to load the blocks of keys. It has no reply.
@@ -2555,7 +2573,7 @@ var File_internal_txn_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xc5\x18\n" +
+	"\x1binternal/txn/wire/txn.proto\x12\tspate.txn\x1a\x1cinternal/cluster/state.proto\"\xf0\x18\n" +
 	"\tOperation\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.spate.txn.Operation.KindR\x04kind\x12 \n" +
 	"\vcoordinator\x18\x02 \x01(\x04R\vcoordinator\x12\x14\n" +
@@ -2654,7 +2672,8 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"\vis_reported\x18> \x01(\bR\n" +
 	"isReported\x12\x1b\n" +
 	"\trun_nanos\x18? \x01(\x03R\brunNanos\x12.\n" +
-	"\x13is_coordinator_busy\x18@ \x01(\bR\x11isCoordinatorBusy\"\xed\x01\n" +
+	"\x13is_coordinator_busy\x18@ \x01(\bR\x11isCoordinatorBusy\x12)\n" +
+	"\x10keeps_read_locks\x18\xab\x01 \x01(\bR\x0ekeepsReadLocks\"\xed\x01\n" +
 	"\x04Kind\x12\a\n" +
 	"\x03GET\x10\x00\x12\b\n" +
 	"\x04SCAN\x10\x01\x12\t\n" +
@@ -2807,13 +2826,15 @@ const file_internal_txn_wire_txn_proto_rawDesc = "" +
 	"waitNumber\x12 \n" +
 	"\vcoordinator\x18\x06 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12\x16\n" +
-	"\x06number\x18\b \x01(\x04R\x06number\"c\n" +
+	"\x06number\x18\b \x01(\x04R\x06number\"\x82\x01\n" +
 	"\n" +
 	"IdleReport\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1d\n" +
 	"\n" +
-	"idle_nanos\x18\x03 \x01(\x03R\tidleNanos\"\x1e\n" +
+	"idle_nanos\x18\x03 \x01(\x03R\tidleNanos\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x04 \x01(\bR\tisStalled\"\x1e\n" +
 	"\bPrefetch\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"O\n" +
 	"\fClockReading\x12\x1c\n" +

@@ -90,6 +90,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.IsReported = m.IsReported
 	r.RunNanos = m.RunNanos
 	r.IsCoordinatorBusy = m.IsCoordinatorBusy
+	r.KeepsReadLocks = m.KeepsReadLocks
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -519,6 +520,7 @@ func (m *IdleReport) CloneVT() *IdleReport {
 	r.Coordinator = m.Coordinator
 	r.Start = m.Start
 	r.IdleNanos = m.IdleNanos
+	r.IsStalled = m.IsStalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -714,6 +716,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsReadLocks {
+		i--
+		if m.KeepsReadLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.SkippingScanSlot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippingScanSlot))
@@ -2532,6 +2546,16 @@ func (m *IdleReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStalled {
+		i--
+		if m.IsStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IdleNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdleNanos))
 		i--
@@ -3266,6 +3290,9 @@ func (m *Operation) SizeVT() (n int) {
 	if m.SkippingScanSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippingScanSlot))
 	}
+	if m.KeepsReadLocks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3684,6 +3711,9 @@ func (m *IdleReport) SizeVT() (n int) {
 	}
 	if m.IdleNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdleNanos))
+	}
+	if m.IsStalled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5757,6 +5787,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsReadLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsReadLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8494,6 +8544,26 @@ func (m *IdleReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11230,6 +11300,26 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsReadLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsReadLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13957,6 +14047,26 @@ func (m *IdleReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

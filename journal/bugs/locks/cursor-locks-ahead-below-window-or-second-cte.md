@@ -7,6 +7,7 @@ fetches returned them without a lock.
 
 **Fix.** In a cursor, every `WITH` query of a volatile statement runs one row at a time.
 
-**Open.** The window needs a streaming operator, which was not built. Its rows stay validated after the rollback, so a concurrent change gives a writer 40001.
+A window without `PARTITION BY` and `ORDER BY` streams in a cursor if its function needs no later row: `row_number`, `rank`, `dense_rank`, `lag` without an offset, and a `ROWS` frame that ends at or before the current row.
+Any other window reads its whole input first, like a sort. PostgreSQL does too, unless its plan needs no sort or only a few later rows.
 
-**Test.** `sim.TestCursorLocksRowsOfWithQueryAtTheirFetch`; `sim.TestKnownBugCursorLocksAheadBelowWindow` is expected to show the rest.
+**Test.** `sim.TestCursorLocksRowsOfWithQueryAtTheirFetch`, `sim.TestCursorLocksRowsBelowWindowAtTheirFetch`.

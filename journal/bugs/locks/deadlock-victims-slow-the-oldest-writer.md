@@ -15,4 +15,9 @@ and the victim takes its read locks again before the next. The oldest never star
 
 That only moves the limit, delays the oldest too, and its cost under load is not measured. It is not on main.
 
-**Open.** A victim's retry should wait for the key at which it was blocked before it takes any lock. The retry state would have to carry that key.
+**Fix.** The error of a deadlock names the row for which its victim waited, and the retry state carries that key. From its third conflict, the next attempt first waits for that row without holding a lock. The wait ends after 1 s,
+or half of a shorter `lock_timeout` or `statement_timeout`, because the connection's next transaction may be a different one. In a script with 30 such writes, the victim took 31 attempts before, and now at most 10.
+
+**Cost.** That wait.
+
+**Test.** `sim.TestDeadlockVictimDoesNotLoseOncePerWriteOfWinner`.

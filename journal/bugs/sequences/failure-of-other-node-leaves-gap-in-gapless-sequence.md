@@ -1,11 +1,16 @@
-# The failure of the verifier leaves a gap in a small sequence
+# The failure of the verifier left a gap in a small sequence
 
 Found by an independent tester (a model). After a node without partitions was killed, 21 was followed by 23.
 
-**Cause.** That node was the allocator's [verifier](../../decisions/ordered-sequences.md). A value is committed to the counter before the verifier confirms it, and is discarded if that fails.
+**Cause.** That node was the allocator's [verifier](../../decisions/ordered-sequences.md). A value was committed to the counter before the verifier confirmed it, and was discarded if that failed.
 
-**Open.** Two remedies were examined, and neither was built, because each can repeat a value. Without the verifier's reply, the allocator cannot tell whether it runs from a memory snapshot whose
-original has already handed the value out. So it may neither use the value nor return it to the counter. A further log write proves nothing either, since the original need not have written one.
-A gap is the lesser harm.
+**Rejected.** Using the unconfirmed value, or returning it to the counter. Without the verifier's reply, the allocator cannot tell whether it runs from a memory snapshot whose
+original has already handed the value out. A further log write proves nothing either, since the original need not have written one.
 
-**Test.** `sim.TestKnownBugLostVerifierLeavesGapInSmallSequence` is expected to show the gap.
+**Fix.** Nothing is reserved ahead for a sequence of under 16,777,216 values, so the allocator had nothing to add. The calling node now updates the counter in a transaction of its own, for all its waiting calls.
+No value is ever in another node's memory, so there is no tenure to lose: a move or a failure aborts that transaction, which runs again. This also closes [the rest of the gap at a move](move-leaves-gaps-in-gapless-sequence.md).
+A larger sequence can still skip a value this way among its last ones.
+
+**Cost.** A remote caller holds the counter's lock for a round trip.
+
+**Test.** `sim.TestLossOfAnotherCallerLeavesNoGapInSmallSequence`.

@@ -6,10 +6,9 @@ Found by an independent tester (a model). A client that was killed during an `ex
 
 **Fix.** A socket whose unread input is at least 16 KiB and has not changed for a second is probed too. The probe gets the reset.
 
-A second tester found that lib/pq fails at that message during `COPY` (presence-probe-breaks-lib-pq-copy). So a `COPY` is probed only after a hang-up, as before
-(`e2e.TestStalledCopyGetsNoProbe`). A notice would be accepted, but clients print it.
-
-**Open.** So a killed client whose `COPY` is stalled keeps its locks until that continues (`e2e.TestKnownBugClosedSocketWithUnsentCopyKeepsLocks`).
+A second tester found that lib/pq fails at that message during `COPY` (presence-probe-breaks-lib-pq-copy). So a `COPY` gets it only after a hang-up (`e2e.TestStalledCopyGetsNoProbe`).
+That left the locks of a killed client whose `COPY` was stalled. Every driver accepts a notice during `COPY`, but some print it, so such a `COPY` gets one of level `DEBUG` after 5 s, and then every 30 s
+(`e2e.TestCopyOfClosedSocketWithUnsentInputIsCancelled`). Urgent TCP data would be invisible, but not through every load balancer.
 
 **Cost.** A live client in that state receives a ParameterStatus twice per second.
 

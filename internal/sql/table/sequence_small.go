@@ -1,0 +1,43 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"spate/internal/sql/catalog"
+)
+
+// Nothing is reserved ahead for a small ordered sequence, so the allocator would only pass on committed values, and lose them with its
+// tenure. The calling node therefore updates the counter itself. See journal/bugs/sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md.
+
+// isSmall reports whether every value of sequence is near its end.
+func isSmall(sequence *catalog.Sequence) bool {
+	return isNearEnd(sequence, sequence.Minimum) && isNearEnd(sequence, sequence.Maximum)
+}
+
+// allocateDirectly replaces a call to the allocator for q, whose sequence is small. It takes the mutex.
+func (c *allocatorClient) allocateDirectly(q *requestQueue) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	demand := q.buildRequest()
+	update := &allocation{sequence: demand.sequence, request: blockRequest{neededCount: demand.neededCount, surplusCount: demand.surplusCount, now: time.Now()}}
+	c.mutex.Unlock()
+	err := c.owner.commitAllocation(context.Background(), update)
+	c.mutex.Lock()
+	switch {
+	case errors.Is(err, errDefinitionLocked):
+		q.completeWaiters(q.sentCount, err)
+	case err != nil:
+		q.completeWaiters(len(q.waiters), err)
+	default:
+		q.distributeGrant(valueGrant{first: update.allocated.first, count: update.allocated.count}, 0)
+	}
+	c.continueQueue(q, false)
+}
+
+// returnDirectly is returnValues for a small sequence. Its commit is the log write that must precede a return. A failure only leaves a gap.
+func (s *Sequences) returnDirectly(ctx context.Context, taken *statementValues) {
+	end := taken.values.getValue(taken.values.count-1, taken.sequence.Increment)
+	_, _, _ = s.rewindCounter(ctx, taken.sequence, catalog.SequenceState{Value: taken.last, IsCalled: true}, end)
+}
