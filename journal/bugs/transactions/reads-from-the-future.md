@@ -18,3 +18,9 @@ A wrong read is now printed with the 16 nearest writes. `TestMeasuredClocksGiveT
 
 **Later checks.** With measured clocks, a check of 198 million requests on 14 client machines passed, with a mean bound of 5 ms per request. Their clocks drifted up to 185 ms apart within an hour, so a fixed 50 ms could not have held.
 The known issues no longer list this. The lost histories still cannot be examined.
+
+**The bugs of 0.5.0 do not explain it.** The lost additions needed an assignment in the counter update, which the on-sale of `595e7e3c` does not have, and they made a count of seats too high, not too low.
+The wrong claims returned a seat twice or omitted one, which the checker reports under other names; the sequence and replication bugs touch nothing that these reads use.
+An independent tester (a model) tried again on `317a3266`: ten on-sales with 583,650 requests, in both schemas and styles, under moves, kills and pauses, all passed. That is far fewer than 66 million, so the cause stays inferred.
+
+**Evidence.** `scripts/run-benchmark` deleted its directory also after a failed check. It now keeps the history, the logs and the data, and prints their path.
