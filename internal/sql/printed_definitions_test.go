@@ -51,9 +51,3 @@ func TestKeywordsAreListedAsInPostgres(t *testing.T) {
 	assert.Equal(t, expected, newClient(t, sql.Options{}).run(query).rows)
 	t.Run("postgres", func(t *testing.T) { assert.Equal(t, expected, connectPostgres(t).run(query).rows) })
 }
-
-// See journal/decisions/old-definitions.md.
-func TestKnownBugQueriesThatPostgresCannotRestoreAreAccepted(t *testing.T) {
-	assertKnownDifference(t, "8|1", "42803", "SELECT n, count(*) FROM (SELECT 8 AS n) s")
-	assertKnownDifference(t, "8", "42703", "SELECT (coalesce(j)).n FROM ((SELECT 8 AS n) a CROSS JOIN (SELECT) b) j")
-}

@@ -17,7 +17,7 @@ find them, each ran 100 sessions against e172df4, which has those bugs.
 | `references` | 1 | The turn of a `NO ACTION` check |
 
 They also found new bugs in [`MERGE`](../bugs/queries/merge-counts-suppressed-update-as-change.md), [abbreviations](../bugs/types/changing-abbreviation-gives-other-time.md)
-and [grouping](../bugs/queries/grouped-field-of-whole-row-rejected.md), and two [open differences](../bugs/queries/remaining-sql-differences.md). Bugs that need
+and [grouping](../bugs/queries/grouped-field-of-whole-row-rejected.md), and two [further differences](../bugs/queries/remaining-sql-differences.md). Bugs that need
 concurrent sessions or faults are beyond them.
 
 The grammars avoid these cases, in which PostgreSQL's answer follows from its implementation, and Spate's is kept:

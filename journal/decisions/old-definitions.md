@@ -48,7 +48,7 @@ The first recomputation kept the old value of a generated column, because its ro
 
 About 2,000 generated views with whole rows, aliases and joins were then restored into PostgreSQL. They showed two wrong answers that the known cases
 had missed: a printed `x.*` with a repeated alias gained an added column, and `(j).id` chose the first of two columns of that name. Both are errors now.
-The remaining failures are views that PostgreSQL itself refuses (`sql.TestKnownBugQueriesThatPostgresCannotRestoreAreAccepted`).
+The remaining failures were [views that PostgreSQL itself refuses](../bugs/queries/ungrouped-column-of-subquery-is-accepted.md).
 
 A rename under catalog version 3 stored an old view, or an old body with its own `SET search_path`, like a new one.
 An independent tester (a model) made such a body delete 3 rows instead of 1. The review now refuses it if a column hides an argument that it never reads.

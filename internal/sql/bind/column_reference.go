@@ -225,6 +225,9 @@ func (s *scope) bindIndirection(node *ast.Node, omittedCount int) *tree.Expressi
 	operand, steps := s.bind(syntax.Arg), syntax.Indirection[:len(syntax.Indirection)-omittedCount]
 	reference := s.findAliasedSelection(syntax, operand)
 	if reference == nil || endsWithStar(reference.Fields) {
+		if field := steps[0].GetString_(); field != nil && s.hasUnknownFields(syntax.Arg, operand) {
+			panic(failure.New(sqlerr.UndefinedColumn, `could not identify column "%s" in record data type`, field.Sval))
+		}
 		return s.applyIndirection(operand, steps)
 	}
 	if rewritten := (&ast.Node_ColumnRef{ColumnRef: reference}); s.Bindings != nil && len(syntax.Indirection) == 1 {
@@ -234,6 +237,12 @@ func (s *scope) bindIndirection(node *ast.Node, omittedCount int) *tree.Expressi
 	}
 	// Unlike x.name, (x).name cannot mean a variable with the label x.
 	return s.applyIndirection(s.findColumn(parser.GetNames(reference.Fields), reference.Location), steps[1:])
+}
+
+// hasUnknownFields reports whether operand, whose syntax is node, is an anonymous record whose fields PostgreSQL cannot name.
+func (s *scope) hasUnknownFields(node *ast.Node, operand *tree.Expression) bool {
+	return operand.ValueType.Is(types.AnyRecord) && s.checksColumnIdentity() &&
+		(node.GetCoalesceExpr() != nil || node.GetCaseExpr() != nil || node.GetMinMaxExpr() != nil)
 }
 
 // bindList binds a list of expressions in which a star expands.

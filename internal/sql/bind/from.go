@@ -67,6 +67,11 @@ func (s *scope) bindFromItem(node *ast.Node, isNullable bool) (*tree.FromNode, [
 	default:
 		panic(failure.NewUnsupported("%s", getConstructName(node)))
 	}
+	// A printed view has projections, whose columns it may leave to the key of their table.
+	if !result.isJoin && result.node.Kind == tree.InnerJoin && s.checksColumnIdentity() &&
+		catalog.GetProjectedRelation(node.GetRangeSubselect().GetSubquery().GetSelectStmt()) == nil {
+		s.identifyMergedColumns(result)
+	}
 	if alias != nil {
 		result.name, result.schema = alias.Aliasname, ""
 		result.columns = renameColumns(result.columns, alias.Colnames, "table", alias.Aliasname)

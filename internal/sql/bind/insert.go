@@ -99,7 +99,7 @@ func (n *insertionBinder) completeRow(targets []*catalog.Column, values []*tree.
 		if n.recordColumnUse(n.writer.Table, target.Name); value == nil {
 			continue
 		}
-		value = n.coerceAssignment(value, target.Type, target.Name)
+		value = n.coerceToColumn(value, target)
 		switch {
 		case target.Identity != catalog.NoIdentity && override == ast.OverridingKind_OVERRIDING_USER_VALUE:
 		case target.Generated != nil || target.Identity == catalog.IdentityAlways && override != ast.OverridingKind_OVERRIDING_SYSTEM_VALUE:
@@ -162,7 +162,11 @@ func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) 
 		case element.Expr != nil:
 			return s.bind(element.Expr)
 		}
-		return n.Before.Columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].Value
+		column := n.Before.Columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].Value
+		if !s.usesOldBinding() && s.findVariable([]string{element.Name}, column) != nil {
+			panic(failure.New(sqlerr.InvalidColumnReference, `"%s" in ON CONFLICT is a variable, which matches no unique constraint`, element.Name))
+		}
+		return column
 	})
 	conjuncts := tree.SplitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
 	var candidates []tree.ArbiterCandidate

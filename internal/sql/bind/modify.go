@@ -125,6 +125,14 @@ func (m *modificationBinder) newDefault(target *catalog.Column) *tree.Expression
 	return tree.NewExpression(tree.Expression{Kind: tree.DefaultKind, ID: m.TargetNumber, Index: target.Position, ValueType: target.Type})
 }
 
+// coerceToColumn is coerceAssignment for a column of the target.
+func (m *modificationBinder) coerceToColumn(value *tree.Expression, target *catalog.Column) *tree.Expression {
+	if target.Type.HasDomain() && value.ValueType.GetDeclaredOID() == target.Type.GetDeclaredOID() && !m.mayBeInferred(value) {
+		m.CopiedColumns = collect.AppendMissing(m.CopiedColumns, target)
+	}
+	return m.coerceAssignment(value, target.Type, target.Name)
+}
+
 // bindOrDefault returns nil for DEFAULT.
 func (s *scope) bindOrDefault(node *ast.Node) *tree.Expression {
 	if node.GetSetToDefault() != nil {
@@ -164,7 +172,7 @@ func (m *modificationBinder) bindAssignments(s *scope, nodes []*ast.Node) {
 		case syntax.Indirection != nil:
 			value = m.bindElementAssignment(s, target, syntax.Indirection, value)
 		default:
-			value = s.withUnvalidatedCheck(s.coerceAssignment(value, target.Type, target.Name), value.ValueType, target.Type)
+			value = s.withUnvalidatedCheck(m.coerceToColumn(value, target), value.ValueType, target.Type)
 		}
 		m.Assignments = append(m.Assignments, tree.Assignment{Slot: m.After.Slots[target.Position], Value: value})
 	}
@@ -246,11 +254,8 @@ func (s *scope) bindDelete(statement *ast.DeleteStmt) *tree.Query {
 }
 
 // omitChecksOfCopies exempts from a domain with a NOT VALID check the columns that rows and m.assignments fill only from columns
-// of that domain, unless a trigger can assign them.
+// of that domain.
 func (m *modificationBinder) omitChecksOfCopies(rows [][]*tree.Expression) {
-	if slices.ContainsFunc(m.writer.Table.Triggers, func(trigger *catalog.RowTrigger) bool { return trigger.IsBefore && trigger.Events != catalog.OnDelete }) {
-		return
-	}
 	for position, target := range m.writer.Table.Columns {
 		if target.Generated != nil || !m.Namespace.Catalog.HasUnvalidatedCheck(target.Type) {
 			continue

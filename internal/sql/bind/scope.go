@@ -53,6 +53,9 @@ type scopeLevel struct {
 	// groupValues holds the volatile keys of GROUP BY, and targetSyntax the source of each volatile output column.
 	groupValues  []tree.Assignment
 	targetSyntax map[*tree.Expression]*ast.Node
+	// mergedColumns and wholeRows hold the values of Expression.Origin that belong to its relations.
+	mergedColumns map[*tree.Column]bool
+	wholeRows     map[*tree.Column]*relation
 }
 
 // referenceCounts counts the column references in a query to its own relations and to outer ones.
@@ -244,11 +247,28 @@ func (s *scope) newOwnWholeRow(source *relation) *tree.Expression {
 	}
 	row := s.newRow(rowType, tree.GetValues(columns))
 	row.Kind = tree.CompositeKind // A whole row compares as a composite value, not field by field.
-	if source.presence == nil {
-		return row
+	if source.presence != nil {
+		source.node.IsPresenceUsed = true
+		row = tree.NewOperation(tree.WholeRowKind, rowType, row, source.presence)
 	}
-	source.node.IsPresenceUsed = true
-	return tree.NewOperation(tree.WholeRowKind, rowType, row, source.presence)
+	if s.checksColumnIdentity() && source.join == nil && source.node != nil {
+		row.Origin = &tree.Column{Name: source.name}
+		collect.SetEntry(&s.level.wholeRows, row.Origin, source)
+	}
+	return row
+}
+
+// checksColumnIdentity reports whether GROUP BY must name a column itself, not only its inputs. Stored text may rely on the weaker rule.
+func (b *Binder) checksColumnIdentity() bool { return b.Stored == nil && !b.usesOldBinding() }
+
+// identifyMergedColumns gives each column of source, a merged query, an Origin.
+func (s *scope) identifyMergedColumns(source *relation) {
+	source.columns = collect.Map(source.columns, func(column tree.Column) tree.Column {
+		value := *column.Value
+		value.Origin = &column
+		collect.SetEntry(&s.level.mergedColumns, value.Origin, true)
+		return tree.Column{Name: column.Name, Value: &value}
+	})
 }
 
 // newSlotColumns allocates consecutive slots for fields.

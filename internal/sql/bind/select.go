@@ -182,6 +182,12 @@ func (s *scope) bindKey(q *tree.Query, node *ast.Node, clause, operation string)
 		if index := slices.IndexFunc(candidates, key.IsEqual); index >= 0 {
 			return candidates[index]
 		}
+	} else if key.IsCostly && clause != "GROUP BY" { // precomputeSortKeys gives it one slot with an equal output.
+		for _, output := range q.Columns {
+			if output.Value.ValueType == key.ValueType && output.Value.Origin == key.Origin && output.Value.IsEqual(key) {
+				return output.Value
+			}
+		}
 	}
 	return key
 }
@@ -338,11 +344,13 @@ func (s *scope) checkGrouping(q *tree.Query) {
 	})
 	// A column of a merged query can be any expression.
 	isUngroupedColumn := func(e *tree.Expression) bool {
-		return e.Inputs.Subtract(grouped).Overlaps(ungrouped) && !slices.ContainsFunc(q.GroupKeys, e.IsEqual)
+		return s.isUngroupedByIdentity(q, e, ungrouped) || e.Inputs.Subtract(grouped).Overlaps(ungrouped) && !slices.ContainsFunc(q.GroupKeys, e.IsEqual)
 	}
 	var checkExpression func(e *tree.Expression, columnName string)
 	checkExpression = func(e *tree.Expression, columnName string) {
-		if e == nil || slices.ContainsFunc(q.GroupKeys, e.IsEqual) {
+		if e != nil && s.isUngroupedByIdentity(q, e, ungrouped) {
+			panic(newGroupingError(cmp.Or(e.ColumnName, e.Origin.Name)))
+		} else if e == nil || slices.ContainsFunc(q.GroupKeys, e.IsEqual) {
 			return
 		}
 		if columnName == "" {
@@ -350,7 +358,7 @@ func (s *scope) checkGrouping(q *tree.Query) {
 		}
 		switch {
 		case e.Kind == tree.SlotKind && ungrouped.Contains(e.Index) && columnName != "":
-			panic(failure.New(sqlerr.GroupingError, `column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, columnName))
+			panic(newGroupingError(columnName))
 		case e.Kind == tree.SubqueryKind && slices.ContainsFunc(e.Subquery.Query.Level.OuterColumns, isUngroupedColumn):
 			panic(failure.New(sqlerr.GroupingError, "subquery uses ungrouped column from outer query"))
 		case e.GetWholeRowField() != nil && !slices.ContainsFunc(q.GroupKeys, e.Arguments[0].IsEqual):
@@ -378,6 +386,25 @@ func (s *scope) checkGrouping(q *tree.Query) {
 			checkOutput()
 		})
 	}
+}
+
+func newGroupingError(columnName string) failure.Failure {
+	return failure.New(sqlerr.GroupingError, `column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, columnName)
+}
+
+// isUngroupedByIdentity reports whether e is a column of a merged query, or a whole row, that GROUP BY does not name, whatever its
+// inputs. The row of a table is also grouped by its key, which has removed the table's slots from ungrouped.
+func (s *scope) isUngroupedByIdentity(q *tree.Query, e *tree.Expression, ungrouped tree.SlotSet) bool {
+	if s.level.mergedColumns[e.Origin] {
+		return !slices.ContainsFunc(q.GroupKeys, func(key *tree.Expression) bool { return key.Origin == e.Origin })
+	}
+	source := s.level.wholeRows[e.Origin]
+	if source == nil || slices.ContainsFunc(q.GroupKeys, e.IsEqual) {
+		return false
+	}
+	return !source.node.ContainsNode(func(node *tree.FromNode) bool {
+		return node.Table != nil && !node.Table.IsInSubquery && !node.Table.Slots.Overlaps(ungrouped)
+	})
 }
 
 func (s *scope) bindLimit(q *tree.Query, statement *ast.SelectStmt) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"spate/internal/admission"
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/sqlerr"
@@ -58,6 +59,10 @@ func (p *plan) loadRows(host Host, source io.Reader) (rowCount int64, err error)
 			l.defaults = append(l.defaults, position)
 		}
 	}
+	// PostgreSQL does not convert the NULL of an omitted column.
+	l.writer = l.writer.WithCopiedDomains(collect.Filter(p.table.GetVisibleColumns(), func(column *catalog.Column) bool {
+		return slices.Contains(l.defaults, column.Position) && p.schema.GetDefault(column) == nil
+	}))
 	source = completingReader{source, host.GetTransaction()}
 	input := &inputBuffer{source: source}
 	if p.format == binaryFormat {

@@ -14,6 +14,9 @@ type modificationPlanner struct {
 
 func (p *planner) newModificationPlanner(change *tree.Modification) *modificationPlanner {
 	m := &modificationPlanner{planner: p, Modification: change, writer: p.result.Writers[change.TargetNumber]}
+	if change.CopiedColumns != nil {
+		m.writer = m.writer.WithCopiedDomains(change.CopiedColumns)
+	}
 	for _, unchecked := range change.UncheckedColumns {
 		m.writer = m.writer.WithoutDomainCheck(unchecked)
 	}

@@ -116,6 +116,9 @@ func (f *frame) loadParameters(references []reference) bool {
 			}
 			value = value.Record().Fields[source.field]
 		}
+		if f.hasChangedVersion {
+			value = f.withCurrentLabels(value)
+		}
 		f.parameters[index] = value
 	}
 	return true

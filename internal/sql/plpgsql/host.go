@@ -27,6 +27,8 @@ type Host interface {
 	ResolveType(text string) (*types.Type, error)
 	// GetCurrentType returns the present form of a type from the catalog, or t if it has been dropped.
 	GetCurrentType(t *types.Type) (*types.Type, error)
+	// HasUnvalidatedCheck reports whether t is a domain with a NOT VALID check.
+	HasUnvalidatedCheck(t *types.Type) bool
 	// GetMissingValue returns the value that the column of field has in the rows that were stored before it was added.
 	GetMissingValue(field types.Field) (types.Value, error)
 	// CompileExpression compiles what follows SELECT in a query of one column and at most one row.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/types"
 )
 
@@ -18,6 +19,27 @@ func (f *frame) getCurrentEnum(t *types.Type) (*types.Type, error) {
 		return t, nil
 	}
 	return f.host.GetCurrentType(t)
+}
+
+// withCurrentLabels returns value, with the present labels for the enums in its records. After an error it keeps the former
+// ones, and the next compilation reports the error.
+func (f *frame) withCurrentLabels(value types.Value) types.Value {
+	if value.Kind() == types.KindArray && slices.ContainsFunc(value.Elements(), func(element types.Value) bool { return element.Record() != nil }) {
+		mapped, _ := value.Array().MapElements(func(element types.Value) (types.Value, error) { return f.withCurrentLabels(element), nil })
+		return mapped
+	}
+	record := value.Record()
+	if record == nil {
+		return value
+	}
+	current := *record.Type
+	current.Fields = slices.Clone(current.Fields)
+	for index, field := range current.Fields {
+		if fieldType, err := f.getCurrentEnum(field.Type); err == nil {
+			current.Fields[index].Type = fieldType
+		}
+	}
+	return types.NewRecord(&current, collect.Map(record.Fields, f.withCurrentLabels))
 }
 
 // haveEqualLabels compares the enums in two versions of a type that have equal fields.

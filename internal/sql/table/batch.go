@@ -48,6 +48,9 @@ type Batch struct {
 	afterCalls          []TriggerCall
 	afterBytes          int64
 	startedChanges      []startedChange
+	// triggerInput is the row that the BEFORE triggers of triggerWriter have received last, if its table has domains.
+	triggerInput  []types.Value
+	triggerWriter *Writer
 	// hasAfterCalls is set once the statement has queued one.
 	hasAfterCalls bool
 	// isInAction is set during runAsOwner.
@@ -105,7 +108,11 @@ func (b *Batch) completeRow(w *Writer, oldValues, values []types.Value, assigned
 			return err
 		}
 	}
-	if err := w.completeRow(b.host, oldValues, values, assigned); err != nil {
+	var triggerInput []types.Value
+	if b.triggerWriter == w {
+		triggerInput = b.triggerInput
+	}
+	if err := w.completeRow(b.host, oldValues, values, triggerInput, assigned); err != nil {
 		return b.PreferEarlierError(err)
 	}
 	if w.HasVolatileAccess && oldValues != nil {

@@ -63,7 +63,7 @@ func (b *Batch) ProcessStaged(w *Writer, target ConflictTarget, process func(val
 	// The error of an invalid row follows those of the earlier rows.
 	var rowError error
 	for number, values := range rows {
-		if rowError = w.completeRow(b.host, nil, values, nil); rowError != nil {
+		if rowError = w.completeRow(b.host, nil, values, nil, nil); rowError != nil {
 			if !sqlerr.IsCausedByValues(rowError) {
 				return rowError
 			}

@@ -95,6 +95,7 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 		defer b.host.TrackRoutineChanges(r.Table)()
 	}
 	b.references.dueChanges = changes[group[len(group)-1]+1:]
+	hasChild := make([]bool, len(group))
 	err := b.references.findChildren(b.host, r, tuples, before, func(match int, values []types.Value) error {
 		change := changes[group[match]]
 		if change.action == catalog.Restrict {
@@ -114,13 +115,30 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 		if err != nil {
 			return err
 		}
+		hasChild[match] = true
 		return b.runAction(w, change, oldValues)
 	})
 	// The last write then belongs to the enclosing statement, and can move the writes of earlier actions to files.
 	if transaction.ReleaseSavepoints(enclosing); err != nil {
 		return err
+	} else if err := b.Flush(); err != nil {
+		return err
 	}
-	return b.Flush()
+	// The default can be the key that was removed. No later action may repair that, even if the constraint is deferred.
+	var checks []referenceCheck
+	for member, index := range group {
+		if change := changes[index]; hasChild[member] && change.action == catalog.SetDefault {
+			checks = append(checks, referenceCheck{r, change.oldTuple, r.appendParentKey(nil, change.oldTuple), true, change.rowNumber})
+		}
+	}
+	if checks == nil {
+		return nil
+	}
+	violated, err := b.references.keepViolated(b.host, checks)
+	if err == nil && violated != nil {
+		return r.newReferencedError(b.host, violated[0].tuple)
+	}
+	return err
 }
 
 func (b *Batch) runAction(w *Writer, change parentChange, oldValues []types.Value) (err error) {

@@ -75,6 +75,7 @@ func newRowRecord(target *catalog.Table, values []types.Value) types.Value {
 func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 	w, hasFired, isChecked := change.Writer, false, change.New == nil
 	b.useWriter(w)
+	b.triggerInput, b.triggerWriter = nil, nil
 	for _, trigger := range w.triggers {
 		if !change.firesTrigger(trigger, true) {
 			continue
@@ -96,7 +97,9 @@ func (b *Batch) RunBeforeTriggers(change RowChange) (isKept bool, err error) {
 			if err := w.checkTriggerInput(b.host, change.Old, change.New); err != nil {
 				return false, err
 			}
-			isChecked = true
+			if isChecked = true; w.domains != nil {
+				b.triggerInput, b.triggerWriter = slices.Clone(change.New), w
+			}
 		}
 		call := change.newCall(trigger)
 		if isMet, err := b.host.EvaluateTriggerCondition(call); err != nil {

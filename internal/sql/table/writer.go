@@ -33,6 +33,8 @@ type Writer struct {
 	triggers   []*catalog.RowTrigger
 	keyColumns row.Mask
 	hasRowID   bool
+	// copiedDomains and exemptDomains are set by WithCopiedDomains and WithoutDomainCheck.
+	copiedDomains, exemptDomains []*catalog.Column
 	// HasVolatileAccess is set if a constraint, generated column or index can run a routine that sees or changes the rows
 	// of the statement. volatileDefaults lists the positions of the columns whose default can.
 	HasVolatileAccess bool
@@ -194,10 +196,19 @@ func (w *Writer) AllowsDelta(column *catalog.Column) bool {
 	return !column.Type.HasDomain() && column.Generated == nil && used&row.GetMask(column.ID) == 0
 }
 
-// WithoutDomainCheck returns a copy of w for a statement that stores in column only values that have its domain already.
+// WithCopiedDomains returns a copy of w that leaves the domain checks of columns until the BEFORE triggers have run. PostgreSQL
+// checks a value where it is converted, so a trigger can receive a copy that fails the check, such as the NULL of an outer join.
+func (w *Writer) WithCopiedDomains(columns []*catalog.Column) *Writer {
+	result := *w
+	result.copiedDomains = columns
+	return &result
+}
+
+// WithoutDomainCheck returns a copy of w for a statement that stores in column only values that have its domain already. A value
+// that a trigger assigns is still checked.
 func (w *Writer) WithoutDomainCheck(column *catalog.Column) *Writer {
 	result := *w
-	result.domains = slices.DeleteFunc(slices.Clone(w.domains), func(other *catalog.Column) bool { return other == column })
+	result.exemptDomains = append(slices.Clip(w.exemptDomains), column)
 	result.dependencies = slices.Clip(w.dependencies)
 	for t := column.Type; t != nil; t = t.Element {
 		for _, domain := range w.schema.ListDomains(t) {
@@ -232,11 +243,10 @@ func checkChangedDomainValue(host Host, column *catalog.Column, oldValues, value
 	return builtin.CheckDomain(host, column.Type, values[column.Position])
 }
 
-// checkTriggerInput checks the domains of the values that a BEFORE trigger is about to receive. It leaves to completeRow the checks
-// that can have side effects, and those that a copy of a value of the domain need not pass: of NULL, and NOT VALID ones.
+// checkTriggerInput checks the domains of the values that a BEFORE trigger is about to receive, unless those have the domain already.
 func (w *Writer) checkTriggerInput(host Host, oldValues, values []types.Value) error {
 	for _, column := range w.domains {
-		if values[column.Position].IsNull() || w.schema.HasUnvalidatedCheck(column.Type) || w.schema.TypeHasVolatileAccess(column.Type) {
+		if column.Generated != nil || slices.Contains(w.copiedDomains, column) {
 			continue
 		}
 		if err := checkChangedDomainValue(host, column, oldValues, values); err != nil {
@@ -246,9 +256,20 @@ func (w *Writer) checkTriggerInput(host Host, oldValues, values []types.Value) e
 	return nil
 }
 
+// needsDomainCheck reports whether value must be checked before it is stored in column. triggerInput is the row that has passed
+// checkTriggerInput, or nil.
+func (w *Writer) needsDomainCheck(column *catalog.Column, value types.Value, triggerInput []types.Value) bool {
+	isExempt := slices.Contains(w.exemptDomains, column)
+	if triggerInput == nil {
+		return !isExempt
+	}
+	return column.Generated != nil || !isExempt && slices.Contains(w.copiedDomains, column) ||
+		!IsIdentical(new([]byte), column, triggerInput[column.Position], value)
+}
+
 // completeRow computes the generated columns of values and checks the constraints that need no read. oldValues is
 // nil for a new row. See Batch.Update for assigned.
-func (w *Writer) completeRow(host Host, oldValues, values []types.Value, assigned []row.ColumnID) (err error) {
+func (w *Writer) completeRow(host Host, oldValues, values, triggerInput []types.Value, assigned []row.ColumnID) (err error) {
 	for _, generated := range w.generated {
 		if assigned != nil && !isUpdated(w.Table.Columns[generated.position], assigned) && !slices.ContainsFunc(w.triggers, isBeforeUpdate) {
 			continue
@@ -258,6 +279,9 @@ func (w *Writer) completeRow(host Host, oldValues, values []types.Value, assigne
 		}
 	}
 	for _, column := range w.domains {
+		if !w.needsDomainCheck(column, values[column.Position], triggerInput) {
+			continue
+		}
 		if err := checkChangedDomainValue(host, column, oldValues, values); err != nil {
 			return err
 		}

@@ -259,3 +259,23 @@ CREATE OR REPLACE TRIGGER visit AFTER DELETE ON stalls FOR EACH ROW EXECUTE FUNC
     CREATE TRIGGER
 DELETE FROM venues
     DELETE 1
+-- SET DEFAULT fails at once if the default is the removed key, although a later action or statement would repair that.
+CREATE TABLE clubs (id int PRIMARY KEY)
+    CREATE TABLE
+INSERT INTO clubs VALUES (1), (2), (5)
+    INSERT 0 3
+CREATE TABLE members (club int DEFAULT 2 REFERENCES clubs ON UPDATE SET DEFAULT ON DELETE SET DEFAULT DEFERRABLE INITIALLY DEFERRED REFERENCES clubs ON UPDATE CASCADE ON DELETE CASCADE)
+    CREATE TABLE
+INSERT INTO members VALUES (1)
+    INSERT 0 1
+UPDATE clubs SET id = id - 1
+    error 23503
+DELETE FROM clubs
+    error 23503
+DELETE FROM clubs WHERE id = 1
+    DELETE 1
+DO $$ BEGIN DELETE FROM clubs WHERE id = 2; INSERT INTO clubs VALUES (2); END $$
+    error 23503
+TABLE members
+    SELECT 1: club integer
+    2

@@ -125,3 +125,27 @@ SELECT replace_fields(ROW(1, 2)::point_pair, 1.5), replace_fields(ROW(1, 2), 1.5
 SELECT m::point_pair::text, m::text, s::seats::text FROM (SELECT 1) one LEFT JOIN (SELECT id, 5 FROM seats) m ON false LEFT JOIN seats s ON false
     SELECT 1: m text, m text, s text
     (,)|null|null
+-- A name in ON CONFLICT can be a variable too.
+CREATE TABLE claims (id int PRIMARY KEY)
+    CREATE TABLE
+DO $$ DECLARE id int := 1; BEGIN INSERT INTO claims VALUES (id) ON CONFLICT (id) DO NOTHING; END $$
+    error 42702
+DO $$ #variable_conflict use_variable DECLARE id int := 1; BEGIN INSERT INTO claims VALUES (id) ON CONFLICT (id) DO NOTHING; END $$
+    error 42P10
+DO $$ #variable_conflict use_column DECLARE id int := 1; BEGIN INSERT INTO claims VALUES (id) ON CONFLICT (id) DO NOTHING; END $$
+    DO
+DO $$ DECLARE id int := 1; BEGIN INSERT INTO claims VALUES (id) ON CONFLICT ON CONSTRAINT claims_pkey DO NOTHING; END $$
+    DO
+CREATE FUNCTION add_claim(id int) RETURNS int LANGUAGE sql AS 'INSERT INTO claims VALUES (id) ON CONFLICT (id) DO NOTHING RETURNING id'
+    CREATE FUNCTION
+SELECT add_claim(1), add_claim(2)
+    SELECT 1: add_claim integer, add_claim integer
+    null|2
+-- The enums in a record have their present labels.
+CREATE TYPE claim_state AS ENUM ('paid')
+    CREATE TYPE
+CREATE FUNCTION rename_claim_state() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r record; q record; BEGIN SELECT s, ARRAY[s] AS a, ROW(s) AS n, ARRAY[ROW(s)] AS m INTO r FROM (SELECT 'paid'::claim_state AS s) v; FOR q IN SELECT r.s FROM generate_series(1, 2) LOOP RETURN NEXT q::text; IF r.s::text = 'paid' THEN ALTER TYPE claim_state RENAME VALUE 'paid' TO 'settled'; END IF; END LOOP; RETURN NEXT r::text; RETURN NEXT to_jsonb(r); RETURN NEXT r.n::text; END $$
+    CREATE FUNCTION
+SELECT array_agg(s) FROM rename_claim_state() s
+    SELECT 1: array_agg text[]
+    {(paid),(settled),"(settled,{settled},\"(settled)\",\"{(settled)}\")","{\"a\": [\"settled\"], \"m\": [{\"f1\": \"settled\"}], \"n\": {\"f1\": \"settled\"}, \"s\": \"settled\"}",(settled)}

@@ -124,6 +124,8 @@ type Expression struct {
 	Subquery *Subquery
 	// ColumnName is set if the expression was written as a column reference.
 	ColumnName string
+	// Origin, if it is set, is the column of a merged query, or the whole row of a relation, that the expression stands for.
+	Origin *Column
 	Properties
 }
 

@@ -20,6 +20,8 @@ type Modification struct {
 	Selection *Query
 	// UncheckedColumns lists the columns whose domains the change does not check.
 	UncheckedColumns []*catalog.Column
+	// CopiedColumns holds the columns with a domain that get a value which has that domain without a conversion.
+	CopiedColumns []*catalog.Column
 	// Insertion and merge are set for those statements.
 	Insertion *Insertion
 	Merge     *Merge

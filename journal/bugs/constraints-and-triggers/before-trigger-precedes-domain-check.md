@@ -6,10 +6,9 @@ Found by an independent tester (a model). The trigger could repair the value or 
 
 **Fix.** `Writer.checkTriggerInput` checks new and changed values before the first trigger, in statements, `COPY` and referential actions.
 
-**Cost.** Those checks run twice. A statement whose trigger repaired such a value now gets 23514.
+The first version could not tell a converted value from a copy of one that has the domain, which PostgreSQL does not check, so it omitted NULL, `NOT VALID` checks and volatile ones.
+The binder now lists the columns that get a copy, and every other value is checked in full. The batch keeps the checked row, so that only what a trigger has changed is checked again.
 
-**Test.** `internal/sql/testdata/domain_triggers.sql`.
+**Cost.** A statement whose trigger repaired such a value now gets 23514 or 23502. So does an `INSERT` that omits a column of a `NOT NULL` domain for its trigger to fill, as in PostgreSQL.
 
-**Open.** The writer cannot tell a converted value from a copy of one that has the domain, which PostgreSQL does not check. So NULL, which an outer join can
-supply, and a domain with a `NOT VALID` check are still checked only afterwards. So is a domain that calls a volatile routine, which would otherwise run twice.
-`TestKnownBugBeforeTriggerPrecedesDomainCheckOfNull` shows it.
+**Test.** `domain_triggers.sql` and `domain_conversions.sql` in `internal/sql/testdata`.

@@ -4,6 +4,6 @@ Found by an independent tester (a model). `WITH a AS (UPDATE holds ...), b AS (D
 
 **Cause.** Spate finishes such queries first to last, and PostgreSQL last to first.
 
-**Not changed.** PostgreSQL's manual calls the order unpredictable. Reversing it would break statements that delete a key and then insert it, which succeed in the released versions.
+**Not changed.** PostgreSQL's manual ("Data-Modifying Statements in WITH") calls the order unpredictable, and two changes of one row in one statement not supported. Reversing it would break statements that delete a key and then insert it, which succeed in the released versions.
 
-**Test.** `TestKnownBugUnreadModifyingQueriesRunFirstToLast`.
+**Test.** `TestUnreadModifyingQueriesRunFirstToLast`.

@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** `GROUP BY` binds an ordinary reference, a star asks for a row variable, and `use_variable` asks before the columns.
 
-**Open.** `ON CONFLICT (name)` still means the column. PostgreSQL gives 42702, or 42P10 with `use_variable`, so following it would only fail routines that work. `TestKnownBugConflictTargetIgnoresVariable` shows it.
+A name in `ON CONFLICT (name)` was at first left to mean the column. It now gives 42702 too, or 42P10 with `use_variable`, so that a routine works in both systems or in neither.
 
 **Cost.** Without the directive, such a name gives 42702, as in PostgreSQL.
 

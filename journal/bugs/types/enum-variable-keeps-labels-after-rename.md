@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** The refresh covers enums and labels. After a schema change, each reference and each conversion also takes the present form of an enum, which covers the fields of records.
 
-**Open.** The text of a whole `record` variable has the labels from when it was assigned, because the value carries its own type. `TestKnownBugWholeRecordPrintsFormerLabel` shows it.
+That left the text of a whole `record` variable, whose value carries its own type. After a schema change in the call, a record now gets the present labels whenever it is read.
 
 **Cost.** None.
 

@@ -4,14 +4,12 @@ Found by a comparison with PostgreSQL 18. Copying, casting or passing such a val
 
 **Cause.** Spate checks a domain where a value is used, and PostgreSQL where it is converted.
 
-**Fix, in part.** A cast, an argument of a routine, an `INSERT`, an `UPDATE` and a `MERGE` skip the check if the value is a table column of
-the same domain. The row that a trigger returns is checked only where it is stored; that check had made such rows impossible to update or delete.
+**Fix.** A cast, an argument, a variable and a result of a routine skip the check if the value has the domain already. An `INSERT`, an `UPDATE` and a `MERGE` do so if it is a table column of
+that domain, and no trigger changes it. The row that a trigger returns is checked only where it is stored; that check had made such rows impossible to update or delete.
 
-**Open.** The type of any other expression does not show that its value was checked: an assignment conversion and an inferred
-parameter have the domain before any check. So the variables and results of routines, copies into a table with a
-`BEFORE` trigger, values from subqueries that are not merged, and a column that an upsert copies in only one of its two branches keep the check.
-`TestKnownBugStoredValueFailsUnvalidatedDomainCheck` shows it.
+**Kept.** Any other value is checked when it is stored, as the reference says. A type does not prove that its value was checked, since the functions of arrays and old views give values a domain without a
+check, and refusing an invalid value is the smaller harm.
 
 **Cost.** None.
 
-**Test.** `internal/sql/testdata/domain_copies.sql`, with outcomes recorded from PostgreSQL.
+**Test.** `domain_copies.sql` and `domain_conversions.sql` in `internal/sql/testdata`, with outcomes recorded from PostgreSQL.

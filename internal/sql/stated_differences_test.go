@@ -1,0 +1,54 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"spate/internal/sql"
+)
+
+// The reference states these differences from PostgreSQL. See journal/bugs/queries/remaining-sql-differences.md.
+
+func TestVolatileOutputIsCalledOnceForEachRowOfSet(t *testing.T) {
+	assertKnownDifference(t, "2", "3", "CREATE SEQUENCE numbers", "SELECT nextval('numbers'), generate_series(1, 1)", "SELECT nextval('numbers')")
+}
+
+// The result of PostgreSQL depends on its join method. Spate's is that of a hash join.
+func TestLockReturnsRowChangedByEnclosingUpdate(t *testing.T) {
+	statements := []string{
+		"CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT generate_series(1, 1000), 0", "ANALYZE seats",
+		"UPDATE seats SET price = 1 FROM (SELECT * FROM seats WHERE id <= 2 FOR UPDATE) previous WHERE seats.id = previous.id + 1",
+		"SELECT sum(price) FROM seats",
+	}
+	assertKnownDifference(t, "2", "1", statements...)
+	assertKnownDifference(t, "2", "2", append([]string{"SELECT set_config('enable_nestloop', 'off', false)"}, statements...)...)
+}
+
+func TestUnreadModifyingQueriesRunFirstToLast(t *testing.T) {
+	assertKnownDifference(t, "1", "0", "CREATE TABLE holds AS SELECT 1 AS quantity",
+		"WITH a AS (UPDATE holds SET quantity = 0), b AS (DELETE FROM holds) SELECT 1", "SELECT count(*) FROM holds")
+}
+
+func TestStableSortKeyIsComputedAgainFromLockedRow(t *testing.T) {
+	assertKnownDifference(t, "2", "1", "CREATE TABLE seats AS SELECT 1 AS id", "CREATE SEQUENCE calls",
+		"CREATE FUNCTION count_call(int) RETURNS bigint STABLE LANGUAGE plpgsql AS $$BEGIN RETURN nextval('calls'); END$$",
+		"SELECT count_call(id) FROM seats ORDER BY count_call(id) FOR UPDATE", "SELECT currval('calls')")
+}
+
+func TestStoredVariableMustPassUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"CREATE FUNCTION add_seat(amount) RETURNS amount LANGUAGE sql AS 'INSERT INTO seats VALUES ($1) RETURNING price'", "SELECT add_seat(price) FROM seats")
+}
+
+func TestOldViewsKeepWeakerRulesOfGrouping(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE seats AS SELECT 1 AS id",
+		"CREATE VIEW totals AS SELECT n + 5555 AS n, count(*) FROM (SELECT 8 AS n) s GROUP BY n + 5555",
+		"CREATE VIEW texts AS SELECT s::text AS whole FROM (SELECT 7777 AS n) s GROUP BY s::text",
+		"CREATE VIEW fields AS SELECT length(coalesce(s)::text) AS n FROM (SELECT 8 AS n) s")
+	storeAsOldDefinitions(t, c, "GROUP BY n + 5555", "", "GROUP BY s::text", "GROUP BY n", "length(COALESCE(s)::text)", "(COALESCE(s)).n")
+	c.mustRun(t, "ALTER TABLE seats RENAME TO chairs")
+	assert.Equal(t, []string{"5563|1|(7777)|8"}, c.mustRun(t, "SELECT * FROM totals, texts, fields"))
+	assert.NotContains(t, c.mustRun(t, "SELECT pg_get_viewdef('totals')")[0], "GROUP BY")
+}
