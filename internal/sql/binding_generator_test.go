@@ -22,6 +22,10 @@ var bindingSchema = []string{
 	"SELECT set_config('search_path', 'tenant, public', false)",
 	"CREATE TABLE items (id int PRIMARY KEY, small real, exact numeric, scaled numeric(6, 2), amount price, units cents, missing int)",
 	"INSERT INTO items VALUES (1, 0.1, 0.1, 0.1, 0.1, 0.1, NULL), (2, 2, 2.0, 2, 2, 2, 2), (3, 0.3, 0.3, 0.2, NULL, 0.2, NULL)",
+	"CREATE VIEW labeled AS SELECT id, exact, exact * 2 AS doubled, 'item' AS kind FROM items",
+	"CREATE FUNCTION count_call() RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.calls', (current_setting('app.calls')::int + 1)::text, false) $$",
+	"SELECT set_config('app.calls', '0', false)",
+	"CREATE FUNCTION get_step() RETURNS text STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.step'); END $$",
 	"CREATE FUNCTION list_types(text) RETURNS text LANGUAGE sql AS " +
 		"'SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = $1::regclass AND attnum = 1'",
 }
@@ -86,7 +90,8 @@ func (g *bindingGenerator) generateOverloads() (statements []string) {
 // generateVariableConflict uses a name that is a variable and a column.
 func (g *bindingGenerator) generateVariableConflict() []string {
 	name := g.newName("conflicting")
-	query := g.choose("SELECT count(*) FROM items GROUP BY id", "SELECT id FROM items a, items b", "SELECT items.* FROM items", "SELECT missing + id FROM items")
+	query := g.choose("SELECT count(*) FROM items GROUP BY id", "SELECT id FROM items a, items b", "SELECT items.* FROM items", "SELECT missing + id FROM items",
+		"WITH added AS (INSERT INTO items (id) VALUES (1) ON CONFLICT (id) DO NOTHING RETURNING 1) TABLE added")
 	return []string{
 		fmt.Sprintf("CREATE FUNCTION %s(id int, items pair) RETURNS SETOF text LANGUAGE plpgsql AS $$ #variable_conflict %s BEGIN "+
 			"CREATE TEMP TABLE result ON COMMIT DROP AS %s; RETURN QUERY SELECT result::text FROM result; END $$", name, g.choose("error", "use_variable", "use_column"), query),
@@ -109,6 +114,59 @@ func (g *bindingGenerator) generateVolatileQuery() []string {
 	)}
 }
 
+// generateGrouping uses the columns and whole rows of a table, a view and a subquery, with or without their keys.
+func (g *bindingGenerator) generateGrouping() []string {
+	source := g.choose("labeled", "(TABLE labeled)", "(SELECT *, 1 AS doubled, 'item' AS kind FROM items)", "(TABLE labeled OFFSET 0)")
+	generateItem := func() string { return g.choose("r.id", "exact", "doubled", "kind", "r") }
+	if g.IntN(4) == 0 {
+		source, generateItem = "items", func() string { return g.choose("r.id", "exact", "missing", "r") }
+	}
+	output := fmt.Sprintf(g.choose("%s", "%s", "(SELECT %s)", "ARRAY[%s]"), generateItem())
+	return []string{"SELECT " + output + "::text, count(*) FROM " + source + " r GROUP BY " + g.repeat(1, 3, ", ", generateItem)}
+}
+
+// generateSettingChange returns a statement that changes what the results of generateSessionValue read. step is an integer expression.
+func generateSettingChange(step string) string {
+	return fmt.Sprintf("set_config('app.step', (%s)::text, false), set_config('timezone', 'Etc/GMT-' || %[1]s %% 12 + 1, false), "+
+		"set_config('intervalstyle', (ARRAY['postgres', 'iso_8601'])[%[1]s %% 2 + 1], false)", step)
+}
+
+// generateSessionValue returns a text that depends on a setting, and on the column n.
+func (g *bindingGenerator) generateSessionValue() string {
+	return g.choose("current_setting('app.step')", "get_step()", "(timestamptz '2030-01-01Z' + n * interval '1 day')::text", "(n * interval '1 day')::text")
+}
+
+// generateCachedPlans repeats one text under other settings.
+func (g *bindingGenerator) generateCachedPlans() (statements []string) {
+	value := g.choose(g.generateSessionValue(), "interval '1 day'::text", "timestamptz '2030-01-01Z'::date::text", "extract(epoch FROM timestamptz '2030-01-01')::text")
+	for range 2 {
+		statements = append(statements, "SELECT "+generateSettingChange(fmt.Sprint(g.IntN(12))), "SELECT "+value+" FROM generate_series(1, 2) n")
+	}
+	return statements
+}
+
+// generateRoutineCursor reads a query through a loop or a cursor, while its routine changes the settings.
+func (g *bindingGenerator) generateRoutineCursor() []string {
+	name, isLoop := g.newName("fetching"), g.IntN(3) > 0
+	value, order := g.generateSessionValue(), g.choose("", "", " ORDER BY -n")
+	if isLoop && g.IntN(3) == 0 {
+		value = "count_call()"
+	} else if g.IntN(4) == 0 {
+		value = g.choose("(100 / (n - 3))::text", "(100 / (n - 15))::text")
+	}
+	query := "SELECT " + value + " AS v FROM generate_series(1, 70) n" + order
+	body := fmt.Sprintf("step := step + 1; result := result || ' ' || r.v; PERFORM count_call(), %s; EXIT WHEN step = %s;", generateSettingChange("step"), g.choose("2", "12", "65"))
+	loop := "OPEN c; PERFORM " + generateSettingChange("5") + "; LOOP FETCH c INTO r; EXIT WHEN NOT FOUND; "
+	if isLoop {
+		loop = "FOR r IN " + g.choose("c", query, "EXECUTE $q$"+query+"$q$") + " LOOP "
+	}
+	return []string{
+		fmt.Sprintf("CREATE FUNCTION %s() RETURNS text LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR %s; r record; step int := 0; result text := ''; BEGIN "+
+			"PERFORM %s; %s%s END LOOP; RETURN result; EXCEPTION WHEN division_by_zero THEN RETURN result || ' error'; END $$", name, query, generateSettingChange("0"), loop, body),
+		"SELECT " + name + "()",
+	}
+}
+
 func TestGeneratedBindingsMatchPostgres(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		reference, c, g := connectPostgres(t), newClient(t, sql.Options{}), &bindingGenerator{generator: newGenerator(seed)}
@@ -116,6 +174,7 @@ func TestGeneratedBindingsMatchPostgres(t *testing.T) {
 		for range 40 {
 			for _, generate := range []func() []string{
 				g.generateList, g.generateRowComparison, g.generateDerivedTable, g.generateOverloads, g.generateVariableConflict, g.generateVolatileQuery,
+				g.generateGrouping, g.generateCachedPlans, g.generateRoutineCursor,
 			} {
 				statements = append(statements, generate()...)
 			}

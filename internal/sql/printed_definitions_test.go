@@ -45,9 +45,9 @@ func TestDefaultTablespaceHasEmptyLocation(t *testing.T) {
 
 // The JDBC driver calls pg_get_keywords in getSQLKeywords.
 func TestKeywordsAreListedAsInPostgres(t *testing.T) {
-	const query = `SELECT count(*), md5(string_agg((word, catcode, catdesc)::text, ',')),
+	const query = `SELECT count(*), md5(string_agg((word, catcode, catdesc, barelabel)::text, ',')),
 		string_agg((barelabel, baredesc)::text, ' ') FILTER (WHERE word IN ('select', 'year')) FROM pg_get_keywords()`
-	expected := []string{`494|7a54ac01d77502b46edf473c2016d3d9|(t,"can be bare label") (f,"requires AS")`}
+	expected := []string{`494|1d2bf8549f64a237460398778eb91bac|(t,"can be bare label") (f,"requires AS")`}
 	assert.Equal(t, expected, newClient(t, sql.Options{}).run(query).rows)
 	t.Run("postgres", func(t *testing.T) { assert.Equal(t, expected, connectPostgres(t).run(query).rows) })
 }

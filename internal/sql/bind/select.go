@@ -361,6 +361,8 @@ func (s *scope) checkGrouping(q *tree.Query) {
 			panic(newGroupingError(columnName))
 		case e.Kind == tree.SubqueryKind && slices.ContainsFunc(e.Subquery.Query.Level.OuterColumns, isUngroupedColumn):
 			panic(failure.New(sqlerr.GroupingError, "subquery uses ungrouped column from outer query"))
+		case e.FoldedFrom != nil && !s.level.mergedColumns[e.Origin]:
+			checkExpression(e.FoldedFrom, columnName)
 		case e.GetWholeRowField() != nil && !slices.ContainsFunc(q.GroupKeys, e.Arguments[0].IsEqual):
 			checkExpression(e.GetWholeRowField(), cmp.Or(columnName, e.Arguments[0].ColumnName))
 			return
@@ -420,6 +422,9 @@ func (s *scope) bindLimit(q *tree.Query, statement *ast.SelectStmt) {
 	}
 	q.Offset, q.Limit = bindCount(statement.LimitOffset, "OFFSET"), bindCount(statement.LimitCount, "LIMIT")
 	q.WithTies = statement.LimitOption == ast.LimitOption_LIMIT_OPTION_WITH_TIES
+	if q.WithTies && statement.LimitCount.GetAConst().GetIsnull() && s.Stored == nil {
+		panic(failure.New(sqlerr.InvalidRowCountInLimitClause, "row count cannot be null in FETCH FIRST ... WITH TIES clause"))
+	}
 }
 
 func (s *scope) bindValues(q *tree.Query, statement *ast.SelectStmt) {

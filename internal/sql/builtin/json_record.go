@@ -96,10 +96,12 @@ func convertJSONField(session Session, target *sqlType, node *jsonNode) (value, 
 
 // getInputText returns node as the input of target.
 func getInputText(target *sqlType, node *jsonNode) string {
-	if node.Kind == types.JSONString && !target.Is(types.JSON) && !target.Is(types.JSONB) {
-		return node.Text
+	if node.Kind != types.JSONString {
+		return node.Source
+	} else if target.Is(types.JSON) || target.Is(types.JSONB) {
+		return string(types.AppendJSONString(nil, node.Text))
 	}
-	return node.Source
+	return node.Text
 }
 
 var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

@@ -4,14 +4,31 @@ import (
 	"slices"
 
 	"spate/internal/base/collect"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/plan"
 	"spate/internal/sql/tree"
 	"spate/internal/sql/types"
 )
 
+// earlierCatalogHost hides from a system table the schema changes that the transaction has made since its query began.
+type earlierCatalogHost struct {
+	Host
+	version *catalog.Catalog
+}
+
+func (h earlierCatalogHost) LoadCatalog() (*catalog.Catalog, error) { return h.version, nil }
+
 // listRows returns all rows of the table, and declares the dependency of the transaction on them.
 func listRows(s *plan.SystemScan, f *Frame) ([][]types.Value, error) {
+	if f.Before != 0 && !s.Table.IsVolatile() {
+		if earlier, err := f.Execution.Host.LoadEarlierCatalog(f.Before); err != nil {
+			return nil, err
+		} else if earlier != nil {
+			f.Execution.Host.UseWholeCatalog()
+			return s.Table.ListRows(earlierCatalogHost{f.Execution.Host, earlier})
+		}
+	}
 	rows, err := s.Table.ListRows(f.Execution.Host)
 	parameterBytes := 0
 	for _, parameter := range f.Parameters {

@@ -10,15 +10,46 @@ import (
 	grammar "github.com/sqlc-dev/oliphant/parser"
 )
 
-// listKeywordNames returns a quoted spelling for each of tokens for which isMisreadName holds.
+// listKeywordNames returns a quoted spelling for each of tokens for which isMisreadName or isInfixLabel holds.
 func listKeywordNames(text string, tokens []*ast.ScanToken) (names []*fragment) {
+	// isInOutputs has an entry for each open bracket.
+	isInOutputs := []bool{false}
 	for index, token := range tokens {
-		if isMisreadName(tokens, index) {
+		switch last := len(isInOutputs) - 1; {
+		case token.Token == '(' || token.Token == '[':
+			isInOutputs = append(isInOutputs, false)
+		case (token.Token == ')' || token.Token == ']') && last > 0:
+			isInOutputs = isInOutputs[:last]
+		case token.Token == ast.Token_SELECT || token.Token == ast.Token_RETURNING:
+			isInOutputs[last] = true
+		case slices.Contains(outputTerminators, token.Token) && !slices.Contains([]ast.Token{ast.Token_DISTINCT, ast.Token_WITHIN, '.'}, getTokenKind(tokens, index-1)):
+			isInOutputs[last] = false
+		}
+		if isMisreadName(tokens, index) || isInOutputs[len(isInOutputs)-1] && isInfixLabel(tokens, index) {
 			quoted := ` "` + strings.ToLower(text[token.Start:token.End]) + `" `
 			names = append(names, &fragment{kind: identifierFragment, start: int(token.Start), end: int(token.End), placeholder: quoted})
 		}
 	}
 	return names
+}
+
+var (
+	// outputTerminators can follow the last output of SELECT or RETURNING.
+	outputTerminators = []ast.Token{
+		0, ';', ')', ast.Token_INTO, ast.Token_FROM, ast.Token_WHERE, ast.Token_GROUP_P, ast.Token_HAVING, ast.Token_WINDOW, ast.Token_ORDER,
+		ast.Token_LIMIT, ast.Token_OFFSET, ast.Token_FETCH, ast.Token_FOR, ast.Token_UNION, ast.Token_INTERSECT, ast.Token_EXCEPT,
+	}
+	infixKeywords = []ast.Token{
+		ast.Token_AND, ast.Token_AT, ast.Token_BETWEEN, ast.Token_COLLATE, ast.Token_ILIKE, ast.Token_IN_P, ast.Token_IS, ast.Token_LIKE,
+		ast.Token_OR, ast.Token_SIMILAR,
+	}
+)
+
+// isInfixLabel reports whether the token at index, in a list of outputs, is the keyword of an operator that no operand follows.
+func isInfixLabel(tokens []*ast.ScanToken, index int) bool {
+	previous, next := getTokenKind(tokens, index-1), getTokenKind(tokens, index+1)
+	return slices.Contains(infixKeywords, tokens[index].Token) && (next == ',' || slices.Contains(outputTerminators, next)) &&
+		previous != ',' && previous != ast.Token_SELECT && previous != ast.Token_RETURNING
 }
 
 // quotedKeywordPattern matches such a spelling in an error message.

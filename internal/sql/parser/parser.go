@@ -53,9 +53,19 @@ func Parse(text string) ([]Statement, error) {
 				return nil, convertError(err)
 			}
 		}
+		hoistIntoClause(raw.Stmt.GetSelectStmt())
 		statements[index] = Statement{Node: raw.Stmt, Text: text[start:end], Offset: start}
 	}
 	return statements, nil
+}
+
+// hoistIntoClause moves INTO from the first operand of a set operation, where it is written, to query, which may be nil.
+func hoistIntoClause(query *ast.SelectStmt) {
+	for operand := query.GetLarg(); operand != nil; operand = operand.Larg {
+		if operand.Larg == nil {
+			query.IntoClause, operand.IntoClause = operand.IntoClause, nil
+		}
+	}
 }
 
 // ParseOne returns the only statement of text, or nil if text has none.

@@ -9,6 +9,7 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 
 	"spate/internal/sql/builtin"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
 )
 
@@ -20,7 +21,6 @@ var keywordCategories = map[ast.KeywordKind]struct{ code, description string }{
 }
 
 // listKeywords returns the rows of pg_get_keywords. The parser exports its keywords only as the names of their tokens, some with the suffix _P.
-// barelabel describes that parser, which needs AS before a few more keywords than PostgreSQL does.
 var listKeywords = sync.OnceValue(func() (rows [][]types.Value) {
 	for _, tokenName := range ast.Token_name {
 		word := strings.ToLower(strings.TrimSuffix(tokenName, "_P"))
@@ -29,8 +29,8 @@ var listKeywords = sync.OnceValue(func() (rows [][]types.Value) {
 			continue
 		}
 		category := keywordCategories[scanned.Tokens[0].KeywordKind]
-		parsed, err := oliphant.Parse("SELECT 1 " + word)
-		isBareLabel := err == nil && parsed.Stmts[0].Stmt.GetSelectStmt().TargetList[0].GetResTarget().Name == word
+		parsed, err := parser.ParseOne("SELECT 1 " + word)
+		isBareLabel := err == nil && parsed.GetSelectStmt().TargetList[0].GetResTarget().Name == word
 		rows = append(rows, []types.Value{
 			types.NewText(word), types.NewText(category.code), types.NewBool(isBareLabel), types.NewText(category.description),
 			convertValue(types.Text, chooseValue(isBareLabel, "can be bare label", "requires AS")),

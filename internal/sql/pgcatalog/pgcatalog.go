@@ -30,6 +30,8 @@ type Host interface {
 	builtin.Session
 	GetTransaction() kv.Txn
 	LoadCatalog() (*catalog.Catalog, error)
+	// LoadEarlierCatalog returns the catalog at savepoint, or nil if the transaction has not changed it since.
+	LoadEarlierCatalog(savepoint kv.Savepoint) (*catalog.Catalog, error)
 	// UseWholeCatalog declares a dependency on kv.WholeCatalog.
 	UseWholeCatalog()
 	// UseCatalogResult is UseWholeCatalog for a result that isUnchanged computes again, with a host that has a later catalog, the

@@ -19,7 +19,13 @@ func splitOneTimeFilters(n *tree.FromNode, conditions []*tree.Expression) (oneTi
 	// Without side effects, a one-time filter only keeps a function or a subquery from failing. In NOT EXISTS and outer joins, PostgreSQL tests a condition
 	// on the outer row only for matches, and it may fail for other rows. So it is a one-time filter only if an operand reads that row too.
 	readsOuterRow := n.ContainsNode(func(node *tree.FromNode) bool { return len(node.Requires.Subtract(n.Provides)) > 0 })
-	if n.HasOnlyTables() || !readsOuterRow && len(tree.GetInputs(oneTimeFilters...)) > 0 {
+	if n.HasOnlyTables() {
+		// A filter can fail itself, or guard a subquery that the scan evaluates before its first row.
+		if !slices.ContainsFunc(conditions, func(e *tree.Expression) bool { return e.IsCostly }) {
+			return nil, conditions
+		}
+		return collect.Partition(conditions, func(e *tree.Expression) bool { return n.IsOneTimeFilter(e) && len(e.Inputs) == 0 })
+	} else if !readsOuterRow && len(tree.GetInputs(oneTimeFilters...)) > 0 {
 		return nil, conditions
 	}
 	if len(oneTimeFilters) > 0 {

@@ -23,7 +23,22 @@ func (r *Runtime) declareRunningWriters() {
 	}
 }
 
-// pinnedCatalog caches the result of getPlanCatalog for one catalog and savepoint.
+// LoadEarlierCatalog implements pgcatalog.Host.
+func (r *Runtime) LoadEarlierCatalog(savepoint kv.Savepoint) (*catalog.Catalog, error) {
+	latest := r.Txn.GetCatalog()
+	if !latest.Uncommitted {
+		return nil, nil
+	}
+	if r.earlierCatalog.latest != latest || r.earlierCatalog.before != savepoint {
+		r.earlierCatalog = pinnedCatalog{latest, r.Txn.GetCatalogBefore(savepoint), savepoint}
+	}
+	if r.earlierCatalog.result == latest {
+		return nil, nil
+	}
+	return r.decodeCatalog(r.earlierCatalog.result)
+}
+
+// pinnedCatalog caches the result of getPlanCatalog or LoadEarlierCatalog for one catalog and savepoint.
 type pinnedCatalog struct {
 	latest, result *kv.Catalog
 	before         kv.Savepoint

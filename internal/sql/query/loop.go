@@ -28,14 +28,17 @@ func (c *compiler) applyRowUsage(p *Program, q *tree.Query) *plan.Demand {
 }
 
 // chooseIncrementalEvaluation decides whether the planned query q of a loop or cursor, if it has no side effects, waits for its fetches.
-// It must if the routine can change what a later row evaluates, such as a setting. A system table has no snapshot, so its rows are read at once.
+// It must if the routine can change what a later row evaluates, such as a setting. A query of system tables is read at once, so that
+// functions such as pg_get_indexdef precede the schema changes of the body, whichever plan PostgreSQL would choose.
 func (c *compiler) chooseIncrementalEvaluation(p *Program, q *tree.Query) {
 	usage := c.rowUsage
 	if !c.IsRoutineCursor || q.HasSideEffects() {
 		return
 	}
-	// PostgreSQL computes the outputs before a sort, unless they are volatile.
-	p.isSorted = c.planned.Root.EndsWithSort() && !q.DependsOnTiming()
+	// PostgreSQL computes the outputs before a sort, unless they are volatile, or costly while not all rows may be fetched.
+	postponesOutputs := q.DependsOnTiming() ||
+		(usage.IsCursor || q.Limit != nil) && slices.ContainsFunc(q.Columns, func(output tree.Column) bool { return output.Value.IsCostly })
+	p.isSorted = c.planned.Root.EndsWithSort() && !postponesOutputs
 	switch {
 	case q.ReadsCatalog():
 	case usage.IsLoop:

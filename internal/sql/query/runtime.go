@@ -56,9 +56,9 @@ type statementState struct {
 
 	// before is Frame.Before of the running statement. isPinned makes nested statements share it, as
 	// those of a STABLE or IMMUTABLE routine do.
-	before        kv.Savepoint
-	isPinned      bool
-	pinnedCatalog pinnedCatalog
+	before                        kv.Savepoint
+	isPinned                      bool
+	pinnedCatalog, earlierCatalog pinnedCatalog
 	// isInImmutableExpression is set while a stored expression runs whose value must be the same in all sessions.
 	isInImmutableExpression bool
 	// uncheckedDepth is callDepth+1 of the running call of RunWithoutDomainChecks, or 0.

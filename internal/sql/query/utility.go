@@ -1,6 +1,8 @@
 package query
 
 import (
+	"errors"
+
 	"github.com/sqlc-dev/oliphant/ast"
 
 	sqlcopy "spate/internal/sql/copy"
@@ -71,6 +73,11 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		if node.GetLockStmt() != nil && len(r.running) == 1 && !r.request.IsInTransactionBlock {
 			return sqlerr.New(sqlerr.NoActiveSQLTransaction, "LOCK TABLE can only be used in transaction blocks")
 		}
+		if node.GetConstraintsSetStmt() != nil && len(r.running) == 1 && !r.request.IsInTransactionBlock {
+			warning := sqlerr.New(sqlerr.NoActiveSQLTransaction, "SET CONSTRAINTS can only be used in transaction blocks")
+			warning.Severity = "WARNING"
+			r.SendNotice(warning)
+		}
 		defer r.enterInnerQueryScope(scope, f.Parameters)()
 		if err := r.recordSchemaChange(node.GetAlterEnumStmt().GetNewVal()); err != nil {
 			return err
@@ -88,7 +95,12 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 			result, err = r.executeSchemaChange(node)
 		}
 		r.command, f.RowCount = result.Command, result.RowCount
-		if err != nil {
+		if unsupported, isConverted := errors.AsType[*sqlerr.Error](err); isConverted && unsupported.IsUnimplemented {
+			// Migrations try optional objects, such as extensions, under WHEN OTHERS.
+			catchable := *unsupported
+			catchable.IsUnimplemented = false
+			return &catchable
+		} else if err != nil {
 			return err
 		}
 		return r.analyzeTables(node.GetVacuumStmt())

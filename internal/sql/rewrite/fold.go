@@ -37,6 +37,9 @@ func (r *Rewriter) FoldConstants(e *tree.Expression) *tree.Expression {
 	if isValid && value.GetSize() <= maxFoldedSize {
 		folded := tree.NewConstant(value, e.ValueType)
 		folded.IsRowValue = slices.ContainsFunc(e.Arguments, func(argument *tree.Expression) bool { return argument.IsRowValue })
+		if slices.ContainsFunc(e.Arguments, func(argument *tree.Expression) bool { return argument.Origin != nil || argument.FoldedFrom != nil }) {
+			folded.FoldedFrom = e
+		}
 		return folded
 	}
 	return e

@@ -28,6 +28,8 @@ type Error struct {
 	DataType   string
 	Constraint string
 	Routine    string
+	// IsUnimplemented marks an error of NewUnsupported. WHEN OTHERS does not catch it, since PostgreSQL would not have run the handler.
+	IsUnimplemented bool
 
 	cause error
 }
@@ -52,7 +54,9 @@ func NewWarning(code Code, format string, arguments ...any) *Error {
 
 // NewUnsupported returns the 0A000 error "<construct> is not supported".
 func NewUnsupported(format string, arguments ...any) *Error {
-	return New(FeatureNotSupported, format+" is not supported", arguments...)
+	created := New(FeatureNotSupported, format+" is not supported", arguments...)
+	created.IsUnimplemented = true
+	return created
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.Message, e.Code) }

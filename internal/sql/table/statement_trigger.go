@@ -28,7 +28,9 @@ func (c StatementChange) matchesTrigger(trigger *catalog.RowTrigger, isBefore bo
 		return false
 	}
 	return c.Event != catalog.OnUpdate || trigger.UpdateColumns == nil || slices.ContainsFunc(trigger.UpdateColumns, func(id row.ColumnID) bool {
-		return isUpdated(c.Table.GetColumn(id), c.Assigned)
+		column := c.Table.GetColumn(id)
+		return isUpdated(column, c.Assigned) || column.Generated != nil &&
+			slices.ContainsFunc(c.Table.Triggers, func(other *catalog.RowTrigger) bool { return isBeforeUpdate(other) && !other.IsPerStatement })
 	})
 }
 

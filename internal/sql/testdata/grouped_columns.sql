@@ -138,3 +138,12 @@ SELECT DISTINCT ON (count_call(id)) count_call(id) FROM holds ORDER BY count_cal
 SELECT currval('calls')
     SELECT 1: currval bigint
     4
+-- Constant folding hides no column.
+SELECT n + 1, count(*) FROM (SELECT 8 AS n) s
+    error 42803
+SELECT (n + 1) * 2, count(*) FROM (SELECT 8 AS n) s GROUP BY n + 1
+    SELECT 1: ?column? integer, count bigint
+    18|1
+SELECT m * 2, count(*) FROM (SELECT n + 1 AS m FROM (SELECT 8 AS n) s) t GROUP BY m
+    SELECT 1: ?column? integer, count bigint
+    18|1

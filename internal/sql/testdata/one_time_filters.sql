@@ -113,3 +113,48 @@ SELECT (SELECT count(*) FROM unnest(ARRAY[1]) WHERE r.is_paid AND (SELECT key FR
 SELECT available FROM inventory
     SELECT 1: available integer
     91
+-- Over plain tables, such a condition runs even if no row is found, and before a subquery that it guards.
+CREATE TABLE guarded (id int PRIMARY KEY, price int)
+    CREATE TABLE
+INSERT INTO guarded VALUES (1, 1), (2, 1)
+    INSERT 0 2
+CREATE FUNCTION require_access(bool) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN IF $1 IS NOT TRUE THEN RAISE 'denied'; END IF; RETURN true; END $$
+    CREATE FUNCTION
+SELECT * FROM guarded WHERE id = 77 AND require_access(false)
+    error P0001
+SELECT count(*) FROM guarded WHERE require_access(false) AND price = 77
+    error P0001
+SELECT min(id) FROM guarded WHERE require_access(false) AND id > 77
+    error P0001
+SELECT * FROM guarded a JOIN guarded b USING (id) WHERE require_access(false) AND a.id IN (77, 78)
+    error P0001
+UPDATE guarded SET price = 2 WHERE require_access(false) AND id = 77
+    error P0001
+UPDATE guarded SET price = price + 1 WHERE require_access(false) AND id = 77
+    error P0001
+DELETE FROM guarded WHERE require_access(false) AND price = 77
+    error P0001
+SELECT id FROM guarded WHERE $1::bool IS NOT NULL AND require_access($1) <<< null
+    SELECT 0: id integer <- boolean
+SELECT id FROM guarded WHERE require_access(true) AND id = 1
+    SELECT 1: id integer
+    1
+SELECT id FROM guarded WHERE false AND id = (SELECT id FROM guarded)
+    SELECT 0: id integer
+SELECT id FROM guarded WHERE $1::int > 1 AND price = (SELECT id FROM guarded) <<< 1
+    SELECT 0: id integer <- integer
+SELECT count(*), max(id) FROM guarded WHERE (SELECT count(*) FROM guarded) = 1 AND id = (SELECT id FROM guarded)
+    SELECT 1: count bigint, max integer
+    0|null
+UPDATE guarded SET price = price + 1 WHERE (SELECT count(*) FROM guarded) = 1 AND id = (SELECT id FROM guarded)
+    UPDATE 0
+DELETE FROM guarded WHERE (SELECT count(*) FROM guarded) = 1 AND price = (SELECT id FROM guarded)
+    DELETE 0
+SELECT a.id, b.id FROM guarded a LEFT JOIN (SELECT * FROM guarded WHERE (SELECT false)) b USING (id)
+    SELECT 2: id integer, id integer
+    1|null
+    2|null
+SELECT id FROM guarded a WHERE NOT EXISTS (SELECT FROM guarded b WHERE b.id = a.id AND (SELECT count(*) FROM guarded) = 1)
+    SELECT 2: id integer
+    1
+    2

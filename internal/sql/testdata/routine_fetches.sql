@@ -58,7 +58,7 @@ SELECT array_agg(s) FROM list_errors('SELECT concat(n, 1 / 0) FROM generate_seri
 -- A loop over a query reads 10 rows ahead, and then 50.
 CREATE SEQUENCE numbers
     CREATE SEQUENCE
-CREATE FUNCTION count_steps(query text) RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r text; n int := 0; steps text[]; BEGIN PERFORM set_config('app.step', '0', true); PERFORM nextval('numbers'); FOR r IN EXECUTE query LOOP n := n + 1; PERFORM set_config('app.step', n::text, true); PERFORM nextval('numbers'); INSERT INTO seats SELECT max(id) + 1 FROM seats; steps := steps || r; END LOOP; RETURN QUERY SELECT s || ':' || count(*) FROM unnest(steps) s GROUP BY s; END $$
+CREATE FUNCTION count_steps(query text) RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r text; n int := 0; steps text[]; BEGIN PERFORM set_config('app.step', '0', true); PERFORM set_config('app.first', nextval('numbers')::text, true); FOR r IN EXECUTE query LOOP n := n + 1; PERFORM set_config('app.step', n::text, true); PERFORM nextval('numbers'); INSERT INTO seats SELECT max(id) + 1 FROM seats; steps := steps || r; END LOOP; RETURN QUERY SELECT s || ':' || count(*) FROM unnest(steps) s GROUP BY s; END $$
     CREATE FUNCTION
 SELECT count_steps('SELECT current_setting(''app.step'') FROM generate_series(1, 70)')
     SELECT 3: count_steps text
@@ -68,11 +68,11 @@ SELECT count_steps('SELECT current_setting(''app.step'') FROM generate_series(1,
 SELECT count_steps('SELECT current_setting(''app.step'') FROM generate_series(1, 70) n ORDER BY -n')
     SELECT 1: count_steps text
     0:70
-SELECT count_steps('SELECT currval(''numbers'') FROM generate_series(1, 70)')
+SELECT count_steps('SELECT currval(''numbers'') - current_setting(''app.first'')::int FROM generate_series(1, 70)')
     SELECT 3: count_steps text
-    143:10
-    153:50
-    203:10
+    0:10
+    10:50
+    60:10
 SELECT count_steps('SELECT count_seats() FROM seats WHERE id > 5190')
     SELECT 1: count_steps text
     3210:21
@@ -97,3 +97,11 @@ DO $$ DECLARE r record; c CURSOR FOR TABLE holds; BEGIN FOR r IN TABLE holds LOO
 -- A loop over system tables does not see the objects that its body creates.
 DO $$ DECLARE c CURSOR FOR SELECT (SELECT count(*) FROM pg_class WHERE relname = 'copy' || (n - 1)) AS found, n FROM generate_series(1, 3) n; BEGIN FOR r IN c LOOP ASSERT r.found = 0; EXECUTE format('CREATE TABLE copy%s ()', r.n); END LOOP; END $$
     DO
+DO $$ DECLARE c CURSOR FOR SELECT nextval('numbers'), (SELECT count(*) FROM pg_class WHERE relname = 'copy' || (n - 1)) AS found, n FROM generate_series(11, 13) n; BEGIN FOR r IN c LOOP ASSERT r.found = 0; EXECUTE format('CREATE TABLE copy%s ()', r.n); ASSERT EXISTS (SELECT FROM pg_class WHERE relname = 'copy' || r.n); END LOOP; END $$
+    DO
+CREATE FUNCTION create_copy(int) RETURNS regclass LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE copy%s ()', $1); RETURN 'copy' || $1; END $$
+    CREATE FUNCTION
+SELECT create_copy(n)::text, (SELECT count(*) FROM pg_class WHERE relname = 'copy' || (n - 1)), to_regclass('copy' || (n - 1))::text FROM generate_series(21, 22) n
+    SELECT 2: create_copy text, count bigint, to_regclass text
+    copy21|0|null
+    copy22|0|copy21

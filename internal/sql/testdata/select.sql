@@ -483,3 +483,37 @@ SELECT FROM ((SELECT 1) * CROSS JOIN (SELECT) s)
 SELECT ((SELECT 2) * 3)
     SELECT 1: ?column? integer
     6
+-- INTO belongs to the whole set operation.
+SELECT 1 AS id INTO united UNION SELECT 2 UNION ALL SELECT 2 ORDER BY 1 DESC LIMIT 2
+    SELECT 2
+TABLE united
+    SELECT 2: id integer
+    2
+    2
+SELECT 1 UNION SELECT 2 INTO second_operand
+    error 42601
+SELECT * FROM (SELECT 1 INTO nested UNION SELECT 2) s
+    error 42601
+-- The keyword of an operator can be a label without AS.
+SELECT 1 at, 2 like, 3 and, 4 is, 5 in, 6 between, 7 collate, 8 or, 9 not, 10 ilike, 11 similar, 12 operator
+    SELECT 1: at integer, like integer, and integer, is integer, in integer, between integer, collate integer, or integer, not integer, ilike integer, similar integer, operator integer
+    1|2|3|4|5|6|7|8|9|10|11|12
+SELECT (SELECT now() AT TIME ZONE 'UTC' IS DISTINCT FROM NULL AS at), 1 IS DISTINCT FROM 2 AS b, (SELECT 1 at), id at FROM united WHERE 'a' LIKE 'a' AND true
+    SELECT 2: at boolean, b boolean, at integer, at integer
+    t|t|1|2
+    t|t|1|2
+DELETE FROM united RETURNING id like
+    DELETE 2: like integer
+    2
+    2
+DELETE FROM united OR
+    error 42601
+SELECT 1 FROM united AND WHERE true
+    error 42601
+SELECT like, 1
+    error 42601
+SELECT 1 ORDER BY 1 FETCH FIRST NULL ROWS WITH TIES
+    error 2201W
+SELECT * FROM json_to_record('{"a": "\u00e9\/\n", "b": ["\u00e9"], "c": "\u00e9"}') AS r (a json, b json, c jsonb)
+    SELECT 1: a json, b json, c jsonb
+    "é/\n"|["\u00e9"]|"é"

@@ -29,3 +29,24 @@ DELETE FROM shows WHERE id < 9
 TABLE posters
     SELECT 1: id integer, show_id integer
     4|9
+-- A BEFORE UPDATE trigger can change any generated column, so each counts as updated.
+CREATE TABLE totals (id int, price int, doubled int GENERATED ALWAYS AS (price * 2) STORED)
+    CREATE TABLE
+INSERT INTO totals VALUES (1, 1)
+    INSERT 0 1
+CREATE FUNCTION refuse_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'changed'; END $$
+    CREATE FUNCTION
+CREATE FUNCTION raise_price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.price := 5; RETURN NEW; END $$
+    CREATE FUNCTION
+CREATE TRIGGER refuse_change AFTER UPDATE OF doubled ON totals FOR EACH ROW EXECUTE FUNCTION refuse_change()
+    CREATE TRIGGER
+UPDATE totals SET id = 2
+    UPDATE 1
+CREATE TRIGGER raise_price BEFORE UPDATE ON totals FOR EACH ROW EXECUTE FUNCTION raise_price()
+    CREATE TRIGGER
+UPDATE totals SET id = 3
+    error P0001
+ALTER TABLE totals DISABLE TRIGGER raise_price
+    ALTER TABLE
+UPDATE totals SET id = 4
+    error P0001

@@ -126,6 +126,8 @@ type Expression struct {
 	ColumnName string
 	// Origin, if it is set, is the column of a merged query, or the whole row of a relation, that the expression stands for.
 	Origin *Column
+	// FoldedFrom is the expression that a constant replaces, if that reads such a column.
+	FoldedFrom *Expression
 	Properties
 }
 

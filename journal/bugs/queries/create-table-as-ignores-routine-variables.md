@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** The statement binds the query when it is compiled, which declares its variables and infers its parameters. The schema change binds it again, in the catalog that it has locked, with that scope and those values.
 
-**Open.** `SELECT 1 INTO t UNION SELECT 2` gives 42601, where PostgreSQL creates the table. No fix was tried. `TestKnownBugSelectIntoRefusesUnion` shows it.
+`SELECT 1 INTO t UNION SELECT 2` gave 42601 too, because the grammar attaches `INTO` to the first operand. The parser now moves it to the set operation (`select.sql`).
 
 **Cost.** The query is bound once more. As in PostgreSQL, its errors appear when the statement is prepared.
 

@@ -9,9 +9,9 @@ in place of 55000. `TRUNCATE` and `ALTER TABLE` succeeded under the cursor. A `D
 
 **Fix.** A query with a stable or volatile call, or a stored routine, now waits for its fetches: a loop runs its body inside the query, and `OPEN` runs the query as a coroutine on the
 runtime of its call. Any other query still reads ahead, which only its errors could show, so those wait for their fetch or batch. A plan that ends with a sort evaluates all rows at the first fetch, because
-PostgreSQL computes stable outputs below the sort. Every open loop and cursor holds its tables. The proxy marks the statement that starts a pipeline.
+PostgreSQL computes stable outputs below the sort; the generator showed that it postpones a costly one for a cursor, so that is an exception. Every open loop and cursor holds its tables. The proxy marks the statement that starts a pipeline.
 
-**Rejected.** Making every loop incremental. System tables have no snapshot here, and migrations loop over them while they create and drop objects, so such queries are read whole, as the reference says.
+**Rejected.** Making every loop incremental. Migrations loop over system tables, and print their objects, while they create and drop those, so such queries are read whole, as the reference says.
 
 **Wrong guess.** That deferring the evaluation was enough. A literal such as `timestamptz '2030-01-01'` is converted when it is evaluated, so it took the zone of the fetch; it now keeps that of the start.
 

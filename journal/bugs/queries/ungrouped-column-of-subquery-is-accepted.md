@@ -6,8 +6,8 @@ anonymous row. The values were unique in their groups, but PostgreSQL could not 
 **Cause.** A simple subquery is merged while it is bound, and a whole row is bound as a row of its columns, so the check saw only their inputs. Every anonymous record has field names here.
 
 **Fix.** Such an expression carries the column that it stands for, and `GROUP BY` must name that column, or for a whole row the key of its table. A field of an anonymous record that
-`COALESCE`, `CASE`, `GREATEST` or `LEAST` has chosen gives 42703. Stored text keeps the weaker rules, so existing views work.
+`COALESCE`, `CASE`, `GREATEST` or `LEAST` has chosen gives 42703. The generator then found `n + 1`, which constant folding had replaced; such a constant now keeps its expression. Stored text keeps the weaker rules, so existing views work.
 
-**Cost.** A dump with such a view needs a corrected query before it is restored. An expression that constant folding replaces, such as `n + 1` above, is still accepted; its value is right.
+**Cost.** A dump with such a view needs a corrected query before it is restored.
 
 **Test.** `internal/sql/testdata/grouped_columns.sql`, and `sql.TestOldViewsKeepWeakerRulesOfGrouping`.

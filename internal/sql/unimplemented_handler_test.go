@@ -1,0 +1,20 @@
+package sql_test
+
+import (
+	"fmt"
+	"testing"
+
+	"spate/internal/sql"
+)
+
+func TestWhenOthersDoesNotHideUnimplementedConstruct(t *testing.T) {
+	const block = "DO $$ BEGIN %s; EXCEPTION WHEN %s THEN NULL; END $$"
+	c := newClient(t, sql.Options{}, "CREATE FUNCTION parse_number(text) RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN to_number($1, '99'); END $$")
+	for _, body := range []string{"PERFORM to_number('12', '99')", "PERFORM parse_number('12')", "PERFORM 'J2451545'::text::date", "EXECUTE 'SELECT 1 GROUP BY CUBE (1)'"} {
+		requireCode(t, "0A000", c.run(fmt.Sprintf(block, body, "OTHERS")), body)
+		c.mustRun(t, fmt.Sprintf(block, body, "feature_not_supported"))
+	}
+	for _, body := range []string{"CREATE EXTENSION postgis", "CREATE TABLE documents (body xml)", "RAISE feature_not_supported"} {
+		c.mustRun(t, fmt.Sprintf(block, body, "OTHERS"))
+	}
+}
