@@ -62,6 +62,23 @@ func newScaleCommand() *cobra.Command {
 		if arguments[0] != "auto" && (err != nil || count == 0) {
 			return fmt.Errorf("node count is %q: expected a positive integer or auto", arguments[0])
 		}
-		return client.Run(command.Context(), "scale", admin.Command{NodeCount: uint32(count)})
+		if err := client.Run(command.Context(), "scale", admin.Command{NodeCount: uint32(count)}); err != nil || count == 0 {
+			return err
+		}
+		warnOfOverriddenFloors(command, client, int(count))
+		return nil
 	})
+}
+
+// warnOfOverriddenFloors ignores a failure to get the status, because the count has been pinned.
+func warnOfOverriddenFloors(command *cobra.Command, client *admin.Client, pinnedNodeCount int) {
+	status, err := client.GetStatus(command.Context())
+	if err != nil {
+		return
+	}
+	for _, floor := range status.NodeFloors {
+		if int(floor.NodeCount) > pinnedNodeCount {
+			command.PrintErrln("warning:", describeFloor(floor, pinnedNodeCount))
+		}
+	}
 }

@@ -91,6 +91,14 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
+func describeFloor(floor admin.NodeFloor, pinnedNodeCount int) string {
+	text := fmt.Sprintf("at least %d compute nodes from %s until %s", floor.NodeCount, floor.From.Local().Format(time.RFC3339), floor.Until.Local().Format(time.RFC3339))
+	if pinnedNodeCount != 0 && pinnedNodeCount < int(floor.NodeCount) {
+		text += fmt.Sprintf(": OVERRIDDEN by the pinned count of %d until `spate scale auto`", pinnedNodeCount)
+	}
+	return text
+}
+
 func writeStatus(output io.Writer, status *admin.Status) error {
 	const shownDecisionCount = 5
 	table := newTable(output, "ROLE\tID\tSTATE\tPID\tPARTITIONS\tDATA\tREQUESTS/S\tLOAD\tMEMORY\tADDRESS\tZONE")
@@ -111,8 +119,7 @@ func writeStatus(output io.Writer, status *admin.Status) error {
 	fmt.Fprintf(table, "\n%d partitions; %s; %d moves, %d splits, %d merges, %d seals\n",
 		status.PartitionCount, scaling, counters["moves"], counters["splits"], counters["merges"], counters["seals"])
 	for _, floor := range status.NodeFloors {
-		fmt.Fprintf(table, "at least %d compute nodes from %s until %s\n",
-			floor.NodeCount, floor.From.Local().Format(time.RFC3339), floor.Until.Local().Format(time.RFC3339))
+		fmt.Fprintln(table, describeFloor(floor, status.PinnedNodeCount))
 	}
 	fmt.Fprintf(table, "%d commits on one node, %d on several\n", counters["single_node_commits"], counters["multi_node_commits"])
 	fmt.Fprintln(table, describeHistory(status.History))
