@@ -76,6 +76,41 @@ func TestUnreachableNodeDoesNotOccupyConnectionPool(t *testing.T) {
 	})
 }
 
+// See journal/bugs/cluster/retries-on-held-connections-fill-pool.md.
+func TestKnownBugRetriesOnHeldConnectionsFillPool(t *testing.T) {
+	const connectionCount = 4
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		pool := s.openPool(connectionCount)
+		defer pool.Close()
+		s.cutOffWithControllers(s.nodes[1], true)
+		time.Sleep(3 * time.Second)
+		var clients sync.WaitGroup
+		var refusalCount atomic.Int64
+		for range connectionCount {
+			conn, err := pool.Acquire(s.ctx)
+			require.NoError(t, err)
+			clients.Go(func() {
+				defer conn.Release()
+				for ; s.ctx.Err() == nil; refusalCount.Add(1) {
+					if _, err := conn.Exec(s.ctx, "SELECT total FROM counters WHERE id = 1"); getSQLState(err) != "40001" {
+						return
+					}
+				}
+			})
+		}
+		unaffected := startCall(func() error {
+			_, err := pool.Exec(s.ctx, "SELECT total FROM counters WHERE id = 0")
+			return err
+		})
+		time.Sleep(5 * time.Second)
+		unaffected.requireBlocked(t)
+		require.Greater(t, refusalCount.Load(), int64(connectionCount))
+		s.cutOffWithControllers(s.nodes[1], false)
+		clients.Wait()
+		require.NoError(t, unaffected.wait(t))
+	})
+}
+
 func TestRowOfTransactionInDoubtDoesNotBlockRequests(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		other := newSQLClient(t, s.Cluster, rand.New(rand.NewPCG(7, 0)))

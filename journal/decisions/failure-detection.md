@@ -71,7 +71,7 @@ Decoding and the balancer's own work are not in that figure, and no run had 1,00
 
 ## Limits
 
-A firewall that resets connections looks like an exit, so a controller behind one does seal. A replacement may start on the faulty machine again; it then gets no ranges and is sealed too.
+A firewall that resets connections looked like an exit, so a controller behind one did seal; that was [fixed later](../bugs/cluster/resetting-firewall-seals-healthy-nodes.md). A replacement may start on the faulty machine again; it then gets no ranges and is sealed too.
 
 ## Too few samples of loss
 

@@ -82,3 +82,27 @@ func TestNewControllerSpreadsOrphansOverAllSurvivors(t *testing.T) {
 		}
 	}
 }
+
+// Two of six nodes fail, and one replacement is ready. See journal/bugs/cluster/intermittent-queues-block-relief.md.
+func TestKnownBugFirstReplacementGetsRangesOfSeveralNodes(t *testing.T) {
+	const nodeCount, survivorCount, replacement, usedCount = 6, 4, 7, 5
+	c := newUniformCluster(t, nodeCount+1, nodeCount)
+	reportLoad := func(reportCount, nodeCount int, utilization float64) {
+		for range reportCount {
+			c.now = c.now.Add(cluster.HeartbeatInterval)
+			for index := range nodeCount {
+				c.observeNode(index, usedCount, utilization, &cluster.RequestLoad{ArrivalCount: 1000, CompletedCount: 1000})
+			}
+		}
+	}
+	reportLoad(100, nodeCount, 0.63)
+	reportLoad(40, survivorCount, 1) // they work off a backlog
+	snapshot := c.tracker.TakeSnapshot(c.now, c.state.State, func(id uint64) bool { return id <= survivorCount || id == replacement })
+	rangeCounts := map[uint64]int{}
+	for index := survivorCount; index < nodeCount; index++ {
+		for _, successor := range snapshot.ChooseSuccessors(c.state.Ranges[400*index:][:usedCount]) {
+			rangeCounts[successor]++
+		}
+	}
+	require.GreaterOrEqual(t, rangeCounts[replacement], 8, "an even share is 6")
+}

@@ -12,3 +12,7 @@ Two runs at about 10,000 transactions/s grew from one node to 16 and 12. With th
 **Cost.** With fast starts, the first seconds of a real ramp get their nodes in smaller batches.
 
 **Test.** `TestShortRiseIsNotExtrapolatedFarIfNodesStartQuickly`.
+
+**Is one node enough?** Later testers suspected the opposite error, because one one-core node stayed alone under those 900 clients at scale 50. That is the policy's intent. The clients wait for storage, not for the node:
+it used 0.34 to 0.51 of its core for 10,000 to 21,000 requests/s, which is a load of at most 0.29 against the target of 0.4. On the same busy machine, one node completed 9,900 and 12,900 transactions/s,
+three 20,800, and four 14,600. Those runs had load averages from 49 to 90, the highest with one node, so they do not rank the counts. Not shown: that more nodes would not lower the latency on a quiet machine.
