@@ -66,6 +66,7 @@ func Yield(ctx context.Context) error {
 			gap = min(gap, maxCheckGap)
 		}
 		t.quantumTime += gap
+		t.unreportedTime += min(gap, maxCheckGap)
 		t.lastYieldCheck = now
 		if t.quantumTime >= quantum {
 			t.waitForQuantum(ctx)
@@ -101,6 +102,7 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 		return cmp.Compare(other.due, due)
 	})
 	preempted.entries = slices.Insert(preempted.entries, index, entry)
+	s.recordLongWork(t, isFirst)
 	q, isShort := t.queue, t.totalTime < backlogTaskTime // q is nil for a cursor that is closed after its request
 	if q != nil {
 		q.longBacklog.addTask(t.lastYieldCheck, q.startCount, isFirst)

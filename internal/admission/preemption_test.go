@@ -30,3 +30,27 @@ func TestWaitOfPreemptedTaskAddsLittleRunTime(t *testing.T) {
 		assert.Less(t, agingRatio*actual, MaxDelay)
 	})
 }
+
+func TestLongWorkIsChargedToRangeOfFirstRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(Config{WaitForIdle: func() {}})
+		defer s.Close()
+		job := &testJob{run: func(j *testJob) {
+			for range 40 {
+				time.Sleep(maxCheckGap)
+				assert.NoError(t, Yield(j))
+			}
+			time.Sleep(time.Second)
+			assert.NoError(t, Yield(j))
+			j.Finish(true)
+		}}
+		job.Initialize(t.Context(), s, job)
+		route, runTime := []byte("route"), 41*maxCheckGap
+		job.Submit(Ticket{Key: 7, Route: route, Arrival: time.Now()})
+		time.Sleep(time.Minute)
+		assert.Equal(t, map[Key]LongWork{7: {runTime, [][]byte{route}}}, s.TakeLongWork())
+		job.Submit(Ticket{Key: ContinuingKey, Arrival: time.Now()})
+		time.Sleep(time.Minute)
+		assert.Equal(t, map[Key]LongWork{7: {RunTime: runTime}}, s.TakeLongWork())
+	})
+}

@@ -67,6 +67,7 @@ type Scheduler struct {
 
 	preempted preemptedTasks
 	load      loadCounter
+	longWork  map[Key]LongWork
 	lastAlarm time.Time
 }
 
@@ -101,6 +102,10 @@ func (t *Task) Submit(ticket Ticket) (required Scope) {
 	t.ticket = ticket
 	t.quantumTime = 0
 	t.totalTime = 0
+	t.unreportedTime = 0
+	if ticket.Key < NodeKey {
+		t.rangeKey = ticket.Key
+	}
 	if q == &s.continuing {
 		t.queue = q
 		q.waiting.Push(t)

@@ -59,6 +59,8 @@ type Ticket struct {
 	HeldDelay time.Duration
 	// IsCounted excludes the submission from the arrivals, because it is a retry or its sender has reported it.
 	IsCounted bool
+	// Route, if set, lies in the range that Key names. It must not change until Finish.
+	Route []byte
 }
 
 // Task is the scheduler's record of a job. It can be submitted again once it has finished. As a context it lets Yield,
@@ -74,10 +76,14 @@ type Task struct {
 	chargedBytes int64
 	isLockWaiter bool
 	probe        *probe
+	// rangeKey is the last Ticket.Key that named a range, or 0.
+	rangeKey Key
 
 	// Only the goroutine that runs the job uses this group.
 	lastYieldCheck         time.Duration
 	quantumTime, totalTime time.Duration
+	// unreportedTime is the next addition to LongWork.RunTime.
+	unreportedTime time.Duration
 }
 
 type taskKey struct{}

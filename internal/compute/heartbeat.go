@@ -58,7 +58,8 @@ func (r *reporter) collectReport(previous *cluster.HeartbeatResponse) *cluster.H
 	}
 	includesSizes := time.Since(r.sizeAt) >= sizeInterval
 	report := &cluster.Heartbeat{
-		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes), Requests: n.sessions.TakeLoad(),
+		ResolvedBefore: n.Engine.GetResolvedBefore(), Partitions: n.Engine.TakeLoad(includesSizes, n.Engine.Scheduler.TakeLongWork()),
+		Requests:     n.sessions.TakeLoad(),
 		Bursts:       n.bursts.takeBursts(),
 		Transactions: n.Engine.TakeTransactionSamples(),
 	}

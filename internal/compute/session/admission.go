@@ -55,6 +55,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 	var redirectReply *protocol.Reply
 	if request.IsFirst {
 		ticket.Key, redirectReply = server.findQueue(request)
+		ticket.Route = request.Route
 	}
 	switch {
 	case redirectReply == nil:

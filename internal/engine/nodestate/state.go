@@ -33,6 +33,8 @@ type Load struct {
 	Samples          []Sample
 	ReportedSize     int64
 	IsSizeReported   bool
+	// LastLongScanner is the last transaction that has scanned many rows. It outlasts a report.
+	LastLongScanner vote.TransactionID
 }
 
 // Sample holds the lowest and the highest route that one transaction used. Later samples reuse its memory.

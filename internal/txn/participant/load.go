@@ -3,9 +3,12 @@ package participant
 import (
 	"bytes"
 	"slices"
+	"time"
 
+	"spate/internal/admission"
 	"spate/internal/cluster"
 	"spate/internal/engine/nodestate"
+	"spate/internal/kv/keys"
 	"spate/internal/txn/wire"
 )
 
@@ -13,8 +16,12 @@ const (
 	// samplesPerPartition bounds the accesses in one load report.
 	samplesPerPartition = 64
 	// unsampledCount is how many transactions of each report are not sampled. A partition with fewer is too
-	// cold to be split, and most are.
-	unsampledCount = 8
+	// cold to be split, and most are, unless they scan it for longOperationCount operations or are preempted.
+	unsampledCount     = 8
+	longOperationCount = 64
+	// An operation takes about operationTime, as do rowsPerOperation rows of a scan.
+	operationTime    = 25 * time.Microsecond
+	rowsPerOperation = 8
 	// transactionOperationCount charges the messages, the SQL and the commit of a transaction to its first partition.
 	transactionOperationCount = 4
 )
@@ -71,8 +78,41 @@ func (p *participant) startSample(load *nodestate.Load, route []byte) {
 		p.sampleIndex = int(p.shard.random.Uint32N(load.TransactionCount - unsampledCount))
 	}
 	if p.sampleIndex < samplesPerPartition {
-		sample := &load.Samples[p.sampleIndex]
-		*sample = nodestate.Sample{Transaction: p.id, Low: append(sample.Low[:0], route...), High: append(sample.High[:0], route...)}
+		p.writeSample(load, route)
+	}
+}
+
+func (p *participant) writeSample(load *nodestate.Load, route []byte) {
+	sample := &load.Samples[p.sampleIndex]
+	*sample = nodestate.Sample{Transaction: p.id, Low: append(sample.Low[:0], route...), High: append(sample.High[:0], route...)}
+}
+
+// countScannedRows follows the countUse of a scan batch that has read rowCount rows from startKey. It samples a long scan that
+// startSample has omitted, but not the same transaction again: a split cannot divide the load of one, and would abort it.
+func (p *participant) countScannedRows(owned *nodestate.Owned, startKey []byte, rowCount int) {
+	load, operationCount := &owned.Load, rowCount/rowsPerOperation
+	if operationCount == 0 {
+		return
+	}
+	load.OperationCount.Add(uint64(operationCount))
+	wasLong := p.lastUsedCount > longOperationCount
+	p.lastUsedCount += operationCount
+	if wasLong || p.lastUsedCount < longOperationCount || load.LastLongScanner == p.id {
+		return
+	}
+	load.LastLongScanner = p.id
+	if count := len(load.Samples); p.sampleIndex == samplesPerPartition && count < samplesPerPartition {
+		p.sampleIndex = count
+		load.Samples = slices.Grow(load.Samples, 1)[:count+1]
+		p.writeSample(load, keys.GetRoute(startKey))
+	}
+}
+
+// addLongWork adds the time and the routes of preempted statements to load.
+func addLongWork(load *nodestate.Load, work admission.LongWork) {
+	load.OperationCount.Add(uint64(work.RunTime / operationTime))
+	for _, route := range work.Routes[:min(len(work.Routes), samplesPerPartition-len(load.Samples))] {
+		load.Samples = append(load.Samples, nodestate.Sample{Low: route, High: bytes.Clone(route)})
 	}
 }
 
@@ -96,13 +136,16 @@ func copySamples(samples []nodestate.Sample) []*cluster.Access {
 	return copies
 }
 
-// TakeLoad returns the use of each partition since the previous call. With includesSizes it also reports
+// TakeLoad returns the use of each partition since the previous call, which includes longWork. With includesSizes it also reports
 // the idle partitions whose size has changed.
-func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
+func (e *Engine) TakeLoad(includesSizes bool, longWork map[admission.Key]admission.LongWork) (loads []*cluster.PartitionLoad) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, owned := range e.state.Partitions {
 		load := &owned.Load
+		if work, exists := longWork[owned.Range.Id]; exists {
+			addLongWork(load, work)
+		}
 		isIdle := load.OperationCount.Load() == 0 && load.TransactionCount == 0
 		if isIdle && !includesSizes {
 			continue
@@ -120,7 +163,7 @@ func (e *Engine) TakeLoad(includesSizes bool) (loads []*cluster.PartitionLoad) {
 		} else {
 			load.Samples = nil // a partition that has cooled keeps no memory for them
 		}
-		*load = nodestate.Load{Samples: load.Samples[:0], ReportedSize: size, IsSizeReported: true}
+		*load = nodestate.Load{Samples: load.Samples[:0], ReportedSize: size, IsSizeReported: true, LastLongScanner: load.LastLongScanner}
 		loads = append(loads, report)
 	}
 	return loads

@@ -84,6 +84,8 @@ type scanner struct {
 	reducer   kv.Reducer
 	limit     int
 	byteCount int
+	// visitedCount includes the rows that do not match.
+	visitedCount int
 	// lastKey is set once the batch is full.
 	lastKey []byte
 	gap     latchGap
@@ -103,6 +105,7 @@ func (s *scanner) isBefore(a, b []byte) bool {
 
 // emitRow returns false once the batch is full.
 func (s *scanner) emitRow(key, value []byte) bool {
+	s.visitedCount++
 	if !s.op.MatchesRow(key, value) {
 		return true
 	}
@@ -376,7 +379,7 @@ func (p *participant) scanBatch(op *request, result *wire.Result) blocker {
 	if s.reducer.Reduction != nil {
 		s.reducer.ListGroups(s.result.AddEntry)
 	}
-	owned.Load.OperationCount.Add(uint64(result.Count) / 8)
+	p.countScannedRows(owned, op.SpanStart, s.visitedCount)
 	result.Resume = covered.End
 	if op.IsReverse {
 		result.Resume = covered.Start
