@@ -156,7 +156,7 @@ func (c *change) writeObject(object catalog.Object, data []byte) error {
 var layoutPreservingCommands = []string{"COMMENT", "GRANT", "REVOKE", "CREATE TRIGGER"}
 
 func (c *change) checkTableUnused(target *catalog.Table) error {
-	if err := c.host.CheckTableUnused(target, c.result.Command); err != nil {
+	if err := c.host.CheckTableUnused(target, c.result.Command, c.allowsPendingChecks); err != nil {
 		return err
 	}
 	if !c.allowsPendingChecks && c.host.GetDeferredChecks().IsPending(target.OID) {

@@ -22,8 +22,9 @@ type Host interface {
 	GetConnector() *subscription.Connector
 	// GetProgress returns the same value for the whole client statement.
 	GetProgress() *Progress
-	// CheckTableUnused fails if a statement that has called this one depends on the layout of target.
-	CheckTableUnused(target *catalog.Table, command string) error
+	// CheckTableUnused fails if a statement that has called this one depends on the layout of target. keepsRows
+	// is set for a command that PostgreSQL allows under a cursor.
+	CheckTableUnused(target *catalog.Table, command string, keepsRows bool) error
 	// GetProcessID returns that of the session, and ListProcessIDs those of all sessions whose proxies respond.
 	GetProcessID() uint32
 	ListProcessIDs() (processIDs []uint32, isComplete bool)

@@ -26,9 +26,8 @@ func (c *openCursors) addProgram(p *Program) (remove func()) {
 	}
 }
 
-// hasOpenCursor reports whether a cursor of the transaction reads target.
-func (r *Runtime) hasOpenCursor(target *catalog.Table) bool {
-	readsTarget := func(p *Program) bool { return slices.Contains(p.usedRelations, target.OID) }
+// hasOpenCursor reports whether a cursor of the transaction reads target. readsTarget decides that for those on this node.
+func (r *Runtime) hasOpenCursor(target *catalog.Table, readsTarget func(*Program) bool) bool {
 	return r.session.Portals != nil && r.session.Portals.ReadsRelation(target.OID) || slices.ContainsFunc(r.heldPrograms, readsTarget) ||
 		r.session.transaction != nil && slices.ContainsFunc(r.getTransactionState().cursors.programs, readsTarget)
 }

@@ -13,9 +13,21 @@ import (
 // triggers that it calls from changing that layout.
 
 // CheckTableUnused implements ddl.Host.
-func (r *Runtime) CheckTableUnused(target *catalog.Table, command string) error {
+func (r *Runtime) CheckTableUnused(target *catalog.Table, command string, keepsRows bool) error {
+	usesTarget := func(p *Program) bool {
+		switch {
+		case !slices.Contains(p.usedRelations, target.OID):
+			return false
+		case !p.isRoutineCursor || p.hasSideEffects:
+			return true
+		case p.isLoop: // It could still be reading a dropped index.
+			return !keepsRows || command == "DROP INDEX"
+		}
+		// The rows have been read, so only the commands that PostgreSQL refuses fail.
+		return !keepsRows && slices.Contains([]string{"ALTER TABLE", "CREATE INDEX", "DROP TABLE", "TRUNCATE TABLE"}, command)
+	}
 	for _, p := range r.running {
-		if slices.Contains(p.usedRelations, target.OID) || r.hasOpenCursor(target) {
+		if usesTarget(p) || r.hasOpenCursor(target, usesTarget) {
 			return sqlerr.New(sqlerr.ObjectInUse, `cannot %s "%s" because it is being used by active queries in this session`, command, target.Name)
 		}
 		if p.writeCommand != "" && slices.Contains(listReferenceTables(p.namespace.Catalog, p.usedRelations), target.OID) {

@@ -96,10 +96,7 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		}
 		r.command, f.RowCount = result.Command, result.RowCount
 		if unsupported, isConverted := errors.AsType[*sqlerr.Error](err); isConverted && unsupported.IsUnimplemented {
-			// Migrations try optional objects, such as extensions, under WHEN OTHERS.
-			catchable := *unsupported
-			catchable.IsUnimplemented = false
-			return &catchable
+			return unsupported.AsCatchable() // Migrations try optional objects, such as extensions, under WHEN OTHERS.
 		} else if err != nil {
 			return err
 		}

@@ -59,6 +59,14 @@ func NewUnsupported(format string, arguments ...any) *Error {
 	return created
 }
 
+// AsCatchable returns a copy of e that WHEN OTHERS catches. It is for a construct that PostgreSQL refuses too, or an input that
+// is more likely invalid than unimplemented.
+func (e *Error) AsCatchable() *Error {
+	catchable := *e
+	catchable.IsUnimplemented = false
+	return &catchable
+}
+
 func (e *Error) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.Message, e.Code) }
 
 // Unwrap returns the error that Convert converted, if any.

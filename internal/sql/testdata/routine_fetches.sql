@@ -105,3 +105,14 @@ SELECT create_copy(n)::text, (SELECT count(*) FROM pg_class WHERE relname = 'cop
     SELECT 2: create_copy text, count bigint, to_regclass text
     copy21|0|null
     copy22|0|copy21
+-- An open loop does not prevent a rename, or dropping a trigger or an index that it does not read.
+CREATE INDEX seats_price ON seats (price)
+    CREATE INDEX
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+    CREATE FUNCTION
+CREATE TRIGGER keep_row BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION keep_row()
+    CREATE TRIGGER
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM seats WHERE id = 2 LOOP DROP INDEX seats_price; ALTER TABLE seats RENAME price TO cost; END LOOP; END $$
+    DO
+DO $$ DECLARE r record; n int := 0; total int := count(*) FROM seats; BEGIN FOR r IN SELECT concat(id, cost) FROM seats LOOP n := n + 1; IF n = 1 THEN DROP TRIGGER keep_row ON seats; ALTER TABLE seats RENAME cost TO price; ALTER TABLE seats RENAME TO chairs; END IF; END LOOP; ASSERT n = total; END $$
+    DO

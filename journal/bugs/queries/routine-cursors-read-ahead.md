@@ -15,6 +15,8 @@ PostgreSQL computes stable outputs below the sort; the generator showed that it 
 
 **Wrong guess.** That deferring the evaluation was enough. A literal such as `timestamptz '2030-01-01'` is converted when it is evaluated, so it took the zone of the fetch; it now keeps that of the start.
 
+The first version also refused a rename, `DROP TRIGGER` and `DROP INDEX` under a loop, which PostgreSQL allows.
+
 **Cost.** An incremental query keeps its hash tables while the body runs. A schema change of a table that an enclosing loop reads gives 55006, as in PostgreSQL.
 
 **Test.** `internal/sql/testdata/routine_fetches.sql`, recorded from PostgreSQL, and `proxy.TestOnlyFirstCallOfPipelineFetchesSingleRows`.

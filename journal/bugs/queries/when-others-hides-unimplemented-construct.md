@@ -6,7 +6,8 @@ Found by an independent tester (a model), by reading. A function that returns `t
 
 **Fix.** `OTHERS` does not match the errors of `sqlerr.NewUnsupported`. A handler that names `feature_not_supported` still does.
 
-**Rejected.** The same for schema changes. Migrations try optional extensions and indexes under `WHEN OTHERS`, and then mean exactly that error.
+**Rejected.** The same for schema changes. Migrations try optional extensions and indexes under `WHEN OTHERS`, and then mean exactly that error. The first version also let `to_date('-', ...)` end a function that cleans
+dirty input, because that looks like a signed field; such inputs stay catchable.
 
 **Cost.** A routine that always took its handler now fails.
 
