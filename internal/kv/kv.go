@@ -173,11 +173,13 @@ const (
 	// ReferencedRow is ExistingRow for the check of a foreign key, a Shared Get with LocksKeys. It does not wait for an open insert. Its lock
 	// may be taken as late as the next Confirm or Commit (see Hints.Speculate), and after very many such locks validation replaces it.
 	ReferencedRow
+	// RepeatedRow is ExistingRow for a Get that repeats the previous one with another Before. Txn.Unlock withdraws the two together.
+	RepeatedRow
 )
 
-// RequiresRow reports whether s is ExistingRow, DecidedRow or ReferencedRow.
+// RequiresRow reports whether s is ExistingRow or a variant of it.
 func (s LockScope) RequiresRow() bool {
-	return s == ExistingRow || s == DecidedRow || s == ReferencedRow
+	return s == ExistingRow || s == DecidedRow || s == ReferencedRow || s == RepeatedRow
 }
 
 // ReadOptions configures a read. The zero value is a snapshot read of all columns.

@@ -84,9 +84,9 @@ type Claimer interface {
 
 // Locker controls the locks that reads and writes take.
 type Locker interface {
-	// Unlock withdraws the latest locking read of each of keys, whose row the statement has rejected. It does nothing if the
+	// Unlock withdraws a locking read in mode of each of keys, whose row the statement has rejected. It does nothing if the
 	// transaction has locked or written the key otherwise. The lock of a Get in a user index becomes implicit; any other is released.
-	Unlock(ctx context.Context, keys [][]byte) error
+	Unlock(ctx context.Context, keys [][]byte, mode ReadMode) error
 	// SyncWithLockHolders makes later reads include every commit of the earlier holders of the transaction's locks (I16).
 	// It must precede each statement.
 	SyncWithLockHolders(ctx context.Context) error

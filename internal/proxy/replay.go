@@ -53,7 +53,7 @@ func (c *client) canUndoCommand(command *ast.Node, point *replayPoint) bool {
 	isEarlier := func(p *portal) bool { return p != nil && point != nil && p.sequence <= point.portalSequence }
 	switch node := command.GetNode().(type) {
 	case *ast.Node_DiscardStmt:
-		return false
+		return node.DiscardStmt.Target == ast.DiscardMode_DISCARD_PLANS || node.DiscardStmt.Target == ast.DiscardMode_DISCARD_SEQUENCES
 	case *ast.Node_FetchStmt:
 		return !isEarlier(c.portals.named[node.FetchStmt.Portalname])
 	case *ast.Node_ClosePortalStmt:

@@ -126,6 +126,7 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 	for text, expectedCode := range map[string]string{
 		earlier + "BEGIN; " + read + "SET LOCAL app.step = 2" + write + "; COMMIT": "",
 		earlier + "BEGIN; SAVEPOINT a; " + read + "RELEASE a; SAVEPOINT b" + write: "",
+		earlier + read + "DISCARD PLANS; DISCARD SEQUENCES" + write:                "",
 		earlier + read + "SHOW timezone" + write:                                   "",
 		earlier + read + "PREPARE q AS SELECT" + write:                             "",
 		earlier + read + "SELECT pg_advisory_lock(7); SHOW timezone" + write:       "40001",
@@ -166,10 +167,10 @@ func TestQueryStringThatWritesThroughQueryIsRetried(t *testing.T) {
 		createSpreadTable(t, p, conn)
 		time.AfterFunc(1500*time.Millisecond, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
 		results, err := conn.PgConn().Exec(t.Context(), `BEGIN; SELECT total FROM counters WHERE id = 1; SET LOCAL app.step = 2;
-			SELECT pg_sleep(2); WITH added AS (INSERT INTO events VALUES (1, 1)) SELECT 1; COMMIT`).ReadAll()
+			SELECT pg_sleep(2); WITH changed AS (UPDATE counters SET total = 2 * total + 1 WHERE id = 2) SELECT 1; COMMIT`).ReadAll()
 		require.NoError(t, err)
 		assert.Equal(t, "7", string(results[1].Rows[0][0]))
-		assert.EqualValues(t, 1, queryInteger(t, conn, "SELECT count(*) FROM events"))
+		assert.EqualValues(t, 1, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 2"))
 	})
 }
 

@@ -267,7 +267,7 @@ func TestIdleListenerCausesNoLogWritesAndCanBeEnded(t *testing.T) {
 
 func TestNotificationFollowsThatOfHolderOfBufferedLock(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		const update = "UPDATE counters SET total = total * 2 WHERE id = 0; UPDATE counters SET total = total + 1 WHERE id = 1"
+		const update = "UPDATE counters SET total = total + 1 WHERE id = 0; UPDATE counters SET total = total + 1 WHERE id = 1"
 		waiter, holder := s.openSession(update, update, update), s.openSession() // A delta is buffered once it has applied.
 		listenerProxy := s.StartProxy()
 		l := startListener(t, s.Cluster, listenerProxy, "LISTEN jobs")

@@ -533,7 +533,7 @@ func TestUnlockOfClaimKeepsEarlierReadProtected(t *testing.T) {
 		claimed, _, err := reader.Claim(s.ctx, &kv.ScanRequest{Limit: 1}, [][]byte{key}, nil)
 		require.NoError(t, err)
 		require.Len(t, claimed, 1)
-		require.NoError(t, reader.Unlock(s.ctx, [][]byte{key}))
+		require.NoError(t, reader.Unlock(s.ctx, [][]byte{key}, kv.Exclusive))
 		s.write(0, 7)
 		err = reader.Write(s.ctx, []kv.Mutation{{Key: getAccountKey(1), Value: encodeAmount(1)}})
 		requireRetryable(t, kv.Conflict, cmp.Or(err, reader.commit()))

@@ -173,7 +173,7 @@ func (t *transaction) Claim(ctx context.Context, request *kv.ScanRequest, candid
 }
 
 // Unlock does nothing, because rows have no locks.
-func (*transaction) Unlock(context.Context, [][]byte) error { return nil }
+func (*transaction) Unlock(context.Context, [][]byte, kv.ReadMode) error { return nil }
 
 // Prefetch does nothing, because all rows are in memory.
 func (*transaction) Prefetch([][]byte) {}

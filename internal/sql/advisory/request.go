@@ -65,7 +65,7 @@ func (r Request) tryLockForTransaction(ctx context.Context) (bool, error) {
 	}
 	isGranted, err := r.convertOutcome(r.waitForGrants(ctx))
 	if !isGranted && err == nil {
-		err = r.Txn.Unlock(ctx, [][]byte{r.getKey(lockIndex)})
+		err = r.Txn.Unlock(ctx, [][]byte{r.getKey(lockIndex)}, r.getLockOptions(r.Txn).Mode)
 	}
 	return isGranted, err
 }

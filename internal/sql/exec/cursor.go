@@ -21,7 +21,7 @@ func (f *Frame) isCursorAt(before kv.Savepoint) bool {
 // transaction has changed since the cursor was opened.
 func (f *Frame) lockCursorRows(keys [][]byte, options kv.ReadOptions, consume func(index int, value []byte) error) error {
 	r, currentOptions := f.Execution, options
-	currentOptions.Before = 0
+	currentOptions.Before, currentOptions.Scope = 0, kv.RepeatedRow
 	for index, key := range keys {
 		value, err := r.Txn.Get(r.Context, key, options)
 		if err != nil {

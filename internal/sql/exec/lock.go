@@ -19,7 +19,7 @@ func (b *Builder) linkUnchangedFilter(o *plan.UnchangedFilterOperator, next Step
 }
 
 func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step) Step {
-	return b.Build(o.Input, newUnlockingFilter(o.Source, o.Conjuncts, next))
+	return b.Build(o.Input, newUnlockingFilter(o.Source, o.Mode, o.Conjuncts, next))
 }
 
 func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {

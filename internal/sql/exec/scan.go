@@ -325,7 +325,7 @@ func (s *scanner) emitEntries(f *Frame, state *scanState, next Step) (err error)
 	}
 	return f.readBatch(state.fetchKeys, options, func(index int, value []byte) error {
 		if value == nil && s.IsClaiming() {
-			return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{state.entries[index].Key})
+			return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{state.entries[index].Key}, kv.Exclusive)
 		} else if value == nil {
 			return nil
 		}

@@ -3,6 +3,7 @@ package exec
 import (
 	"errors"
 
+	"spate/internal/kv"
 	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
 )
@@ -11,8 +12,8 @@ import (
 
 var errRowAccepted = errors.New("the row satisfies the filter")
 
-// newUnlockingFilter is newFilter for a row of source that was locked before the first test of conjuncts.
-func newUnlockingFilter(source *tree.TableSource, conjuncts []*tree.Expression, next Step) Step {
+// newUnlockingFilter is newFilter for a row of source that was locked in mode before the first test of conjuncts.
+func newUnlockingFilter(source *tree.TableSource, mode kv.ReadMode, conjuncts []*tree.Expression, next Step) Step {
 	testRow := newFilter(conjuncts, func(*Frame) error { return errRowAccepted })
 	return func(f *Frame) error {
 		if err := testRow(f); errors.Is(err, errRowAccepted) {
@@ -20,14 +21,14 @@ func newUnlockingFilter(source *tree.TableSource, conjuncts []*tree.Expression, 
 		} else if err != nil {
 			return err
 		}
-		return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))})
+		return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))}, mode)
 	}
 }
 
 // newRowConsumer returns the step that applies the filter of s.
 func (s *scanner) newRowConsumer(next Step) Step {
 	if s.Options.Scope.RequiresRow() && len(s.Filter) > 0 {
-		return newUnlockingFilter(s.Source, s.Filter, next)
+		return newUnlockingFilter(s.Source, s.Options.Mode, s.Filter, next)
 	}
 	return newFilter(s.Filter, next)
 }

@@ -130,7 +130,10 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	}
 	locking := p.newLockingScan(q, request)
 	if locking != nil && (!p.CallsVolatileRoutine || locking.Path.IsSingleKey()) {
-		return p.planOneTimeFilters(sort(p.planScan(locking), request.needed), oneTimeFilters)
+		// A sort above the locks would take them all at the first row, and in another order.
+		if scan := p.planScan(locking); len(q.Order) == 0 || len(request.order) > 0 && scan.isOrdered || locking.Path.IsSingleKey() {
+			return p.planOneTimeFilters(sort(scan, request.needed), oneTimeFilters)
+		}
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
 	var compared tree.SlotSet
@@ -158,7 +161,8 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		saved = saved.Union(needed.Intersect(lock.Source.Slots))
 	}
 	if from != q.From {
-		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: q.Locks[0].Source, Conjuncts: rechecks})
+		mode := result.Operator.(*LockOperator).Options.Mode
+		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: q.Locks[0].Source, Mode: mode, Conjuncts: rechecks})
 	} else {
 		result = p.planFilter(result, rechecks)
 	}

@@ -34,6 +34,7 @@ type UnchangedFilterOperator struct {
 type UnlockingFilterOperator struct {
 	Input     *Node
 	Source    *tree.TableSource
+	Mode      kv.ReadMode
 	Conjuncts []*tree.Expression
 }
 

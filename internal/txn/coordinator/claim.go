@@ -42,14 +42,14 @@ func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]by
 }
 
 // Unlock implements kv.Txn.
-func (t *Txn) Unlock(ctx context.Context, batch [][]byte) error {
+func (t *Txn) Unlock(ctx context.Context, batch [][]byte, mode kv.ReadMode) error {
 	if batch = t.interceptors.PrepareUnlock(batch); len(batch) == 0 {
 		return nil
 	}
 	return t.runBatch(ctx, len(batch), false, func(index int) []byte { return batch[index] },
 		func(indexes []int) *wire.Request {
 			op := t.newRequest(wire.Operation_UNLOCK)
-			op.Keys = selectKeys(batch, indexes)
+			op.Keys, op.Mode = selectKeys(batch, indexes), uint32(mode)
 			return op
 		},
 		func([]int, *wire.Result) {})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/tuning"
@@ -58,10 +59,9 @@ func (r *lockedRows) interceptOperation(_ context.Context, c *Chain, _ uint64, o
 			return false, nil
 		}
 		values = append(values, entries[index].Value)
-		if r.reusedKeys == nil {
-			r.reusedKeys = map[string]bool{}
+		if kv.LockScope(op.Scope) != kv.RepeatedRow {
+			collect.SetEntry(&r.reusedKeys, string(key), true)
 		}
-		r.reusedKeys[string(key)] = true
 	}
 	result.Values = values
 	result.DoneCount = uint32(len(op.Keys))

@@ -37,6 +37,8 @@ type Request struct {
 	// LocksKeys makes a request in mode Shared conflict only with writes of its columns, and with exclusive locks that have it too.
 	// An open delta meets such a lock when it commits.
 	LocksKeys bool
+	// IsRepeated makes the request count as the same read as the previous one. See Lock.DemoteSingleRead.
+	IsRepeated bool
 	// Position, unless it is 0, is an earlier savepoint than Owner.Position to which the lock belongs.
 	Position uint32
 }

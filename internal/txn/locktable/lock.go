@@ -207,7 +207,7 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 	if request.Preempts {
 		entry.preemptLocks(owner, request)
 	}
-	if !request.Origin.IsImplicit() {
+	if !request.Origin.IsImplicit() && (!request.IsRepeated || lock.explicitCount == 0) {
 		lock.explicitCount = min(lock.explicitCount+1, 2)
 		lock.isExclusiveWithdrawable, lock.previousOrigin = request.Mode == Exclusive && lock.exclusiveOrigin.IsImplicit(), lock.origin
 	}

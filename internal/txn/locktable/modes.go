@@ -132,8 +132,9 @@ func (t *Table) UndoSince(owner *Owner, position uint32, chooseAction func(key [
 }
 
 // DemoteSingleRead makes l, which may be nil, Implicit if exactly one read has requested it. In a user index, it does that to the
-// exclusive mode alone if only the latest read has requested that. It returns the columns that the owner must then validate, or 0.
-func (l *Lock) DemoteSingleRead() (readColumns row.Mask) {
+// exclusive mode alone if the read isExclusiveRead, and only the latest has requested that.
+// It returns the columns that the owner must then validate, or 0.
+func (l *Lock) DemoteSingleRead(isExclusiveRead bool) (readColumns row.Mask) {
 	switch {
 	case l == nil || len(l.writes) > 0:
 	case l.explicitCount == 1 && !l.HasReservations():
@@ -141,7 +142,7 @@ func (l *Lock) DemoteSingleRead() (readColumns row.Mask) {
 			readColumns = columns
 			return Demote
 		})
-	case l.isExclusiveWithdrawable && l.exclusiveOrigin == Explicit && l.entry.isUserKey():
+	case isExclusiveRead && l.isExclusiveWithdrawable && l.exclusiveOrigin == Explicit && l.entry.isUserKey():
 		l.exclusiveOrigin, l.origin, l.excludesKeys, l.isExclusiveWithdrawable = Implicit, l.previousOrigin, false, false
 		readColumns = l.exclusiveColumns
 	}

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/kv/row"
 	"spate/internal/txn/locktable"
@@ -40,7 +41,7 @@ func (p *participant) unlockKeys(op *request, result *wire.Result) {
 			if isReleased[lock] = true; !lock.IsOnlyClaimed() {
 				p.trackFormerLock(key, row.AllColumns, 0)
 			}
-		} else if columns := lock.DemoteSingleRead(); columns != 0 && keys.GetIndex(key) < keys.FirstUserID {
+		} else if columns := lock.DemoteSingleRead(kv.ReadMode(op.Mode) == kv.Exclusive); columns != 0 && keys.GetIndex(key) < keys.FirstUserID {
 			isReleased[lock] = true
 		} else if columns != 0 {
 			p.trackFormerLock(key, columns, op.Position)

@@ -39,7 +39,7 @@ func (p *participant) getLockRequest(op *request, columns row.Mask) (lockRequest
 	mode := kv.ReadMode(op.Mode)
 	lockRequest = locktable.Request{
 		Mode: locktable.Shared, Columns: columns &^ op.UnlockedColumns, Origin: p.chooseLockOrigin(op), LocksKeys: op.LocksKeys,
-		Preempts: op.preempts || op.isNonblocking(),
+		Preempts: op.preempts || op.isNonblocking(), IsRepeated: kv.LockScope(op.Scope) == kv.RepeatedRow,
 	}
 	if kv.WaitPolicy(op.Wait) == kv.Block {
 		lockRequest.RankLimit = p.rankLimit

@@ -9,4 +9,4 @@ and each second of `pg_sleep`. A timer cannot do it, because a transaction belon
 
 **Cost.** One validation for a transaction that runs that long.
 
-**Test.** `sim.TestLoopOverInconsistentReadsEnds`, `sim.TestStatementOnInconsistentReadsEnds`.
+**Test.** `sim.TestLoopOverInconsistentReadsEnds`, `sim.TestStatementOnInconsistentReadsEnds`, `sql.TestLongComputationValidatesOverdueReads`.

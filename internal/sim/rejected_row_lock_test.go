@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCursorKeepsNoLockOnRejectedRow(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		for _, mode := range []string{"UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"} {
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) AND (id + total)::text LIKE '1' FOR "+mode)
+			require.Equal(t, "[1]", holder.requireRows("FETCH ALL claims"))
+			require.Equal(t, "[0][2]", s.openSession().requireRows(listUnlockedCounters), mode)
+			holder.requireRows("ROLLBACK")
+		}
+	})
+}
+
+func TestCursorOverSortedKeyListLocksRowsAtTheirFetch(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession("UPDATE counters SET total = -id")
+		for _, wait := range []string{"", "SKIP LOCKED"} {
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) ORDER BY total FOR UPDATE "+wait, "SAVEPOINT unlocked")
+			require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
+			require.Equal(t, "[0][1]", s.openSession().requireRows(listUnlockedCounters))
+			holder.requireRows("ROLLBACK TO unlocked; DELETE FROM counters WHERE id = 1")
+			require.Equal(t, "[0]", holder.requireRows("FETCH ALL claims"))
+			require.Equal(t, "[2]", s.openSession().requireRows(listUnlockedCounters))
+			holder.requireRows("ROLLBACK")
+		}
+	})
+}
+
+func TestRejectedSharedRowKeepsLockOfSubquery(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		for _, mode := range []string{"SHARE", "KEY SHARE"} {
+			holder := s.openSession("BEGIN", `SELECT (SELECT total FROM counters parent WHERE parent.id = counters.id + 1 FOR UPDATE)
+				FROM counters WHERE id IN (0, 1) AND (id + total)::text LIKE '0' FOR `+mode)
+			s.openSession().requireSQLState("55P03", "SELECT FROM counters WHERE id = 1 FOR SHARE NOWAIT")
+			holder.requireRows("ROLLBACK")
+		}
+	})
+}
