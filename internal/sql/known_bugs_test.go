@@ -3,7 +3,6 @@ package sql_test
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,17 +31,6 @@ func assertKnownDifference(t *testing.T, symptom, expectedOfPostgres string, sta
 	}
 	assertOutcome(t, newClient(t, sql.Options{}), symptom)
 	t.Run("postgres", func(t *testing.T) { assertOutcome(t, connectPostgres(t), expectedOfPostgres) })
-}
-
-// See journal/bugs/resource-limits/parse-ignores-cancellation.md.
-func TestKnownBugCancellationDoesNotEndRewriteOfView(t *testing.T) {
-	countChecks := func(rowCount int) int64 {
-		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE VIEW numbers AS TABLE seats UNION VALUES (0)"+strings.Repeat(", (0)", rowCount))
-		ctx := newExpiringContext(t, 1000)
-		assert.NoError(t, c.execute(ctx, t, "ALTER TABLE seats RENAME TO chairs", func() error { return nil }))
-		return 1000 - ctx.remainingCount.Load()
-	}
-	assert.Equal(t, countChecks(1), countChecks(3000))
 }
 
 // listRestoredIndexes adds fields to the stored definition of an index on key, and returns indisvalid after the cleanup of a restore.
@@ -88,14 +76,6 @@ func TestKnownBugWritesOfAfterTriggersExceedTransactionMemory(t *testing.T) {
 		requireCode(t, "54000", result, "6 MB in a transaction of at most 4 MiB")
 		assert.Contains(t, result.err.Message, "the size of a transaction")
 	})
-}
-
-// See journal/bugs/schema-changes/rename-refused-after-add-column-with-returning-star.md.
-func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",
-		"CREATE FUNCTION count_jobs() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM (SELECT * FROM list_jobs()) s; END", "ALTER TABLE jobs ADD note text")
-	const rename = "ALTER TABLE jobs RENAME label TO title"
-	requireCode(t, "0A000", c.run(rename), rename)
 }
 
 // See journal/bugs/resource-limits/rewrite-of-own-rows-exceeds-memory.md.

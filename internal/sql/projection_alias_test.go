@@ -23,9 +23,10 @@ func TestViewWithTheProjectionAliasDoesNotLoseClauses(t *testing.T) {
 	require.Len(t, c.mustRun(t, "TABLE listed"), 3)
 }
 
-// PostgreSQL prints the projection of a restored view in this form. See journal/bugs/schema-changes/projection-alias-drops-clauses.md.
-func TestKnownBugProjectionWithQualifiedColumnsIsRefused(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)")
-	text := "CREATE VIEW listed AS SELECT * FROM (SELECT original_columns.id FROM seats original_columns) seats"
-	requireCode(t, sqlerr.FeatureNotSupported, c.run(text), text)
+// PostgreSQL prints the projection of a restored view in this form.
+func TestProjectionWithQualifiedColumnsIsRestored(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE seats AS SELECT 1 AS id, 2 AS price",
+		"CREATE VIEW listed AS SELECT seats.id, seats.cost FROM (SELECT original_columns.id, original_columns.price AS cost FROM seats original_columns) seats",
+		"ALTER TABLE seats RENAME id TO number", "ALTER TABLE seats ADD cost int")
+	require.Equal(t, []string{"1|2"}, c.mustRun(t, "TABLE listed"))
 }

@@ -82,7 +82,7 @@ type Binder struct {
 
 	// storedWithResults is the latest value of Stored that belongs to an index or a generated column.
 	storedWithResults *catalog.Expression
-	// isInferringArbiters is set while indexes are bound only to compare them with the target of ON CONFLICT.
+	// isInferringArbiters is set while the target of ON CONFLICT and the indexes are bound only to compare them.
 	isInferringArbiters bool
 	// operatorSchemas holds, by location, the qualifiers of the operators that are being bound.
 	operatorSchemas map[int32]string

@@ -100,7 +100,7 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) tree.Call {
 	// A parameter gets the type citext from its first such call.
 	startsWithParameter := len(arguments) > 0 && s.InfersParameters && arguments[0].Kind == tree.ParameterKind
 	isCaseless := builtin.SelectsCaselessOverload(name, tree.GetTypes(arguments)) && (startsWithParameter || arguments[0].IsUnknown())
-	if isCaseless && schema == getCitextSchema(s.Namespace.Catalog) && len(s.findFunctions(schema, name)) == 0 {
+	if isCaseless && schema == getCitextSchema(s.Namespace.Catalog) && len(s.listCandidates(schema, name, names, false)) == 0 {
 		schema = ""
 	}
 	candidates := s.listCandidates(schema, name, names, syntax.FuncVariadic)

@@ -27,7 +27,7 @@ func getCitextSchema(version *catalog.Catalog) string {
 // A definition always has them, so that it keeps its meaning in a restore, and so does a routine whose results may be stored.
 func (b *Binder) isCitextHidden(schema string) bool {
 	names := b.Namespace
-	if b.Stored != nil || b.Bindings != nil || names.Access == nil || b.usesOldBinding() {
+	if b.Stored != nil || b.Bindings != nil || b.isInferringArbiters || names.Access == nil || b.usesOldBinding() {
 		return false
 	} else if schema != "" {
 		return schema != getCitextSchema(names.Catalog)

@@ -234,6 +234,9 @@ func (b *Binder) newInList(name string, left *tree.Expression, items []listItem,
 		columns, others := collect.Partition(items, func(item listItem) bool { return item.hasColumn })
 		values := collect.Map(others, func(item listItem) *tree.Expression { return item.value })
 		if common := b.findListType(left, values); common != nil {
+			if b.Bindings != nil {
+				b.Bindings.ListTypes[location] = common
+			}
 			constants, variables := collect.Partition(b.coerceAll(values, common, builtin.Implicit), func(e *tree.Expression) bool {
 				return len(e.Inputs) == 0 && common.Kind != types.KindRecord
 			})

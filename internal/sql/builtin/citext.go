@@ -35,9 +35,9 @@ var caselessFunctions = strings.Fields("regexp_match regexp_matches regexp_repla
 // HasCaselessOverload reports whether the extension citext defines a function called name that ignores case.
 func HasCaselessOverload(name string) bool { return slices.Contains(caselessFunctions, name) }
 
-// CheckCaselessOverload returns 0A000 for such a function with a first argument of type citext.
+// CheckCaselessOverload returns 0A000 for a call of such an overload with a first argument of type citext.
 func CheckCaselessOverload(name string, arguments []*types.Type) error {
-	if HasCaselessOverload(name) && arguments[0].Is(types.Citext) {
+	if SelectsCaselessOverload(name, arguments) && arguments[0].Is(types.Citext) {
 		return newCaselessError(name)
 	}
 	return nil

@@ -28,6 +28,8 @@ type Bindings struct {
 	Literals map[*ast.String]Literal
 	// ImplicitCasts holds the type to which each expression of a scalar definition is converted without a cast in the text.
 	ImplicitCasts map[*ast.Node]*types.Type
+	// ListTypes holds the common type that the IN at a location gives its items without a column, if it has one.
+	ListTypes map[int32]*types.Type
 	// Qualifiers holds the relation that a column or row reference names, if that has no alias.
 	Qualifiers map[*ast.ColumnRef]Object
 	// Stars holds the columns of each star of a list, if their names are distinct.
@@ -135,6 +137,7 @@ func NewBindings() *Bindings {
 		JoinAliases: map[*ast.Node]ColumnUse{}, RowStars: map[*ast.A_Indirection][]RowField{}, JoinRows: map[*ast.ColumnRef]JoinRow{},
 		Stars: map[*ast.ColumnRef][]ColumnName{}, Fields: map[*ast.String]ColumnUse{}, References: map[*ast.ColumnRef]Resolution{},
 		Joins: map[*ast.JoinExpr]Join{}, JoinReferences: map[*ast.ColumnRef]JoinReference{},
+		ListTypes:  map[int32]*types.Type{},
 		ValueTypes: map[*ast.Node]*types.Type{}, UnprojectedStars: map[*ast.Node]*types.Type{}, AliasedSelections: map[*ast.A_Indirection][]RowField{},
 		ImplicitCasts: map[*ast.Node]*types.Type{}, CitextOperators: map[int32][]bool{}, Conversions: map[*ast.Node]*types.Type{}, Constraints: map[*ast.InferClause]*Index{},
 	}

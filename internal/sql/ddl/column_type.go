@@ -5,8 +5,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
+	"google.golang.org/protobuf/proto"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
@@ -203,6 +206,11 @@ func (e *editor) retypeExpressions(changes []typeChange) error {
 // retypeExpression defines old again for the columns of owner. If keepsCasts, it keeps the implicit casts too, as PostgreSQL does.
 func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, keepsCasts bool) (*catalog.Expression, error) {
 	root, bindings, err := bindText(e.host, e.schema, old)
+	if err == nil && keepsCasts && len(bindings.ListTypes) > 0 {
+		if err = e.replaceListsByArrays(root, bindings); err == nil {
+			bindings, err = e.host.BindDefinition(e.schema, old, root)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -236,6 +244,37 @@ func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, 
 	}
 	retyped, _, err := e.defineText(catalog.Definition{Expression: scope, Table: owner}, root)
 	return retyped, err
+}
+
+// replaceListsByArrays writes the constants of each IN in root as the array that PostgreSQL stores, which keeps its type. It leaves
+// lists of integers and of text, which compare alike in any type, so that a query with the same list still matches an index predicate.
+func (c *change) replaceListsByArrays(root *ast.Node, bindings *catalog.Bindings) error {
+	for _, node := range slices.Backward(listNodes[*ast.Node](root)) {
+		list := node.GetAExpr()
+		common := bindings.ListTypes[list.GetLocation()]
+		if list.GetKind() != ast.A_Expr_Kind_AEXPR_IN || common == nil || common.IsInteger() || common.Is(types.Text) || common.Is(types.Varchar) || common.Kind == types.KindRecord {
+			continue
+		}
+		columns, constants := collect.Partition(list.Rexpr.GetList().GetItems(), func(item *ast.Node) bool { return len(listNodes[*ast.ColumnRef](item)) > 0 })
+		for _, constant := range constants {
+			if err := c.castNode(constant, common); err != nil {
+				return err
+			}
+		}
+		kind, junction := ast.A_Expr_Kind_AEXPR_OP_ANY, ast.BoolExprType_OR_EXPR
+		if getLastName(list.Name) == "<>" {
+			kind, junction = ast.A_Expr_Kind_AEXPR_OP_ALL, ast.BoolExprType_AND_EXPR
+		}
+		array := &ast.Node{Node: &ast.Node_AArrayExpr{AArrayExpr: &ast.A_ArrayExpr{Elements: constants}}}
+		tests := []*ast.Node{oliphant.MakeAExprNode(kind, list.Name, list.Lexpr, array, list.Location)}
+		for _, column := range columns {
+			tests = append(tests, oliphant.MakeAExprNode(ast.A_Expr_Kind_AEXPR_OP, list.Name, proto.CloneOf(list.Lexpr), column, list.Location))
+		}
+		if node.Node = tests[0].Node; len(tests) > 1 {
+			node.Node = oliphant.MakeBoolExprNode(junction, tests, list.Location).Node
+		}
+	}
+	return nil
 }
 
 // operatorKind groups the operators that PostgreSQL defines for the same pairs of different types.

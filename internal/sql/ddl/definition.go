@@ -18,6 +18,7 @@ import (
 // defineText returns the stored form of root, which it modifies. definition gives the context. Without an Expression, names
 // resolve with the role and the search path of the session. With one, they resolve as in stored text that has its dependencies.
 func (c *change) defineText(definition catalog.Definition, root *ast.Node) (*catalog.Expression, *catalog.Bindings, error) {
+	unqualifyProjectedColumns(root)
 	bindings, err := c.host.BindDefinition(c.schema, definition, root)
 	if err != nil {
 		return nil, nil, err

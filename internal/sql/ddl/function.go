@@ -86,10 +86,16 @@ func (c *change) storeFunction(function *catalog.Function, standardBody *ast.Nod
 	if standardBody != nil {
 		return updateObject(c, function.OID, func(stored *catalog.Function) error { return c.setInlineBody(stored, standardBody) })
 	}
-	if setting, _ := c.host.GetSetting("check_function_bodies"); setting == "off" || setting == "false" {
+	if !ChecksFunctionBodies(c.host) {
 		return nil
 	}
 	return c.host.ValidateFunction(c.schema.GetObject(function.OID).(*catalog.Function))
+}
+
+// ChecksFunctionBodies returns the setting check_function_bodies.
+func ChecksFunctionBodies(host Host) bool {
+	setting, _ := host.GetSetting("check_function_bodies")
+	return setting != "off" && setting != "false"
 }
 
 func haveSameDomains(left, right []*types.Type) bool {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant"
@@ -123,6 +124,21 @@ func (q *storedQuery) listProjections() []*ast.RangeSubselect {
 	return slices.DeleteFunc(listNodes[*ast.RangeSubselect](q.root), func(item *ast.RangeSubselect) bool {
 		return !q.isRelation(catalog.GetProjectedRelation(item.Subquery.GetSelectStmt()))
 	})
+}
+
+// unqualifyProjectedColumns gives the projections in root, as PostgreSQL prints them after a restore, their stored form.
+func unqualifyProjectedColumns(root *ast.Node) {
+	for _, item := range listNodes[*ast.RangeSubselect](root) {
+		subquery := item.Subquery.GetSelectStmt()
+		if catalog.GetProjectedRelation(subquery) == nil {
+			continue
+		}
+		for _, target := range subquery.TargetList {
+			if reference := target.GetResTarget().GetVal().GetColumnRef(); len(reference.GetFields()) == 2 && getLastName(reference.Fields[:1]) == catalog.ProjectionAlias {
+				reference.Fields = reference.Fields[1:]
+			}
+		}
+	}
 }
 
 // findProjectedColumn returns the select list of projection, and the index of the relation's column called name in it, or -1.
@@ -256,6 +272,8 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		if err == nil { // Otherwise every use of the query reports the error.
 			q.renameFieldSelections(bindings, oldName, newName)
 			q.renameTargetReferences(bindings, oldName, newName)
+			q.renameAssignedColumns(bindings, oldName, newName)
+			q.aliasFunctionColumn(bindings, oldName)
 		}
 		for _, projection := range projections {
 			if targets, index := findProjectedColumn(projection, oldName); index >= 0 {
@@ -277,6 +295,54 @@ func (q *storedQuery) renameTargetReferences(bindings *catalog.Bindings, oldName
 	for reference, resolution := range bindings.References {
 		if isRenamed(reference) {
 			reference.Fields = newNameNodes(resolution.TargetName, newName)
+		}
+	}
+}
+
+// renameAssignedColumns adapts the column lists, SET clauses and conflict targets of the data changes of the relation.
+func (q *storedQuery) renameAssignedColumns(bindings *catalog.Bindings, oldName, newName string) {
+	rename := func(target *ast.RangeVar, nodes ...*ast.Node) {
+		if changed := bindings.Relations[target]; changed == nil || changed.GetHeader().OID != q.relation.GetHeader().OID {
+			return
+		}
+		for _, node := range nodes {
+			if node.GetResTarget().GetName() == oldName {
+				node.GetResTarget().Name = newName
+			} else if node.GetIndexElem().GetName() == oldName {
+				node.GetIndexElem().Name = newName
+			}
+		}
+	}
+	for _, insert := range listNodes[*ast.InsertStmt](q.root) {
+		rename(insert.Relation, slices.Concat(insert.Cols, insert.OnConflictClause.GetTargetList(), insert.OnConflictClause.GetInfer().GetIndexElems())...)
+	}
+	for _, update := range listNodes[*ast.UpdateStmt](q.root) {
+		rename(update.Relation, update.TargetList...)
+	}
+	for _, merge := range listNodes[*ast.MergeStmt](q.root) {
+		for _, action := range merge.MergeWhenClauses {
+			rename(merge.Relation, action.GetMergeWhenClause().GetTargetList()...)
+		}
+	}
+}
+
+// aliasFunctionColumn keeps the name of a column in each function in FROM that returns rows of the relation, if the query uses that name.
+func (q *storedQuery) aliasFunctionColumn(bindings *catalog.Bindings, name string) {
+	rowType := catalog.GetDefinedType(q.relation)
+	for _, item := range listNodes[*ast.RangeFunction](q.root) {
+		call := item.Functions[0].GetList().GetItems()[0].GetFuncCall()
+		if function := bindings.Calls[call]; function == nil || len(item.Functions) > 1 || !function.Result.Type.Is(rowType) {
+			continue
+		}
+		alias := cmp.Or(item.Alias, &ast.Alias{Aliasname: getLastName(call.Funcname)})
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(bindings.References)), func(reference *ast.ColumnRef) bool {
+			names := parser.GetNames(reference.Fields)
+			return slices.Equal(names, []string{name}) || slices.Equal(names, []string{alias.Aliasname, name})
+		}) {
+			continue
+		}
+		for item.Alias = alias; len(alias.Colnames) <= rowType.FindField(name); {
+			alias.Colnames = append(alias.Colnames, oliphant.MakeStrNode(rowType.Fields[len(alias.Colnames)].Name))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/exec"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
 )
 
 // acquireCompilingRuntime returns a runtime that evaluates only constants, and whose compilations ctx ends.
@@ -21,6 +22,15 @@ func (r *Runtime) getCompilationContext() context.Context {
 		return r.compilationContext
 	}
 	return r.Context
+}
+
+// raiseCancellation returns err, the error of binding a definition, unless the running statement is canceled. It then panics for
+// sqlerr.RecoverPanic, because several callers continue after an error, and would take it for an invalid definition.
+func (r *Runtime) raiseCancellation(err error) error {
+	if ctx := r.getCompilationContext(); err != nil && len(r.running) > 0 && ctx != nil && ctx.Err() != nil {
+		panic(sqlerr.Convert(ctx.Err()))
+	}
+	return err
 }
 
 // parseStoredText is parser.Parse until ctx, which may be nil, ends. It reserves no memory, because the caller may hold some.

@@ -41,6 +41,15 @@ func (r *Runtime) compileDefinition(version *catalog.Catalog, definition catalog
 
 // BindDefinition implements ddl.Host and pgcatalog.Host.
 func (r *Runtime) BindDefinition(version *catalog.Catalog, definition catalog.Definition, root *ast.Node) (*catalog.Bindings, error) {
+	bindings, err := r.bindDefinition(version, definition, root, true)
+	// ADD COLUMN can leave a body with too few columns for its result. As in PostgreSQL, only its calls fail, not its dump and restore.
+	if sqlerr.GetCode(err) == sqlerr.InvalidFunctionDefinition && (definition.Expression != nil || !ddl.ChecksFunctionBodies(r)) {
+		bindings, err = r.bindDefinition(version, definition, root, false)
+	}
+	return bindings, r.raiseCancellation(err)
+}
+
+func (r *Runtime) bindDefinition(version *catalog.Catalog, definition catalog.Definition, root *ast.Node, convertsResult bool) (*catalog.Bindings, error) {
 	var names *bind.Namespace
 	if definition.Expression != nil {
 		names = bind.GetStoredNamespace(version, definition.Expression)
@@ -52,7 +61,7 @@ func (r *Runtime) BindDefinition(version *catalog.Catalog, definition catalog.De
 	for index, part := range parts {
 		if _, err := r.compile(names, func(c *compiler, p *Program) {
 			c.Stored, c.Bindings, c.PinsLiterals, c.IsInspecting = definition.Expression, bindings, names == nil, names != nil
-			if names == nil {
+			if names == nil || len(r.running) > 0 {
 				c.Context = r.getCompilationContext()
 			}
 			switch definition.Kind {
@@ -60,7 +69,7 @@ func (r *Runtime) BindDefinition(version *catalog.Catalog, definition catalog.De
 				c.compileQuery(p, c.BindRoot(part), nil)
 				bindings.Outputs = p.Columns
 			case catalog.BodyDefinition:
-				newRoutine(definition.Function).compileStatement(c, p, part, index == len(parts)-1 && !definition.Function.Result.Type.Is(types.Void))
+				newRoutine(definition.Function).compileStatement(c, p, part, convertsResult && index == len(parts)-1 && !definition.Function.Result.Type.Is(types.Void))
 			default:
 				c.BindStoredExpression(definition, part)
 			}
@@ -86,6 +95,9 @@ func (r *Runtime) DescribeMeaning(version *catalog.Catalog, definition catalog.D
 		// These rewrites depend on the volatility of routines, and folding also on the clock.
 		b.Rewriter = rewrite.NewRewriter(tuning.DisableAll(), r)
 		b.Stored, b.Bindings, b.IsInspecting, b.ComparedCatalog = definition.Expression, catalog.NewBindings(), true, current
+		if len(r.running) > 0 {
+			b.Context = r.getCompilationContext()
+		}
 		return &b
 	}
 	err = failure.Catch(func() {
@@ -115,7 +127,7 @@ func (r *Runtime) DescribeMeaning(version *catalog.Catalog, definition catalog.D
 			meaning.Statements = b.DescribeExpression(definition, b.BindStoredExpression(definition, root))
 		}
 	})
-	return meaning, err
+	return meaning, r.raiseCancellation(err)
 }
 
 // QualifyNames implements pgcatalog.Host.

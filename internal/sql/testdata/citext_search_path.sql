@@ -95,3 +95,18 @@ SELECT set_config('search_path', 'public', false)
 SELECT number, is_first('a') FROM matches
     SELECT 1: number integer, is_first boolean
     5|t
+CREATE TABLE accounts (id int, status extensions.citext)
+    CREATE TABLE
+CREATE UNIQUE INDEX ON accounts (id, (status = 'x')) WHERE status = 'active'
+    CREATE INDEX
+INSERT INTO accounts VALUES (1, 'active'), (1, 'active') ON CONFLICT (id, (status = 'x')) WHERE status = 'active' DO NOTHING
+    INSERT 0 1
+
+-- An argument of type text selects the overload for text.
+SELECT set_config('search_path', 'public, extensions', false)
+    SELECT 1: set_config text
+    public, extensions
+SELECT strpos(word, 'A'::text), replace(word, 'A', 'x'::text), split_part(word, 'A'::varchar, 1), translate(word, 'A'::text, 'x'), regexp_replace(word, 'A', 'x', 1) FROM words
+    SELECT 2: strpos integer, replace text, split_part text, translate text, regexp_replace text
+    0|B|B|B|B
+    0|a|a|a|a

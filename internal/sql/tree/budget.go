@@ -23,7 +23,7 @@ const (
 
 // Budget limits the time, the memory and the stack of one compilation.
 type Budget struct {
-	// Context ends the compilation. It is nil for stored text, after whose errors some callers continue.
+	// Context ends the compilation. It is nil if the caller continues after an error.
 	Context context.Context
 	// MaxDepth is the highest depth so far.
 	depth, MaxDepth int

@@ -14,9 +14,9 @@ The compilation of a statement or of a new definition checks for cancellation as
 routine that it uses is parsed in a goroutine too. The statement may already hold working memory, so a semaphore bounds those parses.
 A canceled compilation leaves no entry in the caches of templates and variants.
 
-**Open.** A schema change that rewrites stored definitions, and their printing, are bounded by limits but do not check for cancellation
-within one definition. Several callers continue after an error there, and would take a cancellation for an invalid definition.
-`TestKnownBugCancellationDoesNotEndRewriteOfView` shows it.
+**Later fix.** A schema change that rewrites stored definitions, and their printing, did not check for cancellation, because several callers continue after an error there and would
+take it for an invalid definition, or cache the unqualified text. A canceled binding now panics with its error, as the limit of formatting does, so no caller sees it (`TestCancellationEndsBindingOfStoredDefinition`).
+The parse and the printing of one definition, which take linear time, still run to their end.
 
 **Cost.** A canceled parse uses its core until it finishes. `statement_timeout` covers the parse of a whole query string.
 The text of `EXECUTE` waits for working memory as a whole.

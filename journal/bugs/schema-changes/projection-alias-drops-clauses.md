@@ -8,7 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** In a stored definition, such a subquery gives 0A000 unless it only lists unqualified columns.
 
-**Cost.** An existing view of that form gives the error too. PostgreSQL qualifies the columns when it prints a projection, so a dump that has
-passed through it is refused, as it was before.
+**Cost.** An existing view of that form gives the error too.
 
-**Tests.** `TestViewWithTheProjectionAliasDoesNotLoseClauses`, `TestKnownBugProjectionWithQualifiedColumnsIsRefused`.
+**Later fix.** PostgreSQL qualifies the columns when it prints a projection, so a dump that had passed through it was refused. New text now loses that qualifier.
+
+**Tests.** `TestViewWithTheProjectionAliasDoesNotLoseClauses`, `TestProjectionWithQualifiedColumnsIsRestored`.

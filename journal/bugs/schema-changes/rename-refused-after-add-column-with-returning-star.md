@@ -1,6 +1,6 @@
 # RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *
 
-Partly open. Found by an independent tester (a model). With a `BEGIN ATOMIC` routine that has `DELETE ... RETURNING *` in a `WITH` clause, `ADD COLUMN`
+Found by an independent tester (a model). With a `BEGIN ATOMIC` routine that has `DELETE ... RETURNING *` in a `WITH` clause, `ADD COLUMN`
 and then `RENAME COLUMN` give `0A000`. PostgreSQL and dab598b accept it. Dropping the routine first avoids it.
 
 **Cause.** `expandInputStars` writes the column names into `RETURNING`, and a rename does not rewrite them.
@@ -10,4 +10,4 @@ and then `RENAME COLUMN` give `0A000`. PostgreSQL and dab598b accept it. Droppin
 
 **Test.** `ddl/testdata/renamed_returning_columns.sql`, with outcomes recorded from PostgreSQL.
 
-**Open.** `* FROM function()` still gives 0A000. No fix was tried. `sql.TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction` shows it.
+**Later fix.** A column that the body reads from a function in `FROM` keeps its name through an alias list (`ddl/testdata/renamed_assigned_columns.sql`).

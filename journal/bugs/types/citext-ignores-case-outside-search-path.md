@@ -14,6 +14,8 @@ Found by an independent tester (a model). With the extension's schema not in the
   The first attempt exempted only the `pg_catalog` path under which a query computes index keys again, and missed that writers use their own.
 - A routine from before 0.6.0 whose results an index or a generated column stores.
 
+**Regression.** An independent tester (a model) found that `ON CONFLICT ... WHERE status = 'active'` then missed the index with that predicate. A conflict target is now bound like a definition.
+
 **Cost.** As in PostgreSQL, such a comparison cannot use an index on the column.
 
 **Test.** `internal/sql/testdata/citext_search_path.sql`, recorded from PostgreSQL, and `sql.TestDefinitionsIgnoreCaseOfCitextOutsideSearchPath`.
