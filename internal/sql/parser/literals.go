@@ -39,10 +39,7 @@ func FindLiterals(text string) (literals []Literal) {
 		case token[0] == '$':
 			return nil
 		case token[0] == '\'':
-			for strings.HasPrefix(rest, "'") { // A doubled quote.
-				_, rest = splitToken(rest)
-			}
-			literal.End, literal.IsString = len(text)-len(rest), true
+			literal.IsString = true
 			quoted := text[literal.Start+1 : literal.End]
 			if strings.Count(quoted, "'")%2 == 0 {
 				return nil

@@ -147,12 +147,14 @@ func measureWord(text string, allowsDollar bool) int {
 	return len(text)
 }
 
-// measureQuoted returns the length of the quoted token at the start of text. An escape string
-// continues, with its escapes, in a doubled quote or in a string on a following line.
+// measureQuoted returns the length of the quoted token at the start of text. It continues in a doubled
+// quote. An escape string also continues, with its escapes, in a string on a following line.
 func measureQuoted(text string, hasEscapes bool) int {
 	for index := 1; index < len(text); index++ {
 		switch {
 		case text[index] == '\\' && hasEscapes:
+			index++
+		case text[index] == text[0] && index+1 < len(text) && text[index+1] == text[0]:
 			index++
 		case text[index] == text[0]:
 			rest := skipSpace(text[index+1:])

@@ -34,11 +34,7 @@ func Parse(text string) ([]Statement, error) {
 	if err := checkLimits(text, 0); err != nil {
 		return nil, err
 	}
-	parse := parseTree
-	if needsFragments(text) {
-		parse = parseInFragments
-	}
-	tree, err := parse(text)
+	tree, err := parseWithoutLongLiterals(text)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -66,6 +62,13 @@ func hoistIntoClause(query *ast.SelectStmt) {
 			query.IntoClause, operand.IntoClause = operand.IntoClause, nil
 		}
 	}
+}
+
+func parseWhole(text string) (*ast.ParseResult, error) {
+	if needsFragments(text) {
+		return parseInFragments(text)
+	}
+	return parseTree(text)
 }
 
 // ParseOne returns the only statement of text, or nil if text has none.

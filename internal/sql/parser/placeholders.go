@@ -30,6 +30,8 @@ const (
 	operandFragment
 	// separatorFragment is empty, and has no tree. Its placeholder is a COLLATE clause between two operators.
 	separatorFragment
+	// literalFragment is the part of a string between its delimiters, and has no tree. Its placeholder is a marker of elidedLiterals.
+	literalFragment
 )
 
 // fragment is the part of a text between two byte offsets.
@@ -53,19 +55,26 @@ type treeAssembler struct {
 	isVisited map[proto.Message]bool
 	// repeatedClause names a clause that both a query and the text around its placeholder have.
 	repeatedClause string
+	// literals is nil without a literalFragment.
+	literals *elidedLiterals
 }
 
 // parseRange parses prefix followed by text[start:end], in which the fragments inner have been parsed. Locations and the position
 // of an error refer to text.
 func parseRange(text, prefix string, start, end int, inner []*fragment) (*ast.ParseResult, error) {
-	a := treeAssembler{append([]*fragment{{start: start, end: start, placeholder: prefix}}, inner...), map[proto.Message]bool{}, ""}
+	return new(treeAssembler).parseRange(text, prefix, start, end, inner, parseTree)
+}
+
+// parseRange is the function parseRange, with parse for the text that has the placeholders.
+func (a *treeAssembler) parseRange(text, prefix string, start, end int, inner []*fragment, parse func(string) (*ast.ParseResult, error)) (*ast.ParseResult, error) {
+	a.fragments, a.isVisited = append([]*fragment{{start: start, end: start, placeholder: prefix}}, inner...), map[proto.Message]bool{}
 	var reduced []byte
 	for _, part := range a.fragments {
 		reduced = append(reduced, text[start:part.start]...)
 		part.placeholderStart, start, reduced = len(reduced), part.end, append(reduced, part.placeholder...)
 	}
 	reduced = append(reduced, text[start:end]...)
-	tree, err := parseTree(string(reduced))
+	tree, err := parse(string(reduced))
 	if failure, ok := errors.AsType[*grammar.Error](err); ok && failure.Cursorpos > 0 {
 		offset := 0
 		for range failure.Cursorpos - 1 {
@@ -121,6 +130,8 @@ func (a *treeAssembler) convertTree(message protoreflect.Message) {
 			}
 		case field.Message() != nil:
 			a.convertTree(value.Message())
+		case a.literals != nil && field.Kind() == protoreflect.StringKind && !field.IsList():
+			message.Set(field, protoreflect.ValueOfString(a.literals.restoreValue(value.String())))
 		case isLocationField(field) && value.Int() > 0:
 			message.Set(field, protoreflect.ValueOfInt32(int32(a.convertOffset(int(value.Int())))))
 		}
