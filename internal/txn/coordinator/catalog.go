@@ -9,6 +9,7 @@ import (
 	"spate/internal/base/hlc"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
+	"spate/internal/rpc"
 	"spate/internal/txn/catalog"
 	"spate/internal/txn/wire"
 )
@@ -141,7 +142,23 @@ func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
 		return err
 	}
-	return t.runOnAllNodes(ctx, &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, CatalogChanges: t.catalog.ListNetChanges()})
+	op, err := newAnnouncement(t.catalog.ListNetChanges())
+	if err != nil {
+		return err
+	}
+	return t.runOnAllNodes(ctx, op)
+}
+
+// maxAnnouncementBytes leaves room for the other parts of a message.
+const maxAnnouncementBytes = rpc.MaxMessageBytes - 12<<20
+
+// newAnnouncement refuses changes that no message can hold, because a failure to send them looks like an unavailable node.
+func newAnnouncement(changes []*wire.CatalogChange) (*wire.Operation, error) {
+	op := &wire.Operation{Kind: wire.Operation_CHANGE_CATALOG, CatalogChanges: changes}
+	if op.SizeVT() > maxAnnouncementBytes {
+		return nil, &kv.LimitError{Name: "the size of the changed definitions of a transaction", Limit: maxAnnouncementBytes}
+	}
+	return op, nil
 }
 
 // LoadCatalog reads the stored catalog. The node must have registered. Transactions wait until it succeeds.
