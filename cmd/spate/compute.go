@@ -18,7 +18,6 @@ import (
 	"spate/internal/objstore"
 	"spate/internal/ops/admin"
 	"spate/internal/ops/upgrade"
-	"spate/internal/sql/types"
 )
 
 const (
@@ -97,7 +96,6 @@ func newComputeCommand() *cobra.Command {
 			}
 			runtime.GOMAXPROCS(capacity.cores)
 			configureHeap(int64(capacity.memoryLimit))
-			types.SetMemoryLimit(int64(capacity.memoryLimit))
 			config.Cores, config.MemoryBytes, config.PID = float64(capacity.cores), int64(capacity.memoryLimit)-fixedMemoryBytes, os.Getpid()
 			config.FixedMemoryBytes, config.Zone = fixedMemoryBytes, node.zone
 			if capacity.diskCache > 0 {

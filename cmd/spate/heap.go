@@ -5,13 +5,16 @@ import (
 	"runtime/debug"
 
 	"spate/internal/compute"
+	"spate/internal/sql/types"
 )
 
 const (
 	// heapLimitPercent of a node's memory limit is the target of Go's collector; the rest covers its overshoot.
 	heapLimitPercent = 88
 	// executableBytes covers the resident pages of the executable, which Go's limit does not count.
-	executableBytes = 24 << 20
+	executableBytes = 32 << 20
+	// Beyond maxLivePercent of the collector's target, it would run continuously and still miss that.
+	maxLivePercent = 95
 	// Huge pages cover up to hugePagePercent of the memory limit. The kernel may refill what Go has released of one, so
 	// the top of the heap, where Go releases first, has small pages. maxHugePageBytes bounds the runtime's metadata at the start.
 	hugePagePercent  = 70
@@ -29,6 +32,8 @@ func configureHeap(memoryLimit int64) {
 		go populateHeapAhead(blocks)
 	}
 	debug.SetMemoryLimit(heapLimit)
+	types.SetMemoryLimit(memoryLimit)
+	types.LimitHeapSize(heapLimit * maxLivePercent / 100)
 	if !hasGCPercentVariable() {
 		debug.SetGCPercent(compute.MaxGCPercent)
 	}

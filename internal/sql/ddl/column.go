@@ -332,6 +332,11 @@ func (e *editor) fillColumn(column *catalog.Column) error {
 		return err
 	}
 	column.Missing = column.Type.AppendField(nil, column.ID, value)
+	if column.Missing != nil && table.HasLargeMissingValues(e.table) {
+		if err := e.runScan(func() error { return table.CheckRowSizes(e.host, e.schema, e.table) }); err != nil {
+			return err
+		}
+	}
 	return e.storeObject(e.table)
 }
 

@@ -50,6 +50,14 @@ func (r *Runtime) ReserveWriteMemory(queuedBytes int64) error {
 	return r.ReserveFromPool(r.MemoryBytes + largeWriteBytes + queuedBytes)
 }
 
+// rowCopyCount is the number of copies that a write makes of a row: in its batch, its request and its log record.
+const rowCopyCount = 3
+
+// ReserveRowMemory implements table.Host.
+func (r *Runtime) ReserveRowMemory(rowBytes int) error {
+	return r.ReserveFromPool(r.MemoryBytes + max(largeWriteBytes, rowCopyCount*int64(rowBytes)))
+}
+
 // ReserveFromPool waits while other statements of the node hold the memory that they share.
 func (r *Runtime) ReserveFromPool(byteCount int64) error {
 	// The statement's own writes do not count, or every large writer that waits for a lock would be taken for its holder.

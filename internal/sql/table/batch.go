@@ -180,7 +180,7 @@ func (b *Batch) Update(w *Writer, oldValues, newValues []types.Value, assigned .
 	if changed&w.keyColumns == 0 && written != 0 {
 		start := len(b.buffer)
 		b.buffer = AppendPrimaryKey(b.buffer, w.Table, newValues)
-		if err := b.addPut(w, w.indexes[0], start, newValues, kv.Mutation{Columns: written}); err != nil {
+		if err := b.addPut(w, w.indexes[0], start, oldValues, newValues, kv.Mutation{Columns: written}); err != nil {
 			return err
 		}
 	}
@@ -313,7 +313,7 @@ func (b *Batch) putEntry(w *Writer, index *indexEncoder, values []types.Value) e
 		return err
 	}
 	isRowID := w.hasRowID && index == w.indexes[0]
-	return b.addPut(w, index, len(b.buffer)-len(key), values, kv.Mutation{MustNotExist: canCollide && !isRowID})
+	return b.addPut(w, index, len(b.buffer)-len(key), nil, values, kv.Mutation{MustNotExist: canCollide && !isRowID})
 }
 
 func (b *Batch) deleteEntry(w *Writer, index *indexEncoder, values []types.Value) error {
@@ -367,19 +367,24 @@ func (b *Batch) replaceEntry(w *Writer, index *indexEncoder, oldValues, newValue
 	case len(newKey) == 0 || changed&index.decoder.mask == 0:
 		return nil
 	}
-	return b.addPut(w, index, len(b.buffer)-len(newKey), newValues, kv.Mutation{Columns: changed})
+	return b.addPut(w, index, len(b.buffer)-len(newKey), oldValues, newValues, kv.Mutation{Columns: changed})
 }
 
-// addPut completes mutation with the key that ends the buffer from keyStart, and with its value.
-func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, values []types.Value, mutation kv.Mutation) error {
+// addPut completes mutation with the key that ends the buffer from keyStart, and with its value. oldValues is nil for a new entry.
+func (b *Batch) addPut(w *Writer, index *indexEncoder, keyStart int, oldValues, values []types.Value, mutation kv.Mutation) error {
+	if err := b.reserveForWideRow(values); err != nil {
+		return err
+	}
 	keyEnd := len(b.buffer)
 	b.buffer = index.appendValue(b.buffer, values)
 	mutation.Key, mutation.Value = b.buffer[keyStart:keyEnd:keyEnd], slices.Clip(b.buffer[keyEnd:])
 	if len(mutation.Key) > MaxKeySize {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, `index row size %d exceeds maximum %d for index "%s"`, len(mutation.Key), MaxKeySize, index.Name)
 	}
-	if len(mutation.Value) > MaxRowSize && row.GetInvariantSize(mutation.Value) > MaxRowSize { // A counter update does not see its row.
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", len(mutation.Value), MaxRowSize)
+	if len(mutation.Value) > MaxRowSize {
+		if err := index.checkValueSize(mutation.Value, oldValues); err != nil {
+			return err
+		}
 	}
 	admission.ChargeBytes(b.host.GetContext(), len(mutation.Value))
 	b.addMutation(w, index, mutation)

@@ -77,4 +77,6 @@ type Host interface {
 	// ReserveWriteMemory waits while too many statements of the node write many rows. A repeated call reports progress.
 	// queuedBytes is the size of the pending foreign-key work and AFTER triggers, which it also limits.
 	ReserveWriteMemory(queuedBytes int64) error
+	// ReserveRowMemory is ReserveWriteMemory for a row of rowBytes.
+	ReserveRowMemory(rowBytes int) error
 }

@@ -122,7 +122,7 @@ func (b *Batch) replaceTokens(w *Writer, index *indexEncoder, oldValues, newValu
 	return newTokens.visitDifference(oldTokens, func(position int, token inverted.Token) error {
 		start := len(b.buffer)
 		b.buffer = append(AppendTokenPrefix(b.buffer, index.Index, position, token), newTokens.rowTuple...)
-		if err := b.addPut(w, index, start, newValues, kv.Mutation{}); err != nil {
+		if err := b.addPut(w, index, start, nil, newValues, kv.Mutation{}); err != nil {
 			return err
 		}
 		return b.flushWithinRow()

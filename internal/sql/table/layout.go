@@ -236,6 +236,8 @@ type indexEncoder struct {
 	// verifiesOwner is set if the key that is computed from a stored row can be that of another row's entry, which a foreign key
 	// or a query on the leading column still needs.
 	verifiesOwner bool
+	// missingBytes is the sum of the Missing of fields.
+	missingBytes int
 }
 
 func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Index) (_ *indexEncoder, err error) {
@@ -261,6 +263,7 @@ func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Ind
 	for _, column := range index.Table.Columns {
 		if isField(index, column) {
 			encoder.fields = append(encoder.fields, column)
+			encoder.missingBytes += len(column.Missing)
 		}
 		if Covers(index, column) {
 			encoder.inputs |= row.GetMask(column.ID)
@@ -317,12 +320,12 @@ func (e *indexEncoder) appendKey(host Host, buffer []byte, values []types.Value)
 	return buffer, canCollide, nil
 }
 
-// appendValue stops once the row.GetInvariantSize of the value must exceed MaxRowSize.
+// appendValue stops once the row.GetInvariantSize of the value must exceed MaxRowSize plus e.missingBytes.
 func (e *indexEncoder) appendValue(buffer []byte, values []types.Value) []byte {
 	start := len(buffer)
 	for _, column := range e.fields {
 		switch value := values[column.Position]; {
-		case len(buffer)-start > MaxRowSize+len(e.fields)*row.MaxIntegerGrowth:
+		case len(buffer)-start > MaxRowSize+e.missingBytes+len(e.fields)*row.MaxIntegerGrowth:
 			return buffer
 		case !value.IsNull() && e.IsPrimary():
 			buffer = column.Type.AppendRowField(buffer, column.ID, value)

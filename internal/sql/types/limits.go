@@ -32,6 +32,12 @@ func SetMemoryLimit(byteCount int64) {
 	maxValueSize, maxHeapSize = min(maxValueSize, int(byteCount/valueDivisor)), byteCount*heapPercent/100
 }
 
+// LimitHeapSize lowers the live heap beyond which no large value is built to byteCount. Call it directly after SetMemoryLimit.
+func LimitHeapSize(byteCount int64) { maxHeapSize = min(maxHeapSize, byteCount) }
+
+// GetMaxHeapSize returns the limit of CheckHeap, or 0 if there is none.
+func GetMaxHeapSize() int64 { return maxHeapSize }
+
 // GetMaxValueSize returns the limit of CheckValueSize.
 func GetMaxValueSize() int { return maxValueSize }
 

@@ -16,12 +16,20 @@ With 60 rows, the peak is now 119 to 124 MiB for inserts, a backup and a restore
 
 **Rejected.** Merging fewer runs at once: reclamation must merge all runs of a segment.
 
-**Open.** Eight clients that insert such rows at once take 172 MiB (211 before), and consecutive updates of one such row 133 MiB (153 before); one run each. A statement
-that computes a wide value is admitted by the size of its request, and holds several copies of the value while it waits for a flush.
-A second tester (a model) measured 129 to 133 MiB for 240 consecutive inserts, and 132 to 184 MiB for [a scan](../resource-limits/wide-row-scan-exceeds-memory-limit.md).
-`TestWideRowsStayNearMemoryLimit` allows 110% of the limit, so it shows the gain and not the promise.
+**Second fix.** Eight clients that inserted such rows at once still took 153 to 169 MiB, and one client up to 135 MiB; see also [a scan](../resource-limits/wide-row-scan-exceeds-memory-limit.md).
+
+- A statement encoded its row before it waited for memory, so each waiter held two copies. It now waits first, for three times the row.
+- The collector's target assumed 24 MiB for the executable, of which 40 were resident. It now assumes 32.
+- The limit on the live heap, 96 MiB, was above that target. It is now at most 95% of it, which matters below 320 MiB.
+
+One client now takes 119 MiB, and eight take 123 to 132 MiB (six runs).
+
+**Failed attempts.** Waiting before the row was charged to its task let 32 clients start at once: 243 MiB. Admitting tasks only up to a live heap of 56 MiB gained
+nothing, and refused up to a quarter of the statements.
+
+**Open.** Those peaks include 41 MiB of the executable, which the kernel can reclaim; the tests allow for that. A statement that computes a wide value is admitted by the size of its request, so each waiter still holds one copy.
 
 **Cost.** Such rows are restored, flushed and compacted one at a time, and the first read after a flush fetches them from storage.
 
 **Tests.** `TestWideRowsAreImportedOneAtATime`, `TestCompactionOfWideRowsLoadsOneAtATime`, `TestWideRowsStayNearMemoryLimit`, and
-`TestKnownBugConcurrentWideRowsExceedMemoryLimit` for the rest.
+`TestConcurrentWideRowsStayWithinMemoryLimit`.
