@@ -39,7 +39,8 @@ type Config struct {
 	MaxConnections int
 	// MaxDescriptors is the limit of open files of the process, which may lower MaxConnections. 0 stands for no limit.
 	MaxDescriptors int
-	// SpillDirectories lists, in order of preference, where rows that wait for a fetch may be written. Without one they stay in memory.
+	// SpillDirectories lists, in order of preference, where rows that wait for a fetch and long unnamed statements may be written.
+	// Without one they stay in memory.
 	SpillDirectories []string
 	// MemoryBytes is the memory limit of the process, from which its budgets are derived. 0 stands for unlimited memory.
 	MemoryBytes int64

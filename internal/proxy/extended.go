@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"unique"
 
+	"spate/internal/base/spill"
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/protocol/settings"
@@ -38,9 +39,14 @@ type preparedStatement struct {
 	settings *settings.Settings
 	// typeNames holds, by index, the parameter types of a PREPARE command that are not built in.
 	typeNames map[int]string
+	// spilledText may be nil. Otherwise the text of query is empty until loadSpilledText.
+	spilledText *spill.Queue
 }
 
 func (s *preparedStatement) getSize() int {
+	if s.spilledText != nil {
+		return s.spilledText.Len() + queryOverheadBytes
+	}
 	return len(s.name) + len(s.query.definition.Text) + queryOverheadBytes
 }
 
@@ -51,11 +57,11 @@ func (c *client) getRecentSlot(nameHash uint64) **preparedStatement {
 func (c *client) findStatement(name []byte) (*preparedStatement, error) {
 	recent := c.getRecentSlot(maphash.Bytes(requestHashSeed, name))
 	if statement := *recent; statement != nil && statement.name == string(name) {
-		return statement, nil
+		return statement, c.loadSpilledText(statement)
 	}
 	if statement := c.statements[string(name)]; statement != nil {
 		*recent = statement
-		return statement, nil
+		return statement, c.loadSpilledText(statement)
 	} else if len(name) == 0 {
 		return nil, sqlerr.New(sqlerr.InvalidSQLStatementName, "unnamed prepared statement does not exist")
 	}
@@ -76,7 +82,9 @@ func (c *client) addStatement(name string, q *query, typeNames map[int]string) e
 	if name != "" { // the unnamed statement only replaces the previous one
 		retainedBytes += c.statementBytes + c.statementTreeBytes
 	}
-	if !q.releasesMemory() {
+	// In a transaction block, a portal can keep the text in memory.
+	willSpill := statement.isSpillable() && !c.transaction.isExplicit && !c.proxy.retainedMemory.texts.IsOverflowing()
+	if !q.releasesMemory() && !willSpill {
 		if err := c.proxy.retainedMemory.checkGrowth(retainedBytes); err != nil {
 			return err
 		}
@@ -88,6 +96,9 @@ func (c *client) addStatement(name string, q *query, typeNames map[int]string) e
 func (c *client) registerStatement(statement *preparedStatement) {
 	c.pipeline.recordChange(statement)
 	c.statements[statement.name] = statement
+	if statement.isSpillable() {
+		c.memory.spillableStatement = statement
+	}
 	c.statementBytes += statement.getSize()
 	c.statementTreeBytes += statement.query.treeBytes
 }

@@ -139,12 +139,3 @@ func TestKnownBugOrderOfAdvisoryQueueIsReportedAsDeadlock(t *testing.T) {
 		require.NoError(t, <-locked)
 	})
 }
-
-// See journal/bugs/resource-limits/large-parameters-get-53200-instead-of-waiting.md.
-func TestKnownBugLongUnnamedStatementIsRefusedByFullProxy(t *testing.T) {
-	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
-		usagePercent.Store(70)
-		_, err := p.connect(t).PgConn().Prepare(t.Context(), "", fmt.Sprintf("SELECT '%0200000d'", 0), nil)
-		requireCode(t, "53200", err)
-	})
-}

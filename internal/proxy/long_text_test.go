@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"reflect"
-	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,12 +13,12 @@ import (
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
-	"spate/internal/sql/types"
 )
 
 // newClientDuringParse returns a client of a proxy that is parsing text for another.
 func newClientDuringParse(t *testing.T, text string) *client {
 	c := &client{proxy: &proxy{router: &router{ctx: t.Context()}, parserSemaphores: newParserSemaphores(), budget: newMemoryBudget(256 << 20)}}
+	c.proxy.retainedMemory = newRetainedMemory(Config{GetMemoryUsage: func() float64 { return 0 }}, 0)
 	c.exchange.cancelled, c.settings.Current = make(chan struct{}, 1), new(settings.Settings)
 	c.proxy.getParserSemaphore(text) <- struct{}{}
 	return c
@@ -75,16 +74,22 @@ func TestSemicolonsInLiteralsAndCommentsReserveNoStatements(t *testing.T) {
 	require.False(t, c.memory.account.Covers(int64(len(semicolons)*classifiedStatementBytes)))
 }
 
-// This test passes while its bug shows. See journal/bugs/resource-limits/long-texts-exceed-proxy-memory.md.
-func TestKnownBugOneSyntaxTreeExceedsMemoryOfSmallProxy(t *testing.T) {
-	const memoryBytes = 32 << 20
-	c := newClientDuringParse(t, "")
-	c.proxy.budget = newMemoryBudget(memoryBytes)
-	node, err := parseText(c, "SELECT a"+strings.Repeat(",a", 250_000), (*parser.Cancelable).ParseOne)
-	require.NoError(t, err)
-	runtime.GC()
-	heapBytes := types.GetLiveHeapSize()
-	runtime.KeepAlive(node)
-	runtime.GC()
-	require.Greater(t, heapBytes-types.GetLiveHeapSize(), int64(memoryBytes))
+func TestSyntaxTreeMustFitIntoMemoryOfProxy(t *testing.T) {
+	for _, testCase := range []struct {
+		memoryBytes int64
+		usage       float64
+		columnCount int
+		expected    sqlerr.Code
+	}{
+		{32 << 20, 0, 250_000, sqlerr.ProgramLimitExceeded},
+		{32 << 20, 0.3, 30_000, ""},
+		{32 << 20, 0.6, 30_000, sqlerr.OutOfMemory},
+		{32 << 20, 0.6, 10_000, ""},
+	} {
+		c := newClientDuringParse(t, "")
+		c.proxy.budget, c.proxy.retainedMemory.getUsage = newMemoryBudget(testCase.memoryBytes), func() float64 { return testCase.usage }
+		_, err := parseText(c, "SELECT abc"+strings.Repeat(",abc", testCase.columnCount), (*parser.Cancelable).ParseOne)
+		require.Equal(t, testCase.expected, getErrorCode(err), testCase)
+	}
+	require.LessOrEqual(t, newMemoryBudget(256<<20*88/100).getUsage(parser.MaxTokens*tokenBytes), maxParseUsage, "a container of 256 MiB")
 }

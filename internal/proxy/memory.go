@@ -35,6 +35,8 @@ type messageMemory struct {
 	// stopStallTimer is set while account waits for input, and stalledDuration sums the earlier such waits.
 	stopStallTimer  func()
 	stalledDuration time.Duration
+	// spillableStatement awaits spillUnnamedStatement, or is nil.
+	spillableStatement *preparedStatement
 }
 
 // defaultStalledMessageTimeout is below the time after which the waiters of a pool without progress fail.
@@ -110,6 +112,7 @@ func (c *client) reserveMemory(byteCount int) error {
 
 func (c *client) releaseMemory() {
 	c.endInputWait()
+	c.spillUnnamedStatement()
 	c.proxy.messageMemory.Release(&c.memory.account)
 	c.memory.account, c.memory.stalledDuration = quota.Account{}, 0
 }

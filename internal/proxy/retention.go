@@ -20,8 +20,9 @@ const (
 
 // retainedMemory bounds the sum of what connections keep between their requests.
 type retainedMemory struct {
-	rows     spill.Pool
-	getUsage func() float64
+	// texts holds long unnamed statements.
+	rows, texts spill.Pool
+	getUsage    func() float64
 
 	mu          sync.Mutex
 	collectedAt time.Time
@@ -30,14 +31,23 @@ type retainedMemory struct {
 func newRetainedMemory(config Config, rowBytes int64) *retainedMemory {
 	return &retainedMemory{
 		rows:     spill.Pool{Directories: config.SpillDirectories, MaxMemoryBytes: int(rowBytes), MaxFileBytes: maxRowFileBytes},
+		texts:    spill.Pool{Directories: config.SpillDirectories, MaxFileBytes: maxRowFileBytes},
 		getUsage: config.GetMemoryUsage,
 	}
 }
 
 // checkGrowth returns an error if the heap is too full for more statements, portals, rows or channels of a connection, which take totalBytes.
 func (m *retainedMemory) checkGrowth(totalBytes int) error {
-	if totalBytes <= uncheckedRetainedBytes || m.getUsage() <= maxRetentionUsage {
+	if totalBytes <= uncheckedRetainedBytes || m.isUsageWithin(maxRetentionUsage) {
 		return nil
+	}
+	return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory for further prepared statements, portals, cursors or channels").
+		WithHint("Close those that are not needed, on this or other connections.")
+}
+
+func (m *retainedMemory) isUsageWithin(maxUsage float64) bool {
+	if m.getUsage() <= maxUsage {
+		return true
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -45,9 +55,5 @@ func (m *retainedMemory) checkGrowth(totalBytes int) error {
 		runtime.GC() // The last collection may have counted the memory of connections that have since ended.
 		m.collectedAt = time.Now()
 	}
-	if m.getUsage() <= maxRetentionUsage {
-		return nil
-	}
-	return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory for further prepared statements, portals, cursors or channels").
-		WithHint("Close those that are not needed, on this or other connections.")
+	return m.getUsage() <= maxUsage
 }

@@ -9,6 +9,7 @@ import (
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
 )
 
 // handleQuery queues or runs the statements of a Query message.
@@ -108,6 +109,11 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 		return parse(parsing, context.Background(), text)
 	}
 	var result T
+	treeUsage := c.proxy.budget.getUsage(estimateTreeBytes(text))
+	if treeUsage > maxParseUsage {
+		return result, sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d tokens for a proxy with %d bytes of memory",
+			int64(maxParseUsage*float64(c.proxy.budget.totalBytes))/tokenBytes, c.proxy.budget.totalBytes).WithHint("Use parameters, or send fewer statements at once.")
+	}
 	err := c.runInterruptibly(func(ctx context.Context) (err error) {
 		semaphore := c.proxy.getParserSemaphore(text)
 		select {
@@ -116,6 +122,9 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 			return ctx.Err()
 		}
 		defer parsing.ReleaseMemory(func() { <-semaphore })
+		if treeUsage > 1-maxParseUsage && !c.proxy.retainedMemory.isUsageWithin(max(1-treeUsage, minRefusalUsage)) {
+			return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory to parse a statement of %d bytes", len(text))
+		}
 		result, err = parse(parsing, ctx, text)
 		return err
 	})

@@ -52,8 +52,8 @@ type Options struct {
 	StatementMemoryBytes int64
 	// PlanCacheBytes bounds the estimated size of cached statements. The default is 32 MiB.
 	PlanCacheBytes int64
-	// SpillDirectories lists, in order of preference, where pending foreign-key work and AFTER triggers may be written. Without one
-	// they stay in memory.
+	// SpillDirectories lists, in order of preference, where pending foreign-key work, AFTER triggers and sets of keys may be written.
+	// Without one they stay in memory.
 	SpillDirectories []string
 	// Split makes routes partition boundaries, for spate_split. Without it that function does nothing.
 	Split func(ctx context.Context, routes [][]byte) error
@@ -90,6 +90,14 @@ func NewEngine(db kv.DB, options Options) *Engine {
 	}
 	return e
 }
+
+// ReserveCompilationMemory waits until the node has the memory to parse and compile text.
+func (e *Engine) ReserveCompilationMemory(ctx context.Context, text string) (release func(), err error) {
+	return e.queries.ReserveCompilationMemory(ctx, text)
+}
+
+// HasWorkingMemory reports whether another large statement could be compiled at once.
+func (e *Engine) HasWorkingMemory() bool { return e.queries.HasWorkingMemory() }
 
 // GetNotifications returns the queue to which transactions publish.
 func (e *Engine) GetNotifications() *notify.Queue { return e.queries.Notifications }
@@ -179,13 +187,18 @@ func (e *Engine) PrepareContext(ctx context.Context, txn kv.Txn, session *Sessio
 	if cached := e.cache.find(key, catalog); cached != nil {
 		return cached, nil
 	}
-	release, err := e.queries.ReserveCompilationMemory(ctx, text)
+	release, err := e.ReserveCompilationMemory(ctx, text)
 	if err != nil {
 		return nil, err
 	}
 	var parsing parser.Cancelable
 	defer parsing.ReleaseMemory(release)
-	parse := func(text string) (*ast.Node, error) { return parsing.ParseOne(ctx, text) }
+	parse := func(text string) (*ast.Node, error) {
+		if err := query.CheckParseMemory(text); err != nil {
+			return nil, err
+		}
+		return parsing.ParseOne(ctx, text)
+	}
 	// The plan refers to parts of the text, which may alias a buffer of the caller.
 	key = key.clone()
 	if len(parameterOIDs) == 0 && e.queries.Switches.IsEnabled(tuning.LiteralTemplates) {

@@ -225,6 +225,13 @@ func (p *Pool) HasWaiters() bool {
 	return len(p.waiters) > 0
 }
 
+// IsFull reports whether a new account may have to wait.
+func (p *Pool) IsFull() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.waiters) > 0 || p.usedBytes+chunkBytes >= p.capacity
+}
+
 // Release empties account.
 func (p *Pool) Release(account *Account) {
 	if account.reservedBytes == 0 {

@@ -84,7 +84,9 @@ var errNoLink = errors.New("connection has no open link")
 
 // NewServer returns a server. Its goroutines end with the connections of its proxies.
 func NewServer(config Config) *Server {
-	return &Server{config: config, requestMemory: quota.NewMessageThrottle(int64(types.GetMaxValueSize()), types.HasMemoryForRequest)}
+	// Requests that are being compiled are not stalled, and the heap does not show their memory yet.
+	hasFreeMemory := func() bool { return config.Engine.HasWorkingMemory() && types.HasMemoryForRequest() }
+	return &Server{config: config, requestMemory: quota.NewMessageThrottle(int64(types.GetMaxValueSize()), hasFreeMemory)}
 }
 
 // Register adds the methods of the server to handlers.

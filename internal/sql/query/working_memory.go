@@ -9,6 +9,7 @@ import (
 	"spate/internal/kv"
 	"spate/internal/sql/exec"
 	"spate/internal/sql/parser"
+	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
 
@@ -21,6 +22,10 @@ const (
 	tokenBytes      = 3
 	// planExpansion is the part of that which remains after compilation.
 	planExpansion = 24
+	// textCopyCount is the number of copies of a long literal that exist while it is parsed.
+	textCopyCount = 4
+	// idleHeapBytes is the part of the heap that no parse can use: the node's own state and the least size of its caches.
+	idleHeapBytes = 24 << 20
 )
 
 // estimateStatementMemory returns expansion times the size of text. A long text counts by its tokens, whatever their length.
@@ -31,6 +36,26 @@ func estimateStatementMemory(text string, expansion int) int {
 	}
 	return len(text) + min(parser.CountTokens(text), parser.MaxTokens)*tokenBytes*expansion
 }
+
+// estimateParseMemory is estimateStatementMemory for the time of the parse.
+func estimateParseMemory(text string) int {
+	return estimateStatementMemory(text, syntaxExpansion) + (textCopyCount-1)*len(text)
+}
+
+// CheckParseMemory returns an error if the parse of text would exceed the memory of an idle node.
+func CheckParseMemory(text string) error {
+	limit := types.GetMaxHeapSize() - idleHeapBytes
+	if limit <= 0 || !parser.IsLong(text) || len(text) > parser.MaxTextBytes {
+		return nil
+	} else if byteCount := estimateParseMemory(text); int64(byteCount) > limit {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "parsing the statement needs %d bytes, which exceeds the limit of %d bytes", byteCount, limit).
+			WithHint("Use parameters, or raise --memory-limit.")
+	}
+	return nil
+}
+
+// HasWorkingMemory reports whether another large statement could be compiled at once.
+func (e *Engine) HasWorkingMemory() bool { return !e.workingMemory.IsFull() }
 
 func reserveIfLarge(ctx context.Context, pool *quota.Pool, byteCount int) (release func(), err error) {
 	if byteCount < exec.MinWorkingBytes {
@@ -53,7 +78,7 @@ func (e *Engine) ParseParameter(ctx context.Context, t *types.Type, data []byte,
 
 // ReserveCompilationMemory waits until the node has the memory to parse and compile text.
 func (e *Engine) ReserveCompilationMemory(ctx context.Context, text string) (release func(), err error) {
-	return reserveIfLarge(ctx, e.workingMemory, estimateStatementMemory(text, syntaxExpansion))
+	return reserveIfLarge(ctx, e.workingMemory, estimateParseMemory(text))
 }
 
 // ReservePlanMemory waits until the node has the memory to hold the plan of text while it runs. Its pool is separate too, because the
@@ -94,7 +119,10 @@ func (r *Runtime) ReserveWorkingMemory(byteCount int) (release func(), err error
 
 // ParseStatements implements plpgsql.Host.
 func (r *Runtime) ParseStatements(text string) ([]parser.Statement, error) {
-	release, err := r.ReserveWorkingMemory(estimateStatementMemory(text, syntaxExpansion))
+	if err := CheckParseMemory(text); err != nil {
+		return nil, err
+	}
+	release, err := r.ReserveWorkingMemory(estimateParseMemory(text))
 	if err != nil {
 		return nil, err
 	}

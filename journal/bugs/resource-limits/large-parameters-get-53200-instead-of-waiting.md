@@ -12,9 +12,8 @@ their message was admitted. The limit of the control group now comes from the li
 **Cost.** A proxy with less than 2 GiB admits fewer large messages at once. The case completes 670 to 900 statements in 15 s at a peak of 230 MiB;
 release dab598b completes 800 at 303 MiB.
 
-**Open.** Unnamed statements with 3 MB of text each still get `53200` there, because their connections do retain 180 MB
-(peak 281 MiB; dab598b 498 MiB). A client may bind the unnamed statement again at any time, so its text would have to move to a file. That was not tried.
-`TestKnownBugLongUnnamedStatementIsRefusedByFullProxy` shows it.
+**Second fix.** Unnamed statements with 3 MB of text each still got `53200` there, because their connections retained 180 MB. A client may bind the unnamed statement
+again at any time, so a text above 128 KiB now moves to a temporary file once no request or portal uses it. That costs one write, and one read if it is bound in a later request.
 
-**Test.** `TestMessageMemoryFollowsMemoryOfProxy` and `TestProxyWithoutMemoryAcceptsParametersAndSpillsRows` in `internal/proxy`;
+**Test.** `TestLongUnnamedStatementLeavesMemoryBetweenRequests`, `TestMessageMemoryFollowsMemoryOfProxy` and `TestProxyWithoutMemoryAcceptsParametersAndSpillsRows` in `internal/proxy`;
 `TestProxyHeapLimitIsMinimumOfRuntimeContainerAndMachine` in `cmd/spate`.

@@ -12,7 +12,20 @@ The case peaks at 250 MiB (one run).
 
 **Cost.** On that proxy, a parse of over about 20,000 tokens waits for any larger one; from 1 GiB, one of over 170,000.
 
-**Open.** One parse near the token limit takes up to 200 MiB whatever the proxy has (`TestKnownBugOneSyntaxTreeExceedsMemoryOfSmallProxy`); a lower limit
-would refuse statements that the manual permits. A message counts once but has several copies: eight strings with a literal of 15 MB take that proxy to 360 MiB.
+**Second fix.** One parse near the token limit still took 200 MiB whatever the process had, and eight strings with a literal of 15 MB took that proxy to 350 MiB.
+Nodes had both faults: one with 128 MiB reached 212 and 382 MiB.
 
-**Test.** `TestLargeSyntaxTreesAreBuiltOneAtATime` and `TestStatementsOfQueryStringReserveMemory` in `internal/proxy`.
+- The first guess for the literals was that a message has several copies. A trace of the collector showed 200 MiB for each parse instead: the grammar allocates a token
+  for every three bytes of its text. That memory is untouched at first, so a single statement hid it. The grammar now gets a marker in place of each long literal.
+- A parse that cannot fit gives 54000: on a proxy with less than 256 MiB, and on a node with less than about 256 MiB. A large one gives 53200 while a proxy is too full for it.
+- A node took a request that was being compiled for a stalled one, and admitted another every 50 ms. It now waits while its compilers are busy.
+
+The eight strings now take the proxy to 241 MiB, and a node with 256 MiB to 223 MiB (one run each).
+
+**Cost.** A node with 128 MiB parses up to about 190,000 tokens. An `INSERT` of literal rows needs no parse there.
+
+**Open.** Long comments, bit strings, and strings with numeric escapes or several parts still cost 13 bytes for each of theirs, which nothing counts (`parser.TestKnownBugLongCommentTakesMemoryOfTokens`).
+Eight concurrent literals of 13 MB take a node with 128 MiB to 150 MiB, and one parameter of 60 MB to 160 MiB.
+
+**Test.** `TestLargeSyntaxTreesAreBuiltOneAtATime`, `TestStatementsOfQueryStringReserveMemory` and `TestSyntaxTreeMustFitIntoMemoryOfProxy` in `internal/proxy`;
+`parser.TestElidedLiteralsGiveTheTreeOfTheWholeText`, `parser.TestLongLiteralsAreCopiedOnce`, `sql.TestParseMustFitIntoMemoryOfNode` and `session.TestCompilationOfLargeRequestIsNoStall`.
