@@ -25,11 +25,13 @@ func TestBoundParameterDoesNotFollowChangeOfItsType(t *testing.T) {
 		{"pair", "(1,2)", "alter type pair drop attribute a, add attribute c int", "Done[ALTER TYPE]", "ERROR[0A000] Ready[E]"},
 		{"state", "held", "alter type state add value 'free' before 'held'", "Done[ALTER TYPE]", `["held"] ` + inserted},
 		{"state", "held", "alter type state rename value 'held' to 'paid'", "Done[ALTER TYPE]", `["paid"] ` + inserted},
+		{"entry", "(held,now)", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", "ERROR[0A000] Ready[E]"},
+		{"entry is null", "(held,now)", "do 'begin perform pg_sleep(0.1); end'", "Done[DO]", `["false"] ` + inserted},
 		{"pair", "(1,2)", "alter type pair rename attribute a to c", "Done[ALTER TYPE]", `["(1,2)"] ` + inserted},
 	} {
-		assertTranscript(t, "CREATE TYPE state AS ENUM ('held', 'sold'); CREATE TYPE pair AS (a int, b int); CREATE TABLE log (entry text)", fmt.Sprintf(`> Q begin
+		assertTranscript(t, "CREATE TYPE state AS ENUM ('held', 'sold'); CREATE TYPE pair AS (a int, b int); CREATE TYPE entry AS (state state, at timestamptz); CREATE TABLE log (entry text)", fmt.Sprintf(`> Q begin
 < Done[BEGIN] Ready[T]
-> P - insert into log values ($1::%s::text) returning entry | B p - %s | S
+> P - insert into log values (($1::%s)::text) returning entry | B p - %s | S
 < ParseComplete BindComplete Ready[T]
 > Q %s
 < %s Ready[T]

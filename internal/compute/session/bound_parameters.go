@@ -3,7 +3,7 @@ package session
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
+	"fmt"
 
 	"spate/internal/kv/row"
 	"spate/internal/sql/sqlerr"
@@ -23,17 +23,20 @@ func encodeBoundParameters(parameterTypes []*types.Type, values []types.Value) (
 		case category == types.CategoryEnum:
 			data = parameterType.AppendField(data, column, values[index])
 		case category == types.CategoryComposite:
-			data = row.AppendBytes(data, column, encodeComposite(parameterType, values[index]))
+			data = row.AppendBytes(data, column, appendShape(nil, parameterType))
 		}
 	}
 	return data
 }
 
-func encodeComposite(t *types.Type, value types.Value) (data []byte) {
-	for _, field := range cmp.Or(t.Element, t).Fields {
-		data = binary.AppendUvarint(data, uint64(field.OriginColumn))
+// appendShape appends all of t on which the parsing of a value depends.
+func appendShape(data []byte, t *types.Type) []byte {
+	element := cmp.Or(t.Element, t)
+	data = fmt.Append(data, t.OID, element.Members)
+	for _, field := range element.Fields {
+		data = appendShape(fmt.Append(data, "(", field.OriginColumn, ")"), field.Type)
 	}
-	return t.AppendField(data, 1, value)
+	return data
 }
 
 // decodeBoundEnum returns the members that the parameter at index meant at Bind, if bound has them.
@@ -46,11 +49,11 @@ func decodeBoundEnum(bound []byte, index int, t *types.Type) (value types.Value,
 	return value, true, err
 }
 
-// checkBoundComposites fails if a composite among values differs from that in bound.
+// checkBoundComposites fails if the type of a composite among values has changed since bound was encoded.
 func checkBoundComposites(bound []byte, parameterTypes []*types.Type, values []types.Value) error {
 	for index, parameterType := range parameterTypes {
 		if len(bound) > 0 && getElementCategory(parameterType) == types.CategoryComposite && !values[index].IsNull() &&
-			!bytes.Equal(row.FindField(bound, row.ColumnID(index+1)).Bytes, encodeComposite(parameterType, values[index])) {
+			!bytes.Equal(row.FindField(bound, row.ColumnID(index+1)).Bytes, appendShape(nil, parameterType)) {
 			return sqlerr.NewUnsupported("executing a portal after a change of the type of parameter $%d", index+1).WithHint("Bind the parameters again.")
 		}
 	}

@@ -82,10 +82,8 @@ type Binder struct {
 
 	// storedWithResults is the latest value of Stored that belongs to an index or a generated column.
 	storedWithResults *catalog.Expression
-	// isInferringArbiters is set while the target of ON CONFLICT and the indexes are bound only to compare them.
+	// isInferringArbiters is set while indexes are bound only to compare them with the target of ON CONFLICT.
 	isInferringArbiters bool
-	// operatorSchemas holds, by location, the qualifiers of the operators that are being bound.
-	operatorSchemas map[int32]string
 	// slotColumns maps the slots of the tables that bindings reports to their columns.
 	slotColumns map[int]catalog.ColumnUse
 	// projectedFields holds the columns of the projections that are bound so far.

@@ -96,7 +96,6 @@ func (s *scope) resolveCall(syntax *ast.FuncCall, isProcedure bool) tree.Call {
 		arguments, names = arrangeIntervalArguments(arguments, names), nil
 	}
 	s.checkAt(syntax.Location, s.Namespace.Access.CheckSchemaName(s.Namespace.Catalog, s.Namespace.Path, schema))
-	s.convertHiddenCitext(syntax, arguments)
 	// A parameter gets the type citext from its first such call.
 	startsWithParameter := len(arguments) > 0 && s.InfersParameters && arguments[0].Kind == tree.ParameterKind
 	isCaseless := builtin.SelectsCaselessOverload(name, tree.GetTypes(arguments)) && (startsWithParameter || arguments[0].IsUnknown())

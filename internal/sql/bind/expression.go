@@ -147,9 +147,6 @@ func (s *scope) bindBooleanTest(test *ast.BooleanTest) *tree.Expression {
 
 func (b *Binder) resolveType(name *ast.TypeName) *types.Type {
 	resolved, err := b.Namespace.ResolveType(name)
-	if err == nil && b.Stored == nil && !b.usesOldBinding() {
-		err = b.Namespace.Catalog.CheckTypeNotHidden(b.Namespace.Path, name)
-	}
 	b.checkAt(name.Location, err)
 	if b.Bindings != nil {
 		b.Bindings.Types[name] = resolved

@@ -152,8 +152,6 @@ func (n *insertionBinder) bindConflictClause(s *scope, clause *ast.OnConflictCla
 
 // bindConflictTarget sets n.arbiters or n.ParameterizedTarget.
 func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) {
-	n.isInferringArbiters = true
-	defer func() { n.isInferringArbiters = false }()
 	keys := collect.Map(target.IndexElems, func(node *ast.Node) *tree.Expression {
 		element := node.GetIndexElem()
 		switch {
@@ -172,6 +170,8 @@ func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) 
 	})
 	conjuncts := tree.SplitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
 	var candidates []tree.ArbiterCandidate
+	n.isInferringArbiters = true
+	defer func() { n.isInferringArbiters = false }()
 	for _, definition := range n.writer.Table.ListIndexes() {
 		if definition.WriteOnly && !definition.IsEnforcedByScan() {
 			continue

@@ -15,22 +15,16 @@ import (
 	"spate/internal/sql/types"
 )
 
-// enterOperator returns the name of the operator at location. Its qualifier applies until leaveOperator.
-func (b *Binder) enterOperator(nodes []*ast.Node, location int32) string {
+func (b *Binder) getOperatorName(nodes []*ast.Node) string {
 	schema, name := catalog.SplitName(parser.GetNames(nodes))
 	if schema != "" && schema != "pg_catalog" && schema != getCitextSchema(b.Namespace.Catalog) {
 		panic(failure.New(sqlerr.UndefinedFunction, "operator does not exist: %s.%s", schema, name))
-	} else if schema != "" {
-		collect.SetEntry(&b.operatorSchemas, location, schema)
 	}
 	return name
 }
 
-func (b *Binder) leaveOperator(location int32) { delete(b.operatorSchemas, location) }
-
 func (s *scope) bindOperation(syntax *ast.A_Expr) *tree.Expression {
-	name, location := s.enterOperator(syntax.Name, syntax.Location), syntax.Location
-	defer s.leaveOperator(location)
+	name, location := s.getOperatorName(syntax.Name), syntax.Location
 	if syntax.Lexpr == nil {
 		operand := s.bind(syntax.Rexpr)
 		function, err := builtin.ResolveOperator(name, nil, operand.ValueType)
@@ -74,11 +68,7 @@ func getLeftOperand(left *tree.Expression, leftSyntax, rightSyntax *ast.Node) *t
 // resolveOperator returns the binary operator called name, and the operands in the types that it takes.
 func (b *Binder) resolveOperator(name string, left, right *tree.Expression, location int32) (_ *builtin.Function, _, _ *tree.Expression) {
 	left, right = b.refreshParameter(left), b.refreshParameter(right)
-	leftType, rightType := left.ValueType, right.ValueType
-	if (leftType.Is(types.Citext) || rightType.Is(types.Citext)) && leftType.Element == nil && rightType.Element == nil && b.isCitextHidden(b.operatorSchemas[location]) {
-		leftType, rightType = replaceCitext(leftType), replaceCitext(rightType)
-	}
-	function, err := builtin.ResolveOperator(name, leftType, rightType)
+	function, err := builtin.ResolveOperator(name, left.ValueType, right.ValueType)
 	b.checkAt(location, err)
 	b.recordOperand(location, function.Arguments[0])
 	function = function.WithCollation(tree.DeriveCollation(left, right))

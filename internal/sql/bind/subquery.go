@@ -30,8 +30,7 @@ func (s *scope) bindSubquery(link *ast.SubLink) *tree.Expression {
 	case ast.SubLinkType_ANY_SUBLINK, ast.SubLinkType_ALL_SUBLINK:
 		name := "="
 		if len(link.OperName) > 0 {
-			name = s.enterOperator(link.OperName, link.Location)
-			defer s.leaveOperator(link.Location)
+			name = s.getOperatorName(link.OperName)
 		}
 		if isAny := link.SubLinkType == ast.SubLinkType_ANY_SUBLINK; isAny || name != "<>" {
 			return s.newQuantifiedSubquery(name, left, q, isAny, link.Location)

@@ -19,9 +19,6 @@ type SearchPath []string
 // StoredSearchPath resolves the names in every Expression.
 var StoredSearchPath = SearchPath{"public"}
 
-// CitextOverloads is an element of a SearchPath that makes the operators and functions of citext visible without the rest of their schema.
-const CitextOverloads = "\x01citext"
-
 // userAlias stands for the name of the current role.
 const userAlias = "$user"
 
@@ -205,18 +202,6 @@ func (c *Catalog) FindType(path SearchPath, schema, name string) *types.Type {
 // isTypeHidden reports whether PostgreSQL resolves the unqualified name to a built-in type that package types lacks.
 func (c *Catalog) isTypeHidden(path SearchPath, name string) bool {
 	return types.IsUnimplementedName(name) && c.FindType(path.BeforeSystemSchema(), "", name) == nil
-}
-
-// CheckTypeNotHidden returns 0A000 if syntax resolves to a user-defined type only because a built-in one is not implemented.
-func (c *Catalog) CheckTypeNotHidden(path SearchPath, syntax *ast.TypeName) error {
-	if len(syntax.Names) != 1 || syntax.PctType {
-		return nil
-	}
-	name := syntax.Names[0].GetString_().GetSval()
-	if !c.isTypeHidden(path, name) || c.FindType(path, "", name) == nil {
-		return nil
-	}
-	return sqlerr.NewUnsupported("type %s", name).WithHint("The name means a built-in type of PostgreSQL. Qualify it to use your own type.")
 }
 
 // ResolveType resolves type syntax, with its modifiers, array bounds and %TYPE.

@@ -47,14 +47,21 @@ func (c *change) grantRoles(statement *ast.GrantRoleStmt) error {
 			return err
 		}
 		if err := c.forEachRole(statement.GranteeRoles, func(member *catalog.Role) error {
+			change := c.removeMember
 			if statement.IsGrant {
-				return c.addMember(group, member, options)
+				change = c.addMember
 			}
-			return c.removeMember(group, member, options)
+			if err := change(group, member, options); err != nil {
+				return err
+			}
+			// In PostgreSQL, an administrator that revokes its own membership removes only the grant that it has made.
+			if statement.Behavior == ast.DropBehavior_DROP_CASCADE && member.OID != c.access.FindGrantor(group) {
+				return c.removeDependentMembers(group)
+			} else if current, index := c.schema.GetRole(member.OID), findMembership(c.schema.GetRole(member.OID), group); index < 0 || !current.Memberships[index].IsAdmin {
+				return c.replaceGrantor(group, member)
+			}
+			return nil
 		}); err != nil {
-			return err
-		}
-		if err := c.removeDependentMembers(group, statement.Behavior == ast.DropBehavior_DROP_CASCADE); err != nil {
 			return err
 		}
 	}
@@ -111,8 +118,8 @@ func (c *change) removeMember(group, member *catalog.Role, options map[string]bo
 	})
 }
 
-// removeDependentMembers ends the memberships in group whose grantors have all lost the ADMIN option, or fails unless isCascading.
-func (c *change) removeDependentMembers(group *catalog.Role, isCascading bool) error {
+// removeDependentMembers ends the memberships in group whose grantors have all lost the ADMIN option.
+func (c *change) removeDependentMembers(group *catalog.Role) error {
 	dependents := collect.Filter(catalog.List[*catalog.Role](c.schema), func(member *catalog.Role) bool { return findMembership(member, group) >= 0 })
 	isAdmin := map[types.OID]bool{}
 	for count := -1; count != len(dependents); {
@@ -125,35 +132,36 @@ func (c *change) removeDependentMembers(group *catalog.Role, isCascading bool) e
 		})
 	}
 	for _, member := range dependents {
-		if !isCascading {
-			return sqlerr.New(sqlerr.DependentObjectsStillExist, "dependent privileges exist").
-				WithDetail(`The membership of role "%s" in role "%s" depends on the ADMIN option.`, member.Name, group.Name).WithHint("Use CASCADE to revoke them too.")
-		} else if err := c.removeMember(group, member, nil); err != nil {
+		if err := c.removeMember(group, member, nil); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// replaceGrantor makes the memberships that dropped has granted to member depend on the grantors of dropped.
-func (c *change) replaceGrantor(member, dropped *catalog.Role) error {
-	isAffected := func(membership catalog.Membership) bool { return slices.Contains(membership.Grantors, dropped.OID) }
-	if !slices.ContainsFunc(member.Memberships, isAffected) {
+// replaceGrantor makes the memberships in group that grantor has granted depend on its own grantors. grantor is the role as it was
+// before it lost the ADMIN option.
+func (c *change) replaceGrantor(group, grantor *catalog.Role) error {
+	own := findMembership(grantor, group)
+	if own < 0 || !grantor.Memberships[own].IsAdmin {
 		return nil
 	}
-	return updateObject(c, member.OID, func(member *catalog.Role) error {
-		for index, membership := range member.Memberships {
-			if !isAffected(membership) {
-				continue
-			}
-			grantors := membership.Grantors
-			if own := findMembership(dropped, c.schema.GetRole(membership.Role)); own >= 0 && dropped.Memberships[own].IsAdmin {
-				if grantors = dropped.Memberships[own].Grantors; grantors != nil {
-					grantors = collect.AppendMissing(membership.Grantors, grantors...)
-				}
-			}
-			member.Memberships[index].Grantors = slices.DeleteFunc(grantors, func(grantor types.OID) bool { return grantor == dropped.OID })
+	inherited := grantor.Memberships[own].Grantors
+	for _, member := range catalog.List[*catalog.Role](c.schema) {
+		index := findMembership(member, group)
+		if index < 0 || !slices.Contains(member.Memberships[index].Grantors, grantor.OID) {
+			continue
 		}
-		return nil
-	})
+		if err := updateObject(c, member.OID, func(member *catalog.Role) error {
+			if membership := &member.Memberships[index]; inherited == nil {
+				membership.Grantors = nil
+			} else {
+				membership.Grantors = slices.DeleteFunc(collect.AppendMissing(membership.Grantors, inherited...), func(oid types.OID) bool { return oid == grantor.OID })
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

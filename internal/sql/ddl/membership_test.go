@@ -6,16 +6,23 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// PostgreSQL refuses to drop a grantor.
-func TestMembershipOfDroppedGrantorDependsOnItsGrantor(t *testing.T) {
-	session := newTestSession(t, "CREATE ROLE staff", "CREATE ROLE manager", "CREATE ROLE deputy", "CREATE ROLE clerk", "GRANT staff TO manager WITH ADMIN OPTION",
-		"SET ROLE manager", "GRANT staff TO deputy WITH ADMIN OPTION", "SET ROLE deputy", "GRANT staff TO clerk", "SELECT set_config('role', 'none', false)", "DROP ROLE deputy")
+const resetRole = "SELECT set_config('role', 'none', false)"
+
+// PostgreSQL refuses each of these removals of the deputy.
+func TestMembershipOfRemovedGrantorDependsOnItsGrantor(t *testing.T) {
 	const isMember = "SELECT pg_has_role('clerk', 'staff', 'MEMBER')"
-	for _, step := range [][2]string{
-		{"REVOKE staff FROM manager", "error 2BP01"},
-		{"BEGIN", "BEGIN"}, {"REVOKE staff FROM manager CASCADE", "REVOKE ROLE"}, {isMember, "f"}, {"ROLLBACK", "ROLLBACK"},
-		{"DROP ROLE manager", "DROP ROLE"}, {"CREATE ROLE guest", "CREATE ROLE"}, {"GRANT staff TO guest", "GRANT ROLE"}, {isMember, "t"},
-	} {
-		assert.Equal(t, step[1], session.run(step[0], "")[0], step[0])
+	for _, removal := range []string{"DROP ROLE deputy", "REVOKE staff FROM deputy", "REVOKE ADMIN OPTION FOR staff FROM deputy", "GRANT staff TO deputy WITH ADMIN FALSE"} {
+		session := newTestSession(t, "CREATE ROLE staff", "CREATE ROLE manager", "CREATE ROLE deputy", "CREATE ROLE clerk", "CREATE ROLE guest IN ROLE staff",
+			"GRANT staff TO manager WITH ADMIN OPTION", "SET ROLE manager", "GRANT staff TO deputy WITH ADMIN OPTION", "SET ROLE deputy", "GRANT staff TO clerk", resetRole, removal)
+		assert.Equal(t, []string{"t"}, session.mustRun(t, "REVOKE staff FROM guest CASCADE", isMember), removal)
+		assert.Equal(t, []string{"f"}, session.mustRun(t, "REVOKE staff FROM manager CASCADE", isMember), removal)
+	}
+}
+
+func TestAdministratorThatRevokesOwnMembershipKeepsOtherMembers(t *testing.T) {
+	for _, behavior := range []string{"", " CASCADE"} {
+		session := newTestSession(t, "CREATE ROLE manager CREATEROLE", "CREATE ROLE clerk", "SET ROLE manager", "CREATE ROLE staff", "GRANT staff TO clerk, manager",
+			"REVOKE staff FROM manager"+behavior, resetRole)
+		assert.Equal(t, []string{"t"}, session.mustRun(t, "SELECT pg_has_role('clerk', 'staff', 'MEMBER')"), behavior)
 	}
 }

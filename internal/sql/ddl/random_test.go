@@ -60,12 +60,18 @@ var stateQueries = []string{
 	"SELECT table_name, column_name, data_type, is_nullable FROM information_schema.columns WHERE table_schema = 'public'",
 }
 
-// readState rolls back each of queries.
+// readState rolls back those of queries that can write.
 func readState(session runner, queries []string) (state [][]string) {
 	for _, query := range queries {
-		session.run("BEGIN", "")
+		canWrite := slices.Contains(pgtest.DependentProbes, query) && !strings.HasPrefix(query, "TABLE")
+		if canWrite {
+			session.run("BEGIN", "")
+		}
 		outcome := session.run(query, "")
-		if session.run("ROLLBACK", ""); strings.HasPrefix(outcome[0], "error") {
+		if canWrite {
+			session.run("ROLLBACK", "")
+		}
+		if strings.HasPrefix(outcome[0], "error") {
 			state = append(state, outcome[:1])
 		} else {
 			state = append(state, slices.Sorted(slices.Values(outcome)))

@@ -118,7 +118,7 @@ func (c *change) resolveObject(kind ast.ObjectType, name *ast.Node) (catalog.Obj
 
 func (c *change) resolveType(name *ast.TypeName) (*types.Type, error) {
 	resolved, err := c.access.ResolveType(c.schema, c.path, name)
-	if err = cmp.Or(err, c.schema.CheckTypeNotHidden(c.path, name)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	schema, source := FindTypeSource(c.schema, c.path, name, resolved)

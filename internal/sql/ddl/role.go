@@ -295,10 +295,12 @@ func (c *change) dropRole(role *catalog.Role) error {
 		return sqlerr.New(sqlerr.DependentObjectsStillExist, `role "%s" cannot be dropped because some objects depend on it`, role.Name).
 			WithDetail("%s", strings.Join(dependents, "\n"))
 	}
-	for _, member := range catalog.List[*catalog.Role](c.schema) {
-		if err := c.replaceGrantor(member, role); err != nil {
+	for _, membership := range role.Memberships {
+		if err := c.replaceGrantor(c.schema.GetRole(membership.Role), role); err != nil {
 			return err
 		}
+	}
+	for _, member := range catalog.List[*catalog.Role](c.schema) {
 		if findMembership(member, role) >= 0 {
 			if err := c.removeMember(role, member, nil); err != nil {
 				return err

@@ -28,7 +28,7 @@ func (r *Runtime) ResolveType(text string) (*types.Type, error) {
 
 // compileProcedural also returns the catalog objects on which the declarations of the body depend.
 func (r *Runtime) compileProcedural(definition plpgsql.Definition) (*plpgsql.Routine, []kv.ObjectID, error) {
-	resolver := &typeResolver{Runtime: r, hasOldBinding: definition.HasOldBinding}
+	resolver := &typeResolver{Runtime: r}
 	body, err := plpgsql.Compile(definition, resolver)
 	if version, loadErr := r.LoadCatalog(); err != nil && loadErr == nil {
 		r.declareCompilationError(version)
@@ -40,8 +40,6 @@ func (r *Runtime) compileProcedural(definition plpgsql.Definition) (*plpgsql.Rou
 type typeResolver struct {
 	*Runtime
 	dependencies []kv.ObjectID
-	// hasOldBinding is that field of the routine whose declarations are resolved.
-	hasOldBinding bool
 }
 
 func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
@@ -54,9 +52,6 @@ func (r *typeResolver) ResolveType(text string) (*types.Type, error) {
 		return nil, err
 	}
 	resolved, err := names.ResolveType(syntax)
-	if err == nil && !r.hasOldBinding {
-		err = names.Catalog.CheckTypeNotHidden(names.Path, syntax)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 
 	"spate/internal/base/collect"
 	"spate/internal/sql/bind"
-	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
@@ -28,8 +27,6 @@ type ownerNames struct {
 	routineSchema types.OID
 	// pathOwner is the owner of the routine whose SET clause has set routinePath, or 0.
 	pathOwner types.OID
-	// showsCitext adds catalog.CitextOverloads to the search path.
-	showsCitext bool
 }
 
 // setDefiner makes role the current one. The caller restores r.definer and r.ownerNames.
@@ -63,18 +60,6 @@ func (r *Runtime) enterOwnerNames(definition *catalog.Function) error {
 	return nil
 }
 
-// enterCitextScope gives an IMMUTABLE routine without a SET clause, and those that it calls, the overloads of citext under any search path.
-// An index or a generated column would otherwise store results that depend on the writer's session.
-func (r *Runtime) enterCitextScope(definition *catalog.Function) {
-	if definition.SearchPath != nil {
-		r.ownerNames.showsCitext = false
-	} else if definition.Volatility == builtin.Immutable {
-		if names, err := r.getNamespace(); err == nil && names.HidesCitext() { // The compilation of the body reports err.
-			r.ownerNames.showsCitext, r.namespace = true, nil
-		}
-	}
-}
-
 // getSessionAccess returns the access of the role that is current outside of routines, or catalog.NoAccess.
 func (r *Runtime) getSessionAccess(version *catalog.Catalog) *catalog.Access {
 	if r.GetSessionRole() == 0 {
@@ -91,9 +76,6 @@ func (r *Runtime) getSessionAccess(version *catalog.Catalog) *catalog.Access {
 // limitNames returns path and its limits under r.ownerNames.
 func (r *Runtime) limitNames(version *catalog.Catalog, path catalog.SearchPath) (catalog.SearchPath, *bind.NameLimits) {
 	state := &r.ownerNames
-	if state.showsCitext {
-		path = append(slices.Clip(path), catalog.CitextOverloads)
-	}
 	if state.trustedRoles == nil {
 		return path, nil
 	}

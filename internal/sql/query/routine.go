@@ -142,7 +142,6 @@ func (t *routine) enterRoutine(r *Runtime) (callerState, error) {
 	if err := r.enterOwnerNames(t.definition); err != nil {
 		return caller, err
 	}
-	r.enterCitextScope(t.definition)
 	if r.isPinned = t.definition.Volatility != builtin.Volatile; !r.isPinned {
 		r.before = 0
 	}
@@ -156,7 +155,7 @@ func (t *routine) leaveRoutine(r *Runtime, caller callerState) {
 	r.callDepth--
 	r.Txn.ReleaseSavepoints(caller.savepoint)
 	r.before, r.isPinned = caller.before, caller.isPinned
-	if r.ownerNames.trustedRoles != nil || r.ownerNames.showsCitext != caller.path.ownerNames.showsCitext {
+	if r.ownerNames.trustedRoles != nil {
 		r.namespace = nil
 	}
 	r.ownerNames = caller.path.ownerNames

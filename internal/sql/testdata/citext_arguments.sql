@@ -135,3 +135,13 @@ INSERT INTO unique_words VALUES ('A'), ('a')
     error 23505
 INSERT INTO unique_words VALUES ('A'), ('a') ON CONFLICT (strpos('A', word)) DO NOTHING
     INSERT 0 1
+
+-- An argument of type text selects the overload for text.
+SELECT strpos(word, 'A'::text), replace(word, 'A', 'x'::text), split_part(word, 'A'::varchar, 1), translate(word, 'A'::text, 'x'), regexp_replace(word, 'A', 'x', 1) FROM words
+    SELECT 6: strpos integer, replace text, split_part text, translate text, regexp_replace text
+    0|B.|B.|B.|B.
+    0|a|a|a|a
+    0|x y|x y|x y|x y
+    0||||
+    0|é|é|é|é
+    null|null|null|null|null

@@ -14,4 +14,4 @@ Six scripts store rows that PostgreSQL does not restore from its own dump either
 
 **Cost.** None.
 
-**Test.** That test, `ddl/testdata/stale_results.sql` and `internal/sql/testdata/citext_search_path.sql`.
+**Test.** That test, `ddl/testdata/stale_results.sql` and `internal/sql/testdata/citext_arguments.sql`.

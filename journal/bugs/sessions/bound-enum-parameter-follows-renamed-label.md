@@ -6,8 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The proxy keeps the bytes of a binding, and the node parses them again at Execute.
 
-**Fix.** A node already checks the parameters whenever Execute does not follow Bind directly. It now returns those of enum and composite types in their stored form, which the
-proxy sends back with Execute. An enum keeps its member. A composite that would be parsed differently after `ALTER TYPE` gives 0A000.
+**Fix.** A node already checks the parameters whenever Execute does not follow Bind directly. It now returns enums in their stored form, and the fields and labels of composite types, which the
+proxy sends back with Execute. An enum keeps its member. A composite whose type has changed gives 0A000. Comparing the composite's values was wrong: an independent tester (a model) bound a field `now`.
 
 **Rejected.** A digest and 0A000 for enums too was built first; the stored form needs as little code and gives PostgreSQL's answer.
 

@@ -1,21 +1,19 @@
-# citext ignored case outside the search path
+# citext ignores case outside the search path
 
-Found by an independent tester (a model). With the extension's schema not in the search path, `word = 'A'` matched `a`. PostgreSQL compares as `text` there.
+Found by an independent tester (a model). With the extension's schema not in the search path, `word = 'A'` matches `a`. PostgreSQL compares as `text` there.
 
-**Cause.** The comparisons of `citext` are built in, and the binder discarded an operator's qualifier.
+**Cause.** The comparisons of `citext` are built in, and the binder discards an operator's qualifier.
 
-**Fix.** In a statement or a quoted routine body, an operator, `min`, `max` or caseless function that cannot reach the extension's schema converts its `citext` operands to `text`.
+**Tried and undone.** d36c29d7 converted the operands to `text` in statements and quoted bodies, and matched PostgreSQL in a script of 30 statements. Definitions had to keep ignoring case, because a
+restore runs with an empty path and cannot qualify `IS DISTINCT FROM`, `NULLIF` or `USING`. So had `IMMUTABLE` routines, or an index would store what depends on the writer's path.
+An independent tester (a model) then found what the change did to clusters of 0.5.0:
 
-**Deliberately not changed.** Three kinds of code still ignore case:
+- A login routine with `SET search_path` no longer found its user, and a stored row violated its validated check.
+- A lookup by a `citext` key scanned the table: 12 s for 100, instead of 0.04 s.
+- `ON CONFLICT ... WHERE status = 'active'` missed the index with that predicate.
+- Each call of any `IMMUTABLE` routine took four times as long.
 
-- A view, check, default, index expression or `RETURN` body. A restore runs with an empty path, and `IS DISTINCT FROM`, `NULLIF` and `USING` cannot be qualified, so PostgreSQL
-  silently changes their meaning when it restores its own dump.
-- An `IMMUTABLE` routine without `SET search_path`, with those that it calls. An index or a generated column would store results that depend on the writer's path.
-  The first attempt exempted only the `pg_catalog` path under which a query computes index keys again, and missed that writers use their own.
-- A routine from before 0.6.0 whose results an index or a generated column stores.
+**Decision.** A column of type `citext` ignores case under every path. That is what its author has asked for, PostgreSQL's documentation describes its own behavior as a pitfall,
+and changing it alters the results of stored routines. The reference states the difference.
 
-**Regression.** An independent tester (a model) found that `ON CONFLICT ... WHERE status = 'active'` then missed the index with that predicate. A conflict target is now bound like a definition.
-
-**Cost.** As in PostgreSQL, such a comparison cannot use an index on the column.
-
-**Test.** `internal/sql/testdata/citext_search_path.sql`, recorded from PostgreSQL, and `sql.TestDefinitionsIgnoreCaseOfCitextOutsideSearchPath`.
+**Test.** `sql.TestCitextIgnoresCaseOutsideSearchPath`.

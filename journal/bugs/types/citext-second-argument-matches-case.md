@@ -19,6 +19,6 @@ installed, queries also ignore an index that calls one of these functions on an 
 **Test.** `internal/sql/testdata/citext_arguments.sql`, with outcomes recorded from PostgreSQL, `TestIndexIgnoresCaseOfCitextArgument`,
 `ddl.TestOldViewIgnoresCaseOfCitextArgument` and `ddl.TestPrintedCitextArguments`.
 
-The overloads, like `=`, also applied [outside the search path](citext-ignores-case-outside-search-path.md).
+The overloads, like `=`, also apply [outside the search path](citext-ignores-case-outside-search-path.md).
 
 **[Later fix](../../decisions/old-definitions.md).** Every such call ignores case, also under an index (`TestIndexIgnoresCaseOfCitextArgument`).

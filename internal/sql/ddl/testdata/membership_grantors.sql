@@ -25,10 +25,6 @@ GRANT grantors_group TO grantors_second
     GRANT ROLE
 SELECT set_config('role', 'none', false)
     none
-REVOKE ADMIN OPTION FOR grantors_group FROM grantors_first
-    error 2BP01
-REVOKE grantors_group FROM grantors_first
-    error 2BP01
 BEGIN
     BEGIN
 REVOKE ADMIN OPTION FOR grantors_group FROM grantors_first CASCADE
