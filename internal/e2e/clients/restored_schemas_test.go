@@ -34,6 +34,7 @@ var unrestorableRows = map[string]string{
 	"ddl_generated_columns":      "the function of a stored column was replaced",
 	"ddl_indexes_on_domains":     "an indexed routine has an unqualified name",
 	"ddl_restorable_definitions": "a stored column was widened after its values had been rounded",
+	"sql_domain_conversions":     "the routine of a domain check has an unqualified name",
 	"sql_domain_results":         "an outer join has stored NULL in a NOT NULL domain",
 	"sql_own_writes":             "the routine of a check has an unqualified name",
 }
