@@ -213,3 +213,18 @@ func TestLockOfRejectedRowIgnoresInsertsOfChildren(t *testing.T) {
 		}
 	})
 }
+
+func TestInserterUpdatesItsParentWhileCascadeWaitsForIt(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.createChildren("id", "ON DELETE CASCADE")
+		s.client.mustRunScript(`CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1);
+			ALTER TABLE counters ADD owner int REFERENCES owners ON DELETE CASCADE; UPDATE counters SET owner = 1 WHERE id = 1`)
+		deleter, inserter := s.openSession("BEGIN", "SELECT FROM owners WHERE id = 2"), s.openSession("BEGIN", insertChild)
+		deletion := deleter.startScript("DELETE FROM owners")
+		deletion.requireBlocked(t)
+		inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 1")
+		inserter.requireRows("COMMIT")
+		require.NoError(t, deletion.wait(t))
+		require.Empty(t, deleter.requireRows("COMMIT; TABLE children"))
+	})
+}

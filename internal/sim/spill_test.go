@@ -512,12 +512,31 @@ func TestKeyShareLockIgnoresSpilledChangesOfOtherRows(t *testing.T) {
 func TestKnownBugSpilledForUpdateCoversWholeIndex(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		large := s.begin(s.nodes[0])
-		_, err := large.Get(s.ctx, encodeKey(ledgerIndex, 0, 0), kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
-		require.NoError(t, err)
+		visitLedgerBatches(0, 1100, func(batch [][]byte) {
+			_, err := large.GetBatch(s.ctx, batch, kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
+			require.NoError(t, err)
+		})
 		large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
 		options := kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | row.GetMask(2), LocksKeys: true}
-		_, err = s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, 1), options)
+		_, err := s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, 1200), options)
 		require.ErrorIs(t, err, kv.ErrLockUnavailable, "no error means that the bug is fixed")
+	})
+}
+
+func TestSpilledForUpdateAndDeletionCoverOnlyTheirRows(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		large := s.begin(s.nodes[0])
+		visitLedgerBatches(0, 2, func(batch [][]byte) {
+			_, err := large.GetBatch(s.ctx, batch, kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
+			require.NoError(t, err)
+		})
+		large.writeLedger(0, 1, kv.Mutation{})
+		large.writeLedger(1, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
+		for number, expectedError := range []error{kv.ErrLockUnavailable, kv.ErrLockUnavailable, nil} {
+			options := kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | row.GetMask(2), LocksKeys: true}
+			_, err := s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, int64(number)), options)
+			require.ErrorIs(t, err, expectedError)
+		}
 	})
 }
 

@@ -103,7 +103,7 @@ func (b *Batch) runIndependentActions(w *Writer, changes []parentChange, group [
 		}
 		// The scan is validated, so the locked row still references the tuple if the transaction commits.
 		key := AppendPrimaryKey(nil, r.Table, values)
-		stored, err := transaction.Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive, Before: before})
+		stored, err := transaction.Get(b.host.GetContext(), key, kv.ReadOptions{Mode: kv.Exclusive, Before: before, LocksKeys: change.getEvent() == catalog.OnDelete})
 		if stored == nil || err != nil {
 			return err
 		}

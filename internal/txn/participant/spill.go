@@ -28,6 +28,8 @@ const (
 	absentLockFactor = 4
 	// spill.keyFilter takes MaxTransactionBytes / keyFilterDivisor, and at most bulkInsertBytes.
 	keyFilterDivisor = 64
+	// Files do not record the mode of a lock, so up to maxKeyExclusionCount of FOR UPDATE stay in the lock table, within the share of reference locks.
+	maxKeyExclusionCount = 1024
 	// maxBufferBytes bounds the writes that one upload takes to files.
 	maxBufferBytes = 24 << 20
 )
@@ -227,8 +229,14 @@ func (p *participant) spillLocks() {
 	}
 	p.undo = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.firstPosition) })
 	p.ordered = nil
+	keptCountLimit := min(maxKeyExclusionCount, p.engine.MaxTransactionBytes/referenceLockDivisor/LockOverheadBytes)
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
 		isReleased := lock.IsExclusiveSince(s.firstPosition) && !isPinned[string(lock.GetKey())]
+		needsMode := lock.ExcludesKeys() && lock.GetWrittenColumns()&row.Existence == 0 // a change of the row's existence excludes as much
+		if isReleased && needsMode && keptCountLimit > 0 {
+			isReleased = false
+			keptCountLimit--
+		}
 		switch {
 		case isSpillable(lock, s.firstPosition):
 			s.add(lock.GetKey(), lock.GetWrite())
@@ -239,7 +247,7 @@ func (p *participant) spillLocks() {
 		default:
 			return false
 		}
-		if lock.ExcludesKeys() {
+		if isReleased && needsMode {
 			s.findBound(lock.GetKey()).excludeKeys(s.firstPosition)
 		}
 		for ; lock.GetWriteCount() > 0; lock.PopWrite() {

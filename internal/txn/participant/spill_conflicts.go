@@ -21,7 +21,7 @@ type spillBound struct {
 	// columns is a superset of what the writes change. hasLocks is set if some keys are locked without a write.
 	columns  row.Mask
 	hasLocks bool
-	// excludesKeys is set if locktable.Lock.ExcludesKeys was true for some key, first at the savepoint keyExclusionPosition.
+	// excludesKeys is set if some key had locktable.Lock.ExcludesKeys, which nothing else records, first at the savepoint keyExclusionPosition.
 	excludesKeys         bool
 	keyExclusionPosition uint32
 	// These are the values of spill.position at the first and the latest key.

@@ -6,7 +6,10 @@ Found by an independent tester (a model). `NOWAIT` gave 55P03, and `SKIP LOCKED`
 
 **Fix.** The test reads the columns of the writes of that key.
 
-**Open.** One spilled `FOR UPDATE` or `DELETE` lock still makes all spilled keys of its index exclude `FOR KEY SHARE`, because the files do not record the mode of a lock
+One spilled `FOR UPDATE` or `DELETE` had the same effect, which mattered more once foreign-key checks locked. A deletion now conflicts by its write alone, and up to 1,024 locks of `FOR UPDATE` stay in the lock table
+(`sim.TestSpilledForUpdateAndDeletionCoverOnlyTheirRows`).
+
+**Open.** A further one in the same statement or routine still makes all spilled keys of its index exclude `FOR KEY SHARE`, because the files do not record the mode of a lock
 (`sim.TestKnownBugSpilledForUpdateCoversWholeIndex`).
 
 **Cost.** None: the same blocks are read.

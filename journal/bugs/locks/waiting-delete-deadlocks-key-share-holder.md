@@ -5,6 +5,6 @@ An independent tester (a model) saw that the other order is a defect too.
 
 **Cause,** by reading. A `DELETE` takes the row's exclusive lock, and only then waits for the holders of `FOR KEY SHARE`. A holder that then updates the row closes a cycle, and gets a needless 40001.
 
-**Fix.** The `DELETE` [waits for those holders before it takes the lock](../../decisions/queue-rule.md).
+**Fix.** The `DELETE` [waits for those holders before it takes the lock](../../decisions/queue-rule.md). So does a cascaded deletion, since foreign-key checks take that lock too.
 
-**Test.** `TestKeyShareHolderUpdatesRowWhileDeletionWaits`.
+**Test.** `TestInserterUpdatesItsParentWhileCascadeWaitsForIt`, `TestKeyShareHolderUpdatesRowWhileDeletionWaits`.
