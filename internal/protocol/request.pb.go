@@ -1767,7 +1767,9 @@ type Result struct {
 	CursorErrorCode string `protobuf:"bytes,7,opt,name=cursor_error_code,json=cursorErrorCode,proto3" json:"cursor_error_code,omitempty"`
 	// The OIDs of the relations that the query of Step.cursor reads.
 	RelationIds []uint32 `protobuf:"varint,8,rep,packed,name=relation_ids,json=relationIds,proto3" json:"relation_ids,omitempty"`
-	// The further settings that this query has read ahead of its fetches: in expressions, and for the text of records. "*" is any.
+	// The further settings that this query has read ahead of its fetches: in expressions before its first row, in later ones, and for the
+	// text of records. "*" is any.
+	InitialSettings   []string `protobuf:"bytes,20,rep,name=initial_settings,json=initialSettings,proto3" json:"initial_settings,omitempty"`
 	EvaluatedSettings []string `protobuf:"bytes,9,rep,name=evaluated_settings,json=evaluatedSettings,proto3" json:"evaluated_settings,omitempty"`
 	FormattedSettings []string `protobuf:"bytes,10,rep,name=formatted_settings,json=formattedSettings,proto3" json:"formatted_settings,omitempty"`
 	// In a step that only checks its binding: the parameters whose parsing a schema change can alter, as a row.
@@ -1858,6 +1860,13 @@ func (x *Result) GetCursorErrorCode() string {
 func (x *Result) GetRelationIds() []uint32 {
 	if x != nil {
 		return x.RelationIds
+	}
+	return nil
+}
+
+func (x *Result) GetInitialSettings() []string {
+	if x != nil {
+		return x.InitialSettings
 	}
 	return nil
 }
@@ -2484,7 +2493,7 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"REDIRECTED\x10\x05\x12\f\n" +
 	"\bIN_DOUBT\x10\x06B\x0f\n" +
-	"\r_resume_token\"\xf8\x03\n" +
+	"\r_resume_token\"\xa3\x04\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2494,7 +2503,8 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\x0e2\x1b.spate.protocol.CursorStateR\x06cursor\x12!\n" +
 	"\fcursor_error\x18\x06 \x01(\fR\vcursorError\x12*\n" +
 	"\x11cursor_error_code\x18\a \x01(\tR\x0fcursorErrorCode\x12!\n" +
-	"\frelation_ids\x18\b \x03(\rR\vrelationIds\x12-\n" +
+	"\frelation_ids\x18\b \x03(\rR\vrelationIds\x12)\n" +
+	"\x10initial_settings\x18\x14 \x03(\tR\x0finitialSettings\x12-\n" +
 	"\x12evaluated_settings\x18\t \x03(\tR\x11evaluatedSettings\x12-\n" +
 	"\x12formatted_settings\x18\n" +
 	" \x03(\tR\x11formattedSettings\x12)\n" +

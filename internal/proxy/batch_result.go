@@ -71,7 +71,7 @@ func (c *client) mergeResult(result *protocol.Result) error {
 		return err
 	}
 	if p := s.portal; p != nil && p.outputSettings == nil {
-		p.outputSettings, p.settingReads.source = c.settings.Current, c.settings.Current
+		p.outputSettings, p.settingReads = c.settings.Current, settingReads{source: c.settings.Current, isFetched: s.kind != cursorStep}
 	}
 	if p := s.portal; p != nil && (s.kind == cursorStep || p.rowLimit > 0) && c.exchange.reply.GetState() == protocol.Reply_COMMITTED {
 		c.portals.close(p) // No fetch can follow, since materializeHeldCursors precedes the commit.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"spate/internal/base/collect"
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
 	"spate/internal/sql/sqlerr"
@@ -14,19 +15,17 @@ import (
 type settingReads struct {
 	// source has the values with which the node has computed the rows.
 	source *settings.Settings
-	// evaluated and formatted are as in protocol.Result.
-	evaluated, formatted []string
+	// initial, evaluated and formatted are as in protocol.Result. initial no longer counts once isFetched is set.
+	initial, evaluated, formatted []string
+	isFetched                     bool
 	// changedName is a setting that had changed when the commit would have evaluated the remaining rows, or empty.
 	changedName string
 }
 
 func (r *settingReads) add(result *protocol.Result) {
-	for _, name := range result.EvaluatedSettings {
-		r.evaluated = append(r.evaluated, strings.Clone(name))
-	}
-	for _, name := range result.FormattedSettings {
-		r.formatted = append(r.formatted, strings.Clone(name))
-	}
+	r.initial = append(r.initial, collect.Map(result.InitialSettings, strings.Clone)...)
+	r.evaluated = append(r.evaluated, collect.Map(result.EvaluatedSettings, strings.Clone)...)
+	r.formatted = append(r.formatted, collect.Map(result.FormattedSettings, strings.Clone)...)
 }
 
 // findChanged returns the first of names whose value differs in current, or "".
@@ -43,15 +42,23 @@ func (r *settingReads) findChanged(names []string, current *settings.Settings) s
 	return ""
 }
 
+// findChangedInput is findChanged for the settings that the expressions of the remaining rows have read.
+func (r *settingReads) findChangedInput(current *settings.Settings) string {
+	if r.isFetched {
+		return r.findChanged(r.evaluated, current)
+	}
+	return cmp.Or(r.findChanged(r.initial, current), r.findChanged(r.evaluated, current))
+}
+
 // finishEvaluation is called by the commit of a cursor WITH HOLD, after which only the text of its rows follows the settings.
 func (r *settingReads) finishEvaluation(current *settings.Settings) {
-	r.changedName, r.evaluated = r.findChanged(r.evaluated, current), nil
+	r.changedName, r.initial, r.evaluated = r.findChangedInput(current), nil, nil
 }
 
 // check returns an error if the buffered rows are not valid under current.
 func (r *settingReads) check(current *settings.Settings) error {
-	name := cmp.Or(r.changedName, r.findChanged(r.evaluated, current), r.findChanged(r.formatted, current))
-	if name == "" {
+	name := cmp.Or(r.changedName, r.findChangedInput(current), r.findChanged(r.formatted, current))
+	if r.isFetched = true; name == "" {
 		return nil
 	}
 	return sqlerr.NewUnsupported(`fetching from a cursor after a change of the parameter "%s", which its query reads,`, name).

@@ -12,7 +12,8 @@ func TestBufferedCursorIsRefusedOnlyAfterChangeOfSettingThatItRead(t *testing.T)
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
 		execute(t, conn, `SET app.step = 1; CREATE ROLE clerk; CREATE TABLE shows AS SELECT timestamptz '2030-01-01Z' AS starts_at FROM generate_series(1, 3);
-			CREATE FUNCTION get_step() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('app.step'); END$$`)
+			CREATE FUNCTION get_step() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('app.step'); END$$;
+			CREATE FUNCTION get_schema() RETURNS name STABLE LANGUAGE sql SET search_path = public AS 'SELECT current_schema'`)
 		for _, test := range []struct {
 			output, change string
 			isRefused      bool
@@ -26,8 +27,10 @@ func TestBufferedCursorIsRefusedOnlyAfterChangeOfSettingThatItRead(t *testing.T)
 			{"get_step()", "SET LOCAL app.step = 2", true},
 			{"current_user", "SET LOCAL ROLE clerk", true},
 			{"current_schema", "SET LOCAL search_path = ''", true},
-			{"(SELECT count(current_setting('app.n' || n, true)) FROM generate_series(1, 100) n)", "SET LOCAL app.n99 = 1", true},
+			{"(SELECT count(current_setting('app.n' || n, starts_at IS NOT NULL)) FROM generate_series(1, 100) n)", "SET LOCAL app.n99 = 1", true},
 			{"starts_at, starts_at > '2029-01-01', starts_at AT TIME ZONE 'UTC', now()", changeZone, false},
+			{"starts_at - interval '1 hour', ROW(1), (SELECT now()::text)", changeZone, false},
+			{"get_schema()", "SET LOCAL search_path = ''", false},
 			{"get_step()", changeZone + "; SET LOCAL app.other = 1; SET LOCAL app.step = 1", false},
 			{"starts_at::text", changeZone + "; SET LOCAL timezone = 'UTC'", false},
 		} {
@@ -40,6 +43,11 @@ func TestBufferedCursorIsRefusedOnlyAfterChangeOfSettingThatItRead(t *testing.T)
 			}
 			execute(t, conn, "ROLLBACK")
 		}
+
+		// What precedes the first row belongs to the first fetch.
+		execute(t, conn, "BEGIN; DECLARE c CURSOR FOR SELECT (SELECT get_step()); SET LOCAL app.step = 2")
+		requireFailure(t, "0A000", conn, "FETCH c")
+		execute(t, conn, "ROLLBACK")
 
 		// The commit evaluates the remaining rows of a cursor WITH HOLD, and a cursor without further rows evaluates none.
 		const declare = "CLOSE ALL; BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT get_step() FROM shows; "

@@ -90,8 +90,7 @@ func (g *bindingGenerator) generateOverloads() (statements []string) {
 // generateVariableConflict uses a name that is a variable and a column.
 func (g *bindingGenerator) generateVariableConflict() []string {
 	name := g.newName("conflicting")
-	query := g.choose("SELECT count(*) FROM items GROUP BY id", "SELECT id FROM items a, items b", "SELECT items.* FROM items", "SELECT missing + id FROM items",
-		"WITH added AS (INSERT INTO items (id) VALUES (1) ON CONFLICT (id) DO NOTHING RETURNING 1) TABLE added")
+	query := g.choose("SELECT count(*) FROM items GROUP BY id", "SELECT id FROM items a, items b", "SELECT items.* FROM items", "SELECT missing + id FROM items")
 	return []string{
 		fmt.Sprintf("CREATE FUNCTION %s(id int, items pair) RETURNS SETOF text LANGUAGE plpgsql AS $$ #variable_conflict %s BEGIN "+
 			"CREATE TEMP TABLE result ON COMMIT DROP AS %s; RETURN QUERY SELECT result::text FROM result; END $$", name, g.choose("error", "use_variable", "use_column"), query),

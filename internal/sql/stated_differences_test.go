@@ -36,10 +36,25 @@ func TestStableSortKeyIsComputedAgainFromLockedRow(t *testing.T) {
 		"SELECT count_call(id) FROM seats ORDER BY count_call(id) FOR UPDATE", "SELECT currval('calls')")
 }
 
-func TestStoredVariableMustPassUnvalidatedDomainCheck(t *testing.T) {
+func TestResultMustPassUnvalidatedDomainCheck(t *testing.T) {
 	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
 		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-		"CREATE FUNCTION add_seat(amount) RETURNS amount LANGUAGE sql AS 'INSERT INTO seats VALUES ($1) RETURNING price'", "SELECT add_seat(price) FROM seats")
+		"CREATE FUNCTION get_price(amount) RETURNS amount RETURN $1", "SELECT get_price(price) FROM seats")
+}
+
+func TestConflictTargetIgnoresVariable(t *testing.T) {
+	assertKnownDifference(t, "1", "42702", "CREATE TABLE seats (id int PRIMARY KEY)",
+		"CREATE FUNCTION add_seat(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO seats VALUES (id) ON CONFLICT (id) DO NOTHING; RETURN id; END'", "SELECT add_seat(1)")
+}
+
+func TestTableCanBeChangedOnceLoopHasReadItsRows(t *testing.T) {
+	assertKnownDifference(t, "0", "55006", "CREATE TABLE seats AS SELECT 1 AS id", `CREATE FUNCTION empty_seats() RETURNS int LANGUAGE plpgsql AS $$
+		DECLARE r record; BEGIN FOR r IN TABLE seats LOOP TRUNCATE seats; END LOOP; RETURN count(*) FROM seats; END $$`, "SELECT empty_seats()")
+}
+
+func TestQuotedBodyKeepsWeakerRulesOfGrouping(t *testing.T) {
+	assertKnownDifference(t, "9", "42803",
+		"CREATE FUNCTION add_count() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n + count(*) FROM (SELECT 8 AS n) s; END'", "SELECT add_count()")
 }
 
 func TestOldViewsKeepWeakerRulesOfGrouping(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"spate/internal/protocol"
 	"spate/internal/protocol/pgwire"
 	"spate/internal/sql"
+	"spate/internal/sql/query"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -75,11 +76,14 @@ func (w *worker) openCursor(step *protocol.Step, prepared *sql.Statement) error 
 }
 
 // reportSettingRead is sql.Request.ReportSettingRead.
-func (w *worker) reportSettingRead(name string, isFormat bool) {
-	if result := w.output.getCurrentResult(); isFormat {
-		result.FormattedSettings = append(result.FormattedSettings, name)
-	} else {
+func (w *worker) reportSettingRead(name string, use query.SettingUse) {
+	switch result := w.output.getCurrentResult(); use {
+	case query.InitialEvaluation:
+		result.InitialSettings = append(result.InitialSettings, name)
+	case query.LaterEvaluation:
 		result.EvaluatedSettings = append(result.EvaluatedSettings, name)
+	case query.RecordFormat:
+		result.FormattedSettings = append(result.FormattedSettings, name)
 	}
 }
 

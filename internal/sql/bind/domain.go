@@ -53,17 +53,10 @@ func (b *Binder) withUnvalidatedCheck(converted *tree.Expression, source, target
 // castExplicitly returns e as a value of target and its domain, if any.
 func (b *Binder) castExplicitly(e *tree.Expression, target *types.Type) *tree.Expression {
 	converted := b.coerce(e, target, builtin.Explicit)
-	if b.isExemptCopy(e, target) {
+	if b.Namespace.Catalog.HasUnvalidatedCheck(target) && b.isColumnOfType(e, target) {
 		return converted
 	}
 	return b.withDomainCheck(converted, target)
-}
-
-// isExemptCopy reports whether target has a NOT VALID check, which e need not pass because it has that domain already. The functions of
-// arrays give elements the domain without a check, so an array must be a column.
-func (b *Binder) isExemptCopy(e *tree.Expression, target *types.Type) bool {
-	return b.Namespace.Catalog.HasUnvalidatedCheck(target) &&
-		(target.Domain != 0 && e.ValueType.Domain == target.Domain && !b.mayBeInferred(e) || b.isColumnOfType(e, target))
 }
 
 // isColumnOfType reports whether e is a table column that is declared as target. Its value belongs to that domain even if
@@ -83,11 +76,11 @@ func withoutDomain(e *tree.Expression) *tree.Expression {
 }
 
 // omitChecksOfColumns returns the function that calls definition. It exempts from a domain with a NOT VALID check each argument whose
-// entry in sources has that domain. An entry may be nil. In PL/pgSQL, a record argument takes the named row type of its entry.
+// entry in sources is a column of that domain. An entry may be nil. In PL/pgSQL, a record argument takes the named row type of its entry.
 func (b *Binder) omitChecksOfColumns(definition *catalog.Function, sources []*tree.Expression) *builtin.Function {
 	checkedTypes := slices.Clone(definition.GetInputTypes())
 	for index, declared := range checkedTypes {
-		if sources[index] != nil && b.isExemptCopy(sources[index], declared) {
+		if sources[index] != nil && b.Namespace.Catalog.HasUnvalidatedCheck(declared) && b.isColumnOfType(sources[index], declared) {
 			checkedTypes[index] = declared.WithoutDomain()
 		}
 		if sources[index] != nil && declared.Is(types.AnyRecord) && sources[index].ValueType.Category == types.CategoryComposite && definition.Language == "plpgsql" {

@@ -162,11 +162,7 @@ func (n *insertionBinder) bindConflictTarget(s *scope, target *ast.InferClause) 
 		case element.Expr != nil:
 			return s.bind(element.Expr)
 		}
-		column := n.Before.Columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].Value
-		if !s.usesOldBinding() && s.findVariable([]string{element.Name}, column) != nil {
-			panic(failure.New(sqlerr.InvalidColumnReference, `"%s" in ON CONFLICT is a variable, which matches no unique constraint`, element.Name))
-		}
-		return column
+		return n.Before.Columns[n.findColumn(&ast.ResTarget{Name: element.Name, Location: -1}).Position].Value
 	})
 	conjuncts := tree.SplitConjuncts(s.bindCondition(target.WhereClause, "WHERE", 0))
 	var candidates []tree.ArbiterCandidate

@@ -46,14 +46,6 @@ func NewResultError(definition *catalog.Function, detail string, arguments ...an
 		definition.Result.Type.GetSQLName()).WithDetail(detail, arguments...)
 }
 
-// withResultCheck adds to converted, which is source as a result of type target, the domain checks that the caller of the routine omits.
-func (b *Binder) withResultCheck(converted, source *tree.Expression, target *types.Type) *tree.Expression {
-	if target.Domain != 0 && source.ValueType.Domain != target.Domain && b.Namespace.Catalog.HasUnvalidatedCheck(target) {
-		return b.withDomainCheck(converted, target)
-	}
-	return b.withNullCheck(converted, source, target)
-}
-
 // CoerceResult converts the columns of the last statement to one value.
 func (b *Binder) CoerceResult(definition *catalog.Function, q *tree.Query) {
 	result, values := definition.Result.Type, tree.GetValues(q.Columns)
@@ -65,7 +57,7 @@ func (b *Binder) CoerceResult(definition *catalog.Function, q *tree.Query) {
 			}
 			fields := slices.Clone(b.coerceRow(value, target, builtin.Assignment).Arguments)
 			for index, field := range target.Fields {
-				fields[index] = b.withResultCheck(fields[index], value.Arguments[index], field.Type)
+				fields[index] = b.withNullCheck(fields[index], value.Arguments[index], field.Type)
 			}
 			return b.newRow(target, fields)
 		}
@@ -73,7 +65,7 @@ func (b *Binder) CoerceResult(definition *catalog.Function, q *tree.Query) {
 			value.ValueType.Is(target) && target.Fields != nil && !haveSameFields(value.ValueType, target) {
 			failure.RaiseIfError(NewResultError(definition, "Final statement returns %s instead of %s.", value.ValueType.GetSQLName(), target.GetSQLName()))
 		}
-		return b.withResultCheck(b.coerce(value, target, builtin.Assignment), value, target)
+		return b.withNullCheck(b.coerce(value, target, builtin.Assignment), value, target)
 	}
 	isWholeValue := len(values) == 1 && !definition.IsProcedure && (result.Kind != types.KindRecord || values[0].ValueType.Kind == types.KindRecord)
 	var value *tree.Expression

@@ -258,8 +258,11 @@ func (s *scope) newOwnWholeRow(source *relation) *tree.Expression {
 	return row
 }
 
-// checksColumnIdentity reports whether GROUP BY must name a column itself, not only its inputs. Stored text may rely on the weaker rule.
-func (b *Binder) checksColumnIdentity() bool { return b.Stored == nil && !b.usesOldBinding() }
+// checksColumnIdentity reports whether GROUP BY must name a column itself, not only its inputs. Stored text and
+// quoted bodies may rely on the weaker rule.
+func (b *Binder) checksColumnIdentity() bool {
+	return b.Stored == nil && (b.Variables == nil || b.Bindings != nil)
+}
 
 // identifyMergedColumns gives each column of source, a merged query, an Origin.
 func (s *scope) identifyMergedColumns(source *relation) {

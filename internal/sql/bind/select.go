@@ -94,7 +94,7 @@ func (s *scope) bindSelectBody(q *tree.Query, statement *ast.SelectStmt) {
 	q.Columns = output.bindTargets(statement.TargetList)
 	checkColumnCount(max(len(q.Columns), len(statement.GroupClause), len(statement.SortClause), len(statement.DistinctClause)))
 	s.bindWhere(q.From, statement.WhereClause)
-	q.Having = s.bindCondition(statement.HavingClause, "HAVING", allowsAggregates)
+	q.Having = s.cacheOneTimeConditions(s.bindCondition(statement.HavingClause, "HAVING", allowsAggregates))
 	s.bindGroupKeys(q, statement.GroupClause)
 	output.reuseGroupValues(q, statement)
 	q.Order, q.HasOrderBy = output.bindOrder(q, statement.SortClause), len(statement.SortClause) > 0
@@ -115,7 +115,24 @@ func (s *scope) bindSelectBody(q *tree.Query, statement *ast.SelectStmt) {
 }
 
 func (s *scope) bindWhere(from *tree.FromNode, node *ast.Node) {
-	from.Conditions = append(from.Conditions, tree.SplitConjuncts(s.bindCondition(node, "WHERE", 0))...)
+	from.Conditions = append(from.Conditions, tree.SplitConjuncts(s.cacheOneTimeConditions(s.bindCondition(node, "WHERE", 0)))...)
+}
+
+// cacheOneTimeConditions makes a loop or cursor test each stable conjunct without columns once, as PostgreSQL does, whichever
+// settings the routine changes between two rows. condition may be nil.
+func (s *scope) cacheOneTimeConditions(condition *tree.Expression) *tree.Expression {
+	isTestedOnce := func(e *tree.Expression) bool {
+		return len(e.Inputs) == 0 && !e.IsVolatile() && e.ReadsSession() && !tree.ContainsSubplan(e)
+	}
+	if !s.IsRoutineCursor || !slices.ContainsFunc(tree.SplitConjuncts(condition), isTestedOnce) {
+		return condition
+	}
+	return tree.NewJunction(tree.AndKind, collect.Map(tree.SplitConjuncts(condition), func(e *tree.Expression) *tree.Expression {
+		if isTestedOnce(e) {
+			return s.CacheValue(e)
+		}
+		return e
+	}))
 }
 
 func (s *scope) bindTargets(nodes []*ast.Node) (columns []tree.Column) {

@@ -161,7 +161,7 @@ func overlapsElements(session Session, left, right value) (value, error) {
 
 func checkOneDimension(array value, operation string) error {
 	if len(getDimensions(array)) > 1 {
-		return sqlerr.NewUnsupported("%s multidimensional arrays", operation).AsCatchable()
+		return sqlerr.NewUnsupported("%s multidimensional arrays", operation)
 	}
 	return nil
 }

@@ -120,6 +120,9 @@ func defineDateTimeOperators() {
 		return addTimestampInterval(timestamp, interval, time.UTC)
 	}
 	addZoned := func(session Session, timestamp, interval value) (value, error) {
+		if duration := interval.Interval(); duration.Months == 0 && duration.Days == 0 { // A cursor then does not depend on the setting.
+			return addTimestampInterval(timestamp, interval, time.UTC)
+		}
 		return addTimestampInterval(timestamp, interval, types.GetTimeZone(session))
 	}
 	for _, addition := range []struct {

@@ -98,7 +98,7 @@ func (s *templateScanner) scanField(item templateItem, hasFixedWidth bool) error
 	case width > 0:
 		digits := s.rest[:len(s.rest)-len(strings.TrimLeft(strings.TrimLeft(s.rest, "+-"), "0123456789"))]
 		if strings.HasPrefix(digits, "-") || strings.HasPrefix(digits, "+") {
-			return sqlerr.NewUnsupported("a signed field in to_date and to_timestamp").AsCatchable()
+			return sqlerr.NewUnsupported("a signed field in to_date and to_timestamp")
 		}
 		if hasFixedWidth {
 			digits = digits[:min(width, len(digits))]

@@ -24,10 +24,15 @@ func (m *mergePlanner) mustActOnEachRow() bool {
 	})
 }
 
-// getJoinDemand returns a demand for one row if the join has side effects, and otherwise nil. The conditions, assignments, defaults,
-// checks, triggers and RETURNING clause of an action could all read those of later source rows.
+// getJoinDemand returns a demand for one row if an action could observe the side effects of later source rows, and otherwise nil.
 func (m *mergePlanner) getJoinDemand() *Demand {
-	if m.Join.GetEffects().HasSideEffects() {
+	observes := func(e *tree.Expression) bool {
+		return e != nil && (e.HasSideEffects() || e.MayReadSequenceValue() || e.Kind == tree.DefaultKind && m.writer.DefaultMayUseSequence(e.Index))
+	}
+	if m.Join.GetEffects().HasSideEffects() && (m.CallsVolatileRoutine || m.CallsSetConfig || m.Effects.MayReadSequenceValue() || m.writer.CheckMayUseSequence() ||
+		slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool {
+			return observes(action.Condition) || slices.ContainsFunc(tree.GetAssignedValues(action.Assignments), observes)
+		})) {
 		return NewFixedDemand(1)
 	}
 	return nil

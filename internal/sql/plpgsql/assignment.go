@@ -93,7 +93,7 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 	if err != nil {
 		return err
 	}
-	if err := t.checkDomain(f, value, source, v.valueType); err != nil {
+	if err := builtin.CheckDomain(f.host, v.valueType, value); err != nil {
 		return err
 	}
 	if v.isNotNull && value.IsNull() {
@@ -103,14 +103,6 @@ func (t *target) assign(f *frame, value types.Value, source *types.Type) (err er
 		return f.setVariable(v, value)
 	}
 	return f.storeValue(v, value)
-}
-
-// checkDomain checks value, the result of assigning one of type source, as declared. A copy need not pass a NOT VALID check.
-func (t *target) checkDomain(f *frame, value types.Value, source, declared *types.Type) error {
-	if declared.Domain != 0 && source.Domain == declared.Domain && t.subscripts == nil && !value.IsNull() && f.host.HasUnvalidatedCheck(declared) {
-		return nil
-	}
-	return builtin.CheckDomain(f.host, declared, value)
 }
 
 // replaceField returns the record in the variable after the assignment.
@@ -130,7 +122,7 @@ func (t *target) replaceField(f *frame, value types.Value, source *types.Type) (
 	if err := types.CheckValue(record); err != nil {
 		return types.Null, err
 	}
-	return record, t.checkDomain(f, fields[index], source, fieldType)
+	return record, builtin.CheckDomain(f.host, fieldType, fields[index])
 }
 
 // replaceValue returns what old, a variable or a field of type oldType, becomes after the assignment.

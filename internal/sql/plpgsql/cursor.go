@@ -55,12 +55,11 @@ func (s *cursorState) readRows(rowCount int64) {
 	}
 }
 
-func (s *cursorState) close(host Host) {
+func (s *cursorState) close() {
 	if s.query != nil {
 		s.query.Close()
 	}
 	if s.statement != nil {
-		s.statement.ReleaseRelations(host)
 		s.rows.truncate(bufferMark{})
 	}
 	*s = cursorState{isClosed: true}
@@ -99,7 +98,7 @@ func (c *compiler) parseCursorDeclaration(name string) action {
 	declared.cursor = declaration
 	return func(f *frame) error {
 		if state := f.cursors[declared]; state != nil {
-			state.close(f.host)
+			state.close()
 			delete(f.cursors, declared)
 		}
 		return nil
@@ -158,7 +157,7 @@ func (f *frame) addCursor(v *variable, state *cursorState) {
 func (f *frame) closeCursorsSince(openCount int) {
 	for _, state := range f.cursors {
 		if state.number > openCount {
-			state.close(f.host)
+			state.close()
 		}
 	}
 }
@@ -204,7 +203,6 @@ func (c *compiler) parseOpen() action {
 			state.rows.truncate(bufferMark{})
 			return err
 		}
-		state.statement.HoldRelations(f.host)
 		f.addCursor(v, state)
 		return nil
 	}})
@@ -234,7 +232,7 @@ func (c *compiler) parseClose() action {
 	return func(f *frame) error {
 		state, err := f.findOpenCursor(v)
 		if err == nil {
-			state.close(f.host)
+			state.close()
 		}
 		return err
 	}

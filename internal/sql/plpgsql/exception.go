@@ -49,7 +49,7 @@ func (h handler) matches(err *sqlerr.Error) bool {
 	code := err.Code
 	return slices.ContainsFunc(h.conditions, func(condition sqlerr.Code) bool {
 		if condition == otherConditions {
-			return code != sqlerr.QueryCanceled && code != sqlerr.AssertFailure && !err.IsUnimplemented
+			return code != sqlerr.QueryCanceled && code != sqlerr.AssertFailure && !err.IsMissingRoutine
 		}
 		return code == condition || strings.HasSuffix(condition, "000") && strings.HasPrefix(code, condition[:2])
 	})

@@ -27,8 +27,6 @@ type Host interface {
 	ResolveType(text string) (*types.Type, error)
 	// GetCurrentType returns the present form of a type from the catalog, or t if it has been dropped.
 	GetCurrentType(t *types.Type) (*types.Type, error)
-	// HasUnvalidatedCheck reports whether t is a domain with a NOT VALID check.
-	HasUnvalidatedCheck(t *types.Type) bool
 	// GetMissingValue returns the value that the column of field has in the rows that were stored before it was added.
 	GetMissingValue(field types.Field) (types.Value, error)
 	// CompileExpression compiles what follows SELECT in a query of one column and at most one row.
@@ -107,9 +105,6 @@ type Statement interface {
 	IsIncremental() bool
 	// IsSorted reports whether PostgreSQL evaluates all rows of the query of a loop or cursor before it returns the first.
 	IsSorted() bool
-	// HoldRelations makes schema changes of the tables of a query fail until ReleaseRelations is called.
-	HoldRelations(host Host)
-	ReleaseRelations(host Host)
 	// Open gives an incremental query without side effects its snapshot, and evaluates no row.
 	Open(host Host, parameters []types.Value, sink RowSink) (Cursor, error)
 	// Run executes the statement as a new command, which sees the writes of earlier ones, and returns the

@@ -237,7 +237,7 @@ func (d *dynamicSQL) prepare(f *frame) (*preparedSQL, error) {
 			}
 		}
 		if statement.Node.GetTransactionStmt() != nil || statement.Node.GetSelectStmt().GetIntoClause() != nil {
-			return nil, sqlerr.NewUnsupported("EXECUTE of a transaction command or of SELECT ... INTO").AsCatchable()
+			return nil, sqlerr.NewUnsupported("EXECUTE of a transaction command or of SELECT ... INTO")
 		}
 		prepared = new(preparedSQL)
 		var usage RowUsage

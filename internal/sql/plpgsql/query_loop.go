@@ -47,8 +47,6 @@ func (l *queryLoop) run(f *frame) error {
 	*cursor = loopCursor{queryLoop: l, frame: f, rowType: prepared.resultType, start: f.rows.getMark(), batchSize: unlimitedRows}
 	defer f.rows.truncate(cursor.start)
 	statement := prepared.statement
-	statement.HoldRelations(f.host)
-	defer statement.ReleaseRelations(f.host)
 	if statement.IsIncremental() {
 		cursor.batchSize = l.getFirstBatchSize(f)
 	}

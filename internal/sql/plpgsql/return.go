@@ -55,13 +55,9 @@ func (f *frame) convertResult(source *expression, value types.Value, valueType *
 	resultType := f.routine.result
 	switch record := value.Record(); {
 	case value.IsNull():
-		return types.Null, f.checkConvertedValues([]types.Value{value}, []types.Field{{Type: valueType}}, []types.Field{{Type: resultType}})
+		return types.Null, f.checkConvertedNulls([]types.Value{value}, []types.Field{{Type: valueType}}, []types.Field{{Type: resultType}})
 	case resultType.Kind != types.KindRecord:
-		converted, err := source.casts.convert(f, value, valueType, resultType)
-		if err != nil || resultType.Domain == 0 {
-			return converted, err
-		}
-		return converted, f.checkConvertedValues([]types.Value{converted}, []types.Field{{Type: valueType}}, []types.Field{{Type: resultType}})
+		return source.casts.convert(f, value, valueType, resultType)
 	case record == nil:
 		return types.Null, sqlerr.New(sqlerr.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
 	case resultType.Fields == nil:
@@ -70,16 +66,15 @@ func (f *frame) convertResult(source *expression, value types.Value, valueType *
 		if err := checkColumns(record.Type.Fields, resultType.Fields, "returned record type does not match expected record type"); err != nil {
 			return types.Null, err
 		}
-		return types.NewRecord(resultType, record.Fields), f.checkConvertedValues(record.Fields, record.Type.Fields, resultType.Fields)
+		return types.NewRecord(resultType, record.Fields), f.checkConvertedNulls(record.Fields, record.Type.Fields, resultType.Fields)
 	}
 }
 
-// checkConvertedValues applies the domains of targets to the values in the concatenated rows whose source has another type, if they are
-// NULL or the domain has a NOT VALID check. The caller of the routine checks all other values.
-func (f *frame) checkConvertedValues(rows []types.Value, sources, targets []types.Field) error {
+// checkConvertedNulls applies the domains of targets to the NULLs in the concatenated rows whose source has another type. The caller
+// of the routine checks all other values.
+func (f *frame) checkConvertedNulls(rows []types.Value, sources, targets []types.Field) error {
 	for index, value := range rows {
-		if column := index % len(targets); sources[column].Type.Domain != targets[column].Type.Domain &&
-			(value.IsNull() || f.host.HasUnvalidatedCheck(targets[column].Type)) {
+		if column := index % len(targets); value.IsNull() && sources[column].Type.Domain != targets[column].Type.Domain {
 			if err := builtin.CheckDomain(f.host, targets[column].Type, value); err != nil {
 				return err
 			}
@@ -136,7 +131,7 @@ func (c *compiler) parseReturnQuery() action {
 		if _, err = prepared.statement.Run(f.host, f.parameters, &f.output); err != nil {
 			return err
 		}
-		return f.checkConvertedValues(f.output.values[start:], prepared.resultType.Fields, columns)
+		return f.checkConvertedNulls(f.output.values[start:], prepared.resultType.Fields, columns)
 	}
 	if dynamic, isDynamic := source.(*dynamicSQL); isDynamic {
 		dynamic.runEarlier = appendRows

@@ -96,7 +96,7 @@ func withDomainName(violation *sqlerr.Error, version *catalog.Catalog, domain *c
 }
 
 // addDomainChecks makes a routine check its arguments as argumentTypes, and its results, if any of them has a domain. NULL is
-// checked only where it is converted, and so is a result whose domain has a NOT VALID check.
+// checked only where it is converted.
 func addDomainChecks(function *builtin.Function, argumentTypes []*types.Type) {
 	results := []*types.Type{function.Result}
 	isComposite := function.Result.Fields != nil
@@ -112,7 +112,7 @@ func addDomainChecks(function *builtin.Function, argumentTypes []*types.Type) {
 				return err
 			}
 			return callSet(session, arguments, func(row []types.Value) error {
-				if err := checkResults(session, results, row); err != nil {
+				if err := checkDomains(session, results, row); err != nil {
 					return err
 				}
 				return emit(row)
@@ -130,30 +130,10 @@ func addDomainChecks(function *builtin.Function, argumentTypes []*types.Type) {
 		case err != nil:
 			return types.Null, err
 		case isComposite:
-			return result, checkResults(session, results, result.Elements())
+			return result, checkDomains(session, results, result.Elements())
 		}
-		return result, checkResults(session, results, []types.Value{result})
+		return result, checkDomains(session, results, []types.Value{result})
 	}
-}
-
-// HasUnvalidatedCheck implements plpgsql.Host.
-func (r *Runtime) HasUnvalidatedCheck(t *types.Type) bool {
-	if t.Domain == 0 {
-		return false
-	}
-	version, err := r.LoadCatalog()
-	return err == nil && version.HasUnvalidatedCheck(t)
-}
-
-func checkResults(session builtin.Session, resultTypes []*types.Type, values []types.Value) error {
-	for index, resultType := range resultTypes[:len(values)] {
-		if !values[index].IsNull() && !session.(*Runtime).HasUnvalidatedCheck(resultType) {
-			if err := builtin.CheckDomain(session, resultType, values[index]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func checkDomains(session builtin.Session, valueTypes []*types.Type, values []types.Value) error {

@@ -88,9 +88,8 @@ type Request struct {
 	IsInTransactionBlock bool
 	// StartsPipeline is set for the first statement of a pipeline, which PostgreSQL runs before its implicit block begins.
 	StartsPipeline bool
-	// ReportSettingRead, if set, is called once for each setting that the statement's expressions have read, and with isFormat once
-	// for each that the text of a record in its result has.
-	ReportSettingRead func(name string, isFormat bool)
+	// ReportSettingRead, if set, is called once for each setting that the statement has read, and each use of it.
+	ReportSettingRead func(name string, use SettingUse)
 	// Parameters holds one value per parameter type of the statement.
 	Parameters []types.Value
 	// Literals is set by the engine for a template, which has no other parameters.
@@ -229,7 +228,7 @@ func (s *clientSink) AddRow(row []types.Value) (hasCapacity bool, err error) {
 	}
 	s.settingReads.formattedRow = row
 	err = s.request.Rows.AddRow(row, (*Runtime)(s))
-	s.settingReads.formattedRow = nil
+	s.settingReads.formattedRow, s.settingReads.use = nil, LaterEvaluation
 	(*Runtime)(s).resumeCursor()
 	return true, err
 }

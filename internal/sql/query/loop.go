@@ -51,21 +51,6 @@ func (c *compiler) chooseIncrementalEvaluation(p *Program, q *tree.Query) {
 // IsSorted implements plpgsql.Statement.
 func (p *Program) IsSorted() bool { return p.isSorted }
 
-// HoldRelations implements plpgsql.Statement.
-func (p *Program) HoldRelations(host plpgsql.Host) {
-	if r := host.(*Runtime); !p.hasBatch {
-		r.heldPrograms = append(r.heldPrograms, p)
-	}
-}
-
-// ReleaseRelations implements plpgsql.Statement.
-func (p *Program) ReleaseRelations(host plpgsql.Host) {
-	r := host.(*Runtime)
-	if index := slices.Index(r.heldPrograms, p); index >= 0 {
-		r.heldPrograms = slices.Delete(r.heldPrograms, index, index+1)
-	}
-}
-
 // IsIncremental implements plpgsql.Statement.
 func (p *Program) IsIncremental() bool { return p.isLoop }
 

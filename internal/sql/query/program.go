@@ -335,6 +335,11 @@ func (p *Program) GetType() *types.Type { return p.value.ValueType }
 // GetVolatility implements table.Expression.
 func (p *Program) GetVolatility() builtin.Volatility { return p.value.DeclaredVolatility }
 
+// MayUseSequence implements table.Expression.
+func (p *Program) MayUseSequence() bool {
+	return p.value.HasSideEffects() || p.value.MayReadSequenceValue()
+}
+
 // Evaluate implements plpgsql.Expression. host is a *Runtime.
 func (p *Program) Evaluate(host plpgsql.Host, parameters []types.Value) (types.Value, error) {
 	return p.evaluate(host.(*Runtime), parameters)

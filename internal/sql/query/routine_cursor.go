@@ -21,6 +21,7 @@ type routineCursor struct {
 	yield     func(struct{}) bool
 	err       error
 	isStarted bool
+	runtime   *Runtime
 }
 
 // Open implements plpgsql.Statement.
@@ -31,7 +32,8 @@ func (p *Program) Open(host plpgsql.Host, parameters []types.Value, sink plpgsql
 	if err != nil {
 		return nil, err
 	}
-	c := &routineCursor{RowSink: sink, program: p, frame: f}
+	c := &routineCursor{RowSink: sink, program: p, frame: f, runtime: r}
+	r.heldPrograms = append(r.heldPrograms, p)
 	c.leaveQuery()
 	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
 		c.yield, c.isStarted = yield, true
@@ -42,14 +44,14 @@ func (p *Program) Open(host plpgsql.Host, parameters []types.Value, sink plpgsql
 
 // enterQuery makes the query the running statement, within the one that fetches from it.
 func (c *routineCursor) enterQuery() {
-	r := getRuntime(c.frame)
+	r := c.runtime
 	r.stackBytes += c.program.stackBytes
 	r.running = append(r.running, c.program)
 	c.frame.CallerBefore, r.before = r.before, c.frame.Before
 }
 
 func (c *routineCursor) leaveQuery() {
-	r := getRuntime(c.frame)
+	r := c.runtime
 	r.shrinkStack(c.program.stackBytes)
 	r.running, r.before = r.running[:len(r.running)-1], c.frame.CallerBefore
 }
@@ -61,7 +63,7 @@ func (c *routineCursor) Fetch() (hasEnded bool, err error) {
 		c.leaveQuery()
 		return false, nil
 	}
-	c.frame = nil
+	c.release()
 	return true, c.err
 }
 
@@ -74,7 +76,14 @@ func (c *routineCursor) Close() {
 	if c.stop(); !c.isStarted {
 		c.program.finish(c.frame)
 	}
-	c.frame = nil
+	c.release()
+}
+
+// release follows the end of the query, whose tables can then be changed.
+func (c *routineCursor) release() {
+	r := c.runtime
+	index := slices.Index(r.heldPrograms, c.program)
+	c.frame, r.heldPrograms = nil, slices.Delete(r.heldPrograms, index, index+1)
 }
 
 // GetCapacity implements plpgsql.LoopSink.

@@ -15,16 +15,9 @@ import (
 // CheckTableUnused implements ddl.Host.
 func (r *Runtime) CheckTableUnused(target *catalog.Table, command string, keepsRows bool) error {
 	usesTarget := func(p *Program) bool {
-		switch {
-		case !slices.Contains(p.usedRelations, target.OID):
-			return false
-		case !p.isRoutineCursor || p.hasSideEffects:
-			return true
-		case p.isLoop: // It could still be reading a dropped index.
-			return !keepsRows || command == "DROP INDEX"
-		}
-		// The rows have been read, so only the commands that PostgreSQL refuses fail.
-		return !keepsRows && slices.Contains([]string{"ALTER TABLE", "CREATE INDEX", "DROP TABLE", "TRUNCATE TABLE"}, command)
+		// The query of a loop or cursor could still be reading a dropped index. An enum's labels are not a part of the layout.
+		isExempt := p.isLoop && !p.hasSideEffects && (keepsRows && command != "DROP INDEX" || command == "ALTER TYPE")
+		return !isExempt && slices.Contains(p.usedRelations, target.OID)
 	}
 	for _, p := range r.running {
 		if usesTarget(p) || r.hasOpenCursor(target, usesTarget) {

@@ -70,7 +70,7 @@ type statementState struct {
 	childCaches           table.ChildCaches
 	// trackedTargets holds the running calls of TrackRoutineChanges, outermost first.
 	trackedTargets []trackedTargets
-	// heldPrograms holds the queries of the open loops and cursors of routines.
+	// heldPrograms holds the unfinished queries of the open cursors of routines.
 	heldPrograms []*Program
 	settingReads settingReads
 	// exceptionDepth counts the open exception blocks, and blockLocks holds the advisory locks that a cursor's query has taken in them.

@@ -95,8 +95,10 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 			result, err = r.executeSchemaChange(node)
 		}
 		r.command, f.RowCount = result.Command, result.RowCount
-		if unsupported, isConverted := errors.AsType[*sqlerr.Error](err); isConverted && unsupported.IsUnimplemented {
-			return unsupported.AsCatchable() // Migrations try optional objects, such as extensions, under WHEN OTHERS.
+		if unsupported, isConverted := errors.AsType[*sqlerr.Error](err); isConverted && unsupported.IsMissingRoutine {
+			catchable := *unsupported // Migrations try optional objects, such as a text search index, under WHEN OTHERS.
+			catchable.IsMissingRoutine = false
+			return &catchable
 		} else if err != nil {
 			return err
 		}

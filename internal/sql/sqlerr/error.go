@@ -28,8 +28,8 @@ type Error struct {
 	DataType   string
 	Constraint string
 	Routine    string
-	// IsUnimplemented marks an error of NewUnsupported. WHEN OTHERS does not catch it, since PostgreSQL would not have run the handler.
-	IsUnimplemented bool
+	// IsMissingRoutine marks an error of NewMissingRoutine. WHEN OTHERS does not catch it, since PostgreSQL would not have run the handler.
+	IsMissingRoutine bool
 
 	cause error
 }
@@ -54,17 +54,14 @@ func NewWarning(code Code, format string, arguments ...any) *Error {
 
 // NewUnsupported returns the 0A000 error "<construct> is not supported".
 func NewUnsupported(format string, arguments ...any) *Error {
-	created := New(FeatureNotSupported, format+" is not supported", arguments...)
-	created.IsUnimplemented = true
-	return created
+	return New(FeatureNotSupported, format+" is not supported", arguments...)
 }
 
-// AsCatchable returns a copy of e that WHEN OTHERS catches. It is for a construct that PostgreSQL refuses too, or an input that
-// is more likely invalid than unimplemented.
-func (e *Error) AsCatchable() *Error {
-	catchable := *e
-	catchable.IsUnimplemented = false
-	return &catchable
+// NewMissingRoutine is NewUnsupported for a function or an operator of PostgreSQL, which fails for every input.
+func NewMissingRoutine(format string, arguments ...any) *Error {
+	created := NewUnsupported(format, arguments...)
+	created.IsMissingRoutine = true
+	return created
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.Message, e.Code) }

@@ -20,6 +20,8 @@ type Expression interface {
 	GetType() *types.Type
 	// GetVolatility returns the weakest volatility among the functions and casts in the expression.
 	GetVolatility() builtin.Volatility
+	// MayUseSequence reports whether the expression can read or advance a sequence.
+	MayUseSequence() bool
 	// Evaluate must not retain or modify row. session is the Host of the running statement.
 	Evaluate(session builtin.Session, row []types.Value) (types.Value, error)
 }

@@ -146,6 +146,16 @@ func (w *Writer) DefaultHasVolatileAccess(position int) bool {
 	return slices.Contains(w.volatileDefaults, position)
 }
 
+// DefaultMayUseSequence is Expression.MayUseSequence for the default of the column at position, which has one or a sequence.
+func (w *Writer) DefaultMayUseSequence(position int) bool {
+	return w.defaults[position] == nil || w.defaults[position].MayUseSequence()
+}
+
+// CheckMayUseSequence is Expression.MayUseSequence for any check of the table.
+func (w *Writer) CheckMayUseSequence() bool {
+	return slices.ContainsFunc(w.checks, func(check compiledCheck) bool { return check.expression.MayUseSequence() })
+}
+
 func (w *Writer) addDependencies(oids ...types.OID) {
 	for _, oid := range oids {
 		if !slices.Contains(w.dependencies, kv.ObjectID(oid)) {

@@ -88,3 +88,24 @@ MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_serie
     7|10|13
     8|12|14
     9|24|15
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_series(11, 13) g) source ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, 0, get_entry_number()) RETURNING id, other
+    MERGE 3: id integer, other bigint
+    11|17
+    12|18
+    13|19
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_series(14, 16) g) source ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, 0, nextval('entry_numbers')) RETURNING id, other
+    MERGE 3: id integer, other bigint
+    14|21
+    15|23
+    16|25
+ALTER TABLE entries ALTER number SET DEFAULT get_entry_number()
+    ALTER TABLE
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') FROM generate_series(17, 19) g) source ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g) RETURNING id, number
+    MERGE 3: id integer, number bigint
+    17|26
+    18|27
+    19|28
+ALTER TABLE entries ADD CHECK (other = currval('entry_numbers')) NOT VALID
+    ALTER TABLE
+MERGE INTO entries USING (SELECT g, nextval('entry_numbers') AS n FROM generate_series(20, 22) g) source ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, 0, n)
+    MERGE 3

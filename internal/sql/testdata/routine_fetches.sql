@@ -81,18 +81,18 @@ CREATE FUNCTION leave_before_error(failing int, last int) RETURNS text LANGUAGE 
 SELECT leave_before_error(10, 1), leave_before_error(11, 10), leave_before_error(60, 11), leave_before_error(61, 60), leave_before_error(150, 111)
     SELECT 1: leave_before_error text, leave_before_error text, leave_before_error text, leave_before_error text, leave_before_error text
     error after no row|left|error after (10,0)|left|error after (110,0)
--- The tables of an open cursor or loop cannot be changed.
+-- The tables of an unfinished query cannot be changed.
 CREATE TABLE holds AS SELECT 1 AS id
     SELECT 1
-DO $$ DECLARE c CURSOR FOR TABLE holds; BEGIN OPEN c; TRUNCATE holds; END $$
+DO $$ DECLARE c CURSOR FOR SELECT concat(id) FROM holds; BEGIN OPEN c; TRUNCATE holds; END $$
     error 55006
-DO $$ DECLARE c CURSOR FOR SELECT concat(id) FROM holds; BEGIN OPEN c; MOVE ALL IN c; DROP TABLE holds; END $$
+DO $$ DECLARE c CURSOR FOR SELECT concat(id) FROM holds; BEGIN OPEN c; MOVE c; DROP TABLE holds; END $$
     error 55006
-DO $$ DECLARE r record; BEGIN FOR r IN TABLE holds LOOP ALTER TABLE holds ADD note text; END LOOP; END $$
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT concat(id) FROM holds LOOP ALTER TABLE holds ADD note text; END LOOP; END $$
     error 55006
 DO $$ DECLARE r record; BEGIN FOR r IN UPDATE holds SET id = 2 RETURNING id LOOP ALTER TABLE holds ADD note text; END LOOP; END $$
     DO
-DO $$ DECLARE r record; c CURSOR FOR TABLE holds; BEGIN FOR r IN TABLE holds LOOP EXIT; END LOOP; OPEN c; CLOSE c; BEGIN OPEN c; RAISE 'close'; EXCEPTION WHEN raise_exception THEN END; ALTER TABLE holds DROP note; END $$
+DO $$ DECLARE r record; c CURSOR FOR SELECT concat(id) FROM holds; BEGIN FOR r IN c LOOP EXIT; END LOOP; OPEN c; CLOSE c; BEGIN OPEN c; RAISE 'close'; EXCEPTION WHEN raise_exception THEN END; ALTER TABLE holds DROP note; END $$
     DO
 -- A loop over system tables does not see the objects that its body creates.
 DO $$ DECLARE c CURSOR FOR SELECT (SELECT count(*) FROM pg_class WHERE relname = 'copy' || (n - 1)) AS found, n FROM generate_series(1, 3) n; BEGIN FOR r IN c LOOP ASSERT r.found = 0; EXECUTE format('CREATE TABLE copy%s ()', r.n); END LOOP; END $$
@@ -116,3 +116,32 @@ DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM seats WHERE id = 2 LOOP DR
     DO
 DO $$ DECLARE r record; n int := 0; total int := count(*) FROM seats; BEGIN FOR r IN SELECT concat(id, cost) FROM seats LOOP n := n + 1; IF n = 1 THEN DROP TRIGGER keep_row ON seats; ALTER TABLE seats RENAME cost TO price; ALTER TABLE seats RENAME TO chairs; END IF; END LOOP; ASSERT n = total; END $$
     DO
+DO $$ DECLARE r record; BEGIN FOR r IN EXPLAIN TABLE chairs LOOP CREATE INDEX ON chairs (price); EXIT; END LOOP; END $$
+    DO
+-- A condition without columns is tested once.
+CREATE FUNCTION count_iterations(query text) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; n int := 0; BEGIN PERFORM set_config('app.step', 'idle', true); FOR r IN EXECUTE query LOOP n := n + 1; PERFORM set_config('app.step', 'busy', true); END LOOP; RETURN n; END $$
+    CREATE FUNCTION
+SELECT count_iterations('SELECT FROM chairs WHERE id < 100 AND current_setting(''app.step'') = ''idle''')
+    SELECT 1: count_iterations integer
+    98
+SELECT count_iterations('SELECT FROM chairs a JOIN chairs b USING (id) WHERE id < 100 AND current_setting(''app.step'') = ''idle''')
+    SELECT 1: count_iterations integer
+    98
+SELECT count_iterations('SELECT FROM chairs a LEFT JOIN chairs b USING (id) WHERE id < 100 AND current_setting(''app.step'') = ''idle''')
+    SELECT 1: count_iterations integer
+    98
+SELECT count_iterations('SELECT FROM generate_series(1, 100) WHERE current_setting(''app.step'') = ''idle''')
+    SELECT 1: count_iterations integer
+    100
+SELECT count_iterations('SELECT FROM (SELECT DISTINCT id FROM chairs WHERE id < 100) s WHERE current_setting(''app.step'') = ''idle''')
+    SELECT 1: count_iterations integer
+    98
+SELECT count_iterations('SELECT FROM chairs WHERE id < 100 GROUP BY id HAVING current_setting(''app.step'') = ''idle''')
+    SELECT 1: count_iterations integer
+    98
+SELECT count_iterations('SELECT FROM chairs WHERE id < 100 AND current_setting(''app.step'') = ''idle'' FOR UPDATE')
+    SELECT 1: count_iterations integer
+    98
+CREATE TYPE chair_state AS ENUM ('held')
+ALTER TABLE chairs ADD state chair_state DEFAULT 'held'
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT concat(id), state FROM chairs LIMIT 3 LOOP IF r.state::text = 'held' THEN ALTER TYPE chair_state RENAME VALUE 'held' TO 'reserved'; END IF; END LOOP; END $$

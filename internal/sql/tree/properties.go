@@ -26,6 +26,8 @@ const (
 	sessionEffect
 	// catalogEffect is a scan of a system table.
 	catalogEffect
+	// sequenceReadEffect is a call of currval, lastval or a stored routine without side effects.
+	sequenceReadEffect
 
 	// WriteEffects are those of a write or a row lock.
 	WriteEffects = timingEffect | sideEffect
@@ -46,6 +48,9 @@ func (e Effects) DependsOnPlan() bool { return e&rowOrderEffect != 0 }
 // ReadsSession reports whether a later evaluation in the same snapshot could be told from an earlier one.
 func (e Effects) ReadsSession() bool { return e&(sessionEffect|timingEffect) != 0 }
 
+// MayReadSequenceValue reports whether the result can depend on earlier calls of nextval.
+func (e Effects) MayReadSequenceValue() bool { return e&sequenceReadEffect != 0 }
+
 // ReadsCatalog reports whether a system table is scanned.
 func (e Effects) ReadsCatalog() bool { return e&catalogEffect != 0 }
 
@@ -56,15 +61,19 @@ type StoredRoutine struct {
 	HasVolatileAccess bool
 }
 
-// readOnlyVolatileFunctions holds the volatile built-in functions without side effects, other than the random ones.
-var readOnlyVolatileFunctions = []string{"clock_timestamp", "uuidv7", "currval", "lastval"}
+// readOnlyVolatileFunctions holds the volatile built-in functions without side effects, other than the random ones and those of sequences.
+var readOnlyVolatileFunctions = []string{"clock_timestamp", "uuidv7"}
 
 func getFunctionEffects(function *builtin.Function) Effects {
 	switch stored, isStored := function.Definition.(StoredRoutine); {
 	case function.Volatility != builtin.Volatile && stored.HasVolatileAccess:
 		return sideEffect
-	case function.Volatility == builtin.Stable, function.Volatility == builtin.Immutable && isStored:
+	case function.Volatility != builtin.Volatile && isStored:
+		return sessionEffect | sequenceReadEffect
+	case function.Volatility == builtin.Stable:
 		return sessionEffect
+	case function.Name == "currval" || function.Name == "lastval":
+		return timingEffect | sequenceReadEffect
 	case function.Volatility != builtin.Volatile:
 		return 0
 	case function.IsRandom:

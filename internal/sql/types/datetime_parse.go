@@ -433,7 +433,7 @@ func (p *dateTimeParser) addWord(word string) error {
 		p.zone = time.UTC
 		return p.fields.add(clockFields | zoneField)
 	case "j", "jd", "julian":
-		return sqlerr.NewUnsupported("a Julian day as date input").AsCatchable()
+		return sqlerr.NewUnsupported("a Julian day as date input")
 	case "now", "yesterday", "today", "tomorrow":
 		return p.addRelativeDay(word)
 	}

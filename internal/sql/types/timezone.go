@@ -85,7 +85,7 @@ func LookupTimeZone(name string, environment Environment) (*time.Location, error
 		return zone, nil
 	}
 	if strings.ContainsAny(name, decimalDigits) { // It may be a POSIX zone with daylight saving time.
-		return nil, sqlerr.NewUnsupported(`time zone "%s"`, name).AsCatchable()
+		return nil, sqlerr.NewUnsupported(`time zone "%s"`, name)
 	}
 	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }

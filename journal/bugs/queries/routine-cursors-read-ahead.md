@@ -9,14 +9,16 @@ in place of 55000. `TRUNCATE` and `ALTER TABLE` succeeded under the cursor. A `D
 
 **Fix.** A query with a stable or volatile call, or a stored routine, now waits for its fetches: a loop runs its body inside the query, and `OPEN` runs the query as a coroutine on the
 runtime of its call. Any other query still reads ahead, which only its errors could show, so those wait for their fetch or batch. A plan that ends with a sort evaluates all rows at the first fetch, because
-PostgreSQL computes stable outputs below the sort; the generator showed that it postpones a costly one for a cursor, so that is an exception. Every open loop and cursor holds its tables. The proxy marks the statement that starts a pipeline.
+PostgreSQL computes stable outputs below the sort; the generator showed that it postpones a costly one for a cursor, so that is an exception. The proxy marks the statement that starts a pipeline.
 
 **Rejected.** Making every loop incremental. Migrations loop over system tables, and print their objects, while they create and drop those, so such queries are read whole, as the reference says.
 
 **Wrong guess.** That deferring the evaluation was enough. A literal such as `timestamptz '2030-01-01'` is converted when it is evaluated, so it took the zone of the fetch; it now keeps that of the start.
 
-The first version also refused a rename, `DROP TRIGGER` and `DROP INDEX` under a loop, which PostgreSQL allows.
+**Undone.** Giving 55006 also under a query that has read all its rows. It refused renames, which PostgreSQL allows, and routines that had worked, to no benefit; the reference states the difference.
+A tester found that, and that a stable condition
+without columns, tested on each row, ended the loop once its body changed the setting. It is now cached.
 
-**Cost.** An incremental query keeps its hash tables while the body runs. A schema change of a table that an enclosing loop reads gives 55006, as in PostgreSQL.
+**Cost.** An incremental query keeps its hash tables while the body runs. A change of the layout of its tables meanwhile gives 55006, as in PostgreSQL. In one noisy run, a loop over `concat(i)` took 1.2 s in place of 0.3 s for 100,000 rows.
 
 **Test.** `internal/sql/testdata/routine_fetches.sql`, recorded from PostgreSQL, and `proxy.TestOnlyFirstCallOfPipelineFetchesSingleRows`.

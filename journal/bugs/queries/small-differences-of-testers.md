@@ -19,4 +19,8 @@ Independent testers (models) noted these without a script. Each was run beside P
 | `jsonb_populate_record` replaces a nested composite field | Unreachable: such a field or column gives 0A000 |
 | `uuidv7` across nodes with skewed clocks | The reference says that it follows their clocks |
 | `EXTRACT` in a default is printed in another spelling | Equivalent, as the reference says |
+| Joins with side effects may make another number of calls | Not reproduced: five kinds of join agreed, and `TestGeneratedJoinCallsMatchPostgres` compares them |
+| The estimate of a random order stays negative in a cached plan | Not reproduced: it is clamped, and a prepared statement agreed for 1 and 300 outer rows in turn |
+| Parallel scans and multi-pass sorts beside writers | Not reproduced: under transfers, 25 sums over 16 partitions, and two sorts of 300,000 rows that exceed the statement's memory, were complete and consistent |
+| A correlated `EXISTS` over a recursive query with float keys hangs | It ends with the right count, in 20 s against PostgreSQL's 7 s on a busy machine |
 | `count(DISTINCT x)` over 1.3 million rows, and a window over an unbounded recursive query, give 54000 | Clear errors within the stated limit of memory |

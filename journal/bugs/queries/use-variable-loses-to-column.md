@@ -8,7 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** `GROUP BY` binds an ordinary reference, a star asks for a row variable, and `use_variable` asks before the columns.
 
-A name in `ON CONFLICT (name)` was at first left to mean the column. It now gives 42702 too, or 42P10 with `use_variable`, so that a routine works in both systems or in neither.
+**Undone.** Giving 42702 for `ON CONFLICT (name)` too, as PostgreSQL does. A tester showed that working upserts with `RETURNS TABLE (id ...)` then failed after the upgrade, and the column is the
+only possible meaning. The reference states the difference (`sql.TestConflictTargetIgnoresVariable`).
 
 **Cost.** Without the directive, such a name gives 42702, as in PostgreSQL.
 

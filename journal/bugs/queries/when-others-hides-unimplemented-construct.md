@@ -4,11 +4,11 @@ Found by an independent tester (a model), by reading. A function that returns `t
 
 **Cause.** 0A000 was an error like any other, although PostgreSQL would not have raised it.
 
-**Fix.** `OTHERS` does not match the errors of `sqlerr.NewUnsupported`. A handler that names `feature_not_supported` still does.
+**Fix.** `OTHERS` does not match the error for a missing function or operator, which fails for every input. A handler that names `feature_not_supported` still does.
 
-**Rejected.** The same for schema changes. Migrations try optional extensions and indexes under `WHEN OTHERS`, and then mean exactly that error. The first version also let `to_date('-', ...)` end a function that cleans
-dirty input, because that looks like a signed field; such inputs stay catchable.
+**Failed attempt.** The same for every 0A000 of Spate. Routines that clean dirty input then failed: `to_date('-', ...)` looks like a signed field, and `'***a'` like a prefix of a regular expression.
+Exempting such places one by one left more, as a tester showed. Schema changes are exempt too, because migrations try optional objects under `WHEN OTHERS`.
 
-**Cost.** A routine that always took its handler now fails.
+**Cost.** A routine that always took its handler now fails. A valid input that Spate cannot parse, such as a Julian day, still reaches the handler, as the reference says.
 
-**Test.** `sql.TestWhenOthersDoesNotHideUnimplementedConstruct`.
+**Test.** `sql.TestWhenOthersDoesNotHideUnimplementedFunction`.

@@ -4,11 +4,11 @@ Found by a comparison with PostgreSQL 18. Copying, casting or passing such a val
 
 **Cause.** Spate checks a domain where a value is used, and PostgreSQL where it is converted.
 
-**Fix.** A cast, an argument, a variable and a result of a routine skip the check if the value has the domain already. An `INSERT`, an `UPDATE` and a `MERGE` do so if it is a table column of
-that domain, and no trigger changes it. The row that a trigger returns is checked only where it is stored; that check had made such rows impossible to update or delete.
+**Fix.** A cast, an argument of a routine, an `INSERT`, an `UPDATE` and a `MERGE` skip the check if the value is a table column of
+the same domain, and no trigger changes it. The row that a trigger returns is checked only where it is stored; that check had made such rows impossible to update or delete.
 
-**Kept.** Any other value is checked when it is stored, as the reference says. A type does not prove that its value was checked, since the functions of arrays and old views give values a domain without a
-check, and refusing an invalid value is the smaller harm.
+**Undone.** Skipping it for every expression, variable and result that has the domain. A type does not prove that its value was checked: a tester passed the literal of `lag(price, 1, '-1')` through a cast
+into `CREATE TABLE AS`. Refusing a value that does violate the check is the smaller harm, so those keep it, as the reference says (`sql.TestResultMustPassUnvalidatedDomainCheck`).
 
 **Cost.** None.
 
