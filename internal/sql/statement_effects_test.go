@@ -395,6 +395,7 @@ func TestCallOmitsVoidParameters(t *testing.T) {
 func TestRuntimeChecksDeclareTheirObjects(t *testing.T) {
 	for use, change := range map[string]string{
 		"SELECT set_config('role', 'clerk', false), nextval('numbers'), set_config('role', 'none', false)": "REVOKE issuers FROM clerk",
+		"SELECT set_config('role', 'clerk', false), 1::checked, set_config('role', 'none', false)":         "REVOKE issuers FROM clerk",
 		"SELECT declare_amount()": "ALTER DOMAIN amount ADD CHECK (VALUE > 0)",
 		"SELECT read_field()":     "ALTER TABLE seats ADD price int",
 		"SELECT read_column()":    "ALTER TABLE seats ADD price int",
@@ -406,6 +407,8 @@ func TestRuntimeChecksDeclareTheirObjects(t *testing.T) {
 			for _, statement := range []string{
 				"CREATE ROLE issuers", "CREATE ROLE clerk IN ROLE issuers", "CREATE SEQUENCE numbers", "GRANT USAGE ON numbers TO issuers",
 				"CREATE DOMAIN amount AS int", "CREATE TABLE invoices (id int)", "CREATE TABLE seats (id int)", "CREATE FUNCTION get_fee(bigint) RETURNS int RETURN 1",
+				"CREATE FUNCTION is_valid(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END'", "CREATE DOMAIN checked AS int CHECK (is_valid(VALUE))",
+				"REVOKE ALL ON FUNCTION is_valid FROM PUBLIC", "GRANT EXECUTE ON FUNCTION is_valid TO issuers",
 				"CREATE FUNCTION declare_amount" + header + "'DECLARE price amount := -1; BEGIN END'",
 				"CREATE FUNCTION read_field" + header + "'DECLARE seat seats; BEGIN PERFORM seat.price" + handler,
 				"CREATE FUNCTION read_column" + header + "'BEGIN PERFORM price FROM seats" + handler,

@@ -90,6 +90,29 @@ func (c *Catalog) ListReachable(text string) []any {
 	})
 }
 
+// MayDependOnSearchPath reports whether index can call a quoted body in which the writer's search path can give a name two meanings.
+func (c *Catalog) MayDependOnSearchPath(index *Index) bool {
+	isAmbiguous := func(source any) bool {
+		function, isFunction := source.(*Function)
+		if !isFunction || function.StandardBody != nil || function.SearchPath != nil {
+			return false
+		}
+		named, isComplete := c.listNamedObjects(function.Body)
+		schemas := map[string]types.OID{}
+		for _, object := range named {
+			header := object.(Object).GetHeader()
+			if schema, exists := schemas[header.Name]; exists && schema != header.Schema || builtin.IsPostgresFunction(header.Name) {
+				return true
+			}
+			schemas[header.Name] = header.Schema
+		}
+		return !isComplete
+	}
+	return slices.ContainsFunc(index.ListExpressions(), func(expression *Expression) bool {
+		return slices.ContainsFunc(c.ListReachable(expression.Text), isAmbiguous)
+	})
+}
+
 // ListReachableWithPath is ListReachable for a call of function with path. It omits the objects that only share a name with a
 // used one: those whose schema is in no search path and in no text. nestedPath has every schema that a trigger can inherit from the call.
 func (c *Catalog) ListReachableWithPath(function *Function, path SearchPath) (_ []any, nestedPath SearchPath) {

@@ -125,7 +125,7 @@ func (q citextQualifier) qualifyOperation(node *ast.Node, operation *ast.A_Expr)
 		operation.Rexpr = newCastNode(&ast.Node{Node: &ast.Node_AArrayExpr{AArrayExpr: &ast.A_ArrayExpr{Elements: items}}},
 			&ast.TypeName{Names: newNameNodes(q.schema, types.Citext.Name), Typemod: types.NoModifier, ArrayBounds: []*ast.Node{oliphant.MakeIntNode(-1)}})
 	case items != nil:
-		node.Node = q.expandBetween(kind, left, items[0], items[1]).Node
+		node.Node = q.expandBetween(operation, items[0], items[1]).Node
 	case kind == ast.A_Expr_Kind_AEXPR_OP_ANY, kind == ast.A_Expr_Kind_AEXPR_OP_ALL:
 		operation.Name = newNameNodes(q.schema, name)
 	default:
@@ -133,9 +133,17 @@ func (q citextQualifier) qualifyOperation(node *ast.Node, operation *ast.A_Expr)
 	}
 }
 
-func (q citextQualifier) expandBetween(kind ast.A_Expr_Kind, operand, low, high *ast.Node) *ast.Node {
+func (q citextQualifier) expandBetween(operation *ast.A_Expr, low, high *ast.Node) *ast.Node {
+	kind, isCitext := operation.Kind, q.operators[operation.Location]
+	compare := func(name string, bound *ast.Node) *ast.Node {
+		comparison := q.newOperation(operation.Lexpr, name, bound)
+		if bound == low && !isCitext[0] || bound == high && len(isCitext) > 1 && !isCitext[1] {
+			comparison.GetAExpr().Name = newNameNodes(name)
+		}
+		return comparison
+	}
 	newTest := func(low, high *ast.Node) *ast.Node {
-		return newBooleanNode(ast.BoolExprType_AND_EXPR, q.newOperation(operand, ">=", low), q.newOperation(operand, "<=", high))
+		return newBooleanNode(ast.BoolExprType_AND_EXPR, compare(">=", low), compare("<=", high))
 	}
 	test := newTest(low, high)
 	if kind == ast.A_Expr_Kind_AEXPR_BETWEEN_SYM || kind == ast.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {

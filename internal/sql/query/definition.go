@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 
@@ -133,6 +134,7 @@ func (r *Runtime) DescribeMeaning(version *catalog.Catalog, definition catalog.D
 // QualifyNames implements pgcatalog.Host.
 func (r *Runtime) QualifyNames(version *catalog.Catalog, definition catalog.Definition) string {
 	if path := r.GetSearchPath().WithoutTemporarySchema(); len(path) > 0 && slices.Equal(path[:1], definition.GetSearchPath()) && !definition.IsUncertain &&
+		(!strings.Contains(definition.Text, catalog.ProjectionAlias) || !strings.Contains(definition.Text, "GROUP BY")) && // A key does not group a subquery.
 		ddl.ReplaceAliasedSelections(r, version, ddl.ExpandRowStars(r, version, definition)).Text == definition.Text {
 		return definition.Text
 	}

@@ -135,7 +135,11 @@ func (t *routine) enterRoutine(r *Runtime) (callerState, error) {
 	}
 	// A view or a stored expression is not compiled for the role that runs it.
 	if t.definition.Grants != nil {
-		if err := r.GetAccess().Check(t.definition, catalog.Execute); err != nil {
+		access := r.GetAccess()
+		if !access.IsSuperuser() {
+			r.Txn.UseCatalog(access.Dependencies)
+		}
+		if err := access.Check(t.definition, catalog.Execute); err != nil {
 			return caller, err
 		}
 	}

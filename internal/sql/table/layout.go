@@ -234,7 +234,7 @@ type indexEncoder struct {
 	classes []*inverted.Class
 	decoder *Decoder
 	// verifiesOwner is set if the key that is computed from a stored row can be that of another row's entry, which a foreign key
-	// or a query on the leading column still needs.
+	// or a query on the leading column still needs, or which a writer could select through its search path.
 	verifiesOwner bool
 	// missingBytes is the sum of the Missing of fields.
 	missingBytes int
@@ -243,7 +243,7 @@ type indexEncoder struct {
 func compileIndex(compiler Compiler, schema *catalog.Catalog, index *catalog.Index) (_ *indexEncoder, err error) {
 	encoder := &indexEncoder{
 		Index: index, expressions: make([]Expression, len(index.Keys)), suffix: ListSuffixKeys(index), decoder: NewFullDecoder(index),
-		verifiesOwner: index.Unique && schema.MayHaveStaleEntries(index) && index.Keys[0].Position >= 0,
+		verifiesOwner: index.Unique && schema.MayHaveStaleEntries(index) && (index.Keys[0].Position >= 0 || schema.MayDependOnSearchPath(index)),
 	}
 	for position, key := range index.Keys {
 		if index.Method == catalog.GIN {

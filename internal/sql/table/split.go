@@ -80,8 +80,17 @@ func GetSplitRoute(host Host, relationName string, keyValues []types.Value) ([]b
 	}
 	schemaName, name := catalog.SplitName(names)
 	relation, err := schema.ResolveRelation(host.GetSearchPath(), schemaName, name)
-	if err == nil {
-		err = host.GetAccess().CheckOwner(relation)
+	if access := host.GetAccess(); err == nil {
+		if err = access.CheckOwner(relation); err == nil && access.Role.OID != catalog.BootstrapRoleOID {
+			// No rollback undoes a split, so SplitRoutes.Flush must find the ownership unchanged.
+			owner := relation
+			if index, isIndex := relation.(*catalog.Index); isIndex {
+				owner = index.Table
+			}
+			host.GetTransaction().UseCatalog(access.Dependencies)
+			host.GetTransaction().UseCatalog([]kv.ObjectID{owner.GetHeader().GetObjectID()})
+			host.GetTransaction().RequireLatestCatalog()
+		}
 	}
 	if err != nil {
 		return nil, err

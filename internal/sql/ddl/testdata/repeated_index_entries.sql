@@ -92,3 +92,36 @@ SELECT id FROM seats WHERE show = 3
 DELETE FROM shows
     error 23503
     update or delete on table "shows" violates foreign key constraint "seats_show_fkey" on table "seats" / Key (id)=(3) is still referenced from table "seats".
+
+-- A writer whose search path changes the key of its row does not remove the entry of another row.
+CREATE SCHEMA first_path
+    CREATE SCHEMA
+CREATE SCHEMA second_path
+    CREATE SCHEMA
+CREATE FUNCTION first_path.shift_key(int) RETURNS int IMMUTABLE RETURN $1
+    CREATE FUNCTION
+CREATE FUNCTION second_path.shift_key(int) RETURNS int IMMUTABLE RETURN $1 + 1
+    CREATE FUNCTION
+CREATE FUNCTION get_shifted_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN shift_key($1); END'
+    CREATE FUNCTION
+CREATE TABLE shifted (id int)
+    CREATE TABLE
+CREATE UNIQUE INDEX ON shifted (get_shifted_key(id))
+    CREATE INDEX
+SELECT set_config('search_path', 'first_path, public', false)
+    first_path, public
+INSERT INTO shifted VALUES (1), (2)
+    INSERT 0 2
+SELECT set_config('search_path', 'second_path, public', false)
+    second_path, public
+DELETE FROM shifted WHERE id = 1
+    DELETE 1
+SELECT set_config('search_path', 'first_path, public', false)
+    first_path, public
+INSERT INTO shifted VALUES (2)
+    error 23505
+    duplicate key value violates unique constraint "shifted_get_shifted_key_idx" / Key (get_shifted_key(id))=(2) already exists.
+TABLE shifted
+    2
+DROP TABLE shifted
+    DROP TABLE
