@@ -9,10 +9,10 @@ import (
 )
 
 // guardSpace implements sql.Options.GuardSpace.
-func (n *Node) guardSpace() (waitForSpace func(context.Context) error) {
+func (n *Node) guardSpace() (waitForSpace func(ctx context.Context, writtenBytes int64) error) {
 	guard := objstore.NewReliable(n.Store).NewSpaceGuard()
-	return func(ctx context.Context) error {
-		err := guard.WaitForSpace(ctx)
+	return func(ctx context.Context, writtenBytes int64) error {
+		err := guard.WaitForSpace(ctx, writtenBytes)
 		if errors.Is(err, objstore.ErrFull) {
 			return kv.ErrStoreFull
 		}

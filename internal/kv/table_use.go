@@ -9,3 +9,14 @@ const (
 	LocksRows
 	WritesRows
 )
+
+// RowWrites is a set of the kinds of write that the statements of a transaction have made to a table. A rewrite is none of them.
+type RowWrites uint8
+
+// An insert is WritesNewRow, a delete is WritesOldRow, and an update is both.
+const (
+	WritesNewRow RowWrites = 1 << iota
+	WritesOldRow
+	// WritesEqualRow is a published update that changes no value.
+	WritesEqualRow
+)

@@ -98,6 +98,9 @@ type Locker interface {
 	UseTable(ctx context.Context, table ObjectID, use TableUse, wait WaitPolicy) error
 	// HasTableUse reports whether the transaction holds lowest or a higher use of table.
 	HasTableUse(table ObjectID, lowest TableUse) bool
+	// RecordRowWrites adds writes to the result of GetRowWrites for table, until RollbackTo or RestartFrom undoes them.
+	RecordRowWrites(table ObjectID, writes RowWrites)
+	GetRowWrites(table ObjectID) RowWrites
 	// ExcludeTableUses waits for the other transactions with lowest or a higher use of table, and makes new ones wait. It makes every
 	// live node a participant, and also covers one that joins later. RollbackTo releases the locks of both methods.
 	ExcludeTableUses(ctx context.Context, table ObjectID, lowest TableUse, wait WaitPolicy) error

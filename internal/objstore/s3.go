@@ -45,8 +45,7 @@ type S3 struct {
 	lastExpiry atomic.Pointer[expiryNotice]
 	// lowSpaceAt is the time of the last response with placement.LowSpaceHeader.
 	lowSpaceAt atomic.Pointer[time.Time]
-	// freeSpace is the lowest recent placement.FreeSpaceHeader.
-	freeSpace atomic.Pointer[freeSpaceReport]
+	freeSpace  freeSpaceReports
 
 	// versionCleanups maps an object name to its *versionCleanup.
 	versionCleanups     sync.Map

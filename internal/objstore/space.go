@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
 
 	"spate/internal/base/ctxtime"
@@ -12,30 +13,53 @@ import (
 )
 
 const (
-	// freeSpaceMemory is how long the report of the fullest disk counts, and spans many requests of WaitForSpace.
-	freeSpaceMemory   = 10 * time.Second
+	// freeSpaceWindow spans many requests of WaitForSpace, and so a report of each disk.
+	freeSpaceWindow   = 10 * time.Second
 	spacePollInterval = 100 * time.Millisecond
 	// spaceTimeout exceeds the time in which the collector deletes the logs that a checkpoint covers.
 	spaceTimeout = 90 * time.Second
+	// A committed byte is stored up to writeAmplification times: in the log, the history, a flush and a compaction. The reports
+	// include all of that except maxPendingBytes.
+	writeAmplification = 4
+	maxPendingBytes    = 128 << 20
 )
 
-type freeSpaceReport struct {
-	byteCount  int64
-	receivedAt time.Time
+// freeSpaceReports has the lowest placement.FreeSpaceHeader of the current and of the previous window.
+type freeSpaceReports struct {
+	mutex   sync.Mutex
+	windows [2]freeSpaceMinimum
+}
+
+type freeSpaceMinimum struct {
+	byteCount int64
+	start     time.Time
 }
 
 // recordFreeSpace takes the value of a placement.FreeSpaceHeader.
 func (s *S3) recordFreeSpace(text string) {
-	if byteCount, err := strconv.ParseInt(text, 10, 64); err == nil && byteCount <= s.getFreeBytes() {
-		s.freeSpace.Store(&freeSpaceReport{byteCount, time.Now()})
+	byteCount, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return
+	}
+	s.freeSpace.mutex.Lock()
+	defer s.freeSpace.mutex.Unlock()
+	if current := &s.freeSpace.windows[0]; time.Since(current.start) < freeSpaceWindow {
+		current.byteCount = min(current.byteCount, byteCount)
+	} else {
+		s.freeSpace.windows = [2]freeSpaceMinimum{{byteCount, time.Now()}, *current}
 	}
 }
 
 func (s *S3) getFreeBytes() int64 {
-	if report := s.freeSpace.Load(); report != nil && time.Since(report.receivedAt) < freeSpaceMemory {
-		return report.byteCount
+	s.freeSpace.mutex.Lock()
+	defer s.freeSpace.mutex.Unlock()
+	byteCount := int64(placement.MaxReportedFreeBytes)
+	for _, window := range s.freeSpace.windows {
+		if time.Since(window.start) < 2*freeSpaceWindow {
+			byteCount = min(byteCount, window.byteCount)
+		}
 	}
-	return placement.MaxReportedFreeBytes
+	return byteCount
 }
 
 // SpaceGuard keeps a series of commits from filling the built-in store, in which no further commit could undo them.
@@ -54,9 +78,11 @@ func (r *Reliable) NewSpaceGuard() *SpaceGuard {
 	return guard
 }
 
-// WaitForSpace returns nil once the guarded space is free, and ErrFull after spaceTimeout.
-func (g *SpaceGuard) WaitForSpace(ctx context.Context) error {
-	for start := time.Now(); g.client != nil && g.client.getFreeBytes() < g.minFreeBytes; {
+// WaitForSpace returns nil once the guarded space is free, besides what the writtenBytes of the series may still take, and ErrFull
+// after spaceTimeout.
+func (g *SpaceGuard) WaitForSpace(ctx context.Context, writtenBytes int64) error {
+	pendingBytes := min(writeAmplification*writtenBytes, maxPendingBytes)
+	for start := time.Now(); g.client != nil && g.client.getFreeBytes()-pendingBytes < g.minFreeBytes; {
 		if time.Since(start) > spaceTimeout {
 			return ErrFull
 		} else if !ctxtime.Sleep(ctx, spacePollInterval) {

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ type reportingStore struct {
 
 func (s reportingStore) Head(context.Context, string) (Object, error) {
 	s.client.recordFreeSpace(s.getFreeBytes())
-	s.client.recordFreeSpace("5000") // another disk
+	s.client.recordFreeSpace("500000000") // another disk
 	return Object{}, ErrNotFound
 }
 
@@ -35,10 +36,35 @@ func TestSpaceGuardWaitsForTheFullestDisk(t *testing.T) {
 				return "500"
 			}})
 			client.recordFreeSpace("500")
-			require.NoError(t, guard.WaitForSpace(t.Context()))
+			require.NoError(t, guard.WaitForSpace(t.Context(), 0))
 			client.recordFreeSpace("499")
-			require.ErrorIs(t, guard.WaitForSpace(t.Context()), expected)
+			require.ErrorIs(t, guard.WaitForSpace(t.Context(), 0), expected)
 			require.Equal(t, expected == nil, time.Now().After(freedAt))
 		})
 	}
+}
+
+func newTestGuard(freeBytes int, getFreeBytes func() string) *SpaceGuard {
+	client := &S3{}
+	client.recordFreeSpace(strconv.Itoa(freeBytes))
+	guard := NewReliable(client).NewSpaceGuard()
+	guard.store = NewReliable(reportingStore{client: client, getFreeBytes: getFreeBytes})
+	return guard
+}
+
+func TestSpaceGuardWaitsWhileFreeSpaceRisesBelowItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := newTestGuard(1000, func() string { return "499" })
+		guard.client.recordFreeSpace("400")
+		require.ErrorIs(t, guard.WaitForSpace(t.Context(), 0), ErrFull)
+	})
+}
+
+func TestSpaceGuardCountsWritesThatNoReportIncludes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard := newTestGuard(8<<20, func() string { return strconv.Itoa(8 << 20) })
+		require.NoError(t, guard.WaitForSpace(t.Context(), 1<<20))
+		require.ErrorIs(t, guard.WaitForSpace(t.Context(), 1<<20+1), ErrFull)
+		require.NoError(t, newTestGuard(256<<20, nil).WaitForSpace(t.Context(), 1<<40))
+	})
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"spate/internal/base/collect"
 	"spate/internal/base/hlc"
 	"spate/internal/engine/lsm"
@@ -38,7 +36,8 @@ type tableChanges struct {
 	rewritten               *relation
 	// outdatedIdentity is the table before the transaction, if an old row or key may identify no row of a consumer. Otherwise it is nil.
 	outdatedIdentity *catalog.Table
-	// isUnchanged is set if a new primary key has left all rows as they were.
+	rewrite          catalog.Rewrite
+	// isUnchanged is set if the stream has nothing of a rewrite, as in PostgreSQL.
 	isUnchanged bool
 	// dropped, unless it is nil, extends each change that has an old row.
 	dropped *droppedColumns
@@ -128,10 +127,14 @@ func (c *tableChanges) visitBulk(ctx context.Context, visit func(rowChange) erro
 	})
 }
 
-// resendAllRows turns the changes of the table before into TRUNCATE and inserts. It fails if the consumer would get only one of them.
+// resendAllRows turns the changes of the table before into TRUNCATE and inserts. If the consumer would get only one of them, it
+// omits a rewrite that keeps the rows, and otherwise fails. Only a transaction of an earlier release can have committed such changes.
 func (c *tableChanges) resendAllRows(ctx context.Context, before *catalog.Table) error {
 	c.rewritten, c.outdatedIdentity, c.isReplaced, c.isTruncated = nil, nil, true, true
 	if c.operations.Contains(catalog.PublishesTruncate | catalog.PublishesInsert) {
+		return nil
+	} else if c.rewrite.KeepsRows {
+		c.isUnchanged, c.isTruncated = true, false
 		return nil
 	}
 	return c.rows.scanRows(ctx, table.GetSpan(before.Primary), c.commit-1, func(entries []kv.Entry) error {
@@ -141,42 +144,6 @@ func (c *tableChanges) resendAllRows(ctx context.Context, before *catalog.Table)
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `cannot send the rewrite of table "%s" at position %s`, c.table.Name, LSN(c.commit)).
 			WithDetail("It needs a publication that publishes both truncate and insert.").WithHint("Drop the slot, and copy the tables again with a new one.")
 	})
-}
-
-// hasSameRows reports whether the table has the rows of before, in any order and without the dropped columns.
-func (c *tableChanges) hasSameRows(ctx context.Context, before *relation) (bool, error) {
-	oldColumns := collect.Map(c.columns, func(column *catalog.Column) *catalog.Column { return before.table.GetColumn(column.ID) })
-	if slices.ContainsFunc(oldColumns, func(column *catalog.Column) bool { return !slices.Contains(before.columns, column) }) {
-		return false, nil
-	}
-	oldSum, err := c.sumRowHashes(ctx, before, oldColumns, c.commit-1)
-	if err != nil {
-		return false, err
-	}
-	newSum, err := c.sumRowHashes(ctx, c.relation, c.columns, c.commit)
-	return oldSum == newSum, err
-}
-
-// sumRowHashes returns a checksum of the texts of columns in version, which does not depend on the order of its rows.
-func (c *tableChanges) sumRowHashes(ctx context.Context, version *relation, columns []*catalog.Column, snapshot hlc.Timestamp) (sum uint64, err error) {
-	var text []byte
-	err = c.joinRows(ctx, version, snapshot, nil, 0, func(values, _ []types.Value) error {
-		text = text[:0]
-		for _, column := range columns {
-			if value := values[column.Position]; !value.IsNull() {
-				text = column.Type.AppendText(append(text, 't'), value, nil)
-			}
-			text = append(text, 0) // No text contains a zero byte.
-		}
-		sum += xxhash.Sum64(text)
-		return nil
-	})
-	return sum, err
-}
-
-// hasSameKeys reports whether a row that has kept its key columns differs only in the index ID of its key.
-func hasSameKeys(before, after *catalog.Table) bool {
-	return before.Primary.Group == after.Primary.Group && slices.Equal(before.Primary.GetKeyColumns(), after.Primary.GetKeyColumns())
 }
 
 // hasConvertedKey reports whether a column of the primary key may have other values in after.
@@ -203,10 +170,11 @@ func (c *tableChanges) visitReplacedRows(ctx context.Context, visit func(rowChan
 			return err
 		}
 	}
-	// A consumer may have filled an added column with a default, so even NULL is a change.
-	hasAddedColumn := c.rewritten != nil && slices.ContainsFunc(c.columns, func(column *catalog.Column) bool { return c.rewritten.table.GetColumn(column.ID) == nil })
+	// A consumer may have filled an added column with a default, so even NULL, or an update that keeps a value, is a change.
+	sendsAllRows := c.rewrite.HasEqualUpdate ||
+		c.rewritten != nil && slices.ContainsFunc(c.columns, func(column *catalog.Column) bool { return c.rewritten.table.GetColumn(column.ID) == nil })
 	return c.joinRows(ctx, c.relation, c.commit, c.rewritten, c.commit-1, func(newRow, oldRow []types.Value) error {
-		if change := (rowChange{oldRow: c.mapColumns(oldRow), newRow: newRow}); oldRow == nil || hasAddedColumn || c.hasChangedColumn(change, c.columns) {
+		if change := (rowChange{oldRow: c.mapColumns(oldRow), newRow: newRow}); oldRow == nil || sendsAllRows || c.hasChangedColumn(change, c.columns) {
 			return visit(change)
 		}
 		return nil

@@ -118,6 +118,7 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 			relations[written.table.Primary.ID], records[record.Table] = written, record
 		}
 	}
+	rewrites := schema.GetAllocations().Rewrites
 	for id, after := range relations {
 		before := previous.GetTable(after.table.OID)
 		if before == after.table {
@@ -127,6 +128,9 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 			relations[id] = after
 		}
 		changes := &tableChanges{relation: after, rows: s.rows, commit: commit, isReplaced: before == nil || before.Primary.ID != id}
+		if changes.isReplaced {
+			changes.rewrite = rewrites[id]
+		}
 		switch {
 		case before == nil || before.TruncationCount != after.table.TruncationCount:
 			changes.isTruncated = before != nil
@@ -136,18 +140,15 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 			} else if records[before.OID].KeepsDroppedColumns && after.hasFullIdentity {
 				changes.dropped = newDroppedColumns(schema, s.newRelation(previous, before, 0), after)
 			}
-		case hasSameKeys(before, after.table) && !records[before.OID].ResendsRows:
+		case before.HasSameKeys(after.table) && !records[before.OID].ResendsRows:
 			if changes.rewritten = s.newRelation(previous, before, 0); after.hasFullIdentity ||
 				hasConvertedKey(before, after.table) && after.operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) {
 				changes.outdatedIdentity = before
 			}
+		case changes.rewrite.KeepsRows && !after.table.PublishesNewColumn(before, s.omitsGeneratedKeys):
+			changes.isUnchanged = true
 		default:
-			if !records[before.OID].ResendsRows {
-				changes.isUnchanged, err = changes.hasSameRows(ctx, s.newRelation(previous, before, 0))
-			}
-			if err == nil && !changes.isUnchanged {
-				err = changes.resendAllRows(ctx, before)
-			}
+			err = changes.resendAllRows(ctx, before)
 		}
 		if err != nil {
 			return nil, nil, err

@@ -177,7 +177,7 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 	requireObjects(t, client, objects)
 	require.False(t, objstore.NewReliable(client).IsSpaceLow())
 	guard := objstore.NewReliable(client).NewSpaceGuard()
-	require.NoError(t, guard.WaitForSpace(ctx))
+	require.NoError(t, guard.WaitForSpace(ctx, 0))
 	cluster.Disks[1].FreeBytes.Store(1 << 20)
 	isRefused := func(name string, size int) bool {
 		_, err := client.Put(ctx, name, make([]byte, size), objstore.Condition{})
@@ -199,7 +199,7 @@ func TestFullDiskRefusesPutsOnly(t *testing.T) {
 	require.True(t, store.IsSpaceLow())
 	canceled, cancel := context.WithCancel(ctx)
 	cancel()
-	require.ErrorIs(t, guard.WaitForSpace(canceled), context.Canceled)
+	require.ErrorIs(t, guard.WaitForSpace(canceled, 0), context.Canceled)
 	require.NoError(t, store.Delete(ctx, []string{"object/0", "object/1"}))
 
 	cluster.Disks[1].FreeBytes.Store(1 << 40)

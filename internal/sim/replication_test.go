@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/base/collect"
@@ -266,6 +267,15 @@ func TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys(t *testing.T) {
 	})
 }
 
+func TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO loads VALUES (1, 1), (2, 2); ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.admin.mustRunScript("CREATE UNIQUE INDEX CONCURRENTLY ON loads (amount)")
+		require.Equal(f, []string{"U loads (amount=3 id=2), U loads (amount=2 id=1)"}, f.readChanges(
+			"UPDATE loads SET amount = 3 WHERE id = 2; UPDATE loads SET amount = 2 WHERE id = 1"))
+	})
+}
+
 // See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
 func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
@@ -283,8 +293,33 @@ func TestOldRowHasAColumnThatIsDroppedBetweenWrites(t *testing.T) {
 		require.Equal(f, []string{"D accounts (id=1 level=1 note=a), D accounts (id=2 level=2 note=b)"}, f.readChanges(
 			"DELETE FROM accounts WHERE id = 1; ALTER TABLE accounts DROP note; DELETE FROM accounts; ALTER TABLE accounts DROP level"))
 		f.readChanges("ALTER TABLE accounts ADD note text; INSERT INTO accounts VALUES (1)")
-		require.Equal(f, []string{"U accounts (id=1) (id=1 note=5)"}, f.readChanges(
+		f.readChanges("INSERT INTO accounts VALUES (2)")
+		require.Equal(f, []string{"D accounts (id=2), U accounts (id=1) (id=1 note=5)"}, f.readChanges(
 			"DELETE FROM accounts WHERE id = 2; ALTER TABLE accounts DROP note; ALTER TABLE accounts ADD note int; UPDATE accounts SET note = 5"))
+	})
+}
+
+func TestWriteOfNoRowDoesNotSendADroppedColumn(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		for _, write := range []string{
+			"DELETE FROM accounts WHERE id = 99",
+			"UPDATE accounts SET balance = balance + 1 WHERE id = 99",
+			"INSERT INTO accounts VALUES (1, 1) ON CONFLICT DO NOTHING",
+			"SAVEPOINT s; DELETE FROM accounts; ROLLBACK TO s",
+		} {
+			f.readChanges("ALTER TABLE accounts ADD legacy text")
+			f.checkTransaction = func(messages []pgoutput.Message) error {
+				for _, message := range messages {
+					if message.Old != nil {
+						assert.Len(f, message.Old, 3, write)
+					}
+				}
+				return nil
+			}
+			f.admin.mustRunScript("BEGIN; " + write + "; ALTER TABLE accounts DROP legacy; UPDATE accounts SET balance = balance + 1 WHERE id = 1; COMMIT")
+			require.NoError(f, f.catchUp(f.T, f.admin))
+			f.requireEqualTables(f.T, f.admin)
+		}
 	})
 }
 
@@ -318,10 +353,14 @@ func TestRewrittenTableCannotTakeTheNameOfAnother(t *testing.T) {
 	const swapTables = "; ALTER TABLE loads RENAME TO cargo; ALTER TABLE events RENAME TO loads; ALTER TABLE cargo RENAME TO events"
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("INSERT INTO loads VALUES (1, 1); INSERT INTO events VALUES (5, 5); CREATE SCHEMA staging; CREATE TABLE staging.loads ()")
+		f.readChanges("ALTER TABLE loads ADD total int GENERATED ALWAYS AS (2) STORED")
 		for _, script := range []string{
 			"ALTER TABLE loads ALTER id TYPE bigint USING id + 1" + swapTables,
 			"ALTER TABLE loads ALTER id TYPE text" + swapTables,
 			"ALTER TABLE events ADD id serial" + swapTables,
+			swapTables + "; ALTER TABLE events ALTER amount TYPE int USING 0",
+			"ALTER TABLE loads ALTER total DROP EXPRESSION, DROP CONSTRAINT loads_pkey, ADD PRIMARY KEY (amount)" + swapTables,
+			"ALTER TABLE loads DROP CONSTRAINT loads_pkey" + swapTables + "; ALTER TABLE events ALTER total DROP EXPRESSION",
 			"ALTER TABLE loads ALTER amount TYPE numeric; ALTER TABLE loads ADD note text" + swapTables,
 			"ALTER TABLE loads ALTER amount TYPE int USING 0; ALTER SCHEMA staging RENAME TO archive; ALTER SCHEMA public RENAME TO staging",
 		} {
@@ -343,8 +382,34 @@ func TestStreamOmitsANewPrimaryKeyThatChangesNoRow(t *testing.T) {
 		require.Len(f, f.readChanges(dropKey+"UPDATE events SET amount = 4 - amount"), 1)
 		require.Len(f, f.readChanges("DELETE FROM events WHERE amount IS NULL; "+addKey), 1)
 		f.requireEqualTables(f.T, f.admin)
-		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, update, delete')")
 		require.Empty(f, f.readChanges(dropKey))
+		for _, operations := range []string{"insert, update, delete", "insert", "truncate"} {
+			f.readChanges("ALTER PUBLICATION changes SET (publish = '" + operations + "')")
+			for _, script := range []string{
+				addKey, dropKey,
+				"DELETE FROM events WHERE account < 0; " + addKey,
+				"BEGIN; SAVEPOINT s; DELETE FROM events; ROLLBACK TO s; " + dropKey + "COMMIT",
+				"ALTER TABLE events ADD note text; " + addKey,
+				"ALTER TABLE events ALTER amount TYPE numeric; ALTER TABLE events ALTER amount TYPE int",
+				"ALTER TABLE events DROP note, ADD tenant int NOT NULL DEFAULT 1; " + dropKey + "ALTER TABLE events ADD PRIMARY KEY (account, tenant)",
+				dropKey + "ALTER TABLE events DROP tenant",
+				"ALTER TABLE events ALTER amount TYPE numeric, ADD note text",
+				"ALTER TABLE events DROP note, ALTER amount TYPE int",
+			} {
+				require.Empty(f, f.readChanges(script), "%s: %s", operations, script)
+			}
+			f.requireEqualTables(f.T, f.admin)
+		}
+	})
+}
+
+func TestRewriteDoesNotHideAnUpdateToADefault(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("INSERT INTO loads VALUES (1, 1)")
+		f.readChanges("ALTER TABLE loads ADD tenant int DEFAULT 1")
+		require.Equal(f, []string{"U loads (amount=1 id=1 tenant=1)"}, f.readChanges("UPDATE loads SET tenant = 1; ALTER TABLE loads ALTER amount TYPE numeric"))
+		require.Equal(f, []string{"T loads, I loads (amount=1 id=1 tenant=1)"}, f.readChanges(
+			"UPDATE loads SET tenant = 1; ALTER TABLE loads DROP CONSTRAINT loads_pkey, ADD PRIMARY KEY (id, amount)"))
 	})
 }
 
@@ -399,18 +464,64 @@ func TestStreamOmitsAGeneratedColumnOfThePrimaryKey(t *testing.T) {
 	})
 }
 
-// See journal/bugs/backup-and-replication/rewrite-ends-stream-without-truncate.md.
-func TestKnownBugWriteBesideARewriteEndsAStreamWithoutTruncate(t *testing.T) {
-	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+func TestCommitFailsIfAStreamCannotSendItsRewrite(t *testing.T) {
+	const moveKey = "ALTER TABLE loads DROP CONSTRAINT loads_pkey, ADD PRIMARY KEY (id, amount); "
+	const convertType = "ALTER TABLE events ALTER account TYPE numeric; "
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("INSERT INTO events VALUES (1, 1); ALTER PUBLICATION changes SET (publish = 'insert')")
-		require.Empty(f, f.readChanges("ALTER TABLE events ALTER account TYPE numeric(5, 1); ALTER TABLE loads DROP CONSTRAINT loads_pkey"))
-		for _, step := range [][2]string{
-			{"insert, update, delete", "ALTER TABLE events ALTER account TYPE numeric; UPDATE events SET amount = 2"},
-			{"insert", "ALTER TABLE events ADD PRIMARY KEY (account); UPDATE events SET amount = 3"},
-			{"truncate", "ALTER TABLE events DROP CONSTRAINT events_pkey; UPDATE events SET amount = 4"},
+		require.Empty(f, f.readChanges("ALTER TABLE events ALTER account TYPE numeric(5, 1); ALTER TABLE events ALTER account TYPE int"))
+		for _, step := range [][3]string{
+			{"insert", "INSERT INTO loads VALUES (1, 1); " + moveKey, ""}, // The committed table is empty.
+			{"insert", "ALTER TABLE loads DROP CONSTRAINT loads_pkey, ADD PRIMARY KEY (id)", ""},
+			{"insert, update, delete", convertType + "UPDATE events SET amount = 2", "0A000"},
+			{"insert", "ALTER TABLE events ADD PRIMARY KEY (account); UPDATE events SET amount = 3", "0A000"},
+			{"truncate", "ALTER TABLE loads DROP CONSTRAINT loads_pkey; UPDATE loads SET amount = 4", "0A000"},
+			{"insert, update, delete", "DELETE FROM loads; " + moveKey, "0A000"},
+			{"insert, update, delete", moveKey + "UPDATE loads SET amount = amount", "0A000"},
+			{"insert, update, delete", "UPDATE loads SET amount = amount + 1 WHERE id = 1; " + moveKey, "0A000"},
+			{"insert, update, delete", "INSERT INTO loads VALUES (2, 2); " + moveKey + "DROP TABLE loads", "0A000"},
+			{"insert, update, delete", "ALTER TABLE loads ALTER amount TYPE int USING 7; " + moveKey, "0A000"},
+			{"insert, update, delete", "ALTER TABLE loads ALTER amount TYPE int USING 7; ALTER TABLE loads REPLICA IDENTITY FULL", "0A000"},
+			{"insert, update, delete", convertType + "ALTER TABLE events ADD note text; INSERT INTO events VALUES (2, 2)", "0A000"},
+			{"insert, delete", convertType + "DELETE FROM events", "0A000"},
+			{"insert, delete", "ALTER TABLE accounts ALTER id TYPE int USING id + 100", "0A000"},
+			{"insert, update, delete", convertType + "INSERT INTO events VALUES (2, 2)", ""},
+			{"insert, update, delete", "ALTER TABLE loads DROP CONSTRAINT loads_pkey; UPDATE loads SET amount = 5; ALTER TABLE loads ADD PRIMARY KEY (id)", ""},
+			{"insert, update, delete", "ALTER TABLE accounts ALTER id TYPE numeric", ""},
+			{"insert, truncate", "UPDATE loads SET amount = 6; " + moveKey, ""},
 		} {
-			f.admin.mustRunScript("ALTER PUBLICATION changes SET (publish = '" + step[0] + "'); " + step[1])
-			require.ErrorContains(f, f.catchUp(f.T, f.admin), `cannot send the rewrite of table "events"`, step[1])
+			f.readChanges("ALTER PUBLICATION changes SET (publish = '" + step[0] + "')")
+			f.admin.mustRunScript("BEGIN; " + step[1])
+			f.requireState(f.admin.conn, "COMMIT", step[2])
+			require.NoError(f, f.catchUp(f.T, f.admin), step[1])
+			f.requireEqualTables(f.T, f.admin)
+		}
+	})
+}
+
+// The transactions change the catalog as a release without the check at the commit did.
+func TestStreamRefusesARewriteThatNeedsAnUnpublishedOperation(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		for _, operations := range []string{"insert, update, delete", "insert", "truncate"} {
+			f.admin.mustRunScript("INSERT INTO events VALUES (1, 1); ALTER PUBLICATION changes SET (publish = '" + operations + "')")
+			mustRun(f.T, f.cluster, func(txn kv.Txn) error {
+				require.NoError(f, txn.LockCatalog(f.Context()))
+				schema, err := catalog.Decode(txn.GetCatalog(), nil)
+				require.NoError(f, err)
+				events, allocations := schema.FindRelation(nil, "public", "events").(*catalog.Table), schema.GetAllocations()
+				events.Primary.ID = allocations.NextIndexID
+				allocations.NextIndexID++
+				if operations != "insert, update, delete" { // That publication has the deletes of the old rows.
+					events.Primary.Group = allocations.NextGroupID
+					allocations.NextGroupID++
+				}
+				for id, object := range map[kv.ObjectID]any{events.GetObjectID(): events, catalog.AllocationsID: allocations} {
+					data, err := catalog.Encode(object)
+					require.NoError(f, errors.Join(err, txn.WriteCatalog(f.Context(), id, data)))
+				}
+				return nil
+			})
+			require.ErrorContains(f, f.catchUp(f.T, f.admin), `cannot send the rewrite of table "events"`, operations)
 			WaitUntil(f.T, "the slot is inactive", func() bool { return queryText(f.admin, "SELECT active FROM pg_replication_slots") == "f\n" })
 			f.admin.mustRunScript("SELECT pg_replication_slot_advance('consumer', pg_current_wal_lsn())")
 		}

@@ -63,7 +63,7 @@ type Options struct {
 	ReplicationSlots pgcatalog.ReplicationSlots
 	Connector        *subscription.Connector
 	// GuardSpace, which may be nil, implements ddl.Transactions.GuardSpace.
-	GuardSpace func() (waitForSpace func(context.Context) error)
+	GuardSpace func() (waitForSpace func(ctx context.Context, writtenBytes int64) error)
 	// Context ends the background sampling of tables and dispatch of notifications. Without it, plans use no statistics.
 	Context context.Context
 	// Switches is for tests.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"spate/internal/kv"
 	"spate/internal/sim"
 	"spate/internal/sql"
@@ -12,8 +14,10 @@ import (
 func TestConcurrentIndexIsDroppedBeforeItFillsTheStore(t *testing.T) {
 	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1}, func(t *testing.T, cluster *sim.Cluster) {
 		var remainingBatchCount int
-		c := openClient(t, cluster.PickNode().Engine, sql.Options{GuardSpace: func() func(context.Context) error {
-			return func(context.Context) error {
+		var lastWrittenBytes int64
+		c := openClient(t, cluster.PickNode().Engine, sql.Options{GuardSpace: func() func(context.Context, int64) error {
+			return func(_ context.Context, writtenBytes int64) error {
+				lastWrittenBytes = writtenBytes
 				if remainingBatchCount--; remainingBatchCount < 0 {
 					return kv.ErrStoreFull
 				}
@@ -27,5 +31,6 @@ func TestConcurrentIndexIsDroppedBeforeItFillsTheStore(t *testing.T) {
 		}
 		remainingBatchCount = 100
 		c.mustRun(t, "CREATE INDEX CONCURRENTLY by_id ON orders (id)")
+		require.Greater(t, lastWrittenBytes, int64(2*2048*16), "two batches precede the last")
 	})
 }

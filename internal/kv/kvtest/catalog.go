@@ -101,3 +101,9 @@ func (t *transaction) DropIndex(_ context.Context, index keys.IndexID) error {
 	t.undo = append(t.undo, undoRecord{dropped: index})
 	return nil
 }
+
+// RecordRowWrites implements kv.Txn.
+func (*transaction) RecordRowWrites(kv.ObjectID, kv.RowWrites) {}
+
+// GetRowWrites implements kv.Txn. Like HasTableUse, it reports nothing.
+func (*transaction) GetRowWrites(kv.ObjectID) kv.RowWrites { return 0 }

@@ -38,6 +38,9 @@ type Allocations struct {
 	EarlierWrites []EarlierWrites `json:",omitempty"`
 	// RecordsEarlierWrites is false after a schema change of release 0.5.0, whose transactions a slot may still have to read.
 	RecordsEarlierWrites bool `json:",omitempty"`
+	// Rewrites describes, by their new primary index, the published tables of the last transaction that has rewritten any.
+	// It must not be modified.
+	Rewrites map[keys.IndexID]Rewrite `json:",omitempty"`
 }
 
 // envelope is the stored form of an object. One field besides Version is set.

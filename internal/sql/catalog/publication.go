@@ -103,3 +103,24 @@ func (t *Table) IsIdentifiedByAllColumns(omitsGeneratedKeys bool) bool {
 	return t.HasFullIdentity || !t.HasPrimaryKey() ||
 		omitsGeneratedKeys && slices.ContainsFunc(t.Primary.GetKeyColumns(), func(id row.ColumnID) bool { return t.GetColumn(id).Generated != nil })
 }
+
+// Rewrite tells a stream what a comparison of the rows before and after a transaction that has rewritten their table cannot.
+type Rewrite struct {
+	// KeepsRows is set if the transaction has written no row and converted no value.
+	KeepsRows bool `json:",omitempty"`
+	// HasEqualUpdate is set if it has a published update that changes no value.
+	HasEqualUpdate bool `json:",omitempty"`
+}
+
+// HasSameKeys reports whether a row that has kept its key columns in later differs only in the index ID of its key.
+func (t *Table) HasSameKeys(later *Table) bool {
+	return t.Primary.Group == later.Primary.Group && slices.Equal(t.Primary.GetKeyColumns(), later.Primary.GetKeyColumns())
+}
+
+// PublishesNewColumn reports whether a stream has a column of t that it lacks in earlier.
+func (t *Table) PublishesNewColumn(earlier *Table, omitsGeneratedKeys bool) bool {
+	oldColumns := earlier.ListPublishedColumns(omitsGeneratedKeys)
+	return slices.ContainsFunc(t.ListPublishedColumns(omitsGeneratedKeys), func(column *Column) bool {
+		return !slices.Contains(oldColumns, earlier.GetColumn(column.ID))
+	})
+}

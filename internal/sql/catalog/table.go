@@ -46,7 +46,7 @@ type Table struct {
 	TruncationCount int `json:",omitempty"`
 	// KeyConversionCount tells it that a rewrite has changed a value of the primary key, which the types may not show.
 	KeyConversionCount int `json:",omitempty"`
-	// ConversionCount grows with each rewrite that changes a key or the text of a value, or adds a column, while the table is published.
+	// ConversionCount grows with each rewrite that changes the text of a value, or adds a column, while the table is published.
 	ConversionCount int `json:",omitempty"`
 	// RowType is the composite type of the visible columns. Its OID is OID+1, and that of its array type OID+2.
 	RowType *types.Type `json:"-"`

@@ -39,14 +39,14 @@ func (b *indexBuild) backfillNextRows() error {
 		rowKeys = append(remaining, rowKeys[count:]...)
 	}
 	for err == nil {
-		if err := b.waitForSpace(); err != nil {
+		if err := b.waitForSpace(b.writtenBytes); err != nil {
 			return err
 		}
 		var skipped [][]byte
 		count := min(len(rowKeys), batchSize)
 		batch, later := rowKeys[:count], rowKeys[count:]
 		err = b.commitStep(func(state *buildState, host Host) (err error) {
-			skipped, count, err = state.backfillRows(host, batch, kv.Block)
+			skipped, count, err = state.backfillRows(host, batch, kv.Block, &b.writtenBytes)
 			if later = rowKeys[count:]; len(skipped)+len(later) == 0 {
 				state.Remaining = rest
 			}
@@ -72,7 +72,7 @@ func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (rema
 			pending[0]()
 			pending = pending[1:]
 		}
-		if spaceErr = b.waitForSpace(); hasFailed || spaceErr != nil {
+		if spaceErr = b.waitForSpace(b.writtenBytes); hasFailed || spaceErr != nil {
 			remaining = append(remaining, rowKeys...)
 			break
 		}
@@ -80,7 +80,7 @@ func (b *indexBuild) backfillUnlockedRows(rowKeys [][]byte, batchSize int) (rema
 		batch := rowKeys[:min(count, len(rowKeys))]
 		waitForCommit := b.transactions.StartTransaction(func(host Host) (err error) {
 			var visitedCount int
-			if skipped, visitedCount, err = b.committed.backfillRows(host, batch, kv.Skip); err == nil {
+			if skipped, visitedCount, err = b.committed.backfillRows(host, batch, kv.Skip, &b.writtenBytes); err == nil {
 				batch = batch[:visitedCount]
 			}
 			return err
@@ -122,7 +122,7 @@ func (b *indexBuild) readRowKeys(read func(Host) ([][]byte, error)) (rowKeys [][
 	return nil, err
 }
 
-func (s *buildState) backfillRows(host Host, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, visitedCount int, err error) {
+func (s *buildState) backfillRows(host Host, rowKeys [][]byte, firstWait kv.WaitPolicy, writtenBytes *int64) (skipped [][]byte, visitedCount int, err error) {
 	schema, index, err := s.findIndex(host)
 	if index == nil || len(rowKeys) == 0 {
 		return nil, len(rowKeys), err
@@ -132,7 +132,7 @@ func (s *buildState) backfillRows(host Host, rowKeys [][]byte, firstWait kv.Wait
 		return nil, 0, err
 	}
 	err = runMaintenance(host, index.Table, func() (err error) {
-		skipped, visitedCount, err = table.BackfillIndex(host, writer, s.OID, rowKeys, firstWait)
+		skipped, visitedCount, err = table.BackfillIndex(host, writer, s.OID, rowKeys, firstWait, writtenBytes)
 		return err
 	})
 	return skipped, visitedCount, err

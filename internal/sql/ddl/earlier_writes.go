@@ -22,19 +22,13 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 	c.allocations.EarlierWrites, c.allocations.RecordsEarlierWrites = before.ListEarlierWrites(committed), true
 	for _, old := range catalog.List[*catalog.Table](before) {
 		current, records := c.schema.GetTable(old.OID), c.allocations.EarlierWrites
-		isWritten := txn.HasTableUse(old.GetObjectID(), kv.WritesRows)
+		isWritten := txn.GetRowWrites(old.GetObjectID()) != 0
 		// No consumer can have copied a table of this transaction, so it needs all rows.
-		if old.OID >= committed.NextOID || old.Primary.ID < committed.NextIndexID && !isWritten {
+		if old.OID >= committed.NextOID || old.Primary.ID < committed.NextIndexID && !txn.HasTableUse(old.GetObjectID(), kv.WritesRows) {
 			continue
 		}
 		operations := before.MapOperations(old)
-		renamesUnwrittenTable := !isWritten && current != nil && changesName(old, current, before, c.schema)
-		if renamesUnwrittenTable && len(operations) > 0 {
-			if err := c.checkRenameAfterRewrite(current); err != nil {
-				return err
-			}
-		}
-		renamesTruncatedTable := renamesUnwrittenTable && isTruncated(txn, before, old)
+		renamesTruncatedTable := !isWritten && current != nil && changesName(old, current, before, c.schema) && isTruncated(txn, before, old)
 		usesDefinition := len(operations) > 0 && (current == nil || renamesTruncatedTable || isWritten && changesMessages(old, current, before, c.schema))
 		needsDefinition := usesDefinition || len(operations) > 0 && isWritten && old.HasDroppedColumn(current) // Another may take its name.
 		index := slices.IndexFunc(records, func(record catalog.EarlierWrites) bool { return record.Table == old.OID })

@@ -22,9 +22,9 @@ type Transactions interface {
 	RunTransaction(step func(host Host) (resumeToken []byte, err error)) error
 	// StartTransaction runs step once, which must wait for no lock, and starts its commit. waitForCommit returns the first error of both.
 	StartTransaction(step func(host Host) error) (waitForCommit func() error)
-	// GuardSpace returns a function that waits while later commits have taken too much of the store's free space. It fails with
-	// kv.ErrStoreFull if that lasts.
-	GuardSpace() (waitForSpace func() error)
+	// GuardSpace returns a function that waits while later commits, of writtenBytes in all, have taken too much of the store's free space.
+	// It fails with kv.ErrStoreFull if that lasts.
+	GuardSpace() (waitForSpace func(writtenBytes int64) error)
 }
 
 // buildState is the resume token of CREATE INDEX CONCURRENTLY. OID is 0 while no index exists.
@@ -39,7 +39,9 @@ type indexBuild struct {
 	transactions Transactions
 	committed    buildState
 	// waitForSpace precedes each batch. A full store would not accept the commit that drops the index.
-	waitForSpace func() error
+	waitForSpace func(writtenBytes int64) error
+	// writtenBytes is the size of the entries of all batches so far.
+	writtenBytes int64
 }
 
 // CreateIndexConcurrently publishes a write-only index, which every later writer maintains, adds the existing rows in short

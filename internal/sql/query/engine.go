@@ -35,7 +35,7 @@ type Engine struct {
 	Activity         pgcatalog.Activity
 	ReplicationSlots pgcatalog.ReplicationSlots
 	Connector        *subscription.Connector
-	GuardSpace       func() (waitForSpace func(context.Context) error)
+	GuardSpace       func() (waitForSpace func(ctx context.Context, writtenBytes int64) error)
 	Statistics       *statistics.Cache
 	Notifications    *notify.Queue
 
@@ -187,7 +187,8 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, p *P
 	return command, rowCount, err
 }
 
-// RunDeferredChecks checks the constraints that txn has deferred until its commit, runs ON COMMIT actions and publishes notifications.
+// RunDeferredChecks checks the constraints that txn has deferred until its commit, runs ON COMMIT actions, checks its published
+// rewrites and publishes notifications.
 func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Session) error {
 	if session.transaction == nil && session.GetTemporarySchema() == "" {
 		return nil
@@ -197,6 +198,9 @@ func (e *Engine) RunDeferredChecks(ctx context.Context, txn kv.Txn, session *Ses
 	if r.GetDeferredChecks().Reset(); err == nil && session.GetTemporarySchema() != "" {
 		r.getTransactionState().cursors = openCursors{}
 		err = ddl.RunCommitActions(r)
+	}
+	if err == nil && txn.GetCatalog().Uncommitted {
+		err = ddl.CheckPublishedRewrites(r, r.hasCommittedRows)
 	}
 	if err == nil {
 		err = e.Notifications.Publish(ctx, txn, &r.getTransactionState().notifications)

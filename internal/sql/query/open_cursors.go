@@ -84,18 +84,22 @@ func (c *compiler) withChangeTracking(run exec.Step) exec.Step {
 
 // RecordRowChange implements table.Host.
 func (r *Runtime) RecordRowChange(target *catalog.Table, oldValues []types.Value) error {
-	if !r.tracksChanges(target) {
+	if r.Txn.RecordRowWrites(target.GetObjectID(), kv.WritesOldRow); !r.tracksChanges(target) {
 		return nil
 	}
-	return r.getTransactionState().cursors.addUpdate(table.AppendPrimaryKey(nil, target, oldValues), r.before, r.GetSpillOptions())
+	return r.addRowUpdate(target, oldValues)
+}
+
+func (r *Runtime) addRowUpdate(target *catalog.Table, values []types.Value) error {
+	return r.getTransactionState().cursors.addUpdate(table.AppendPrimaryKey(nil, target, values), r.before, r.GetSpillOptions())
 }
 
 // RecordNewRow implements table.Host.
 func (r *Runtime) RecordNewRow(target *catalog.Table, values []types.Value) error {
-	if !r.hasLockingCaller(target) {
+	if r.Txn.RecordRowWrites(target.GetObjectID(), kv.WritesNewRow); !r.hasLockingCaller(target) {
 		return nil
 	}
-	return r.RecordRowChange(target, values)
+	return r.addRowUpdate(target, values)
 }
 
 // tracksChanges reports whether an unfinished statement must be told which rows of target the running one changes.
@@ -120,6 +124,7 @@ func (r *Runtime) IsKeyChangedSince(key []byte, savepoint kv.Savepoint) bool {
 
 // RecordKeyChange implements exec.Host.
 func (r *Runtime) RecordKeyChange(target *catalog.Table, key []byte, savepoint kv.Savepoint) error {
+	r.Txn.RecordRowWrites(target.GetObjectID(), kv.WritesOldRow|kv.WritesNewRow)
 	if !r.tracksChanges(target) {
 		return nil
 	}

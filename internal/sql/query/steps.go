@@ -80,12 +80,12 @@ func (r *Runtime) StartTransaction(step func(host ddl.Host) error) (waitForCommi
 }
 
 // GuardSpace implements ddl.Transactions.
-func (r *Runtime) GuardSpace() (waitForSpace func() error) {
+func (r *Runtime) GuardSpace() (waitForSpace func(writtenBytes int64) error) {
 	if r.engine.GuardSpace == nil {
-		return func() error { return nil }
+		return func(int64) error { return nil }
 	}
 	wait := r.engine.GuardSpace()
-	return func() error { return wait(r.Context) }
+	return func(writtenBytes int64) error { return wait(r.Context, writtenBytes) }
 }
 
 func (r *Runtime) startCommit(txn kv.Txn, step func(host ddl.Host) error) error {

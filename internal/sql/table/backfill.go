@@ -100,7 +100,8 @@ var errBackfillBatchFull = errors.New("the entries have reached the size of a Ba
 // BackfillIndex writes the entries of a write-only index for the rows at rowKeys. Concurrent writers maintain the index, so an entry
 // may exist already. It never waits while it holds a lock, so it is part of no deadlock: firstWait applies to the first row only. It
 // returns the keys of the rows that it has skipped as locked or absent. It stops after visitedCount rows if their entries fill a Batch.
-func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstWait kv.WaitPolicy) (skipped [][]byte, visitedCount int, err error) {
+// It adds the size of the entries to writtenBytes.
+func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstWait kv.WaitPolicy, writtenBytes *int64) (skipped [][]byte, visitedCount int, err error) {
 	var batch Batch
 	batch.Start(host)
 	batch.useWriter(w)
@@ -154,6 +155,9 @@ func BackfillIndex(host Host, w *Writer, oid types.OID, rowKeys [][]byte, firstW
 				batch.mutations[position].MustNotExist = false
 			}
 		}
+	}
+	for _, mutation := range batch.mutations {
+		*writtenBytes += int64(len(mutation.Key) + len(mutation.Value))
 	}
 	return skipped, visitedCount, ConvertBuildError(batch.Flush())
 }

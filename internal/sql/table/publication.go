@@ -126,6 +126,7 @@ func (b *Batch) checkPublishedUpdate(w *Writer, oldValues, newValues []types.Val
 	}
 	for _, operations := range schema.MapOperations(w.Table) {
 		if operations.Contains(catalog.PublishesUpdate) {
+			b.host.GetTransaction().RecordRowWrites(w.Table.GetObjectID(), kv.WritesEqualRow)
 			return row.GetMask(assigned[0]), nil
 		}
 	}

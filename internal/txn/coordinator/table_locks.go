@@ -49,6 +49,14 @@ func (t *Txn) HasTableUse(table kv.ObjectID, lowest kv.TableUse) bool {
 	return t.local.HasTableUse(table, lowest)
 }
 
+// RecordRowWrites implements kv.Txn.
+func (t *Txn) RecordRowWrites(table kv.ObjectID, writes kv.RowWrites) {
+	t.local.RecordRowWrites(table, writes, t.position)
+}
+
+// GetRowWrites implements kv.Txn.
+func (t *Txn) GetRowWrites(table kv.ObjectID) kv.RowWrites { return t.local.GetRowWrites(table) }
+
 // ExcludeTableUses implements kv.Txn.
 func (t *Txn) ExcludeTableUses(ctx context.Context, table kv.ObjectID, lowest kv.TableUse, wait kv.WaitPolicy) error {
 	t.recordLockRequest()

@@ -28,6 +28,15 @@ type tableUses struct {
 	mutex  sync.Mutex
 	locks  []tableLock
 	buffer [6]tableLock
+	// rowWrites has the first write of each kind to each table. Only the transaction reads it.
+	rowWrites       []rowWrite
+	rowWritesBuffer [8]rowWrite
+}
+
+type rowWrite struct {
+	table    kv.ObjectID
+	position uint32
+	writes   kv.RowWrites
 }
 
 func (u *tableUses) contains(table kv.ObjectID, lowest kv.TableUse) bool {
@@ -79,6 +88,26 @@ func (l *Local) TryUseTable(table kv.ObjectID, use kv.TableUse, position uint32)
 // HasTableUse reports whether TryUseTable has recorded lowest or a higher use of table.
 func (l *Local) HasTableUse(table kv.ObjectID, lowest kv.TableUse) bool {
 	return l.tableUses.contains(table, lowest)
+}
+
+// RecordRowWrites implements kv.Txn.RecordRowWrites at position.
+func (l *Local) RecordRowWrites(table kv.ObjectID, writes kv.RowWrites, position uint32) {
+	if uses := &l.tableUses; l.GetRowWrites(table)&writes != writes {
+		if uses.rowWrites == nil {
+			uses.rowWrites = uses.rowWritesBuffer[:0]
+		}
+		uses.rowWrites = append(uses.rowWrites, rowWrite{table: table, position: position, writes: writes})
+	}
+}
+
+// GetRowWrites implements kv.Txn.GetRowWrites.
+func (l *Local) GetRowWrites(table kv.ObjectID) (writes kv.RowWrites) {
+	for _, write := range l.tableUses.rowWrites {
+		if write.table == table {
+			writes |= write.writes
+		}
+	}
+	return writes
 }
 
 // listTableExcluders omits an exclusion that still waits for an earlier use by l.
@@ -140,10 +169,13 @@ func (p *participant) releaseTableExclusions(savepoint uint32) {
 // rollBackTableLocks keeps the uses of a statement that restarts, like its row locks.
 func (p *participant) rollBackTableLocks(op *request) {
 	p.releaseTableExclusions(op.Before)
-	if p.local != nil && !op.DiscardsReads {
+	if p.local != nil {
 		uses := &p.local.tableUses
 		uses.mutex.Lock()
-		uses.locks = slices.DeleteFunc(uses.locks, func(lock tableLock) bool { return lock.position >= op.Before })
+		uses.rowWrites = slices.DeleteFunc(uses.rowWrites, func(write rowWrite) bool { return write.position >= op.Before })
+		if !op.DiscardsReads {
+			uses.locks = slices.DeleteFunc(uses.locks, func(lock tableLock) bool { return lock.position >= op.Before })
+		}
 		uses.mutex.Unlock()
 	}
 	p.wakeWaiters()

@@ -9,4 +9,4 @@ Found by an independent tester (a model), with a PostgreSQL 18 subscriber.
 
 Most of the rewrites that gave 55000 are [now refused or omitted](rewrite-ends-stream-without-truncate.md).
 
-**Tests.** `TestKnownBugWriteBesideARewriteEndsAStreamWithoutTruncate`, `TestStreamHasTheNetChangesOfEachTransaction`.
+**Tests.** `TestStreamRefusesARewriteThatNeedsAnUnpublishedOperation`, `TestStreamHasTheNetChangesOfEachTransaction`.

@@ -10,4 +10,4 @@ Found by a model, by reading. Each `TRUNCATE`, rewrite or temporary table added 
 
 **Cost.** None.
 
-**Test.** `TestStreamForgetsTheIndexesThatItsCatalogLacks`.
+**Tests.** `TestStreamForgetsTheIndexesThatItsCatalogLacks`, `TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently`.
