@@ -52,6 +52,17 @@ func TestTableCanBeChangedOnceLoopHasReadItsRows(t *testing.T) {
 		DECLARE r record; BEGIN FOR r IN TABLE seats LOOP TRUNCATE seats; END LOOP; RETURN count(*) FROM seats; END $$`, "SELECT empty_seats()")
 }
 
+func TestRunningLoopReadsAllRowsOfDroppedIndex(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT n, -n FROM generate_series(1, 5000) n",
+		"CREATE INDEX prices ON seats (price)", `CREATE FUNCTION count_seats() RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; n int := 0; BEGIN
+		FOR r IN SELECT concat(price) FROM seats ORDER BY price LOOP
+			n := n + 1;
+			IF n = 1 THEN DROP INDEX prices; UPDATE seats SET price = 0; END IF;
+		END LOOP; RETURN n; END $$`)
+	assert.Contains(t, c.mustRun(t, "EXPLAIN SELECT concat(price) FROM seats ORDER BY price")[0], "prices")
+	assert.Equal(t, []string{"5000"}, c.mustRun(t, "SELECT count_seats()"))
+}
+
 func TestQuotedBodyKeepsWeakerRulesOfGrouping(t *testing.T) {
 	assertKnownDifference(t, "9", "42803",
 		"CREATE FUNCTION add_count() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n + count(*) FROM (SELECT 8 AS n) s; END'", "SELECT add_count()")

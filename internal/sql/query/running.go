@@ -15,8 +15,8 @@ import (
 // CheckTableUnused implements ddl.Host.
 func (r *Runtime) CheckTableUnused(target *catalog.Table, command string, keepsRows bool) error {
 	usesTarget := func(p *Program) bool {
-		// The query of a loop or cursor could still be reading a dropped index. An enum's labels are not a part of the layout.
-		isExempt := p.isLoop && !p.hasSideEffects && (keepsRows && command != "DROP INDEX" || command == "ALTER TYPE")
+		// The entries of a dropped index last until the commit, and the labels of an enum are not a part of the layout.
+		isExempt := p.isLoop && !p.hasSideEffects && (keepsRows || command == "ALTER TYPE")
 		return !isExempt && slices.Contains(p.usedRelations, target.OID)
 	}
 	for _, p := range r.running {

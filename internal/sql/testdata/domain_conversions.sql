@@ -81,4 +81,6 @@ INSERT INTO refunds TABLE sales
 DELETE FROM sales WHERE price = 7
     DELETE 1
 SELECT lag(price, 1, '-1') OVER ()::positive FROM sales
+    error 23514
 DO $$ DECLARE v positive; BEGIN SELECT lag(price, 1, '-1') OVER () INTO v FROM sales; END $$
+    error 23514

@@ -143,5 +143,8 @@ SELECT count_iterations('SELECT FROM chairs WHERE id < 100 AND current_setting('
     SELECT 1: count_iterations integer
     98
 CREATE TYPE chair_state AS ENUM ('held')
+    CREATE TYPE
 ALTER TABLE chairs ADD state chair_state DEFAULT 'held'
+    ALTER TABLE
 DO $$ DECLARE r record; BEGIN FOR r IN SELECT concat(id), state FROM chairs LIMIT 3 LOOP IF r.state::text = 'held' THEN ALTER TYPE chair_state RENAME VALUE 'held' TO 'reserved'; END IF; END LOOP; END $$
+    DO
