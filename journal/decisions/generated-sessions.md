@@ -28,4 +28,6 @@ The grammars avoid these cases, in which PostgreSQL's answer follows from its im
 - A prepared statement keeps working after its domain is renamed.
 - In Dublin, `date_add` takes `GMT` for a zone with summer time.
 
+A rare session of `domains` differs because PostgreSQL keeps a cached cast after a constraint is added to the base of a domain; a new session there gives Spate's error.
+
 An eighth grammar, `own_writes`, found [a difference in locking clauses](../bugs/locks/lock-returns-row-changed-by-with-query.md).
