@@ -117,6 +117,7 @@ func (f *backupFlags) cancelOnEndpointChange(ctx context.Context, cancel context
 
 // createSnapshot locates both stores anew, because those of `spate dev` change their ports at each start.
 func (f *backupFlags) createSnapshot(command *cobra.Command, client *backup.Client, url string) error {
+	f.hasStoredSnapshot = false
 	start := time.Now()
 	location, err := f.node.directory.ResolveStore(f.node.store.Store)
 	if err != nil {
@@ -156,6 +157,8 @@ func (f *backupFlags) repeatSnapshots(command *cobra.Command, client *backup.Cli
 		if err := f.createSnapshot(command, client, url); errors.Is(err, backup.ErrIncompatible) || errors.Is(err, cluster.ErrForeignState) ||
 			errors.Is(err, cluster.ErrNewerVersion) {
 			return err
+		} else if err != nil && f.hasStoredSnapshot {
+			fmt.Fprintln(command.ErrOrStderr(), err)
 		} else if err != nil && command.Context().Err() == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "This snapshot failed: %v\n", err)
 		}

@@ -75,7 +75,7 @@ func (c *client) startReplication(command *replication.Command, text string) (er
 	tasks.Go(func() {
 		cancel(replication.Run(ctx, replication.Config{
 			Store: c.proxy.reliableStore, Pool: c.proxy.router.pool, Database: c.initialSettings.DatabaseID,
-			Publications: command.Publications, IsBinary: command.IsBinary, Start: start,
+			Publications: command.Publications, IsBinary: command.IsBinary, Start: start, RequestedStart: command.Start,
 			Send: func(messages []byte, position replication.LSN) error {
 				select {
 				case chunks <- streamChunk{messages, position}:

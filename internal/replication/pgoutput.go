@@ -66,7 +66,9 @@ type encoder struct {
 	// changePosition is that of the next change. Those of a transaction are distinct and below its commit, because some consumers
 	// resume by them.
 	changePosition LSN
-	hasBegun       bool
+	// A change that would have reservedPosition gets sparePosition, which precedes those of its transaction.
+	reservedPosition, sparePosition LSN
+	hasBegun                        bool
 	// descriptions has the last one that was sent for each table.
 	descriptions map[types.OID][][]byte
 }
@@ -81,13 +83,21 @@ func (e *encoder) beginMessage(position LSN) (start int) {
 // startTransaction sends nothing, because a transaction without a published change is omitted.
 func (e *encoder) startTransaction(commit hlc.Timestamp, maxMessageCount uint64) {
 	e.commit, e.changePosition, e.hasBegun = commit, LSN(commit-maxMessageCount), false
+	e.sparePosition = e.changePosition - 1
+}
+
+func (e *encoder) getChangePosition() LSN {
+	if e.changePosition == e.reservedPosition {
+		return e.sparePosition
+	}
+	return e.changePosition
 }
 
 // appendHeader appends Begin and the description of r, if they are due.
 func (e *encoder) appendHeader(r *relation) {
 	if !e.hasBegun {
 		const firstTransactionID = 3
-		start := e.beginMessage(e.changePosition)
+		start := e.beginMessage(e.getChangePosition())
 		e.buffer = appendTime(bigEndian.AppendUint64(append(e.buffer, 'B'), e.commit), time.Unix(0, int64(e.commit)))
 		e.buffer, e.hasBegun = pgwire.EndMessage(bigEndian.AppendUint32(e.buffer, max(uint32(e.commit), firstTransactionID)), start), true
 	}
@@ -101,7 +111,7 @@ func (e *encoder) appendHeader(r *relation) {
 }
 
 func (e *encoder) beginChange(kind byte, number uint32) (start int) {
-	start = e.beginMessage(e.changePosition)
+	start = e.beginMessage(e.getChangePosition())
 	e.changePosition++
 	e.buffer = bigEndian.AppendUint32(append(e.buffer, kind), number)
 	return start

@@ -42,6 +42,8 @@ type Config struct {
 	IsBinary     bool
 	// Start is the lowest commit timestamp to send.
 	Start LSN
+	// RequestedStart is the position that the consumer has named, which is at most Start.
+	RequestedStart LSN
 	// Send takes ownership of messages, which are CopyData and NoticeResponse messages and may be empty. Together with the earlier
 	// ones they hold every transaction before position. It may block.
 	Send func(messages []byte, position LSN) error
@@ -92,6 +94,7 @@ func (s *stream) followBase(ctx context.Context) error {
 		return err
 	}
 	s.rows = &rowStore{files: s.files, cut: cut}
+	s.reserveEndPosition(cut.Instant)
 	if _, err := s.loadCatalog(ctx, cut.Instant); err != nil {
 		return err
 	}
@@ -127,6 +130,7 @@ func (s *stream) processRound(ctx context.Context, commits []nodestate.Changes, 
 		}
 		var err error
 		if LSN(commits[0].Commit) < s.position {
+			s.reserveEndPosition(commits[0].Commit)
 			_, err = s.applyTransaction(commits[:count])
 		} else {
 			if err = s.loadFirstRelations(ctx); err == nil && prefetchedCount <= 0 {
@@ -148,6 +152,14 @@ func (s *stream) processRound(ctx context.Context, commits []nodestate.Changes, 
 		s.position = LSN(watermark + 1)
 	}
 	return s.flushMessages()
+}
+
+// reserveEndPosition keeps every change from having the end position of commit, if the consumer resumes there. It would take such a
+// change for the last one that it has processed, and skip the start of that transaction.
+func (s *stream) reserveEndPosition(commit hlc.Timestamp) {
+	if LSN(commit+1) == s.RequestedStart {
+		s.encoder.reservedPosition = s.RequestedStart
+	}
 }
 
 // loadFirstRelations requires that the rows have every commit before s.position.

@@ -1,12 +1,14 @@
 # Suspicions about streams, backups and storage
 
-Independent testers (models) raised these by reading, or saw them once. A developer (a model) read the code for each. Only the first two rows were run.
+Independent testers (models) raised these by reading, or saw them once. A developer (a model) read the code for each. Only the first five rows were run.
 
 | Suspicion | Result |
 |---|---|
 | MinIO's `SlowDownWrite` for one key of a deletion is final | It was. It is now retried (`TestErrorsOfDeletedKeysAreClassified`). |
 | After lost credentials are replaced, branches get 403 and an incremental backup is refused | Both follow from the new key and identity. The guide has the steps now, which were run with `spate dev`. |
-| The positions of two transactions' changes overlap, so a consumer that resumes by them skips some | A position is a nanosecond, so a large transaction has no room after a close commit, and its positions must be the same at each restart. A consumer that resumes within a transaction finds its match there or earlier. One that resumes after a commit must not search for that position; Debezium's older source does, and a tester read that its current one does not. No loss was shown, and it was not run. |
+| The positions of two transactions' changes overlap, so a consumer that resumes by them skips some | [True](resumed-consumer-matches-position-of-later-change.md). |
+| `pg_index.indisreplident` is false after `REPLICA IDENTITY USING INDEX` | The table has a full identity then, as the guide says, and its catalog and dump show that. |
+| A table whose only column is generated stops a PostgreSQL subscriber's copy | It does with a PostgreSQL publisher too, with the same error. |
 | A stream takes 15 s to start | It replays up to an hour of logs, one pack per round. Keepalives continue meanwhile, so it is slow but ends. |
 | A subscriber's generated column replaces a published value | Deliberate: the column keeps its definition, and a publisher's generated key needs that. The guide says so. |
 | A delete is skipped if a partition's identity differs from its root's | As in PostgreSQL. |
