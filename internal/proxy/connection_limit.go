@@ -123,17 +123,24 @@ func (c *client) checkForTerminate() {
 	}
 }
 
-// waitForOutcome returns the result of pending, or nil if that is unknown or the session is ending.
-func (c *client) waitForOutcome(pending *lookup) *cluster.LookupResponse_Outcome {
+// waitForOutcome returns the result of pending, or nil if that is unknown or the session is ending. From deadline on, it
+// also accepts a result that precedes the recovery. A request that ran again earlier could be refused among the waiters of outageSet.
+func (c *client) waitForOutcome(pending *lookup, deadline time.Time) (outcome *cluster.LookupResponse_Outcome, precedesRecovery bool) {
+	timeout := time.After(time.Until(deadline))
+	var uncommitted <-chan struct{}
 	for !c.hasSentTerminate.Load() && !c.polled.IsReset() {
 		select {
 		case <-pending.done:
-			return pending.outcome
+			return pending.outcome, false
+		case <-timeout:
+			uncommitted = pending.uncommitted.Done()
+		case <-uncommitted:
+			return &cluster.LookupResponse_Outcome{Status: cluster.LookupResponse_NOT_COMMITTED}, true
 		case <-time.After(hangUpCheckInterval):
 			c.checkPresence()
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // releaseConnectionSlot requires that the client has been counted. Any goroutine may call it, repeatedly.

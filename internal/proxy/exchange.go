@@ -295,9 +295,9 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	defer e.timer.endInterval(delay.Retry)
 	lookupStart := time.Now()
 	pending := c.proxy.router.startLookup(l, t.id, e.firstSlot)
-	switch outcome := c.waitForOutcome(pending); outcome.GetStatus() {
+	switch outcome, precedesRecovery := c.waitForOutcome(pending, lookupStart.Add(protocol.MaxPartitionWait-e.lostResponseGap)); outcome.GetStatus() {
 	case cluster.LookupResponse_NOT_COMMITTED:
-		if pending.precedesRecovery {
+		if precedesRecovery {
 			e.lostResponseGap += time.Since(lookupStart)
 		}
 		return nil, errNodeLost

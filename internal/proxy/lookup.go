@@ -34,25 +34,19 @@ type lookupQueue struct {
 type lookup struct {
 	requestID []byte
 	firstSlot uint64
-	// outcome is nil if it is unknown. It and precedesRecovery are final once done is closed.
-	outcome          *cluster.LookupResponse_Outcome
-	precedesRecovery bool
-	done             chan struct{}
-	finishOnce       sync.Once
-}
-
-// finishLookup ignores every call but the first.
-func (l *lookup) finishLookup(outcome *cluster.LookupResponse_Outcome, precedesRecovery bool) {
-	l.finishOnce.Do(func() {
-		l.outcome, l.precedesRecovery = outcome, precedesRecovery
-		close(l.done)
-	})
+	// outcome is nil if it is unknown. It is final once done is closed.
+	outcome *cluster.LookupResponse_Outcome
+	done    chan struct{}
+	// uncommitted may end before that, once the sealed log shows that the request has not committed.
+	uncommitted     context.Context
+	markUncommitted context.CancelFunc
 }
 
 // startLookup finds out whether the last request of a transaction on the closed link l has committed
 // (I11). No slot from firstSlot on was known to be durable when the request was sent.
 func (r *router) startLookup(l *link, transaction, firstSlot uint64) *lookup {
 	own := &lookup{requestID: protocol.AppendRequestID(nil, l.id, transaction), firstSlot: firstSlot, done: make(chan struct{})}
+	own.uncommitted, own.markUncommitted = context.WithCancel(context.Background())
 	queue := &l.lookups
 	queue.mu.Lock()
 	queue.waiting = append(queue.waiting, own)
@@ -89,7 +83,8 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 			if outcome.GetStatus() == cluster.LookupResponse_UNKNOWN {
 				unknown = append(unknown, lookups[index])
 			} else {
-				lookups[index].finishLookup(outcome, false)
+				lookups[index].outcome = outcome
+				close(lookups[index].done)
 			}
 		}
 		lookups = unknown
@@ -110,11 +105,11 @@ func (r *router) resolveLookups(l *link, lookups []*lookup, deadline time.Time) 
 	}
 	for _, entry := range lookups {
 		r.logger.Warn("outcome of a request is unknown", "node", l.peer.Node, "first_slot", entry.firstSlot)
-		entry.finishLookup(nil, false)
+		close(entry.done)
 	}
 }
 
-// resolveUncommitted finishes the lookups whose requests the sealed log shows not to have committed, so that they do not wait
+// resolveUncommitted marks the lookups whose requests the sealed log shows not to have committed, so that they need not wait
 // for the recovery (I12). A commit is reported only after that (I10). resolveLookups covers any failure.
 func (r *router) resolveUncommitted(ctx context.Context, l *link, lookups []*lookup) {
 	response := &cluster.LookupResponse{}
@@ -123,7 +118,7 @@ func (r *router) resolveUncommitted(ctx context.Context, l *link, lookups []*loo
 	}
 	for index, outcome := range response.Outcomes {
 		if outcome.GetStatus() == cluster.LookupResponse_NOT_COMMITTED {
-			lookups[index].finishLookup(outcome, true)
+			lookups[index].markUncommitted()
 		}
 	}
 }

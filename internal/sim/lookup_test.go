@@ -198,6 +198,7 @@ func TestWriteSentToPausedNodeDoesNotWaitForItsRecovery(t *testing.T) {
 				start := time.Now()
 				require.Equal(t, "40001", getSQLState(writer.startScript(statements[last]).wait(t)))
 				require.Less(t, time.Since(start), 2*time.Second+10*time.Millisecond)
+				require.Greater(t, time.Since(start), 1900*time.Millisecond, "a recovery within the limit must still be awaited")
 				require.EqualValues(t, 1, s.proxy.Counters.Lookups.Load())
 				s.nodes[0].Process.Resume()
 				recovery.release()
