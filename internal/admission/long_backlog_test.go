@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,8 @@ import (
 type longTaskScript struct {
 	script
 	idle chan struct{}
+	// histories has one statement for the long tasks, and one for the others.
+	histories map[bool]*RunHistory
 }
 
 func runLongTaskScript(t *testing.T, test func(*testing.T, longTaskScript)) {
@@ -23,17 +26,21 @@ func runLongTaskScript(t *testing.T, test func(*testing.T, longTaskScript)) {
 			close(idle)
 			time.Sleep(time.Minute)
 		}()
-		test(t, longTaskScript{s, idle})
+		test(t, longTaskScript{s, idle, map[bool]*RunHistory{true: {minLongRunCount}, false: {}}})
 	})
 }
 
 // runStep submits a task, and starts those that may start. It returns their number after interval.
 func (s longTaskScript) runStep(interval time.Duration, isLong bool) (startedCount int) {
-	s.submit(1, 1)
+	job := &testJob{}
+	job.Initialize(context.Background(), s.Scheduler, job)
+	if job.Submit(Ticket{Key: 1, Arrival: time.Now(), History: s.histories[isLong]}) != NoCredit {
+		panic("a credit would also delay the short tasks")
+	}
 	for started := s.start(1); len(started) > 0; started = s.start(1) {
 		startedCount++
 		go func() {
-			if isLong {
+			if started[0].ticket.History != s.histories[false] {
 				started[0].YieldAfter(backlogTaskTime)
 			}
 			started[0].Finish(true)
@@ -78,26 +85,39 @@ func TestBurstOfLongTasksIsAdmitted(t *testing.T) {
 	})
 }
 
-func TestShortTasksPassTasksThatNeverEnd(t *testing.T) {
+func TestShortTasksPassOverloadOfLongOnes(t *testing.T) {
 	runLongTaskScript(t, func(t *testing.T, s longTaskScript) {
 		s.offerLongTasks(2 * longBacklogWindow)
-		assert.Equal(t, 5, s.offerLongTasks(5*longStartInterval))
-		time.Sleep(2 * MaxDelay)
-		s.startAll() // refuses those that have expired
-		s.TakeLoad()
-		for step := range 1000 {
-			s.runStep(10*time.Millisecond, step%10 == 0)
+		for range 5 {
+			assert.Equal(t, 1, s.offerLongTasks(longStartInterval))
+			completedCount := s.load.CompletedCount
+			s.runStep(0, false)
+			assert.Equal(t, completedCount+1, s.load.CompletedCount)
 		}
-		assert.Zero(t, s.TakeLoad().RefusedCount, "a queue of mostly short tasks is not limited")
+	})
+}
+
+func TestOnlyStatementThatIsAlwaysLongIsPredictedLong(t *testing.T) {
+	runLongTaskScript(t, func(t *testing.T, s longTaskScript) {
+		history := &RunHistory{}
+		s.histories[true] = history
+		for range minLongRunCount {
+			assert.False(t, history.predictsLongRun())
+			s.runStep(0, true)
+			s.idle <- struct{}{}
+			synctest.Wait()
+		}
+		assert.True(t, history.predictsLongRun())
+		s.histories[false] = history
+		s.runStep(0, false)
+		assert.False(t, history.predictsLongRun())
 	})
 }
 
 // See journal/bugs/cluster/overload-of-long-statements-waits-10-seconds.md.
-func TestKnownBugLongTasksAmongShortOnesAreAdmittedWithoutBound(t *testing.T) {
+func TestKnownBugUnpredictedLongTasksAreAdmittedWithoutBound(t *testing.T) {
 	runLongTaskScript(t, func(t *testing.T, s longTaskScript) {
-		for step := range 1000 {
-			s.runStep(10*time.Millisecond, step%4 == 0)
-		}
-		assert.Len(t, s.preempted.entries, 250)
+		s.histories[true] = nil
+		assert.Equal(t, 500, s.offerLongTasks(10*time.Second))
 	})
 }

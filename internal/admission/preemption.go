@@ -103,12 +103,13 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	})
 	preempted.entries = slices.Insert(preempted.entries, index, entry)
 	s.recordLongWork(t, isFirst)
-	q, isShort := t.queue, t.totalTime < backlogTaskTime // q is nil for a cursor that is closed after its request
-	if q != nil {
-		q.longBacklog.addTask(t.lastYieldCheck, q.startCount, isFirst)
-		if isShort {
-			q.addBacklog(t.lastYieldCheck, isFirst)
-		}
+	isBacklog := t.totalTime < backlogTaskTime && t.queue != nil // a cursor is closed after its request
+	if isBacklog {
+		t.queue.addBacklog(t.lastYieldCheck, isFirst)
+	}
+	isLongBacklog := t.isPredictedLong
+	if isLongBacklog {
+		s.longBacklog.addTask(t.lastYieldCheck, isFirst)
 	}
 	if !preempted.isResuming.Load() {
 		preempted.isResuming.Store(true)
@@ -119,8 +120,11 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	case <-entry.resume:
 	case <-ctx.Done():
 	}
-	if q != nil {
-		s.removeBacklog(q, isShort)
+	if isLongBacklog {
+		s.removeLongBacklog()
+	}
+	if isBacklog {
+		s.removeBacklog(t)
 	}
 	t.quantumTime = 0
 	t.lastYieldCheck = time.Since(s.createdAt)
@@ -136,17 +140,22 @@ func (q *queue) addBacklog(now time.Duration, isNewTask bool) {
 	}
 }
 
-func (s *Scheduler) removeBacklog(q *queue, isShort bool) {
+func (s *Scheduler) removeBacklog(t *Task) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isUnblocked := q.longBacklog.removeTask()
-	if isShort {
-		q.preemptedCount--
-	}
+	q := t.queue
+	q.preemptedCount--
 	if q.isBacklogged && q.preemptedCount < backlogCount {
-		q.isBacklogged, isUnblocked = false, true
+		q.isBacklogged = false
+		s.unblockQueues(s.blocked.Len())
+		s.wakeSpare()
 	}
-	if isUnblocked {
+}
+
+func (s *Scheduler) removeLongBacklog() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.longBacklog.removeTask() {
 		s.unblockQueues(s.blocked.Len())
 		s.wakeSpare()
 	}

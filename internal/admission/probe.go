@@ -64,7 +64,7 @@ func (s *Scheduler) measureProbe(p *probe, q *queue, delay time.Duration) {
 	grant.StartCount = s.getStartCount(q) - grant.StartCount
 	grant.NodeStartCount = s.startCount - grant.NodeStartCount
 	// With few starts, the delay is that of the node's other work, and says nothing about the rate of this queue.
-	isLimited := !s.hasMemory(q) || q.preemptedCount >= backlogCount/2 || q.longBacklog.isOverloaded || q.usedBytes >= s.config.MemoryBytes/2
+	isLimited := !s.hasMemory(q) || q.preemptedCount >= backlogCount/2 || q.usedBytes >= s.config.MemoryBytes/2
 	isLimited = isLimited || delay > slowQueueDelay && q.waiting.Len() >= minBatchLength
 	if delay < minProbeDelay || grant.StartCount < minBatchLength && !isLimited {
 		grant.CreditCount = max(minBatchLength, 2*grant.CreditCount)

@@ -39,7 +39,6 @@ type queue struct {
 	preemptedCount int
 	backlogSince   time.Duration
 	isBacklogged   bool
-	longBacklog    longBacklog
 }
 
 func (s *Scheduler) getQueue(key Key) *queue {
@@ -65,7 +64,7 @@ func (s *Scheduler) deleteIfUnused(q *queue) {
 }
 
 func (s *Scheduler) isStartable(q *queue) bool {
-	return q == &s.woken || !q.isPaused && !q.isBacklogged && !q.longBacklog.isBlocking(s.createdAt) && s.hasMemory(q)
+	return q == &s.woken || !q.isPaused && !q.isBacklogged && (q.key != longKey || !s.longBacklog.isBlocking(s.createdAt)) && s.hasMemory(q)
 }
 
 // listQueue sets the state of q, which is in neither list.

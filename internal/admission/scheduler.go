@@ -65,10 +65,11 @@ type Scheduler struct {
 	burstCount       int
 	isSimulatingWork bool
 
-	preempted preemptedTasks
-	load      loadCounter
-	longWork  map[Key]LongWork
-	lastAlarm time.Time
+	preempted   preemptedTasks
+	load        loadCounter
+	longWork    map[Key]LongWork
+	longBacklog longBacklog
+	lastAlarm   time.Time
 }
 
 // NewScheduler returns a scheduler without goroutines. Close ends those that it starts.
@@ -98,7 +99,12 @@ func (s *Scheduler) Close() {
 func (t *Task) Submit(ticket Ticket) (required Scope) {
 	s := t.scheduler
 	s.mu.Lock()
-	q := s.getQueue(ticket.Key)
+	key := ticket.Key
+	t.isPredictedLong = ticket.History.predictsLongRun()
+	if t.isPredictedLong && s.longBacklog.isOverloaded && key < NodeKey {
+		key = longKey
+	}
+	q := s.getQueue(key)
 	t.ticket = ticket
 	t.quantumTime = 0
 	t.totalTime = 0
@@ -159,7 +165,7 @@ func (s *Scheduler) findCongestion(q *queue, now time.Time) Scope {
 	isCause := q.state == queueBlocked || q == &s.remote || length >= minBatchLength && length*keyCreditDivisor > s.queuedCount
 	oldest := s.findOldestReady()
 	switch {
-	case q.key == DescribeKey:
+	case q.key == DescribeKey || q.key == longKey:
 		return NoCredit
 	case q.isPaused || isDelayed && isCause:
 		return KeyCredit
@@ -177,6 +183,9 @@ func (t *Task) Finish(isCompleted bool) {
 	q := t.queue
 	if isCompleted && q != &s.remote {
 		s.load.CompletedCount++
+	}
+	if isCompleted && t.ticket.History != nil {
+		t.ticket.History.recordRun(t.totalTime)
 	}
 	if t.isLockWaiter {
 		s.lockWaiterCount--

@@ -46,3 +46,25 @@ A cell lists every run in order. Every request completed and every check passed;
 | Owner killed | 494, 515, 727 | 684, 636, 743 |
 | Owner paused | 190, 195, 196 | 1,029, 1,056, 1,283 |
 | **Time that the machine waited for the host's CPUs, s** | 87, 1, 44 | 3, 1, 8 |
+
+## The load policies
+
+`8bf11652` against `20fead54`, by the same method, but only the spike (on cores 0 to 19) and the outages (on 20 to 31). It has all fixes up to then, so no figure belongs to one of them. These are the ones to the backoff of splits and the load of long statements,
+and the first versions of the limit on long statements and of the lookup at the seal. Every request of the spikes completed, every check passed, and no spike sealed a node.
+
+| | `20fead54` | `8bf11652` |
+|---|---|---|
+| **Spike to 30,000/s** | | |
+| p50, ms | 37.3, 37.2, 38.5 | 37.6, 36.7, 36.9 |
+| p99, ms | 85.5, 57.6, 66.5 | 61.3, 54.5, 59.3 |
+| Worst 5 s p99 of any class, ms | 195, 128, 144 | 125, 70, 117 |
+| CPU per request, µs | 250, 273, 326 | 300, 266, 270 |
+| Node-seconds | 392, 407, 478 | 445, 416, 405 |
+| Moves | 395, 326, 276 | 235, 296, 275 |
+| **Longest gap of a probed partition, ms** | | |
+| Owner killed | 545, 598, 876 | 783, 789, 630 |
+| Owner paused | 1,123, 1,202, 262 | 1,159, 1,216, 1,366 |
+| Probes that got `40001` | 24 (`overload`), 0, 0 | 0, 0, 28 (`move`) |
+| **Time that the machine waited for the host's CPUs, s** | 23, 4, 15 | 19, 2, 1 |
+
+The spike shows no cost. Two of the three worst windows of `20fead54` were its first, and its host withheld more time, so this is no evidence of a gain. The 262 ms are below the time of a detection; that node probably owned no probed partition.

@@ -16,5 +16,6 @@ Comparing a child with the present load of all children was rejected by calculat
 **Not shown.** On 300 nodes, one node [kept a hot show for 12 s](../../decisions/full-scale-tail.md). The backoffs after a burst (0.5, 2 and 8 s) fit that, and the rule for siblings removes them, but that run was not repeated on separate machines.
 
 **Cost.** Hot keys that move every second or two can now be split as often. In the policy simulator (`-nodes 30 -partitions 1024`), `spike` is unchanged: 0.265% of the requests delayed, 1.8% in the worst 5 s, 2,683 moves and 190 splits.
+[On real processes](../../decisions/cost-of-fixes-in-0.6.0.md#the-load-policies), the worst window of the spike was 70 to 125 ms with this and the other fixes, and 128 to 195 ms in 0.5.0.
 
 **Test.** `allocator.TestSplitsAfterShiftsOfHotKeysDoNotBackOff`, `TestShiftOfHotKeysEndsBackoff`, `TestSplitsOfUnderestimatedLoadDoNotBackOff`.

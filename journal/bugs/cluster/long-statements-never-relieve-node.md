@@ -31,5 +31,6 @@ An age limit for samples made no difference in a test of a shift, and was remove
 **Limit.** A single call of a function that takes tens of milliseconds is not preempted, and still counts for little.
 
 **Cost.** A map update at each preemption. The policy simulator does not run this code, and its `spike` is unchanged.
+[On real processes](../../decisions/cost-of-fixes-in-0.6.0.md#the-load-policies), the worst window of the spike was 70 to 125 ms with this and the other fixes, and 128 to 195 ms in 0.5.0.
 
 **Test.** `participant.TestEachLongScanIsSampledOnce`, `TestComputationCountsAsLoadOfItsPartition`, `admission.TestLongWorkIsChargedToRangeOfFirstRequest`.

@@ -5,8 +5,11 @@ Partly fixed. Found by an independent tester (a model). At twice the capacity of
 
 **Cause.** A preempted task counted as backlog only during its first 8 ms, so the scheduler kept starting tasks while hundreds shared the core.
 
-**Fix.** `admission/long_backlog.go` counts all preempted tasks of a queue. Once they have been many for 2 s, and most starts are long, the queue keeps 16 of them. The excess waits and is refused like any other.
-The length of a task is unknown before its start, so two rules protect short requests: a queue whose starts are mostly short is not limited, and a limited queue still starts a long task every 400 ms.
+**Fix.** `admission/long_backlog.go` predicts that a statement is long once eight runs in a row were. When such runs have overloaded the node for 2 s, further ones get a queue of their own, which keeps 16 in progress
+and starts at least one every 400 ms. The excess is refused after 500 ms. That queue uses no credits, which would hold up the partition's other requests.
+The case then took 1.8 s at full capacity, on a machine so busy that a query took 82 ms.
+
+The first fix [got short requests refused](reports-get-short-requests-refused.md).
 
 | Rejected, by calculation | Reason |
 |---|---|
@@ -14,10 +17,10 @@ The length of a task is unknown before its start, so two rules protect short req
 | Aborting a task once it proves long | It wastes a quarter of the capacity, and fails reports that a node can serve |
 | Fewer than 16 tasks | An ordinary pool of 20 connections would get refusals |
 
-**Open.** Long statements are still admitted without that bound if they take over 400 ms, are a minority of their partition's requests, continue an open transaction, or only scan on behalf of another node.
-`admission.TestKnownBugLongTasksAmongShortOnesAreAdmittedWithoutBound`.
+**Open.** Long statements are still admitted without that bound if they take over 400 ms, or have no prediction: those of the simple query protocol, those that are sometimes short, those that share a request or continue a transaction,
+and scans on behalf of another node. `admission.TestKnownBugUnpredictedLongTasksAreAdmittedWithoutBound`.
 
-**Cost.** More than 16 clients that keep one partition's node saturated with long statements can now get `40001`, where all of them were slow. An admitted statement takes about 16 times its CPU time.
-The policy simulator does not run this code, and its `spike` is unchanged.
+**Cost.** More than 16 clients that keep a node saturated with long statements can now get `40001`, where all of them were slow. An admitted statement takes about 16 times its CPU time.
+The policy simulator does not run this code. [The spike on real processes](../../decisions/cost-of-fixes-in-0.6.0.md#the-load-policies) was measured with the first fix only.
 
-**Test.** `admission.TestOverloadOfLongTasksIsRefusedAndKeepsProcessorBusy`, `TestBurstOfLongTasksIsAdmitted`, `TestShortTasksPassTasksThatNeverEnd`.
+**Test.** `admission.TestOverloadOfLongTasksIsRefusedAndKeepsProcessorBusy`, `TestBurstOfLongTasksIsAdmitted`, `TestOnlyStatementThatIsAlwaysLongIsPredictedLong`.
