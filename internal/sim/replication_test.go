@@ -285,6 +285,15 @@ func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	})
 }
 
+// See journal/bugs/backup-and-replication/first-of-two-rewrites-sends-old-type.md.
+func TestKnownBugFirstOfTwoRewritesHasTheOldTextOfAnotherColumn(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER TABLE loads ADD note text; INSERT INTO loads VALUES (1, 1, 'abc')")
+		require.Equal(f, []string{"U loads (amount=2 id=1 note=abc)", "U loads (amount=2 id=1 note=3)"}, f.readChanges(
+			"BEGIN; ALTER TABLE loads ALTER amount TYPE int USING 2; COMMIT; ALTER TABLE loads ALTER note TYPE int USING length(note)"))
+	})
+}
+
 func TestOldRowHasAColumnThatIsDroppedBetweenWrites(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		require.Equal(f, []string{"D accounts (balance=0 id=1), U accounts (balance=0 id=2) (balance=0 id=2 note=a), I accounts (id=99)"}, f.readChanges(
