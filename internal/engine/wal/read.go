@@ -191,7 +191,7 @@ func (r *logReader) readPayload(ctx context.Context, names []string, matches fun
 func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot, reservation *slotReservation) (slot *Slot, err error) {
 	slot = &Slot{Index: encoded.getIndex(), IsUndecided: encoded.getIndex() >= r.firstUndecided}
 	name, body := layout.Body.Name(r.node, slot.Index), []byte(encoded[slotHeaderLength:])
-	if err := reservation.reserveBytes(ctx, estimateDecodedBytes(body)); err != nil {
+	if err := reservation.reserveBody(ctx, body); err != nil {
 		return nil, err
 	}
 	if len(body) == 0 {
@@ -202,7 +202,7 @@ func (r *logReader) decodeSlot(ctx context.Context, encoded encodedSlot, reserva
 		if body == nil {
 			return nil, cmp.Or(err, newMissingSlotError(names, r.end))
 		}
-		reservation.shrinkTo(estimateDecodedBytes(body))
+		reservation.observeBody(body)
 	}
 	return slot, slot.decodeBody(name, body)
 }
@@ -232,7 +232,7 @@ func fetchSlots(ctx context.Context, first, end uint64, options ReadOptions, new
 			queue = append(queue, fetched)
 			go func() {
 				slot, err := fetch(ctx, reservation)
-				_ = reservation.reserveBytes(ctx, 0) // Later slots wait for this one, also if fetch has reserved nothing.
+				reservation.finishFetch()
 				options.reduceSlot(slot)
 				fetched <- fetchResult{slot, reservation, err}
 			}()

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/semaphore"
@@ -14,7 +15,12 @@ type readBudget struct {
 	available *semaphore.Weighted
 	// lastGranted is slotReservation.granted of the latest slot.
 	lastGranted chan struct{}
+	// expectedBodyBytes is reserved for a body that is an object of its own, whose size is unknown until it arrives.
+	expectedBodyBytes atomic.Int64
 }
+
+// minExpectedBodyBytes bounds the fetches that can exceed their reservations when the slots of a log grow suddenly.
+const minExpectedBodyBytes = maxSlotBytes / 8
 
 func newReadBudget(maxBytes int64) *readBudget {
 	if maxBytes == 0 {
@@ -22,6 +28,7 @@ func newReadBudget(maxBytes int64) *readBudget {
 	}
 	b := &readBudget{maxBytes: maxBytes, available: semaphore.NewWeighted(maxBytes), lastGranted: make(chan struct{})}
 	close(b.lastGranted)
+	b.expectedBodyBytes.Store(maxSlotBytes)
 	return b
 }
 
@@ -43,15 +50,19 @@ func (b *readBudget) newReservation() *slotReservation {
 	return r
 }
 
-// reserveBytes waits for the earlier slots and then for byteCount bytes. Only the first call has an effect.
-func (r *slotReservation) reserveBytes(ctx context.Context, byteCount int) error {
-	if r == nil || r.isGranted {
+// reserveBody waits for the earlier slots and then for the decoded size of body, which is empty if it is an object of its own.
+func (r *slotReservation) reserveBody(ctx context.Context, body []byte) error {
+	if r == nil {
 		return nil
 	}
 	r.isGranted = true
 	defer close(r.granted)
 	<-r.previousGranted
-	reserved := min(int64(byteCount), r.budget.maxBytes)
+	reserved := r.budget.expectedBodyBytes.Load()
+	if len(body) > 0 {
+		reserved = getDecodedLength(body)
+	}
+	reserved = min(reserved, r.budget.maxBytes)
 	if err := r.budget.available.Acquire(ctx, reserved); err != nil {
 		return err
 	}
@@ -59,21 +70,35 @@ func (r *slotReservation) reserveBytes(ctx context.Context, byteCount int) error
 	return nil
 }
 
-// shrinkTo releases what r holds beyond byteCount.
-func (r *slotReservation) shrinkTo(byteCount int) {
-	if r != nil && r.byteCount > int64(byteCount) {
-		r.budget.available.Release(r.byteCount - int64(byteCount))
-		r.byteCount = int64(byteCount)
+// finishFetch lets later slots reserve, also if the fetch has not called reserveBody.
+func (r *slotReservation) finishFetch() {
+	if r != nil && !r.isGranted {
+		<-r.previousGranted
+		close(r.granted)
 	}
 }
 
-// estimateDecodedBytes returns the size of a decoded body. The size of an empty body, which is an object of its own, is unknown.
-func estimateDecodedBytes(body []byte) int {
-	if len(body) == 0 {
-		return maxSlotBytes
-	} else if body[0] != compressedBody {
-		return len(body)
+// observeBody follows the arrival of a body that is an object of its own. The expected size rises at once, and falls by halves.
+func (r *slotReservation) observeBody(body []byte) {
+	if r != nil {
+		length, expected := getDecodedLength(body), &r.budget.expectedBodyBytes
+		expected.Store(max(length, expected.Load()/2, minExpectedBodyBytes))
+		r.shrinkTo(length)
 	}
-	length, _ := s2.DecodedLen(body[1:]) // Slot.decodeBody reports the error.
-	return length
+}
+
+// shrinkTo releases what r holds beyond byteCount.
+func (r *slotReservation) shrinkTo(byteCount int64) {
+	if r != nil && r.byteCount > byteCount {
+		r.budget.available.Release(r.byteCount - byteCount)
+		r.byteCount = byteCount
+	}
+}
+
+func getDecodedLength(body []byte) int64 {
+	length := len(body)
+	if length > 0 && body[0] == compressedBody {
+		length, _ = s2.DecodedLen(body[1:]) // Slot.decodeBody reports the error.
+	}
+	return int64(length)
 }

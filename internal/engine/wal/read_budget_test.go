@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 )
 
@@ -44,4 +45,24 @@ func TestReadAheadEndsByBytes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSmallBodiesAreReadAheadTogether(t *testing.T) {
+	const slotCount = 96
+	runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+		payload := make([]byte, maxInlineBodyBytes+1)
+		_, _ = rand.Read(payload)
+		for range slotCount {
+			require.NoError(t, log.Wait(t.Context(), Barrier{Stamp: log.Append(text(payload))}))
+		}
+		slowStore := store.NewClient(func(_ context.Context, request memstore.Request) error {
+			if _, _, isBody := layout.Body.ParseName(request.Name); isBody && request.Phase == memstore.BeforeEffect {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		})
+		start := time.Now()
+		require.NoError(t, Read(t.Context(), slowStore, testNode, 0, slotCount, ReadOptions{MaxReadAheadBytes: 32 << 20}, func(*Slot) error { return nil }))
+		require.Less(t, time.Since(start), 6*time.Minute, "four at a time would take 24 round trips")
+	})
 }

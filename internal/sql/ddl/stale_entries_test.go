@@ -80,4 +80,6 @@ func TestScanOfIndexOnRoutineWithUnqualifiedCallNeedsNoMemoryPerRow(t *testing.T
 	assert.Equal(t, []string{"20000"}, session.mustRun(t, query))
 	session = newSpateSession(db, sql.NewEngine(db, sql.Options{StatementMemoryBytes: 512 << 10}))
 	assert.Equal(t, "error 54000", session.run(query, "")[0], "without a directory")
+	session.mustRun(t, "ALTER FUNCTION normalize_code SET search_path = public", "CREATE OR REPLACE FUNCTION trim_code(text) RETURNS text IMMUTABLE RETURN btrim($1)")
+	assert.Equal(t, []string{"20000"}, session.mustRun(t, query))
 }
