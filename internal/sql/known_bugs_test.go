@@ -64,20 +64,6 @@ func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
 	}
 }
 
-// See journal/bugs/resource-limits/delete-of-referenced-rows-exceeds-memory.md.
-func TestKnownBugWritesOfAfterTriggersExceedTransactionMemory(t *testing.T) {
-	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
-		c := openClient(t, cluster.PickNode().Engine, sql.Options{})
-		c.mustRun(t, "CREATE TABLE orders AS SELECT generate_series(1, 600) AS id")
-		c.mustRun(t, "CREATE TABLE audit (body text)")
-		c.mustRun(t, "CREATE FUNCTION audit_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit VALUES (repeat('x', 10000)); RETURN old; END$$")
-		c.mustRun(t, "CREATE TRIGGER audit AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION audit_row()")
-		result := c.run("DELETE FROM orders")
-		requireCode(t, "54000", result, "6 MB in a transaction of at most 4 MiB")
-		assert.Contains(t, result.err.Message, "the size of a transaction")
-	})
-}
-
 // See journal/bugs/resource-limits/rewrite-of-own-rows-exceeds-memory.md.
 func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
 	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {

@@ -201,8 +201,10 @@ func (b *Batch) runNextCall() error {
 
 func (b *Batch) runAfterTrigger(call TriggerCall) error {
 	run := func() error {
-		_, err := b.host.RunTrigger(call)
-		return err
+		if _, err := b.host.RunTrigger(call); err != nil {
+			return err
+		}
+		return b.host.GetTransaction().Write(b.host.GetContext(), nil) // The statement may write nothing more itself.
 	}
 	if call.runsAsOwner {
 		return b.host.RunAsOwner(call.Table, run)

@@ -29,10 +29,25 @@ func convertMutation(mutation *kv.Mutation) nodestate.Write {
 
 // Write implements kv.Txn.
 func (t *Txn) Write(ctx context.Context, mutations []kv.Mutation) error {
-	if err := t.writeAtOwners(ctx, mutations); err != nil {
+	if len(mutations) == 0 {
+		return t.announcePosition(ctx)
+	} else if err := t.writeAtOwners(ctx, mutations); err != nil {
 		return err
 	}
 	return t.markLarge(ctx)
+}
+
+// announcePosition sends an empty write to each participant with locks, after every largeTransactionBytes. Only the position of a write
+// tells a participant that the later savepoints were released, so that their writes can go to files.
+func (t *Txn) announcePosition(ctx context.Context) error {
+	if t.writtenBytes-t.announcedBytes < largeTransactionBytes {
+		return nil
+	} else if err := t.flushBufferedOperations(ctx); err != nil {
+		return err
+	}
+	t.announcedBytes = t.writtenBytes
+	_, err := t.runOnNodes(ctx, t.listNodes(func(r *remote) bool { return r.hasLocks }), &wire.Operation{Kind: wire.Operation_WRITE})
+	return err
 }
 
 func (t *Txn) writeAtOwners(ctx context.Context, mutations []kv.Mutation) error {

@@ -97,7 +97,9 @@ type Txn struct {
 	hasDeletes  bool
 	// writtenBytes estimates the memory that the writes would take in lock tables.
 	writtenBytes int
-	isLarge      bool
+	// announcedBytes is writtenBytes at the latest announcePosition.
+	announcedBytes int
+	isLarge        bool
 	// memory counts the catalog changes and the calls of ReserveMemory.
 	memory participant.MemoryAccount
 

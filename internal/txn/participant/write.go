@@ -16,7 +16,9 @@ func (p *participant) mustWaitForFlush() bool {
 
 // applyWrites consumes op.Writes, which it retains.
 func (p *participant) applyWrites(op *request, result *wire.Result) blocker {
-	if p.mustWaitForFlush() {
+	if len(op.Writes) == 0 { // It only announces its position.
+		return blocker{isSpill: !p.prepareSpill(op.Position)}
+	} else if p.mustWaitForFlush() {
 		return blocker{isStall: true}
 	}
 	var write nodestate.Write

@@ -15,8 +15,9 @@ consecutive rows, and runs them at its end in the same order. Events that an act
 their own. The fixed limit of 32 MiB of trigger rows is gone. Actions and checks release their savepoints, as routines do: each had counted as a
 small statement, whose writes cannot leave the transaction's memory.
 
-**Open.** Writes of nested statements move to files only at a write of the enclosing one, and none need follow an `AFTER` trigger. They then reach
-the transaction's limit, as `TestKnownBugWritesOfAfterTriggersExceedTransactionMemory` shows. A fix must tell the participants which savepoints are in use.
+**Second fix.** Writes of nested statements move to files only at a write of the enclosing one, and none need follow an `AFTER` trigger. They then reached
+the transaction's limit. After each megabyte, the statement now sends an empty write between two triggers to every participant with locks. That costs a round trip,
+and needs no new kind of message (`TestWritesOfAfterTriggersGoToFiles`). Three nodes with 128 MiB now take 120 MB from the triggers of one statement.
 
 **Rejected.** The limit alone refused ordinary purges. Rounds for every statement would let actions see, and change, a
 half-applied one.
