@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -177,6 +178,9 @@ func (r *receiver) addBatch(ctx context.Context, added batch) error {
 		r.mu.Unlock()
 		select {
 		case <-r.emptied:
+			// While the reader and the worker wake each other, their processor's queue never empties, and frequent garbage collections
+			// keep them from being preempted. The goroutines of sockets would then run only at every 61st switch.
+			runtime.Gosched()
 		case <-ctx.Done():
 			return ctx.Err()
 		}

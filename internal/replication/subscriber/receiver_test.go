@@ -2,9 +2,12 @@ package subscriber
 
 import (
 	"net"
+	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/replication"
@@ -21,4 +24,28 @@ func TestKeepaliveBeforeTheSlotCountsAsItsPosition(t *testing.T) {
 	require.Error(t, r.readMessages(t.Context(), pgproto3.NewFrontend(subscriber, subscriber), nil))
 	require.EqualValues(t, 100, r.queued.position)
 	require.Zero(t, r.queued.microseconds)
+}
+
+func TestFullBatchesLetOtherGoroutinesRun(t *testing.T) {
+	const batchCount = 400
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	r := &receiver{getBatchBytes: func() int { return 1 }, filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
+	var takenCount atomic.Int64
+	go func() {
+		for range batchCount {
+			assert.NoError(t, r.addBatch(t.Context(), batch{byteCount: 1}))
+		}
+	}()
+	go func() {
+		for range batchCount {
+			_, err := r.takeBatch(t.Context())
+			assert.NoError(t, err)
+			takenCount.Add(1)
+		}
+	}()
+	turnCount := 0
+	for ; takenCount.Load() < batchCount; turnCount++ {
+		runtime.Gosched() // It waits in the global queue, like a goroutine that a socket has woken.
+	}
+	require.Greater(t, turnCount, batchCount/8)
 }
