@@ -51,7 +51,8 @@ type Reader interface {
 // Writer changes rows.
 type Writer interface {
 	// Write locks and applies mutations in order, with one message per node. After *KeyExistsError an
-	// unspecified subset is applied, and the caller must roll back to a savepoint or altogether.
+	// unspecified subset is applied, and the caller must roll back to a savepoint or altogether. Without mutations, it lets
+	// the writes since GetSavepoint go to files.
 	Write(ctx context.Context, mutations []Mutation) error
 	// Add applies all of deltas (ascending by column) to the row at key, or none, without excluding
 	// other transactions' deltas on that row.

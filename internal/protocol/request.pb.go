@@ -2151,7 +2151,9 @@ func (x *Reservation) GetTransactionAgeNanos() int64 {
 type ReservationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The reservation has failed with quota.ErrExhausted.
-	IsExhausted   bool `protobuf:"varint,1,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
+	IsExhausted bool `protobuf:"varint,1,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
+	// Unless it is 0, the reservation has failed because it exceeds this size.
+	MaxByteCount  int64 `protobuf:"varint,2,opt,name=max_byte_count,json=maxByteCount,proto3" json:"max_byte_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2191,6 +2193,13 @@ func (x *ReservationResult) GetIsExhausted() bool {
 		return x.IsExhausted
 	}
 	return false
+}
+
+func (x *ReservationResult) GetMaxByteCount() int64 {
+	if x != nil {
+		return x.MaxByteCount
+	}
+	return 0
 }
 
 // Snapshot is a kv.FixedSnapshot and the result of now().
@@ -2529,9 +2538,10 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1f\n" +
 	"\vholds_locks\x18\x03 \x01(\bR\n" +
 	"holdsLocks\x122\n" +
-	"\x15transaction_age_nanos\x18\x04 \x01(\x03R\x13transactionAgeNanos\"6\n" +
+	"\x15transaction_age_nanos\x18\x04 \x01(\x03R\x13transactionAgeNanos\"\\\n" +
 	"\x11ReservationResult\x12!\n" +
-	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted\"\xbf\x01\n" +
+	"\fis_exhausted\x18\x01 \x01(\bR\visExhausted\x12$\n" +
+	"\x0emax_byte_count\x18\x02 \x01(\x03R\fmaxByteCount\"\xbf\x01\n" +
 	"\bSnapshot\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12!\n" +
 	"\fcatalog_hash\x18\x02 \x01(\x04R\vcatalogHash\x12\x1b\n" +

@@ -643,6 +643,7 @@ func (m *ReservationResult) CloneVT() *ReservationResult {
 	}
 	r := new(ReservationResult)
 	r.IsExhausted = m.IsExhausted
+	r.MaxByteCount = m.MaxByteCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2559,6 +2560,11 @@ func (m *ReservationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxByteCount))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsExhausted {
 		i--
 		if m.IsExhausted {
@@ -3472,6 +3478,9 @@ func (m *ReservationResult) SizeVT() (n int) {
 	_ = l
 	if m.IsExhausted {
 		n += 2
+	}
+	if m.MaxByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxByteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8332,6 +8341,25 @@ func (m *ReservationResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExhausted = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxByteCount", wireType)
+			}
+			m.MaxByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13426,6 +13454,25 @@ func (m *ReservationResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExhausted = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxByteCount", wireType)
+			}
+			m.MaxByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

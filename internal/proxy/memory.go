@@ -134,6 +134,9 @@ func (c *client) reserveNodeMemory(l *link) error {
 			return ctx.Err()
 		case err != nil:
 			l.close()
+		case result.MaxByteCount > 0:
+			return sqlerr.New(sqlerr.ProgramLimitExceeded, "request size of %d bytes exceeds the limit of %d bytes", reservation.ByteCount, result.MaxByteCount).
+				WithHint("Send smaller parameters, or raise --memory-limit.")
 		case result.IsExhausted:
 			return quota.ErrExhausted
 		default:

@@ -11,6 +11,10 @@ import (
 
 // receiveReservation holds the memory of a large request, which its proxy sends after the reply.
 func (l *link) receiveReservation(call rpc.Request, message *protocol.Reservation) {
+	if limit := l.server.maxRequestBytes; limit > 0 && message.ByteCount > limit {
+		call.Reply(&protocol.ReservationResult{IsExhausted: true, MaxByteCount: limit})
+		return
+	}
 	ctx, cancel := context.WithCancel(l.conn.Context())
 	l.reservations[message.Id] = cancel
 	account := &quota.Account{HoldsLocks: message.HoldsLocks, TransactionTime: time.Now().Add(-time.Duration(message.TransactionAgeNanos))}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/base/quota"
+	"spate/internal/protocol"
 	"spate/internal/sql"
 )
 
@@ -26,5 +27,17 @@ func TestCompilationOfLargeRequestIsNoStall(t *testing.T) {
 		require.ErrorIs(f, reserveRequest(), context.DeadlineExceeded)
 		release()
 		require.NoError(f, reserveRequest(), "the holders are stalled")
+	})
+}
+
+func TestRequestMustFitIntoMemoryOfNode(t *testing.T) {
+	runWithServer(t, func(f *fixture) {
+		f.server.maxRequestBytes = 1 << 20
+		for id, expected := range []int64{0, 1 << 20} {
+			result, reservation := &protocol.ReservationResult{}, &protocol.Reservation{Id: uint64(id), ByteCount: 1<<20 + int64(id)}
+			require.NoError(f, f.conn.Call(f.Context(), protocol.MethodReserveMemory, reservation, result))
+			require.Equal(f, expected, result.MaxByteCount)
+			require.Equal(f, expected > 0, result.IsExhausted)
+		}
 	})
 }

@@ -78,7 +78,12 @@ type Server struct {
 	links sync.Map
 	// requestMemory holds the large requests of all links, from before they are sent until their proxies have the replies.
 	requestMemory *quota.Pool
+	// maxRequestBytes is 0 if the process has no memory limit.
+	maxRequestBytes int64
 }
+
+// maxRequestPercent of the heap bounds one request, of which a node holds two copies.
+const maxRequestPercent = 40
 
 var errNoLink = errors.New("connection has no open link")
 
@@ -86,7 +91,10 @@ var errNoLink = errors.New("connection has no open link")
 func NewServer(config Config) *Server {
 	// Requests that are being compiled are not stalled, and the heap does not show their memory yet.
 	hasFreeMemory := func() bool { return config.Engine.HasWorkingMemory() && types.HasMemoryForRequest() }
-	return &Server{config: config, requestMemory: quota.NewMessageThrottle(int64(types.GetMaxValueSize()), hasFreeMemory)}
+	return &Server{
+		config: config, requestMemory: quota.NewMessageThrottle(int64(types.GetMaxValueSize()), hasFreeMemory),
+		maxRequestBytes: types.GetMaxHeapSize() * maxRequestPercent / 100,
+	}
 }
 
 // Register adds the methods of the server to handlers.

@@ -18,6 +18,7 @@ Nodes had both faults: one with 128 MiB reached 212 and 382 MiB.
 - The first guess for the literals was that a message has several copies. A trace of the collector showed 200 MiB for each parse instead: the grammar allocates a token
   for every three bytes of its text. That memory is untouched at first, so a single statement hid it. The grammar now gets a marker in place of each long literal.
 - A parse that cannot fit gives 54000: on a proxy with less than 256 MiB, and on a node with less than about 256 MiB. A large one gives 53200 while a proxy is too full for it.
+- One parameter of 60 MB took a node with 128 MiB to 160 MiB. A request above 40% of the heap now gives 54000 before it is sent (`session.TestRequestMustFitIntoMemoryOfNode`).
 - A node took a request that was being compiled for a stalled one, and admitted another every 50 ms. It now waits while its compilers are busy.
 
 The eight strings now take the proxy to 241 MiB, and a node with 256 MiB to 223 MiB (one run each).
@@ -25,7 +26,7 @@ The eight strings now take the proxy to 241 MiB, and a node with 256 MiB to 223 
 **Cost.** A node with 128 MiB parses up to about 190,000 tokens. An `INSERT` of literal rows needs no parse there.
 
 **Open.** Long comments, bit strings, and strings with numeric escapes or several parts still cost 13 bytes for each of theirs, which nothing counts (`parser.TestKnownBugLongCommentTakesMemoryOfTokens`).
-Eight concurrent literals of 13 MB take a node with 128 MiB to 150 MiB, and one parameter of 60 MB to 160 MiB.
+Eight concurrent literals of 13 MB take a node with 128 MiB to 150 MiB.
 
 **Test.** `TestLargeSyntaxTreesAreBuiltOneAtATime`, `TestStatementsOfQueryStringReserveMemory` and `TestSyntaxTreeMustFitIntoMemoryOfProxy` in `internal/proxy`;
 `parser.TestElidedLiteralsGiveTheTreeOfTheWholeText`, `parser.TestLongLiteralsAreCopiedOnce`, `sql.TestParseMustFitIntoMemoryOfNode` and `session.TestCompilationOfLargeRequestIsNoStall`.
