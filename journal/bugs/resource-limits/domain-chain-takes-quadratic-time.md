@@ -6,4 +6,7 @@ Found by an independent tester (a model): creating 3,000 domains, each based on 
 
 **Fix.** It is a loop.
 
-**Test.** `catalog.TestChainOfDomainsIsListedWithoutCopies`.
+**Open.** That was not what the tester had measured: the creation takes as long as before, 168 s for the whole chain on a loaded machine. A profile shows that each change of a type
+decodes the whole catalog again, at about 30 µs for each object. Reusing the unchanged objects needs their dependencies on types, and was not tried.
+
+**Test.** `catalog.TestChainOfDomainsIsListedWithoutCopies` and `sql.TestKnownBugNewDomainDecodesWholeCatalog`.
