@@ -42,3 +42,37 @@ func TestRejectedSharedRowKeepsLockOfSubquery(t *testing.T) {
 		}
 	})
 }
+
+func TestLockByKeyTestsLatestVersion(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.createChildren("id", "")
+		for _, query := range []string{
+			"SELECT id FROM counters WHERE id = 1 AND total > id FOR UPDATE", "SELECT id FROM counters WHERE code = 1 AND total > id FOR UPDATE",
+			"SELECT id FROM counters WHERE id IN (1, 2) AND total > id FOR UPDATE", "DELETE FROM counters WHERE id = 1 AND total > id RETURNING id",
+			"SELECT id FROM counters WHERE id IN (1, 2) AND total > 0 ORDER BY -code FOR UPDATE",
+			"SELECT id FROM counters WHERE id IN (1, 2) AND total > id ORDER BY -code FOR UPDATE",
+		} {
+			s.openSession("INSERT INTO counters VALUES (1, 0, 1) ON CONFLICT (id) DO UPDATE SET total = 0")
+			holder := s.openSession("BEGIN", "SELECT FROM counters WHERE id IN (0, 1, 2)", "UPDATE counters SET total = 0 WHERE id = 0")
+			s.openSession("UPDATE counters SET total = 5 WHERE id = 1")
+			require.Equal(t, "[1]", holder.requireRows(query), query)
+			s.openSession("SET lock_timeout = '100ms'").requireSQLState("55P03", insertChild)
+			holder.requireRows("COMMIT")
+		}
+	})
+}
+
+func TestInserterUpdatesItsParentWhileConditionalLockWaitsForIt(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.createChildren("id", "")
+		for _, key := range []string{"id", "code"} {
+			holder, inserter := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0"), s.openSession("BEGIN", insertChild)
+			lock := holder.startScript("SELECT FROM counters WHERE " + key + " = 1 AND total + id > 0 FOR UPDATE")
+			lock.requireBlocked(t)
+			inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 1")
+			inserter.requireRows("COMMIT")
+			require.NoError(t, lock.wait(t))
+			holder.requireRows("UPDATE counters SET total = 0 WHERE id = 1; COMMIT")
+		}
+	})
+}

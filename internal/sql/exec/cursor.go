@@ -5,6 +5,8 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/kv/row"
+	"spate/internal/sql/plan"
+	"spate/internal/sql/table"
 )
 
 // isCursorLock reports whether options are those of a locking read of a cursor.
@@ -55,4 +57,22 @@ func haveEqualFields(left, right []byte, columns row.Mask) bool {
 		return selected
 	}
 	return bytes.Equal(left, right) || columns != 0 && bytes.Equal(selectFields(left), selectFields(right))
+}
+
+// linkCursorLock is linkLock for plan.LockOperator.IsForCursor. The rows are decoded already.
+func (b *Builder) linkCursorLock(o *plan.LockOperator, next Step) Step {
+	return b.Build(o.Input, func(f *Frame) error {
+		if !f.isCursorAt(f.Before) {
+			return next(f)
+		}
+		options := o.Options
+		options.Before = f.Before
+		key := table.AppendPrimaryKey(nil, o.Source.Table, f.GetRange(o.Source.Slots))
+		return f.lockCursorRows([][]byte{key}, options, func(_ int, value []byte) error {
+			if value == nil {
+				return nil
+			}
+			return next(f)
+		})
+	})
 }

@@ -22,8 +22,22 @@ func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step
 	return b.Build(o.Input, newUnlockingFilter(o.Source, o.Mode, o.Conjuncts, next))
 }
 
+func (b *Builder) linkUnlock(o *plan.UnlockOperator, next Step) Step {
+	return b.Build(o.Input, func(f *Frame) error {
+		if !o.IsForCursor || f.isCursorAt(f.Before) {
+			if err := f.unlockRow(o.Source, o.Mode); err != nil {
+				return err
+			}
+		}
+		return next(f)
+	})
+}
+
 func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
 	defer func() { b.lockerCount++ }()
+	if o.IsForCursor {
+		return b.linkCursorLock(o, next)
+	}
 	lookup := &batchLookup{
 		saved: o.Saved, options: o.Options,
 		demand: o.BatchSize, state: newState[lookupState](b), lockFilter: o.Filter,

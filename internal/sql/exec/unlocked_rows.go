@@ -21,8 +21,12 @@ func newUnlockingFilter(source *tree.TableSource, mode kv.ReadMode, conjuncts []
 		} else if err != nil {
 			return err
 		}
-		return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))}, mode)
+		return f.unlockRow(source, mode)
 	}
+}
+
+func (f *Frame) unlockRow(source *tree.TableSource, mode kv.ReadMode) error {
+	return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))}, mode)
 }
 
 // newRowConsumer returns the step that applies the filter of s.

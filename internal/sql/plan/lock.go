@@ -130,9 +130,17 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 	}
 	locking := p.newLockingScan(q, request)
 	if locking != nil && (!p.CallsVolatileRoutine || locking.Path.IsSingleKey()) {
-		// A sort above the locks would take them all at the first row, and in another order.
-		if scan := p.planScan(locking); len(q.Order) == 0 || len(request.order) > 0 && scan.isOrdered || locking.Path.IsSingleKey() {
+		lock := q.Locks[0]
+		isWeakened := p.mustTestBeforeLock(lock, locking.Filter)
+		locking.Options.LocksKeys = locking.Options.LocksKeys && !isWeakened
+		scan := p.planScan(locking)
+		isSorted := len(q.Order) > 0 && (len(request.order) == 0 || !scan.isOrdered) && !locking.Path.IsSingleKey()
+		if !isWeakened && !isSorted {
 			return p.planOneTimeFilters(sort(scan, request.needed), oneTimeFilters)
+		} else if lock.Wait != kv.Skip { // a claim must not take rows ahead, and finds the latest versions without a lock
+			saved := request.needed.Union(lock.Source.GetKeySlots())
+			sorted := sort(planUnlock(scan, lock, locking.Options.Mode, !locking.Path.IsSingleKey()), saved)
+			return p.planOneTimeFilters(p.planSecondLock(sorted, lock, saved, !isWeakened), oneTimeFilters)
 		}
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
@@ -149,7 +157,7 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		scanRequest.needed = scanRequest.needed.Subtract(lock.Source.Slots).Union(lock.Source.GetKeySlots())
 	}
 	scanRequest.needed = scanRequest.needed.Union(sortInputs, compared)
-	from := p.omitConditionsOfUniqueRow(q)
+	from, omitted := p.omitConditionsOfUniqueRow(q)
 	result := sort(p.planCandidates(from, scanRequest), scanRequest.needed)
 	batchSize := request.demand
 	if p.CallsVolatileRoutine || request.demand == nil && q.Limit != nil {
@@ -161,8 +169,12 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		saved = saved.Union(needed.Intersect(lock.Source.Slots))
 	}
 	if from != q.From {
-		mode := result.Operator.(*LockOperator).Options.Mode
-		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: q.Locks[0].Source, Mode: mode, Conjuncts: rechecks})
+		lock, options := q.Locks[0], &result.Operator.(*LockOperator).Options
+		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: lock.Source, Mode: options.Mode, Conjuncts: rechecks})
+		if p.mustTestBeforeLock(lock, omitted) {
+			options.LocksKeys = false
+			result = p.planSecondLock(planUnlock(result, lock, options.Mode, false), lock, saved, false)
+		}
 	} else {
 		result = p.planFilter(result, rechecks)
 	}
@@ -188,17 +200,28 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 		lock.Wait != kv.Block && len(path.residual) > 0 || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
 		return nil
 	}
-	if p.mustTestBeforeLock(lock, scan.Filter) {
-		return nil
-	}
 	if p.lockOnRead(scan, lock); lock.Wait == kv.Skip && (readsOtherRows(q.From) || path.List != nil && path.List.Input != nil) {
 		scan.Options.Scope = kv.DecidedRow
 	}
 	return scan
 }
 
+// planUnlock makes the locks that input has taken in mode implicit, so that they fail no other request until planSecondLock.
+func planUnlock(input *Node, lock *tree.RowLock, mode kv.ReadMode, isForCursor bool) *Node {
+	return input.wrap("", &UnlockOperator{Input: input, Source: lock.Source, Mode: mode, IsForCursor: isForCursor})
+}
+
+// planSecondLock takes lock on rows that an earlier locking read has tested. That read is still locked or validated, so they need no further test.
+// A cursor needs it above a sort, to lock each row at its fetch.
+func (p *planner) planSecondLock(input *Node, lock *tree.RowLock, saved tree.SlotSet, isForCursor bool) *Node {
+	decoder := newValueDecoder(lock.Source, saved)
+	return input.wrap("", &LockOperator{
+		Input: input, Source: lock.Source, Decoder: decoder, Options: getLockOptions(lock, decoder), Saved: input.Provides.Intersect(saved), IsForCursor: isForCursor,
+	})
+}
+
 // mustTestBeforeLock reports whether lock, if it preceded the test of conjuncts, could wait for the inserts that reference a rejected row.
-// The row's owner tests what newLockFilter returns before it grants the lock.
+// The test then runs under the lock of FOR NO KEY UPDATE. The row's owner tests what newLockFilter returns before it grants any lock.
 func (p *planner) mustTestBeforeLock(lock *tree.RowLock, conjuncts []*tree.Expression) bool {
 	return lock.Strength == tree.UpdateLock && len(conjuncts) > 0 && len(p.Catalog.ListReferences(lock.Source.Table.OID)) > 0 &&
 		len(p.newLockFilter(lock, conjuncts)) < len(conjuncts)
@@ -212,17 +235,17 @@ func (p *planner) mayChangeEarlier(lock *tree.RowLock) bool {
 
 // omitConditionsOfUniqueRow returns the FROM clause of q. If a unique secondary key gives its one row, the result lacks
 // the other conditions, which would read that row before it is locked.
-func (p *planner) omitConditionsOfUniqueRow(q *tree.Query) *tree.FromNode {
+func (p *planner) omitConditionsOfUniqueRow(q *tree.Query) (_ *tree.FromNode, omitted []*tree.Expression) {
 	source, conjuncts := q.From.GetOnlyTable()
 	if source == nil || q.Locks[0].Wait != kv.Block || slices.ContainsFunc(conjuncts, (*tree.Expression).IsVolatile) {
-		return q.From
+		return q.From, nil
 	}
 	path := p.choosePath(source, planRequest{conjuncts: conjuncts})
-	if !path.IsSingleKey() || p.mustTestBeforeLock(q.Locks[0], path.residual) {
-		return q.From
+	if !path.IsSingleKey() {
+		return q.From, nil
 	}
 	enforced := collect.Filter(conjuncts, func(e *tree.Expression) bool { return !slices.Contains(path.residual, e) })
-	return tree.NewJoin(tree.InnerJoin, slices.Concat(enforced, path.Index.Predicate), &tree.FromNode{Table: source, Provides: source.Slots})
+	return tree.NewJoin(tree.InnerJoin, slices.Concat(enforced, path.Index.Predicate), &tree.FromNode{Table: source, Provides: source.Slots}), path.residual
 }
 
 // newClaimingScan returns the scan for LIMIT ... FOR UPDATE SKIP LOCKED through a secondary index, or nil. It locks the

@@ -38,9 +38,19 @@ type UnlockingFilterOperator struct {
 	Conjuncts []*tree.Expression
 }
 
+// UnlockOperator withdraws the lock of each row of Source, and passes the row on. With IsForCursor it does so only in a cursor.
+type UnlockOperator struct {
+	Input       *Node
+	Source      *tree.TableSource
+	Mode        kv.ReadMode
+	IsForCursor bool
+}
+
 // LockOperator locks and reads the rows of Source. If a slot of Compared has changed, the row's position or join partners are
 // outdated: it is omitted if it fails RowConditions, and is a conflict otherwise.
 type LockOperator struct {
+	// With IsForCursor, the operator passes its input on unchanged, unless it runs in a cursor.
+	IsForCursor   bool
 	Input         *Node
 	Source        *tree.TableSource
 	Decoder       *table.Decoder

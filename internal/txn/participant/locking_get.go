@@ -62,6 +62,9 @@ func (p *participant) readLocked(op *request, target *keyRead, lockRequest lockt
 		lockRequest.LocksKeys = false // the implicit lock of a retry need not wait for the holders of the row's keys
 		isBlocked = entry.IsBlocked(&p.owner, lockRequest)
 	}
+	if own := p.owner.FindLock(entry); isBlocked && !p.isLatchOnly && !op.LocksReads && own.IsExclusive() && own.GetOrigin().IsImplicit() {
+		p.releaseImplicitLocks() // p waits for the holders of the row's keys, who may go on to update it
+	}
 	if isBlocked {
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	} else if isRejected || isAbsent {

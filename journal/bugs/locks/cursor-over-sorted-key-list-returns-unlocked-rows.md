@@ -2,10 +2,13 @@
 
 Found by an independent tester (a model). With `WHERE id IN (...) ORDER BY other FOR UPDATE`, the first fetch locked all rows. After a `ROLLBACK TO`, later rows were returned without a lock, even one that the transaction had deleted.
 
-**Cause.** Rows that are named by key are locked by their first read, which put the sort above the locks. Without a cursor, that also took the locks in another order than `ORDER BY`, on which applications rely to avoid deadlocks.
+**Cause.** Rows that are named by key are locked by their first read, which put the sort above the locks.
 
-**Fix.** If such a query needs a sort, it finds and sorts its rows first, and then locks them, as any other does.
+**Fix.** In a cursor, those locks become implicit before the sort, and each fetch locks its row again. With `SKIP LOCKED`, the query finds and sorts its rows first, as any other claim does.
 
-**Cost.** A further read for such a query.
+**Failed attempt.** At first every such query found its rows by a snapshot read. Another tester showed that it then omitted rows that had begun to match since the snapshot (sorted-key-list-locks-from-stale-snapshot). So other queries
+still lock in the order of their keys.
 
-**Test.** `sim.TestCursorOverSortedKeyListLocksRowsAtTheirFetch`.
+**Cost.** Further requests for each row of such a cursor.
+
+**Test.** `sim.TestCursorOverSortedKeyListLocksRowsAtTheirFetch`, `sim.TestLockByKeyTestsLatestVersion`.
