@@ -532,7 +532,9 @@ func TestSpilledForUpdateAndDeletionCoverOnlyTheirRows(t *testing.T) {
 		})
 		large.writeLedger(0, 1, kv.Mutation{})
 		large.writeLedger(1, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
-		for number, expectedError := range []error{kv.ErrLockUnavailable, kv.ErrLockUnavailable, nil} {
+		_, err := large.Get(s.ctx, encodeKey(ledgerIndex, 0, 3), kv.ReadOptions{Mode: kv.Exclusive, LocksKeys: true})
+		require.NoError(t, err)
+		for number, expectedError := range []error{kv.ErrLockUnavailable, kv.ErrLockUnavailable, nil, kv.ErrLockUnavailable} {
 			options := kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | row.GetMask(2), LocksKeys: true}
 			_, err := s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, int64(number)), options)
 			require.ErrorIs(t, err, expectedError)

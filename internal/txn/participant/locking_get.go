@@ -132,21 +132,16 @@ func (p *participant) handleSpilledConflict(op *request, target *keyRead, lockRe
 // lockKeysOfOwnRow strengthens the lock under which p has written value, and returns value unless op skips the row.
 func (p *participant) lockKeysOfOwnRow(op *request, target *keyRead, lockRequest locktable.Request, value []byte, result *wire.Result) ([]byte, blocker) {
 	key, entry := target.Span.Start, target.entry
-	isSpilled := !p.owner.FindLock(entry).IsExclusive()
 	if next := p.revokeKeyLeases(entry, lockRequest); !next.isZero() {
 		return nil, next
 	}
 	switch {
-	case p.needsCentralToLock(entry, lockRequest) || isSpilled && p.isLatchOnly:
+	case p.needsCentralToLock(entry, lockRequest):
 		return nil, blocker{needsCentral: true}
 	case entry.HasConflict(&p.owner, lockRequest) && entry.IsBlocked(&p.owner, lockRequest):
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
-	case !isSpilled:
-		p.grantLock(entry, key, lockRequest)
-	case !p.spill.findBound(key).excludesKeys:
-		p.engine.mu.latchAllShards()
-		p.spill.findBound(key).excludeKeys(op.Position)
 	}
+	p.grantLock(entry, key, lockRequest) // also if the write is in files, which do not record the mode
 	return value, blocker{}
 }
 
