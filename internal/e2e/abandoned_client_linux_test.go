@@ -144,6 +144,6 @@ func TestCopyOfClosedSocketWithUnsentInputIsCancelled(t *testing.T) {
 		_, err = conn.Conn().Write(data)
 	}
 	require.NoError(t, conn.Conn().Close())
-	_, err = observer.Exec(t.Context(), "SET lock_timeout = '2min'; SELECT pg_advisory_xact_lock(1)")
+	_, err = observer.Exec(t.Context(), "SET lock_timeout = '30s'; SELECT pg_advisory_xact_lock(1)") // the second probe is due after 35 s
 	require.NoError(t, err)
 }

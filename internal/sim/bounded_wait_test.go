@@ -79,6 +79,7 @@ func TestStatementOnInconsistentReadsEnds(t *testing.T) {
 	// Each statement ends at once if later equals earlier, as it does in every consistent state.
 	for name, statement := range map[string]string{
 		"sleep": "PERFORM pg_sleep(100 * (later - earlier))",
+		"loop":  "WHILE later <> earlier LOOP later := later + length(pg_sleep(0.002)::text); END LOOP",
 		"query": "PERFORM pg_sleep(0.002) FROM generate_series(1, 1000000 * (later - earlier))",
 	} {
 		t.Run(name, func(t *testing.T) {
