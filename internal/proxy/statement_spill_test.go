@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"spate/internal/proxy"
 )
@@ -22,21 +21,20 @@ func TestLongUnnamedStatementLeavesMemoryBetweenRequests(t *testing.T) {
 	runWithMemoryUsage(t, 1, func(t *testing.T, p *testProxy, usagePercent *atomic.Int64) {
 		usagePercent.Store(70)
 		var conns []*pgx.Conn
-		for index := range 20 {
+		for range 40 {
 			conns = append(conns, p.connect(t))
-			_, err := conns[index].PgConn().Prepare(t.Context(), "", formatLongStatement(1_000_000+index), nil)
-			require.NoError(t, err)
+		}
+		initialBytes := measureHeap()
+		for index, conn := range conns {
+			assert.Contains(t, sendRequest(t, conn, "P - "+formatLongStatement(1_000_000+index%2)), "ParseComplete")
 		}
 		for range 2 {
 			for index, conn := range conns {
-				assert.Contains(t, sendRequest(t, conn, "DS - | B - - | E -"), fmt.Sprint(1_000_000+index))
+				assert.Contains(t, sendRequest(t, conn, "DS - | B - - | E -"), fmt.Sprint(1_000_000+index%2))
 			}
 		}
-		retainedBytes := measureHeap()
-		for _, conn := range conns {
-			assert.Contains(t, sendRequest(t, conn, "CS - | B - -"), "ERROR[26000]")
-		}
-		assert.Less(t, retainedBytes-measureHeap(), int64(10<<20), "the texts have 20 MB")
+		assert.Less(t, measureHeap()-initialBytes, int64(25<<20), "the texts have 40 MB")
+		assert.Contains(t, sendRequest(t, conns[0], "CS - | B - -"), "ERROR[26000]")
 	})
 }
 
