@@ -86,10 +86,30 @@ func TestSyntaxTreeMustFitIntoMemoryOfProxy(t *testing.T) {
 		{32 << 20, 0.6, 30_000, sqlerr.OutOfMemory},
 		{32 << 20, 0.6, 10_000, ""},
 	} {
-		c := newClientDuringParse(t, "")
-		c.proxy.budget, c.proxy.retainedMemory.getUsage = newMemoryBudget(testCase.memoryBytes), func() float64 { return testCase.usage }
-		_, err := parseText(c, "SELECT abc"+strings.Repeat(",abc", testCase.columnCount), (*parser.Cancelable).ParseOne)
-		require.Equal(t, testCase.expected, getErrorCode(err), testCase)
+		synctest.Test(t, func(t *testing.T) {
+			c := newClientDuringParse(t, "")
+			c.proxy.budget, c.proxy.retainedMemory.getUsage = newMemoryBudget(testCase.memoryBytes), func() float64 { return testCase.usage }
+			_, err := parseText(c, "SELECT abc"+strings.Repeat(",abc", testCase.columnCount), (*parser.Cancelable).ParseOne)
+			require.Equal(t, testCase.expected, getErrorCode(err), testCase)
+		})
 	}
 	require.LessOrEqual(t, newMemoryBudget(256<<20*88/100).getUsage(parser.MaxTokens*tokenBytes), maxParseUsage, "a container of 256 MiB")
+}
+
+func TestParseWaitsForTreeOfPreviousOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClientDuringParse(t, "")
+		c.proxy.budget = newMemoryBudget(32 << 20)
+		for range 2 {
+			freedAt := time.Now().Add(300 * time.Millisecond)
+			c.proxy.retainedMemory.getUsage = func() float64 {
+				if time.Now().Before(freedAt) {
+					return 0.6
+				}
+				return 0.1
+			}
+			_, err := parseText(c, "SELECT abc"+strings.Repeat(",abc", 30_000), (*parser.Cancelable).ParseOne)
+			require.NoError(t, err)
+		}
+	})
 }

@@ -1,10 +1,12 @@
 package proxy
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"time"
 
+	"spate/internal/base/ctxtime"
 	"spate/internal/base/spill"
 	"spate/internal/sql/sqlerr"
 )
@@ -56,4 +58,17 @@ func (m *retainedMemory) isUsageWithin(maxUsage float64) bool {
 		m.collectedAt = time.Now()
 	}
 	return m.getUsage() <= maxUsage
+}
+
+// waitForUsage is isUsageWithin for a large parse. The last collection may have counted the tree of the previous parse, and that
+// tree is still in use for a moment. Such parses run one at a time, which bounds the rate of collections.
+func (m *retainedMemory) waitForUsage(ctx context.Context, maxUsage float64) bool {
+	const maxCollectionCount, collectionDelay = 6, 50 * time.Millisecond
+	for count := 0; m.getUsage() > maxUsage; count++ {
+		if count == maxCollectionCount || count > 0 && !ctxtime.Sleep(ctx, collectionDelay<<(count-1)) {
+			return false
+		}
+		runtime.GC()
+	}
+	return true
 }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/bits"
 	"unicode/utf8"
@@ -122,8 +123,8 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 			return ctx.Err()
 		}
 		defer parsing.ReleaseMemory(func() { <-semaphore })
-		if treeUsage > 1-maxParseUsage && !c.proxy.retainedMemory.isUsageWithin(max(1-treeUsage, minRefusalUsage)) {
-			return sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory to parse a statement of %d bytes", len(text))
+		if treeUsage > 1-maxParseUsage && !c.proxy.retainedMemory.waitForUsage(ctx, max(1-treeUsage, minRefusalUsage)) {
+			return cmp.Or[error](ctx.Err(), sqlerr.New(sqlerr.OutOfMemory, "the proxy has no memory to parse a statement of %d bytes", len(text)))
 		}
 		result, err = parse(parsing, ctx, text)
 		return err

@@ -23,6 +23,9 @@ Nodes had both faults: one with 128 MiB reached 212 and 382 MiB.
 
 The eight strings now take the proxy to 241 MiB, and a node with 256 MiB to 223 MiB (one run each).
 
+**Regression.** An independent tester (a model) got that 53200 for most of 32 consecutive scripts of 0.8 MB. The heap's size still counted the previous tree, and was
+measured only once a second. A large parse now collects up to six times in 1.5 s before it is refused (`TestParseWaitsForTreeOfPreviousOne`).
+
 **Cost.** A node with 128 MiB parses up to about 190,000 tokens. An `INSERT` of literal rows needs no parse there.
 
 **Open.** Long comments, bit strings, and strings with numeric escapes or several parts still cost 13 bytes for each of theirs, which nothing counts (`parser.TestKnownBugLongCommentTakesMemoryOfTokens`).
