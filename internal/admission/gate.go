@@ -139,11 +139,15 @@ func (g *Gate) isEmpty() bool { return g.Len() == 0 }
 // popWaiter requires a gate that is not empty.
 func (g *Gate) popWaiter() *Waiter {
 	g.popCount++
-	isLasting := g.hasShed || g.lastExpiryAt.Sub(g.firstExpiryAt) >= lastingOverload
-	if len(g.retries) == 0 || isLasting && g.waiters.Len() > 0 && g.popCount%retryShareDivisor != 0 {
+	isLasting := g.lastExpiryAt.Sub(g.firstExpiryAt) >= lastingOverload
+	if len(g.retries) == 0 {
 		return g.waiters.Pop()
 	}
 	w := g.retries[0]
+	// A Shedding spares a retry that keeps its connection, so it does not demote it either.
+	if isDemoted := isLasting || g.hasShed && !w.KeepsConnection; isDemoted && g.waiters.Len() > 0 && g.popCount%retryShareDivisor != 0 {
+		return g.waiters.Pop()
+	}
 	g.retries = g.retries[1:]
 	return w
 }

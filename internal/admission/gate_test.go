@@ -219,3 +219,18 @@ func TestLastingBacklogStaysInOrderWhileNoRetryIsRefused(t *testing.T) {
 	}
 	assert.Less(t, maxLatency, 750*time.Millisecond)
 }
+
+func TestSheddingDemotesOnlyRetriesThatReturnTheirConnection(t *testing.T) {
+	for _, keepsConnection := range []bool{false, true} {
+		now := time.Unix(100, 0)
+		gate := NewGate(1, now)
+		gate.Admit(&Waiter{}, now)
+		now = now.Add(shedDelay)
+		assert.Len(t, gate.TakeExpired(now, ShedAll), 1)
+		retry := &Waiter{FirstArrival: now.Add(-shedDelay), KeepsConnection: keepsConnection}
+		gate.Admit(&Waiter{}, now)
+		gate.Admit(retry, now)
+		admitted, _ := gate.ApplyGrant(Grant{CreditCount: 1}, now)
+		assert.Equal(t, keepsConnection, admitted[0] == retry)
+	}
+}

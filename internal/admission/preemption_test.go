@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,5 +53,27 @@ func TestLongWorkIsChargedToRangeOfFirstRequest(t *testing.T) {
 		job.Submit(Ticket{Key: ContinuingKey, Arrival: time.Now()})
 		time.Sleep(time.Minute)
 		assert.Equal(t, map[Key]LongWork{7: {RunTime: runTime}}, s.TakeLongWork())
+	})
+}
+
+// The processor is never idle, so no task is resumed.
+func TestBacklogOfTasksOfFewQuantaIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int64
+		idle := make(chan struct{})
+		s := NewScheduler(Config{WaitForIdle: func() { <-idle }, ReportOverload: func() {}})
+		defer s.Close()
+		for range 100 {
+			job := &testJob{run: func(j *testJob) {
+				startedCount.Add(1)
+				j.YieldAfter(backlogTaskTime / 2)
+			}}
+			job.Initialize(t.Context(), s, job)
+			job.Submit(Ticket{Key: 1, Arrival: time.Now()})
+			time.Sleep(20 * time.Millisecond)
+		}
+		assert.Less(t, startedCount.Load(), int64(50))
+		close(idle)
+		time.Sleep(time.Minute)
 	})
 }
