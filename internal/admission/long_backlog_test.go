@@ -121,3 +121,22 @@ func TestKnownBugUnpredictedLongTasksAreAdmittedWithoutBound(t *testing.T) {
 		assert.Equal(t, 500, s.offerLongTasks(10*time.Second))
 	})
 }
+
+// One task in ten is long. Only those that are predicted to be long may be refused.
+func TestNoShortTaskIsRefusedBesideTasksThatNeverEnd(t *testing.T) {
+	for _, isPredicted := range []bool{false, true} {
+		runLongTaskScript(t, func(t *testing.T, s longTaskScript) {
+			if !isPredicted {
+				s.histories[true] = nil
+			}
+			s.offerLongTasks(2 * longBacklogWindow)
+			s.TakeLoad()
+			for step := range 1000 {
+				s.runStep(10*time.Millisecond, step%10 == 0)
+			}
+			load := s.TakeLoad()
+			assert.EqualValues(t, 900, load.CompletedCount, "every short task completes")
+			assert.Equal(t, isPredicted, load.RefusedCount > 0)
+		})
+	}
+}
