@@ -26,11 +26,11 @@ func TestLongUnnamedStatementLeavesMemoryBetweenRequests(t *testing.T) {
 		}
 		initialBytes := measureHeap()
 		for index, conn := range conns {
-			assert.Contains(t, sendRequest(t, conn, "P - "+formatLongStatement(1_000_000+index%2)), "ParseComplete")
+			assert.Contains(t, sendRequest(t, conn, "P - "+formatLongStatement(1_000_000+index)), "ParseComplete")
 		}
 		for range 2 {
 			for index, conn := range conns {
-				assert.Contains(t, sendRequest(t, conn, "DS - | B - - | E -"), fmt.Sprint(1_000_000+index%2))
+				assert.Contains(t, sendRequest(t, conn, "DS - | B - - | E -"), fmt.Sprint(1_000_000+index))
 			}
 		}
 		assert.Less(t, measureHeap()-initialBytes, int64(25<<20), "the texts have 40 MB")

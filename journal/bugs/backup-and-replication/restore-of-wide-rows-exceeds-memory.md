@@ -22,7 +22,7 @@ With 60 rows, the peak is now 119 to 124 MiB for inserts, a backup and a restore
 - The collector's target assumed 24 MiB for the executable, of which 40 were resident. It now assumes 32.
 - The limit on the live heap, 96 MiB, was above that target. It is now at most 95% of it, which matters below 320 MiB.
 
-One client now takes 119 MiB, and eight take 123 to 132 MiB (six runs). 32 take 156 MiB, and most of their statements are refused for overload.
+One client now takes 119 MiB, and eight take 120 to 132 MiB in eleven runs, and 141 MiB in one. 32 take 156 MiB, and most of their statements are refused for overload.
 
 **Failed attempts.** Waiting before the row was charged to its task let 32 clients start at once: 243 MiB. Admitting tasks only up to a live heap of 56 MiB gained
 nothing, and refused up to a quarter of the statements.
