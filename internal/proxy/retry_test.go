@@ -148,6 +148,27 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 	}
 }
 
+// Expected to fail: see journal/bugs/sessions/session-command-disables-server-retry.md. The test passes while the bug shows.
+func TestKnownBugSessionLockBeforeCommandPreventsRetry(t *testing.T) {
+	const prefix = "INSERT INTO events SELECT id, total FROM counters WHERE id = 1; "
+	for statements, isRetried := range map[string]bool{
+		"SELECT pg_advisory_lock(7)": true, "SET LOCAL app.step = 2": true, "SELECT pg_advisory_lock(7); SET LOCAL app.step = 2": false,
+	} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn, other := p.connect(t), p.connect(t)
+			createSpreadTable(t, p, conn)
+			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+			err := conn.PgConn().Exec(t.Context(), prefix+statements+"; SELECT pg_sleep(2); UPDATE counters SET total = total + 1 WHERE id = 1").Close()
+			if isRetried {
+				require.NoError(t, err, statements)
+				return
+			}
+			requireCode(t, "40001", err)
+			assert.Zero(t, queryInteger(t, conn, "SELECT count(*) FROM events"))
+		})
+	}
+}
+
 // Expected to fail: see journal/bugs/sequences/server-retry-leaves-gaps-in-gapless-sequence.md. The test passes while the bug shows.
 func TestKnownBugRetryLeavesGapInSequence(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,11 +24,28 @@ func TestCursorOverSortedKeyListLocksRowsAtTheirFetch(t *testing.T) {
 		for _, wait := range []string{"", "SKIP LOCKED"} {
 			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) ORDER BY total FOR UPDATE "+wait, "SAVEPOINT unlocked")
 			require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
-			require.Equal(t, "[0][1]", s.openSession().requireRows(listUnlockedCounters))
+			if wait != "" { // see TestKnownBugCursorOverSortedKeyListLocksAhead
+				require.Equal(t, "[0][1]", s.openSession().requireRows(listUnlockedCounters))
+			}
 			holder.requireRows("ROLLBACK TO unlocked; DELETE FROM counters WHERE id = 1")
 			require.Equal(t, "[0]", holder.requireRows("FETCH ALL claims"))
 			require.Equal(t, "[2]", s.openSession().requireRows(listUnlockedCounters))
 			holder.requireRows("ROLLBACK")
+		}
+	})
+}
+
+func TestUpdateOfUnfetchedRowDoesNotFailCursorOverSortedKeyList(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.createChildren("id", "")
+		for _, condition := range []string{"", "AND code + id > 0"} {
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT * FROM counters WHERE id IN (1, 2) "+condition+" ORDER BY -code FOR UPDATE")
+			require.NotEmpty(t, holder.requireRows("FETCH claims"))
+			update := s.openSession().startScript("UPDATE counters SET total = 2 * total + 1 WHERE id = 1")
+			time.Sleep(10 * time.Second) // longer than an implicit lock of an idle transaction lasts
+			require.NotEmpty(t, holder.requireRows("FETCH claims"))
+			holder.requireRows("UPDATE counters SET total = 9 WHERE id = 2; COMMIT")
+			require.NoError(t, update.wait(t))
 		}
 	})
 }
@@ -65,9 +83,12 @@ func TestLockByKeyTestsLatestVersion(t *testing.T) {
 func TestInserterUpdatesItsParentWhileConditionalLockWaitsForIt(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.createChildren("id", "")
-		for _, key := range []string{"id", "code"} {
+		for _, query := range []string{
+			"id = 1 AND total + id > 0", "code = 1 AND total + id > 0", "id IN (1, 2) AND total + id > 0", "id IN (0, 1) AND total + id >= 0 ORDER BY id",
+			"id IN (1, 2) AND total + id > 0 ORDER BY -code",
+		} {
 			holder, inserter := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0"), s.openSession("BEGIN", insertChild)
-			lock := holder.startScript("SELECT FROM counters WHERE " + key + " = 1 AND total + id > 0 FOR UPDATE")
+			lock := holder.startScript("SELECT FROM counters WHERE " + query + " FOR UPDATE")
 			lock.requireBlocked(t)
 			inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 1")
 			inserter.requireRows("COMMIT")

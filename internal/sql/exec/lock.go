@@ -24,10 +24,8 @@ func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step
 
 func (b *Builder) linkUnlock(o *plan.UnlockOperator, next Step) Step {
 	return b.Build(o.Input, func(f *Frame) error {
-		if !o.IsForCursor || f.isCursorAt(f.Before) {
-			if err := f.unlockRow(o.Source, o.Mode); err != nil {
-				return err
-			}
+		if err := f.unlockRow(o.Source, o.Mode); err != nil {
+			return err
 		}
 		return next(f)
 	})

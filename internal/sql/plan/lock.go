@@ -139,8 +139,13 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 			return p.planOneTimeFilters(sort(scan, request.needed), oneTimeFilters)
 		} else if lock.Wait != kv.Skip { // a claim must not take rows ahead, and finds the latest versions without a lock
 			saved := request.needed.Union(lock.Source.GetKeySlots())
-			sorted := sort(planUnlock(scan, lock, locking.Options.Mode, !locking.Path.IsSingleKey()), saved)
-			return p.planOneTimeFilters(p.planSecondLock(sorted, lock, saved, !isWeakened), oneTimeFilters)
+			if isWeakened {
+				scan = p.planSecondLock(planUnlock(scan, lock, locking.Options.Mode), lock, saved, false)
+			}
+			if isSorted {
+				scan = p.planSecondLock(sort(scan, saved), lock, saved, true)
+			}
+			return p.planOneTimeFilters(scan, oneTimeFilters)
 		}
 	}
 	// SKIP LOCKED finds its rows by reads that are not validated, so the locking read may return a newer version.
@@ -173,7 +178,7 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: lock.Source, Mode: options.Mode, Conjuncts: rechecks})
 		if p.mustTestBeforeLock(lock, omitted) {
 			options.LocksKeys = false
-			result = p.planSecondLock(planUnlock(result, lock, options.Mode, false), lock, saved, false)
+			result = p.planSecondLock(planUnlock(result, lock, options.Mode), lock, saved, false)
 		}
 	} else {
 		result = p.planFilter(result, rechecks)
@@ -207,12 +212,12 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 }
 
 // planUnlock makes the locks that input has taken in mode implicit, so that they fail no other request until planSecondLock.
-func planUnlock(input *Node, lock *tree.RowLock, mode kv.ReadMode, isForCursor bool) *Node {
-	return input.wrap("", &UnlockOperator{Input: input, Source: lock.Source, Mode: mode, IsForCursor: isForCursor})
+func planUnlock(input *Node, lock *tree.RowLock, mode kv.ReadMode) *Node {
+	return input.wrap("", &UnlockOperator{Input: input, Source: lock.Source, Mode: mode})
 }
 
 // planSecondLock takes lock on rows that an earlier locking read has tested. That read is still locked or validated, so they need no further test.
-// A cursor needs it above a sort, to lock each row at its fetch.
+// A cursor needs it above a sort, because ROLLBACK TO can release the lock of a row before its fetch.
 func (p *planner) planSecondLock(input *Node, lock *tree.RowLock, saved tree.SlotSet, isForCursor bool) *Node {
 	decoder := newValueDecoder(lock.Source, saved)
 	return input.wrap("", &LockOperator{

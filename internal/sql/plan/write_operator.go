@@ -38,12 +38,11 @@ type UnlockingFilterOperator struct {
 	Conjuncts []*tree.Expression
 }
 
-// UnlockOperator withdraws the lock of each row of Source, and passes the row on. With IsForCursor it does so only in a cursor.
+// UnlockOperator withdraws the lock of each row of Source, and passes the row on.
 type UnlockOperator struct {
-	Input       *Node
-	Source      *tree.TableSource
-	Mode        kv.ReadMode
-	IsForCursor bool
+	Input  *Node
+	Source *tree.TableSource
+	Mode   kv.ReadMode
 }
 
 // LockOperator locks and reads the rows of Source. If a slot of Compared has changed, the row's position or join partners are

@@ -8,6 +8,8 @@ fetches returned them without a lock.
 **Fix.** In a cursor, every `WITH` query of a volatile statement runs one row at a time.
 
 A window without `PARTITION BY` and `ORDER BY` streams in a cursor if its function needs no later row: `row_number`, `rank`, `dense_rank`, `lag` without an offset, and a `ROWS` frame that ends at or before the current row.
-Any other window reads its whole input first, like a sort. PostgreSQL does too, unless its plan needs no sort or only a few later rows.
+
+**Open.** Any other window reads its whole input first, like a sort, so the symptom remains there. PostgreSQL does that only if its plan sorts or the frame needs every row: below `lead(id) OVER ()`, its first fetch locks two rows.
+A window with a bounded look-ahead, or over input that is already ordered, was not attempted. `sim.TestKnownBugCursorLocksAheadBelowLeadFunction` shows it.
 
 **Test.** `sim.TestCursorLocksRowsOfWithQueryAtTheirFetch`, `sim.TestCursorLocksRowsBelowWindowAtTheirFetch`.

@@ -4,10 +4,13 @@ Found by an independent tester (a model). With `WHERE id IN (...) ORDER BY other
 
 **Cause.** Rows that are named by key are locked by their first read, which put the sort above the locks.
 
-**Fix.** In a cursor, those locks become implicit before the sort, and each fetch locks its row again. With `SKIP LOCKED`, the query finds and sorts its rows first, as any other claim does.
+**Fix.** In a cursor, each fetch locks its row again, and omits one that the transaction has changed. With `SKIP LOCKED`, the query finds and sorts its rows first, as any other claim does.
 
 **Failed attempt.** At first every such query found its rows by a snapshot read. Another tester showed that it then omitted rows that had begun to match since the snapshot (sorted-key-list-locks-from-stale-snapshot). So other queries
 still lock in the order of their keys.
+
+**Open.** The first fetch still locks all rows, unless the query has `SKIP LOCKED`. Making those locks implicit [failed the cursor](sorted-key-list-cursor-fails-after-update-of-unfetched-row.md), and was undone.
+`sim.TestKnownBugCursorOverSortedKeyListLocksAhead` shows it.
 
 **Cost.** Further requests for each row of such a cursor.
 

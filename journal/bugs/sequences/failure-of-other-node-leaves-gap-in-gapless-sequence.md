@@ -9,7 +9,9 @@ original has already handed the value out. A further log write proves nothing ei
 
 **Fix.** Nothing is reserved ahead for a sequence of under 16,777,216 values, so the allocator had nothing to add. The calling node now updates the counter in a transaction of its own, for all its waiting calls.
 No value is ever in another node's memory, so there is no tenure to lose: a move or a failure aborts that transaction, which runs again. This also closes [the rest of the gap at a move](move-leaves-gaps-in-gapless-sequence.md).
-A larger sequence can still skip a value this way among its last ones.
+
+**Open.** A larger sequence keeps its allocator, so it can still skip a value this way among its last 16,777,216, for which the reference promises no such gap. Changing to the new method
+in the middle of a sequence was not attempted. `sim.TestKnownBugLostVerifierLeavesGapInLastValues` shows it.
 
 **Cost.** A remote caller holds the counter's lock for a round trip.
 

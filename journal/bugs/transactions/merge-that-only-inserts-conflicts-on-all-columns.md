@@ -6,7 +6,8 @@ Seen once by an independent tester (a model), and reproduced. A `MERGE` with onl
 
 **Fix.** Without such an action it reads the columns that the statement names.
 
-**Left as it is.** With one, a matched row for which no action is chosen still counts with all columns, as does `*` in a branch of a set operation or in a materialized `WITH` query. The guide now says so. The error is a safe 40001.
+**Open.** With one, a matched row for which no action is chosen still counts with all columns, as does `*` in a branch of a set operation or in a materialized `WITH` query.
+The guide promises that only used columns count. The error is a safe 40001, and no fix was attempted. `sim.TestKnownBugUnusedColumnsConflict` shows all three.
 
 **Cost.** None.
 

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"spate/internal/objstore/memstore"
+)
+
+// Each test in this file is expected to fail: it passes while its bug shows.
+
+func requireErrorDetail(t *testing.T, detailPattern string, err error) {
+	t.Helper()
+	var failure *pgconn.PgError
+	require.ErrorAs(t, err, &failure)
+	require.Regexp(t, detailPattern, failure.Detail)
+}
+
+func (s sqlSession) requireSerializationFailure(detailPattern, script string) {
+	s.t.Helper()
+	_, err := s.fetchRows(script)
+	require.Equal(s.t, "40001", getSQLState(err), "%s: %v", script, err)
+	requireErrorDetail(s.t, detailPattern, err)
+}
+
+// See journal/bugs/locks/locking-subquery-returns-deleted-row.md.
+func TestKnownBugLockingSubqueryReturnsDeletedRow(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		require.Equal(t, "[1]", s.openSession().requireRows(`DELETE FROM counters WHERE id = 1
+			RETURNING (SELECT id FROM counters locked WHERE locked.id = counters.id FOR UPDATE)`), "NULL means that the bug is fixed")
+	})
+}
+
+// See journal/bugs/locks/cursor-locks-ahead-below-window-or-second-cte.md.
+func TestKnownBugCursorLocksAheadBelowLeadFunction(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", declareLockingCursor+" SELECT lead(id) OVER () FROM locked", "SAVEPOINT unlocked")
+		require.Equal(t, "[1]", holder.requireRows("FETCH claims"))
+		require.Empty(t, s.openSession().requireRows(listUnlockedCounters), "[2] means that the bug is fixed")
+		holder.requireRows("ROLLBACK TO unlocked")
+		require.Equal(t, "[2][]", holder.requireRows("FETCH ALL claims"))
+		require.Equal(t, "[0][1][2]", s.openSession().requireRows(listUnlockedCounters), "[0][1] means that the bug is fixed")
+	})
+}
+
+// See journal/bugs/locks/rejected-row-keeps-upgraded-shared-lock.md.
+func TestKnownBugRejectedRowKeepsUpgradedSharedLock(t *testing.T) {
+	const reject, probe = "SELECT FROM counters WHERE id IN (0, 1) AND (id + total)::text LIKE 'x' FOR SHARE", "SELECT FROM counters WHERE id = 1 FOR NO KEY UPDATE NOWAIT"
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", reject, "SELECT FROM counters WHERE id = 1 FOR KEY SHARE")
+		s.openSession(probe)
+		holder.requireRows(reject)
+		s.openSession().requireSQLState("55P03", probe)
+	})
+}
+
+// See journal/bugs/locks/check-beyond-limit-does-not-lock-parent.md.
+func TestKnownBugCheckOfManyParentsLeavesSomeUnlocked(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("INSERT INTO counters SELECT generate_series(3, 16386), 0", "CREATE TABLE children (parent int REFERENCES counters)")
+		inserter := s.openSession("BEGIN", "INSERT INTO children SELECT generate_series(2, 16386)")
+		s.openSession().requireSQLState("55P03", "SELECT FROM counters WHERE id = 2 FOR UPDATE NOWAIT")
+		s.openSession("SET lock_timeout = '100ms'", "DELETE FROM counters WHERE id = 16386")
+		inserter.requireSerializationFailure(`^conflict.*"counters"`, "COMMIT")
+	})
+}
+
+// See journal/bugs/locks/cursor-over-sorted-key-list-returns-unlocked-rows.md.
+func TestKnownBugCursorOverSortedKeyListLocksAhead(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) ORDER BY total - id FOR UPDATE")
+		require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
+		require.Empty(t, s.openSession().requireRows(listUnlockedCounters), "[0][1] means that the bug is fixed")
+	})
+}
+
+// See journal/bugs/locks/conditional-cursor-fails-after-waiting-for-child-inserter.md.
+func TestKnownBugConditionalCursorFailsAfterWaitForInserter(t *testing.T) {
+	for _, test := range []struct{ keys, duringWait, expectedDetail string }{
+		{"1", "CREATE TABLE unrelated ()", "^schema change"},
+		{"0, 1", "SELECT", `^conflict.*"counters"`},
+	} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.createChildren("id", "")
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT total FROM counters WHERE id IN ("+test.keys+") AND total + id >= 0 FOR UPDATE")
+			if test.keys != "1" {
+				holder.requireRows("FETCH claims")
+			}
+			inserter := s.openSession("BEGIN", insertChild)
+			fetch := holder.startScript("FETCH claims")
+			fetch.requireBlocked(t)
+			s.openSession(test.duringWait)
+			inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 1")
+			inserter.requireRows("COMMIT")
+			err := fetch.wait(t)
+			require.Equal(t, "40001", getSQLState(err), err)
+			requireErrorDetail(t, test.expectedDetail, err)
+		})
+	}
+}
+
+// See journal/bugs/locks/rejecting-delete-deadlocks-after-counter-updates.md.
+func TestKnownBugRejectingDeletesDeadlockAfterCounterUpdates(t *testing.T) {
+	const increment, deletion = "UPDATE counters SET total = total + 1 WHERE id = 1", "DELETE FROM counters WHERE id = 1 AND total < 0"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.createChildren("id", "")
+		older := s.openSession("BEGIN", insertChild, increment)
+		younger := s.openSession("BEGIN", insertChild, increment)
+		olderDeletion := older.startScript(deletion)
+		olderDeletion.requireBlocked(t)
+		younger.requireSerializationFailure("^deadlock", deletion)
+		require.NoError(t, olderDeletion.wait(t))
+		require.Equal(t, "[1]", older.requireRows("COMMIT; SELECT total FROM counters WHERE id = 1"))
+	})
+}
+
+// See journal/bugs/locks/refused-insert-aborts-holder-of-parent.md.
+func TestKnownBugRefusedInsertAbortsHolderOfParent(t *testing.T) {
+	// The child of another parent shows that the pause alone aborts nothing.
+	for parent, expectedState := range map[string]string{"1": "40001", "0": ""} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.createChildren("id", "")
+			script := "INSERT INTO children VALUES (0, DEFAULT, " + parent + "); SELECT pg_sleep(0.2)"
+			inserter := s.openSession(script, "DELETE FROM children") // loads the catalog, the route and the rows
+			holder := s.openSession("BEGIN", "UPDATE counters SET total = 1 WHERE id = 2")
+			insert := inserter.startScript(script)
+			time.Sleep(100 * time.Millisecond)
+			holder.requireRows(lockParent)
+			require.Equal(t, "[0]", holder.requireRows("SELECT count(*) FROM children WHERE parent = 1"))
+			// The pause delays the refusal by the parent's owner, while the insert is prepared on the children's node.
+			s.nodes[1].Process.Pause(false)
+			time.Sleep(140 * time.Millisecond)
+			commit := holder.startScript("COMMIT")
+			time.Sleep(50 * time.Millisecond)
+			s.nodes[1].Process.Resume()
+			err := commit.wait(t)
+			if require.Equal(t, expectedState, getSQLState(err), err); err != nil {
+				requireErrorDetail(t, `^conflict.*"children"`, err)
+			}
+			require.NoError(t, insert.wait(t))
+		})
+	}
+}
+
+// See journal/bugs/transactions/merge-that-only-inserts-conflicts-on-all-columns.md.
+func TestKnownBugUnusedColumnsConflict(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		const merge = "MERGE INTO counters USING (VALUES (1)) source (id) ON source.id = counters.id WHEN MATCHED AND counters.id < 0 THEN "
+		for read, isConflictExpected := range map[string]bool{
+			"SELECT id FROM counters WHERE id = 1": false,
+			merge + "DELETE":                       true,
+			merge + "UPDATE SET total = 0":         true,
+			"SELECT id FROM (SELECT * FROM counters WHERE id = 1 UNION ALL SELECT 7, 7) combined":         true,
+			"WITH selected AS MATERIALIZED (SELECT * FROM counters WHERE id = 1) SELECT id FROM selected": true,
+		} {
+			s.requireConflict(isConflictExpected, read, "UPDATE counters SET total = total + 1 WHERE id = 1")
+		}
+	})
+}
+
+// See journal/bugs/sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md.
+func TestKnownBugLostVerifierLeavesGapInLastValues(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE SEQUENCE numbers AS int START 2147483001", formatNextval(0), formatNextval(1))
+		s.pauseAllControllers()
+		commit := s.holdRequests(func(p *Process, request memstore.Request) bool {
+			return p == s.nodes[2].Process && len(request.Data) > 0
+		})
+		time.AfterFunc(100*time.Millisecond, func() { // The value is being committed.
+			s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
+			commit.release()
+		})
+		require.EqualValues(t, 2147483004, session.requireInteger(formatNextval(1)), "2147483003 means that the bug is fixed")
+	})
+}
