@@ -77,6 +77,19 @@ func TestKnownBugCursorOverSortedKeyListLocksAhead(t *testing.T) {
 	})
 }
 
+// See journal/bugs/locks/cursor-over-sorted-key-list-returns-unlocked-rows.md.
+func TestKnownBugSortedCursorOmitsRowOfRolledBackUpdate(t *testing.T) {
+	for condition, expectedRows := range map[string]string{"id BETWEEN 1 AND 2": "[1]", "id IN (1, 2)": ""} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE "+condition+" ORDER BY -id FOR UPDATE",
+				"SAVEPOINT unchanged", "UPDATE counters SET total = 4 WHERE id = 1")
+			require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
+			holder.requireRows("ROLLBACK TO unchanged")
+			require.Equal(t, expectedRows, holder.requireRows("FETCH claims"), "%s: [1] is correct", condition)
+		})
+	}
+}
+
 // See journal/bugs/locks/conditional-cursor-fails-after-waiting-for-child-inserter.md.
 func TestKnownBugConditionalCursorFailsAfterWaitForInserter(t *testing.T) {
 	for _, test := range []struct{ keys, duringWait, expectedDetail string }{

@@ -10,7 +10,8 @@ Found by an independent tester (a model). With `WHERE id IN (...) ORDER BY other
 still lock in the order of their keys.
 
 **Open.** The first fetch still locks all rows, unless the query has `SKIP LOCKED`. Making those locks implicit [failed the cursor](sorted-key-list-cursor-fails-after-update-of-unfetched-row.md), and was undone.
-`sim.TestKnownBugCursorOverSortedKeyListLocksAhead` shows it.
+`sim.TestKnownBugCursorOverSortedKeyListLocksAhead` shows it. That first read also omits a row that the transaction has updated, even if `ROLLBACK TO` undoes the update before the row is fetched.
+An independent tester (a model) found that; no fix was attempted. `sim.TestKnownBugSortedCursorOmitsRowOfRolledBackUpdate` shows it.
 
 **Cost.** Further requests for each row of such a cursor.
 
