@@ -36,6 +36,12 @@ func TestStableSortKeyIsComputedAgainFromLockedRow(t *testing.T) {
 		"SELECT count_call(id) FROM seats ORDER BY count_call(id) FOR UPDATE", "SELECT currval('calls')")
 }
 
+func TestStoredVariableMustPassUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"CREATE FUNCTION add_seat(amount) RETURNS amount LANGUAGE sql AS 'INSERT INTO seats VALUES ($1) RETURNING price'", "SELECT add_seat(price) FROM seats")
+}
+
 func TestResultMustPassUnvalidatedDomainCheck(t *testing.T) {
 	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
 		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",

@@ -40,7 +40,7 @@ func ResolveFunction(name string, arguments []*types.Type, candidates ...*Functi
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "function %s is not unique", call).
 			WithHint("Could not choose a best candidate function. You might need to add explicit type casts.")
 	case isUnimplemented(name, arguments, len(candidates) > 0), len(arguments) == 1 && types.IsUnimplemented("", name):
-		return nil, sqlerr.NewMissingRoutine("function %s", call)
+		return nil, sqlerr.NewUnsupported("function %s", call)
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedFunction, "function %s does not exist", call).
 		WithHint("No function matches the given name and argument types. You might need to add explicit type casts.")
@@ -86,7 +86,7 @@ func ResolveOperator(name string, left, right *types.Type) (*Function, error) {
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "operator is not unique: %s", operation).
 			WithHint("Could not choose a best candidate operator. You might need to add explicit type casts.")
 	case isUnimplemented(name, arguments, false):
-		return nil, sqlerr.NewMissingRoutine("operator %s", operation)
+		return nil, sqlerr.NewUnsupported("operator %s", operation)
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", operation).
 		WithHint("No operator matches the given name and argument types. You might need to add explicit type casts.")

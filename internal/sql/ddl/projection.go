@@ -3,7 +3,6 @@ package ddl
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/sqlc-dev/oliphant"
@@ -273,7 +272,6 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 			q.renameFieldSelections(bindings, oldName, newName)
 			q.renameTargetReferences(bindings, oldName, newName)
 			q.renameAssignedColumns(bindings, oldName, newName)
-			q.aliasFunctionColumn(bindings, oldName)
 		}
 		for _, projection := range projections {
 			if targets, index := findProjectedColumn(projection, oldName); index >= 0 {
@@ -322,27 +320,6 @@ func (q *storedQuery) renameAssignedColumns(bindings *catalog.Bindings, oldName,
 	for _, merge := range listNodes[*ast.MergeStmt](q.root) {
 		for _, action := range merge.MergeWhenClauses {
 			rename(merge.Relation, action.GetMergeWhenClause().GetTargetList()...)
-		}
-	}
-}
-
-// aliasFunctionColumn keeps the name of a column in each function in FROM that returns rows of the relation, if the query uses that name.
-func (q *storedQuery) aliasFunctionColumn(bindings *catalog.Bindings, name string) {
-	rowType := catalog.GetDefinedType(q.relation)
-	for _, item := range listNodes[*ast.RangeFunction](q.root) {
-		call := item.Functions[0].GetList().GetItems()[0].GetFuncCall()
-		if function := bindings.Calls[call]; function == nil || len(item.Functions) > 1 || !function.Result.Type.Is(rowType) {
-			continue
-		}
-		alias := cmp.Or(item.Alias, &ast.Alias{Aliasname: getLastName(call.Funcname)})
-		if !slices.ContainsFunc(slices.Collect(maps.Keys(bindings.References)), func(reference *ast.ColumnRef) bool {
-			names := parser.GetNames(reference.Fields)
-			return slices.Equal(names, []string{name}) || slices.Equal(names, []string{alias.Aliasname, name})
-		}) {
-			continue
-		}
-		for item.Alias = alias; len(alias.Colnames) <= rowType.FindField(name); {
-			alias.Colnames = append(alias.Colnames, oliphant.MakeStrNode(rowType.Fields[len(alias.Colnames)].Name))
 		}
 	}
 }

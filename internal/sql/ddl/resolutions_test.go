@@ -1,7 +1,6 @@
 package ddl_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -17,8 +16,6 @@ func TestColumnChangeThatRebindsReferenceIsRefused(t *testing.T) {
 		renameID    = "ALTER TABLE jobs RENAME id TO name"
 		addName     = "ALTER TABLE jobs ADD name text"
 	)
-	// An alias keeps the meaning of these, so the change succeeds.
-	accepted := []string{"outer column replaces column of function", "whole row replaces column of function"}
 	for _, test := range []struct {
 		name, result, body string
 		changes            []string
@@ -43,12 +40,8 @@ func TestColumnChangeThatRebindsReferenceIsRefused(t *testing.T) {
 				"CREATE FUNCTION run_body(owner text, person staff) RETURNS "+test.result+" BEGIN ATOMIC "+test.body+"; END")
 			const call = "SELECT run_body('argument', ROW('field'))"
 			expected := session.mustRun(t, call)
-			outcome := "error 0A000"
-			if slices.Contains(accepted, test.name) {
-				outcome = "ALTER TABLE"
-			}
 			for _, change := range test.changes {
-				assert.Equal(t, outcome, session.run(change, "")[0], change)
+				assert.Equal(t, "error 0A000", session.run(change, "")[0], change)
 				assert.Equal(t, expected, session.run(call, ""), change)
 			}
 		})

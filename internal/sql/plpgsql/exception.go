@@ -45,11 +45,10 @@ type handler struct {
 
 const otherConditions = "others"
 
-func (h handler) matches(err *sqlerr.Error) bool {
-	code := err.Code
+func (h handler) matches(code sqlerr.Code) bool {
 	return slices.ContainsFunc(h.conditions, func(condition sqlerr.Code) bool {
 		if condition == otherConditions {
-			return code != sqlerr.QueryCanceled && code != sqlerr.AssertFailure && !err.IsMissingRoutine
+			return code != sqlerr.QueryCanceled && code != sqlerr.AssertFailure
 		}
 		return code == condition || strings.HasSuffix(condition, "000") && strings.HasPrefix(code, condition[:2])
 	})
@@ -112,7 +111,7 @@ func (c *compiler) parseHandlers(body action) action {
 			return err
 		}
 		caught := sqlerr.Convert(f.locateError(err))
-		index := slices.IndexFunc(handlers, func(h handler) bool { return h.matches(caught) })
+		index := slices.IndexFunc(handlers, func(h handler) bool { return h.matches(caught.Code) })
 		if index < 0 || caught.Routine == sqlerr.NameLimitRoutine {
 			return err
 		}

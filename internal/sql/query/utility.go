@@ -1,8 +1,6 @@
 package query
 
 import (
-	"errors"
-
 	"github.com/sqlc-dev/oliphant/ast"
 
 	sqlcopy "spate/internal/sql/copy"
@@ -95,11 +93,7 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 			result, err = r.executeSchemaChange(node)
 		}
 		r.command, f.RowCount = result.Command, result.RowCount
-		if unsupported, isConverted := errors.AsType[*sqlerr.Error](err); isConverted && unsupported.IsMissingRoutine {
-			catchable := *unsupported // Migrations try optional objects, such as a text search index, under WHEN OTHERS.
-			catchable.IsMissingRoutine = false
-			return &catchable
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		return r.analyzeTables(node.GetVacuumStmt())

@@ -28,8 +28,6 @@ type Error struct {
 	DataType   string
 	Constraint string
 	Routine    string
-	// IsMissingRoutine marks an error of NewMissingRoutine. WHEN OTHERS does not catch it, since PostgreSQL would not have run the handler.
-	IsMissingRoutine bool
 
 	cause error
 }
@@ -55,13 +53,6 @@ func NewWarning(code Code, format string, arguments ...any) *Error {
 // NewUnsupported returns the 0A000 error "<construct> is not supported".
 func NewUnsupported(format string, arguments ...any) *Error {
 	return New(FeatureNotSupported, format+" is not supported", arguments...)
-}
-
-// NewMissingRoutine is NewUnsupported for a function or an operator of PostgreSQL, which fails for every input.
-func NewMissingRoutine(format string, arguments ...any) *Error {
-	created := NewUnsupported(format, arguments...)
-	created.IsMissingRoutine = true
-	return created
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.Message, e.Code) }

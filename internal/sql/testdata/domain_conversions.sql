@@ -84,3 +84,46 @@ SELECT lag(price, 1, '-1') OVER ()::positive FROM sales
     error 23514
 DO $$ DECLARE v positive; BEGIN SELECT lag(price, 1, '-1') OVER () INTO v FROM sales; END $$
     error 23514
+CREATE FUNCTION copy_in_sql(positive) RETURNS positive RETURN $1
+    CREATE FUNCTION
+CREATE FUNCTION copy_in_variables(p positive, OUT q positive, OUT r positive) LANGUAGE plpgsql AS $$ DECLARE v positive := p; s sales; BEGIN SELECT price INTO q FROM sales; s.price := v; r := copy_in_sql(s.price)::positive; END $$
+    CREATE FUNCTION
+CREATE FUNCTION list_prices() RETURNS SETOF positive LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY TABLE sales; RETURN NEXT (TABLE sales); END $$
+    CREATE FUNCTION
+SELECT copy_in_sql(price + 0) FROM sales
+    error 23514
+SELECT copy_in_sql($1) <<< -1
+    error 23514
+CREATE FUNCTION convert_in_sql(int) RETURNS positive RETURN $1
+    CREATE FUNCTION
+CREATE FUNCTION convert_columns(int, OUT a positive, OUT b int) LANGUAGE sql AS 'SELECT $1, 0'
+    CREATE FUNCTION
+CREATE FUNCTION convert_row(int) RETURNS SETOF sales LANGUAGE sql AS 'SELECT ROW($1)'
+    CREATE FUNCTION
+CREATE FUNCTION convert_result(int) RETURNS positive LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'
+    CREATE FUNCTION
+CREATE FUNCTION convert_variable(int) RETURNS int LANGUAGE plpgsql AS 'DECLARE v positive := $1; BEGIN RETURN v; END'
+    CREATE FUNCTION
+CREATE FUNCTION convert_next(int) RETURNS SETOF positive LANGUAGE plpgsql AS 'BEGIN RETURN NEXT $1; END'
+    CREATE FUNCTION
+SELECT convert_in_sql(1), convert_columns(1), convert_result(1), convert_variable(1), convert_next(1)
+    SELECT 1: convert_in_sql integer, convert_columns record, convert_result integer, convert_variable integer, convert_next integer
+    1|(1,0)|1|1|1
+SELECT convert_in_sql(-1)
+    error 23514
+SELECT convert_columns(-1)
+    error 23514
+SELECT convert_row(-1)
+    error 23514
+SELECT convert_result(-1)
+    error 23514
+SELECT convert_variable(-1)
+    error 23514
+SELECT convert_next(-1)
+    error 23514
+-- Variables and results copy a value that passes the check.
+UPDATE sales SET price = 1
+    UPDATE 1
+SELECT copy_in_sql(price), copy_in_variables(price), (SELECT array_agg(p) FROM list_prices() p)::text FROM sales
+    SELECT 1: copy_in_sql integer, copy_in_variables record, array_agg text
+    1|(1,1)|{1,1}

@@ -125,6 +125,18 @@ SELECT replace_fields(ROW(1, 2)::point_pair, 1.5), replace_fields(ROW(1, 2), 1.5
 SELECT m::point_pair::text, m::text, s::seats::text FROM (SELECT 1) one LEFT JOIN (SELECT id, 5 FROM seats) m ON false LEFT JOIN seats s ON false
     SELECT 1: m text, m text, s text
     (,)|null|null
+-- ON CONFLICT beside a variable with the name of the column.
+CREATE TABLE claims (id int PRIMARY KEY)
+    CREATE TABLE
+DO $$ #variable_conflict use_column DECLARE id int := 1; BEGIN INSERT INTO claims VALUES (id) ON CONFLICT (id) DO NOTHING; END $$
+    DO
+DO $$ DECLARE id int := 1; BEGIN INSERT INTO claims VALUES (id) ON CONFLICT ON CONSTRAINT claims_pkey DO NOTHING; END $$
+    DO
+CREATE FUNCTION add_claim(id int) RETURNS int LANGUAGE sql AS 'INSERT INTO claims VALUES (id) ON CONFLICT (id) DO NOTHING RETURNING id'
+    CREATE FUNCTION
+SELECT add_claim(1), add_claim(2)
+    SELECT 1: add_claim integer, add_claim integer
+    null|2
 -- The enums in a record have their present labels.
 CREATE TYPE claim_state AS ENUM ('paid')
     CREATE TYPE

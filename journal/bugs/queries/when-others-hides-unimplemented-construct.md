@@ -4,11 +4,14 @@ Found by an independent tester (a model), by reading. A function that returns `t
 
 **Cause.** 0A000 was an error like any other, although PostgreSQL would not have raised it.
 
-**Fix.** `OTHERS` does not match the error for a missing function or operator, which fails for every input. A handler that names `feature_not_supported` still does.
+**Failed attempt.** `OTHERS` did not match any 0A000 of Spate. Routines that clean dirty input then failed: `to_date('-', ...)` looks like a signed field, and `'***a'` like a prefix of a regular expression.
+Exempting such places one by one left more, as a tester showed.
 
-**Failed attempt.** The same for every 0A000 of Spate. Routines that clean dirty input then failed: `to_date('-', ...)` looks like a signed field, and `'***a'` like a prefix of a regular expression.
-Exempting such places one by one left more, as a tester showed. Schema changes are exempt too, because migrations try optional objects under `WHEN OTHERS`.
+**Undone.** The same for only a missing function or operator, outside schema changes. Another tester upgraded a database of 0.5.0 whose trigger calls `to_tsvector` and has a fallback in its handler:
+every `INSERT` then gave 0A000. A handler that is a deliberate fallback cannot be told from one that hides the error, and working routines must keep working.
 
-**Cost.** A routine that always took its handler now fails. A valid input that Spate cannot parse, such as a Julian day, still reaches the handler, as the reference says.
+**Kept.** `OTHERS` catches 0A000, as in PostgreSQL and in every release. The reference states the consequence, and how to raise the error instead.
 
-**Test.** `sql.TestWhenOthersDoesNotHideUnimplementedFunction`.
+**Cost.** Such a routine always runs its handler, without an error.
+
+**Test.** `sql.TestWhenOthersCatchesUnimplementedFunction` and `sql.TestTriggerRunsHandlerForUnimplementedFunction`.

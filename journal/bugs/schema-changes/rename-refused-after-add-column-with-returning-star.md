@@ -1,6 +1,6 @@
 # RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *
 
-Found by an independent tester (a model). With a `BEGIN ATOMIC` routine that has `DELETE ... RETURNING *` in a `WITH` clause, `ADD COLUMN`
+Partly open. Found by an independent tester (a model). With a `BEGIN ATOMIC` routine that has `DELETE ... RETURNING *` in a `WITH` clause, `ADD COLUMN`
 and then `RENAME COLUMN` give `0A000`. PostgreSQL and dab598b accept it. Dropping the routine first avoids it.
 
 **Cause.** `expandInputStars` writes the column names into `RETURNING`, and a rename does not rewrite them.
@@ -10,4 +10,8 @@ and then `RENAME COLUMN` give `0A000`. PostgreSQL and dab598b accept it. Droppin
 
 **Test.** `ddl/testdata/renamed_returning_columns.sql`, with outcomes recorded from PostgreSQL.
 
-**Later fix.** A column that the body reads from a function in `FROM` keeps its name through an alias list (`ddl/testdata/renamed_assigned_columns.sql`).
+**Undone.** Keeping the name of a column that the body reads from a function in `FROM`, through an alias list. Such a list must name all earlier columns, and each became a dependency, so
+`DROP COLUMN ... CASCADE` of an unused column dropped the routine, as an independent tester (a model) showed. It also matched references by name, so a column of another table triggered it.
+Matching by resolution would have left the first fault. `ddl/testdata/renamed_assigned_columns.sql` has the tester's case.
+
+**Open.** The rename of a column that the body reads from a function in `FROM`, by name or through an expanded `*`, gives 0A000. `sql.TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction` shows it.

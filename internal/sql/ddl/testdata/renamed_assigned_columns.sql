@@ -46,24 +46,24 @@ TABLE log ORDER BY 1
     cat
     moved
 
--- So does a body that reads it from a function in FROM.
-CREATE TABLE jobs (id int, label text, runs int)
+-- The rename of a column that only shares its name with one in the body adds no dependency on the other columns of a function in FROM.
+CREATE TABLE jobs (id int, legacy int, status text)
     CREATE TABLE
-INSERT INTO jobs VALUES (1, 'a', 5)
+CREATE TABLE runs (job_id int, status text)
+    CREATE TABLE
+INSERT INTO jobs VALUES (1, 2, 'new')
     INSERT 0 1
-CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'
+INSERT INTO runs VALUES (1, 'ok')
+    INSERT 0 1
+CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql STABLE AS 'TABLE jobs'
     CREATE FUNCTION
-CREATE FUNCTION describe_jobs() RETURNS text BEGIN ATOMIC SELECT s::text FROM (SELECT * FROM list_jobs()) s; END
+CREATE FUNCTION count_jobs() RETURNS bigint RETURN (SELECT count(*) FROM list_jobs() j WHERE j.id IN (SELECT job_id FROM runs WHERE status = 'ok'))
     CREATE FUNCTION
-CREATE FUNCTION get_label() RETURNS text BEGIN ATOMIC SELECT j.label || runs FROM list_jobs() j (number) WHERE label <> '' AND number = 1; END
-    CREATE FUNCTION
-CREATE FUNCTION count_jobs() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM list_jobs(); END
-    CREATE FUNCTION
-ALTER TABLE jobs ADD note text
+ALTER TABLE jobs RENAME status TO state
     ALTER TABLE
-ALTER TABLE jobs RENAME label TO title
+ALTER TABLE jobs ALTER legacy TYPE bigint
     ALTER TABLE
-ALTER TABLE jobs RENAME runs TO run_count
+ALTER TABLE jobs DROP legacy CASCADE
     ALTER TABLE
-SELECT describe_jobs(), get_label(), count_jobs()
-    (1,a,5)|a5|1
+SELECT count_jobs()
+    1
