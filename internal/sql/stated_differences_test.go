@@ -84,3 +84,10 @@ func TestOldViewsKeepWeakerRulesOfGrouping(t *testing.T) {
 	assert.Equal(t, []string{"5563|1|(7777)|8"}, c.mustRun(t, "SELECT * FROM totals, texts, fields"))
 	assert.NotContains(t, c.mustRun(t, "SELECT pg_get_viewdef('totals')")[0], "GROUP BY")
 }
+
+func TestAssignmentInTriggerMustPassUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int, price amount)", "INSERT INTO seats VALUES (1, -1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"CREATE FUNCTION copy_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := NEW.price; RETURN NEW; END'",
+		"CREATE TRIGGER copy_price BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION copy_price()", "UPDATE seats SET id = 2 RETURNING price")
+}
