@@ -107,10 +107,6 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	if isBacklog {
 		t.queue.addBacklog(t.lastYieldCheck, isFirst)
 	}
-	isLongBacklog := t.isPredictedLong
-	if isLongBacklog {
-		s.longBacklog.addTask(t.lastYieldCheck, isFirst)
-	}
 	if !preempted.isResuming.Load() {
 		preempted.isResuming.Store(true)
 		go s.resumePreempted()
@@ -119,9 +115,6 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	select {
 	case <-entry.resume:
 	case <-ctx.Done():
-	}
-	if isLongBacklog {
-		s.removeLongBacklog()
 	}
 	if isBacklog {
 		s.removeBacklog(t)
@@ -147,15 +140,6 @@ func (s *Scheduler) removeBacklog(t *Task) {
 	q.preemptedCount--
 	if q.isBacklogged && q.preemptedCount < backlogCount {
 		q.isBacklogged = false
-		s.unblockQueues(s.blocked.Len())
-		s.wakeSpare()
-	}
-}
-
-func (s *Scheduler) removeLongBacklog() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.longBacklog.removeTask() {
 		s.unblockQueues(s.blocked.Len())
 		s.wakeSpare()
 	}

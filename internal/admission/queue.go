@@ -64,7 +64,7 @@ func (s *Scheduler) deleteIfUnused(q *queue) {
 }
 
 func (s *Scheduler) isStartable(q *queue) bool {
-	return q == &s.woken || !q.isPaused && !q.isBacklogged && (q.key != longKey || !s.longBacklog.isBlocking(s.createdAt)) && s.hasMemory(q)
+	return q == &s.woken || !q.isPaused && !q.isBacklogged && s.hasMemory(q)
 }
 
 // listQueue sets the state of q, which is in neither list.

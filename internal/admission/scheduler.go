@@ -65,11 +65,10 @@ type Scheduler struct {
 	burstCount       int
 	isSimulatingWork bool
 
-	preempted   preemptedTasks
-	load        loadCounter
-	longWork    map[Key]LongWork
-	longBacklog longBacklog
-	lastAlarm   time.Time
+	preempted preemptedTasks
+	load      loadCounter
+	longWork  map[Key]LongWork
+	lastAlarm time.Time
 }
 
 // NewScheduler returns a scheduler without goroutines. Close ends those that it starts.
@@ -99,12 +98,7 @@ func (s *Scheduler) Close() {
 func (t *Task) Submit(ticket Ticket) (required Scope) {
 	s := t.scheduler
 	s.mu.Lock()
-	key := ticket.Key
-	t.isPredictedLong = ticket.History.predictsLongRun()
-	if t.isPredictedLong && s.longBacklog.isOverloaded && key < NodeKey {
-		key = longKey
-	}
-	q := s.getQueue(key)
+	q := s.getQueue(ticket.Key)
 	t.ticket = ticket
 	t.quantumTime = 0
 	t.totalTime = 0
@@ -165,7 +159,7 @@ func (s *Scheduler) findCongestion(q *queue, now time.Time) Scope {
 	isCause := q.state == queueBlocked || q == &s.remote || length >= minBatchLength && length*keyCreditDivisor > s.queuedCount
 	oldest := s.findOldestReady()
 	switch {
-	case q.key == DescribeKey || q.key == longKey:
+	case q.key == DescribeKey:
 		return NoCredit
 	case q.isPaused || isDelayed && isCause:
 		return KeyCredit
@@ -183,9 +177,6 @@ func (t *Task) Finish(isCompleted bool) {
 	q := t.queue
 	if isCompleted && q != &s.remote {
 		s.load.CompletedCount++
-	}
-	if isCompleted && t.ticket.History != nil {
-		t.ticket.History.recordRun(t.totalTime)
 	}
 	if t.isLockWaiter {
 		s.lockWaiterCount--

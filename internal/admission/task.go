@@ -61,8 +61,6 @@ type Ticket struct {
 	IsCounted bool
 	// Route, if set, lies in the range that Key names. It must not change until Finish.
 	Route []byte
-	// History is set for a first request that runs one statement.
-	History *RunHistory
 }
 
 // Task is the scheduler's record of a job. It can be submitted again once it has finished. As a context it lets Yield,
@@ -79,8 +77,7 @@ type Task struct {
 	isLockWaiter bool
 	probe        *probe
 	// rangeKey is the last Ticket.Key that named a range, or 0.
-	rangeKey        Key
-	isPredictedLong bool
+	rangeKey Key
 
 	// Only the goroutine that runs the job uses this group.
 	lastYieldCheck         time.Duration

@@ -50,7 +50,7 @@ A cell lists every run in order. Every request completed and every check passed;
 ## The load policies
 
 `8bf11652` against `20fead54`, by the same method, but only the spike (on cores 0 to 19) and the outages (on 20 to 31). It has all fixes up to then, so no figure belongs to one of them. These are the ones to the backoff of splits and the load of long statements,
-and the first versions of the limit on long statements and of the lookup at the seal. Every request of the spikes completed, every check passed, and no spike sealed a node.
+and the first versions of the limit on long statements (since removed) and of the lookup at the seal. Every request of the spikes completed, every check passed, and no spike sealed a node.
 
 | | `20fead54` | `8bf11652` |
 |---|---|---|

@@ -56,7 +56,6 @@ func (t *transaction) submitRequest(mayWait bool) {
 	if request.IsFirst {
 		ticket.Key, redirectReply = server.findQueue(request)
 		ticket.Route = request.Route
-		ticket.History = t.getRunHistory()
 	}
 	switch {
 	case redirectReply == nil:
@@ -74,19 +73,6 @@ func (t *transaction) submitRequest(mayWait bool) {
 		t.endTransaction()
 		server.sendReply(t.call, t.addDelays(redirectReply))
 	}
-}
-
-// getRunHistory returns nil unless the request executes one statement, which it may also describe.
-func (t *transaction) getRunHistory() (history *admission.RunHistory) {
-	for index, step := range t.request.Steps {
-		if step.IsDescribeOnly {
-			continue
-		} else if history != nil {
-			return nil
-		}
-		history = &t.statements[index].runHistory
-	}
-	return history
 }
 
 func (t *transaction) hasNewerRoute() bool {

@@ -22,8 +22,6 @@ import (
 type statement struct {
 	definition *protocol.Statement
 	latest     atomic.Pointer[describedStatement]
-	// runHistory belongs to the scheduler.
-	runHistory admission.RunHistory
 }
 
 type describedStatement struct {

@@ -1,26 +1,23 @@
-# An overload of 40 ms queries waited for 10 s instead of being refused
+# An overload of 40 ms queries waits for 10 s instead of being refused
 
-Partly fixed. Found by an independent tester (a model). At twice the capacity of one core, every request that completed took 9 to 11 s. Queries of 5 ms took 250 ms, and the excess was refused.
+Found by an independent tester (a model). At twice the capacity of one core, every request that completed took 9 to 11 s. Queries of 5 ms took 250 ms, and the excess was refused.
 `spate health` said `ok`, because it detects overload by refusals.
 
-**Cause.** A preempted task counted as backlog only during its first 8 ms, so the scheduler kept starting tasks while hundreds shared the core.
+**Cause.** A preempted task counts as backlog only during its first 8 ms, so the scheduler keeps starting tasks while hundreds share the core.
 
-**Fix.** `admission/long_backlog.go` predicts that a statement is long once eight runs in a row were. When such runs have overloaded the node for 2 s, further ones get a queue of their own, which keeps 16 in progress
-and starts at least one every 400 ms. The excess is refused after 500 ms. That queue uses no credits, which would hold up the partition's other requests.
-The case then took 1.8 s at full capacity, on a machine so busy that a query took 82 ms.
+**Failed attempts.** Both kept 16 long statements in progress after 2 s of overload, and refused the excess. Both were undone before a release, because they refused clients that had not caused the overload.
 
-The first fix [got short requests refused](reports-get-short-requests-refused.md).
+1. `6cfbbfc3` limited a partition's queue while most of its starts were long. That [got its short requests refused](reports-get-short-requests-refused.md).
+2. `e492c36c` gave the statements whose last eight runs were long one queue per node. The case then took 1.8 s at full capacity, but reports [got the queries of other partitions refused](reports-starve-queries-of-other-partition.md).
+   It also missed statements of over 400 ms, those of the simple protocol, and those that are sometimes short.
 
 | Rejected, by calculation | Reason |
 |---|---|
 | A larger limit than 8 ms | 200 reports would block their queue for 200 times that limit |
 | Aborting a task once it proves long | It wastes a quarter of the capacity, and fails reports that a node can serve |
 | Fewer than 16 tasks | An ordinary pool of 20 connections would get refusals |
+| Round-robin by partition among the long statements | Reports still hold the 16 slots, so another partition gets about one start per finished report |
 
-**Open.** Long statements are still admitted without that bound if they take over 400 ms, or have no prediction: those of the simple query protocol, those that are sometimes short, those that share a request or continue a transaction,
-and scans on behalf of another node. `admission.TestKnownBugUnpredictedLongTasksAreAdmittedWithoutBound`.
+**Open.** A limit must divide run time, not starts, among partitions and among statements of different lengths.
 
-**Cost.** More than 16 clients that keep a node saturated with long statements can now get `40001`, where all of them were slow. An admitted statement takes about 16 times its CPU time.
-The policy simulator does not run this code. [The spike on real processes](../../decisions/cost-of-fixes-in-0.6.0.md#the-load-policies) was measured with the first fix only.
-
-**Test.** `admission.TestOverloadOfLongTasksIsRefusedAndKeepsProcessorBusy`, `TestBurstOfLongTasksIsAdmitted`, `TestOnlyStatementThatIsAlwaysLongIsPredictedLong`.
+**Test.** `admission.TestKnownBugLongTasksAreAdmittedWithoutBound`.

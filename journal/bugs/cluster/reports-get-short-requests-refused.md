@@ -4,8 +4,8 @@ Found by an independent tester (a model). Beside 48 connections of 30 ms reports
 
 **Cause.** The limit blocked the partition's whole queue while most of its starts were long. The block itself kept the short starts few, so it never ended. Its test submitted short tasks at a fixed rate, and to an empty queue.
 
-**Fix.** Only statements that are predicted to be long wait, in a queue of their own. All 200 short requests succeed, with a median of 34 to 40 ms.
+**Fix.** The limit is removed. Restricting it to statements that were predicted to be long repaired this case, but [caused another](reports-starve-queries-of-other-partition.md).
 
-**Cost.** Statements without a prediction are not limited.
+**Cost.** An overload of long statements is not refused, as in 0.5.0.
 
-**Test.** `admission.TestShortTasksPassOverloadOfLongOnes`.
+**Test.** `admission.TestKnownBugLongTasksAreAdmittedWithoutBound` requires that long tasks do not block their queue.
