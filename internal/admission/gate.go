@@ -108,6 +108,17 @@ type Gate struct {
 // NewGate returns a gate without credits.
 func NewGate(key Key, now time.Time) *Gate { return &Gate{key: key, createdAt: now} }
 
+// HasRecentExpiry reports whether an expiry at now would extend the gate's series of expiries.
+func (g *Gate) HasRecentExpiry(now time.Time) bool { return now.Sub(g.lastExpiryAt) <= 2*MaxDelay }
+
+// InheritExpiries continues the series of expiries of previous, the last gate of the same key, unless that series has ended.
+// An overloaded gate can run empty, and be replaced, while its refused clients are about to retry.
+func (g *Gate) InheritExpiries(previous *Gate, now time.Time) {
+	if previous != nil && previous.HasRecentExpiry(now) {
+		g.firstExpiryAt, g.lastExpiryAt = previous.firstExpiryAt, previous.lastExpiryAt
+	}
+}
+
 // Admit decides about a new request.
 func (g *Gate) Admit(w *Waiter, now time.Time) Decision {
 	w.arrival = now
@@ -214,7 +225,7 @@ func (g *Gate) TakeExpired(now time.Time, shedding Shedding) (expired []*Waiter)
 		g.countRefusal(w)
 	}
 	if hasRefusedRetry || len(expired) > 0 && shedding != ShedNone {
-		if now.Sub(g.lastExpiryAt) > 2*MaxDelay {
+		if !g.HasRecentExpiry(now) {
 			g.firstExpiryAt, g.hasShed = now, false
 		}
 		g.lastExpiryAt, g.hasShed = now, g.hasShed || shedding != ShedNone

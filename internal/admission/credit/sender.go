@@ -3,6 +3,7 @@ package credit
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,9 @@ func (s *Senders) GetSender(conn *rpc.Conn) *Sender {
 	if existing, found := s.byConn.Load(conn); found {
 		return existing.(*Sender)
 	}
-	value, found := s.byConn.LoadOrStore(conn, &Sender{conn: conn, getShedding: s.GetShedding, gates: map[admission.Key]*admission.Gate{}})
+	value, found := s.byConn.LoadOrStore(conn, &Sender{
+		conn: conn, getShedding: s.GetShedding, gates: map[admission.Key]*admission.Gate{}, removedGates: map[admission.Key]*admission.Gate{},
+	})
 	sender := value.(*Sender)
 	if !found {
 		context.AfterFunc(conn.Context(), func() {
@@ -58,6 +61,8 @@ type Sender struct {
 	mu           sync.Mutex
 	gates        map[admission.Key]*admission.Gate
 	isTimerArmed bool
+	// removedGates holds the gates that had a recent expiry at their removal, for Gate.InheritExpiries.
+	removedGates map[admission.Key]*admission.Gate
 }
 
 // NeedsCredit reports whether a request of byteCount bytes must pass Admit.
@@ -127,13 +132,26 @@ func (s *Sender) addGate(key admission.Key) {
 	if s.gates[key] != nil {
 		return
 	}
-	s.gates[key] = admission.NewGate(key, time.Now())
+	now := time.Now()
+	s.gates[key] = admission.NewGate(key, now)
+	s.gates[key].InheritExpiries(s.removedGates[key], now)
+	delete(s.removedGates, key)
 	s.gateCount.Add(1)
 	s.sendProbe(key)
 	if !s.isTimerArmed {
 		s.isTimerArmed = true
 		time.AfterFunc(expiryInterval, s.refuseExpired)
 	}
+}
+
+// removeGate requires s.mu.
+func (s *Sender) removeGate(key admission.Key) {
+	if now := time.Now(); s.gates[key].HasRecentExpiry(now) {
+		maps.DeleteFunc(s.removedGates, func(_ admission.Key, gate *admission.Gate) bool { return !gate.HasRecentExpiry(now) })
+		s.removedGates[key] = s.gates[key]
+	}
+	delete(s.gates, key)
+	s.gateCount.Add(-1)
 }
 
 // sendProbe requires s.mu. Each gate has exactly one probe in flight.
@@ -163,8 +181,7 @@ func (s *Sender) applyGrant(key admission.Key, grant admission.Grant) {
 	if isCongested {
 		s.sendProbe(key)
 	} else {
-		delete(s.gates, key)
-		s.gateCount.Add(-1)
+		s.removeGate(key)
 	}
 	s.mu.Unlock()
 	notifyWaiters(admitted, nil)

@@ -10,6 +10,6 @@ After an early refusal, a gate gave retries only one credit in 16. That also hit
 **Fix.** An early refusal demotes only the retries that return to a pool. Those that keep their connection lose their priority only after 8 s of overload, as before.
 With early refusals forced on throughout, 40 of 40 runs passed, and no request took over 1.4 s. The unchanged test passed 120 times.
 
-**Cost.** For up to 8 s, such retries go before the first attempts of other clients. The spike was not measured again.
+**Cost.** For up to 8 s, such retries go before the first attempts of other clients. That bound [did not hold at first](retries-starve-first-attempts.md). The spike was not measured again.
 
 **Test.** `admission.TestSheddingDemotesOnlyRetriesThatReturnTheirConnection`.
