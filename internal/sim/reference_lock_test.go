@@ -228,3 +228,14 @@ func TestInserterUpdatesItsParentWhileCascadeWaitsForIt(t *testing.T) {
 		require.Empty(t, deleter.requireRows("COMMIT; TABLE children"))
 	})
 }
+
+// Validation would summarize the reads of so many parents, and then fail each retry at any insert between them.
+func TestRetryLocksEveryParent(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession(createTickets, "INSERT INTO counters SELECT generate_series(3, 16386), 0", "CREATE TABLE children (parent int REFERENCES counters)")
+		retry := s.openRetry()
+		retry.requireRows("INSERT INTO children SELECT generate_series(2, 16386)")
+		s.openSession().requireSQLState("55P03", "SELECT FROM counters WHERE id = 16386 FOR UPDATE NOWAIT")
+		retry.requireRows("COMMIT")
+	})
+}

@@ -17,7 +17,7 @@ That lock conflicts only with `FOR UPDATE`, a deletion and a change of the refer
   before it commits, or runs again. To every client it has then arrived after the holder.
 - An interactive transaction holds the lock at the owner before its client sees the result.
 - As in PostgreSQL, a check does not wait for the open insert of its parent, and the validation of a new constraint locks no parent.
-- These locks cannot spill. Beyond 16,384 of them on a node, or fewer with little memory, a check still waits but then leaves its row to validation.
+- These locks cannot spill. Beyond 16,384 of them on a node, or fewer with little memory, a check still waits but then leaves its row to validation. A retry that locks its reads has no such limit.
 
 **What failed.** At first a waiting check followed a prepared holder, like any lock of a single request. Its child was already written, so its prepare overtook that of the holder on the children's node, and the holder, which had counted
 the children, got 40001. A check now awaits the outcome of a holder that the server cannot run again. The first version also ended the [early reply](steady-tail.md) for every insert with a foreign key.

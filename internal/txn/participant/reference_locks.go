@@ -19,10 +19,11 @@ func (p *participant) mayLockReference() bool {
 	return int64(p.referenceLockCount) < min(maxReferenceLockCount, p.engine.MaxTransactionBytes/referenceLockDivisor/LockOverheadBytes)
 }
 
-// grantReferenceLock takes a lock that is not blocked, or beyond the limit leaves the row to validation.
+// grantReferenceLock takes a lock that is not blocked, or beyond the limit leaves the row to validation. A retry has no limit, because
+// validation can summarize the reads, and then fails at every insert between them.
 func (p *participant) grantReferenceLock(op *request, target *keyRead, lockRequest locktable.Request) {
 	if p.owner.FindLock(target.entry) == nil {
-		if !p.mayLockReference() {
+		if !op.LocksReads && !p.mayLockReference() {
 			target.entry.VisitConflicts(&p.owner, lockRequest, p.dependOn)
 			p.trackRead(target.owned, p.newTrackedRead(op, target.Read, true))
 			return

@@ -13,3 +13,6 @@ failed.
 **Cost.** These locks do not expire while the transaction is idle.
 
 **Test.** `sim.TestRetryWithManyReadsDoesNotConflictWithOtherKeys`.
+
+**Regression.** When foreign-key checks began to lock their parent, the limit of 16,384 such locks also applied to a retry, and the rest was validated as one span again. The original script found that;
+the test above reads keys directly, and stayed green. A retry now has no limit (`sim.TestRetryLocksEveryParent`).
