@@ -47,6 +47,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [commit-dependencies](decisions/commit-dependencies.md): One rule for all lock modes
 - [counter-algebra](decisions/counter-algebra.md): Counters by algebra
 - [deadlock-detection](decisions/deadlock-detection.md): Deadlocks are detected, not prevented
+- [foreign-key-locks](decisions/foreign-key-locks.md): The check of a foreign key locks its parent
 - [hot-counters](decisions/hot-counters.md): A hot counter in transactions that span nodes
 - [implicit-locks](decisions/implicit-locks.md): Reads that lock although they ask for no lock
 - [large-write-sets](decisions/large-write-sets.md): Large write sets go to files and keep exact locks
@@ -236,3 +237,4 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [ramp-rehearsal](decisions/ramp-rehearsal.md): The ramp rehearsal
 - [slow-minute](decisions/slow-minute.md): The slow window a minute into a spike
 - [spike-latency](decisions/spike-latency.md): The worst window of the local spike
+- [unexplained-stalls](decisions/unexplained-stalls.md): Stalls of earlier runs that were never explained

@@ -5,6 +5,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## backup-and-replication
 
 - fixed: [A backup could be written to the cluster's own prefix](backup-and-replication/backup-accepts-cluster-prefix.md)
+- fixed: [A backup was accepted at the URL of another cluster](backup-and-replication/backup-accepts-prefix-of-other-cluster.md)
+- fixed: [A backup copied a corrupt file without a word](backup-and-replication/backup-copies-corrupt-file-silently.md)
 - fixed: [A backup failed while a transaction stayed undecided](backup-and-replication/backup-fails-on-undecided-transaction.md)
 - fixed: [A backup held rows whose sequence values its counter had not issued](backup-and-replication/backup-misses-sequence-advance-under-skew.md)
 - fixed: [A stopped branch could not be backed up after its parent's `spate dev` had restarted](backup-and-replication/backup-of-stopped-branch-uses-former-ports.md)
@@ -12,42 +14,51 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A backup stalled across a restart of `spate dev`](backup-and-replication/backup-stalls-across-dev-restart.md)
 - fixed: [Without a controller, a backup replayed the whole log into one object](backup-and-replication/backup-without-controller-exceeds-object-limit.md)
 - fixed: [Backups and new clusters were accepted under prefixes that another cluster deletes](backup-and-replication/branch-delete-removes-backup-of-branch.md)
-- **partly fixed**: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
+- fixed: [A continuous backup exited at its start if an expired object could not be deleted](backup-and-replication/continuous-backup-exits-at-undeletable-file.md)
+- fixed: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
 - fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
 - fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
 - fixed: [pg_export_snapshot moved the snapshot of its transaction](backup-and-replication/export-snapshot-moves-snapshot-of-open-cursor.md)
+- fixed: [A branch started after a failed deletion, and its parent deleted it while it ran](backup-and-replication/failed-branch-delete-leaves-startable-branch.md)
+- **open**: [The first of two rewrites stops a subscriber that has made both](backup-and-replication/first-of-two-rewrites-sends-old-type.md)
 - fixed: [A rerun under an imported snapshot left the transaction marked as lost](backup-and-replication/imported-snapshot-fails-after-successful-rerun.md)
 - fixed: [Two interrupted restores could not continue](backup-and-replication/interrupted-restore-cannot-continue.md)
 - fixed: [SET TRANSACTION SNAPSHOT accepted an ID that nobody had exported](backup-and-replication/invented-snapshot-reads-erased-rows.md)
 - fixed: [A lost checkpoint failed the creation of a branch at every earlier instant](backup-and-replication/lost-object-of-present-fails-earlier-branch.md)
+- fixed: [DROP EXPRESSION passed the check of an exchange of names](backup-and-replication/name-swap-after-drop-expression-truncates-other-table.md)
+- fixed: [A new primary key hid an update to a column's default](backup-and-replication/new-key-omits-update-to-default.md)
 - fixed: [The replacement of a published table's primary key was refused](backup-and-replication/primary-key-replacement-is-refused-in-published-table.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
 - fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
 - fixed: [`spate restore --at` restored transactions that began after that time](backup-and-replication/restore-at-includes-later-commits.md)
 - fixed: [A restore turned an open session into another role](backup-and-replication/restore-changes-role-of-open-session.md)
 - fixed: [A restore exceeded the memory limit of small nodes](backup-and-replication/restore-exceeds-node-memory.md)
+- fixed: [A restore from a stopped store printed nothing for 2 minutes](backup-and-replication/restore-from-stopped-store-names-no-cause.md)
 - fixed: [A restore kept the cluster's version of `public`](backup-and-replication/restore-keeps-renamed-public-schema.md)
 - **partly fixed**: [A restore kept an index that was still being built](backup-and-replication/restore-keeps-unfinished-index.md)
 - fixed: [A restore of the last snapshot continued an interrupted one of an earlier snapshot](backup-and-replication/restore-of-latest-continues-older-snapshot.md)
 - **partly fixed**: [Wide rows exceeded the memory limit of a small node](backup-and-replication/restore-of-wide-rows-exceeds-memory.md)
 - fixed: [A restore refuses a cluster that ever had a role](backup-and-replication/restore-refused-after-create-role.md)
+- fixed: [A consumer that resumed after a commit could skip the start of the next transaction](backup-and-replication/resumed-consumer-matches-position-of-later-change.md)
+- fixed: [A rewrite ended a stream whose publication lacked truncate](backup-and-replication/rewrite-ends-stream-without-truncate.md)
 - fixed: [A restore of rows named a healthy file of the source as corrupt](backup-and-replication/row-restore-names-wrong-corrupt-object.md)
 - fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
 - fixed: [Two overlapping commands deleted a running branch](backup-and-replication/second-branch-delete-removes-running-branch.md)
-- **partly fixed**: [A consumer without the primary key missed the changes before DROP COLUMN](backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md)
+- fixed: [A consumer without the primary key missed the changes before DROP COLUMN](backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md)
 - fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
 - fixed: [A generated column in a primary key stopped a PostgreSQL subscriber](backup-and-replication/stream-of-generated-key-stops-postgresql-subscriber.md)
-- **partly fixed**: [A cast that changed key values was streamed without TRUNCATE](backup-and-replication/stream-of-key-cast-lacks-truncate.md)
+- fixed: [A cast that changed key values was streamed without TRUNCATE](backup-and-replication/stream-of-key-cast-lacks-truncate.md)
 - fixed: [A conversion of a key column was streamed as deletes and inserts](backup-and-replication/stream-of-key-column-rewrite-lacks-truncate.md)
 - fixed: [A change of the type of a unique column stopped the subscriber](backup-and-replication/stream-of-type-change-misorders-unique-updates.md)
 - fixed: [The stream omitted updates that changed no stored value](backup-and-replication/stream-omits-update-to-default-of-added-column.md)
 - fixed: [The plan of a large update of a unique column grew without a bound](backup-and-replication/stream-plan-grows-with-unique-updates.md)
+- fixed: [A stream remembered every index that had ever existed](backup-and-replication/stream-remembers-dropped-indexes.md)
 - fixed: [Requests for a reply filled the memory of a proxy](backup-and-replication/stream-reply-requests-exceed-proxy-memory.md)
 - fixed: [The stream applied the final publications to all writes of a transaction](backup-and-replication/stream-sends-changes-made-outside-the-publication.md)
 - fixed: [The first record of earlier writes misrouted later ones](backup-and-replication/stream-sends-write-after-rename-under-old-name.md)
-- **partly fixed**: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
+- fixed: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
 - fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)
@@ -60,7 +71,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A default that created a temporary table panicked in a subscription](backup-and-replication/subscription-temporary-table-panics.md)
 - fixed: [A subscription exhausted one node after another](backup-and-replication/subscription-update-of-wide-rows-kills-nodes.md)
 - fixed: [A subscription kept writing after its owner had lost its privileges](backup-and-replication/subscription-writes-after-owner-loses-privileges.md)
-- **open**: [A transaction that was prepared at a crash fails the branch that replaces a lost checkpoint](backup-and-replication/undecided-notify-fails-rescue-branch.md)
+- **open**: [Suspicions about streams, backups and storage](backup-and-replication/suspicions-about-streams-backups-and-storage.md)
+- fixed: [A transaction that was prepared at a crash fails the branch that replaces a lost checkpoint](backup-and-replication/undecided-notify-fails-rescue-branch.md)
+- fixed: [A write of no row made the stream send a dropped column](backup-and-replication/write-of-no-row-sends-dropped-column.md)
 
 ## cluster
 
@@ -79,13 +92,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A handoff continued after its flush had failed](cluster/handoff-continues-after-failed-flush.md)
 - fixed: [No node started for 50 s after a cut had healed](cluster/healed-cut-waits-for-agent-tcp-backoff.md)
 - fixed: [`spate health` reported `down` while a draining node served](cluster/health-down-while-draining-node-serves.md)
-- **open**: [A hot show waits up to a minute for the backoff of earlier splits](cluster/hot-shift-waits-for-split-backoff.md)
+- fixed: [A hot show waited up to a minute for the backoff of earlier splits](cluster/hot-shift-waits-for-split-backoff.md)
 - fixed: [An idle transaction with a large cursor kept a drained node running](cluster/idle-streaming-cursor-blocks-scale-in.md)
 - **partly fixed**: [Intermittent queues on all nodes kept a saturated one from being relieved](cluster/intermittent-queues-block-relief.md)
 - fixed: [A controller that had lost most nodes sealed them if their load stopped](cluster/isolated-controller-seals-nodes-whose-load-stops.md)
 - fixed: [An isolated controller sealed the majority](cluster/isolated-controller-seals-the-majority.md)
 - fixed: [A stalled provisioner blocked drains](cluster/kubernetes-api-stall-blocks-drain.md)
-- **open**: [A node that is saturated by queries of 25 ms sheds no load](cluster/long-statements-never-relieve-node.md)
+- fixed: [A node that was saturated by queries of 25 ms shed no load](cluster/long-statements-never-relieve-node.md)
 - **partly fixed**: [A long transaction never committed, because its CPU time caused moves](cluster/long-transaction-aborted-by-moves-that-it-causes.md)
 - **partly fixed**: [A node with lossy links to its peers got healthy nodes sealed](cluster/lossy-peer-links-seal-healthy-node.md)
 - **partly fixed**: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
@@ -97,6 +110,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [An overload of 40 ms queries waits for 10 s instead of being refused](cluster/overload-of-long-statements-waits-10-seconds.md)
 - fixed: [The deadline of a first request aborted a later statement](cluster/owner-deadline-outlives-request.md)
 - fixed: [Partitions moved to a node that no proxy reached](cluster/partitions-move-to-node-without-proxy-path.md)
+- fixed: [`spate scale N` overrode a scheduled minimum without saying so](cluster/pinned-count-overrides-period-silently.md)
 - fixed: [An outage of the provisioner counted as the start time of a node](cluster/provisioner-outage-counts-as-start-time.md)
 - fixed: [A cut from a proxy that had just been interrupted lasted over 3 s](cluster/proxy-cut-after-brief-loss-exceeds-3-seconds.md)
 - **partly fixed**: [A proxy without storage missed a takeover](cluster/proxy-without-storage-misses-takeover.md)
@@ -104,21 +118,28 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [A rolling restart fails READ ONLY transactions](cluster/read-only-fails-in-rolling-restart.md)
 - fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
 - fixed: [Every replacement started on the faulty machine](cluster/replacements-restart-on-faulty-machine.md)
+- **partly fixed**: [Reports got the short requests of their partition refused](cluster/reports-get-short-requests-refused.md)
+- **partly fixed**: [Reports on one partition got the queries of other partitions refused](cluster/reports-starve-queries-of-other-partition.md)
 - fixed: [Resets at the controller sealed every node](cluster/resetting-firewall-seals-healthy-nodes.md)
 - fixed: [A restart with 8,192 partitions failed transactions of one request](cluster/restart-with-many-partitions-fails-single-requests.md)
+- **open**: [Clients that retry on a held connection fill their pool while a node cannot be replaced](cluster/retries-on-held-connections-fill-pool.md)
+- fixed: [Retries on held connections kept their priority beyond 8 s](cluster/retries-starve-first-attempts.md)
 - fixed: [A rolling restart failed a request that was older than 400 ms](cluster/rolling-restart-fails-slow-single-request.md)
 - fixed: [A scale-in kept only the zone whose agent was down](cluster/scale-in-keeps-only-zone-of-stopped-agent.md)
 - fixed: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
 - **open**: [Most nodes cut off at once are sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
+- fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
 - fixed: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
 - fixed: [`spate_split` waited for its own transaction](cluster/split-after-bulk-write-never-returns.md)
 - fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)
 - fixed: [`--spread` of a uuid key spread an empty range](cluster/spread-of-uuid-key-does-nothing.md)
 - fixed: [The start of 900 clients grew the cluster to its maximum](cluster/start-of-clients-grows-cluster-to-maximum.md)
+- fixed: [A subscription on a small node stalled its heartbeats](cluster/subscription-starves-sockets-of-node.md)
 - fixed: [An undecided schema change stopped every transaction](cluster/undecided-schema-change-stops-all-nodes.md)
 - fixed: [Partitions went to a node that the controller could not dial](cluster/undialable-successor-never-gets-partitions.md)
+- **partly fixed**: [A write that was sent to a paused busy node waited for over 2 s](cluster/write-waits-for-recovery-of-paused-node.md)
 - **partly fixed**: [A writer waited without bound for the read copy of an unreachable node](cluster/writer-waits-for-copy-of-unreachable-node.md)
 
 ## constraints-and-triggers
@@ -128,15 +149,17 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [With an AFTER trigger, a DELETE scanned the child table once per row](constraints-and-triggers/after-trigger-rescans-children-per-row.md)
 - fixed: [AFTER triggers ran after the referential actions of all rows](constraints-and-triggers/after-trigger-runs-after-all-cascades.md)
 - fixed: [ANALYZE failed on an index in two groups](constraints-and-triggers/analyze-fails-on-nullable-foreign-key-index.md)
-- **partly fixed**: [A BEFORE trigger saw a value that violated its domain](constraints-and-triggers/before-trigger-precedes-domain-check.md)
+- fixed: [A BEFORE trigger saw a value that violated its domain](constraints-and-triggers/before-trigger-precedes-domain-check.md)
 - fixed: [ON UPDATE CASCADE scanned a junction table once per parent row](constraints-and-triggers/cascade-by-row-rescans-junction-table.md)
 - fixed: [ON UPDATE CASCADE changed a GENERATED ALWAYS column](constraints-and-triggers/cascade-changes-generated-always-identity.md)
 - fixed: [A cascade deleted rows that a trigger had moved](constraints-and-triggers/cascade-deletes-reparented-rows.md)
 - fixed: [ON UPDATE CASCADE moved children twice](constraints-and-triggers/cascade-update-moves-children-twice.md)
 - fixed: [Routines in defaults and checks missed the statement's earlier rows](constraints-and-triggers/default-and-check-functions-miss-earlier-rows.md)
 - fixed: [A deferred MATCH FULL was checked at once](constraints-and-triggers/deferred-match-full-checked-immediately.md)
+- fixed: [A DELETE under another search path removed the unique entry of another row](constraints-and-triggers/delete-under-other-search-path-removes-entry-of-other-row.md)
 - fixed: [Foreign-key checks failed in every 256th partition group](constraints-and-triggers/foreign-key-check-fails-in-every-256th-group.md)
 - fixed: [A cascade wrote to the dropped storage of a table](constraints-and-triggers/foreign-key-uses-dropped-table-layout.md)
+- fixed: [A later referential action repaired an invalid SET DEFAULT](constraints-and-triggers/later-action-repairs-invalid-default.md)
 - fixed: [A cascade deleted rows that a NO ACTION key protects in PostgreSQL](constraints-and-triggers/no-action-check-follows-all-cascades.md)
 - fixed: [In a wide table, foreign keys misjudged whether their columns had changed](constraints-and-triggers/not-valid-foreign-key-blocks-updates-of-wide-table.md)
 - fixed: [A NULL row passed as a record argument had no fields](constraints-and-triggers/null-trigger-row-as-record-argument-fails.md)
@@ -148,6 +171,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [SELECT INTO OLD or NEW assigned by position](constraints-and-triggers/select-into-old-or-new-assigns-by-position.md)
 - fixed: [A statement that passed in memory got 23503 once its events spilled](constraints-and-triggers/spilled-check-rejects-valid-statement.md)
 - fixed: [ROW(new.*) in a trigger condition followed the table's columns](constraints-and-triggers/trigger-condition-with-star-follows-columns.md)
+- fixed: [A trigger on a generated column missed the change of a BEFORE trigger](constraints-and-triggers/update-of-generated-column-does-not-fire.md)
 
 ## dump
 
@@ -174,9 +198,11 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A view that groups by a primary key could not be restored](dump/dump-view-grouped-by-primary-key-not-restorable.md)
 - fixed: [A whole row in a dumped view lacked later columns](dump/dump-whole-row-lacks-added-column.md)
 - fixed: [A whole row of a view in a dumped view lacked later columns](dump/dump-whole-row-of-view-lacks-added-column.md)
+- fixed: [Three accepted schemas were not restored from their dumps](dump/dumps-of-test-schemas-are-not-restored.md)
 - fixed: [A foreign key between different array types did not restore](dump/foreign-key-between-array-types-breaks-dump.md)
 - **partly fixed**: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
 - fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
+- fixed: [PostgreSQL refused a printed BETWEEN on citext, and a printed grouped view](dump/printed-between-and-grouped-view-are-refused.md)
 - fixed: [A dump added an identity twice](dump/serial-changed-to-identity-breaks-dump.md)
 
 ## locks
@@ -190,21 +216,27 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Readers of two keys starved the oldest commit](locks/alternating-readers-starve-commit.md)
 - fixed: [Learned locks changed results](locks/automatic-locks-change-results.md)
 - fixed: [A cancellation undid the lock calls of its statement](locks/cancellation-undoes-advisory-unlock.md)
+- **open**: [A foreign-key check beyond 16,384 parents takes no lock](locks/check-beyond-limit-does-not-lock-parent.md)
 - fixed: [A waiting child hid the deadlocks of ADD COLUMN](locks/child-hides-deadlock.md)
 - fixed: [The checker of claims ignored the requests of disconnected clients](locks/claim-skips-unrequested-seat.md)
 - fixed: [Giving up a claimed entry released the protection of an earlier read](locks/claim-unlock-drops-read-lock.md)
 - **partly fixed**: [CREATE INDEX CONCURRENTLY held the catalog lock for as long as a load lasted](locks/concurrent-index-holds-catalog-lock-during-load.md)
 - fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
+- **open**: [A conditional FOR UPDATE cursor fails after it has waited for an inserter](locks/conditional-cursor-fails-after-waiting-for-child-inserter.md)
+- fixed: [A conditional FOR UPDATE of a list of keys deadlocked with an inserter](locks/conditional-key-list-lock-deadlocks-with-child-inserter.md)
 - fixed: [A counter update waited for one on another column of its sum](locks/counter-update-waits-for-other-column-of-sum.md)
 - fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
+- fixed: [A cursor kept its locks on rows that its condition rejected](locks/cursor-keeps-locks-on-rejected-rows.md)
 - **partly fixed**: [A cursor locks ahead below a window function, and did below a second WITH query](locks/cursor-locks-ahead-below-window-or-second-cte.md)
 - fixed: [A cursor over a locking WITH query returned unlocked rows](locks/cursor-over-locking-cte-returns-unlocked-rows.md)
 - fixed: [A cursor over a join locked its first table ahead](locks/cursor-over-locking-join-locks-ahead.md)
+- **partly fixed**: [A cursor over a sorted list of keys locked ahead](locks/cursor-over-sorted-key-list-returns-unlocked-rows.md)
 - fixed: [A cursor with a volatile output joined a WITH query one row at a time](locks/cursor-with-volatile-output-joins-row-by-row.md)
 - fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
 - fixed: [The cause of an abort on another node was lost](locks/deadlock-reported-as-conflict.md)
-- **open**: [Deadlock victims that retry at once slow the oldest writer](locks/deadlock-victims-slow-the-oldest-writer.md)
+- fixed: [Deadlock victims that retry at once slow the oldest writer](locks/deadlock-victims-slow-the-oldest-writer.md)
 - fixed: [Retried deadlock victims starved the oldest transaction](locks/deadlock-victims-starve-oldest-transaction.md)
+- fixed: [A DELETE that deleted nothing waited for inserts of children](locks/delete-of-no-row-conflicts-with-child-inserts.md)
 - fixed: [A disconnect during a large result leaked an advisory lock](locks/disconnect-leaks-session-advisory-lock.md)
 - fixed: [ON CONFLICT DO NOTHING starved a writer of the row](locks/do-nothing-holders-starve-row-writer.md)
 - fixed: [ON CONFLICT DO NOTHING locks the existing row](locks/do-nothing-locks-existing-row.md)
@@ -214,7 +246,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [EXISTS did not evaluate the outputs of a subquery with a locking clause](locks/exists-skips-locked-outputs.md)
 - fixed: [A READ ONLY transaction lost its table lock at a node failure, and committed](locks/failover-drops-table-lock-of-read-only-transaction.md)
 - fixed: [FOR UPDATE of an own row admitted FOR KEY SHARE](locks/for-update-of-own-row-admits-key-share.md)
-- **open**: [A foreign-key check takes no row lock](locks/foreign-key-check-takes-no-row-lock.md)
+- fixed: [A foreign-key check took no row lock](locks/foreign-key-check-takes-no-row-lock.md)
 - fixed: [The holder of another counter caused a false deadlock](locks/holder-of-other-counter-causes-false-deadlock.md)
 - fixed: [An idle holder of a shared advisory lock hid a deadlock](locks/idle-advisory-holder-hides-deadlock.md)
 - fixed: [Short holders of FOR KEY SHARE postponed lock_timeout behind an idle one](locks/idle-key-share-holder-escapes-lock-timeout.md)
@@ -232,13 +264,15 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A retry skipped the row that its own earlier attempt had locked](locks/lock-of-abandoned-attempt.md)
 - fixed: [FOR UPDATE returned a row that a routine in its select list changed](locks/lock-returns-row-changed-by-its-output.md)
 - fixed: [FOR UPDATE returned a row that its own WITH query had changed](locks/lock-returns-row-changed-by-with-query.md)
-- **open**: [LOCK TABLE admits FOR UPDATE through a node that joined later](locks/lock-table-admits-for-update-through-new-node.md)
+- fixed: [LOCK TABLE admitted FOR UPDATE through a node that joined later](locks/lock-table-admits-for-update-through-new-node.md)
 - fixed: [lock_timeout failed a plain SELECT](locks/lock-timeout-fails-plain-select.md)
+- fixed: [Writers with a short lock_timeout starved a retry](locks/lock-timeout-of-writers-starves-retry.md)
 - fixed: [A waiter past its lock timeout spun on an undone reservation](locks/lock-timeout-spins-on-undone-reservation.md)
 - fixed: [lock_timeout summed the waits for several holders of FOR KEY SHARE](locks/lock-timeout-sums-key-share-holders.md)
 - fixed: [A failed check of advisory locks restarted an open transaction from its start](locks/lock-verification-restarts-whole-transaction.md)
 - fixed: [A locking read waited a second for each row of one writer](locks/locking-reads-wait-per-row.md)
 - fixed: [FOR UPDATE evaluated outputs out of order](locks/locking-select-reorders-outputs.md)
+- **open**: [A locking subquery in RETURNING returns the deleted row](locks/locking-subquery-returns-deleted-row.md)
 - fixed: [Locks outlived an acknowledged commit](locks/locks-outlive-acknowledged-commit.md)
 - fixed: [A long deadlock cycle was never detected](locks/long-deadlock-cycle-not-detected.md)
 - fixed: [An action of MERGE read the currval of the last source row](locks/merge-action-reads-last-value-of-source.md)
@@ -249,11 +283,15 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A plain SELECT waited without bound](locks/plain-read-hangs-behind-waiter-of-idle-transaction.md)
 - fixed: [Retried range readers starved an older writer](locks/range-readers-overtake-older-writer.md)
 - fixed: [Deadlock victims that reconnect starve the oldest transaction](locks/reconnecting-victims-starve-oldest-transaction.md)
+- **open**: [An insert that must wait for its parent's holder can abort that holder](locks/refused-insert-aborts-holder-of-parent.md)
+- **open**: [A row that FOR SHARE rejects stays locked after FOR KEY SHARE](locks/rejected-row-keeps-upgraded-shared-lock.md)
+- fixed: [A rejected row of a shared locking query lost the lock of a subquery](locks/rejected-shared-row-loses-subquery-lock.md)
+- **open**: [Two DELETEs that reject their row deadlock after counter updates](locks/rejecting-delete-deadlocks-after-counter-updates.md)
 - fixed: [Locking one row again lifts the bound on absent keys](locks/relocked-row-lifts-bound-on-absent-locks.md)
 - fixed: [Seats could not be returned to a sold-out counter](locks/restock-starves-behind-sold-out-buyers.md)
 - **partly fixed**: [A retry lock deadlocks the workers of a queue](locks/retry-lock-deadlocks-queue-worker.md)
 - fixed: [A plain scan of a retry waited for as long as another transaction was idle](locks/retry-read-waits-for-idle-transaction.md)
-- **open**: [A retry's scan waits for an idle transaction through a blocked reader](locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md)
+- fixed: [A retry's scan waits for an idle transaction through a blocked reader](locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md)
 - fixed: [ROLLBACK TO releases an advisory lock that an older cursor took](locks/rollback-releases-advisory-lock-of-older-cursor.md)
 - fixed: [A holder of a counter's row hid a deadlock with a range reader](locks/row-holder-hides-deadlock-of-counter-update.md)
 - fixed: [Rolling back a large `UPDATE` releases earlier row locks](locks/savepoint-rollback-drops-earlier-row-lock.md)
@@ -275,12 +313,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [SKIP LOCKED permitted write skew on serial IDs from 65,536](locks/skip-locked-shard-probe-write-skew.md)
 - **partly fixed**: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
 - fixed: [A slow reader blocked `pg_try_advisory_lock_shared`](locks/slow-reader-blocks-try-advisory-lock.md)
+- fixed: [An update of an unfetched row failed a cursor over a sorted list of keys](locks/sorted-key-list-cursor-fails-after-update-of-unfetched-row.md)
 - fixed: [A rollback dropped a spilled catalog lock, and a committed table was overwritten](locks/spilled-catalog-lock-lost-at-rollback.md)
 - fixed: [Overlapping locking scans starved a large commit](locks/spilled-commit-starves-behind-scans.md)
 - fixed: [A statement after a lock missed the previous holder's commit](locks/stale-read-after-lock.md)
 - fixed: [statement_timeout did not end a lock wait in a commit](locks/statement-timeout-ignores-lock-wait-in-commit.md)
 - fixed: [A storage stall expired a live session's advisory lock](locks/storage-stall-expires-live-session-lock.md)
 - fixed: [A retry with very many reads starved](locks/summarized-reads-starve-retry.md)
+- fixed: [Suspicions about locks, sequences and sessions that were no bugs](locks/suspicions-about-locks-and-sessions.md)
 - fixed: [`pg_advisory_lock` failed with 57014, and the session had the lock](locks/timed-out-advisory-lock-call-keeps-lock.md)
 - fixed: [pg_try_advisory_lock failed on its own lost grant](locks/try-lock-fails-on-its-own-lost-grant.md)
 - fixed: [pg_try_advisory_lock_shared failed beside shared holders](locks/try-shared-lock-fails-without-conflict.md)
@@ -322,6 +362,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A store that became full during a backup stayed full](object-storage/backup-pin-keeps-store-full.md)
 - fixed: [In a full store, deleting a branch destroyed it but kept its pins](object-storage/branch-delete-cannot-free-full-store.md)
 - fixed: [The files of a canceled load kept the store full for good](object-storage/canceled-load-keeps-store-full.md)
+- fixed: [CREATE INDEX CONCURRENTLY filled the store for good](object-storage/concurrent-index-keeps-store-full.md)
+- fixed: [CREATE INDEX CONCURRENTLY still filled a nearly full store](object-storage/concurrent-index-overshoots-space-guard.md)
 - fixed: [Under a write rate limit, log slots were not deleted](object-storage/deletes-starve-under-throttling.md)
 - fixed: [An expiry rule for large objects went unnoticed](object-storage/expiry-rule-with-size-filter-unnoticed.md)
 - fixed: [One transient error hid a lifecycle rule that deletes the data](object-storage/failed-lifecycle-request-accepts-expiry-rule.md)
@@ -362,6 +404,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## operations
 
 - fixed: [Admin requests delayed the SQL of their proxy](operations/admin-connections-delay-sql.md)
+- fixed: [An adoption created a cluster among another cluster's objects](operations/adopt-accepts-prefix-inside-other-cluster.md)
+- fixed: [An adoption stopped a running cluster that had other credentials](operations/adopt-misses-cluster-with-other-credentials.md)
 - fixed: [`--adopt` with the directory from before an upgrade took over a running cluster](operations/adopt-with-previous-generation-stops-running-cluster.md)
 - fixed: [`spate bench onsale` dropped an application's tables](operations/bench-onsale-drops-application-tables.md)
 - **partly fixed**: [The commit counters fell after a takeover](operations/commit-counters-fall-after-takeover.md)
@@ -414,6 +458,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A qualified temporary table ran the caller's trigger as the owner](privileges/qualified-temporary-table-runs-callers-trigger.md)
 - fixed: [RESET ALL ended SET LOCAL ROLE](privileges/reset-all-drops-local-role.md)
 - fixed: [SET SESSION AUTHORIZATION kept the role of SET ROLE](privileges/reset-session-authorization-keeps-role.md)
+- fixed: [Revoking ADMIN left the memberships that it had granted](privileges/revoked-admin-option-keeps-granted-memberships.md)
 - fixed: [Renaming a role broke the sessions that had set it](privileges/role-rename-breaks-set-role.md)
 - fixed: [An ordinary role passed three checks that PostgreSQL makes](privileges/role-without-privilege-passes-three-checks.md)
 - fixed: [row_security_active was always false](privileges/row-security-active.md)
@@ -422,7 +467,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A transaction that used a sequence through a membership committed after its revocation](privileges/sequence-privilege-outlives-revoked-membership.md)
 - fixed: [set_config('role', NULL, ...) failed with the start-up parameter role](privileges/set-config-null-role-fails-with-startup-role.md)
 - fixed: [An open transaction kept SET ROLE after a revocation](privileges/set-role-outlives-revoke-in-transaction.md)
+- fixed: [An open transaction split a table, or ran a domain's routine, after losing that privilege](privileges/split-and-domain-check-outlive-revocation.md)
 - fixed: [A caller's temporary table replaced a table in a standard body](privileges/sql-body-reads-callers-temp-table.md)
+- fixed: [Suspicions about privileges, schemas and upgrades](privileges/suspicions-about-privileges-schemas-and-upgrades.md)
 - fixed: [The cleanup of a temporary schema ran a role's code as the superuser](privileges/temp-schema-cleanup-runs-as-superuser.md)
 - fixed: [Any role could create objects in another session's temporary schema](privileges/temp-schema-open-to-all-roles.md)
 - fixed: [A trigger condition used the caller's temporary type](privileges/trigger-condition-uses-callers-temp-type.md)
@@ -439,16 +486,17 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A call on the nullable side of an outer join ran for unmatched rows](queries/call-on-nullable-side-ignores-on-clause.md)
 - fixed: [CASE, IN and BETWEEN compared composite values field by field](queries/case-of-row-does-not-match-null-field.md)
 - fixed: [table.column%TYPE meant a field of a variable](queries/column-type-reference-prefers-record-variable.md)
-- **partly fixed**: [COPY with HEADER MATCH accepted an empty file](queries/copy-header-match-accepts-empty-file.md)
+- fixed: [COPY with HEADER MATCH accepted an empty file](queries/copy-header-match-accepts-empty-file.md)
 - fixed: [A STABLE function saw the rows of its own COPY](queries/copy-stable-function-sees-own-rows.md)
-- **partly fixed**: [CREATE TABLE AS saw no variable or parameter](queries/create-table-as-ignores-routine-variables.md)
-- **partly fixed**: [A FOR loop over a cursor ran ahead of its body](queries/cursor-loop-runs-side-effects-of-unfetched-rows.md)
+- fixed: [CREATE TABLE AS saw no variable or parameter](queries/create-table-as-ignores-routine-variables.md)
+- fixed: [A FOR loop over a cursor ran ahead of its body](queries/cursor-loop-runs-side-effects-of-unfetched-rows.md)
 - fixed: [FOR ... IN EXECUTE and OPEN ... FOR EXECUTE ran every statement of their text](queries/cursor-over-execute-runs-stacked-statements.md)
 - fixed: [An ordered aggregate evaluated a volatile argument twice](queries/distinct-aggregate-evaluates-volatile-argument-twice.md)
 - fixed: [A volatile output was not called beside an empty set](queries/empty-set-skips-volatile-output.md)
 - fixed: [(x).* and (x).name ignored column aliases](queries/expanded-row-ignores-column-aliases.md)
 - fixed: [The position of pg_catalog in search_path was ignored](queries/explicit-pg-catalog-position-ignored.md)
 - fixed: [A function in FROM ran although WHERE was false](queries/false-guard-runs-from-function.md)
+- fixed: [A condition without columns did not run before the scan](queries/false-guard-runs-scalar-subquery.md)
 - fixed: [The row of a function ignored column aliases](queries/function-row-ignores-column-aliases.md)
 - fixed: [A routine's search_path ignored $user](queries/function-search-path-ignores-dollar-user.md)
 - fixed: [Functions over one window saw different orders](queries/functions-of-one-window-see-different-orders.md)
@@ -477,16 +525,20 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [GROUP BY the primary key of a subquery or view admitted its other columns](queries/primary-key-groups-columns-of-subquery.md)
 - fixed: [public.excluded.hits was ambiguous in an upsert](queries/qualified-table-named-excluded-is-ambiguous.md)
 - fixed: [A correlated ORDER BY random() LIMIT returned a row twice, or never ended](queries/random-order-limit-repeats-rows.md)
-- **open**: [Open differences from PostgreSQL in SQL](queries/remaining-sql-differences.md)
+- fixed: [Differences from PostgreSQL in SQL that are kept](queries/remaining-sql-differences.md)
 - fixed: [A repeated subquery was no key](queries/repeated-subquery-key-rejected.md)
+- fixed: [`OPEN` and loops over queries read ahead of their routine](queries/routine-cursors-read-ahead.md)
 - fixed: [A BEFORE trigger received a row that the statement's routines had already changed](queries/routine-rewrite-skips-27000.md)
 - fixed: [SET search_path FROM CURRENT dropped pg_temp](queries/search-path-from-current-drops-pg-temp.md)
+- fixed: [Small differences that testers saw once](queries/small-differences-of-testers.md)
 - fixed: [A DELETE with a STABLE wrapper left an index entry](queries/stable-wrapper-delete-leaves-index-entry.md)
 - fixed: [An UPDATE overwrote the writes behind a STABLE function](queries/stable-wrapper-loses-nested-writes.md)
 - fixed: [An upsert or a locking clause used a row that its own routine had changed](queries/statement-reaches-row-of-own-routine.md)
+- fixed: [A query saw the system-table rows that its own loop or routines created](queries/system-table-shows-later-objects.md)
 - fixed: [An ungrouped column of a view was accepted](queries/ungrouped-column-of-merged-view-accepted.md)
+- fixed: [GROUP BY accepted columns and whole rows that it did not name](queries/ungrouped-column-of-subquery-is-accepted.md)
 - fixed: [An unnamed double precision argument was a syntax error](queries/unnamed-double-precision-argument-rejected.md)
-- **open**: [Unread data-modifying WITH queries run in another order](queries/unreferenced-modifying-ctes-run-in-other-order.md)
+- fixed: [Unread data-modifying WITH queries run in another order](queries/unreferenced-modifying-ctes-run-in-other-order.md)
 - fixed: [Unsupported forms reported a missing table or type](queries/unsupported-forms-report-undefined-object.md)
 - fixed: [An unread subquery never ran its volatile function](queries/unused-subquery-skips-function-writes.md)
 - fixed: [UPDATE ... FROM evaluated its assignments once per target row](queries/update-from-evaluates-assignment-once.md)
@@ -495,8 +547,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An upsert evaluated each check three times](queries/upsert-evaluates-checks-three-times.md)
 - fixed: [An upsert overwrote a row of its own statement](queries/upsert-overwrites-sibling-insert.md)
 - fixed: [An upsert with a parameter in its conflict target found no index](queries/upsert-predicate-with-parameter-finds-no-index.md)
-- **partly fixed**: [A column beat a variable under use_variable](queries/use-variable-loses-to-column.md)
-- **partly fixed**: [A routine silently replaced an unimplemented function of PostgreSQL](queries/user-function-replaces-unimplemented-builtin.md)
+- fixed: [A column beat a variable under use_variable](queries/use-variable-loses-to-column.md)
+- fixed: [A routine silently replaced an unimplemented function of PostgreSQL](queries/user-function-replaces-unimplemented-builtin.md)
 - fixed: [VALUES ... ORDER BY random() was not shuffled](queries/values-list-ignores-order-by-random.md)
 - fixed: [A volatile condition ran for each joined row](queries/volatile-condition-runs-per-joined-row.md)
 - fixed: [A volatile WITH query ignored the outer LIMIT](queries/volatile-cte-ignores-outer-limit.md)
@@ -504,10 +556,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A volatile LATERAL subquery over a shared WITH query ran once](queries/volatile-lateral-over-shared-with-query-runs-once.md)
 - fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
 - fixed: [A volatile subquery ran only for the first row of an inlined WITH query](queries/volatile-subquery-over-with-query-runs-once.md)
+- fixed: [WHEN OTHERS hid a construct that Spate lacks](queries/when-others-hides-unimplemented-construct.md)
 - fixed: [A window aggregate evaluated the rows that FILTER excludes](queries/window-filter-evaluates-excluded-rows.md)
 
 ## resource-limits
 
+- **partly fixed**: [ADD COLUMN with a default took rows beyond the size limit](resource-limits/add-column-exceeds-row-size-limit.md)
+- fixed: [The read-ahead of the archive counted slots, not bytes](resource-limits/archive-read-ahead-counts-slots.md)
 - fixed: [Appending to an array ignored the limit on values](resource-limits/array-append-ignores-value-limit.md)
 - fixed: [An array's bytes were not limited](resource-limits/array-bytes-escape-value-limit.md)
 - fixed: [One long call of a built-in function ignored statement_timeout](resource-limits/builtin-call-ignores-timeout.md)
@@ -521,19 +576,25 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A counter update committed a row above the size limit](resource-limits/counter-update-exceeds-row-size-limit.md)
 - fixed: [A transaction of many counter updates ended its node](resource-limits/counter-updates-exceed-log-object-limit.md)
 - **partly fixed**: [Cursors and sorts together exceeded the memory limit of a node](resource-limits/cursor-pool-exceeds-node-memory-limit.md)
-- **partly fixed**: [A large DELETE from a referenced table took seven times the node's memory](resource-limits/delete-of-referenced-rows-exceeds-memory.md)
+- fixed: [A large DELETE from a referenced table took seven times the node's memory](resource-limits/delete-of-referenced-rows-exceeds-memory.md)
+- fixed: [count(DISTINCT x) kept every input row](resource-limits/distinct-aggregate-keeps-every-row.md)
+- **partly fixed**: [Listing a chain of domains took quadratic time](resource-limits/domain-chain-takes-quadratic-time.md)
+- fixed: [A literal with 2,000 apostrophes gave 54001](resource-limits/doubled-quotes-count-as-nesting.md)
 - fixed: [Every dropped index stayed in the catalog and in memory](resource-limits/dropped-index-entries-grow-without-bound.md)
+- fixed: [Ruled out: earlier reports of crashes and memory](resource-limits/earlier-reports-of-crashes-and-memory.md)
 - fixed: [statement_timeout never ended a fetch that produced rows](resource-limits/fetch-ignores-statement-timeout.md)
 - fixed: [A long INSERT without nesting exceeded the limit on backtracking](resource-limits/flat-statement-exceeds-backtracking-limit.md)
 - fixed: [A full proxy refused ROLLBACK, CLOSE and FETCH](resource-limits/full-proxy-refuses-rollback-and-close.md)
 - fixed: [The GIN entries of one row exhausted a node](resource-limits/gin-entries-of-one-row-exceed-node-memory.md)
 - fixed: [A GIN search for 40,000 elements ended compute nodes](resource-limits/gin-search-stalls-node.md)
+- fixed: [The names of partition groups were never removed](resource-limits/group-names-grow-without-bound.md)
 - fixed: [What idle connections retained had no bound in sum](resource-limits/idle-connections-exceed-proxy-memory.md)
 - fixed: [An idle transaction lost its snapshot below the memory limit](resource-limits/idle-snapshot-lost-below-memory-limit.md)
 - fixed: [Large parameters and statements had no memory bound in sum](resource-limits/large-messages-exceed-memory.md)
-- **partly fixed**: [Statements with large parameters got 53200 instead of waiting](resource-limits/large-parameters-get-53200-instead-of-waiting.md)
+- fixed: [Statements with large parameters got 53200 instead of waiting](resource-limits/large-parameters-get-53200-instead-of-waiting.md)
 - fixed: [A large row closed the link to its node](resource-limits/large-row-closes-node-link.md)
-- **partly fixed**: [A large statement whose BEFORE trigger wrote its own table got 54000](resource-limits/large-soft-delete-exceeds-memory.md)
+- fixed: [A transaction with over 512 MiB of definitions could never commit](resource-limits/large-schema-change-fits-in-no-message.md)
+- fixed: [A large statement whose BEFORE trigger wrote its own table got 54000](resource-limits/large-soft-delete-exceeds-memory.md)
 - fixed: [One large `UPDATE` exceeds the transaction limit if rows keep their values](resource-limits/large-update-of-unchanged-rows-exceeds-limit.md)
 - fixed: [The channels of `LISTEN` exhausted a proxy](resource-limits/listened-channels-exceed-proxy-memory.md)
 - fixed: [A lock holder queued for plan memory behind the waiters for its lock](resource-limits/lock-holder-waits-for-plan-memory.md)
@@ -545,13 +606,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [Very long statement texts exceeded the memory of a proxy](resource-limits/long-texts-exceed-proxy-memory.md)
 - fixed: [The values of min and max did not count as statement memory](resource-limits/min-max-state-not-counted.md)
 - fixed: [A loop that nested a record ended every node](resource-limits/nested-record-overflows-node-stack.md)
-- **open**: [A scan of an index on a routine with an unqualified call gives 54000](resource-limits/nested-routine-index-exceeds-statement-memory.md)
+- fixed: [A scan of an index on a routine with an unqualified call gave 54000](resource-limits/nested-routine-index-exceeds-statement-memory.md)
 - fixed: [A statement with nested row types never finished planning](resource-limits/nested-row-type-hangs-planner.md)
 - fixed: [NOTIFY got 54000 without a backlog](resource-limits/notify-refused-with-empty-queue.md)
 - fixed: [Open transactions had no memory limit in sum](resource-limits/open-transactions-exceed-memory.md)
 - fixed: [Three ordinary statements exceeded the limits of a 256 MiB node](resource-limits/ordinary-work-exceeds-new-memory-limits.md)
 - fixed: [Padded literals exceeded the memory of a node](resource-limits/padded-literals-exceed-node-memory.md)
-- **partly fixed**: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
+- fixed: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
 - fixed: [A 430-byte statement occupied a core for hours](resource-limits/parser-backtracking-ignores-timeout.md)
 - fixed: [Cached regular expressions filled a node's memory](resource-limits/pattern-cache-exceeds-memory-limit.md)
 - fixed: [The notifications of open transactions exhausted a node](resource-limits/pending-notifications-exceed-node-memory.md)
@@ -566,6 +627,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
 - fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
 - fixed: [Semicolons in literals exhaust a proxy's message memory](resource-limits/semicolons-in-literals-exhaust-proxy-message-memory.md)
+- fixed: [similarity ignored statement_timeout](resource-limits/similarity-ignores-timeout.md)
 - **open**: [Lock waiters block large messages sooner on a small proxy](resource-limits/small-proxy-lock-waiters-refuse-other-statements.md)
 - fixed: [A sort that had begun ignored statement_timeout](resource-limits/sort-ignores-cancellation.md)
 - fixed: [ORDER BY on a short column kept the whole table in memory](resource-limits/sort-retains-blocks-of-wide-rows.md)
@@ -573,6 +635,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Stalled clients blocked all large requests, and unexecuted parameters had no total bound](resource-limits/stalled-messages-block-large-requests.md)
 - fixed: [A few clients that stopped reading made a node refuse every request](resource-limits/stalled-readers-block-whole-node.md)
 - fixed: [The plans of a link kept old catalog versions in memory](resource-limits/statement-table-retains-old-catalogs.md)
+- fixed: [A flush copied a wide row for each counter update](resource-limits/summary-copies-row-per-delta.md)
 - **partly fixed**: [A volatile query with a fetch size kept its sort memory while its client was idle](resource-limits/suspended-portal-holds-statement-memory.md)
 - fixed: [The temporary files of a node had no bound in sum](resource-limits/temporary-files-have-no-total-bound.md)
 - fixed: [statement_timeout did not end a statement with few, slow rows](resource-limits/timeout-checked-every-256-rows.md)
@@ -591,7 +654,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ADD COLUMN made a view return the new column in place of another](schema-changes/added-column-leaks-through-view-over-row-function.md)
 - fixed: [An additive schema change aborted a statement that was sent with COMMIT](schema-changes/additive-ddl-aborts-commit-with-statement.md)
 - **partly fixed**: [Additive schema changes aborted a running COPY](schema-changes/additive-schema-change-aborts-copy.md)
-- **partly fixed**: [ALTER TABLE validated its constraints before its SET EXPRESSION](schema-changes/alter-table-checks-rows-before-set-expression.md)
+- fixed: [ALTER TABLE validated its constraints before its SET EXPRESSION](schema-changes/alter-table-checks-rows-before-set-expression.md)
 - fixed: [ALTER TABLE validated a half-converted table](schema-changes/alter-types-validates-between-commands.md)
 - fixed: [ANALYZE failed on a lock of its own transaction](schema-changes/analyze-waits-for-own-transaction.md)
 - fixed: [Reads of system tables were not validated](schema-changes/catalog-reads-not-validated.md)
@@ -631,12 +694,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A load did not hold a table that a nested trigger found through an inherited path](schema-changes/load-misses-table-of-inherited-search-path.md)
 - fixed: [A write committed to a table that a new one had hidden](schema-changes/name-lookup-ignores-concurrently-created-table.md)
 - fixed: [A definition with `(a IN (1, 7)) IN (true)` failed with 0A000](schema-changes/nested-in-cannot-be-stored.md)
-- **partly fixed**: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
+- fixed: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
 - fixed: [A publication had no description, and attndims was always 1](schema-changes/publication-comment-and-array-dimensions-are-wrong-in-catalog.md)
 - fixed: [A rename changed the meaning of a view](schema-changes/rename-changes-view-meaning.md)
 - fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
 - fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
 - fixed: [RENAME COLUMN rebound a field in another table's default](schema-changes/rename-column-rebinds-field-in-default.md)
+- fixed: [RENAME COLUMN was refused if a BEGIN ATOMIC routine wrote the column](schema-changes/rename-of-written-column-is-refused.md)
 - **partly fixed**: [RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *](schema-changes/rename-refused-after-add-column-with-returning-star.md)
 - fixed: [A rename is refused while a deferred check is pending](schema-changes/rename-refused-for-pending-deferred-check.md)
 - fixed: [A replaced function made a stored DELETE remove all rows](schema-changes/replaced-function-output-name-deletes-all-rows.md)
@@ -652,9 +716,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
 - fixed: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
 - fixed: [ALTER COLUMN TYPE changed the operators of a check](schema-changes/type-change-alters-meaning-of-check.md)
-- **open**: [A type change drops the cast in a difference of a timestamp and a date](schema-changes/type-change-drops-cast-of-date-difference.md)
+- fixed: [A type change drops the cast in a difference of a timestamp and a date](schema-changes/type-change-drops-cast-of-date-difference.md)
 - fixed: [A virtual generated column kept the rounding of its old type](schema-changes/type-change-keeps-rounded-virtual-column.md)
 - fixed: [A type change parsed a literal again](schema-changes/type-change-reinterprets-default-literal.md)
+- fixed: [A type change gave the constants of an IN list the new type](schema-changes/type-change-retypes-in-list-of-check.md)
 - fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
 - fixed: [A view compared a table with itself](schema-changes/view-drops-schema-of-column-reference.md)
 - fixed: [Widening a column was refused under a routine that only returns the table's rows](schema-changes/widening-result-table-column-is-refused.md)
@@ -664,8 +729,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A sequence value preceded those of the earlier holder of a lock](sequences/buffered-write-follows-nextval.md)
 - fixed: [After a retry, lastval returned a value of the aborted attempt](sequences/currval-keeps-value-of-retried-attempt.md)
 - fixed: [currval and lastval returned a value of a rolled-back sequence](sequences/currval-reads-rolled-back-sequence.md)
-- **open**: [The failure of the verifier leaves a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
-- **open**: [A default and `RETURNING` of `MERGE` read the `currval` of the last source row](sequences/merge-default-and-returning-read-last-value-of-source.md)
+- **partly fixed**: [The failure of the verifier left a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
+- fixed: [A default and `RETURNING` of `MERGE` read the `currval` of the last source row](sequences/merge-default-and-returning-read-last-value-of-source.md)
 - fixed: [A planned move left gaps in a small sequence](sequences/move-leaves-gaps-in-gapless-sequence.md)
 - fixed: [nextval repeated a value after a failover](sequences/nextval-repeats-value-after-owner-failure.md)
 - fixed: [An open transaction used the counter from before setval](sequences/open-transaction-uses-counter-from-before-setval.md)
@@ -675,19 +740,20 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A sequence repeated values after a transaction had lost the catalog lock](sequences/sequence-repeats-values-after-lost-catalog-lock.md)
 - fixed: [A function's ledger rows got IDs from before their locks](sequences/sequence-surplus-outlasts-lock.md)
 - **partly fixed**: [Server-side retries leave gaps in a gapless sequence](sequences/server-retry-leaves-gaps-in-gapless-sequence.md)
-- **open**: [setval waits for an open setval in another database](sequences/setval-waits-for-other-database.md)
+- **partly fixed**: [setval waits for an open setval in another database](sequences/setval-waits-for-other-database.md)
 - fixed: [Values repeated after a forward setval](sequences/uncommitted-setval-repeats-values.md)
 
 ## sessions
 
 - fixed: [The reset of an asyncpg pool failed](sessions/asyncpg-pool-reset-fails.md)
-- **open**: [An enum parameter of a write is parsed at Execute](sessions/bound-enum-parameter-follows-renamed-label.md)
+- fixed: [An enum parameter of a write is parsed at Execute](sessions/bound-enum-parameter-follows-renamed-label.md)
 - fixed: [A bound portal followed a later search_path](sessions/bound-portal-follows-later-search-path.md)
 - fixed: [A buffered cursor kept the time zone of DECLARE, and let its table be dropped](sessions/buffered-cursor-ignores-later-statements.md)
+- fixed: [The expressions of a buffered cursor kept the settings of DECLARE](sessions/buffered-cursor-keeps-settings.md)
 - fixed: [A cancelled or terminated session went on committing](sessions/cancel-lost-between-requests.md)
 - fixed: [AND CHAIN and RESET ALL forgot REPEATABLE READ](sessions/chained-transaction-forgets-repeatable-read.md)
 - fixed: [A closed cursor kept running, and failed COMMIT](sessions/closed-cursor-times-out-commit.md)
-- **partly fixed**: [The request of a killed client with a large pipeline was not cancelled](sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md)
+- fixed: [The request of a killed client with a large pipeline was not cancelled](sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md)
 - fixed: [A simple query reported success before its commit failed](sessions/command-complete-precedes-failed-commit.md)
 - fixed: [COPY accepted an end marker without a newline](sessions/copy-accepts-unterminated-end-marker.md)
 - **partly fixed**: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
@@ -700,7 +766,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Describe reported no parameters for DECLARE](sessions/declare-cursor-describes-no-parameters.md)
 - fixed: [DISCARD ALL committed the statements of an open pipeline](sessions/discard-all-commits-unsynced-execute.md)
 - fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
-- **partly fixed**: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
+- fixed: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
 - fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
 - fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
 - fixed: [COMMIT succeeded after a node failure, without its notification](sessions/failover-drops-notification-of-committed-transaction.md)
@@ -712,6 +778,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [JDBC could not call a procedure with an OUT parameter](sessions/jdbc-procedure-output-not-found.md)
 - fixed: [LISTEN waited 10 s for an unavailable partition](sessions/listen-waits-10-seconds-for-partition.md)
 - fixed: [A listener received nothing after a failed COPY](sessions/listener-receives-nothing-after-failed-copy.md)
+- fixed: [Notices beyond the limit were dropped silently](sessions/notices-dropped-silently.md)
+- fixed: [A notification could precede that of an earlier lock holder](sessions/notification-precedes-buffered-lock.md)
 - fixed: [now() was the time of the first statement](sessions/now-starts-at-first-statement.md)
 - fixed: [A locking cursor ignored TRUNCATE and updates to the same values](sessions/open-cursor-ignores-own-ddl-and-update.md)
 - fixed: [The remaining rows of a cursor counted toward the next statement's timeout](sessions/open-cursor-times-out-next-statement.md)
@@ -727,7 +795,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A timeout on another node lost the whole transaction](sessions/remote-cancel-loses-savepoint.md)
 - fixed: [A routine ignored its own `lock_timeout` and `transaction_read_only`](sessions/routine-ignores-own-lock-timeout-and-read-only.md)
 - fixed: [A rerun by the server repeated slot and signal functions](sessions/server-retry-repeats-slot-and-signal-functions.md)
-- fixed: [A command inside a query string turned off the server's retry](sessions/session-command-disables-server-retry.md)
+- **partly fixed**: [A command inside a query string turned off the server's retry](sessions/session-command-disables-server-retry.md)
 - fixed: [A session command prevented the retry of its request](sessions/session-command-in-request-prevents-retry.md)
 - fixed: [The abbreviations of the session's zone were ignored](sessions/session-zone-abbreviation-ignored.md)
 - fixed: [A statement failed after 10,000 calls of `set_config`](sessions/set-config-in-trigger-fails-large-statement.md)
@@ -741,16 +809,19 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A syntax error in a failed transaction gave 25P02](sessions/syntax-error-in-failed-transaction.md)
 - fixed: [UNLISTEN dropped an acknowledged notification](sessions/unlisten-drops-committed-notification.md)
 - fixed: [A portal called volatile functions and locked rows beyond its row limit](sessions/volatile-portal-runs-past-row-limit.md)
+- fixed: [A query string that wrote through SELECT was not retried](sessions/write-through-select-prevents-retry.md)
 
 ## testing
 
 - fixed: [An adoption exited while the built-in store started](testing/adoption-exits-while-store-starts.md)
 - fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
 - fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)
+- **open**: [One simulated run differed from its repetition on a loaded machine](testing/one-simulated-run-differed-under-load.md)
 - fixed: [The test of planned moves failed when a range stayed in use](testing/planned-move-test-fails-on-busy-range.md)
 - fixed: [A pooled workspace carried state from one simulated run to the next](testing/pooled-workspace-outlives-simulated-run.md)
 - fixed: [x IS NULL IS TRUE was a syntax error](testing/postfix-test-chain-is-syntax-error.md)
 - fixed: [The list-append test finds a cycle on PostgreSQL](testing/postgresql-history-test-fails-on-shared-server.md)
+- **open**: [The check of progress counts attempts while a storage fault still acts](testing/progress-check-counts-attempts-during-delayed-writes.md)
 - fixed: [A test of recovery counted a segment once for each request](testing/recovery-test-counts-repeated-segment-reads.md)
 - fixed: [A scenario's move raced with an automatic split](testing/scenario-move-races-with-split.md)
 - fixed: [v IS JSON IS TRUE gave 42601 and not 0A000](testing/unsupported-test-chain-is-syntax-error.md)
@@ -764,22 +835,25 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Lookups of whole keys in a colocated index missed rows](transactions/colocated-index-lookup-misses-rows.md)
 - fixed: [Columns from the 63rd on conflict with each other](transactions/columns-beyond-62-conflict-with-each-other.md)
 - fixed: [COPY TO conflicted on columns that it did not list](transactions/copy-to-conflicts-on-unlisted-columns.md)
+- fixed: [After a fast clock was corrected, timeouts in timestamps never elapsed](transactions/corrected-fast-clock-stops-timeouts.md)
 - fixed: [An increment disappeared at the next flush, after two overlapping assignments](transactions/counter-increment-lost-after-concurrent-assignments.md)
 - fixed: [A counter update that assigned an array element erased the others](transactions/counter-update-erases-array-elements.md)
 - fixed: [DO NOTHING saw a row above its snapshot](transactions/do-nothing-beside-spill-keeps-snapshot.md)
 - fixed: [An escrow update changed a primary key](transactions/escrow-update-corrupts-primary-key.md)
 - fixed: [A counter update discarded its subquery's error](transactions/escrow-update-discards-subquery-error.md)
 - fixed: [An escrow update ignored a narrowing cast](transactions/escrow-update-ignores-explicit-cast.md)
-- **partly fixed**: [A routine looped forever on reads of two different states](transactions/inconsistent-read-loops-forever.md)
+- fixed: [A routine looped forever on reads of two different states](transactions/inconsistent-read-loops-forever.md)
 - fixed: [A large `UPDATE` conflicts with readers of other columns](transactions/large-update-conflicts-on-unchanged-columns.md)
 - fixed: [A move aborts a transaction whose last write made it large](transactions/last-write-does-not-mark-transaction-large.md)
+- fixed: [Ruled out: a write overtakes a commit that was acknowledged without its outcome](transactions/late-outcome-with-skew-reorders-writes.md)
 - **partly fixed**: [READ ONLY after a first query fixed no snapshot](transactions/late-set-transaction-read-only-gets-conflict.md)
+- **partly fixed**: [A MERGE that only inserts conflicted on all columns](transactions/merge-that-only-inserts-conflicts-on-all-columns.md)
 - fixed: [The last notification of concurrent counter updates did not carry the stored value](transactions/notifications-out-of-commit-order-with-counter-update.md)
 - fixed: [Provisional reads showed half of a transfer](transactions/provisional-read-sees-half-a-transfer.md)
 - fixed: [RAISE internal_error was taken for a panic](transactions/raised-internal-error-skips-confirmation.md)
 - fixed: [After a READ ONLY savepoint, a lock did not advance the snapshot](transactions/read-only-savepoint-keeps-stale-snapshot.md)
 - fixed: [A check at full scale failed, probably from the clients' clocks](transactions/reads-from-the-future.md)
-- **open**: [A retry that rolls a large UPDATE back to a savepoint keeps getting 40001](transactions/retried-bulk-update-fails-100-times.md)
+- fixed: [A retry that rolls a large UPDATE back to a savepoint keeps getting 40001](transactions/retried-bulk-update-fails-100-times.md)
 - fixed: [A reverse scan found no owner directly below a boundary](transactions/reverse-scan-misses-owner-below-boundary.md)
 - fixed: [The file of deferred checks stayed open after a rollback](transactions/rollback-keeps-deferred-check-file.md)
 - fixed: [After a move, a driver's transaction block succeeded and stored nothing](transactions/rollback-to-failure-silently-loses-orm-commit.md)
@@ -802,8 +876,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An untyped value that took a domain lacked its modifier](types/cast-to-domain-truncates-parameter.md)
 - fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
 - fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
+- fixed: [citext ignores case outside the search path](types/citext-ignores-case-outside-search-path.md)
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
-- **partly fixed**: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
+- fixed: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
 - fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
 - fixed: [A domain's check used the collation of the domain](types/domain-check-uses-declared-collation.md)
@@ -812,7 +887,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A signature with a domain matched the function of its base type](types/domain-signature-matches-base-function.md)
 - fixed: [A domain violation did not name its domain](types/domain-violation-lacks-type-name.md)
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
-- **partly fixed**: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
+- fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
 - **partly fixed**: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
@@ -826,7 +901,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
 - fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)
-- **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
+- fixed: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
 - fixed: [A timestamp with a stray T was accepted](types/stray-time-separator-accepted.md)
 - fixed: [A trigram index missed rows that ILIKE matches](types/trigram-unicode-version.md)
 - fixed: [Assigning an unchanged value skipped a NOT VALID domain check](types/unchanged-value-skips-domain-check.md)
@@ -848,6 +923,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A later schema change started the upgrade again](upgrades/later-ddl-restarts-finished-upgrade.md)
 - fixed: [A snapshot after an upgrade hid the earlier ones from the previous release](upgrades/new-snapshot-hides-old-snapshots-from-previous-release.md)
 - fixed: [A dump changed an earlier version's quoted interval argument](upgrades/old-interval-argument-changes-meaning.md)
+- fixed: [A paused old proxy made the upgraded one exit](upgrades/paused-old-proxy-ends-new-one.md)
 - fixed: [Replacing a routine by its own text made a generated column stale](upgrades/replaced-routine-changes-old-generated-column.md)
 - fixed: [A rolling upgrade corrupts an index](upgrades/rolling-upgrade-from-format-2-corrupts-data.md)
 - fixed: [An upgrade switched to a proxy that could not bind `--admin-listen`](upgrades/staged-proxy-with-unusable-admin-address-exits-after-switch.md)
@@ -875,7 +951,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The upgrade rebuilt an index with another function](upgrades/upgrade-rebuilds-index-with-other-search-path.md)
 - **open**: [The upgrade of the store's disks waits if one replica has an old disk (open)](upgrades/upgrade-refused-with-one-old-disk.md)
 - fixed: [No column could be appended to an old view with NULLIF of a domain](upgrades/upgrade-refuses-column-added-to-old-view.md)
-- **open**: [An old view with an overloaded call cannot be replaced after the upgrade](upgrades/upgrade-refuses-old-view-replacement-with-overload.md)
+- fixed: [An old view with an overloaded call cannot be replaced after the upgrade](upgrades/upgrade-refuses-old-view-replacement-with-overload.md)
 - fixed: [CREATE OR REPLACE VIEW refused the text of an old view](upgrades/upgrade-refuses-unchanged-view-replacement.md)
 - fixed: [After an upgrade, a zone such as posix/Europe/Oslo blocked logins and inserts](upgrades/upgrade-rejects-host-time-zone-names.md)
 - fixed: [A function's own error code kept the upgrade from ending](upgrades/upgrade-retries-raised-internal-error-forever.md)
