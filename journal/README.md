@@ -229,6 +229,7 @@ with one of the headings below. Then run `go run ./journal`, which writes both i
 - [full-scale-runs](decisions/full-scale-runs.md): The four full-scale runs before bd62fbc
 - [full-scale-tail](decisions/full-scale-tail.md): The tail at 400,000 requests/s
 - [full-scale](decisions/full-scale.md): From 100,000 to 400,000 requests/s
+- [growth-on-one-machine](decisions/growth-on-one-machine.md): Growth to 300 nodes and back, on one machine
 - [load-generator](decisions/load-generator.md): The load generator's CPU cost
 - [night-rehearsal](decisions/night-rehearsal.md): Rehearsing the whole night
 - [onsale-workload](decisions/onsale-workload.md): The on-sale's schema and checker
