@@ -4,6 +4,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 
 ## backup-and-replication
 
+- fixed: [ADD COLUMN beside a rewrite ended a stream without truncate](backup-and-replication/added-column-beside-rewrite-ends-stream.md)
 - fixed: [A backup could be written to the cluster's own prefix](backup-and-replication/backup-accepts-cluster-prefix.md)
 - fixed: [A backup was accepted at the URL of another cluster](backup-and-replication/backup-accepts-prefix-of-other-cluster.md)
 - fixed: [A backup copied a corrupt file without a word](backup-and-replication/backup-copies-corrupt-file-silently.md)
@@ -45,6 +46,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A restore of rows named a healthy file of the source as corrupt](backup-and-replication/row-restore-names-wrong-corrupt-object.md)
 - fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
 - fixed: [Two overlapping commands deleted a running branch](backup-and-replication/second-branch-delete-removes-running-branch.md)
+- fixed: [A stream fell behind a node that wrote large slots to slow storage](backup-and-replication/stream-falls-behind-large-slots.md)
 - fixed: [A consumer without the primary key missed the changes before DROP COLUMN](backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md)
 - fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
 - fixed: [The stream of a rewrite duplicated rows, or omitted a NULL](backup-and-replication/stream-of-a-rewrite.md)
@@ -458,6 +460,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A qualified temporary table ran the caller's trigger as the owner](privileges/qualified-temporary-table-runs-callers-trigger.md)
 - fixed: [RESET ALL ended SET LOCAL ROLE](privileges/reset-all-drops-local-role.md)
 - fixed: [SET SESSION AUTHORIZATION kept the role of SET ROLE](privileges/reset-session-authorization-keeps-role.md)
+- fixed: [REVOKE of an administrator's own membership gave 2BP01](privileges/revoke-of-own-grant-needs-cascade.md)
 - fixed: [Revoking ADMIN left the memberships that it had granted](privileges/revoked-admin-option-keeps-granted-memberships.md)
 - fixed: [Renaming a role broke the sessions that had set it](privileges/role-rename-breaks-set-role.md)
 - fixed: [An ordinary role passed three checks that PostgreSQL makes](privileges/role-without-privilege-passes-three-checks.md)
@@ -511,6 +514,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A lazy optional group that matches no characters captured NULL](queries/lazy-empty-group-captures-null.md)
 - fixed: [LIMIT inside parentheses with OFFSET outside was a syntax error](queries/limit-and-offset-across-parentheses-rejected.md)
 - fixed: [The planner panicked on keys with a long common prefix](queries/long-key-prefix-panics-planner.md)
+- fixed: [A loop skipped rows once its body changed a setting of its condition](queries/loop-reevaluates-one-time-filter.md)
 - fixed: [A subquery on merge_action() was evaluated once](queries/merge-action-in-subquery-is-cached.md)
 - fixed: [MERGE gave 21000 for a row that a trigger had kept unchanged](queries/merge-counts-suppressed-update-as-change.md)
 - fixed: [MERGE ... DELETE left an index entry](queries/merge-delete-leaves-index-entry.md)
@@ -526,6 +530,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [public.excluded.hits was ambiguous in an upsert](queries/qualified-table-named-excluded-is-ambiguous.md)
 - fixed: [A correlated ORDER BY random() LIMIT returned a row twice, or never ended](queries/random-order-limit-repeats-rows.md)
 - fixed: [Differences from PostgreSQL in SQL that are kept](queries/remaining-sql-differences.md)
+- fixed: [A rename in the body of a loop gave 55006](queries/rename-under-loop-gives-55006.md)
 - fixed: [A repeated subquery was no key](queries/repeated-subquery-key-rejected.md)
 - fixed: [`OPEN` and loops over queries read ahead of their routine](queries/routine-cursors-read-ahead.md)
 - fixed: [A BEFORE trigger received a row that the statement's routines had already changed](queries/routine-rewrite-skips-27000.md)
@@ -557,6 +562,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
 - fixed: [A volatile subquery ran only for the first row of an inlined WITH query](queries/volatile-subquery-over-with-query-runs-once.md)
 - fixed: [WHEN OTHERS hid a construct that Spate lacks](queries/when-others-hides-unimplemented-construct.md)
+- fixed: [WHEN OTHERS did not catch invalid times, zones and regular expressions](queries/when-others-misses-invalid-input.md)
 - fixed: [A window aggregate evaluated the rows that FILTER excludes](queries/window-filter-evaluates-excluded-rows.md)
 
 ## resource-limits
@@ -571,6 +577,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [`AFTER` triggers kept 16 MiB of child keys for each foreign key](resource-limits/child-caches-exceed-node-memory.md)
 - fixed: [`CREATE INDEX CONCURRENTLY` exhausted one node after another](resource-limits/concurrent-index-batch-kills-nodes.md)
 - fixed: [Concurrent long statements took three times a node's memory](resource-limits/concurrent-long-statements-exceed-memory.md)
+- fixed: [A proxy refused consecutive large scripts with 53200](resource-limits/consecutive-scripts-get-53200.md)
 - fixed: [COPY with a routine exceeded the memory of its transaction](resource-limits/copy-with-function-default-exceeds-memory.md)
 - fixed: [Counter updates that assigned different columns took a node to twice its memory limit](resource-limits/counter-sums-exceed-node-memory.md)
 - fixed: [A counter update committed a row above the size limit](resource-limits/counter-update-exceeds-row-size-limit.md)
@@ -700,6 +707,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
 - fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
 - fixed: [RENAME COLUMN rebound a field in another table's default](schema-changes/rename-column-rebinds-field-in-default.md)
+- fixed: [A rename made a routine depend on columns that it never used](schema-changes/rename-makes-routine-depend-on-earlier-columns.md)
 - fixed: [RENAME COLUMN was refused if a BEGIN ATOMIC routine wrote the column](schema-changes/rename-of-written-column-is-refused.md)
 - **partly fixed**: [RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *](schema-changes/rename-refused-after-add-column-with-returning-star.md)
 - fixed: [A rename is refused while a deferred check is pending](schema-changes/rename-refused-for-pending-deferred-check.md)
@@ -731,6 +739,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [currval and lastval returned a value of a rolled-back sequence](sequences/currval-reads-rolled-back-sequence.md)
 - **partly fixed**: [The failure of the verifier left a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
 - fixed: [A default and `RETURNING` of `MERGE` read the `currval` of the last source row](sequences/merge-default-and-returning-read-last-value-of-source.md)
+- fixed: [MERGE was up to 18 times slower if its source called nextval](sequences/merge-with-nextval-source-is-slow.md)
 - fixed: [A planned move left gaps in a small sequence](sequences/move-leaves-gaps-in-gapless-sequence.md)
 - fixed: [nextval repeated a value after a failover](sequences/nextval-repeats-value-after-owner-failure.md)
 - fixed: [An open transaction used the counter from before setval](sequences/open-transaction-uses-counter-from-before-setval.md)
@@ -746,6 +755,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## sessions
 
 - fixed: [The reset of an asyncpg pool failed](sessions/asyncpg-pool-reset-fails.md)
+- fixed: [A bound composite with the field `now` gave 0A000](sessions/bound-composite-with-now-is-refused.md)
 - fixed: [An enum parameter of a write is parsed at Execute](sessions/bound-enum-parameter-follows-renamed-label.md)
 - fixed: [A bound portal followed a later search_path](sessions/bound-portal-follows-later-search-path.md)
 - fixed: [A buffered cursor kept the time zone of DECLARE, and let its table be dropped](sessions/buffered-cursor-ignores-later-statements.md)
@@ -759,6 +769,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
 - fixed: [psycopg's close() hid the error of a failed DECLARE](sessions/cursor-close-hides-error-of-declare.md)
 - fixed: [A counter update from a cursor bypassed a concurrently built index](sessions/cursor-escrow-skips-concurrent-index.md)
+- fixed: [A cursor refused FETCH after a setting that could not affect its rows](sessions/cursor-refuses-fetch-that-setting-cannot-affect.md)
 - fixed: [A cursor lost its rows after ROLLBACK TO a later savepoint](sessions/cursor-truncated-after-savepoint-rollback.md)
 - fixed: [An application's parameter was undefined after SET LOCAL](sessions/custom-setting-vanishes-after-transaction.md)
 - fixed: [After a conflict in a nested block, psycopg's outer block succeeded and stored nothing](sessions/deallocate-after-conflict-silently-loses-psycopg-commit.md)
@@ -877,6 +888,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
 - fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
 - fixed: [citext ignores case outside the search path](types/citext-ignores-case-outside-search-path.md)
+- fixed: [ON CONFLICT missed a partial index on citext outside the search path](types/citext-partial-index-is-no-arbiter-outside-search-path.md)
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
 - fixed: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
@@ -889,6 +901,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
 - fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
+- fixed: [citext outside the search path made every IMMUTABLE routine four times slower](types/immutable-routine-slow-with-hidden-citext.md)
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
 - **partly fixed**: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
 - fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
@@ -907,6 +920,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Assigning an unchanged value skipped a NOT VALID domain check](types/unchanged-value-skips-domain-check.md)
 - fixed: [A routine could not write back a value that violates a NOT VALID domain check](types/unchanged-variable-fails-unvalidated-domain.md)
 - fixed: [A unique index ignored its operator class](types/unique-index-ignores-operator-class.md)
+- fixed: [A NOT VALID check let new values pass the valid checks of its domain](types/unvalidated-check-disables-valid-domain-checks.md)
 - fixed: [ON CONFLICT missed an index with an operator class](types/upsert-misses-index-with-operator-class.md)
 - fixed: [uuidv7 values of one statement did not increase](types/uuidv7-values-of-one-statement-decrease.md)
 - fixed: [An index on AT TIME ZONE 'IST' made queries miss rows](types/zone-abbreviation-index-misses-rows.md)
@@ -933,8 +947,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The upgrade of the store's disks accepted a diverged copy](upgrades/upgrade-accepts-diverged-directory.md)
 - fixed: [An upgrade at new addresses waits for the old witnesses](upgrades/upgrade-at-new-addresses-waits-for-old-witnesses.md)
 - fixed: [ON CONFLICT did not match an old index with an IN list of columns](upgrades/upgrade-breaks-on-conflict-on-in-list-index.md)
+- fixed: [An upsert routine of 0.5.0 gave 42702 after the upgrade](upgrades/upgrade-breaks-on-conflict-with-variable-name.md)
+- fixed: [Routines of 0.5.0 that named a user's type `money` failed after the upgrade](upgrades/upgrade-breaks-routines-with-hidden-type-names.md)
+- fixed: [Routines of 0.5.0 began to match the case of citext after the upgrade](upgrades/upgrade-changes-citext-comparison-in-routines.md)
 - fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)
 - fixed: [The upgrade disabled a correct procedure of 0.4.0](upgrades/upgrade-disables-procedure-with-inout-argument.md)
+- fixed: [The upgrade disabled the WHEN OTHERS fallback of a stored routine](upgrades/upgrade-disables-when-others-fallback.md)
 - fixed: [An upgrade ended a continuous backup](upgrades/upgrade-ends-continuous-backup.md)
 - fixed: [The upgrade invalidated an index on a wrapper of lower()](upgrades/upgrade-invalidates-index-on-pure-routine.md)
 - fixed: [After an upgrade, indexes on corrected functions missed rows](upgrades/upgrade-keeps-indexes-of-changed-functions.md)
