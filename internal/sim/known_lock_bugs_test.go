@@ -189,3 +189,17 @@ func TestKnownBugLostVerifierLeavesGapInLastValues(t *testing.T) {
 		require.EqualValues(t, 2147483004, session.requireInteger(formatNextval(1)), "2147483003 means that the bug is fixed")
 	})
 }
+
+// See journal/bugs/locks/conditional-key-list-deadlocks-across-nodes.md.
+func TestKnownBugConditionalLockOnTwoNodesDeadlocksWithInserter(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.createChildren("id", "")
+		inserter, holder := s.openSession("BEGIN", insertChild), s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")
+		lock := holder.startScript("SELECT FROM counters WHERE id IN (1, 2) AND total + id >= 0 ORDER BY id FOR UPDATE")
+		lock.requireBlocked(t)
+		inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 2")
+		err := lock.wait(t)
+		require.Equal(t, "40001", getSQLState(err), err)
+		requireErrorDetail(t, "^deadlock", err)
+	})
+}

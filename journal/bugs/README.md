@@ -225,6 +225,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [CREATE INDEX CONCURRENTLY held the catalog lock for as long as a load lasted](locks/concurrent-index-holds-catalog-lock-during-load.md)
 - fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
 - **open**: [A conditional FOR UPDATE cursor fails after it has waited for an inserter](locks/conditional-cursor-fails-after-waiting-for-child-inserter.md)
+- **open**: [A conditional lock of keys on two nodes deadlocks with the inserter of a child](locks/conditional-key-list-deadlocks-across-nodes.md)
 - fixed: [A conditional FOR UPDATE of a list of keys deadlocked with an inserter](locks/conditional-key-list-lock-deadlocks-with-child-inserter.md)
 - fixed: [A counter update waited for one on another column of its sum](locks/counter-update-waits-for-other-column-of-sum.md)
 - fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
@@ -631,6 +632,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
 - fixed: [A transaction kept every version of a table that it changed](resource-limits/repeated-table-changes-exceed-node-memory.md)
 - fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
+- **open**: [Retried imports with a foreign key exceed the memory of a node](resource-limits/retried-imports-exceed-node-memory.md)
 - **open**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
 - fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
 - fixed: [Semicolons in literals exhaust a proxy's message memory](resource-limits/semicolons-in-literals-exhaust-proxy-message-memory.md)
@@ -825,6 +827,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## testing
 
 - fixed: [An adoption exited while the built-in store started](testing/adoption-exits-while-store-starts.md)
+- fixed: [The load driver's test server did not answer a ping](testing/driver-test-server-ignores-ping.md)
 - fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
 - fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)
 - **open**: [One simulated run differed from its repetition on a loaded machine](testing/one-simulated-run-differed-under-load.md)

@@ -2,7 +2,7 @@
 
 Subject: Benchmarks and spikes
 
-`eee31e8d` against `20fead54` (0.5.0). It has the fixes to counters, the log, claims and sequences, but not the later ones to moves and memory, which are not measured.
+`eee31e8d` against `20fead54` (0.5.0). It has the fixes to counters, the log, claims and sequences, and the last two sections measure later ones.
 
 - An interactive update of a hot row that also assigns a column falls from about 910 to 38 commits/s, because [it locks the row again](../bugs/transactions/counter-increment-lost-after-concurrent-assignments.md). Without the assignment it is unchanged.
 - The ranges of the on-sale's latency and CPU time, and of the hot row's rate, overlap. They follow the CPU time that the host withheld more than the commit.
@@ -68,3 +68,25 @@ and the first versions of the limit on long statements (since removed) and of th
 | **Time that the machine waited for the host's CPUs, s** | 23, 4, 15 | 19, 2, 1 |
 
 The spike shows no cost. Two of the three worst windows of `20fead54` were its first, and its host withheld more time, so this is no evidence of a gain. The 262 ms are below the time of a detection; that node probably owned no probed partition.
+
+## The locks of foreign-key checks, and all fixes together
+
+`0bc116bb` against `20fead54`, by the same method. The steady and hot-row commands are those above, on cores 0 to 11 and 22 to 31. A second benchmark ran these two on 16 cores each:
+
+    scripts/run-benchmark spate --max-nodes 4 --node-cores 1 -- onsale --schema orm --style interactive --rate 1000 --duration 30s
+    scripts/run-benchmark spate --max-nodes 4 --node-cores 1 -- onsale --schema orm --rate 5000 --duration 30s
+
+Every request completed, and every check passed. The host withheld under 1 s of CPU time from each run, except 16 s from the last ORM run of `0bc116bb`.
+
+| | `20fead54` | `0bc116bb` |
+|---|---|---|
+| Steady 30,000/s: CPU per request, µs | 147, 136, 142 | 152, 138, 150 |
+| Its p99, ms | 62, 51, 48 | 53, 51, 53 |
+| Hot row: thousands of decrements in 15 s | 1,199, 1,249, 1,273 | 1,168, 1,283, 1,168 |
+| ORM, interactive: p99, ms | 138, 115, 130 | 165, 147, 158 |
+| Its retries, in 30,000 requests | 34, 30, 38 | 83, 56, 54 |
+| ORM, functions: p99, ms | 88, 75, 95 | 109, 89, 131 |
+| Its CPU per request, µs | 675, 694, 752 | 783, 760, 779 |
+
+The keyed schema's ranges overlap. With the ORM schema, the p99 is about a fifth higher in both styles, the interactive style retries about 60% more often, and the function style takes about a tenth more CPU time.
+The [locks of foreign-key checks](foreign-key-locks.md) are the likely cause, but this compares all fixes at once.

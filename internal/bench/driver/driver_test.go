@@ -82,6 +82,9 @@ func (s *testServer) serve(conn net.Conn) {
 			if code != succeed {
 				backend.Send(&pgproto3.ErrorResponse{Severity: "ERROR", Code: code})
 			}
+		case *pgproto3.Query: // SyncConn sends a ping after a write that took over 15 ms.
+			backend.Send(&pgproto3.EmptyQueryResponse{})
+			backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 		case *pgproto3.Sync:
 			backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 		}
