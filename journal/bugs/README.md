@@ -121,7 +121,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
 - fixed: [Every replacement started on the faulty machine](cluster/replacements-restart-on-faulty-machine.md)
 - **partly fixed**: [Reports got the short requests of their partition refused](cluster/reports-get-short-requests-refused.md)
-- **partly fixed**: [Reports on one partition got the queries of other partitions refused](cluster/reports-starve-queries-of-other-partition.md)
+- fixed: [Reports on one partition got the queries of other partitions refused](cluster/reports-starve-queries-of-other-partition.md)
 - fixed: [Resets at the controller sealed every node](cluster/resetting-firewall-seals-healthy-nodes.md)
 - fixed: [A restart with 8,192 partitions failed transactions of one request](cluster/restart-with-many-partitions-fails-single-requests.md)
 - **open**: [Clients that retry on a held connection fill their pool while a node cannot be replaced](cluster/retries-on-held-connections-fill-pool.md)
@@ -562,7 +562,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A volatile LATERAL subquery over a shared WITH query ran once](queries/volatile-lateral-over-shared-with-query-runs-once.md)
 - fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
 - fixed: [A volatile subquery ran only for the first row of an inlined WITH query](queries/volatile-subquery-over-with-query-runs-once.md)
-- fixed: [WHEN OTHERS hid a construct that Spate lacks](queries/when-others-hides-unimplemented-construct.md)
+- **open**: [WHEN OTHERS hid a construct that Spate lacks](queries/when-others-hides-unimplemented-construct.md)
 - fixed: [WHEN OTHERS did not catch invalid times, zones and regular expressions](queries/when-others-misses-invalid-input.md)
 - fixed: [A window aggregate evaluated the rows that FILTER excludes](queries/window-filter-evaluates-excluded-rows.md)
 

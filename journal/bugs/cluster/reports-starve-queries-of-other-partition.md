@@ -8,4 +8,4 @@ Found by an independent tester (a model). Beside 24 connections of 200 ms report
 
 **Cost.** An overload of long statements is not refused, as in 0.5.0.
 
-**Test.** `admission.TestKnownBugLongTasksAreAdmittedWithoutBound` requires that long tasks do not block their queue. No test has two partitions; the tester's script was run again.
+**Test.** The test of that open bug requires that long tasks do not block their queue. No test has two partitions; the tester's script was run again.

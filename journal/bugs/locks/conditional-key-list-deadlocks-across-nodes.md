@@ -7,4 +7,6 @@ One transaction inserts a child of row 1. Another runs `id IN (1, 2) AND sold < 
 
 **Open.** No fix was tried. The error is safe to retry. Undoing the first read would make a statement that rejects its row [conflict with inserts of children](delete-of-no-row-conflicts-with-child-inserts.md) again, which is more common.
 
+**Cost** of that first read, by the same tester: a conditional lock of 10,000 keys on other nodes takes 0.5 to 0.9 s instead of 0.08 s.
+
 **Test.** `sim.TestKnownBugConditionalLockOnTwoNodesDeadlocksWithInserter`.

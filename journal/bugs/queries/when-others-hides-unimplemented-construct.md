@@ -10,7 +10,7 @@ Exempting such places one by one left more, as a tester showed.
 **Undone.** The same for only a missing function or operator, outside schema changes. Another tester upgraded a database of 0.5.0 whose trigger calls `to_tsvector` and has a fallback in its handler:
 every `INSERT` then gave 0A000. A handler that is a deliberate fallback cannot be told from one that hides the error, and working routines must keep working.
 
-**Kept.** `OTHERS` catches 0A000, as in PostgreSQL and in every release. The reference states the consequence, and how to raise the error instead.
+**Open.** It is kept on purpose. `OTHERS` catches 0A000, as in PostgreSQL and in every release. The reference states the consequence, and how to raise the error instead.
 
 **Cost.** Such a routine always runs its handler, without an error.
 
