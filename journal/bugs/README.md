@@ -128,7 +128,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Retries on held connections kept their priority beyond 8 s](cluster/retries-starve-first-attempts.md)
 - fixed: [A rolling restart failed a request that was older than 400 ms](cluster/rolling-restart-fails-slow-single-request.md)
 - fixed: [A scale-in kept only the zone whose agent was down](cluster/scale-in-keeps-only-zone-of-stopped-agent.md)
-- fixed: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
+- **partly fixed**: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
 - **open**: [Most nodes cut off at once are sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
 - fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)

@@ -9,3 +9,6 @@ Found by an independent tester (a model). With starts of 40 s, the nodes of `spa
 **Cost.** A field in the cluster state, and up to one update per second while slow nodes start.
 
 **Test.** `controller.TestScheduledNodesAreReadyInTimeAfterTakeover`.
+
+**Open.** The tester's script stops the controller 1 s after the first node serves. It passed when this was fixed, and later failed in two runs of two on a busy machine, with the original symptom and an unchanged scaler.
+By reading, the start is measured at the next listing of instances and stored by a later periodic update, so a controller that ends before both loses it. That was not traced, and no fix was tried.
