@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spate/internal/cluster"
+	"spate/internal/controller/draft"
 	"spate/internal/controller/provision"
 )
 
@@ -57,7 +58,7 @@ type instanceSet struct {
 	// startTime follows slow starts at once and fast ones gradually.
 	startTime           time.Duration
 	isStartTimeMeasured bool
-	// slowStartNanos is the value for cluster.State.NodeStartNanos, or nil before the first measurement.
+	// slowStartNanos is the next value for cluster.State.NodeStartNanos, or nil.
 	slowStartNanos atomic.Pointer[int64]
 	// extendedStartTimeout is 0 unless an instance has timed out since the last successful start.
 	extendedStartTimeout time.Duration
@@ -73,6 +74,25 @@ type startingInstances struct {
 	count, overdueCount, imminentCount int
 	// cancellable holds the younger ones, newest first.
 	cancellable []string
+}
+
+// pendingStarts holds when the instances without a node were started, by name, as of one call of Provisioner.List.
+type pendingStarts struct {
+	listedAt  time.Time
+	startedAt map[string]time.Time
+}
+
+// raiseStartTime belongs in the update that registers instance, because the term can end before recordStartTime has measured it.
+func (l *leader) raiseStartTime(d *draft.Draft, instance string) {
+	starts := l.pendingStarts.Load()
+	if starts == nil || time.Since(starts.listedAt) > overdueMargin {
+		return // the age may include an outage of the provisioner
+	}
+	if startedAt, isPending := starts.startedAt[instance]; isPending {
+		if age := time.Since(startedAt); age > max(l.Policy.NodeStartTime, time.Duration(d.NodeStartNanos)) {
+			d.NodeStartNanos, d.IsChanged = int64(age), true
+		}
+	}
 }
 
 func (s *instanceSet) getOverdueAge() time.Duration { return 2*s.startTime + overdueMargin }
@@ -131,6 +151,7 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 	previous := s.instances
 	s.instances = map[string]*instance{}
 	var obsolete []string
+	starts := &pendingStarts{listedAt: now, startedAt: map[string]time.Time{}}
 	startTimeout := max(minStartTimeout, 2*s.getOverdueAge(), s.extendedStartTimeout)
 	for _, running := range listed {
 		tracked, node := previous[running.Name], nodes[running.Name]
@@ -165,8 +186,11 @@ func (s *instanceSet) updateInstances(listed []provision.Instance, view *cluster
 			s.extendedStartTimeout = min(2*startTimeout, maxStartTimeout)
 			s.recordDecision("stop instance "+running.Name, fmt.Sprintf("it has not registered after %s", age.Round(time.Second)))
 			obsolete = append(obsolete, running.Name)
+		case !tracked.hasMetOutage:
+			starts.startedAt[running.Name] = tracked.startedAt
 		}
 	}
+	s.pendingStarts.Store(starts)
 	maps.DeleteFunc(previous, func(name string, gone *instance) bool { return s.instances[name] != nil || !gone.isStarting })
 	for name := range previous {
 		s.reportFaultyInstance(name)

@@ -63,6 +63,9 @@ type leader struct {
 	// groups is the latest result of runGroupListing, or nil.
 	groups atomic.Pointer[cluster.PartitionGroups]
 
+	// pendingStarts is the latest result of updateInstances, or nil.
+	pendingStarts atomic.Pointer[pendingStarts]
+
 	trackerMu sync.Mutex
 	tracker   *allocator.Tracker
 }
@@ -248,7 +251,11 @@ func (l *leader) registerNode(ctx context.Context, request *cluster.RegisterRequ
 		return nil, errors.New("a registration needs a token, an address and a valid core count")
 	}
 	response := &cluster.RegisterResponse{}
-	err := l.updateState(ctx, func(d *draft.Draft) error { response.Node = d.Register(request); return nil })
+	err := l.updateState(ctx, func(d *draft.Draft) error {
+		response.Node = d.Register(request)
+		l.raiseStartTime(d, request.Instance)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}

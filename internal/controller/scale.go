@@ -57,7 +57,7 @@ func (l *leader) hasRecentWrites(view *cluster.View) bool {
 
 // recordScaledCount also records the start time. The next controller needs both.
 func (s *scaler) recordScaledCount() {
-	if nanos := s.slowStartNanos.Load(); nanos != nil && *nanos != s.client.GetView().NodeStartNanos {
+	if nanos := s.slowStartNanos.Swap(nil); nanos != nil && *nanos != s.client.GetView().NodeStartNanos {
 		s.mustUpdate(func(d *draft.Draft) { d.NodeStartNanos, d.IsChanged = *nanos, true })
 	}
 	if count := s.scaledCount.Load(); count != nil && *count != s.client.GetView().ScaledNodeCount {

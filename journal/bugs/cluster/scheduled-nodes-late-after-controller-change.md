@@ -10,5 +10,8 @@ Found by an independent tester (a model). With starts of 40 s, the nodes of `spa
 
 **Test.** `controller.TestScheduledNodesAreReadyInTimeAfterTakeover`.
 
-**Open.** The tester's script stops the controller 1 s after the first node serves. It passed when this was fixed, and later failed in two runs of two on a busy machine, with the original symptom and an unchanged scaler.
-By reading, the start is measured at the next listing of instances and stored by a later periodic update, so a controller that ends before both loses it. That was not traced, and no fix was tried.
+**The first fix was incomplete.** The tester's script stops the controller 1 s after the first node serves, and later failed in two runs of two on a busy machine. The start was measured at the next listing of instances,
+and stored by a periodic update up to 1 s later. Now the update that registers a node also raises the stored time, so no takeover can separate them.
+
+**Wrong guess.** That killing the controller at the registration would show it. The first test passed without the fix, because the successor measured the start of the overdue node's substitute.
+`controller.TestStartTimeSurvivesTakeoverAtRegistration` therefore leaves no capacity for one.
