@@ -116,6 +116,12 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
 	stopAtOnce := context.AfterFunc(signalled, cancel)
+	hasStarted := false
+	defer func() {
+		if !hasStarted && signalled.Err() != nil {
+			err = nil // the signal has ended the start
+		}
+	}()
 	flags.joinOptions.MayBeStaged = true
 	if config.Store, config.Network, err = flags.connect(ctx); err != nil {
 		return err
@@ -139,7 +145,7 @@ func runCompute(lifetime, signalled context.Context, flags *nodeFlags, config co
 			return err
 		}
 		node, err := compute.Start(ctx, config)
-		if stopAtOnce(); err != nil {
+		if hasStarted = stopAtOnce(); err != nil {
 			return err
 		}
 		go node.RunHeapLimiter(!hasGCPercentVariable())
