@@ -357,6 +357,8 @@ type Status struct {
 	EntryOutageNodes []uint64 `protobuf:"varint,41,rep,packed,name=entry_outage_nodes,json=entryOutageNodes,proto3" json:"entry_outage_nodes,omitempty"`
 	// Nodes whose logs this controller has found to be sealed below slots that were durable.
 	ShortenedLogNodes []uint64 `protobuf:"varint,44,rep,packed,name=shortened_log_nodes,json=shortenedLogNodes,proto3" json:"shortened_log_nodes,omitempty"`
+	// Live nodes that have recently had no CPU time for most of the time in which they should have run.
+	StarvedNodes []uint64 `protobuf:"varint,45,rep,packed,name=starved_nodes,json=starvedNodes,proto3" json:"starved_nodes,omitempty"`
 	// Why the caches of the compute nodes are too small, if they are.
 	CacheShortage string `protobuf:"bytes,43,opt,name=cache_shortage,json=cacheShortage,proto3" json:"cache_shortage,omitempty"`
 	// The sum over the processes that the active controller and its predecessors have heard from, ended ones included.
@@ -519,6 +521,13 @@ func (x *Status) GetEntryOutageNodes() []uint64 {
 func (x *Status) GetShortenedLogNodes() []uint64 {
 	if x != nil {
 		return x.ShortenedLogNodes
+	}
+	return nil
+}
+
+func (x *Status) GetStarvedNodes() []uint64 {
+	if x != nil {
+		return x.StarvedNodes
 	}
 	return nil
 }
@@ -1497,7 +1506,7 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x03pid\x18\x03 \x01(\x03R\x03pid\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12*\n" +
 	"\x05usage\x18\x05 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x12\x1b\n" +
-	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\x89\b\n" +
+	"\tage_nanos\x18\x06 \x01(\x03R\bageNanos\"\xae\b\n" +
 	"\x06Status\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x122\n" +
@@ -1517,7 +1526,8 @@ const file_internal_controller_admin_proto_rawDesc = "" +
 	"\x18unserved_partition_count\x18\x0f \x01(\rR\x16unservedPartitionCount\x12\x1e\n" +
 	"\vis_term_new\x18\x10 \x01(\bR\tisTermNew\x12,\n" +
 	"\x12entry_outage_nodes\x18) \x03(\x04R\x10entryOutageNodes\x12.\n" +
-	"\x13shortened_log_nodes\x18, \x03(\x04R\x11shortenedLogNodes\x12%\n" +
+	"\x13shortened_log_nodes\x18, \x03(\x04R\x11shortenedLogNodes\x12#\n" +
+	"\rstarved_nodes\x18- \x03(\x04R\fstarvedNodes\x12%\n" +
 	"\x0ecache_shortage\x18+ \x01(\tR\rcacheShortage\x12*\n" +
 	"\x05usage\x18\x14 \x01(\v2\x14.spate.cluster.UsageR\x05usage\x129\n" +
 	"\vnode_floors\x18( \x03(\v2\x18.spate.cluster.NodeFloorR\n" +

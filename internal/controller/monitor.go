@@ -19,6 +19,9 @@ const (
 	processTimeout = 4 * cluster.ProxyHeartbeatInterval
 	// rateWindow is the time constant of the request rates in Status.
 	rateWindow = time.Second
+	// A node is starved if its withheldShare, which has the time constant starvationWindow, exceeds maxWithheldShare.
+	starvationWindow = 2 * time.Second
+	maxWithheldShare = 0.5
 	// Transactions can delay the drain of a leaving node for plannedDrainDelay, which leaves half of the time after SIGTERM for
 	// the rest. For a node that is replaced after a fault, failureDrainDelay permits one postponement.
 	plannedDrainDelay = 12 * time.Second
@@ -46,6 +49,8 @@ type health struct {
 	requestRate, refusalRate float64
 	queueDelay               time.Duration
 	memoryBytes              int64
+	// withheldShare is the recent share of time in which the node should have run and got no CPU time.
+	withheldShare float64
 }
 
 // setLeaving never postpones the urgency of a node that is leaving already.
@@ -172,6 +177,9 @@ func (m *monitor) observeHeartbeat(now time.Time, conn *rpc.Conn, heartbeat *clu
 	if interval := time.Duration(heartbeat.IntervalNanos); interval > 0 {
 		decay.UpdateAverage(&node.requestRate, float64(requests.GetCompletedCount())/interval.Seconds(), interval, rateWindow)
 		decay.UpdateAverage(&node.refusalRate, float64(requests.GetRefusedCount())/interval.Seconds(), interval, rateWindow)
+		withheldShare := min(max(float64(heartbeat.PausedNanos)/float64(interval), float64(heartbeat.StolenShare)), 1)
+		// One long pause has ended by the time it is reported.
+		decay.UpdateAverage(&node.withheldShare, withheldShare, min(interval, 2*cluster.HeartbeatInterval), starvationWindow)
 		node.queueDelay = time.Duration(requests.GetQueueDelayNanos())
 	}
 	return response

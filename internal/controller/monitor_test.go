@@ -22,3 +22,17 @@ func TestResolvedBeforeWaitsForEveryUnrecoveredNode(t *testing.T) {
 	m.checkNodes(now, view)
 	require.EqualValues(t, 102, m.getResolvedBefore())
 }
+
+func TestOnlyLastingLackOfCPUTimeStarvesNode(t *testing.T) {
+	m := newMonitor(time.Now(), &cluster.View{State: &cluster.State{}})
+	reportPause := func(interval, paused time.Duration) float64 {
+		m.observeHeartbeat(time.Now(), nil, &cluster.Heartbeat{Node: 1, IntervalNanos: int64(interval), PausedNanos: int64(paused)})
+		return m.getHealth(1).withheldShare
+	}
+	share := reportPause(2*time.Second, 2*time.Second)
+	require.Less(t, share, maxWithheldShare)
+	for range 30 {
+		share = reportPause(cluster.HeartbeatInterval, cluster.HeartbeatInterval*8/10)
+	}
+	require.Greater(t, share, maxWithheldShare)
+}

@@ -189,6 +189,9 @@ func (l *leader) getStatus(context.Context, *cluster.Empty) (*Status, error) {
 	status.History = l.describeHistory()
 	for _, node := range view.Nodes {
 		status.Nodes = append(status.Nodes, l.describeNode(node))
+		if node.IsLive() && l.monitor.getHealth(node.Id).withheldShare > maxWithheldShare {
+			status.StarvedNodes = append(status.StarvedNodes, node.Id)
+		}
 		l.monitor.updateDetector(func(detector *liveness.Detector) {
 			if detector.HasEntryOutage(time.Now(), node.Id) {
 				status.EntryOutageNodes = append(status.EntryOutageNodes, node.Id)

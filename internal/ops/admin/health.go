@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"spate/internal/base/ctxtime"
+	"spate/internal/base/delay"
 	"spate/internal/base/placement"
 	"spate/internal/cluster"
 	"spate/internal/cluster/activity"
@@ -21,6 +23,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// maxRefusedShare is the share of refused requests from which the cluster counts as degraded.
 	maxRefusedShare = 0.05
+	// maxMeanQueueDelay is the mean wait for overloaded nodes, over the last statusPointCount seconds, from which it does too.
+	maxMeanQueueDelay = 100 * time.Millisecond
 )
 
 // States of a cluster, from best to worst.
@@ -129,6 +133,10 @@ func (o observation) getHealth() Health {
 		if nodes := o.source.EntryOutageNodes; len(nodes) > 0 {
 			health.addCause(HealthDegraded, "storage fails requests for the logs of compute nodes %v, so their commits wait", nodes)
 		}
+		if nodes := o.source.StarvedNodes; len(nodes) > 0 {
+			health.addCause(HealthDegraded, "compute nodes %v get less than half of the CPU time that they need", nodes)
+		}
+		health.addQueueCause(o.source.LoadHistory)
 	}
 	if o.storage.GetCondition() == cluster.StorageHealth_UNSAFE {
 		health.addCause(HealthDegraded, "%s", o.storage.Message)
@@ -159,6 +167,22 @@ func (h *Health) addCausesOf(status *Status) {
 		h.addCause(HealthDegraded, "overloaded nodes refuse more than %.0f%% of the requests", 100*maxRefusedShare)
 	}
 	h.addZoneCauses(status.Nodes)
+}
+
+// addQueueCause covers an overload whose requests are served just before they would be refused. points has one element per second.
+func (h *Health) addQueueCause(points []*controller.LoadPoint) {
+	var requestCount, waitSeconds float64
+	for _, point := range points[max(0, len(points)-statusPointCount):] {
+		requestCount += point.RequestRate + point.RefusalRate
+		for cause, microseconds := range point.SlowTime.GetMicroseconds() {
+			if slices.Contains([]delay.Cause{delay.Credit, delay.Admission, delay.RemoteAdmission}, delay.Cause(cause)) {
+				waitSeconds += float64(microseconds) / 1e6
+			}
+		}
+	}
+	if waitSeconds > max(maxMeanQueueDelay.Seconds()*requestCount, statusPointCount) {
+		h.addCause(HealthDegraded, "requests wait for overloaded nodes for more than %s on average", maxMeanQueueDelay)
+	}
 }
 
 // writeReadiness succeeds in a degraded cluster only if every partition is known to be served.

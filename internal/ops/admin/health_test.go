@@ -1,9 +1,14 @@
 package admin
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/base/delay"
+	"spate/internal/cluster"
+	"spate/internal/controller"
 )
 
 func TestHealthCountsPartitionsOfDrainingNodeAsServed(t *testing.T) {
@@ -16,4 +21,20 @@ func TestHealthCountsPartitionsOfDrainingNodeAsServed(t *testing.T) {
 		status.UnservedPartitionCount = 1
 		require.Error(t, status.checkPartitionsServed(), state)
 	}
+}
+
+func TestHealthNamesStarvedNodesAndLongQueues(t *testing.T) {
+	getHealth := func(starvedNodes []uint64, cause delay.Cause, waitSeconds uint64) string {
+		point := &controller.LoadPoint{RequestRate: 100, SlowTime: &cluster.SlowTime{Microseconds: make([]uint64, delay.CauseCount)}}
+		point.SlowTime.Microseconds[cause] = waitSeconds * 1e6
+		return observation{source: &controller.Status{
+			Nodes:   []*controller.NodeStatus{{Id: 1, IsReady: true, PartitionCount: 1}},
+			Proxies: []*controller.ProcessStatus{{IsActive: true}}, PartitionCount: 1, Counters: &cluster.Counters{},
+			StarvedNodes: starvedNodes, LoadHistory: slices.Repeat([]*controller.LoadPoint{point}, 10),
+		}}.getHealth().String()
+	}
+	require.Equal(t, HealthOK, getHealth(nil, delay.Credit, 5))
+	require.Equal(t, HealthOK, getHealth(nil, delay.Lock, 30))
+	require.Contains(t, getHealth(nil, delay.Credit, 30), "degraded: requests wait for overloaded nodes")
+	require.Contains(t, getHealth([]uint64{1}, delay.Credit, 0), "degraded: compute nodes [1] get less than half of the CPU time")
 }
