@@ -36,7 +36,7 @@ func (f *flowScenario) run(t *testing.T) {
 			transmit(func() {
 				job := &testJob{}
 				job.Initialize(t.Context(), s.Scheduler, job)
-				if job.Submit(Ticket{w.Key, time.Now(), w.Credit, w.HeldDelay, w.IsReported, nil}) != NoCredit {
+				if job.Submit(Ticket{w.Key, time.Now(), w.Credit, w.HeldDelay, w.IsReported, nil, 0}) != NoCredit {
 					transmit(func() {
 						if gates[sender] == nil {
 							gates[sender] = NewGate(f.key, time.Now())

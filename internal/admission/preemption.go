@@ -107,6 +107,11 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	if isBacklog {
 		t.queue.addBacklog(t.lastYieldCheck, isFirst)
 	}
+	var statement *longStatement
+	key := t.ticket.Key
+	if t.queue != nil {
+		statement = s.long.recordPreemption(t)
+	}
 	if !preempted.isResuming.Load() {
 		preempted.isResuming.Store(true)
 		go s.resumePreempted()
@@ -118,6 +123,11 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 	}
 	if isBacklog {
 		s.removeBacklog(t)
+	}
+	if statement != nil {
+		s.mu.Lock()
+		s.long.addPreempted(statement, key, -1)
+		s.mu.Unlock()
 	}
 	t.quantumTime = 0
 	t.lastYieldCheck = time.Since(s.createdAt)

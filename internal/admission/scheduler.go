@@ -66,6 +66,7 @@ type Scheduler struct {
 	isSimulatingWork bool
 
 	preempted preemptedTasks
+	long      longBacklog
 	load      loadCounter
 	longWork  map[Key]LongWork
 	lastAlarm time.Time
@@ -83,6 +84,7 @@ func NewScheduler(config Config) *Scheduler {
 	s.queues = map[Key]*queue{ContinuingKey: &s.continuing, RemoteKey: &s.remote}
 	s.workers = workers.Pool{Mutex: &s.mu, RunWorker: s.runWorker, MaxIdleCount: math.MaxInt}
 	s.coreCount = max(1, int(math.Ceil(config.Cores)))
+	s.long = longBacklog{maxCount: longTasksPerCore * s.coreCount, statements: map[uint64]*longStatement{}}
 	return s
 }
 
@@ -121,13 +123,13 @@ func (t *Task) Submit(ticket Ticket) (required Scope) {
 	if isAlarmDue {
 		s.lastAlarm = ticket.Arrival
 	}
-	isFull := s.queuedCount >= min(int(s.config.MemoryBytes/queuedBytes), maxQueuedCount)
+	isFull := s.queuedCount+len(s.long.held) >= min(int(s.config.MemoryBytes/queuedBytes), maxQueuedCount)
 	if isFull {
 		s.load.RefusedCount++
-		s.deleteIfUnused(q)
-	} else {
+	} else if !s.holdIfLong(t) {
 		s.pushTask(q, t)
 	}
+	s.deleteIfUnused(q)
 	s.mu.Unlock()
 	if isFull {
 		t.job.Refuse()
@@ -181,6 +183,7 @@ func (t *Task) Finish(isCompleted bool) {
 	if t.isLockWaiter {
 		s.lockWaiterCount--
 	}
+	s.long.recordFinish(t)
 	q.runningCount--
 	s.setCharge(t, 0)
 	t.queue, t.isLockWaiter = nil, false

@@ -61,6 +61,8 @@ type Ticket struct {
 	IsCounted bool
 	// Route, if set, lies in the range that Key names. It must not change until Finish.
 	Route []byte
+	// Statement, if not 0, is equal for the tasks that run the same statements. It lets an overload of long ones be refused.
+	Statement uint64
 }
 
 // Task is the scheduler's record of a job. It can be submitted again once it has finished. As a context it lets Yield,
@@ -78,6 +80,9 @@ type Task struct {
 	probe        *probe
 	// rangeKey is the last Ticket.Key that named a range, or 0.
 	rangeKey Key
+	// Scheduler.long sets these at a preemption, and clears them at Finish.
+	longStatement *longStatement
+	isLong        bool
 
 	// Only the goroutine that runs the job uses this group.
 	lastYieldCheck         time.Duration

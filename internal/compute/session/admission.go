@@ -55,7 +55,7 @@ func (t *transaction) submitRequest(mayWait bool) {
 	var redirectReply *protocol.Reply
 	if request.IsFirst {
 		ticket.Key, redirectReply = server.findQueue(request)
-		ticket.Route = request.Route
+		ticket.Route, ticket.Statement = request.Route, t.hashExecutedStatements()
 	}
 	switch {
 	case redirectReply == nil:
@@ -73,6 +73,16 @@ func (t *transaction) submitRequest(mayWait bool) {
 		t.endTransaction()
 		server.sendReply(t.call, t.addDelays(redirectReply))
 	}
+}
+
+// hashExecutedStatements returns admission.Ticket.Statement for the current request.
+func (t *transaction) hashExecutedStatements() (hash uint64) {
+	for index, step := range t.request.Steps {
+		if !step.IsDescribeOnly {
+			hash += t.statements[index].hash
+		}
+	}
+	return hash
 }
 
 func (t *transaction) hasNewerRoute() bool {

@@ -22,6 +22,8 @@ import (
 type statement struct {
 	definition *protocol.Statement
 	latest     atomic.Pointer[describedStatement]
+	// hash is the result of admission.HashStatement.
+	hash uint64
 }
 
 type describedStatement struct {

@@ -18,6 +18,19 @@ Found by an independent tester (a model). At twice the capacity of one core, eve
 | Fewer than 16 tasks | An ordinary pool of 20 connections would get refusals |
 | Round-robin by partition among the long statements | Reports still hold the 16 slots, so another partition gets about one start per finished report |
 
-**Open.** A limit must divide run time, not starts, among partitions and among statements of different lengths.
+**Fix.** `admission/long_backlog.go` counts the preempted tasks of each statement that has had a long one, by partition. They get about equal run time, so those counts divide it, and nothing is predicted.
+Once 32 per core have been preempted for 2 s, a new request waits if its statement has its share of them and its partition has its part of that share. It is refused after 500 ms.
+It waits outside its partition's queue, so no sender is throttled. A statement is its text without literals, which covers the simple protocol. One that is mostly short is exempt.
 
-**Test.** `admission.TestKnownBugLongTasksAreAdmittedWithoutBound`.
+The tester's case now completes at capacity in 1.8 s. The first 2 s of an overload are still admitted whole, so those requests take up to 7 s.
+
+| Version that failed | Symptom |
+|---|---|
+| Counting a task only from its eighth millisecond | The backlog delayed that moment, so a partition seemed to have no task; 1 of 90 simulated runs had 130 in progress |
+| Restarting the 2 s whenever the count fell to a quarter | Tasks that share a core end together, so on real processes the limit lapsed every 10 s |
+| Remembering 16 runs for "mostly short" | The reports of one pool started together, and refused clients then outnumbered the short requests |
+
+**Cost and limits.** More than 32 connections per core that run long statements without a pause can get `40001`, as from any overload. Each statement keeps two tasks, so hundreds of different texts are not bounded,
+and neither are the later requests of open transactions. A short run of a statement that is mostly long on the same partition is refused with the others. A node hashes each statement text once.
+
+**Test.** `admission.TestOverloadOfLongStatementsIsRefused`, `TestReportsGetNoOtherRequestsRefused`, `TestMostlyShortStatementIsNotHeld`, `TestPoolAndBurstOfReportsAreNotRefused`.

@@ -6,6 +6,6 @@ Found by an independent tester (a model). Beside 48 connections of 30 ms reports
 
 **Fix.** The limit is removed. Restricting it to statements that were predicted to be long repaired this case, but [caused another](reports-starve-queries-of-other-partition.md).
 
-**Cost.** An overload of long statements is not refused, as in 0.5.0.
+**Cost.** An overload of long statements was not refused, until [a third design](overload-of-long-statements-waits-10-seconds.md) divided run time among statements and partitions.
 
-**Test.** `admission.TestKnownBugLongTasksAreAdmittedWithoutBound` requires that long tasks do not block their queue.
+**Test.** `admission.TestReportsGetNoOtherRequestsRefused`.

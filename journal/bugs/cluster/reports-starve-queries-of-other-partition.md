@@ -6,6 +6,6 @@ Found by an independent tester (a model). Beside 24 connections of 200 ms report
 
 **Fix.** The limit is removed, since this was its second regression. Long statements still count in the load of their partition.
 
-**Cost.** An overload of long statements is not refused, as in 0.5.0.
+**Cost.** An overload of long statements was not refused, until [a third design](overload-of-long-statements-waits-10-seconds.md) divided run time among statements and partitions.
 
-**Test.** The test of that open bug requires that long tasks do not block their queue. No test has two partitions; the tester's script was run again.
+**Test.** `admission.TestReportsGetNoOtherRequestsRefused`.
