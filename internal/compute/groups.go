@@ -18,7 +18,6 @@ func listGroups(ctx context.Context, db kv.DB, engine *sql.Engine) (*cluster.Par
 		return nil, err
 	}
 	defer transaction.Rollback()
-	transaction.UseCatalog([]kv.ObjectID{catalog.AllocationsID})
 	if isImporting, err := restore.IsImporting(ctx, transaction); isImporting || err != nil {
 		return &cluster.PartitionGroups{}, err
 	}
@@ -26,6 +25,7 @@ func listGroups(ctx context.Context, db kv.DB, engine *sql.Engine) (*cluster.Par
 	if err != nil {
 		return nil, err
 	}
+	transaction.UseCatalog(schema.ListAllocationsIDs())
 	groups := &cluster.PartitionGroups{NextId: uint32(schema.GetAllocations().NextGroupID)}
 	for _, index := range catalog.List[*catalog.Index](schema.GetCluster()) {
 		for _, group := range index.ListGroups() {

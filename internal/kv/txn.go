@@ -157,10 +157,13 @@ type CatalogReader interface {
 // CatalogWriter changes the schema.
 type CatalogWriter interface {
 	// LockCatalog excludes its other callers until the transaction ends, and makes GetCatalog return the latest catalog.
-	// It must precede DropIndex, and it or LockDatabaseCatalog must precede WriteCatalog.
+	// It or LockDatabaseCatalog must precede WriteCatalog and DropIndex.
 	LockCatalog(ctx context.Context) error
-	// LockDatabaseCatalog is LockCatalog among the callers with the same database. It must precede the replacement of an object
-	// of database, and suffices for that if the caller uses the object. To prevent deadlocks, it precedes LockCatalog.
+	// LockCatalogShared is LockCatalog that does not exclude the other callers of LockCatalogShared.
+	LockCatalogShared(ctx context.Context) error
+	// LockDatabaseCatalog is LockCatalog among the callers with the same database, which can also be an object that databases share.
+	// It must precede the replacement of an object of database, and suffices for that if the caller uses the object or calls
+	// LockCatalogShared. To prevent deadlocks, the lock of a database precedes LockCatalog.
 	LockDatabaseCatalog(ctx context.Context, database ObjectID) error
 	// WriteCatalog replaces an object, or deletes it if data is nil. Every node applies the change at commit.
 	WriteCatalog(ctx context.Context, object ObjectID, data []byte) error

@@ -60,21 +60,6 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	})
 }
 
-// See journal/bugs/sequences/setval-waits-for-other-database.md.
-func TestKnownBugSchemaChangeWaitsForOtherDatabase(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		const create = "CREATE SEQUENCE numbers"
-		holder := s.openSession("CREATE DATABASE other")
-		waiter := holder.connectToDatabase("other")
-		require.NoError(t, waiter.Exec(t.Context(), "SET lock_timeout = '1s'").Close())
-		holder.requireRows("BEGIN; " + create)
-		require.Equal(t, "55P03", getSQLState(waiter.Exec(t.Context(), create).Close()))
-		holder.requireRows("COMMIT")
-		require.NoError(t, waiter.Exec(t.Context(), create).Close())
-		require.NoError(t, waiter.Close(t.Context()))
-	})
-}
-
 // See journal/bugs/cluster/writer-waits-for-copy-of-unreachable-node.md.
 func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

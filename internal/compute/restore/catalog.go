@@ -39,20 +39,33 @@ func newCatalogMerge(source, target *kv.Catalog) (m *catalogMerge, err error) {
 // Nor does an object get the former OID of another, which a session may still hold.
 func (m *catalogMerge) buildReservation() (map[kv.ObjectID][]byte, error) {
 	reserved, used := m.source.GetAllocations(), m.target.GetAllocations()
-	if used.NextIndexID > keys.FirstUserID {
+	if used.Bound.Index > keys.FirstUserID {
 		return nil, errNotEmpty
 	}
-	offset := max(reserved.NextOID, used.NextOID) - catalog.FirstUserOID
-	reserved.NextOID, reserved.RestoredOIDEnd = used.NextOID+offset, 0
+	offset := max(reserved.Bound.OID, used.Bound.OID) - catalog.FirstUserOID
+	reserved.RestartAt(catalog.IDs{OID: used.Bound.OID + offset, Index: reserved.Bound.Index})
+	reserved.RestoredOIDEnd = 0
 	return m.buildObjects(nil, reserved, func(oid types.OID) types.OID { return oid + offset })
 }
 
 // buildResult returns the restored catalog. A role or schema of the backup replaces the cluster's of the same name.
 func (m *catalogMerge) buildResult() (map[kv.ObjectID][]byte, error) {
 	allocations, used := m.source.GetAllocations(), m.target.GetAllocations()
-	allocations.RestoredOIDEnd = allocations.NextOID
-	allocations.NextOID, allocations.NextIndexID, allocations.NextGroupID = used.NextOID, used.NextIndexID, used.NextGroupID
-	return m.buildObjects(m.sourceObjects, allocations, func(oid types.OID) types.OID {
+	allocations.RestoredOIDEnd, allocations.NextGroupID = allocations.Bound.OID, used.NextGroupID
+	allocations.RestartAt(used.Bound) // The blocks of the backup are not reserved in this cluster.
+	restored := maps.Clone(m.sourceObjects)
+	for _, database := range catalog.List[*catalog.Database](m.source) {
+		members, err := m.source.SelectDatabase(database.OID)
+		if err != nil {
+			return nil, err
+		}
+		own := members.GetAllocations()
+		own.RestartAt(used.Bound)
+		if restored[catalog.GetAllocationsID(database.OID)], err = catalog.Encode(own); err != nil {
+			return nil, err
+		}
+	}
+	return m.buildObjects(restored, allocations, func(oid types.OID) types.OID {
 		if schema, isSchema := m.target.GetObject(oid).(*catalog.Schema); isSchema {
 			if restored := m.source.FindSchema(schema.Name); restored != nil {
 				return restored.OID

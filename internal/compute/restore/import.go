@@ -145,8 +145,8 @@ func (s *server) beginImport(ctx context.Context, request *Request) (*Response, 
 			return err
 		}
 		objects, err := merge.buildReservation()
-		if err == nil && merge.target.GetAllocations().NextOID > catalog.FirstUserOID {
-			err = s.checkSessions(ctx, merge.target.GetAllocations().NextOID)
+		if err == nil && merge.target.GetAllocations().Bound.OID > catalog.FirstUserOID {
+			err = s.checkSessions(ctx, merge.target.GetAllocations().Bound.OID)
 		}
 		if err != nil {
 			return err
@@ -202,8 +202,8 @@ func (s *server) finishImport(ctx context.Context, request *Request) (*Response,
 			return err
 		}
 		objects, err := merge.buildResult()
-		if err == nil && merge.target.GetAllocations().NextOID > merge.source.GetAllocations().NextOID {
-			err = s.checkSessions(ctx, merge.source.GetAllocations().NextOID) // a role may have logged in during beginImport
+		if err == nil && merge.target.GetAllocations().Bound.OID > merge.source.GetAllocations().Bound.OID {
+			err = s.checkSessions(ctx, merge.source.GetAllocations().Bound.OID) // a role may have logged in during beginImport
 		}
 		if err != nil {
 			return err

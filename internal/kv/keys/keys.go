@@ -44,6 +44,8 @@ const (
 	NotificationIndex IndexID = 10
 	// SubscriptionIndex holds the rows of package subscription.
 	SubscriptionIndex IndexID = 11
+	// IDBlockIndex holds the latest blocks of OIDs and index IDs that were reserved.
+	IDBlockIndex IndexID = 12
 	// FirstLivenessIndex starts a range of indexes that no table reaches. The holder of a session-level advisory lock locks a key in one of them.
 	FirstLivenessIndex IndexID = 1 << 31
 )

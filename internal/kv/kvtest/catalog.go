@@ -60,6 +60,8 @@ func (t *transaction) LockCatalog(ctx context.Context) error {
 	return nil
 }
 
+func (t *transaction) LockCatalogShared(ctx context.Context) error { return t.LockCatalog(ctx) }
+
 func (t *transaction) LockDatabaseCatalog(ctx context.Context, _ kv.ObjectID) error {
 	return t.LockCatalog(ctx)
 }

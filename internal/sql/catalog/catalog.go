@@ -7,14 +7,13 @@ import (
 	"sync/atomic"
 
 	"spate/internal/kv"
-	"spate/internal/kv/keys"
 	"spate/internal/sql/types"
 )
 
 // Catalog is one decoded version of the schema. It and its objects must not be modified.
 type Catalog struct {
 	source      *kv.Catalog
-	allocations Allocations
+	allocations allocationsByID
 	// cluster is set if the objects of other databases than database are omitted.
 	cluster    *Catalog
 	database   types.OID
@@ -42,19 +41,16 @@ type qualifiedName struct {
 func newCatalog(source *kv.Catalog) *Catalog {
 	c := &Catalog{
 		source: source, database: DatabaseOID, databases: map[string]*Database{},
-		allocations: Allocations{
-			NextOID: FirstUserOID, NextIndexID: keys.FirstUserID, NextGroupID: keys.FirstUserID,
-			Groups: map[string]keys.GroupID{},
-		},
-		objects:    make(map[types.OID]Object, len(source.Objects)),
-		schemas:    map[string]*Schema{},
-		roles:      map[string]*Role{},
-		extensions: map[string]Object{},
-		relations:  make(map[qualifiedName]Object, len(source.Objects)),
-		functions:  map[qualifiedName][]*Function{},
-		typeOwners: map[qualifiedName]Object{},
-		types:      map[types.OID]*types.Type{},
-		references: map[types.OID][]*ForeignKey{},
+		allocations: newAllocationsByID(),
+		objects:     make(map[types.OID]Object, len(source.Objects)),
+		schemas:     map[string]*Schema{},
+		roles:       map[string]*Role{},
+		extensions:  map[string]Object{},
+		relations:   make(map[qualifiedName]Object, len(source.Objects)),
+		functions:   map[qualifiedName][]*Function{},
+		typeOwners:  map[qualifiedName]Object{},
+		types:       map[types.OID]*types.Type{},
+		references:  map[types.OID][]*ForeignKey{},
 	}
 	return c
 }

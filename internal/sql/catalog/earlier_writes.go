@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"spate/internal/base/collect"
-	"spate/internal/kv"
 	"spate/internal/sql/types"
 )
 
@@ -49,21 +48,10 @@ func (c *Catalog) GetStoredForm(object Object) []byte {
 
 // ListEarlierWrites returns a copy of the records that have been added to c since the catalog with previous.
 func (c *Catalog) ListEarlierWrites(previous *Allocations) []EarlierWrites {
-	return collect.Filter(c.allocations.EarlierWrites, func(record EarlierWrites) bool { return record.OID >= previous.NextOID })
+	return collect.Filter(c.allocations.selectDatabase(c.database).EarlierWrites, func(record EarlierWrites) bool { return record.OID >= previous.NextOID })
 }
 
 // HasEarlierWrites reports whether ListEarlierWrites can return a record.
-func (c *Catalog) HasEarlierWrites() bool { return len(c.allocations.EarlierWrites) > 0 }
-
-// DecodeCommittedAllocations returns the allocations of the catalog without the changes of txn.
-func DecodeCommittedAllocations(txn kv.Txn) (*Allocations, error) {
-	committed := txn.GetCatalogBefore(0)
-	if committed.Objects[AllocationsID] == nil {
-		return newCatalog(committed).GetAllocations(), nil
-	}
-	stored, err := decodeEnvelope(AllocationsID, committed.Objects[AllocationsID])
-	if err != nil {
-		return nil, err
-	}
-	return stored.Allocations, nil
+func (c *Catalog) HasEarlierWrites() bool {
+	return len(c.allocations.selectDatabase(c.database).EarlierWrites) > 0
 }

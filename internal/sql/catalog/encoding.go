@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"maps"
 	"slices"
 	"strings"
 
@@ -19,29 +18,6 @@ const formatVersion = 5
 // skippedIndexIDCount exceeds the indexes of any one table. Up to version 4, a failed rewrite of a table could commit entries under
 // the next IDs without allocating them.
 const skippedIndexIDCount = 4096
-
-// AllocationsID is the object that holds Allocations. No transaction depends on it.
-const AllocationsID kv.ObjectID = 1
-
-// Allocations holds the next unused IDs and the partition groups.
-type Allocations struct {
-	NextOID     types.OID
-	NextIndexID keys.IndexID
-	NextGroupID keys.GroupID
-	// Groups maps the name of each shared partition group to its ID.
-	Groups map[string]keys.GroupID
-	// PublicDropped is set if the schema public, which needs no object, has been dropped.
-	PublicDropped bool `json:",omitempty"`
-	// RestoredOIDEnd is NextOID of the backup that was restored into the cluster, or 0.
-	RestoredOIDEnd types.OID `json:",omitempty"`
-	// EarlierWrites belongs to the last transaction that has changed the schema. Read it with ListEarlierWrites.
-	EarlierWrites []EarlierWrites `json:",omitempty"`
-	// RecordsEarlierWrites is false after a schema change of release 0.5.0, whose transactions a slot may still have to read.
-	RecordsEarlierWrites bool `json:",omitempty"`
-	// Rewrites describes, by their new primary index, the published tables of the last transaction that has rewritten any.
-	// It must not be modified.
-	Rewrites map[keys.IndexID]Rewrite `json:",omitempty"`
-}
 
 // envelope is the stored form of an object. One field besides Version is set.
 type envelope struct {
@@ -247,7 +223,7 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 			return nil, err
 		}
 		if stored.Allocations != nil {
-			c.allocations = *stored.Allocations
+			c.allocations[id] = stored.Allocations
 		} else {
 			decoded = append(decoded, stored.getObject())
 		}
@@ -264,7 +240,7 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 		c.addObject(object)
 	}
 	for _, oid := range []types.OID{DatabaseOID, MaintenanceDatabaseOID, BootstrapRoleOID, SystemSchemaOID, InformationSchemaOID, PublicSchemaOID} {
-		if c.objects[oid] == nil && (oid != PublicSchemaOID || !c.allocations.PublicDropped) {
+		if c.objects[oid] == nil && (oid != PublicSchemaOID || !c.allocations[AllocationsID].PublicDropped) {
 			c.addObject(newPredefined(oid))
 		}
 	}
@@ -358,11 +334,4 @@ func Clone[T Object](c *Catalog, object T) (T, error) {
 		return object, err
 	}
 	return stored.getObject().(T), c.linkObject(stored.getObject())
-}
-
-// GetAllocations returns a copy that the caller may modify.
-func (c *Catalog) GetAllocations() *Allocations {
-	allocations := c.allocations
-	allocations.Groups = maps.Clone(allocations.Groups)
-	return &allocations
 }

@@ -21,7 +21,7 @@ func FormatRoleSetting(role *Role) string {
 
 // FormatResolvedRoleSetting is FormatRoleSetting for a role of c. It adds what IsRoleSettingOutdated needs.
 func (c *Catalog) FormatResolvedRoleSetting(role *Role) string {
-	if c.allocations.RestoredOIDEnd != 0 || role.OID < FirstUserOID {
+	if c.allocations[AllocationsID].RestoredOIDEnd != 0 || role.OID < FirstUserOID {
 		return FormatRoleSetting(role)
 	}
 	return formatPrefixBeforeRestore(role.OID) + role.Name
@@ -30,7 +30,7 @@ func (c *Catalog) FormatResolvedRoleSetting(role *Role) string {
 // IsRoleSettingOutdated reports whether a restore has reassigned the OID in value.
 func (c *Catalog) IsRoleSettingOutdated(value string) bool {
 	_, oid := ParseRoleSetting(value)
-	return oid != 0 && oid < c.allocations.RestoredOIDEnd && strings.HasPrefix(value, formatPrefixBeforeRestore(oid))
+	return oid != 0 && oid < c.allocations[AllocationsID].RestoredOIDEnd && strings.HasPrefix(value, formatPrefixBeforeRestore(oid))
 }
 
 func formatPrefixBeforeRestore(oid types.OID) string {

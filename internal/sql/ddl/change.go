@@ -22,13 +22,17 @@ const maxNameLength = 63
 
 // change is the state of one statement.
 type change struct {
-	host   Host
-	path   catalog.SearchPath
-	access *catalog.Access
+	host     Host
+	scope    lockScope
+	database types.OID
+	path     catalog.SearchPath
+	access   *catalog.Access
 	// schema includes everything that the statement has stored so far.
 	schema      *catalog.Catalog
 	allocations *catalog.Allocations
-	result      Result
+	// allocationError fails the statement, and each write of an object.
+	allocationError error
+	result          Result
 	// isAdditive is set if the statement only adds privileges, comments, columns or indexes, and has read no row.
 	// See kv.Txn.ExtendCatalog.
 	isAdditive bool
@@ -57,18 +61,16 @@ type change struct {
 	isUpgrade bool
 }
 
-func runChange(host Host, needsLock bool, run func(c *change) error) (err error) {
-	c := &change{host: host, definedTexts: map[string]bool{}}
-	if needsLock {
+func runChange(host Host, scope lockScope, run func(c *change) error) (err error) {
+	c := &change{host: host, scope: scope, definedTexts: map[string]bool{}}
+	if scope != noScope {
 		progress := host.GetProgress()
 		if progress.isRunning {
 			return sqlerr.NewUnsupported("a schema change within another schema change")
 		}
 		progress.isRunning = true
 		defer func() { *progress = Progress{} }()
-		if err := table.LockDatabaseCatalog(host); err != nil {
-			return err
-		} else if err := host.GetTransaction().LockCatalog(host.GetContext()); err != nil {
+		if err := lockCatalog(host, scope); err != nil {
 			return err
 		}
 	}
@@ -80,24 +82,24 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	if c.access == catalog.NoAccess && host.GetSessionRole() != 0 {
 		return newDenial("permission denied: the current role no longer exists or may not be set")
 	}
-	c.allocations = c.schema.GetAllocations()
+	c.database, c.allocations = before.GetDatabase().OID, before.GetAllocations()
 	if err := run(c); err != nil || c.schema == before {
-		return err
+		return cmp.Or(c.allocationError, err)
 	}
 	if !c.isUpgrade {
 		if err := cmp.Or(c.checkMeaningsKept(before), c.checkPrintable(before)); err != nil {
 			return err
 		}
 	}
-	if err := c.recordEarlierWrites(before); err != nil {
-		return err
+	if err := c.recordEarlierWrites(before); err != nil || c.allocationError != nil {
+		return cmp.Or(c.allocationError, err)
 	}
 	if c.hasPermanentChange {
-		scope := kv.WholeCatalog
+		whole := kv.WholeCatalog
 		if !c.hasSharedChange {
-			scope = kv.GetDatabaseCatalog(before.GetDatabase().GetObjectID())
+			whole = kv.GetDatabaseCatalog(before.GetDatabase().GetObjectID())
 		}
-		if err := c.writeEntry(scope, nil, !c.hasReplacement); err != nil {
+		if err := c.writeEntry(whole, nil, !c.hasReplacement); err != nil {
 			return err
 		}
 		for _, name := range append(c.changedNames, c.schema.ListChangedNames(before)...) {
@@ -110,13 +112,7 @@ func runChange(host Host, needsLock bool, run func(c *change) error) (err error)
 	if err != nil {
 		return err
 	}
-	return host.GetTransaction().WriteCatalog(host.GetContext(), catalog.AllocationsID, data)
-}
-
-// allocateOIDs returns the first of count consecutive OIDs.
-func (c *change) allocateOIDs(count types.OID) types.OID {
-	c.allocations.NextOID += count
-	return c.allocations.NextOID - count
+	return host.GetTransaction().WriteCatalog(host.GetContext(), catalog.GetAllocationsID(c.database), data)
 }
 
 // storeObject writes an object that the statement owns.
@@ -167,7 +163,9 @@ func (c *change) checkTableUnused(target *catalog.Table) error {
 
 func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive bool) (err error) {
 	header, before := object.GetHeader(), c.schema
-	if isAdditive && (c.isAnnotation || c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
+	if c.allocationError != nil {
+		return c.allocationError
+	} else if isAdditive && (c.isAnnotation || c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
 		err = c.host.GetTransaction().AnnotateCatalog(c.host.GetContext(), header.GetObjectID(), data)
 	} else {
 		err = c.writeEntry(header.GetObjectID(), data, isAdditive)
@@ -187,7 +185,7 @@ func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive b
 	}
 	switch object.(type) {
 	case *catalog.Role, *catalog.Database:
-		c.hasSharedChange = true
+		c.hasSharedChange = c.scope == clusterScope // Default privileges belong to one database.
 	}
 	return nil
 }

@@ -86,7 +86,9 @@ func (c *change) createTable(statement *ast.CreateStmt) error {
 	if err := e.addConstraints(constraints); err != nil {
 		return err
 	}
-	e.allocateStorage()
+	if err := e.allocateStorage(); err != nil {
+		return err
+	}
 	return e.storeNewTable()
 }
 
@@ -153,7 +155,9 @@ func (c *change) createTableAs(statement *ast.CreateTableAsStmt) error {
 			return err
 		}
 	}
-	e.allocateStorage()
+	if err := e.allocateStorage(); err != nil {
+		return err
+	}
 	if !into.SkipData {
 		// The table is stored afterwards, so that its name cannot hide one in the query.
 		if err := e.insertQueryRows(statement.Query); err != nil {

@@ -57,7 +57,7 @@ func (c *change) dropDatabase(statement *ast.DropdbStmt) error {
 			return err
 		}
 	}
-	return runChange(c.host, true, func(locked *change) error {
+	return runChange(c.host, clusterScope, func(locked *change) error {
 		database, err := locked.drainDatabase(statement)
 		if database == nil {
 			return err
@@ -107,6 +107,9 @@ func (c *change) removeDatabase(database *catalog.Database) error {
 				return err
 			}
 		}
+	}
+	if err := c.dropAllocations(members); err != nil {
+		return err
 	}
 	return c.writeObject(database, nil)
 }

@@ -90,7 +90,11 @@ func Execute(host Host, statement *ast.Node) (result Result, err error) {
 	if err := waitForRowTypeHolders(host, statement.GetAlterTableStmt()); err != nil {
 		return result, err
 	}
-	err = runChange(host, !handler.isUnlocked, func(c *change) error {
+	scope := noScope
+	if !handler.isUnlocked {
+		scope = getLockScope(statement)
+	}
+	err = runChange(host, scope, func(c *change) error {
 		c.result.Command = handler.command
 		defer func() { result = c.result }()
 		return handler.run(c)

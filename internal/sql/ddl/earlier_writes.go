@@ -15,7 +15,7 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 		return nil
 	}
 	txn := c.host.GetTransaction()
-	committed, err := catalog.DecodeCommittedAllocations(txn)
+	committed, err := catalog.DecodeCommittedAllocations(txn, before)
 	if err != nil {
 		return err
 	}

@@ -147,8 +147,8 @@ func (e *editor) addIndex(index *catalog.Index) error {
 	if e.isNew {
 		return nil
 	}
-	if e.allocateIndexStorage(index); index.WriteOnly {
-		return nil
+	if err := e.allocateIndexStorage(index); err != nil || index.WriteOnly {
+		return err
 	}
 	writer, err := table.CompileRowWriter(e.host, e.schema, e.table)
 	if err != nil {

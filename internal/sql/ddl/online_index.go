@@ -56,7 +56,7 @@ func CreateIndexConcurrently(transactions Transactions, statement *ast.IndexStmt
 			if err := waitForLoads(host, statement); err != nil {
 				return err
 			}
-			return runChange(host, true, func(c *change) error { return state.publishIndex(c, statement) })
+			return runChange(host, databaseScope, func(c *change) error { return state.publishIndex(c, statement) })
 		})
 	}
 	if err != nil || b.committed.OID == 0 {
@@ -81,7 +81,7 @@ func CreateIndexConcurrently(transactions Transactions, statement *ast.IndexStmt
 
 // DropUnfinishedIndex drops the index with oid, if CreateIndexConcurrently has published it and not made it valid.
 func DropUnfinishedIndex(host Host, oid types.OID) error {
-	return runChange(host, true, func(c *change) error {
+	return runChange(host, databaseScope, func(c *change) error {
 		if index, isIndex := c.schema.GetObject(oid).(*catalog.Index); isIndex && index.IsUnfinished() {
 			return c.dropObjects([]catalog.Object{index}, false)
 		}
@@ -109,7 +109,7 @@ func (b *indexBuild) commitStep(step func(*buildState, Host) error) error {
 func (b *indexBuild) commitChange(step func(*buildState, *change) error) error {
 	return b.commitStep(func(state *buildState, host Host) error {
 		host.GetTransaction().SetLockTimeout(0)
-		return runChange(host, true, func(c *change) error { return step(state, c) })
+		return runChange(host, databaseScope, func(c *change) error { return step(state, c) })
 	})
 }
 

@@ -31,7 +31,7 @@ func CheckPublishedRewrites(host Host, hasCommittedRows func(primary *catalog.In
 		return err
 	}
 	allocations := schema.GetAllocations()
-	if old, err := catalog.DecodeCommittedAllocations(txn); err != nil || old.NextIndexID == allocations.NextIndexID {
+	if old, err := catalog.DecodeCommittedAllocations(txn, schema); err != nil || old.NextIndexID == allocations.NextIndexID {
 		return err
 	}
 	committed, err := table.DecodeCommittedCatalog(txn, schema)
@@ -60,7 +60,7 @@ func CheckPublishedRewrites(host Host, hasCommittedRows func(primary *catalog.In
 	if err != nil {
 		return err
 	}
-	return txn.WriteCatalog(host.GetContext(), catalog.AllocationsID, data)
+	return txn.WriteCatalog(host.GetContext(), catalog.GetAllocationsID(schema.GetDatabase().OID), data)
 }
 
 // findPublishedRewrite returns nil if no stream has a rewrite of before.

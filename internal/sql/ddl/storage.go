@@ -15,20 +15,24 @@ import (
 )
 
 // allocateStorage gives every index a new, empty key range.
-func (e *editor) allocateStorage() {
+func (e *editor) allocateStorage() error {
 	e.table.Link()
 	for _, index := range e.table.ListIndexes() {
-		e.allocateIndexStorage(index)
+		if err := e.allocateIndexStorage(index); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // allocateIndexStorage keeps the group of an index that has one, and so its partition boundaries.
-func (e *editor) allocateIndexStorage(index *catalog.Index) {
-	index.ID = e.allocations.NextIndexID
-	e.allocations.NextIndexID++
+func (e *editor) allocateIndexStorage(index *catalog.Index) (err error) {
+	if index.ID, err = e.allocateIndexID(); err != nil {
+		return err
+	}
 	primary := e.table.Primary
 	if index.Group != 0 && (index.Colocation == catalog.NoEntries || index.RowGroup == primary.Group) {
-		return
+		return nil
 	}
 	index.Colocation, index.RowGroup = e.chooseColocation(index), 0
 	if index.Colocation != catalog.NoEntries {
@@ -38,6 +42,7 @@ func (e *editor) allocateIndexStorage(index *catalog.Index) {
 	if index.Colocation != catalog.AllEntries {
 		index.Group = e.chooseGroup(index)
 	}
+	return nil
 }
 
 // chooseColocation selects the entries of index whose key does not spread their writes: all if it grows, and otherwise
@@ -96,7 +101,9 @@ func (e *editor) rewriteRowsFrom(old *catalog.Table, convert func(oldValues, new
 		index.Unique, index.RejectsNewDuplicates = index.IsDeclaredUnique(), false
 		index.WriteOnly = index.IsBuilding
 	}
-	e.allocateStorage()
+	if err := e.allocateStorage(); err != nil {
+		return err
+	}
 	writer, err := table.CompileRowWriter(e.host, e.schema, e.table)
 	if err != nil {
 		return err
@@ -219,7 +226,9 @@ func (e *editor) truncateTable(restartsSequences bool) error {
 	if err := e.dropStorage(e.table.ListIndexes()...); err != nil {
 		return err
 	}
-	e.allocateStorage()
+	if err := e.allocateStorage(); err != nil {
+		return err
+	}
 	e.table.TruncationCount++
 	if !restartsSequences {
 		return nil

@@ -99,7 +99,7 @@ func (c *change) discardTemporary(*ast.DiscardStmt) error {
 
 // DropTemporarySchema drops the temporary schema called name with its objects, if it exists.
 func DropTemporarySchema(host Host, name string) error {
-	return runChange(host, true, func(c *change) error {
+	return runChange(host, databaseScope, func(c *change) error {
 		if schema := c.schema.FindTemporarySchema(catalog.SearchPath{name}); schema != nil {
 			return c.dropWithoutNotices(schema)
 		}
@@ -124,7 +124,7 @@ func RunCommitActions(host Host) error {
 	if len(affected) == 0 || !current.IsUncommitted() && !host.GetTransaction().GetStatistics().HasWrites {
 		return nil
 	}
-	return runChange(host, true, func(c *change) (err error) {
+	return runChange(host, databaseScope, func(c *change) (err error) {
 		for _, target := range affected {
 			if target.OnCommit == catalog.DropOnCommit {
 				err = c.dropWithoutNotices(target)

@@ -75,7 +75,7 @@ func (u *Upgrader) Run(runTransaction func(step func(UpgradeHost) error) error) 
 		var task *upgradeTask
 		var next upgradeState
 		err := runTransaction(func(host UpgradeHost) error {
-			return runChange(host, true, func(c *change) error {
+			return runChange(host, clusterScope, func(c *change) error {
 				if task = findUpgradeTask(c.schema); task == nil {
 					return nil
 				}

@@ -23,7 +23,7 @@ func CheckPublishedWrite(host Host, id kv.ObjectID) error {
 	if err != nil || !schema.HasEarlierWrites() {
 		return err
 	}
-	committed, err := catalog.DecodeCommittedAllocations(txn)
+	committed, err := catalog.DecodeCommittedAllocations(txn, schema)
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func CheckPublishedWrite(host Host, id kv.ObjectID) error {
 		if err != nil {
 			return err
 		}
-		return txn.WriteCatalog(host.GetContext(), catalog.AllocationsID, data)
+		return txn.WriteCatalog(host.GetContext(), catalog.GetAllocationsID(schema.GetDatabase().OID), data)
 	}
 	return nil
 }

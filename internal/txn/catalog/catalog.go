@@ -20,7 +20,7 @@ import (
 // An entry is an object ID, a range of dropped indexes, or a lock.
 const (
 	DroppedIndexBase = 1 << 32
-	// LockEntryID orders schema changes. Each holds it from its first change.
+	// LockEntryID is held by each schema change from its first change: exclusively if that concerns all databases.
 	LockEntryID = 1 << 33
 	// JoinLockEntryID orders schema changes and joining nodes. A schema change holds it only while it commits.
 	JoinLockEntryID = LockEntryID + 1

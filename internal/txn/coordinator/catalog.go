@@ -16,8 +16,8 @@ import (
 
 // schemaChangeState concerns the transaction's own schema change, and those for which it waits.
 type schemaChangeState struct {
-	// locks lists the lock entries of the catalog that the transaction holds.
-	locks []uint64
+	// locks lists the locks of the catalog that the transaction holds.
+	locks []catalogLock
 	// awaited lists the objects of WaitForHolders.
 	awaited []kv.ObjectID
 	// waitStart is the time of the first WaitForOpenWriters.
@@ -26,6 +26,11 @@ type schemaChangeState struct {
 	needsOutcome bool
 	// requestID is the transaction's key in DB.undeliveredRequests.
 	requestID string
+}
+
+type catalogLock struct {
+	entry uint64
+	mode  kv.ReadMode
 }
 
 var errCatalogNotLocked = errors.New("a catalog change requires LockCatalog")
@@ -70,25 +75,30 @@ func (t *Txn) CompleteStatements(isStreaming bool) {
 
 // LockCatalog implements kv.Txn.
 func (t *Txn) LockCatalog(ctx context.Context) error {
-	return t.lockCatalogEntry(ctx, catalog.LockEntryID)
+	return t.lockCatalogEntry(ctx, catalogLock{catalog.LockEntryID, kv.Exclusive})
+}
+
+// LockCatalogShared implements kv.Txn.
+func (t *Txn) LockCatalogShared(ctx context.Context) error {
+	return t.lockCatalogEntry(ctx, catalogLock{catalog.LockEntryID, kv.Shared})
 }
 
 // LockDatabaseCatalog implements kv.Txn.
 func (t *Txn) LockDatabaseCatalog(ctx context.Context, database kv.ObjectID) error {
-	return t.lockCatalogEntry(ctx, catalog.DatabaseLockBase+uint64(database))
+	return t.lockCatalogEntry(ctx, catalogLock{catalog.DatabaseLockBase + uint64(database), kv.Exclusive})
 }
 
-func (t *Txn) lockCatalogEntry(ctx context.Context, entry uint64) error {
-	if slices.Contains(t.schemaChanges.locks, entry) {
+func (t *Txn) lockCatalogEntry(ctx context.Context, lock catalogLock) error {
+	if slices.Contains(t.schemaChanges.locks, lock) {
 		return nil
 	}
-	if _, err := t.Get(ctx, catalog.EncodeKey(entry), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+	if _, err := t.Get(ctx, catalog.EncodeKey(lock.entry), kv.ReadOptions{Mode: lock.mode}); err != nil {
 		return err
 	}
 	t.catalog.IsLocking = true
 	err := t.refreshCatalog(ctx)
 	if err == nil {
-		t.schemaChanges.locks = append(t.schemaChanges.locks, entry)
+		t.schemaChanges.locks = append(t.schemaChanges.locks, lock)
 	}
 	return err
 }
@@ -136,10 +146,10 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, change *wire.CatalogChange)
 func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.Changes) == 0 {
 		return nil
-	} else if err := t.mergeDroppedIndexes(ctx); err != nil {
-		return err
 	}
 	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+		return err
+	} else if err := t.mergeDroppedIndexes(ctx); err != nil {
 		return err
 	}
 	op, err := newAnnouncement(t.catalog.ListNetChanges())

@@ -15,7 +15,8 @@ const (
 	maxMergeWrites = 2048
 )
 
-// mergeDroppedIndexes lets adjacent dropped indexes share a stored entry. That changes no node's catalog.
+// mergeDroppedIndexes lets adjacent dropped indexes share a stored entry. That changes no node's catalog. It requires the lock of
+// JoinLockEntryID, and reads the latest entries, because other databases may have dropped indexes since the snapshot.
 func (t *Txn) mergeDroppedIndexes(ctx context.Context) error {
 	remainingWrites, isDue := maxMergeWrites, false
 	for _, change := range t.catalog.Changes {
@@ -27,6 +28,7 @@ func (t *Txn) mergeDroppedIndexes(ctx context.Context) error {
 		return nil
 	}
 	scan := &kv.ScanRequest{Span: keys.Span{Start: catalog.EncodeKey(catalog.DroppedIndexBase), End: catalog.EncodeKey(catalog.LockEntryID)}}
+	scan.Mode = kv.Shared
 	var last []kv.Entry
 	for !scan.Span.IsEmpty() && remainingWrites > 0 {
 		entries, err := t.Scan(ctx, scan, last)

@@ -20,8 +20,25 @@ so one stored outcome still suffices. `DROP DATABASE` and the removal of tempora
 
 **Cost.** One more lock request in each transaction that changes the schema. A change of a role no longer waits for an open `setval` of another database, and can give it 40001.
 
-**Open.** Other schema changes in two databases still wait for each other (`sim.TestKnownBugSchemaChangeWaitsForOtherDatabase`). Each rewrites `catalog.Allocations`, one object
-with the next OID, index ID and group, and with the records from which a stream decodes a transaction. A range of IDs per database was designed on paper and dropped: streams and restores compare OIDs
-with `NextOID` to tell new objects from old, and released data has one range.
+**Second fix.** Other schema changes in two databases still waited for each other, because each rewrote `catalog.Allocations`, one object with the next IDs and with the records from which a stream decodes a
+transaction. A range of IDs per database had been dropped on paper, since streams and restores compare OIDs with `NextOID`. They only need the IDs of one database to ascend, and a bound for all.
 
-**Test.** `sim.TestSetvalDoesNotWaitForOtherDatabase`, `sim.TestSchemaChangeAfterSetvalSeesAllocationsOfOtherDatabase` and `sim.TestSetvalExcludesSchemaChangesOfItsDatabase`.
+- Each database has its own `Allocations`, and takes IDs from blocks of 256 OIDs and 64 index IDs, which a separate transaction reserves. A database without that object starts at the IDs that the shared
+  one had at the upgrade. That value is frozen: a stream would otherwise take the new tables of an open transaction for old ones when another database commits.
+- A schema change holds the cluster's lock in shared mode. A change of a role or a database holds it exclusively, so it still sees every dependent object, and no privilege changes under a migration.
+  `ALTER DEFAULT PRIVILEGES` locks only the role that stores them, since migrations contain it.
+- A restore refuses a cluster that has had a table, because it would discard rows under the IDs of dropped indexes. So `Bound` outlasts a dropped database.
+- The merge of dropped indexes reads under the commit's lock, because another database can drop some after the snapshot.
+
+| Rejected | Why |
+|---|---|
+| Blocks per node | OIDs of one database would not ascend, and a domain is linked after its base type by OID |
+| A fixed share of the IDs for each database | It divides the 2^29 OIDs, and limits the number of databases |
+| Role changes validate instead of locking | `CREATE DATABASE` of a parallel test run would give 40001 to migrations that have read a system table |
+| Role changes take the lock of every database | Holding one while waiting for the next makes `setval` hang again |
+
+**Cost.** One more commit for each block. OIDs have gaps between databases. Two transactions of different databases that each change the schema, and then a role or a database, deadlock, and one gets 40001; before, the second
+waited at its first change. While a change of a role or a database waits for an open schema change, new ones queue behind it, as before.
+
+**Test.** `sim.TestSetvalDoesNotWaitForOtherDatabase`, `sim.TestSchemaChangeAfterSetvalSeesAllocationsOfOtherDatabase` and `sim.TestSetvalExcludesSchemaChangesOfItsDatabase`;
+`sim.TestSchemaChangesOfTwoDatabasesRunConcurrently` and the other tests of its file.
