@@ -64,14 +64,6 @@ func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
 	}
 }
 
-// See journal/bugs/schema-changes/rename-refused-after-add-column-with-returning-star.md.
-func TestKnownBugRenameIsRefusedAfterAddColumnWithStarOfFunction(t *testing.T) {
-	c := newClient(t, sql.Options{}, "CREATE TABLE jobs (id int, label text)", "CREATE FUNCTION list_jobs() RETURNS SETOF jobs LANGUAGE sql AS 'TABLE jobs'",
-		"CREATE FUNCTION count_jobs() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM (SELECT * FROM list_jobs()) s; END", "ALTER TABLE jobs ADD note text")
-	const rename = "ALTER TABLE jobs RENAME label TO title"
-	requireCode(t, "0A000", c.run(rename), rename)
-}
-
 // See journal/bugs/resource-limits/rewrite-of-own-rows-exceeds-memory.md.
 func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
 	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {

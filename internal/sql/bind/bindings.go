@@ -122,7 +122,9 @@ func (s *scope) recordReference(reference *ast.ColumnRef) {
 				resolution.Origin = s.slotColumns[value.Index]
 			}
 			if source.recordRead != nil {
-				resolution.TargetName = source.name
+				resolution.RelationName = source.name
+			} else if function := owner.findFunctionOf(source, source.columns[index]); function != nil {
+				resolution.RelationName = function.name
 			}
 			if s.Bindings.References[reference] = resolution; source.join != nil {
 				s.Bindings.JoinReferences[reference] = catalog.JoinReference{Join: source.join, InnerNames: innerNames}
@@ -131,6 +133,20 @@ func (s *scope) recordReference(reference *ast.ColumnRef) {
 		}
 		innerNames = append(innerNames, collect.Map(owner.relations, func(r *relation) string { return r.name })...)
 	}
+}
+
+// findFunctionOf returns the function in FROM that gives column of source its name, or nil.
+func (s *scope) findFunctionOf(source *relation, column tree.Column) *relation {
+	for _, candidate := range s.relations {
+		if candidate.function == nil || candidate != source && (source.join == nil || source.name != "") {
+			continue
+		}
+		index := slices.IndexFunc(candidate.columns, func(own tree.Column) bool { return own.Value == column.Value })
+		if index >= len(candidate.function.Alias.GetColnames()) {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // findWholeRow returns the relation whose whole row is value, the meaning of reference, or nil.

@@ -37,7 +37,7 @@ func listFunctions(syntax *ast.RangeFunction) (calls []*ast.Node) {
 
 func (s *scope) bindFunctions(syntax *ast.RangeFunction) *relation {
 	calls := listFunctions(syntax)
-	result := &relation{}
+	result := &relation{function: syntax}
 	result.name, _ = getColumnName(calls[0])
 	source := &tree.FunctionSource{Name: result.name}
 	var requires tree.SlotSet

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/ddl"
 	"spate/internal/sql/failure"
 	"spate/internal/sql/tree"
 )
@@ -44,21 +45,23 @@ func (b *Binder) keepImmutable(function *builtin.Function) *builtin.Function {
 	return function.AsImmutable()
 }
 
-// rebindArbiterCandidate binds index with the binding version of the conflict target, so that a target with the text of index
-// matches it. The result is empty if index has that version, or is invalid in it.
+// rebindArbiterCandidate binds index with the binding version of the conflict target, and with the enum casts that a dump
+// has replaced, so that a target with the original text of index matches it. The result is empty if that changes nothing, or is invalid.
 func (n *insertionBinder) rebindArbiterCandidate(index *catalog.Index) (candidates []tree.ArbiterCandidate) {
 	version := uint8(catalog.CurrentBindingVersion)
 	if n.usesOldBinding() {
 		version = 0
 	}
 	expressions := index.ListExpressions()
-	if !slices.ContainsFunc(expressions, func(e *catalog.Expression) bool { return e.BindingVersion != version }) {
+	if !slices.ContainsFunc(expressions, func(e *catalog.Expression) bool {
+		return e.BindingVersion != version || ddl.CollapseEnumCasts(e.Text) != e.Text
+	}) {
 		return nil
 	}
 	copyExpression := func(e *catalog.Expression) *catalog.Expression {
 		if e != nil {
 			e = new(*e)
-			e.BindingVersion = version
+			e.BindingVersion, e.Text = version, ddl.CollapseEnumCasts(e.Text)
 		}
 		return e
 	}

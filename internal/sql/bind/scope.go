@@ -40,6 +40,8 @@ type relation struct {
 	node     *tree.FromNode
 	// recordRead is called for each reference to a column of the target of a data change. It is nil otherwise.
 	recordRead func()
+	// function is the syntax of a function in FROM.
+	function *ast.RangeFunction
 }
 
 // scopeLevel is a QueryLevel that is being bound.

@@ -29,6 +29,7 @@ func (s *scope) bindSetColumns(q *tree.Query, statement *ast.SelectStmt, left, r
 		fields[index] = types.Field{Name: left.Columns[index].Name, Type: common}
 		if !statement.All || statement.Op != ast.SetOperation_SETOP_UNION {
 			s.requireOrdered(values[0], "equality")
+			s.recordKeyCollation(common)
 		}
 	}
 	q.Columns, _ = s.newSlotColumns(fields)

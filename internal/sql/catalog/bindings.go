@@ -69,6 +69,8 @@ type Bindings struct {
 	// CitextOperators has an entry for each pair of values that the operator at a location compares, and for the argument of
 	// min and max. It is true if the extension citext defines that overload.
 	CitextOperators map[int32][]bool
+	// HasCollationMismatch is set if an operation has different COLLATE clauses, or a key of a sort or a grouping has no single collation.
+	HasCollationMismatch bool
 	// FormatsInterval is set if an index expression or a generated column converts an interval to text. Releases up to 0.5.0 accepted
 	// that, and used the IntervalStyle of each writer.
 	FormatsInterval bool
@@ -118,8 +120,8 @@ type Resolution struct {
 	ScopeDepth, RelationIndex int
 	// Origin is the column of a table or of a row type that the reference reads unchanged, if the compiler knows one.
 	Origin ColumnUse
-	// TargetName is the name of the relation if that is the target of a data change.
-	TargetName string
+	// RelationName is the name of the relation if that is the target of a data change, or a function whose result names the column.
+	RelationName string
 }
 
 // ColumnUse identifies a column of a table.

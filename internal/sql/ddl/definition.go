@@ -22,6 +22,8 @@ func (c *change) defineText(definition catalog.Definition, root *ast.Node) (*cat
 	bindings, err := c.host.BindDefinition(c.schema, definition, root)
 	if err != nil {
 		return nil, nil, err
+	} else if bindings.HasCollationMismatch && definition.Expression == nil {
+		return nil, nil, newCollationMismatchError()
 	}
 	stored := &catalog.Expression{BindingVersion: catalog.CurrentBindingVersion}
 	if definition.Expression != nil {

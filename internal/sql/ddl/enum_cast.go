@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/sqlc-dev/oliphant/ast"
 	"google.golang.org/protobuf/proto"
@@ -64,6 +65,27 @@ func expandEnumCasts(schema *catalog.Catalog, root *ast.Node, target *types.Type
 	return nil
 }
 
+// missingLabelText is in the ELSE branch of each result of formatEnumCast.
+const missingLabelText = "this expression lacks a label of its enum"
+
+// CollapseEnumCasts undoes expandEnumCasts in the text of a restored expression.
+func CollapseEnumCasts(text string) string {
+	if !strings.Contains(text, missingLabelText) {
+		return text
+	}
+	isMarker := func(constant *ast.A_Const) bool { return constant.GetSval().GetSval() == missingLabelText }
+	collapsed := &catalog.Expression{Text: text}
+	_ = rewriteExpression(collapsed, func(root *ast.Node) error { // After an error, the text is unchanged or matches nothing.
+		for _, node := range slices.Backward(listNodes[*ast.Node](root)) {
+			if labels := node.GetCaseExpr(); labels.GetArg() != nil && labels.Defresult != nil && slices.ContainsFunc(listNodes[*ast.A_Const](labels.Defresult), isMarker) {
+				node.Node = labels.Arg.Node
+			}
+		}
+		return nil
+	})
+	return collapsed.Text
+}
+
 // formatEnumCast returns a CASE over the present labels that converts $1 from source to target, and fails for any other label. It
 // returns "" unless one of the types, which may be nil, is an enum and the other a string type.
 func formatEnumCast(schema *catalog.Catalog, source, target *types.Type) string {
@@ -74,7 +96,7 @@ func formatEnumCast(schema *catalog.Catalog, source, target *types.Type) string 
 	if enum == nil || other == nil || enum.Category != types.CategoryEnum || other.Category != types.CategoryString || len(enum.Members) == 0 {
 		return ""
 	}
-	const failure = "(CASE WHEN $1 IS NOT NULL THEN 'this expression lacks a label of its enum' END)::int"
+	const failure = "(CASE WHEN $1 IS NOT NULL THEN '" + missingLabelText + "' END)::int"
 	enumCast := "::" + pgcatalog.Resolver{Catalog: schema}.FormatLiteralType(enum)
 	operandCast, resultCast, otherwise := "", "", failure+"::text"
 	if enum == target {

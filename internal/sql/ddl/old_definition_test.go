@@ -139,13 +139,14 @@ func TestPrintedOldIntervalArguments(t *testing.T) {
 	t.Run("postgres", func(t *testing.T) { testPrintedOldIntervalArguments(t, connectPostgres(t)) })
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/dump/dump-old-enum-concatenation-not-restorable.md.
-func TestKnownBugConflictTargetMissesRestoredOldEnumIndex(t *testing.T) {
+func TestConflictTargetMatchesRestoredOldEnumIndex(t *testing.T) {
 	setup := []string{"CREATE TYPE state AS ENUM ('free')", "CREATE TABLE seats (status state)"}
 	source := newTestSession(t, append(setup, "CREATE UNIQUE INDEX labels ON seats (((status IS NULL)::text))")...)
 	storeOldFormat(t, source, "'seats'::regclass", func(table *catalog.Table) { table.Indexes[0].Keys[0].Expression.Text = "status::text" })
 	const upsert = "INSERT INTO seats VALUES ('free'), ('free') ON CONFLICT ((status::text)) DO NOTHING RETURNING status"
 	require.Equal(t, []string{"free"}, source.mustRun(t, upsert))
 	printed := source.mustRun(t, "SELECT set_config('search_path', '', false)", "SELECT pg_get_indexdef('public.labels'::regclass)")
-	assert.Equal(t, "error 42P10", newTestSession(t, append(setup, printed...)...).run(upsert, "")[0])
+	restored := newTestSession(t, append(setup, printed...)...)
+	assert.Equal(t, []string{"free"}, restored.mustRun(t, upsert))
+	assert.Equal(t, "error 42P10", restored.run("INSERT INTO seats VALUES ('free') ON CONFLICT (lower(status::text)) DO NOTHING", "")[0])
 }

@@ -42,6 +42,26 @@ func PrintDefinition(host Host, schema *catalog.Catalog, definition catalog.Defi
 	return text, nil
 }
 
+// CheckCurrentRules fails if a restore refuses text, the result of PrintDefinition, although a release up to 0.5.0 has accepted definition.
+func CheckCurrentRules(host Host, schema *catalog.Catalog, definition catalog.Definition, text string) error {
+	if definition.BindingVersion != 0 {
+		return nil
+	}
+	printed := definition
+	printed.Expression = new(*definition.Expression)
+	printed.Text, printed.BindingVersion = text, catalog.CurrentBindingVersion
+	if _, bindings, err := bindText(host, schema, printed); err == nil && bindings.HasCollationMismatch {
+		return newCollationMismatchError()
+	} else if mustBeImmutable(definition) {
+		return checkImmutable(host, schema, printed)
+	}
+	return nil
+}
+
+func newCollationMismatchError() error {
+	return sqlerr.New(sqlerr.CollationMismatch, "collation mismatch in a stored definition").WithHint("Choose one collation with a COLLATE clause.")
+}
+
 // checkRewrittenText fails unless printed compiles without more primary keys than original, which a restore could add too late.
 func checkRewrittenText(host Host, schema *catalog.Catalog, original, printed catalog.Definition) error {
 	_, actual, err := bindText(host, schema, printed)

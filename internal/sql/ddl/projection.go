@@ -266,11 +266,15 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 		if err := q.checkRowTypeUnused(); err != nil {
 			return err
 		}
+		isOldName := func(reference *ast.ColumnRef) bool { return getLastName(reference.Fields) == oldName }
+		if q.callsFunctionOfRowType() && slices.ContainsFunc(listNodes[*ast.ColumnRef](q.root), isOldName) {
+			q.expandInputStars(false) // A star over the function would pass on the new name.
+		}
 		bindings, err := q.host.BindDefinition(q.schema, q.definition, q.root)
 		projections := q.projectRelation()
 		if err == nil { // Otherwise every use of the query reports the error.
 			q.renameFieldSelections(bindings, oldName, newName)
-			q.renameTargetReferences(bindings, oldName, newName)
+			q.renameUnprojectedReferences(bindings, oldName, newName)
 			q.renameAssignedColumns(bindings, oldName, newName)
 		}
 		for _, projection := range projections {
@@ -283,16 +287,16 @@ func (c *change) hideRenamedColumn(relation catalog.Object, oldName, newName str
 	})
 }
 
-// renameTargetReferences adapts the references to the column oldName in the target of a data change, which has no projection.
-func (q *storedQuery) renameTargetReferences(bindings *catalog.Bindings, oldName, newName string) {
+// renameUnprojectedReferences adapts the references to the column oldName in the target of a data change or in a function in FROM.
+func (q *storedQuery) renameUnprojectedReferences(bindings *catalog.Bindings, oldName, newName string) {
 	renamed := catalog.ColumnUse{Table: q.relation.GetHeader().OID, Name: oldName}
 	isRenamed := func(reference *ast.ColumnRef) bool {
-		return bindings.References[reference].TargetName != "" && bindings.References[reference].Origin == renamed
+		return bindings.References[reference].RelationName != "" && bindings.References[reference].Origin == renamed
 	}
 	keepOutputNames(bindings, isRenamed)
 	for reference, resolution := range bindings.References {
 		if isRenamed(reference) {
-			reference.Fields = newNameNodes(resolution.TargetName, newName)
+			reference.Fields = newNameNodes(resolution.RelationName, newName)
 		}
 	}
 }

@@ -20,8 +20,9 @@ func TestColumnChangeThatRebindsReferenceIsRefused(t *testing.T) {
 		name, result, body string
 		changes            []string
 	}{
-		{"outer column replaces column of function", "bigint", "SELECT count(*) FROM (SELECT 'x' AS owner) s WHERE EXISTS (SELECT FROM list_jobs() WHERE owner = 'ann')", []string{renameOwner}},
-		{"whole row replaces column of function", "bigint", "SELECT count(owner) FROM list_jobs() owner", []string{renameOwner}},
+		{"inner alias hides function", "bigint", "SELECT count(*) FROM list_jobs() j WHERE EXISTS (SELECT FROM (SELECT 'x' AS assignee) j WHERE owner = 'ann')", []string{renameOwner}},
+		{"outer column replaces column of aliased join", "bigint",
+			"SELECT count(*) FROM (SELECT 'x' AS owner) s WHERE EXISTS (SELECT FROM (list_jobs() CROSS JOIN staff) j WHERE owner = 'ann')", []string{renameOwner}},
 		{"argument replaces column of RETURNING *", "text", "WITH changed AS (UPDATE jobs SET id = id RETURNING *) SELECT max(owner) FROM changed", []string{renameOwner}},
 		{"argument replaces output column", "jobs", "SELECT * FROM list_jobs() ORDER BY owner DESC", []string{renameOwner}},
 		{"inner alias hides target", "int", "UPDATE jobs SET id = id RETURNING (SELECT length(owner) FROM (SELECT 'x' AS assignee) jobs)", []string{renameOwner}},

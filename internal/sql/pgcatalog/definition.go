@@ -150,15 +150,32 @@ func getCollatedKeyType(key *catalog.IndexKey) *types.Type {
 	return key.Type
 }
 
-func formatKeyCollation(key *catalog.IndexKey) string {
-	return includeIf(getCollation(getCollatedKeyType(key)) != getCollation(key.Type), " COLLATE "+types.QuoteIdentifier(key.DeclaredCollation))
+func formatCollateClause(t *types.Type) string {
+	return " COLLATE " + types.QuoteIdentifier(t.Collation.GetDefinition().Name)
+}
+
+func (r Resolver) formatKeyCollation(index *catalog.Index, key *catalog.IndexKey) string {
+	collated := getCollatedKeyType(key)
+	return includeIf(getCollation(collated) != getCollation(key.Type) || r.hasConflictingCollations(index, key), formatCollateClause(collated))
+}
+
+func (r Resolver) hasConflictingCollations(index *catalog.Index, key *catalog.IndexKey) bool {
+	if key.Expression == nil || !key.Type.Collation.IsASCII() {
+		return false
+	}
+	root, err := parser.ParseExpression(key.Expression.Text)
+	if err != nil {
+		return false
+	}
+	bindings, err := r.host.BindDefinition(r.Catalog, catalog.Definition{Expression: key.Expression, Table: index.Table}, root)
+	return err == nil && bindings.ValueTypes[root].Collation.IsConflicting()
 }
 
 // formatIndex is pg_get_indexdef.
 func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	elements := make([]string, len(index.Keys))
 	for position, key := range index.Keys {
-		elements[position] = r.formatIndexColumn(index, position, isPretty) + formatKeyCollation(key) +
+		elements[position] = r.formatIndexColumn(index, position, isPretty) + r.formatKeyCollation(index, key) +
 			r.formatOperatorClass(index, key) +
 			includeIf(key.Descending, " DESC") + includeIf(key.NullsReversed, chooseValue(key.Descending, " NULLS LAST", " NULLS FIRST").(string))
 	}
@@ -181,14 +198,18 @@ func (r Resolver) formatView(view *catalog.View) string {
 			fields = bindings.Outputs
 		}
 	}
-	if slices.EqualFunc(fields, view.Columns, func(field types.Field, column *catalog.Column) bool { return field.Name == column.Name }) {
+	isSameColumn := func(field types.Field, column *catalog.Column) bool {
+		return field.Name == column.Name && !field.Type.Collation.IsConflicting()
+	}
+	if slices.EqualFunc(fields, view.Columns, isSameColumn) {
 		return " " + text + ";"
 	}
-	var names []string
-	for _, column := range view.Columns {
-		names = append(names, types.QuoteIdentifier(column.Name))
+	var names, outputs []string
+	for position, column := range view.Columns {
+		name, isConflicting := types.QuoteIdentifier(column.Name), position < len(fields) && fields[position].Type.Collation.IsConflicting()
+		names, outputs = append(names, name), append(outputs, name+includeIf(isConflicting, formatCollateClause(column.Type)))
 	}
-	return fmt.Sprintf(" SELECT %[1]s FROM (%s) renamed(%[1]s);", strings.Join(names, ", "), text)
+	return fmt.Sprintf(" SELECT %s FROM (%s) renamed(%s);", strings.Join(outputs, ", "), text, strings.Join(names, ", "))
 }
 
 var modeNames = map[catalog.ArgumentMode]string{catalog.Out: "OUT ", catalog.InOut: "INOUT ", catalog.Variadic: "VARIADIC "}

@@ -139,6 +139,9 @@ func (r *Runtime) QualifyNames(version *catalog.Catalog, definition catalog.Defi
 		return definition.Text
 	}
 	text, err := ddl.PrintDefinition(r, version, definition)
+	if err == nil {
+		err = ddl.CheckCurrentRules(r, version, definition, text)
+	}
 	if err != nil { // Only an earlier version can have stored definition.
 		cause := sqlerr.Convert(err)
 		r.SendNotice(sqlerr.NewWarning(cause.Code, "a dump cannot restore %s: %s", bind.DescribeOwner(version, definition.Expression), cause.Message).WithHint("%s", cause.Hint))

@@ -283,9 +283,17 @@ func HasParameter(e *Expression) bool { return e.ContainsKind(ParameterKind) }
 // DeriveCollation returns the collation of an operation on arguments.
 func DeriveCollation(arguments ...*Expression) (collation types.Collation) {
 	for _, argument := range arguments {
-		collation = max(collation, argument.ValueType.Collation)
+		collation = collation.CombineWith(argument.ValueType.Collation)
 	}
 	return collation
+}
+
+// HasDifferentCollateClauses reports whether two of arguments have different explicit collations.
+func HasDifferentCollateClauses(arguments []*Expression) bool {
+	derived := DeriveCollation(arguments...)
+	return slices.ContainsFunc(arguments, func(argument *Expression) bool {
+		return argument.ValueType.Collation&types.ExplicitCollation != 0 && argument.ValueType.Collation != derived
+	})
 }
 
 // InheritCollation returns the type of a result that is computed from arguments.

@@ -19,7 +19,25 @@ const (
 
 	// ExplicitCollation is a flag: the collation comes from a COLLATE clause in the expression.
 	ExplicitCollation Collation = 0x80
+	// conflictingCollation is a flag: the inputs of the expression have different collations, so PostgreSQL derives none.
+	conflictingCollation Collation = 0x40
+	collationFlags                 = ExplicitCollation | conflictingCollation
 )
+
+// CombineWith returns the collation of an operation on inputs with c and other.
+func (c Collation) CombineWith(other Collation) Collation {
+	first, second := c&^collationFlags, other&^collationFlags
+	switch {
+	case (c|other)&ExplicitCollation != 0:
+		return max(c, other)
+	case first != second && min(first, second) != DefaultCollation:
+		return max(first, second) | conflictingCollation
+	}
+	return max(first, second) | (c|other)&conflictingCollation
+}
+
+// IsConflicting reports whether PostgreSQL needs a COLLATE clause for a column or an index key with c.
+func (c Collation) IsConflicting() bool { return c&conflictingCollation != 0 }
 
 // CollationDefinition is a row of pg_collation.
 type CollationDefinition struct {
@@ -46,10 +64,10 @@ func FindCollation(name string) (Collation, error) {
 }
 
 // GetDefinition returns the entry of Collations for c.
-func (c Collation) GetDefinition() CollationDefinition { return Collations[c&^ExplicitCollation] }
+func (c Collation) GetDefinition() CollationDefinition { return Collations[c&^collationFlags] }
 
 // IsASCII reports whether only ASCII characters have a case and a class.
-func (c Collation) IsASCII() bool { return c&^ExplicitCollation > unicodeCollation }
+func (c Collation) IsASCII() bool { return c&^collationFlags > unicodeCollation }
 
 // IsCollatable reports whether t is a string type, an array of one, or the type of a quoted literal.
 func (t *Type) IsCollatable() bool {

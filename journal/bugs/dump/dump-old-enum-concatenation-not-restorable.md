@@ -6,7 +6,7 @@ Found by an independent tester (a model). A generated column of e172df4 with `'i
 
 **Fix.** It also replaces the operands of `||`, the argument of a call of a type name, and a value that is assigned to a string column.
 
-**Cost.** `ON CONFLICT ((status::text))` does not match a restored index, and gives 42P10.
-`ddl.TestKnownBugConflictTargetMissesRestoredOldEnumIndex` shows it.
+**Second fix.** `ON CONFLICT ((status::text))` did not match a restored index, and gave 42P10. Inference now also tries the index with that `CASE`, which its error text identifies, replaced by its operand
+(`ddl.TestConflictTargetMatchesRestoredOldEnumIndex`). PostgreSQL has no such index, so it cannot infer one.
 
 **Test.** `ddl.TestPrintedOldEnumCasts` and its variant on PostgreSQL.

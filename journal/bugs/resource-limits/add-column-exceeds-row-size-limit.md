@@ -11,6 +11,10 @@ gives 54000 if one would exceed the limit.
 
 **Cost.** Beyond those 64 KiB it does.
 
-**Open.** A row within 64 KiB of the limit can still exceed it by a smaller default. It cannot then be copied, rewritten, given another primary key or restored from a dump.
+**Open.** A row within 64 KiB of the limit can still exceed it by a smaller default. It cannot then be copied, rewritten, given another primary key or restored from a dump. Three designs fell short on paper:
+
+- A higher limit for `COPY` only moves the boundary, because a loaded row can get a further default.
+- Not counting values that equal the default fails once the default is dropped, as Django does at once.
+- A marker that each writer of such a row stores, and `ADD COLUMN` reads, makes those writers wait for each other, and misses the rows of earlier releases.
 
 **Test.** `sql.TestRowThatAddColumnHasLengthenedCanBeUpdated`, `sql.TestLargeDefaultOfNewColumnMustFitIntoEveryRow` and `sql.TestKnownBugOversizedRowCannotBeCopied`.

@@ -14,7 +14,9 @@ A tester found two regressions of the first fix. It forced the default style on 
 applications whose sessions all use `iso_8601` (immutable-routine-index-misses-rows-in-iso-style, upgrade-keeps-iso-interval-index-entries). A routine now has the style of
 its session, as in PostgreSQL. And `ON CONFLICT` did not match the old index (upgrade-breaks-on-conflict-on-interval-text).
 
-**Open.** A dump of an existing definition has the conversion, gives no warning, and gets 42P17 at its restore. No fix was tried: no expression spells the old rule without a new routine. `TestKnownBugOldArrayCastIsDumpedButNotRestored` shows it.
+**Open.** A dump of an existing definition has the conversion, and gets 42P17 at its restore; printing it now gives a warning (`ddl.TestDumpWarnsOfOldDefinitionThatRestoreRefuses`).
+`TestKnownBugOldArrayCastIsDumpedButNotRestored` shows it. No printed form can help: each built-in way from an array to its text (`array_out`, `array_to_string`, `to_json`, `format`) is stable in PostgreSQL,
+and an index cannot have a subquery. An upgrade that creates an `IMMUTABLE` routine was rejected: it adds an object to the user's schema, and queries and `ON CONFLICT` would no longer match the index.
 
 **Cost.** Queries no longer read an existing index on the text of an interval, because their conversion depends on the session. It still enforces uniqueness.
 
