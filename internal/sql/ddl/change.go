@@ -165,7 +165,8 @@ func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive b
 	header, before := object.GetHeader(), c.schema
 	if c.allocationError != nil {
 		return c.allocationError
-	} else if isAdditive && (c.isAnnotation || c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
+	}
+	if isAdditive && (c.isAnnotation || c.result.Command == "GRANT" || c.result.Command == "COMMENT") {
 		err = c.host.GetTransaction().AnnotateCatalog(c.host.GetContext(), header.GetObjectID(), data)
 	} else {
 		err = c.writeEntry(header.GetObjectID(), data, isAdditive)
