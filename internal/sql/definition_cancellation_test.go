@@ -14,7 +14,7 @@ import (
 // At whichever check the context ends, the statement fails as canceled, and leaves no result of a partial binding in a cache.
 func TestCancellationEndsBindingOfStoredDefinition(t *testing.T) {
 	for _, text := range []string{"ALTER TABLE public.seats RENAME TO chairs", "ALTER TABLE public.seats RENAME id TO number", "SELECT definition FROM pg_views"} {
-		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE VIEW numbers AS TABLE seats UNION VALUES (0)"+strings.Repeat(", (0 + 0)", 250),
+		c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int)", "CREATE VIEW numbers AS TABLE seats UNION VALUES (0)"+strings.Repeat(", (0 + 0)", 1000),
 			"SELECT set_config('search_path', '', false)")
 		isCanceledInBinding := false
 		for checkCount := int64(0); ; checkCount++ {
