@@ -96,11 +96,16 @@ func newParserSemaphores() (semaphores parserSemaphores) {
 // getParserSemaphore returns one semaphore for each power of two of a parse's memory, so that no parse waits for a much larger one.
 // The parses that reach messageBytes share the last, and the others together take less than twice that.
 func (p *proxy) getParserSemaphore(text string) chan struct{} {
-	return p.parserSemaphores[bits.Len64(uint64(min(int64(len(text)+estimateTreeBytes(text)), p.budget.messageBytes)))]
+	return p.parserSemaphores[bits.Len64(uint64(min(int64(len(text)+estimateParseBytes(text)), p.budget.messageBytes)))]
 }
 
 func estimateTreeBytes(text string) int {
 	return min(parser.CountTokens(text), parser.MaxTokens) * tokenBytes
+}
+
+// estimateParseBytes is estimateTreeBytes for the time of the parse.
+func estimateParseBytes(text string) int {
+	return estimateTreeBytes(text) + parser.EstimateScannerBytes(text)
 }
 
 // parseText calls parse, which is a method of parser.Cancelable. A cancellation or statement_timeout ends it for a long text.
@@ -110,7 +115,7 @@ func parseText[T any](c *client, text string, parse func(*parser.Cancelable, con
 		return parse(parsing, context.Background(), text)
 	}
 	var result T
-	treeUsage := c.proxy.budget.getUsage(estimateTreeBytes(text))
+	treeUsage := c.proxy.budget.getUsage(estimateParseBytes(text))
 	if treeUsage > maxParseUsage {
 		return result, sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the limit of %d tokens for a proxy with %d bytes of memory",
 			int64(maxParseUsage*float64(c.proxy.budget.totalBytes))/tokenBytes, c.proxy.budget.totalBytes).WithHint("Use parameters, or send fewer statements at once.")

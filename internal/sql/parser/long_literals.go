@@ -8,10 +8,11 @@ import (
 	"github.com/sqlc-dev/oliphant/ast"
 )
 
-// The grammar allocates 13 bytes for each byte of its text, for tokens that a long literal does not have. So it gets a marker in place
-// of each long literal, and the tree gets the values afterwards.
+// The grammar allocates 13 bytes for each byte of its text, for tokens that a long literal or comment does not have. So it gets a
+// space in place of each long comment and a marker in place of each long literal, and the tree gets the values afterwards.
 
 const (
+	scannerExpansion      = 14
 	minElidedLiteralBytes = 64
 	// Converting the tree pays off from minElidedBytes in all, and minElidedBytesPerToken.
 	minElidedBytes         = 128 << 10
@@ -43,17 +44,20 @@ func (l *elidedLiterals) restoreValue(text string) string {
 
 // parseWithoutLongLiterals returns the same as parseWhole.
 func parseWithoutLongLiterals(text string) (*ast.ParseResult, error) {
-	contents := listLongLiterals(text)
+	contents, _ := listElidedParts(text)
 	if contents == nil {
 		return parseWhole(text)
 	}
-	literals := &elidedLiterals{useCounts: make([]int, len(contents))}
-	for index, content := range contents {
-		literals.values, content.placeholder = append(literals.values, decodeLiteral(text, content)), markerPrefix+strconv.Itoa(index)
+	literals := &elidedLiterals{}
+	for _, content := range contents {
+		if content.kind == literalFragment {
+			content.placeholder = markerPrefix + strconv.Itoa(len(literals.values))
+			literals.values, literals.useCounts = append(literals.values, decodeLiteral(text, content)), append(literals.useCounts, 0)
+		}
 	}
 	assembler := treeAssembler{literals: literals}
 	tree, err := assembler.parseRange(text, "", 0, len(text), contents, parseWhole)
-	// A continued literal changes its marker, an escape can imitate one, and a syntax error can quote one.
+	// An escape can imitate a marker, and a syntax error can quote one.
 	if err == nil && slices.ContainsFunc(literals.useCounts, func(count int) bool { return count != 1 }) ||
 		err != nil && strings.Contains(err.Error(), markerPrefix) {
 		return parseWhole(text)
@@ -66,7 +70,7 @@ const simpleEscapes = `\'nrt`
 
 var unescaper = strings.NewReplacer("''", "'", `\\`, `\`, `\'`, "'", `\n`, "\n", `\r`, "\r", `\t`, "\t")
 
-// decodeLiteral returns a copy of the value of a result of listLongLiterals.
+// decodeLiteral returns a copy of the value of a literalFragment.
 func decodeLiteral(text string, content *fragment) string {
 	value := text[content.start:content.end]
 	switch isQuoted := text[content.end] == '\''; {
@@ -93,15 +97,41 @@ func isSimpleEscapeString(token string) bool {
 	return true
 }
 
-// listLongLiterals returns a literalFragment for each long literal that decodeLiteral can read, or nil if those are a small part of text.
-func listLongLiterals(text string) (contents []*fragment) {
-	if len(text) < minElidedBytes {
-		return nil
+// EstimateScannerBytes returns the memory that the grammar allocates for the long tokens and comments of text that it must read.
+func EstimateScannerBytes(text string) int {
+	_, keptBytes := listElidedParts(text)
+	return scannerExpansion * keptBytes
+}
+
+// isElidableSpace reports whether one space can replace the comments and white space at the start of text, which follow the token
+// previous. Their form decides whether a string continues, and a comment without an end is an error.
+func isElidableSpace(previous, text string) bool {
+	if rest := skipSpace(text); rest != "" {
+		return rest[0] != '\'' || !strings.HasSuffix(previous, "'")
 	}
-	elidedBytes, tokenCount, previous := 0, 0, ""
-	for token, rest := splitToken(text); token != ""; token, rest = splitToken(rest) {
+	return skipSpace(text+"\n;") != ""
+}
+
+// listElidedParts returns a fragment for each long comment, and each long literal that decodeLiteral can read, or nil if those are a
+// small part of text. keptBytes is the size of the other long tokens and comments.
+func listElidedParts(text string) (contents []*fragment, keptBytes int) {
+	if len(text) < minElidedBytes {
+		return nil, 0
+	}
+	elidedBytes, tokenCount, previous, previousEnd := 0, 0, "", 0
+	for token, rest := splitToken(text); ; token, rest = splitToken(rest) {
 		start, delimiter := len(text)-len(rest)-len(token), ""
+		if length := start - previousEnd; length >= minElidedLiteralBytes && isElidableSpace(previous, text[previousEnd:]) {
+			contents = append(contents, &fragment{kind: spaceFragment, start: previousEnd, end: start, placeholder: " "})
+			elidedBytes += length
+		} else if length >= minElidedLiteralBytes {
+			keptBytes += length
+		}
+		if token == "" {
+			break
+		}
 		switch {
+		case token[0] == '\'' && strings.HasPrefix(skipSpace(rest), "'"): // The string continues.
 		case token[0] == '\'':
 			hasPrefix := start > 0 && (text[start-1] == '&' || measureWord(text[start-1:], true) > 0)
 			if !hasPrefix && !strings.HasSuffix(previous, "'") && strings.Count(token, "'")%2 == 0 {
@@ -115,11 +145,13 @@ func listLongLiterals(text string) (contents []*fragment) {
 		if length := len(token) - 2*len(delimiter); delimiter != "" && length >= minElidedLiteralBytes && strings.HasSuffix(token, delimiter) {
 			contents = append(contents, &fragment{kind: literalFragment, start: start + len(delimiter), end: start + len(delimiter) + length})
 			elidedBytes += length
+		} else if len(token) >= minElidedLiteralBytes {
+			keptBytes += len(token)
 		}
-		tokenCount, previous = tokenCount+1, token
+		tokenCount, previous, previousEnd = tokenCount+1, token, len(text)-len(rest)
 	}
 	if elidedBytes < max(minElidedBytes, tokenCount*minElidedBytesPerToken) {
-		return nil
+		return nil, keptBytes
 	}
-	return contents
+	return contents, keptBytes
 }

@@ -17,6 +17,8 @@ func TestElidedLiteralsGiveTheTreeOfTheWholeText(t *testing.T) {
 		`U&'\0041@'`, "U&''\n'\\0041@'", "n'@'", "x'@'", "date'@'", "date '@'", `"@"`, "'@", "'@''", "$$@", "$a$@$b$", "$" + strings.Repeat("a", minElidedBytes), "$1$@$1$",
 		`'@' || E'\001literal0'`, "'@' || '\x01literal1' || '@'", "'@' UESCAPE '!'", "/* ' */ '@' -- '\n", "interval '@' day", "('@')",
 		`E'\\n\n\r\t''\'@\\'`, `e'@\'`, `E'@\`, "E'@''", `E'@\101'`, "E'@'\n'b'", "E'@' 'b'", `E'@\\''`, "1e'@'", "U&E'@'", "'a'\nE'@'", "'@''@'\n'@'",
+		"/*@*/1", "1--@", "1 /*@", "1 /*@/*@*/", "1 /*/*@*/ '*/", "1 +/*@*/-1", "1 </*@*/> 1", "'a' --@\n'b'", "'a' /*@*/\n'b'", "'a' --@\n|| '@'", "E'a' --@\n'\\''",
+		"1;--@\n SELECT 2 /*@*/;/*@*/", "date/*@*/'@'", "U&/*@*/'a'", "U&'a' /*@*/ UESCAPE /*@*/ '!'", "'--@'", "$$a$$--@\n'b'", "(/*@*/1/*@*/,/*@*/)",
 	} {
 		for _, format := range []string{
 			"SELECT #", "SELECT #, 1 IN (1, #); SELECT 'é', ARRAY[#];", "SELECT # FROM", "SELECT #, 'é' FROM FROM", "SELECT 1 #",
@@ -25,7 +27,7 @@ func TestElidedLiteralsGiveTheTreeOfTheWholeText(t *testing.T) {
 		} {
 			statement := strings.ReplaceAll(format, "#", literal)
 			text := strings.ReplaceAll(statement, "@", long)
-			if listLongLiterals(text) == nil {
+			if parts, _ := listElidedParts(text); parts == nil {
 				continue
 			}
 			elidedCount++
@@ -61,10 +63,19 @@ func TestDoubledQuotesAreNoTokens(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/bugs/resource-limits/long-texts-exceed-proxy-memory.md.
-func TestKnownBugLongCommentTakesMemoryOfTokens(t *testing.T) {
-	text := "SELECT 1 --" + strings.Repeat("x", 1<<20)
-	assert.Greater(t, measureParseBytes(t, text), 10*len(text))
+func TestLongCommentsTakeNoMemoryOfTokens(t *testing.T) {
+	long := strings.Repeat("x", 1<<20)
+	for _, text := range []string{"SELECT 1 --" + long, "/*" + long + "*/ SELECT 1", "SELECT 'a'" + strings.Repeat(" -- a\n", 1<<18) + ", 2"} {
+		assert.Less(t, measureParseBytes(t, text), 2*len(text))
+		assert.Zero(t, EstimateScannerBytes(text))
+	}
+}
+
+func TestEstimateCoversLiteralsThatTheGrammarMustRead(t *testing.T) {
+	for _, literal := range []string{`E'\101@'`, "B'@'", "'@'\n'a'", "'a' --@\n'b'", "U&'@'"} {
+		text := "SELECT " + strings.ReplaceAll(literal, "@", strings.Repeat("1", 1<<20))
+		assert.InEpsilon(t, measureParseBytes(t, text), EstimateScannerBytes(text)+4*len(text), 0.35, literal)
+	}
 }
 
 func measureParseBytes(t *testing.T, text string) int {

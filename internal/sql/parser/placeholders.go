@@ -32,6 +32,8 @@ const (
 	separatorFragment
 	// literalFragment is the part of a string between its delimiters, and has no tree. Its placeholder is a marker of elidedLiterals.
 	literalFragment
+	// spaceFragment is the comments and white space between two tokens, and has no tree. Its placeholder is a space.
+	spaceFragment
 )
 
 // fragment is the part of a text between two byte offsets.

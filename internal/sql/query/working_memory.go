@@ -39,7 +39,7 @@ func estimateStatementMemory(text string, expansion int) int {
 
 // estimateParseMemory is estimateStatementMemory for the time of the parse.
 func estimateParseMemory(text string) int {
-	return estimateStatementMemory(text, syntaxExpansion) + (textCopyCount-1)*len(text)
+	return estimateStatementMemory(text, syntaxExpansion) + (textCopyCount-1)*len(text) + parser.EstimateScannerBytes(text)
 }
 
 // CheckParseMemory returns an error if the parse of text would exceed the memory of an idle node.

@@ -28,8 +28,12 @@ measured only once a second. A large parse now collects up to six times in 1.5 s
 
 **Cost.** A node with 128 MiB parses up to about 190,000 tokens. An `INSERT` of literal rows needs no parse there.
 
-**Open.** Long comments, bit strings, and strings with numeric escapes or several parts still cost 13 bytes for each of theirs, which nothing counts (`parser.TestKnownBugLongCommentTakesMemoryOfTokens`).
-Eight concurrent literals of 13 MB take a node with 128 MiB to 150 MiB.
+**Third fix.** Long comments, bit strings, and strings with numeric escapes or several parts still cost 13 bytes for each of theirs, which nothing counted. The grammar now gets a space in place of
+each long comment, unless that stands between the parts of a string. The others count in the estimate of a parse, so they wait for memory, and a node with 128 MiB gives 54000 from about 3 MB of them.
+Decoding those outside the grammar was rejected: it would repeat the scanner's rules for surrogates and encodings.
+
+**Open.** Eight concurrent literals of 13 MB take a node with 128 MiB to 150 MiB, as [other wide values](../backup-and-replication/restore-of-wide-rows-exceeds-memory.md) do.
 
 **Test.** `TestLargeSyntaxTreesAreBuiltOneAtATime`, `TestStatementsOfQueryStringReserveMemory` and `TestSyntaxTreeMustFitIntoMemoryOfProxy` in `internal/proxy`;
-`parser.TestElidedLiteralsGiveTheTreeOfTheWholeText`, `parser.TestLongLiteralsAreCopiedOnce`, `sql.TestParseMustFitIntoMemoryOfNode` and `session.TestCompilationOfLargeRequestIsNoStall`.
+`parser.TestElidedLiteralsGiveTheTreeOfTheWholeText`, `parser.TestLongLiteralsAreCopiedOnce`, `parser.TestLongCommentsTakeNoMemoryOfTokens`, `parser.TestEstimateCoversLiteralsThatTheGrammarMustRead`,
+`sql.TestParseMustFitIntoMemoryOfNode` and `session.TestCompilationOfLargeRequestIsNoStall`.
