@@ -188,6 +188,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
 		Files:               n.openFiles(),
 		MaxTransactionBytes: config.MemoryBytes / transactionDivisor,
+		MeasureHeapExcess:   types.MeasureHeapExcess,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 		MaxIdleHistoryBytes: config.MemoryBytes + config.FixedMemoryBytes,
 	})

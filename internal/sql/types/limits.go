@@ -103,6 +103,14 @@ func HasFreeMemory() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxH
 // HasMemoryForRequest reports whether the live heap is far enough below the limit of CheckHeap for another request.
 func HasMemoryForRequest() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*8/9 }
 
+// MeasureHeapExcess returns the part of the live heap that is above the limit of CheckHeap.
+func MeasureHeapExcess() int64 {
+	if maxHeapSize == 0 {
+		return 0
+	}
+	return max(0, GetLiveHeapSize()-maxHeapSize)
+}
+
 // GetLiveHeapSize returns the bytes that the last garbage collection found reachable.
 func GetLiveHeapSize() int64 {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}}

@@ -43,6 +43,8 @@ type Engine struct {
 	// earlierExclusions is nil until LoadEarlierExclusions has succeeded. The holder of the central mutex then replaces it.
 	earlierExclusions atomic.Pointer[[]*wire.TableExclusion]
 	_                 cpu.CacheLinePad
+	// refusedHeapExcess is the result of MeasureHeapExcess for which checkHeap has last refused a transaction.
+	refusedHeapExcess atomic.Int64
 	// openBytes is the sum of participant.countedBytes.
 	openBytes atomic.Int64
 

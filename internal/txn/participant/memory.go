@@ -9,6 +9,8 @@ const (
 	totalMemoryFactor = 2
 	// A participant may hold memoryShareRatio times the part of that which is free, so the largest ones fail first.
 	memoryShareRatio = 3
+	// checkHeap applies from MaxTransactionBytes / heapCheckDivisor.
+	heapCheckDivisor = 8
 	// maxReferenceBytes is half the size limit of an object of the built-in store, which the record of a commit must meet.
 	maxReferenceBytes = 128 << 20
 )
@@ -18,7 +20,23 @@ func (p *participant) checkMemory() *kv.LimitError {
 	if p.spill.sumReferenceBytes() > maxReferenceBytes {
 		return &kv.LimitError{Name: "the list of the files of a transaction on one node", Limit: maxReferenceBytes}
 	}
-	return p.memoryShare.resize(p.engine, p.memoryBytes)
+	previousBytes := p.memoryShare.countedBytes
+	if exceeded := p.memoryShare.resize(p.engine, p.memoryBytes); exceeded != nil || p.memoryShare.countedBytes <= previousBytes {
+		return exceeded
+	}
+	return p.checkHeap()
+}
+
+// checkHeap refuses a retry with very many reference locks while the heap is full. They cannot spill, and take several times
+// LockOverheadBytes. Each measurement refuses one transaction, whose end may leave enough memory to the others.
+func (p *participant) checkHeap() *kv.LimitError {
+	e := p.engine
+	if e.MeasureHeapExcess == nil || int64(p.referenceLockCount)*LockOverheadBytes <= e.MaxTransactionBytes/heapCheckDivisor {
+		return nil
+	} else if excessBytes := e.MeasureHeapExcess(); excessBytes == 0 || e.refusedHeapExcess.Swap(excessBytes) == excessBytes {
+		return nil
+	}
+	return &kv.LimitError{Name: "the size of a transaction on a node without free memory", Limit: e.MaxTransactionBytes / heapCheckDivisor}
 }
 
 // memoryShare is a part of Engine.openBytes.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/kv"
 	"spate/internal/kv/keys"
 	"spate/internal/txn/wire"
 )
@@ -32,4 +33,24 @@ func TestOpenTransactionsShareMemory(t *testing.T) {
 	first.End()
 	third.End()
 	assert.Equal(t, wire.Result_OK, writeRows(beginTestTxn(e), 80).Status)
+}
+
+func TestRetryWithManyReferenceLocksIsRefusedOnFullHeap(t *testing.T) {
+	e, excessBytes := newTestEngine(t), int64(0)
+	e.MeasureHeapExcess = func() int64 { return excessBytes }
+	addLocks := func(p *participant, lockCount int) *kv.LimitError {
+		p.referenceLockCount += lockCount
+		p.memoryBytes += int64(lockCount) * LockOverheadBytes
+		return p.checkMemory()
+	}
+	first, second, small := &participant{engine: e}, &participant{engine: e}, &participant{engine: e}
+	require.Nil(t, addLocks(first, 1000))
+	require.Nil(t, addLocks(second, 1000))
+	excessBytes = 1
+	assert.Nil(t, addLocks(small, 200))
+	assert.Nil(t, addLocks(first, 0))
+	assert.ErrorContains(t, addLocks(first, 200), "without free memory")
+	assert.Nil(t, addLocks(second, 200), "the measurement precedes the end of the first")
+	excessBytes = 2
+	assert.ErrorContains(t, addLocks(second, 200), "without free memory")
 }
