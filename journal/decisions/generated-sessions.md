@@ -20,13 +20,9 @@ They also found new bugs in [`MERGE`](../bugs/queries/merge-counts-suppressed-up
 and [grouping](../bugs/queries/grouped-field-of-whole-row-rejected.md), and two [further differences](../bugs/queries/remaining-sql-differences.md). Bugs that need
 concurrent sessions or faults are beyond them.
 
-The grammars avoid these cases, in which PostgreSQL's answer follows from its implementation, and Spate's is kept:
-
-- PostgreSQL evaluates a volatile operand of `IN` once per column in the list, and a volatile output beside a set-returning function once
-  more per set.
-- It checks a row that a referential action has updated, and can fail before another action repairs or deletes that row.
-- A prepared statement keeps working after its domain is renamed.
-- In Dublin, `date_add` takes `GMT` for a zone with summer time.
+The grammars once avoided four cases. They now include [a volatile operand of `IN`](../bugs/queries/volatile-operand-of-in-list-runs-once.md), which needed a fix, and a referential action that another one repairs,
+which had been fixed meanwhile (250 sessions each). They still avoid [three stated differences](../bugs/queries/remaining-sql-differences.md): the discarded call beside a set-returning function, the stale plan after a domain is renamed,
+and `GMT` as the zone of `date_add` in Dublin. `domains` avoids [an open bug](../bugs/types/stored-value-fails-unvalidated-domain-check.md).
 
 A rare session of `domains` differs because PostgreSQL keeps a cached cast after a constraint is added to the base of a domain; a new session there gives Spate's error.
 

@@ -176,6 +176,11 @@ func (m *modificationBinder) bindAssignments(s *scope, nodes []*ast.Node) {
 		}
 		m.Assignments = append(m.Assignments, tree.Assignment{Slot: m.After.Slots[target.Position], Value: value})
 	}
+	for position, target := range m.writer.Table.Columns { // A domain over an array is checked after the last of its elements.
+		if assigned[target].GetIndirection() != nil && target.Type.Domain != 0 && m.Namespace.Catalog.HasUnvalidatedCheck(target.Type) {
+			m.Assignments = append(m.Assignments, tree.Assignment{Slot: m.After.Slots[position], Value: s.withDomainCheck(m.After.Columns[position].Value, target.Type)})
+		}
+	}
 }
 
 // bindTuple returns the values of SET (a, b) = ...
@@ -216,7 +221,8 @@ func (m *modificationBinder) bindElementAssignment(s *scope, target *catalog.Col
 		panic(failure.NewUnsupported("assignment to a field, a slice or a JSON subscript, or of DEFAULT to an element,"))
 	}
 	subscripts := collect.Map(steps, func(node *ast.Node) *tree.Expression { return s.bindSubscript(node.GetAIndices().Uidx, 0) })
-	operands := []*tree.Expression{m.After.Columns[target.Position].Value, s.coerceAssignment(value, target.Type.Element, target.Name)}
+	element := s.withUnvalidatedCheck(s.coerceAssignment(value, target.Type.Element, target.Name), value.ValueType, target.Type.Element)
+	operands := []*tree.Expression{m.After.Columns[target.Position].Value, element}
 	return tree.NewOperation(tree.SetElementKind, target.Type, append(operands, subscripts...)...)
 }
 

@@ -97,7 +97,11 @@ func (b *Binder) coerceOperand(e *tree.Expression, target *types.Type) *tree.Exp
 		e = b.inferParameter(e, target)
 	}
 	if e.IsUnknown() && b.parsesAsDomain(target) {
-		return b.coerce(e, target, builtin.Implicit)
+		converted := b.coerce(e, target, builtin.Implicit)
+		if e.IsNullConstant() || b.usesOldBinding() {
+			return converted
+		}
+		return b.withDomainCheck(converted, target)
 	}
 	return b.coerce(e, target.WithModifier(types.NoModifier), builtin.Implicit)
 }
@@ -219,9 +223,16 @@ func (b *Binder) newInList(name string, left *tree.Expression, items []listItem,
 	if name == "<>" {
 		return tree.NewNegation(b.newInList("=", left, items, location))
 	}
+	columns, others := collect.Partition(items, func(item listItem) bool { return item.hasColumn })
+	if left.IsVolatile() && len(columns) > 0 && len(items) > 1 && !b.usesOldBinding() { // Each comparison evaluates it.
+		lists := slices.Collect(slices.Chunk(items, 1))
+		if len(others) > 1 {
+			lists = append([][]listItem{others}, slices.Collect(slices.Chunk(columns, 1))...)
+		}
+		return tree.NewJunction(tree.OrKind, collect.Map(lists, func(list []listItem) *tree.Expression { return b.newInList(name, left, list, location) }))
+	}
 	return b.evaluateOnceIf(len(items) > 1 && left.Kind != tree.RowKind, left, func(left *tree.Expression) *tree.Expression {
 		var tests []*tree.Expression
-		columns, others := collect.Partition(items, func(item listItem) bool { return item.hasColumn })
 		values := collect.Map(others, func(item listItem) *tree.Expression { return item.value })
 		if common := b.findListType(left, values); common != nil {
 			if b.Bindings != nil {
