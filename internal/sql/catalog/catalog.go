@@ -155,7 +155,7 @@ func (c *Catalog) GetSchemaName(oid types.OID) string {
 // GetType returns the built-in or user-defined type with oid, or nil.
 func (c *Catalog) GetType(oid types.OID) *types.Type {
 	if oid < FirstUserOID {
-		return types.LookupOID(oid)
+		return cmp.Or(types.LookupOID(oid), typesByStoredOID[oid])
 	}
 	return c.types[oid]
 }

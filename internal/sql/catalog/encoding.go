@@ -74,7 +74,7 @@ func Encode(object any) ([]byte, error) {
 		return nil, sqlerr.New(sqlerr.InternalError, "%T is not a stored catalog object", object)
 	}
 	for _, typed := range ListTyped(stored.getObject()) {
-		typed.TypeOID, typed.TypeModifier = typed.Type.GetDeclaredOID(), typed.Type.Modifier
+		typed.TypeOID, typed.TypeModifier = getStoredOID(typed.Type), typed.Type.Modifier
 		typed.Collation = ""
 		// Without a name, a domain has its own collation.
 		if typed.Type.Collation != types.DefaultCollation || typed.Type.HasDomain() && typed.Type.IsCollatable() {

@@ -109,8 +109,8 @@ var (
 	UUID          = define(2950, 2951, "uuid", "uuid", 16, KindText, CategoryUser, uuidCodec{})
 	JSONB         = define(3802, 3807, "jsonb", "jsonb", -1, KindJSONB, CategoryUser, jsonCodec{})
 	XID8          = define(5069, 271, "xid8", "xid8", 8, KindInt, CategoryUser, integerCodec{})
-	// Citext belongs to an extension, so its OIDs are not those of PostgreSQL.
-	Citext = define(9000, 9001, "citext", "citext", -1, KindCaselessText, CategoryString, textCodec{})
+	// Citext belongs to an extension, so its OIDs are not those of PostgreSQL. Clients take any OID below 10000 for a built-in type.
+	Citext = define(15000, 15001, "citext", "citext", -1, KindCaselessText, CategoryString, textCodec{})
 
 	RegProcedure = define(2202, 2207, "regprocedure", "regprocedure", 4, KindInt, CategoryNumeric, oidCodec{})
 	RegProc      = define(24, 1008, "regproc", "regproc", 4, KindInt, CategoryNumeric, oidCodec{})
