@@ -9,11 +9,16 @@ import (
 	"spate/internal/sql/types"
 )
 
-// NewDescription returns the description of a statement. columns is nil if it returns no rows.
-func NewDescription(parameterTypes []*types.Type, columns []types.Field) *Description {
+// NewDescription returns the description of a statement. columns is nil if it returns no rows. A parameter has its base type, unless
+// the client has named its domain in declaredOIDs.
+func NewDescription(parameterTypes []*types.Type, declaredOIDs []types.OID, columns []types.Field) *Description {
 	description := &Description{Columns: pgwire.EncodeColumns(columns)}
-	for _, parameterType := range parameterTypes {
-		description.ParameterTypes = binary.BigEndian.AppendUint32(description.ParameterTypes, parameterType.OID)
+	for index, parameterType := range parameterTypes {
+		oid := parameterType.OID
+		if index < len(declaredOIDs) && declaredOIDs[index] == parameterType.GetDeclaredOID() {
+			oid = declaredOIDs[index]
+		}
+		description.ParameterTypes = binary.BigEndian.AppendUint32(description.ParameterTypes, oid)
 	}
 	withoutOrigins := slices.Clone(columns)
 	for index := range withoutOrigins {

@@ -1,15 +1,31 @@
 package proxy_test
 
 import (
+	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/sessions/copy-to-reports-unknown-outcome.md.
-func TestKnownBugCopyToNeedsOutcomeOfPausedNode(t *testing.T) {
-	requireCopyErrorOnPausedNode(t, "40003", "COPY (TABLE counters) TO STDOUT")
+func TestCopyOfQueryNeedsNoOutcomeOfPausedNode(t *testing.T) {
+	requireCopyErrorOnPausedNode(t, "COPY (TABLE counters) TO STDOUT")
+	requireCopyErrorOnPausedNode(t, "SELECT 1; COPY (SELECT sum(total) FROM counters WHERE now() > '2000-01-01') TO STDOUT")
+}
+
+func TestCopyOfVolatileQueryRunsOnce(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, `CREATE TABLE items (id serial); CREATE FUNCTION add_item() RETURNS int LANGUAGE sql AS 'INSERT INTO items DEFAULT VALUES RETURNING id';
+			CREATE VIEW numbers AS SELECT nextval('items_id_seq')`)
+		for index, query := range []string{"SELECT add_item()", "TABLE numbers", "WITH added AS (INSERT INTO items DEFAULT VALUES RETURNING id) TABLE added"} {
+			var output strings.Builder
+			_, err := conn.PgConn().CopyTo(t.Context(), &output, "COPY ("+query+") TO STDOUT")
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintln(index+1), output.String(), query)
+		}
+	})
 }
 
 func TestCopyOfTableNeedsNoOutcomeOfPausedNode(t *testing.T) {
@@ -17,19 +33,19 @@ func TestCopyOfTableNeedsNoOutcomeOfPausedNode(t *testing.T) {
 		"COPY counters (id) TO STDOUT", `COPY"counters"TO/**/STDOUT`, "COPY counters TO STDIN", "SELECT 1; COPY counters TO STDOUT",
 		"BEGIN READ ONLY; COPY counters TO STDOUT; COMMIT", "SET LOCAL timezone = 'UTC'; COPY counters TO STDOUT",
 	} {
-		t.Run(statement, func(t *testing.T) { requireCopyErrorOnPausedNode(t, "40001", statement) })
+		t.Run(statement, func(t *testing.T) { requireCopyErrorOnPausedNode(t, statement) })
 	}
 }
 
 func TestExplainNeedsNoOutcomeOfPausedNode(t *testing.T) {
-	requireCopyErrorOnPausedNode(t, "40001", "EXPLAIN TABLE counters")
-	requireCopyErrorOnPausedNode(t, "40001", "SELECT 1; EXPLAIN TABLE counters")
+	requireCopyErrorOnPausedNode(t, "EXPLAIN TABLE counters")
+	requireCopyErrorOnPausedNode(t, "SELECT 1; EXPLAIN TABLE counters")
 }
 
 func TestQueryWithParenthesisAfterKeywordNeedsNoOutcomeOfPausedNode(t *testing.T) {
-	requireCopyErrorOnPausedNode(t, "40001", "EXPLAIN(ANALYZE) TABLE counters")
-	requireCopyErrorOnPausedNode(t, "40001", "SELECT(id) FROM counters")
-	requireCopyErrorOnPausedNode(t, "40001", "((SELECT id FROM counters))")
+	requireCopyErrorOnPausedNode(t, "EXPLAIN(ANALYZE) TABLE counters")
+	requireCopyErrorOnPausedNode(t, "SELECT(id) FROM counters")
+	requireCopyErrorOnPausedNode(t, "((SELECT id FROM counters))")
 }
 
 func TestExplainAnalyzeThatWritesRunsOnce(t *testing.T) {
@@ -53,7 +69,7 @@ func TestCopyThatWritesAndResemblesTableExportRunsOnce(t *testing.T) {
 	})
 }
 
-func requireCopyErrorOnPausedNode(t *testing.T, expectedCode, statement string) {
+func requireCopyErrorOnPausedNode(t *testing.T, statement string) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn, node := p.connect(t), p.cluster.PickNode().Process
 		createSpreadTable(t, p, conn)
@@ -63,6 +79,6 @@ func requireCopyErrorOnPausedNode(t *testing.T, expectedCode, statement string) 
 		node.Pause(true)
 		defer node.Resume()
 		_, err := conn.PgConn().CopyTo(t.Context(), io.Discard, statement)
-		requireCode(t, expectedCode, err)
+		requireCode(t, "40001", err)
 	})
 }

@@ -1,52 +1,54 @@
 package proxy_test
 
 import (
-	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
-func TestPreparedStatementKeepsDomainOfParameterAfterTypeChange(t *testing.T) {
-	assertTranscript(t, "CREATE DOMAIN minutes AS interval minute; CREATE TABLE holds (id int, duration minutes)",
-		`> P s insert into holds values ($1, $2) returning duration::text | S
-< ParseComplete Ready[I]
-> Q alter table holds alter id type bigint
-< Done[ALTER TABLE] Ready[I]
-> B - s 1 15 | E - | S
-< BindComplete ["00:15:00"] Done[INSERT 0 1] Ready[I]
+const createPositiveDomain = "CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TABLE seats (price positive, prices positive[])"
+
+func TestDomainParameterFailsAtBind(t *testing.T) {
+	assertTranscript(t, createPositiveDomain, `> P - select $1::positive | B - - 0 | S | B - - 0 | E - | S
+< ParseComplete ERROR[23514] Ready[I] ERROR[23514] Ready[I]
 `)
 }
 
-func TestBoundParameterDoesNotFollowChangeOfItsType(t *testing.T) {
-	const inserted = "Done[INSERT 0 1] Ready[T]"
-	const swap = "alter type state rename value 'held' to 'reserved'; alter type state rename value 'sold' to 'held'"
-	for _, test := range []struct{ parameterType, value, change, tags, expected string }{
-		{"state", "held", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", `["reserved"] ` + inserted},
-		{"state[]", "{held,NULL,sold}", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", `["{reserved,NULL,held}"] ` + inserted},
-		{"pair", "(1,2)", "alter type pair drop attribute a, add attribute c int", "Done[ALTER TYPE]", "ERROR[0A000] Ready[E]"},
-		{"state", "held", "alter type state add value 'free' before 'held'", "Done[ALTER TYPE]", `["held"] ` + inserted},
-		{"state", "held", "alter type state rename value 'held' to 'paid'", "Done[ALTER TYPE]", `["paid"] ` + inserted},
-		{"entry", "(held,now)", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", "ERROR[0A000] Ready[E]"},
-		{"entry is null", "(held,now)", "do 'begin perform pg_sleep(0.1); end'", "Done[DO]", `["false"] ` + inserted},
-		{"pair", "(1,2)", "alter type pair rename attribute a to c", "Done[ALTER TYPE]", `["(1,2)"] ` + inserted},
-	} {
-		assertTranscript(t, "CREATE TYPE state AS ENUM ('held', 'sold'); CREATE TYPE pair AS (a int, b int); CREATE TYPE entry AS (state state, at timestamptz); CREATE TABLE log (entry text)", fmt.Sprintf(`> Q begin
-< Done[BEGIN] Ready[T]
-> P - insert into log values (($1::%s)::text) returning entry | B p - %s | S
-< ParseComplete BindComplete Ready[T]
-> Q %s
-< %s Ready[T]
-> E p | S
-< %s
-`, test.parameterType, test.value, test.change, test.tags, test.expected))
-	}
+// The outcomes are those of PostgreSQL 18.
+func TestParameterIsCheckedOnlyIfItTakesTheDomain(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createPositiveDomain)
+		run := func(statement string) error {
+			return conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("-1")}, nil, nil, nil).Read().Err
+		}
+		for _, statement := range []string{"UPDATE seats SET price = $1", "UPDATE seats SET prices[1] = $1", "SELECT array_append(prices, $1) FROM seats"} {
+			requireCode(t, "23514", run(statement))
+		}
+		for _, expression := range []string{
+			"price = $1", "price > $1", "price IN ($1, 2)", "price BETWEEN $1 AND 5", "$1 = ANY (prices)", "coalesce(price, $1)", "nullif(price, $1)",
+			"price + $1", "price IS DISTINCT FROM $1", "CASE price WHEN $1 THEN 1 END", "ARRAY[price, $1]", "$1 IN (SELECT price FROM seats)",
+		} {
+			assert.NoError(t, run("SELECT "+expression+" FROM seats"), expression)
+		}
+	})
 }
 
-func TestBoundEnumParametersKeepTheirPositions(t *testing.T) {
-	assertTranscript(t, "CREATE TYPE state AS ENUM ('held', 'sold'); CREATE TABLE seats (a state, b int, c state, d state)", `> Q begin
-< Done[BEGIN] Ready[T]
-> P - insert into seats values ($1, $2, $3, $4) returning seats::text | B p - sold 7 sold held | S
-< ParseComplete BindComplete Ready[T]
-> E p | S
-< ["(sold,7,sold,held)"] Done[INSERT 0 1] Ready[T]
-`)
+func TestDeclaredDomainOfParameterIsDescribed(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createPositiveDomain)
+		declared := []uint32{uint32(queryInteger(t, conn, "SELECT 'positive'::regtype::int8")), uint32(queryInteger(t, conn, "SELECT 'positive[]'::regtype::int8"))}
+		description, err := conn.PgConn().Prepare(t.Context(), "insert", "INSERT INTO seats VALUES ($1, $2)", declared)
+		require.NoError(t, err)
+		assert.Equal(t, declared, description.ParamOIDs)
+		insert := func(prices string) error {
+			return conn.PgConn().ExecPrepared(t.Context(), "insert", [][]byte{[]byte("1"), []byte(prices)}, nil, nil).Read().Err
+		}
+		require.NoError(t, insert("{2}"))
+		execute(t, conn, "ALTER TABLE seats ADD note text")
+		require.NoError(t, insert("{3}"))
+		requireCode(t, "23514", insert("{0}"))
+	})
 }

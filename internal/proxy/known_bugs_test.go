@@ -92,15 +92,9 @@ func TestNewNodeAndControllerIgnoreSessionsOfPausedProxy(t *testing.T) {
 	})
 }
 
-// PostgreSQL sends the error in place of BindComplete.
-func TestKnownBugDomainParameterFailsAtExecute(t *testing.T) {
-	assertTranscript(t, "CREATE DOMAIN positive AS int CHECK (VALUE > 0)", `> P - select $1::positive | B - - 0 | S | B - - 0 | E - | S
-< ParseComplete BindComplete Ready[I] BindComplete ERROR[23514] Ready[I]
-`)
-}
-
-func TestKnownBugPortalWithSideEffectsHoldsStatementMemory(t *testing.T) {
-	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+// See journal/bugs/resource-limits/suspended-portal-holds-statement-memory.md.
+func TestKnownBugPortalWithSideEffectsHoldsRowsOfWindow(t *testing.T) {
+	runWithSpillingNode(t, func(t *testing.T, p *testProxy) {
 		execute(t, p.connect(t), "CREATE SEQUENCE numbers")
 		requireCode(t, "57014", sortBesideSuspendedPortals(t, p, "nextval('numbers')"))
 	})

@@ -17,9 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/compute"
 	"spate/internal/protocol"
 	"spate/internal/proxy"
 	"spate/internal/rpc"
+	"spate/internal/sim"
 	"spate/internal/sql/types"
 )
 
@@ -355,7 +357,12 @@ func TestLockHolderPassesWaitersThatFillMemoryOfNode(t *testing.T) {
 // sortBesideSuspendedPortals returns the error of a sort that must not wait for statement memory. Two other sessions
 // have each fetched the first of three rows with expression, which took a sort of 20 MB.
 func sortBesideSuspendedPortals(t *testing.T, p *testProxy, expression string) error {
-	const source = " FROM (SELECT row_number() OVER (ORDER BY repeat('x', 10000) || n) FROM generate_series(1, 2000) n) ranked WHERE row_number % 900 = 1"
+	return runBesideSuspendedPortals(t, p, expression,
+		" FROM (SELECT row_number() OVER (ORDER BY repeat('x', 10000) || n) FROM generate_series(1, 2000) n) ranked WHERE row_number % 900 = 1")
+}
+
+// runBesideSuspendedPortals is sortBesideSuspendedPortals for the FROM clause source.
+func runBesideSuspendedPortals(t *testing.T, p *testProxy, expression, source string) error {
 	for range 2 {
 		conn := p.connect(t)
 		execute(t, conn, "BEGIN")
@@ -371,5 +378,24 @@ func TestPortalWithRandomValuesReleasesStatementMemory(t *testing.T) {
 		for _, expression := range []string{"random()", "random(1, 6)", "gen_random_uuid()"} {
 			require.NoError(t, sortBesideSuspendedPortals(t, p, expression), expression)
 		}
+	})
+}
+
+// runWithSpillingNode is runWithProxy for one node that has a directory for temporary files.
+func runWithSpillingNode(t *testing.T, test func(*testing.T, *testProxy)) {
+	directory := t.TempDir()
+	runWithOptions(t, sim.Options{Seed: 1, NodeCount: 1, ConfigureNode: func(config *compute.Config) { config.SpillDirectories = []string{directory} }}, test)
+}
+
+func TestPortalWithSideEffectsReleasesMemoryOfItsSort(t *testing.T) {
+	runWithSpillingNode(t, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, "CREATE SEQUENCE numbers")
+		execute(t, conn, `BEGIN; DECLARE sorted CURSOR FOR SELECT n + 10000 * nextval('numbers') FROM generate_series(1, 2000) n
+			ORDER BY repeat('x', 10000) || n DESC`)
+		assert.Equal(t, `FETCH 1 [["10999"]]`, getOutcome(t, conn.PgConn(), "FETCH sorted"))
+		require.NoError(t, runBesideSuspendedPortals(t, p, "nextval('numbers')", " FROM generate_series(1, 2000) n ORDER BY repeat('x', 10000) || n"))
+		execute(t, conn, "MOVE 1998 sorted")
+		assert.Regexp(t, `^FETCH 1 .."\d+0001"..$`, getOutcome(t, conn.PgConn(), "FETCH 2 sorted"))
 	})
 }

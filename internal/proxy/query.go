@@ -120,7 +120,7 @@ func (c *client) newQuery(text string) (*query, error) {
 			if getErrorCode(err) == sqlerr.QueryCanceled { // a node reports any other error
 				return nil, err
 			}
-			q.isStandalone, q.startsLikeQuery = ddl.IsStandalone(node), parser.IsTableExport(node.GetCopyStmt())
+			q.isStandalone, q.startsLikeQuery = ddl.IsStandalone(node), parser.IsExport(node.GetCopyStmt())
 		}
 		return q, nil
 	}
@@ -138,7 +138,7 @@ func (c *client) newQuery(text string) (*query, error) {
 
 func (q *statementClass) classify(node *ast.Node) {
 	q.isEmpty, q.isCopy, q.isStandalone = node == nil, node.GetCopyStmt() != nil, ddl.IsStandalone(node)
-	q.startsLikeQuery = node.GetSelectStmt() != nil || node.GetExplainStmt() != nil || parser.IsTableExport(node.GetCopyStmt())
+	q.startsLikeQuery = node.GetSelectStmt() != nil || node.GetExplainStmt() != nil || parser.IsExport(node.GetCopyStmt())
 	if isCommand(node) {
 		q.command = node
 	}

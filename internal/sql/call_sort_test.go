@@ -4,17 +4,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"spate/internal/sql"
-	"spate/internal/sql/sqlerr"
 )
 
 const claimJobs = "SELECT id FROM jobs WHERE nextval('calls') + id > 0 ORDER BY priority, due LIMIT 4"
 
 // newJobQueue returns a table whose rows exceed the memory of a statement.
 func newJobQueue(t *testing.T) *client {
-	return newClient(t, sql.Options{StatementMemoryBytes: 1 << 20}, "CREATE SEQUENCE calls", "CREATE TABLE jobs (id int PRIMARY KEY, priority int, due int)",
+	return newJobQueueWithDirectories(t, nil)
+}
+
+func newJobQueueWithDirectories(t *testing.T, spillDirectories []string) *client {
+	return newClient(t, sql.Options{StatementMemoryBytes: 1 << 20, SpillDirectories: spillDirectories}, "CREATE SEQUENCE calls", "CREATE TABLE jobs (id int PRIMARY KEY, priority int, due int)",
 		"INSERT INTO jobs SELECT g, g / 3, -g FROM generate_series(1, 20000) g")
 }
 
@@ -48,9 +50,12 @@ func TestLaterSortPassesIgnoreTheWritesOfCalls(t *testing.T) {
 	assert.Equal(t, []string{"15000"}, c.mustRun(t, "SELECT id FROM jobs WHERE postpone(id) > 5000 ORDER BY due LIMIT 1"))
 }
 
-// See journal/decisions/conservative-plan.md. This test passes while its bug shows.
-func TestKnownBugSortOfUnrepeatableRowsExceedsMemory(t *testing.T) {
-	result := newJobQueue(t).run(claimJobs + " FOR UPDATE SKIP LOCKED")
-	require.NotNil(t, result.err)
-	assert.Equal(t, sqlerr.ProgramLimitExceeded, result.err.Code)
+func TestSortOfUnrepeatableRowsSpills(t *testing.T) {
+	c := newJobQueueWithDirectories(t, []string{t.TempDir()})
+	assert.Equal(t, []string{"2", "1", "5", "4"}, c.mustRun(t, claimJobs+" FOR UPDATE SKIP LOCKED"))
+	assert.Equal(t, []string{"4"}, c.mustRun(t, "SELECT currval('calls')"))
+
+	// Equal keys keep the order of the input.
+	const query = "SELECT id FROM (SELECT id, nextval('calls') AS n FROM jobs) s, LATERAL nextval(CASE WHEN n > 0 THEN 'calls' END) ORDER BY id % 7 DESC LIMIT 19999"
+	assert.Equal(t, openClient(t, c.db, sql.Options{}).mustRun(t, query), c.mustRun(t, query))
 }

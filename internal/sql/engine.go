@@ -143,8 +143,8 @@ func (s *Statement) MayWrite() bool {
 	return s.IsVolatile() || !s.IsEmpty && !s.IsQuery() && !s.program.IsExplain()
 }
 
-// IsTableExport reports whether s is COPY TO without a query.
-func (s *Statement) IsTableExport() bool { return !s.IsEmpty && s.program.IsTableExport }
+// IsReadOnlyExport reports whether s is COPY TO of a table, or of a query that is not volatile.
+func (s *Statement) IsReadOnlyExport() bool { return !s.IsEmpty && s.program.IsReadOnlyExport }
 
 // IsVolatile reports whether s calls volatile functions, locks rows or writes.
 func (s *Statement) IsVolatile() bool { return !s.IsEmpty && s.program.IsVolatile() }
@@ -270,6 +270,16 @@ func (e *Engine) Execute(ctx context.Context, txn kv.Txn, session *Session, stat
 	request.Literals = statement.literals
 	result.Command, result.RowCount, err = e.queries.Execute(ctx, txn, session, statement.program, request)
 	return result, err
+}
+
+// CheckParameters applies the constraints of their domains to the parameters of statement, as the message Bind does.
+func (e *Engine) CheckParameters(ctx context.Context, txn kv.Txn, session *Session, statement *Statement, parameters []types.Value) (err error) {
+	if len(parameters) == 0 || statement.program.ParameterCheck == nil {
+		return nil
+	}
+	defer sqlerr.RecoverPanic(&err)
+	_, _, err = e.queries.Execute(ctx, txn, session, statement.program.ParameterCheck, Request{Parameters: parameters})
+	return err
 }
 
 // EvaluateArguments returns the parameters of statement for the expressions of an EXECUTE. Prepare it again afterwards, because

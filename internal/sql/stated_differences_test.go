@@ -36,18 +36,6 @@ func TestStableSortKeyIsComputedAgainFromLockedRow(t *testing.T) {
 		"SELECT count_call(id) FROM seats ORDER BY count_call(id) FOR UPDATE", "SELECT currval('calls')")
 }
 
-func TestStoredVariableMustPassUnvalidatedDomainCheck(t *testing.T) {
-	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
-		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-		"CREATE FUNCTION add_seat(amount) RETURNS amount LANGUAGE sql AS 'INSERT INTO seats VALUES ($1) RETURNING price'", "SELECT add_seat(price) FROM seats")
-}
-
-func TestResultMustPassUnvalidatedDomainCheck(t *testing.T) {
-	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
-		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-		"CREATE FUNCTION get_price(amount) RETURNS amount RETURN $1", "SELECT get_price(price) FROM seats")
-}
-
 func TestConflictTargetIgnoresVariable(t *testing.T) {
 	assertKnownDifference(t, "1", "42702", "CREATE TABLE seats (id int PRIMARY KEY)",
 		"CREATE FUNCTION add_seat(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO seats VALUES (id) ON CONFLICT (id) DO NOTHING; RETURN id; END'", "SELECT add_seat(1)")
@@ -85,9 +73,7 @@ func TestOldViewsKeepWeakerRulesOfGrouping(t *testing.T) {
 	assert.NotContains(t, c.mustRun(t, "SELECT pg_get_viewdef('totals')")[0], "GROUP BY")
 }
 
-func TestAssignmentInTriggerMustPassUnvalidatedDomainCheck(t *testing.T) {
-	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int, price amount)", "INSERT INTO seats VALUES (1, -1)",
-		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-		"CREATE FUNCTION copy_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := NEW.price; RETURN NEW; END'",
-		"CREATE TRIGGER copy_price BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION copy_price()", "UPDATE seats SET id = 2 RETURNING price")
+func TestAbbreviationWithOneOffsetIsNoZoneWithSummerTime(t *testing.T) {
+	assertKnownDifference(t, "2026-10-25 23:30:00+00", "2026-10-26 00:30:00+00", "SELECT set_config('timezone', 'Europe/London', false)",
+		"SELECT date_add(timestamptz '2026-10-25 00:30', '1 day', 'BST')::text")
 }

@@ -1,7 +1,7 @@
 package sql_test
 
 import (
-	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -43,10 +43,27 @@ func TestWithQueryThatShadowsItsTableIsInlined(t *testing.T) {
 	}
 }
 
-// See journal/bugs/queries/inlined-cte-yields-different-rows.md. PostgreSQL writes such rows to disk.
-func TestKnownBugMaterializedWithQueryExceedsMemory(t *testing.T) {
-	const query = "WITH queued AS %s (SELECT * FROM (SELECT DISTINCT id, due FROM jobs) s) SELECT count(*) FROM queued a, queued b WHERE a.id = 1 AND b.id = 2"
-	c := newJobQueue(t)
-	requireCode(t, "54000", c.run(fmt.Sprintf(query, "")), query)
-	assert.Equal(t, []string{"1"}, c.mustRun(t, fmt.Sprintf(query, "NOT MATERIALIZED")))
+func TestMaterializedWithQuerySpills(t *testing.T) {
+	c := newJobQueueWithDirectories(t, []string{t.TempDir()})
+	inMemory := openClient(t, c.db, sql.Options{})
+	for _, query := range []string{
+		"WITH queued AS (SELECT * FROM (SELECT DISTINCT id, due FROM jobs) s) SELECT count(*) FROM queued a, queued b WHERE a.id = 1 AND b.id = 2",
+		// The inner reader moves the rows to the file while the outer one is among them.
+		"WITH queued AS MATERIALIZED (TABLE jobs) SELECT id, (SELECT due FROM queued b WHERE b.id >= 4 * a.id LIMIT 1) FROM queued a WHERE id % 1000 = 500 LIMIT 7",
+		"WITH queued AS MATERIALIZED (SELECT FROM jobs, generate_series(1, 10)) SELECT count(*) FROM queued",
+		`WITH queued AS MATERIALIZED (SELECT j, ROW(id, ROW('a'::char(3), NULL)) AS nested, array_fill(id, '{2,1}', '{0,-3}') AS matrix, '{}'::int[] AS empty,
+			-id * 1e30 / 7 AS large, id / 8.0 AS small, '{NaN,-Infinity}'::numeric[] AS special, -0.0::float8 * id AS zero, id * interval '-1 mon 1 day -1 s' AS span,
+			repeat('é', id % 3) AS label, jsonb_build_array(id) AS document, id % 2 = 0 AS is_even, CASE WHEN id = 9 THEN repeat('x', 100000) END AS wide
+			FROM jobs j WHERE id < 3000) SELECT *, to_json(nested) FROM queued`,
+	} {
+		assert.Equal(t, inMemory.mustRun(t, query), c.mustRun(t, query), query)
+	}
+	assert.Equal(t, []string{"200010000"}, c.mustRun(t, "WITH deleted AS (DELETE FROM jobs RETURNING *) SELECT sum(id) FROM deleted"))
+}
+
+func TestWithQueryThatCannotSpillExceedsMemory(t *testing.T) {
+	const endless = "WITH RECURSIVE numbers (n) AS MATERIALIZED (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT count(*) FROM numbers"
+	requireCode(t, "54000", newJobQueueWithDirectories(t, []string{t.TempDir()}).run(endless), endless)
+	const wide = "WITH queued AS MATERIALIZED (SELECT repeat(id::text, 100) FROM jobs) SELECT count(*) FROM queued"
+	requireCode(t, "54000", newJobQueueWithDirectories(t, []string{filepath.Join(t.TempDir(), "missing")}).run(wide), wide)
 }

@@ -48,8 +48,8 @@ the on-sale's `hold_seats` claims its seats in such a loop. So the first batch r
 | Release | 10.2 (7.3 to 12.1) | 10.0 (8.8 to 11.0) | 7 |
 
 A sort before a call cannot discard rows, because the call may reject any number. Holding all of them gave 54000 without an index. So at a quarter of the statement's memory the sort
-drops its last half, and scans again if the calls use up the rest; primary keys break ties. Calls that reject every row cost one scan per pass. An input that can differ between scans is still held whole
-(`TestKnownBugSortOfUnrepeatableRowsExceedsMemory`). The first version also ignored an index on the first sort key alone: 113 ms instead of 15 for 50,000 rows, as an
+drops its last half, and scans again if the calls use up the rest; primary keys break ties. Calls that reject every row cost one scan per pass. An input that can differ between scans goes to
+[sorted runs in a file](../bugs/resource-limits/materialized-rows-exceed-statement-memory.md). The first version also ignored an index on the first sort key alone: 113 ms instead of 15 for 50,000 rows, as an
 independent tester (a model) found. It now sorts one group of ties at a time.
 
 ## Generators

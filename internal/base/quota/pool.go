@@ -239,13 +239,7 @@ func (p *Pool) Release(account *Account) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if account.canOvercommit {
-		p.overcommitCount--
-	}
-	if account.isExempt {
-		index := slices.IndexFunc(p.exemptTimes, account.TransactionTime.Equal)
-		p.exemptTimes = slices.Delete(p.exemptTimes, index, index+1)
-	}
+	p.endOvercommit(account)
 	p.freeHeadroomBytes += account.headroomBytes
 	if pooledBytes := account.reservedBytes - account.headroomBytes; pooledBytes > 0 {
 		p.usedBytes, p.activeAt = p.usedBytes-pooledBytes, time.Now()
@@ -255,6 +249,36 @@ func (p *Pool) Release(account *Account) {
 	}
 	*account = Account{}
 	p.grantWaiters()
+}
+
+// Shrink reduces account to what covers byteCount bytes. It keeps the bytes of the headroom.
+func (p *Pool) Shrink(account *Account, byteCount int64) {
+	surplusBytes := account.reservedBytes - max(account.headroomBytes, byteCount/chunkBytes*chunkBytes)
+	if surplusBytes <= 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	account.reservedBytes -= surplusBytes
+	p.usedBytes, p.activeAt = p.usedBytes-surplusBytes, time.Now()
+	if p.usedBytes <= p.capacity {
+		p.stallCapacity = 0
+	}
+	if p.usedBytes <= p.capacity || account.reservedBytes == 0 {
+		p.endOvercommit(account)
+	}
+	p.grantWaiters()
+}
+
+func (p *Pool) endOvercommit(account *Account) {
+	if account.canOvercommit {
+		p.overcommitCount--
+	}
+	if account.isExempt {
+		index := slices.IndexFunc(p.exemptTimes, account.TransactionTime.Equal)
+		p.exemptTimes = slices.Delete(p.exemptTimes, index, index+1)
+	}
+	account.canOvercommit, account.isExempt = false, false
 }
 
 func (p *Pool) hasCapacity(byteCount int64) bool {

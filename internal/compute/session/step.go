@@ -103,7 +103,7 @@ func (w *worker) bindStatement(step *protocol.Step) (*sql.Statement, error) {
 	if err != nil || step.IsDescribeOnly && len(step.Binding) == 0 || prepared.IsEmpty {
 		return prepared, err
 	}
-	if !step.IsDescribeOnly && w.isWriteForbidden() && (prepared.MayWrite() && !prepared.IsTableExport() || len(step.Arguments) > 0) {
+	if !step.IsDescribeOnly && w.isWriteForbidden() && (prepared.MayWrite() && !prepared.IsReadOnlyExport() || len(step.Arguments) > 0) {
 		return nil, errWriteForbidden
 	}
 	return w.bindParameters(step, prepared)
@@ -165,7 +165,7 @@ func (w *worker) describeStatement(entry *statement, parameterTypes []types.OID)
 		return nil, nil, err
 	}
 	if previous != prepared {
-		described = &describedStatement{weak.Make(prepared), protocol.NewDescription(prepared.ParameterTypes, prepared.Columns)}
+		described = &describedStatement{weak.Make(prepared), protocol.NewDescription(prepared.ParameterTypes, entry.definition.ParameterTypes, prepared.Columns)}
 		entry.latest.Store(described)
 	}
 	return prepared, described.description, nil
@@ -289,7 +289,10 @@ func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*
 		}
 		w.parameters = append(w.parameters, value)
 	}
-	return prepared, checkBoundComposites(step.BoundParameters, prepared.ParameterTypes, w.parameters)
+	if err := checkBoundComposites(step.BoundParameters, prepared.ParameterTypes, w.parameters); err != nil {
+		return nil, err
+	}
+	return prepared, w.server.config.Engine.CheckParameters(w.ctx, w.txn, &w.session, prepared, w.parameters)
 }
 
 // evaluateArguments sets w.parameters to the values of the expressions of an EXECUTE statement.

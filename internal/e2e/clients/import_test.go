@@ -88,8 +88,9 @@ func TestScansOfWideRowsStayNearMemoryLimit(t *testing.T) {
 	require.LessOrEqual(t, measureWideRowPeakMiB(t, 8), wideRowMemoryLimitMiB*11/10)
 }
 
+// This test bounds the excess that TestKnownBugWritersOfWideRowsWaitWithUncountedValues shows.
 // The kernel can reclaim the pages of the executable, and maps more or fewer of them by the state of its cache.
-func TestConcurrentWideRowsStayWithinMemoryLimit(t *testing.T) {
+func TestConcurrentWideRowsStayNearMemoryLimit(t *testing.T) {
 	c := e2e.StartCluster(t, "--min-nodes", "1", "--max-nodes", "1", "--memory-limit", fmt.Sprint(wideRowMemoryLimitMiB, "MiB"))
 	execute(t, c.Connect(), "CREATE TABLE documents (id serial PRIMARY KEY, body text)")
 	var writers errgroup.Group

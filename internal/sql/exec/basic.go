@@ -34,7 +34,7 @@ func (b *Builder) linkAssign(o *plan.AssignOperator, next Step) Step {
 }
 
 func (b *Builder) linkDistinct(o *plan.DistinctOperator, next Step) Step {
-	seen := newState[keyTable](b)
+	seen := newState[keySet](b)
 	run := b.Build(o.Input, newDuplicateFilter(seen, o.Keys, next))
 	return func(f *Frame) error {
 		seen.get(f).reset(f)
@@ -43,13 +43,13 @@ func (b *Builder) linkDistinct(o *plan.DistinctOperator, next Step) Step {
 }
 
 // newDuplicateFilter returns a step that calls next for the first row with each value of keys.
-func newDuplicateFilter(seen stateKey[keyTable], keys []*tree.Expression, next Step) Step {
+func newDuplicateFilter(seen stateKey[keySet], keys []*tree.Expression, next Step) Step {
 	return func(f *Frame) error {
 		table := seen.get(f)
 		if _, err := table.evaluateKey(f, keys); err != nil {
 			return err
 		}
-		if _, isNew, err := table.add(f); err != nil || !isNew {
+		if isNew, err := table.addKey(f); err != nil || !isNew {
 			return err
 		}
 		return next(f)

@@ -89,6 +89,8 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 		return b.linkPartialSort(o, next)
 	case *plan.MultiPassSortOperator:
 		return b.linkMultiPassSort(o, next)
+	case *plan.ExternalSortOperator:
+		return b.linkExternalSort(o, next)
 	case *plan.WindowOperator:
 		return b.linkWindow(o, next)
 	case *plan.AggregateOperator:

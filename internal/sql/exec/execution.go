@@ -26,6 +26,8 @@ type Host interface {
 	GetSequences() *table.Sequences
 	// ReserveFromPool waits until the statement may use byteCount bytes of the memory that the node's statements share.
 	ReserveFromPool(byteCount int64) error
+	// ShrinkReservation returns to that pool what exceeds Execution.MemoryBytes.
+	ShrinkReservation()
 	ReserveWorkingMemory(byteCount int) (release func(), err error)
 	ReserveDocumentMemory(textBytes int) error
 	// RecordKeyChange records that the statement with savepoint has changed a row, if a cursor or a caller must know that.

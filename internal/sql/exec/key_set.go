@@ -15,6 +15,8 @@ type keySet struct {
 	pool          *spill.Pool
 	spilled       spill.Map
 	overflowBytes int
+	// staysInMemory prevents the file.
+	staysInMemory bool
 }
 
 func (s *keySet) reset(f *Frame) {
@@ -26,7 +28,7 @@ func (s *keySet) reset(f *Frame) {
 
 // addKey adds s.key.
 func (s *keySet) addKey(f *Frame) (isNew bool, err error) {
-	if e := f.Execution; s.pool == nil && s.bytes >= minSpilledSetBytes && e.MemoryBytes > e.MemoryLimit/2 {
+	if e := f.Execution; s.pool == nil && !s.staysInMemory && s.bytes >= minSpilledSetBytes && e.MemoryBytes > e.MemoryLimit/2 {
 		s.pool = e.Host.GetSpillOptions().NewPool()
 	}
 	if s.pool == nil {

@@ -11,7 +11,9 @@ import (
 // materializedRows holds the rows that a WITH query has yielded so far. As in PostgreSQL, the query runs only as far as its
 // readers need, so for a reader that may stop early it runs as a coroutine.
 type materializedRows struct {
+	// RowBuffer holds the rows after those of file.
 	RowBuffer
+	file       rowFile
 	isComplete bool
 	// err is that with which the query ended. Every reader that reaches the end gets it.
 	err error
@@ -30,7 +32,19 @@ func (m *materializedRows) reset(f *Frame) {
 		m.stop()
 	}
 	m.RowBuffer.reset(f)
+	m.file.reset(f)
 	*m = materializedRows{RowBuffer: m.RowBuffer}
+}
+
+func (m *materializedRows) countRows() int { return m.file.rowCount + m.RowCount }
+
+// spillIfDue moves the rows in memory to the file once the statement uses half of its memory.
+func (m *materializedRows) spillIfDue(f *Frame) error {
+	if e := f.Execution; e.MemoryBytes <= e.MemoryLimit/2 || !f.canSpill(&m.RowBuffer) {
+		return nil
+	}
+	defer m.RowBuffer.reset(f)
+	return m.file.addRows(f, &m.RowBuffer, m.GetRow)
 }
 
 // addRows adds one row, or all that remain if demand is nil, unless the query ends first.
@@ -65,14 +79,21 @@ func (m *materializer) emitRows(f *Frame, slots tree.SlotSet, demand *plan.Deman
 		}
 	}
 	rows := m.key.get(f)
+	var reader rowFileReader
+	defer reader.Release(f)
 	for index := 0; ; index++ {
-		if index == rows.RowCount && !rows.isComplete {
+		if index == rows.countRows() && !rows.isComplete {
 			m.addRows(f, rows, demand)
 		}
-		if index == rows.RowCount {
+		if index == rows.countRows() {
 			return rows.err
+		} else if index >= rows.file.rowCount {
+			f.restoreSlots(slots, rows.GetRow(index-rows.file.rowCount))
+		} else if err := reader.readRow(f, &rows.file, index); err != nil {
+			return err
+		} else {
+			f.restoreSlots(slots, reader.row)
 		}
-		f.restoreSlots(slots, rows.GetRow(index))
 		if err := f.emitRow(next); err != nil {
 			return err
 		}
@@ -109,13 +130,19 @@ func (b *Builder) buildMaterialization(planned *plan.Materialization) *materiali
 	}
 	m, q := &materializer{key: stateKey[materializedRows](planned.Table.ID)}, planned.Table.Query
 	collect.SetEntry(&b.materializers, planned, m)
-	values := tree.GetValues(q.Columns)
+	values, isRecursive := tree.GetValues(q.Columns), false
+	if q.From != nil { // The limit on memory ends a recursion that has no end, before that fills the disk.
+		_, isRecursive = q.From.Source.(*tree.RecursiveUnion)
+	}
 	m.run = b.Build(planned.Root, func(f *Frame) error {
 		if len(values) == 0 && q.Command != "" {
 			return nil
 		}
 		rows := m.key.get(f)
 		err := rows.addSlots(f, nil, values...)
+		if err == nil && !isRecursive {
+			err = rows.spillIfDue(f)
+		}
 		if err == nil && rows.demand != nil && !rows.suspend(struct{}{}) {
 			return errReadersEnded
 		}

@@ -79,7 +79,7 @@ func (b *Builder) linkRecursion(o *plan.RecursionOperator, next Step) Step {
 		}
 		return next(f)
 	}
-	seen := newState[keyTable](b)
+	seen := newState[keySet](b)
 	if !o.Source.KeepsDuplicates {
 		consume = newDuplicateFilter(seen, o.Source.Outputs, consume)
 	}
@@ -88,6 +88,7 @@ func (b *Builder) linkRecursion(o *plan.RecursionOperator, next Step) Step {
 		state := work.get(f)
 		state.reset(f)
 		seen.get(f).reset(f)
+		seen.get(f).staysInMemory = true // The limit on memory ends a recursion that has no end.
 		err := runLeft(f)
 		for err == nil && state.current.RowCount > 0 {
 			state.previous, state.current = state.current, state.previous

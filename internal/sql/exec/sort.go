@@ -29,6 +29,16 @@ func compareKeys(keys []tree.SortKey, left, right []types.Value) int {
 	return 0
 }
 
+// compareSortKeys is compareKeys within the limits of the statement.
+func (f *Frame) compareSortKeys(keys []tree.SortKey, left, right []types.Value) (order int, err error) {
+	kind, size := types.KindNull, 0
+	for index := range keys {
+		kind, size = max(kind, left[index].Kind()), size+left[index].GetSize()+right[index].GetSize()
+	}
+	err = f.runComparison(kind, size, func() { order = compareKeys(keys, left, right) })
+	return order, err
+}
+
 // sortBuffer is a RowBuffer whose rows can be sorted.
 type sortBuffer struct {
 	RowBuffer
@@ -50,12 +60,7 @@ func (b *sortBuffer) sort(f *Frame, keys []tree.SortKey, offset int) (err error)
 		if err = cmp.Or(err, f.Execution.CheckCancellation()); err != nil {
 			return 0 // Sorting equal rows takes linear time.
 		}
-		leftKeys, rightKeys := b.values[left*b.width+offset:][:len(keys)], b.values[right*b.width+offset:][:len(keys)]
-		kind, size := types.KindNull, 0
-		for index := range keys {
-			kind, size = max(kind, leftKeys[index].Kind()), size+leftKeys[index].GetSize()+rightKeys[index].GetSize()
-		}
-		err = f.runComparison(kind, size, func() { order = compareKeys(keys, leftKeys, rightKeys) })
+		order, err = f.compareSortKeys(keys, b.values[left*b.width+offset:], b.values[right*b.width+offset:])
 		return cmp.Or(order, left-right)
 	})
 	return err
@@ -96,7 +101,7 @@ const (
 
 func (b *Builder) linkSort(o *plan.SortOperator, next Step) Step {
 	expressions := tree.GetSortValues(o.Keys)
-	key := newState[sortBuffer](b)
+	key := newState[externalSort](b)
 	run := b.Build(o.Input, func(f *Frame) error {
 		buffer := key.get(f)
 		if err := buffer.addSlots(f, o.Saved, expressions...); err != nil || o.Bound == nil {
@@ -125,6 +130,6 @@ func (b *Builder) linkSort(o *plan.SortOperator, next Step) Step {
 		if err := run(f); err != nil {
 			return err
 		}
-		return buffer.emitSorted(f, o.Keys, o.Saved, next)
+		return buffer.emitAll(f, o.Keys, o.Saved, next)
 	}
 }

@@ -146,7 +146,5 @@ func checkLimits(text string, safeLength int) error {
 	return checkNesting(text)
 }
 
-// IsTableExport reports whether statement, which may be nil, is COPY TO without a query.
-func IsTableExport(statement *ast.CopyStmt) bool {
-	return statement.GetRelation() != nil && !statement.IsFrom
-}
+// IsExport reports whether statement, which may be nil, is COPY TO.
+func IsExport(statement *ast.CopyStmt) bool { return statement != nil && !statement.IsFrom }

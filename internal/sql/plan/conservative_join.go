@@ -304,7 +304,7 @@ func (j *conservativeJoin) addSortedOperands(operands []joinOperand) {
 	if canRescan {
 		j.result = j.planMultiPassSort(j.result, order, tieBreakers, needed)
 	} else {
-		j.result = j.planSort(j.result, order, needed, nil)
+		j.result = j.planExternalSort(j.result, order, needed)
 	}
 }
 

@@ -34,7 +34,7 @@ func (p *Node) wrap(label string, operator any) *Node {
 // EndsWithSort reports whether all rows are sorted before the first is returned.
 func (p *Node) EndsWithSort() bool {
 	switch p.Operator.(type) {
-	case *SortOperator, *PartialSortOperator, *MultiPassSortOperator:
+	case *SortOperator, *PartialSortOperator, *MultiPassSortOperator, *ExternalSortOperator:
 		return true
 	case *LimitOperator, *ResetOperator, *DistinctOperator:
 		return p.Children[0].EndsWithSort()

@@ -52,3 +52,17 @@ func (p *planner) planMultiPassSort(input *Node, keys []tree.SortKey, tieBreaker
 	result.isOrdered = true
 	return result
 }
+
+// ExternalSortOperator sorts within bounded memory. The rows that do not fit go to a temporary file.
+type ExternalSortOperator struct {
+	Input *Node
+	Keys  []tree.SortKey
+	Saved tree.SlotSet
+}
+
+// planExternalSort is planMultiPassSort for an input that must run only once.
+func (p *planner) planExternalSort(input *Node, keys []tree.SortKey, needed tree.SlotSet) *Node {
+	result := newPlan("Sort", input.Provides, &ExternalSortOperator{Input: input, Keys: keys, Saved: input.Provides.Intersect(needed)}, input)
+	result.isOrdered = true
+	return result
+}

@@ -32,6 +32,23 @@ func withParameterChecks(declared []*types.Type, run exec.Step) exec.Step {
 	return run
 }
 
+// compileParameterCheck returns Program.ParameterCheck for p. The execution of p can repeat a check, so that omits the domains
+// whose constraints have side effects.
+func (r *Runtime) compileParameterCheck(p *Program) (*Program, error) {
+	checkedTypes := collect.Map(p.ParameterTypes, func(t *types.Type) *types.Type {
+		if !t.HasDomain() && !t.HasDomainField() || p.namespace.Catalog.TypeHasVolatileAccess(t) {
+			return nil
+		}
+		return t
+	})
+	if !slices.ContainsFunc(checkedTypes, func(t *types.Type) bool { return t != nil }) {
+		return nil, nil
+	}
+	return r.compile(p.namespace, func(c *compiler, check *Program) {
+		c.ParameterTypes, check.run = p.ParameterTypes, withParameterChecks(checkedTypes, func(*exec.Frame) error { return nil })
+	})
+}
+
 type (
 	domainCheckKey   types.OID
 	domainObjectsKey types.OID

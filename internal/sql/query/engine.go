@@ -135,7 +135,7 @@ func (e *Engine) Compile(ctx context.Context, txn kv.Txn, session *Session, stat
 	r := e.acquireCompilingRuntime(ctx, txn, session)
 	defer e.releaseRuntime(r)
 	parameterOIDs = slices.Clone(parameterOIDs)
-	return r.compileAdaptive(nil, func(c *compiler, p *Program) {
+	p, err := r.compileAdaptive(nil, func(c *compiler, p *Program) {
 		c.Text, c.InfersParameters = text, true
 		c.ParameterTypes = collect.Map(parameterOIDs, func(oid types.OID) *types.Type {
 			if oid == 0 || oid == types.Unknown.OID {
@@ -151,6 +151,10 @@ func (e *Engine) Compile(ctx context.Context, txn kv.Txn, session *Session, stat
 		c.compileStatement(p, statement)
 		p.run = withParameterChecks(declaredTypes, p.run)
 	})
+	if err == nil {
+		p.ParameterCheck, err = r.compileParameterCheck(p)
+	}
+	return p, err
 }
 
 // Execute runs a program from Compile, and returns its command tag and row count.

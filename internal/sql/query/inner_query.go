@@ -42,12 +42,17 @@ func (c *compiler) declareInnerQuery(node *ast.Node) innerQueryScope {
 	if query == nil {
 		return innerQueryScope{}
 	}
-	c.ParameterTypes = failure.Must(c.runtime.compile(c.Namespace, func(inner *compiler, p *Program) {
+	c.ParameterTypes = c.previewInnerQuery(query).ParameterTypes
+	return innerQueryScope{text: c.Text, variables: c.Variables, parameterTypes: c.ParameterTypes}
+}
+
+// previewInnerQuery compiles query with its statement, for the properties of the result. That is never run.
+func (c *compiler) previewInnerQuery(query *ast.Node) *Program {
+	return failure.Must(c.runtime.compile(c.Namespace, func(inner *compiler, p *Program) {
 		inner.Context, inner.Text, inner.Variables = c.Context, c.Text, c.Variables
 		inner.InfersParameters, inner.ParameterTypes = c.InfersParameters, c.ParameterTypes
 		inner.compileQuery(p, inner.BindRoot(query), nil)
-	})).ParameterTypes
-	return innerQueryScope{text: c.Text, variables: c.Variables, parameterTypes: c.ParameterTypes}
+	}))
 }
 
 // enterInnerQueryScope gives inner queries scope, with values, until leave is called.

@@ -66,3 +66,6 @@ func (r *Runtime) ReserveFromPool(byteCount int64) error {
 	}
 	return r.engine.memory.Reserve(r.Context, &r.Account, byteCount)
 }
+
+// ShrinkReservation implements exec.Host.
+func (r *Runtime) ShrinkReservation() { r.engine.memory.Shrink(&r.Account, r.MemoryBytes) }

@@ -28,14 +28,16 @@ import (
 type Program struct {
 	// ParameterTypes is set for a client's statement.
 	ParameterTypes []*types.Type
+	// ParameterCheck checks the domains of those parameters. It is nil if they have none.
+	ParameterCheck *Program
 	// Columns is nil if the statement returns no rows.
 	Columns []types.Field
 	// IsStandalone is set if the statement cannot run inside a transaction block.
 	IsStandalone bool
 	// Copy is set for COPY.
 	Copy *sqlcopy.Description
-	// IsTableExport is set for COPY TO without a query.
-	IsTableExport bool
+	// IsReadOnlyExport is set for COPY TO of a table, or of a query that is not volatile.
+	IsReadOnlyExport bool
 
 	// command is the command tag, or empty if run sets Runtime.command.
 	command string

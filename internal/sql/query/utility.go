@@ -102,8 +102,9 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {
 	c.BindCopy(statement)
-	p.mayWrite, p.IsTableExport = statement.IsFrom, parser.IsTableExport(statement)
+	p.mayWrite = statement.IsFrom
 	p.command, p.Copy = "COPY", new(failure.Must(sqlcopy.Describe(c.runtime, statement)))
+	p.IsReadOnlyExport = !statement.IsFrom && (statement.Query == nil || !c.previewInnerQuery(statement.Query).IsVolatile())
 	p.run = func(f *exec.Frame) (err error) {
 		r := getRuntime(f)
 		f.RowCount, err = sqlcopy.Execute(r, statement, r.request.CopyInput, r.request.CopyOutput)

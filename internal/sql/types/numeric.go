@@ -44,7 +44,11 @@ func NewNumeric(decimal *apd.Decimal) (Value, error) {
 			return NewSmallNumeric(decimal.Coeff.Int64()*int64(decimal.Sign()), int(-decimal.Exponent)), nil
 		}
 	}
-	return Value{kind: KindNumeric, pointer: unsafe.Pointer(decimal)}, nil
+	return newLargeNumeric(decimal), nil
+}
+
+func newLargeNumeric(decimal *apd.Decimal) Value {
+	return Value{kind: KindNumeric, pointer: unsafe.Pointer(decimal)}
 }
 
 // NewNumericOverflowError returns the error for a value beyond the limits of numeric.

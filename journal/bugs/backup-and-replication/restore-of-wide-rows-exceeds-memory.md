@@ -27,9 +27,12 @@ One client now takes 119 MiB, and eight take 120 to 132 MiB in eleven runs, and 
 **Failed attempts.** Waiting before the row was charged to its task let 32 clients start at once: 243 MiB. Admitting tasks only up to a live heap of 56 MiB gained
 nothing, and refused up to a quarter of the statements.
 
-**Open.** Those peaks include 41 MiB of the executable, which the kernel can reclaim; the tests allow for that. A statement that computes a wide value is admitted by the size of its request, so each waiter still holds one copy.
+Assuming 44 MiB for the executable gave 138 and 139 MiB for 8 and 32 clients. Also letting `repeat` wait for the row's memory before it builds its value gave 113 and 129 MiB, without refusals (one run each).
+That was not kept: it still misses the limit, takes a seventh of the heap from every such node, and helps neither another function nor a value that is read from a table.
+
+**Open.** Those peaks include 41 MiB of the executable, which the kernel can reclaim; the tests allow for that. A statement that computes a wide value is admitted by the size of its request, so each waiter still holds one copy (`sql.TestKnownBugWritersOfWideRowsWaitWithUncountedValues`).
 
 **Cost.** Such rows are restored, flushed and compacted one at a time, and the first read after a flush fetches them from storage.
 
 **Tests.** `TestWideRowsAreImportedOneAtATime`, `TestCompactionOfWideRowsLoadsOneAtATime`, `TestWideRowsStayNearMemoryLimit`, and
-`TestConcurrentWideRowsStayWithinMemoryLimit`.
+`TestConcurrentWideRowsStayNearMemoryLimit`.

@@ -15,6 +15,6 @@ One whose name occurs once in the statement still merges. The count omits the qu
 **Second fix.** The copies had the same rows, but not the same order, so references with `LIMIT` and no `ORDER BY` differed. A statement with two such readers
 now materializes its queries with several references (`comparesRowOrders`). Materializing them always, as PostgreSQL does, would turn lookups into full scans.
 
-**Cost.** As in PostgreSQL, such a query with several references is computed without their conditions. Its rows count toward the statement's memory (`TestKnownBugMaterializedWithQueryExceedsMemory`).
+**Cost.** As in PostgreSQL, such a query with several references is computed without their conditions. Its rows [can go to a file](../resource-limits/materialized-rows-exceed-statement-memory.md).
 
 **Test.** `internal/sql/testdata/with_references.sql`, with outcomes recorded from PostgreSQL; `TestWithQueryIsMaterializedOnlyIfCopiesCanDiffer`.

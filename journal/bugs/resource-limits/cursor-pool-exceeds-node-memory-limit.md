@@ -13,4 +13,4 @@ Requiring free memory for every cursor refuses cursors on a busy node, and does 
 
 **Cost.** Open cursors can again make other sorts wait and get `53200`. That is less harmful than a node that its container kills.
 
-**Test.** `TestKnownBugPortalWithSideEffectsHoldsStatementMemory` in `internal/proxy` fails if cursors do not share the statements' pool.
+**Test.** `TestKnownBugPortalWithSideEffectsHoldsRowsOfWindow` in `internal/proxy` fails if cursors do not share the statements' pool.

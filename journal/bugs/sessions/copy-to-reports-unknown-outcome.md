@@ -16,5 +16,5 @@ spellings such as `COPY"t"TO STDOUT`, and for `EXPLAIN`. The proxy had matched o
 **Third find.** Another tester showed it for `EXPLAIN(ANALYZE)`, and `SELECT(id)` had it too: the proxy took the parenthesis as part of the first keyword.
 The keyword now ends before it (`proxy.TestQueryWithParenthesisAfterKeywordNeedsNoOutcomeOfPausedNode`).
 
-**Open.** `compileCopy` does not record whether the query of a `COPY` writes. Accepting the flag regardless would run
-`COPY (INSERT ... RETURNING ...)` twice and skip sequence values (`proxy.TestKnownBugCopyToNeedsOutcomeOfPausedNode`).
+**Fourth fix.** `COPY (query) TO` still waited, because `compileCopy` did not know whether its query writes, and accepting the flag regardless would run `COPY (INSERT ... RETURNING ...)` twice.
+It now compiles the query, at the cost of one more compilation per cached statement, and a node accepts the flag unless that is volatile (`proxy.TestCopyOfQueryNeedsNoOutcomeOfPausedNode`, `proxy.TestCopyOfVolatileQueryRunsOnce`).

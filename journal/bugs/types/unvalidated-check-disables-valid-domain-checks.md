@@ -8,4 +8,4 @@ Found by an independent tester (a model). `lag` with a default, or `array_append
 
 **Cost.** A stored value that violates a `NOT VALID` check gets 23514 as a variable or a result. The reference states that.
 
-**Test.** The statements with `lag` in `internal/sql/testdata/domain_conversions.sql`, and `sql.TestResultMustPassUnvalidatedDomainCheck`.
+**Test.** The statements with `lag` in `internal/sql/testdata/domain_conversions.sql`, and [those of the exemption](stored-value-fails-unvalidated-domain-check.md).

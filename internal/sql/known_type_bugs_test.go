@@ -1,0 +1,30 @@
+package sql_test
+
+import "testing"
+
+// These tests are expected to fail: each passes while its bug shows.
+
+// See journal/bugs/types/routine-argument-loses-collation.md.
+func TestKnownBugRoutineArgumentLosesCollation(t *testing.T) {
+	assertKnownDifference(t, "É", "é", "CREATE FUNCTION to_upper(text) RETURNS text LANGUAGE sql AS 'SELECT upper($1)'", `SELECT to_upper('é' COLLATE "C")`)
+}
+
+// For the following three, see journal/bugs/types/stored-value-fails-unvalidated-domain-check.md.
+func TestKnownBugStoredVariableMustPassUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"CREATE FUNCTION add_seat(amount) RETURNS amount LANGUAGE sql AS 'INSERT INTO seats VALUES ($1) RETURNING price'", "SELECT add_seat(price) FROM seats")
+}
+
+func TestKnownBugResultMustPassUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (price amount)", "INSERT INTO seats VALUES (-1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"CREATE FUNCTION get_price(amount) RETURNS amount RETURN $1", "SELECT get_price(price) FROM seats")
+}
+
+func TestKnownBugAssignmentInTriggerMustPassUnvalidatedDomainCheck(t *testing.T) {
+	assertKnownDifference(t, "23514", "-1", "CREATE DOMAIN amount AS int", "CREATE TABLE seats (id int, price amount)", "INSERT INTO seats VALUES (1, -1)",
+		"ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+		"CREATE FUNCTION copy_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := NEW.price; RETURN NEW; END'",
+		"CREATE TRIGGER copy_price BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION copy_price()", "UPDATE seats SET id = 2 RETURNING price")
+}

@@ -1,0 +1,12 @@
+# The argument of a routine loses its collation
+
+Found by a review of the documented differences from PostgreSQL (a model). A routine that returns `upper($1)` gives `É` for `'é' COLLATE "C"`. PostgreSQL gives `é`.
+All supported collations sort alike, so only case and character classes outside ASCII differ.
+
+**Cause.** A routine is compiled once, with the default collation for its arguments.
+
+**Open.** A body per collation would change the keys of existing indexes and the values of generated columns that pass a `COLLATE "C"` column to a routine. Stored definitions would need
+the old rule and queries the new one, so such an index would no longer serve its own expression. [The same split for `citext`](citext-ignores-case-outside-search-path.md) had to be undone. Refusing the call would
+break every routine that only passes such a column on. No code was tried.
+
+**Test.** `sql.TestKnownBugRoutineArgumentLosesCollation`.
