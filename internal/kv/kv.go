@@ -175,6 +175,8 @@ const (
 	ReferencedRow
 	// RepeatedRow is ExistingRow for a Get that repeats the previous one with another Before. Txn.Unlock withdraws the two together.
 	RepeatedRow
+	// LatestRow makes a Snapshot Get read the latest version and advance the snapshot to it, as a lock would.
+	LatestRow
 )
 
 // RequiresRow reports whether s is ExistingRow or a variant of it.

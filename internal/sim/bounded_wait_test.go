@@ -149,6 +149,31 @@ func TestDeadlockVictimDoesNotLoseOncePerWriteOfWinner(t *testing.T) {
 	})
 }
 
+func TestCursorLocksOnlyRowsThatItsWindowsNeed(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		for query, expected := range map[string][2]string{
+			"lead(id) OVER () FROM locked":                                                  {"[2]", "[1][2][]"},
+			"lead(id) OVER (), lead(-id, 1, 9) OVER () FROM locked":                         {"[2]", "[1 -1][2 -2][ 9]"},
+			"lag(id, -1) OVER () FROM locked":                                               {"[2]", "[1][2][]"},
+			"lag(id, id) OVER () FROM locked":                                               {"[1][2]", "[0][0][0]"},
+			"first_value(id) OVER () FROM locked":                                           {"[1][2]", "[0][0][0]"},
+			"nth_value(id, 2) OVER () FROM locked":                                          {"[2]", "[1][1][1]"},
+			"sum(id) OVER (ROWS BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM locked":           {"[2]", "[1][3][2]"},
+			"lead(id + step) OVER () FROM locked, LATERAL generate_series(id, id + 2) step": {"[1][2]", "[1][2][2][3][4][4][5][6][]"},
+			"count(*) OVER () FROM locked":                                                  {"", "[3][3][3]"},
+		} {
+			holder := s.openSession("BEGIN", declareLockingCursor+" SELECT "+query)
+			rows := holder.requireRows("FETCH claims")
+			require.Equal(t, expected[0], s.openSession().requireRows(listUnlockedCounters), query)
+			require.Equal(t, expected[1], rows+holder.requireRows("FETCH ALL claims"), query)
+			holder.requireRows("ROLLBACK")
+		}
+		holder := s.openSession("BEGIN", declareLockingCursor+" SELECT lead(id) OVER () FROM locked", "SAVEPOINT unlocked", "FETCH claims")
+		require.Equal(t, "[2][]", holder.requireRows("ROLLBACK TO unlocked; FETCH ALL claims"))
+		require.Equal(t, "[0][1]", s.openSession().requireRows(listUnlockedCounters))
+	})
+}
+
 func TestCursorLocksRowsBelowWindowAtTheirFetch(t *testing.T) {
 	for window, expected := range map[string]string{
 		"row_number() OVER ()": "[1][2][3]", "lag(id + 5) OVER ()": "[][5][6]", "rank() OVER ()": "[1][1][1]",

@@ -6,8 +6,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
-
-	"spate/internal/objstore/memstore"
 )
 
 // Each test in this file is expected to fail: it passes while its bug shows.
@@ -26,37 +24,6 @@ func (s sqlSession) requireSerializationFailure(detailPattern, script string) {
 	requireErrorDetail(s.t, detailPattern, err)
 }
 
-// See journal/bugs/locks/locking-subquery-returns-deleted-row.md.
-func TestKnownBugLockingSubqueryReturnsDeletedRow(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		require.Equal(t, "[1]", s.openSession().requireRows(`DELETE FROM counters WHERE id = 1
-			RETURNING (SELECT id FROM counters locked WHERE locked.id = counters.id FOR UPDATE)`), "NULL means that the bug is fixed")
-	})
-}
-
-// See journal/bugs/locks/cursor-locks-ahead-below-window-or-second-cte.md.
-func TestKnownBugCursorLocksAheadBelowLeadFunction(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		holder := s.openSession("BEGIN", declareLockingCursor+" SELECT lead(id) OVER () FROM locked", "SAVEPOINT unlocked")
-		require.Equal(t, "[1]", holder.requireRows("FETCH claims"))
-		require.Empty(t, s.openSession().requireRows(listUnlockedCounters), "[2] means that the bug is fixed")
-		holder.requireRows("ROLLBACK TO unlocked")
-		require.Equal(t, "[2][]", holder.requireRows("FETCH ALL claims"))
-		require.Equal(t, "[0][1][2]", s.openSession().requireRows(listUnlockedCounters), "[0][1] means that the bug is fixed")
-	})
-}
-
-// See journal/bugs/locks/rejected-row-keeps-upgraded-shared-lock.md.
-func TestKnownBugRejectedRowKeepsUpgradedSharedLock(t *testing.T) {
-	const reject, probe = "SELECT FROM counters WHERE id IN (0, 1) AND (id + total)::text LIKE 'x' FOR SHARE", "SELECT FROM counters WHERE id = 1 FOR NO KEY UPDATE NOWAIT"
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		holder := s.openSession("BEGIN", reject, "SELECT FROM counters WHERE id = 1 FOR KEY SHARE")
-		s.openSession(probe)
-		holder.requireRows(reject)
-		s.openSession().requireSQLState("55P03", probe)
-	})
-}
-
 // See journal/bugs/locks/check-beyond-limit-does-not-lock-parent.md.
 func TestKnownBugCheckOfManyParentsLeavesSomeUnlocked(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
@@ -66,28 +33,6 @@ func TestKnownBugCheckOfManyParentsLeavesSomeUnlocked(t *testing.T) {
 		s.openSession("SET lock_timeout = '100ms'", "DELETE FROM counters WHERE id = 16386")
 		inserter.requireSerializationFailure(`^conflict.*"counters"`, "COMMIT")
 	})
-}
-
-// See journal/bugs/locks/cursor-over-sorted-key-list-returns-unlocked-rows.md.
-func TestKnownBugCursorOverSortedKeyListLocksAhead(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) ORDER BY total - id FOR UPDATE")
-		require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
-		require.Empty(t, s.openSession().requireRows(listUnlockedCounters), "[0][1] means that the bug is fixed")
-	})
-}
-
-// See journal/bugs/locks/cursor-over-sorted-key-list-returns-unlocked-rows.md.
-func TestKnownBugSortedCursorOmitsRowOfRolledBackUpdate(t *testing.T) {
-	for condition, expectedRows := range map[string]string{"id BETWEEN 1 AND 2": "[1]", "id IN (1, 2)": ""} {
-		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE "+condition+" ORDER BY -id FOR UPDATE",
-				"SAVEPOINT unchanged", "UPDATE counters SET total = 4 WHERE id = 1")
-			require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
-			holder.requireRows("ROLLBACK TO unchanged")
-			require.Equal(t, expectedRows, holder.requireRows("FETCH claims"), "%s: [1] is correct", condition)
-		})
-	}
 }
 
 // See journal/bugs/locks/conditional-cursor-fails-after-waiting-for-child-inserter.md.
@@ -171,22 +116,6 @@ func TestKnownBugUnusedColumnsConflict(t *testing.T) {
 		} {
 			s.requireConflict(isConflictExpected, read, "UPDATE counters SET total = total + 1 WHERE id = 1")
 		}
-	})
-}
-
-// See journal/bugs/sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md.
-func TestKnownBugLostVerifierLeavesGapInLastValues(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		session := s.openSession("CREATE SEQUENCE numbers AS int START 2147483001", formatNextval(0), formatNextval(1))
-		s.pauseAllControllers()
-		commit := s.holdRequests(func(p *Process, request memstore.Request) bool {
-			return p == s.nodes[2].Process && len(request.Data) > 0
-		})
-		time.AfterFunc(100*time.Millisecond, func() { // The value is being committed.
-			s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
-			commit.release()
-		})
-		require.EqualValues(t, 2147483004, session.requireInteger(formatNextval(1)), "2147483003 means that the bug is fixed")
 	})
 }
 

@@ -21,17 +21,73 @@ func TestCursorKeepsNoLockOnRejectedRow(t *testing.T) {
 func TestCursorOverSortedKeyListLocksRowsAtTheirFetch(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.openSession("UPDATE counters SET total = -id")
-		for _, wait := range []string{"", "SKIP LOCKED"} {
-			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) ORDER BY total FOR UPDATE "+wait, "SAVEPOINT unlocked")
+		for _, wait := range []string{"FOR UPDATE", "FOR UPDATE NOWAIT", "FOR UPDATE SKIP LOCKED", "FOR SHARE", "FOR KEY SHARE"} {
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) ORDER BY total "+wait, "SAVEPOINT unlocked")
 			require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
-			if wait != "" { // see TestKnownBugCursorOverSortedKeyListLocksAhead
-				require.Equal(t, "[0][1]", s.openSession().requireRows(listUnlockedCounters))
-			}
+			require.Equal(t, "[0][1]", s.openSession().requireRows(listUnlockedCounters), wait)
+			require.Equal(t, "[0][1]", s.openSession().requireRows("SELECT id FROM counters WHERE id IN (0, 1) ORDER BY id FOR UPDATE NOWAIT"), wait)
 			holder.requireRows("ROLLBACK TO unlocked; DELETE FROM counters WHERE id = 1")
 			require.Equal(t, "[0]", holder.requireRows("FETCH ALL claims"))
 			require.Equal(t, "[2]", s.openSession().requireRows(listUnlockedCounters))
 			holder.requireRows("ROLLBACK")
 		}
+	})
+}
+
+// With children, a condition that the owner cannot test makes FOR UPDATE lock in two steps.
+func TestCursorOverSortedKeyListReturnsLatestVersions(t *testing.T) {
+	for _, condition := range []string{"total > 0", "total + id > id"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.createChildren("id", "")
+			s.openSession("ALTER TABLE counters ADD note text")
+			holder := s.openSession("BEGIN", "SELECT FROM counters WHERE id IN (0, 1, 2)", "SELECT FROM counters WHERE id = 0 FOR UPDATE")
+			s.openSession("UPDATE counters SET total = id WHERE id > 0")
+			holder.requireRows("DECLARE claims CURSOR FOR SELECT id, note FROM counters WHERE id IN (0, 1, 2) AND " + condition + " ORDER BY -code FOR UPDATE")
+			require.Equal(t, "[2 ]", holder.requireRows("FETCH claims"))
+			require.Equal(t, "[1]", s.openSession().requireRows(listUnlockedCounters))
+			s.openSession("SET lock_timeout = '100ms'", "UPDATE counters SET note = 'changed' WHERE id = 1")
+			require.Equal(t, "[1 changed]", holder.requireRows("FETCH ALL claims"))
+			require.Empty(t, s.openSession().requireRows(listUnlockedCounters))
+		})
+	}
+}
+
+func TestCursorOverSortedKeyListFailsAfterChangeOfSortKey(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (1, 2) ORDER BY total + id FOR UPDATE")
+		require.Equal(t, "[1]", holder.requireRows("FETCH claims"))
+		s.openSession("UPDATE counters SET total = -9 WHERE id = 2")
+		holder.requireSQLState("40001", "FETCH claims")
+	})
+}
+
+func TestSortedCursorReturnsRowOfRolledBackUpdate(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		for _, condition := range []string{"id BETWEEN 1 AND 2", "id IN (1, 2)"} {
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE "+condition+" ORDER BY -id FOR UPDATE",
+				"SAVEPOINT unchanged", "UPDATE counters SET total = 4 WHERE id = 1")
+			require.Equal(t, "[2]", holder.requireRows("FETCH claims"))
+			holder.requireRows("ROLLBACK TO unchanged")
+			require.Equal(t, "[1]", holder.requireRows("FETCH claims"), condition)
+			holder.requireRows("ROLLBACK")
+		}
+	})
+}
+
+func TestRejectedRowKeepsOnlyItsEarlierSharedLock(t *testing.T) {
+	const reject, update = "SELECT FROM counters WHERE id IN (0, 1) AND (id + total)::text LIKE 'x' FOR SHARE", "UPDATE counters SET total = 2 * total + 1 WHERE id = 1"
+	const lock = "SELECT FROM counters WHERE id = 1 FOR "
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", lock+"KEY SHARE", reject)
+		s.openSession(lock + "NO KEY UPDATE NOWAIT")
+		s.openSession().requireSQLState("55P03", lock+"UPDATE NOWAIT")
+		write := s.openSession().startScript(update)
+		time.Sleep(3 * time.Second) // longer than an implicit lock of an idle transaction lasts
+		require.NoError(t, write.wait(t))
+		holder.requireSQLState("40001", "UPDATE counters SET total = 1 WHERE id = 2; COMMIT") // the rejection depends on total
+
+		s.openSession("BEGIN", lock+"KEY SHARE", lock+"SHARE", reject)
+		s.openSession().requireSQLState("55P03", lock+"NO KEY UPDATE NOWAIT")
 	})
 }
 

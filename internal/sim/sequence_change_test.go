@@ -183,17 +183,36 @@ func TestPlannedMoveLeavesNoGapInSmallSequence(t *testing.T) {
 	})
 }
 
-func TestLossOfAnotherCallerLeavesNoGapInSmallSequence(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		session := s.openSession("CREATE SEQUENCE numbers AS smallint", formatNextval(0), formatNextval(1))
-		s.pauseAllControllers()
-		commit := s.holdRequests(func(p *Process, request memstore.Request) bool {
-			return p == s.nodes[2].Process && len(request.Data) > 0
+func TestLossOfAnotherCallerLeavesNoGapNearEndOfSequence(t *testing.T) {
+	for options, expectedValue := range map[string]int64{"AS smallint": 3, "AS int START 2147483001": 2147483003, "MAXVALUE 16777218": 3} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			session := s.openSession("CREATE SEQUENCE numbers "+options, formatNextval(0), formatNextval(1))
+			s.pauseAllControllers()
+			commit := s.holdRequests(func(p *Process, request memstore.Request) bool {
+				return p == s.nodes[2].Process && len(request.Data) > 0
+			})
+			time.AfterFunc(100*time.Millisecond, func() { // The value is being committed.
+				s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
+				commit.release()
+			})
+			require.Equal(t, expectedValue, session.requireInteger(formatNextval(1)), options)
 		})
-		time.AfterFunc(100*time.Millisecond, func() { // The value is being committed.
-			s.nodes[2].Process.SetCut(s.nodes[0].Process, true)
-			commit.release()
+	}
+}
+
+// The allocator hands out the values that are at least 16,777,216 from the end, and the calling node the others.
+func TestSequenceKeepsOrderWhereItsAllocationChanges(t *testing.T) {
+	for options, expectedValues := range map[string][]int64{
+		"MAXVALUE 16777219":                      {1, 2, 3, 4, 5, 6, 7},
+		"INCREMENT -1 MINVALUE -16777219":        {-1, -2, -3, -4, -5, -6, -7},
+		"MAXVALUE 16777218 START 16777217 CYCLE": {16777217, 16777218, 1, 2, 3, 4, 5},
+	} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			session := s.openSession("CREATE SEQUENCE numbers " + options)
+			for index, expectedValue := range expectedValues {
+				require.Equal(t, expectedValue, session.requireInteger(formatNextval(index%len(s.nodes))), options)
+				require.Equal(t, expectedValue, session.requireInteger("SELECT last_value FROM numbers"), options)
+			}
 		})
-		require.EqualValues(t, 3, session.requireInteger(formatNextval(1)))
-	})
+	}
 }

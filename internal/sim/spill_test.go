@@ -508,8 +508,7 @@ func TestKeyShareLockIgnoresSpilledChangesOfOtherRows(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bugs/locks/key-share-refused-beside-large-upsert.md.
-func TestKnownBugSpilledForUpdateCoversWholeIndex(t *testing.T) {
+func TestManySpilledForUpdateLocksCoverOnlyTheirRows(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		large := s.begin(s.nodes[0])
 		visitLedgerBatches(0, 1100, func(batch [][]byte) {
@@ -518,8 +517,10 @@ func TestKnownBugSpilledForUpdateCoversWholeIndex(t *testing.T) {
 		})
 		large.writeLedger(0, spilledRowCount, kv.Mutation{Value: encodeAmount(1), Columns: row.GetMask(1)})
 		options := kv.ReadOptions{Mode: kv.Shared, Wait: kv.NoWait, Columns: row.Existence | row.GetMask(2), LocksKeys: true}
-		_, err := s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, 1200), options)
-		require.ErrorIs(t, err, kv.ErrLockUnavailable, "no error means that the bug is fixed")
+		for number, expectedError := range map[int64]error{0: kv.ErrLockUnavailable, 1099: kv.ErrLockUnavailable, 1100: nil, 1200: nil} {
+			_, err := s.begin(s.nodes[0]).Get(s.ctx, encodeKey(ledgerIndex, 0, number), options)
+			require.ErrorIs(t, err, expectedError, number)
+		}
 	})
 }
 

@@ -74,19 +74,31 @@ func (w *WriteSet) Apply(key, value []byte, columns row.Mask, timestamp hlc.Time
 	w.active.add(key, value, normalizeColumns(columns))
 }
 
-// AddLock is Apply for a key that is locked without a write.
-func (w *WriteSet) AddLock(key []byte, timestamp hlc.Timestamp) {
-	w.Apply(encodeLockKey(key), []byte{}, row.AllColumns, timestamp)
+// LockKind distinguishes the records that a WriteSet has for the locks on one key.
+type LockKind uint8
+
+// Lock kinds.
+const (
+	// UnwrittenLock is an exclusive lock without a write.
+	UnwrittenLock LockKind = iota
+	// KeyExclusion says that the key's lock or write also excludes the locks on the row's keys.
+	KeyExclusion
+)
+
+// AddLock is Apply for a lock on key.
+func (w *WriteSet) AddLock(key []byte, kind LockKind, timestamp hlc.Timestamp) {
+	w.Apply(encodeLockKey(key, kind), []byte{}, row.AllColumns, timestamp)
 }
 
 // HasLock is Get for the keys of AddLock.
-func (w *WriteSet) HasLock(read *Read, key []byte) (hasLock, ok bool) {
-	_, hasLock, ok = w.Get(read, encodeLockKey(key))
+func (w *WriteSet) HasLock(read *Read, key []byte, kind LockKind) (hasLock, ok bool) {
+	_, hasLock, ok = w.Get(read, encodeLockKey(key, kind))
 	return hasLock, ok
 }
 
-func encodeLockKey(key []byte) []byte {
-	return append(keys.AppendInteger(keys.Join(lockIndex, key[keys.IndexLength:keys.PrefixLength]), int64(keys.GetIndex(key))), key[keys.PrefixLength:]...)
+func encodeLockKey(key []byte, kind LockKind) []byte {
+	prefix := keys.Join(lockIndex, key[keys.IndexLength:keys.PrefixLength])
+	return append(keys.AppendInteger(prefix, int64(kind)<<32|int64(keys.GetIndex(key))), key[keys.PrefixLength:]...)
 }
 
 // ListWrittenTables returns the Files of a Bulk of a WriteSet without those of AddLock, which must not be ingested.

@@ -82,11 +82,11 @@ func (m *modificationBinder) finishModification(s *scope, q *tree.Query, clause 
 		s.relations = append(s.relations, m.newVersionRelation("old", m.Before), m.newVersionRelation("new", m.After))
 	}
 	q.Command, q.HasReturning = m.Command, clause != nil
+	m.earlierTargets = append(m.earlierTargets, m.writer.Table)
 	q.Columns = s.inClause("RETURNING", 0).bindTargets(clause.GetExprs())
 	if q.HasReturning && len(q.Columns) == 0 {
 		panic(failure.New(sqlerr.SyntaxError, "RETURNING must have at least one column"))
 	}
-	m.earlierTargets = append(m.earlierTargets, m.writer.Table)
 	q.From = &tree.FromNode{Source: m.Modification}
 }
 
@@ -245,6 +245,7 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *tree.Query {
 	return s.bindQuery(statement, func(s *scope, q *tree.Query) {
 		m := s.newModification("UPDATE", statement.Relation)
 		m.bindSelection(s, statement.FromClause, statement.WhereClause, tree.NoKeyUpdateLock)
+		m.earlierTargets = append(m.earlierTargets, m.writer.Table) // the assignments of a row follow the changes of earlier rows
 		m.bindAssignments(s, statement.TargetList)
 		m.omitChecksOfCopies(nil)
 		m.finishModification(s, q, statement.ReturningClause, m.After, s.relations[1:])

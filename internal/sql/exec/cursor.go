@@ -59,7 +59,7 @@ func haveEqualFields(left, right []byte, columns row.Mask) bool {
 	return bytes.Equal(left, right) || columns != 0 && bytes.Equal(selectFields(left), selectFields(right))
 }
 
-// linkCursorLock is linkLock for plan.LockOperator.IsForCursor. The rows are decoded already.
+// linkCursorLock is linkLock for plan.LockOperator.IsForCursor.
 func (b *Builder) linkCursorLock(o *plan.LockOperator, next Step) Step {
 	return b.Build(o.Input, func(f *Frame) error {
 		if !f.isCursorAt(f.Before) {
@@ -71,6 +71,8 @@ func (b *Builder) linkCursorLock(o *plan.LockOperator, next Step) Step {
 		return f.lockCursorRows([][]byte{key}, options, func(_ int, value []byte) error {
 			if value == nil {
 				return nil
+			} else if err := o.Decoder.Decode(key, value, f.GetRange(o.Source.Slots)); err != nil {
+				return err
 			}
 			return next(f)
 		})

@@ -24,7 +24,9 @@ func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step
 
 func (b *Builder) linkUnlock(o *plan.UnlockOperator, next Step) Step {
 	return b.Build(o.Input, func(f *Frame) error {
-		if err := f.unlockRow(o.Source, o.Mode); err != nil {
+		if o.HasCursorScan && f.isCursorAt(f.Before) {
+			return next(f)
+		} else if err := f.unlockRow(o.Source, o.Mode); err != nil {
 			return err
 		}
 		return next(f)

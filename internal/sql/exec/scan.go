@@ -58,7 +58,17 @@ func (b *Builder) linkScan(o *plan.ScanOperator, next Step) Step {
 	if s.Path.IsKnownKey() {
 		b.result.knownKeyScans = append(b.result.knownKeyScans, s)
 	}
-	return s.buildStep(next)
+	run := s.buildStep(next)
+	if s.CursorScan == nil {
+		return run
+	}
+	runInCursor := (&scanner{TableScan: s.CursorScan, listTuples: s.listTuples, prefixValues: s.prefixValues, state: s.state}).buildStep(next)
+	return func(f *Frame) error {
+		if f.isCursorAt(f.Before) {
+			return runInCursor(f)
+		}
+		return run(f)
+	}
 }
 
 func (s *scanner) buildStep(next Step) Step {

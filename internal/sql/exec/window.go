@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"spate/internal/base/collect"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/plan"
 	"spate/internal/sql/sqlerr"
@@ -29,7 +30,7 @@ func newShiftFunction(direction int) windowFunction {
 	return func(w *windowCursor) (types.Value, error) {
 		offset, err := types.NewInt(1), error(nil)
 		if len(w.Arguments) > 1 {
-			offset, err = w.evaluateAt(w.current, w.Arguments[1])
+			offset, err = w.evaluateOffset()
 		}
 		switch target := w.current + direction*int(offset.Int()); {
 		case err != nil || offset.IsNull():
@@ -65,8 +66,9 @@ var windowImplementations = map[string]windowFunction{
 // windowCursor is a position in the sorted rows of a window. Each range is half-open.
 type windowCursor struct {
 	*tree.Window
-	frame *Frame
-	rows  *sortBuffer
+	compute windowFunction
+	frame   *Frame
+	rows    *sortBuffer
 	// A row holds the values of saved, and from keyOffset those of the keys.
 	saved     tree.SlotSet
 	keyOffset int
@@ -75,8 +77,9 @@ type windowCursor struct {
 	scratch tree.SlotSet
 	// shifts holds the signed offsets of a ROWS frame.
 	shifts [2]int
-	// isStreaming makes each row of a cursor leave before the next is read, and so locked.
-	isStreaming bool
+	// offset is the second argument at the row before offsetEnd.
+	offset    types.Value
+	offsetEnd int
 
 	current, start, end                int
 	peerStart, peerEnd, peerGroupCount int
@@ -94,6 +97,15 @@ type windowCursor struct {
 func (w *windowCursor) evaluateAt(index int, e *tree.Expression) (types.Value, error) {
 	w.frame.restoreSlots(w.saved, w.rows.getSorted(index))
 	return w.frame.Evaluate(e)
+}
+
+// evaluateOffset returns the second argument of lag, lead or nth_value, which it evaluates once for the current row.
+func (w *windowCursor) evaluateOffset() (_ types.Value, err error) {
+	if w.offsetEnd <= w.current {
+		w.offset, err = w.evaluateAt(w.current, w.Arguments[1])
+		w.offsetEnd = w.current + 1
+	}
+	return w.offset, err
 }
 
 func (w *windowCursor) getFrameValue(index int) (types.Value, error) {
@@ -186,7 +198,7 @@ func (w *windowCursor) computeTile() (_ types.Value, err error) {
 }
 
 func (w *windowCursor) computeNthValue() (types.Value, error) {
-	position, err := w.evaluateAt(w.current, w.Arguments[1])
+	position, err := w.evaluateOffset()
 	if err != nil || position.IsNull() {
 		return types.Null, err
 	}
@@ -238,73 +250,137 @@ func (w *windowCursor) evaluateShifts() error {
 	return nil
 }
 
-func (b *Builder) linkWindow(o *plan.WindowOperator, next Step) Step {
-	w := o.Window
-	expressions, compute := tree.GetSortValues(w.Keys), windowImplementations[w.Name]
-	if compute == nil {
-		compute = (*windowCursor).computeAggregate
+// findLastNeededRow returns the highest index that the result of the current row can depend on. The window must have no keys.
+func (w *windowCursor) findLastNeededRow() (_ int, err error) {
+	frameStart, frameLast, offset := 0, math.MaxInt, types.NewInt(1)
+	if w.Options&tree.FrameRows != 0 && w.Options&tree.StartUnbounded == 0 {
+		frameStart = max(0, w.current+w.shifts[0])
 	}
-	key, inputs, cursors := newState[sortBuffer](b), newState[RowBuffer](b), newState[windowCursor](b)
-	scratch := tree.NewSlotRange(b.AllocateSlots(1+len(w.Arguments)), 1+len(w.Arguments))
-	emitRows := func(f *Frame, cursor *windowCursor) (err error) {
-		for ; err == nil && cursor.current < cursor.rows.RowCount; cursor.current++ {
-			cursor.locateFrame()
-			if f.slots[w.Result.Index], err = compute(cursor); err == nil {
-				f.restoreSlots(o.Saved, cursor.rows.getSorted(cursor.current))
-				err = f.emitRow(next)
-			}
-		}
-		return err
+	if w.Options&tree.FrameRows != 0 && w.Options&tree.EndUnbounded == 0 {
+		frameLast = w.current + w.shifts[1]
 	}
-	run := b.Build(o.Input, func(f *Frame) error {
-		cursor := cursors.get(f)
-		if err := cursor.rows.addSlots(f, o.Saved, expressions...); err != nil || !cursor.isStreaming {
-			return err
+	if windowImplementations[w.Name] != nil && len(w.Arguments) > 1 {
+		if offset, err = w.evaluateOffset(); err != nil || offset.IsNull() {
+			return w.current, err
 		}
-		cursor.rows.order = append(cursor.rows.order, cursor.current)
-		if cursor.current > 0 { // All rows are peers.
-			cursor.end, cursor.peerEnd = cursor.rows.RowCount, cursor.rows.RowCount
+	}
+	switch w.Name {
+	case "row_number", "rank", "dense_rank":
+		return w.current, nil
+	case "ntile", "percent_rank", "cume_dist":
+		return math.MaxInt, nil
+	case "lag":
+		return w.current - int(offset.Int()), nil
+	case "lead":
+		return w.current + int(offset.Int()), nil
+	case "first_value", "nth_value":
+		return min(frameLast, frameStart+int(offset.Int())-1), nil
+	}
+	return frameLast, nil
+}
+
+// windowState is a run of a plan.WindowOperator. Its cursors share their rows and their current one.
+type windowState struct {
+	cursors []windowCursor
+	// isStreaming makes each row of an SQL cursor leave as soon as its results are known, so that no later row is locked.
+	isStreaming bool
+}
+
+// hasNeededRows reports whether the rows so far determine the results of the current row.
+func (s *windowState) hasNeededRows() (bool, error) {
+	for index := range s.cursors {
+		cursor := &s.cursors[index]
+		if last, err := cursor.findLastNeededRow(); err != nil || last >= cursor.rows.RowCount {
+			return false, err
 		}
-		return emitRows(f, cursor)
-	})
-	isIncremental := needsNoLaterRow(w)
-	return func(f *Frame) (err error) {
-		cursor := cursors.get(f)
-		*cursor = windowCursor{Window: w, frame: f, rows: key.get(f), saved: o.Saved, keyOffset: len(o.Saved), inputs: inputs.get(f), scratch: scratch}
-		defer func() { *cursor = windowCursor{} }() // the frame is reused
-		cursor.rows.reset(f)
-		cursor.inputs.reset(f)
-		if cursor.isStreaming = isIncremental && f.isCursorAt(f.Before); cursor.isStreaming {
-			if err := cursor.evaluateShifts(); err != nil {
+	}
+	return true, nil
+}
+
+// emitRows calls next for the rows that it has not emitted yet. Unless isComplete, it stops at one that needs a later row.
+func (s *windowState) emitRows(f *Frame, isComplete bool, next Step) (err error) {
+	for first := &s.cursors[0]; first.current < first.rows.RowCount; {
+		if !isComplete {
+			if isReady, err := s.hasNeededRows(); !isReady {
 				return err
 			}
-			return run(f)
 		}
-		if err = run(f); err == nil {
-			err = cursor.evaluateShifts()
+		for index := range s.cursors {
+			cursor := &s.cursors[index]
+			cursor.locateFrame()
+			if f.slots[cursor.Result.Index], err = cursor.compute(cursor); err != nil {
+				return err
+			}
+			cursor.current++
 		}
-		if err == nil {
-			err = cursor.rows.sort(f, w.Keys, len(o.Saved))
+		f.restoreSlots(first.saved, first.rows.getSorted(first.current-1))
+		if err := f.emitRow(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// streamLastRow follows the addition of a row to a window without keys, all of whose rows are peers.
+func (s *windowState) streamLastRow(f *Frame, next Step) error {
+	rows := s.cursors[0].rows
+	rows.order = append(rows.order, rows.RowCount-1)
+	for index := range s.cursors {
+		cursor := &s.cursors[index]
+		cursor.end, cursor.peerEnd, cursor.peerGroupCount = rows.RowCount, rows.RowCount, 1
+	}
+	err := s.emitRows(f, false, next)
+	f.restoreSlots(s.cursors[0].saved, rows.getSorted(rows.RowCount-1)) // a join below still needs its outer row
+	return err
+}
+
+func (s *windowState) evaluateShifts() (err error) {
+	for index := 0; err == nil && index < len(s.cursors); index++ {
+		err = s.cursors[index].evaluateShifts()
+	}
+	return err
+}
+
+func (b *Builder) linkWindow(o *plan.WindowOperator, next Step) Step {
+	keys := o.Windows[0].Keys
+	expressions, buffers, states := tree.GetSortValues(keys), newState[sortBuffer](b), newState[windowState](b)
+	inputs := collect.Map(o.Windows, func(*tree.Window) stateKey[RowBuffer] { return newState[RowBuffer](b) })
+	initialCursors := collect.Map(o.Windows, func(w *tree.Window) windowCursor {
+		scratch := tree.NewSlotRange(b.AllocateSlots(1+len(w.Arguments)), 1+len(w.Arguments))
+		cursor := windowCursor{Window: w, compute: windowImplementations[w.Name], saved: o.Saved, keyOffset: len(o.Saved), scratch: scratch}
+		if cursor.compute == nil {
+			cursor.compute = (*windowCursor).computeAggregate
+		}
+		return cursor
+	})
+	run := b.Build(o.Input, func(f *Frame) error {
+		if err := buffers.get(f).addSlots(f, o.Saved, expressions...); err != nil || !states.get(f).isStreaming {
+			return err
+		}
+		return states.get(f).streamLastRow(f, next)
+	})
+	return func(f *Frame) (err error) {
+		state, rows := states.get(f), buffers.get(f)
+		state.cursors, state.isStreaming = append(state.cursors[:0], initialCursors...), len(keys) == 0 && f.isCursorAt(f.Before)
+		defer clear(state.cursors) // the frame is reused
+		rows.reset(f)
+		for index := range state.cursors {
+			cursor := &state.cursors[index]
+			cursor.frame, cursor.rows, cursor.inputs = f, rows, inputs[index].get(f)
+			cursor.inputs.reset(f)
+		}
+		if state.isStreaming {
+			if err = state.evaluateShifts(); err == nil {
+				err = run(f)
+			}
+		} else if err = run(f); err == nil {
+			if err = state.evaluateShifts(); err == nil {
+				err = rows.sort(f, keys, len(o.Saved))
+			}
 		}
 		if err != nil {
 			return err
 		}
-		return emitRows(f, cursor)
+		return state.emitRows(f, true, next)
 	}
-}
-
-// needsNoLaterRow reports whether w keeps the order of its input, and computes each result from the rows up to the current one.
-func needsNoLaterRow(w *tree.Window) bool {
-	if len(w.Keys) > 0 {
-		return false
-	}
-	switch w.Name {
-	case "row_number", "rank", "dense_rank":
-		return true
-	case "lag":
-		return len(w.Arguments) == 1
-	case "lead", "ntile", "percent_rank", "cume_dist":
-		return false
-	}
-	return w.Options&tree.FrameRows != 0 && w.Options&(tree.EndUnbounded|tree.StartOffsetAfter|tree.StartOffsetAfter<<1) == 0
 }

@@ -99,6 +99,15 @@ func (p *planner) planAggregate(input *Node, keys []*tree.Expression, aggregates
 	return newPlan(label, input.Provides.Union(results), &AggregateOperator{Input: input, Keys: keys, Aggregates: aggregates, Saved: saved, Reduced: reduced}, input)
 }
 
-func (p *planner) planWindow(input *Node, w *tree.Window, needed tree.SlotSet) *Node {
-	return newPlan("WindowAgg", input.Provides.Union(w.Result.Inputs), &WindowOperator{Input: input, Window: w, Saved: input.Provides.Intersect(needed)}, input)
+// planWindows gives adjacent windows without keys one operator if rows are locked, since the rows that operators read ahead add up.
+func (p *planner) planWindows(input *Node, windows []*tree.Window, needed tree.SlotSet) *Node {
+	for len(windows) > 0 {
+		count, provided := 1, input.Provides.Union(windows[0].Result.Inputs)
+		for ; len(p.LockingClauseTables) > 0 && count < len(windows) && len(windows[0].Keys)+len(windows[count].Keys) == 0; count++ {
+			provided = provided.Union(windows[count].Result.Inputs)
+		}
+		input = newPlan("WindowAgg", provided, &WindowOperator{Input: input, Windows: windows[:count], Saved: input.Provides.Intersect(needed)}, input)
+		windows = windows[count:]
+	}
+	return input
 }

@@ -140,11 +140,13 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		} else if lock.Wait != kv.Skip { // a claim must not take rows ahead, and finds the latest versions without a lock
 			saved := request.needed.Union(lock.Source.GetKeySlots())
 			if isWeakened {
-				scan = p.planSecondLock(planUnlock(scan, lock, locking.Options.Mode), lock, saved, false)
+				scan = planUnlock(scan, lock, locking.Options.Mode, isSorted)
 			}
 			if isSorted {
-				scan = p.planSecondLock(sort(scan, saved), lock, saved, true)
+				locking.CursorScan = newCursorScan(locking, sortInputs)
+				scan = sort(scan, saved)
 			}
+			scan = p.planSecondLock(scan, lock, saved, !isWeakened)
 			return p.planOneTimeFilters(scan, oneTimeFilters)
 		}
 	}
@@ -178,7 +180,7 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: lock.Source, Mode: options.Mode, Conjuncts: rechecks})
 		if p.mustTestBeforeLock(lock, omitted) {
 			options.LocksKeys = false
-			result = p.planSecondLock(planUnlock(result, lock, options.Mode), lock, saved, false)
+			result = p.planSecondLock(planUnlock(result, lock, options.Mode, false), lock, saved, false)
 		}
 	} else {
 		result = p.planFilter(result, rechecks)
@@ -211,13 +213,22 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 	return scan
 }
 
-// planUnlock makes the locks that input has taken in mode implicit, so that they fail no other request until planSecondLock.
-func planUnlock(input *Node, lock *tree.RowLock, mode kv.ReadMode) *Node {
-	return input.wrap("", &UnlockOperator{Input: input, Source: lock.Source, Mode: mode})
+// newCursorScan returns the TableScan.CursorScan of locking. It reads only what the filter and the order need, so that other
+// changes of an unfetched row are no conflict.
+func newCursorScan(locking *TableScan, sortInputs tree.SlotSet) *TableScan {
+	scan, source := *locking, locking.Source
+	scan.Decoder = table.NewDecoder(source.Table.Primary, source.GetPositions(sortInputs.Union(source.GetKeySlots(), tree.GetInputs(scan.Filter...))))
+	scan.Options, scan.LockFilter = kv.ReadOptions{Scope: kv.LatestRow, Columns: scan.Decoder.GetMask(), HighColumns: scan.Decoder.GetHighColumns()}, nil
+	return &scan
 }
 
-// planSecondLock takes lock on rows that an earlier locking read has tested. That read is still locked or validated, so they need no further test.
-// A cursor needs it above a sort, because ROLLBACK TO can release the lock of a row before its fetch.
+// planUnlock makes the locks that input has taken in mode implicit, so that they fail no other request until planSecondLock.
+func planUnlock(input *Node, lock *tree.RowLock, mode kv.ReadMode, hasCursorScan bool) *Node {
+	return input.wrap("", &UnlockOperator{Input: input, Source: lock.Source, Mode: mode, HasCursorScan: hasCursorScan})
+}
+
+// planSecondLock takes lock on rows that an earlier read of their latest versions has tested. That read is still locked or validated, so they
+// need no further test.
 func (p *planner) planSecondLock(input *Node, lock *tree.RowLock, saved tree.SlotSet, isForCursor bool) *Node {
 	decoder := newValueDecoder(lock.Source, saved)
 	return input.wrap("", &LockOperator{

@@ -90,11 +90,11 @@ type MultiPassSortOperator struct {
 	Saved tree.SlotSet
 }
 
-// WindowOperator computes one window function.
+// WindowOperator computes one window function, or several that have no keys.
 type WindowOperator struct {
-	Input  *Node
-	Window *tree.Window
-	Saved  tree.SlotSet
+	Input   *Node
+	Windows []*tree.Window
+	Saved   tree.SlotSet
 }
 
 // AggregateOperator groups rows by keys. The reduction of its input may be nil.

@@ -54,10 +54,7 @@ func (p *planner) planQuery(q *tree.Query, needed tree.SlotSet, outerDemand *Dem
 			return p.planRestart(limit.planLimit(sorted), q)
 		}
 	}
-	result = p.planAssignments(result, q.WindowValues)
-	for _, window := range level.Windows {
-		result = p.planWindow(result, window, needed)
-	}
+	result = p.planWindows(p.planAssignments(result, q.WindowValues), level.Windows, needed)
 	result = p.planAssignments(p.planSetCalls(result, lateCalls, listEmptySetValues(q, lateCalls)), q.SortValues)
 	if q.DistinctKeys != nil && !q.IsDistinctOn {
 		result = p.planDistinct(result, q.DistinctKeys)

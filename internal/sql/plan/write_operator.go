@@ -43,6 +43,8 @@ type UnlockOperator struct {
 	Input  *Node
 	Source *tree.TableSource
 	Mode   kv.ReadMode
+	// HasCursorScan is set if Input takes no lock in a cursor.
+	HasCursorScan bool
 }
 
 // LockOperator locks and reads the rows of Source. If a slot of Compared has changed, the row's position or join partners are

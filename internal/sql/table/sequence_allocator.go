@@ -55,10 +55,12 @@ func (r *valueRequest) listFields() fieldList {
 type valueGrant struct {
 	first, count                                   int64
 	isDefinitionLocked, isExhausted, isUnavailable bool
+	// isNearEnd tells the caller to use allocateDirectly.
+	isNearEnd bool
 }
 
 func (g *valueGrant) listFields() fieldList {
-	return fieldList{[]*int64{&g.first, &g.count}, []*bool{&g.isDefinitionLocked, &g.isExhausted, &g.isUnavailable}}
+	return fieldList{[]*int64{&g.first, &g.count}, []*bool{&g.isDefinitionLocked, &g.isExhausted, &g.isUnavailable, &g.isNearEnd}}
 }
 
 func (g *valueGrant) getError(sequence *catalog.Sequence) error {
@@ -100,7 +102,7 @@ type reservation struct {
 	extendedAt       time.Time
 	// lastGrantCount is what a return has left of the last grant.
 	lastGrantCount int64
-	// mayExtendEarly is set by a successful extension, unless the sequence is near its end.
+	// mayExtendEarly is set by a successful extension, and isNearEnd by one that has found no value before the end of the sequence.
 	mayExtendEarly, isNearEnd bool
 	// isIdle is set by an eviction, and cleared by a use.
 	isIdle  bool
@@ -149,8 +151,13 @@ func (a *allocator) tryAdvance(sequence *catalog.Sequence) (value int64, ok bool
 
 func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64) valueGrant {
 	r := a.reservations[sequence.CounterID]
-	if r == nil || r.values.isEmpty() {
+	if r == nil {
 		return valueGrant{}
+	} else if r.values.isEmpty() {
+		if r.isNearEnd {
+			r.values = block{} // later values bypass r, so it has no state to report and accepts no return
+		}
+		return valueGrant{isNearEnd: r.isNearEnd}
 	}
 	taken := r.values.takeValues(maxCount, r.increment)
 	r.takenCount += taken.count
@@ -163,9 +170,6 @@ func (a *allocator) takeValues(sequence *catalog.Sequence, maxCount int64) value
 
 // waitForValues releases the mutex while it waits for an extension.
 func (a *allocator) waitForValues(ctx context.Context, request *valueRequest) (valueGrant, error) {
-	if request.surplusCount == 0 { // a surplus can leave a gap anyway
-		defer a.delayMove(ctx)()
-	}
 	counterID := request.sequence.CounterID
 	a.awaitedCounts[counterID] += request.neededCount
 	defer func() {
@@ -173,8 +177,8 @@ func (a *allocator) waitForValues(ctx context.Context, request *valueRequest) (v
 			delete(a.awaitedCounts, counterID)
 		}
 	}()
-	for a.checkTenure() {
-		if grant := a.takeValues(&request.sequence, request.neededCount+request.surplusCount); grant.count > 0 {
+	for hasWaited := false; a.checkTenure(); hasWaited = true { // isNearEnd can date from before a cycle
+		if grant := a.takeValues(&request.sequence, request.neededCount+request.surplusCount); grant.count > 0 || grant.isNearEnd && hasWaited {
 			return grant, nil
 		}
 		r := a.getReservation(&request.sequence)
@@ -189,7 +193,7 @@ func (a *allocator) waitForValues(ctx context.Context, request *valueRequest) (v
 			return valueGrant{}, err
 		}
 		isLocked := errors.Is(pending.err, errDefinitionLocked)
-		if pending.err != nil && (isOwnExtension || !isLocked) {
+		if pending.err != nil && !errors.Is(pending.err, errWrongAllocationPath) && (isOwnExtension || !isLocked) {
 			isExhausted := sqlerr.GetCode(pending.err) == sqlerr.SequenceGeneratorLimitExceeded
 			return valueGrant{isDefinitionLocked: isLocked, isExhausted: isExhausted, isUnavailable: true}, nil
 		}
@@ -240,12 +244,11 @@ func (a *allocator) runExtension(r *reservation, update *allocation) {
 	defer a.mutex.Unlock()
 	r.pending.err = err
 	close(r.pending.done)
-	r.pending = nil
+	r.pending, r.isNearEnd = nil, errors.Is(err, errWrongAllocationPath)
 	if err != nil {
 		return
 	}
-	r.isNearEnd = isNearEnd(&update.sequence, update.allocated.first)
-	r.mayExtendEarly = !r.isNearEnd
+	r.mayExtendEarly = true
 	if r.values.endsAt(update.allocated.first-r.increment, r.increment) {
 		r.values.count += update.allocated.count
 	} else {
@@ -254,20 +257,12 @@ func (a *allocator) runExtension(r *reservation, update *allocation) {
 }
 
 // returnValues hands out again the count values that end with last, unless later ones have been taken. The caller has used an
-// earlier value of the same grant, so the repeated return of a reverted machine does nothing. Near the end of the sequence, where
-// a move must leave no gap, it releases the mutex to store that.
-func (a *allocator) returnValues(ctx context.Context, counterID, last, count int64) error {
-	r := a.reservations[counterID]
-	if r == nil || count >= min(r.lastGrantCount, r.values.usedCount) || r.getState().Value != last {
-		return nil
+// earlier value of the same grant, so the repeated return of a reverted machine does nothing.
+func (a *allocator) returnValues(counterID, last, count int64) {
+	if r := a.reservations[counterID]; r != nil && count < min(r.lastGrantCount, r.values.usedCount) && r.getState().Value == last {
+		r.lastGrantCount -= count
+		r.values.usedCount -= count
 	}
-	r.lastGrantCount -= count
-	if r.values.usedCount -= count; !r.isNearEnd {
-		return nil
-	}
-	a.mutex.Unlock()
-	defer a.mutex.Lock()
-	return a.releaseReservation(ctx, counterID)
 }
 
 // unusedValues follow last and extend to end.
@@ -307,19 +302,6 @@ func (a *allocator) releaseReservation(ctx context.Context, counterID int64) err
 	return err
 }
 
-// delayMove makes a planned move of allocatorKey wait, within its grace period, until release is called. Otherwise the tenure would end
-// right after the commit of an extension, whose values would be a gap. That is also the only effect of an error. It releases the mutex meanwhile.
-func (a *allocator) delayMove(ctx context.Context) (release func()) {
-	a.mutex.Unlock()
-	defer a.mutex.Lock()
-	transaction, err := a.owner.db.Begin(ctx, kv.Options{IsInternal: true, MayTakeOverLocks: true})
-	if err != nil {
-		return func() {}
-	}
-	_, _ = transaction.Get(ctx, allocatorKey, kv.ReadOptions{Mode: kv.Shared})
-	return func() { go transaction.Rollback() } // it can need a call
-}
-
 // serveCall is the kv.Procedure of allocatorKey. It takes the mutex.
 func (a *allocator) serveCall(ctx context.Context, arguments []int64) ([]int64, error) {
 	a.mutex.Lock()
@@ -330,7 +312,8 @@ func (a *allocator) serveCall(ctx context.Context, arguments []int64) ([]int64, 
 	case len(arguments) > 0 && (arguments[0] == takeOperation || arguments[0] == waitOperation):
 		return a.serveRequests(ctx, arguments[1:], arguments[0] == waitOperation)
 	case len(arguments) == 4 && arguments[0] == returnOperation:
-		return nil, a.returnValues(ctx, arguments[1], arguments[2], arguments[3])
+		a.returnValues(arguments[1], arguments[2], arguments[3])
+		return nil, nil
 	case len(arguments) == 2 && arguments[0] == readOperation:
 		if r := a.reservations[arguments[1]]; r != nil && r.values.count > 0 {
 			return listStateFields(new(r.getState())).encodeValues(), nil

@@ -111,7 +111,9 @@ type blockRequest struct {
 	latest block
 	// isBlockSuperseded is set if a session has brought a value beyond an unexpired block of the node.
 	isBlockSuperseded bool
-	now               time.Time
+	// isDirect is set if the values of an ordered sequence bypass its allocator, as exactly those near its end must.
+	isDirect bool
+	now      time.Time
 }
 
 // hasIssued reports whether value is within the allocated range. Otherwise it dates from before a restart.
@@ -127,9 +129,14 @@ func (c *counter) allocateBlock(sequence *catalog.Sequence, request blockRequest
 	}
 	remainingCount := countSteps(sequence, first)
 	size := max(request.size, request.neededCount)
+	if isOrdered(sequence) && request.isDirect != isNearEnd(sequence, first) {
+		return block{}, errWrongAllocationPath
+	}
 	if remainingCount < exactThreshold {
 		size = max(request.neededCount+min(request.surplusCount, int64(remainingCount/4)), sequence.Cache)
-	} else if !isOrdered(sequence) && c.isShared(sequence, request) {
+	} else if isOrdered(sequence) {
+		size = int64(min(uint64(size), remainingCount-exactThreshold+1))
+	} else if c.isShared(sequence, request) {
 		return c.allocateColumns(sequence, request, size), nil
 	}
 	steps := int64(min(remainingCount, uint64(size-1)))

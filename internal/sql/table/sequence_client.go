@@ -161,6 +161,8 @@ func (c *allocatorClient) callAllocator(operation int64, batch []*requestQueue) 
 			c.continueQueue(q, false)
 		case grantErr != nil:
 			c.failQueue(q, grantErr)
+		case grant.isNearEnd:
+			go c.allocateDirectly(q)
 		case grant.count == 0:
 			go c.waitForReservation(q)
 		default:
@@ -211,9 +213,6 @@ func (q *requestQueue) distributeGrant(grant valueGrant, sentAt uint64) {
 	}
 	q.completeWaiters(int(servedCount), nil)
 	q.shared, q.sentAt, q.isSharedShort = newValueRange(next, min(spareCount, q.sharedCount)), sentAt, false
-	if isNearEnd(q.sequence, grant.first) {
-		q.sentAt = 0 // an unused shared value would be a gap
-	}
 }
 
 func (q *requestQueue) completeWaiters(count int, err error) {

@@ -26,7 +26,7 @@ type pendingReturn struct {
 func (s *Sequences) returnValues(ctx context.Context, taken *statementValues) {
 	if taken.values.isEmpty() {
 		return
-	} else if isSmall(taken.sequence) {
+	} else if isNearEnd(taken.sequence, taken.last) {
 		s.returnDirectly(ctx, taken)
 		return
 	}
@@ -43,9 +43,6 @@ func (s *Sequences) returnValues(ctx context.Context, taken *statementValues) {
 		}
 		s.endReturn(counterID, pending)
 	})
-	if isNearEnd(taken.sequence, last) {
-		s.waitForReturn(ctx, counterID)
-	}
 }
 
 // reclaimValues takes over the values of this node's pending return, if the allocator has handed out none after them.

@@ -279,3 +279,32 @@ DO $$ BEGIN DELETE FROM clubs WHERE id = 2; INSERT INTO clubs VALUES (2); END $$
 TABLE members
     SELECT 1: club integer
     2
+-- A locking subquery omits the rows that its statement has changed so far.
+CREATE TABLE shelves (id int PRIMARY KEY, total int)
+    CREATE TABLE
+INSERT INTO shelves VALUES (1, 10), (2, 20), (3, 30)
+    INSERT 0 3
+UPDATE shelves SET total = total + 1 WHERE id = 1 RETURNING (SELECT total FROM shelves locked WHERE locked.id = 1 FOR UPDATE), (SELECT total FROM shelves plain WHERE plain.id = 1)
+    UPDATE 1: total integer, total integer
+    null|10
+INSERT INTO shelves VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET total = shelves.total + 1 RETURNING ARRAY(SELECT id FROM shelves ORDER BY id FOR SHARE)
+    INSERT 0 1: array integer[]
+    {2,3}
+MERGE INTO shelves USING (VALUES (1)) source (id) ON source.id = shelves.id WHEN MATCHED THEN UPDATE SET total = 5 RETURNING ARRAY(SELECT id FROM shelves ORDER BY id FOR UPDATE)
+    MERGE 1: array integer[]
+    {2,3}
+DELETE FROM shelves WHERE id = 1 RETURNING (SELECT id FROM shelves locked WHERE locked.id = shelves.id FOR UPDATE)
+    DELETE 1: id integer
+    null
+UPDATE shelves SET total = (SELECT total + 1 FROM shelves locked WHERE locked.id = shelves.id FOR UPDATE) RETURNING total
+    UPDATE 2: total integer
+    21
+    31
+UPDATE shelves SET total = (SELECT total FROM shelves locked WHERE locked.id = 5 - shelves.id FOR UPDATE) RETURNING total
+    UPDATE 2: total integer
+    31
+    null
+WITH deleted AS (DELETE FROM shelves RETURNING ARRAY(SELECT id FROM shelves locked WHERE shelves.id > 0 ORDER BY id FOR UPDATE)) TABLE deleted
+    SELECT 2: array integer[]
+    {3}
+    {}

@@ -18,7 +18,8 @@ import (
 
 // canReadInParallel reports whether reads with options, of which one covers span, may use callAll.
 func (t *Txn) canReadInParallel(options *kv.ReadOptions, span keys.Span) bool {
-	return (options.Mode == kv.Snapshot || options.Mode == kv.Unlocked) && !t.isAboutToRedirect(span) && t.chooseImplicitLock(options, span) == wire.Operation_NO_LOCK
+	return (options.Mode == kv.Snapshot && options.Scope != kv.LatestRow || options.Mode == kv.Unlocked) && !t.isAboutToRedirect(span) &&
+		t.chooseImplicitLock(options, span) == wire.Operation_NO_LOCK
 }
 
 // minParallelLockCount is the size from which a batch gives up the order of its locks to save round trips.

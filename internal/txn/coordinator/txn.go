@@ -237,7 +237,7 @@ func (t *Txn) newReadRequest(kind wire.Operation_Kind, options *kv.ReadOptions, 
 	t.hasRequestedRowLock = t.hasRequestedRowLock || !options.IsPinned && (options.Mode != kv.Snapshot || op.ImplicitLock != wire.Operation_NO_LOCK)
 	if options.Mode == kv.Exclusive && !options.IsPinned {
 		t.statistics.UpdatedIndexes.Add(keys.GetIndex(span.Start))
-	} else if options.Mode == kv.Shared && keys.GetIndex(span.Start) >= keys.FirstUserID {
+	} else if options.Mode == kv.Shared && keys.GetIndex(span.Start) >= keys.FirstUserID || options.Scope == kv.LatestRow {
 		t.statistics.NeedsLatestVersions = true
 	}
 	return op

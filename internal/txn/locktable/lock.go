@@ -54,6 +54,8 @@ type Lock struct {
 	// isExclusiveWithdrawable is set if the latest of those grants is the only one in mode Exclusive. previousOrigin preceded it.
 	isExclusiveWithdrawable bool
 	previousOrigin          Origin
+	// isBlockingWithdrawable is set if the latest of those grants is the one that has set blocksUpdates.
+	isBlockingWithdrawable bool
 	// keyColumns holds the explicit requests for existence or keys. blocksUpdates is set by any other, first at blockingPosition.
 	keyColumns       row.Mask
 	blocksUpdates    bool
@@ -210,6 +212,7 @@ func (s *Shard) Grant(owner *Owner, entry *Entry, key []byte, request Request) *
 	if !request.Origin.IsImplicit() && (!request.IsRepeated || lock.explicitCount == 0) {
 		lock.explicitCount = min(lock.explicitCount+1, 2)
 		lock.isExclusiveWithdrawable, lock.previousOrigin = request.Mode == Exclusive && lock.exclusiveOrigin.IsImplicit(), lock.origin
+		lock.isBlockingWithdrawable = request.Mode == Shared && !request.IsForExistence() && !lock.blocksUpdates
 	}
 	lock.origin = max(lock.origin, request.Origin)
 	switch request.Mode {

@@ -132,7 +132,8 @@ func (t *Table) UndoSince(owner *Owner, position uint32, chooseAction func(key [
 }
 
 // DemoteSingleRead makes l, which may be nil, Implicit if exactly one read has requested it. In a user index, it does that to the
-// exclusive mode alone if the read isExclusiveRead, and only the latest has requested that.
+// exclusive mode alone if the read isExclusiveRead, and only the latest has requested that. Otherwise it does
+// that to the shared mode beyond the keys, if only the latest has requested it.
 // It returns the columns that the owner must then validate, or 0.
 func (l *Lock) DemoteSingleRead(isExclusiveRead bool) (readColumns row.Mask) {
 	switch {
@@ -145,6 +146,10 @@ func (l *Lock) DemoteSingleRead(isExclusiveRead bool) (readColumns row.Mask) {
 	case isExclusiveRead && l.isExclusiveWithdrawable && l.exclusiveOrigin == Explicit && l.entry.isUserKey():
 		l.exclusiveOrigin, l.origin, l.excludesKeys, l.isExclusiveWithdrawable = Implicit, l.previousOrigin, false, false
 		readColumns = l.exclusiveColumns
+	case !isExclusiveRead && l.isBlockingWithdrawable && l.blocksUpdates && l.keyColumns != 0 && l.entry.isUserKey():
+		readColumns = l.explicitColumns
+		l.blockingColumns &^= l.keyColumns // ReleaseImplicitLocks would keep those
+		l.explicitColumns, l.requestedColumns, l.blocksUpdates, l.isBlockingWithdrawable = l.keyColumns, 0, false, false
 	}
 	return readColumns
 }

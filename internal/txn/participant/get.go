@@ -160,7 +160,7 @@ func (p *participant) getKey(op *request, key []byte, result *wire.Result) ([]by
 		value, next = p.readLocked(op, &target, lockRequest, result)
 	case kv.ReadMode(op.Mode) == kv.Unlocked:
 		value, next = p.readUnlocked(op, &target, own, result)
-	case p.readsLatest:
+	case p.readsLatest || kv.LockScope(op.Scope) == kv.LatestRow:
 		value, next = p.readLatest(op, &target, result)
 	default:
 		value, next = p.readSnapshot(op, &target, result)

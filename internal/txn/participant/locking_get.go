@@ -141,7 +141,7 @@ func (p *participant) lockKeysOfOwnRow(op *request, target *keyRead, lockRequest
 	case entry.HasConflict(&p.owner, lockRequest) && entry.IsBlocked(&p.owner, lockRequest):
 		return nil, p.applyReadWaitPolicy(op, blocker{entry: entry, request: lockRequest}, result)
 	}
-	p.grantLock(entry, key, lockRequest) // also if the write is in files, which do not record the mode
+	p.grantLock(entry, key, lockRequest) // also if the write is in files, which may lack this mode
 	return value, blocker{}
 }
 

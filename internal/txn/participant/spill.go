@@ -28,8 +28,6 @@ const (
 	absentLockFactor = 4
 	// spill.keyFilter takes MaxTransactionBytes / keyFilterDivisor, and at most bulkInsertBytes.
 	keyFilterDivisor = 64
-	// Files do not record the mode of a lock, so up to maxKeyExclusionCount of FOR UPDATE stay in the lock table, within the share of reference locks.
-	maxKeyExclusionCount = 1024
 	// maxBufferBytes bounds the writes that one upload takes to files.
 	maxBufferBytes = 24 << 20
 )
@@ -96,8 +94,14 @@ func (s *spill) add(key []byte, write *locktable.Write) {
 // addLock is add for an exclusive lock without a write.
 func (s *spill) addLock(key []byte) {
 	s.lockCount++
-	s.rows.AddLock(key, hlc.Timestamp(s.position)+1)
+	s.rows.AddLock(key, lsm.UnwrittenLock, hlc.Timestamp(s.position)+1)
 	s.extendBounds(key).hasLocks = true
+}
+
+// addKeyExclusion follows add or addLock for a key that had locktable.Lock.ExcludesKeys.
+func (s *spill) addKeyExclusion(key []byte) {
+	s.rows.AddLock(key, lsm.KeyExclusion, hlc.Timestamp(s.position)+1)
+	s.findBound(key).excludesKeys = true
 }
 
 func (p *participant) releaseSpill() {
@@ -229,14 +233,8 @@ func (p *participant) spillLocks() {
 	}
 	p.undo = slices.DeleteFunc(p.undo, func(lock *locktable.Lock) bool { return isSpillable(lock, s.firstPosition) })
 	p.ordered = nil
-	keptCountLimit := min(maxKeyExclusionCount, p.engine.MaxTransactionBytes/referenceLockDivisor/LockOverheadBytes)
 	p.engine.locks.ReleaseKeys(&p.owner, func(lock *locktable.Lock) bool {
 		isReleased := lock.IsExclusiveSince(s.firstPosition) && !isPinned[string(lock.GetKey())]
-		needsMode := lock.ExcludesKeys() && lock.GetWrittenColumns()&row.Existence == 0 // a change of the row's existence excludes as much
-		if isReleased && needsMode && keptCountLimit > 0 {
-			isReleased = false
-			keptCountLimit--
-		}
 		switch {
 		case isSpillable(lock, s.firstPosition):
 			s.add(lock.GetKey(), lock.GetWrite())
@@ -247,8 +245,8 @@ func (p *participant) spillLocks() {
 		default:
 			return false
 		}
-		if isReleased && needsMode {
-			s.findBound(lock.GetKey()).excludeKeys(s.firstPosition)
+		if isReleased && lock.ExcludesKeys() && lock.GetWrittenColumns()&row.Existence == 0 { // a change of the row's existence excludes as much
+			s.addKeyExclusion(lock.GetKey())
 		}
 		for ; lock.GetWriteCount() > 0; lock.PopWrite() {
 			p.memoryBytes -= int64(len(lock.GetWrite().Value)) + writeOverheadBytes

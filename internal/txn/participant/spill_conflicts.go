@@ -21,17 +21,10 @@ type spillBound struct {
 	// columns is a superset of what the writes change. hasLocks is set if some keys are locked without a write.
 	columns  row.Mask
 	hasLocks bool
-	// excludesKeys is set if some key had locktable.Lock.ExcludesKeys, which nothing else records, first at the savepoint keyExclusionPosition.
-	excludesKeys         bool
-	keyExclusionPosition uint32
+	// excludesKeys is set if some key may have an lsm.KeyExclusion.
+	excludesKeys bool
 	// These are the values of spill.position at the first and the latest key.
 	firstPosition, lastPosition uint32
-}
-
-func (b *spillBound) excludeKeys(position uint32) {
-	if !b.excludesKeys {
-		b.excludesKeys, b.keyExclusionPosition = true, position
-	}
 }
 
 func (s *spill) searchBounds(key []byte) (index int, isFound bool) {
@@ -100,7 +93,7 @@ func (p *participant) findSpilledLock(key []byte) blocker {
 		}
 		isUnwritten := !isLocked
 		if bound != nil && bound.hasLocks && ok && !isLocked {
-			isLocked, ok = other.spill.rows.HasLock(p.startSpillRead(0), key)
+			isLocked, ok = other.spill.rows.HasLock(p.startSpillRead(0), key, lsm.UnwrittenLock)
 		}
 		if !ok {
 			return blocker{isMiss: true}
@@ -118,11 +111,18 @@ func (p *participant) findSpilledConflict(key []byte, lockRequest locktable.Requ
 		return p.findSpilledLock(key)
 	}
 	for _, other := range p.engine.spilling {
-		switch bound := other.spill.findBound(key); {
-		case other == p || bound == nil:
-		case bound.excludesKeys && lockRequest.LocksKeys:
-			return p.findSpilledLock(key)
-		case bound.columns&lockRequest.Columns != 0:
+		bound := other.spill.findBound(key)
+		if other == p || bound == nil {
+			continue
+		}
+		if bound.excludesKeys && lockRequest.LocksKeys {
+			if isExcluded, ok := other.spill.rows.HasLock(p.startSpillRead(0), key, lsm.KeyExclusion); !ok {
+				return blocker{isMiss: true}
+			} else if isExcluded {
+				return blocker{other: other}
+			}
+		}
+		if bound.columns&lockRequest.Columns != 0 {
 			if hasChanged, ok := other.spill.rows.HasChanged(p.startRead(lockRequest.Columns), key); hasChanged {
 				return blocker{other: other}
 			} else if !ok {
@@ -180,9 +180,6 @@ func (p *participant) rollBackSpill(savepoint uint32, keepsLocks bool) {
 		return
 	}
 	e.mu.latchAllShards()
-	for _, bound := range p.spill.bounds {
-		bound.excludesKeys = bound.excludesKeys && bound.keyExclusionPosition < savepoint
-	}
 	if p.spill.position < savepoint {
 		return
 	}

@@ -6,12 +6,12 @@ Found by an independent tester (a model). `NOWAIT` gave 55P03, and `SKIP LOCKED`
 
 **Fix.** The test reads the columns of the writes of that key.
 
-One spilled `FOR UPDATE` or `DELETE` had the same effect, which mattered more once foreign-key checks locked. A deletion now conflicts by its write alone, and up to 1,024 locks of `FOR UPDATE` stay in the lock table
-(`sim.TestSpilledForUpdateAndDeletionCoverOnlyTheirRows`). That first missed a lock on a row whose write was spilled already (one-lock-after-spill-blocks-all-child-inserts), which now enters the lock table too.
+One spilled `FOR UPDATE` or `DELETE` had the same effect, which mattered more once foreign-key checks locked. A deletion now conflicts by its write alone. The files did not record the mode of a lock, so at first
+up to 1,024 locks of `FOR UPDATE` stayed in the lock table, and a further one still covered all spilled keys of its index. That also missed a lock on a row whose write was spilled already
+(one-lock-after-spill-blocks-all-child-inserts), which now enters the lock table too.
 
-**Open.** A further one in the same statement or routine still makes all spilled keys of its index exclude `FOR KEY SHARE`, because the files do not record the mode of a lock
-(`sim.TestKnownBugSpilledForUpdateCoversWholeIndex`).
+The files now have a record for each key that is locked `FOR UPDATE`, beside those of locks without a write, and the exception for 1,024 is gone. No commit ingests those records, so no stored format changes.
 
-**Cost.** None: the same blocks are read.
+**Cost.** One more entry in the temporary files for each such key, and one more lookup for a check within their bounds.
 
-**Test.** `sim.TestKeyShareLockIgnoresSpilledChangesOfOtherRows`.
+**Test.** `sim.TestKeyShareLockIgnoresSpilledChangesOfOtherRows`, `sim.TestSpilledForUpdateAndDeletionCoverOnlyTheirRows`, `sim.TestManySpilledForUpdateLocksCoverOnlyTheirRows`.

@@ -9,6 +9,6 @@ and the cursor's transaction got 40001.
 
 **Rejected.** Reading only the sort keys first. An exclusive read covers all columns, and a snapshot read misses rows that have begun to match.
 
-**Cost.** Such a cursor locks ahead again.
+**Cost.** Such a cursor locked ahead again, until [a read of the latest versions without a lock](cursor-over-sorted-key-list-returns-unlocked-rows.md) replaced those locks.
 
 **Test.** `sim.TestUpdateOfUnfetchedRowDoesNotFailCursorOverSortedKeyList`.
