@@ -71,8 +71,12 @@ func TestKeyShareHolderUpdatesRowWhileDeletionWaits(t *testing.T) {
 }
 
 func TestKeyShareBypassesDeletionOnlyWhileItsFirstHoldersRemain(t *testing.T) {
-	for _, excluder := range []string{deleteCounter, "SELECT FROM counters WHERE id = 1 FOR UPDATE"} {
+	for _, excluder := range []string{
+		deleteCounter, "SELECT FROM counters WHERE id = 1 FOR UPDATE", "UPDATE counters SET id = 99 WHERE id = 1", "UPDATE counters SET code = 99 WHERE id = 1",
+		"INSERT INTO counters VALUES (1) ON CONFLICT (id) DO UPDATE SET code = 99",
+	} {
 		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.openSession("ALTER TABLE counters ADD code int UNIQUE")
 			first := s.openSession("BEGIN", shareCounterKey)
 			exclusion := s.openSession().startScript(excluder)
 			exclusion.requireBlocked(t)

@@ -56,7 +56,7 @@ func TestCursorOverSortedKeyListFailsAfterChangeOfSortKey(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (1, 2) ORDER BY total + id FOR UPDATE")
 		require.Equal(t, "[1]", holder.requireRows("FETCH claims"))
-		s.openSession("UPDATE counters SET total = -9 WHERE id = 2")
+		s.openSession("SET lock_timeout = '100ms'", "UPDATE counters SET total = -9 WHERE id = 2")
 		holder.requireSQLState("40001", "FETCH claims")
 	})
 }

@@ -200,6 +200,22 @@ func TestLossOfAnotherCallerLeavesNoGapNearEndOfSequence(t *testing.T) {
 	}
 }
 
+// The waiter fails after its allocation, when it releases its lock on the definition.
+func TestFailedNextvalDoesNotRewindSmallSequence(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("CREATE SEQUENCE numbers AS smallint", formatNextval(0), formatNextval(0))
+		waiter := s.openSession("BEGIN", "UPDATE counters SET total = 1 WHERE id = 0", "UPDATE counters SET total = 1 WHERE id = 1")
+		changer := s.openSession("BEGIN", "SELECT FROM counters WHERE id = 2", "ALTER SEQUENCE numbers INCREMENT 2")
+		failure := waiter.startScript("SELECT nextval('numbers')")
+		failure.requireBlocked(t)
+		s.nodes[1].Process.Kill(false)
+		time.Sleep(100 * time.Millisecond)
+		changer.requireRows("ROLLBACK")
+		require.Equal(t, "40001", getSQLState(failure.wait(t)))
+		require.Greater(t, session.requireInteger("SELECT nextval('numbers')"), int64(2))
+	})
+}
+
 // The allocator hands out the values that are at least 16,777,216 from the end, and the calling node the others.
 func TestSequenceKeepsOrderWhereItsAllocationChanges(t *testing.T) {
 	for options, expectedValues := range map[string][]int64{

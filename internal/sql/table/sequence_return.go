@@ -26,7 +26,7 @@ type pendingReturn struct {
 func (s *Sequences) returnValues(ctx context.Context, taken *statementValues) {
 	if taken.values.isEmpty() {
 		return
-	} else if isNearEnd(taken.sequence, taken.last) {
+	} else if isNearEnd(taken.sequence, taken.values.first) {
 		s.returnDirectly(ctx, taken)
 		return
 	}

@@ -47,6 +47,10 @@ func (c *allocatorClient) allocateDirectly(q *requestQueue) {
 
 // returnDirectly is returnValues near the end of a sequence. Its commit is the log write that must precede a return. A failure only leaves a gap.
 func (s *Sequences) returnDirectly(ctx context.Context, taken *statementValues) {
-	end := taken.values.getValue(taken.values.count-1, taken.sequence.Increment)
-	_, _, _ = s.rewindCounter(ctx, taken.sequence, catalog.SequenceState{Value: taken.last, IsCalled: true}, end)
+	values, increment := taken.values, taken.sequence.Increment
+	if values.usedCount == 0 { // nextval failed after its allocation, and the earlier state of the counter is unknown
+		return
+	}
+	last := catalog.SequenceState{Value: values.getValue(values.usedCount-1, increment), IsCalled: true}
+	_, _, _ = s.rewindCounter(ctx, taken.sequence, last, values.getValue(values.count-1, increment))
 }

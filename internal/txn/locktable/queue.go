@@ -71,6 +71,13 @@ func (e *Entry) HasWaitingKeyExcluder() bool {
 	return e != nil && slices.ContainsFunc(e.waiters, func(waiter *Owner) bool { return waiter.request.excludesKeys() })
 }
 
+// HasOpenKeySharer reports whether an open owner other than owner has locked one of columns of e, which may be nil, as a key.
+func (e *Entry) HasOpenKeySharer(owner *Owner, columns row.Mask) bool {
+	return e != nil && e.sharedColumns&columns != 0 && slices.ContainsFunc(e.locks, func(lock *Lock) bool {
+		return lock.owner != owner && lock.sharesKeys && lock.keyColumns&columns != 0 && lock.owner.state == Open
+	})
+}
+
 // ListBlockers returns the owners for which owner waits, directly or behind another waiter, if it is in the queue of an entry.
 func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
 	if owner.waitingAt == nil {
