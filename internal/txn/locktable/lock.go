@@ -62,6 +62,8 @@ type Lock struct {
 	blockingPosition uint32
 	// sharesKeys and excludesKeys are set by a request with LocksKeys in mode Shared and Exclusive.
 	sharesKeys, excludesKeys bool
+	// refusesKeySharers is the argument of Table.SetKeySharersRefused.
+	refusesKeySharers bool
 	// keyExclusionPosition is Owner.Position at the request that set excludesKeys.
 	keyExclusionPosition uint32
 	// firstPosition is Owner.Position at the first request.

@@ -71,13 +71,6 @@ func (e *Entry) HasWaitingKeyExcluder() bool {
 	return e != nil && slices.ContainsFunc(e.waiters, func(waiter *Owner) bool { return waiter.request.excludesKeys() })
 }
 
-// HasOpenKeySharer reports whether an open owner other than owner has locked one of columns of e, which may be nil, as a key.
-func (e *Entry) HasOpenKeySharer(owner *Owner, columns row.Mask) bool {
-	return e != nil && e.sharedColumns&columns != 0 && slices.ContainsFunc(e.locks, func(lock *Lock) bool {
-		return lock.owner != owner && lock.sharesKeys && lock.keyColumns&columns != 0 && lock.owner.state == Open
-	})
-}
-
 // ListBlockers returns the owners for which owner waits, directly or behind another waiter, if it is in the queue of an entry.
 func (t *Table) ListBlockers(owner *Owner) (blockers []*Owner) {
 	if owner.waitingAt == nil {
@@ -209,6 +202,18 @@ func (t *Table) SetBypassRefused(owner *Owner, isRefused bool) {
 	if !isRefused {
 		owner.waitingAt.wakeOrDelete()
 	}
+}
+
+// SetKeySharersRefused is SetBypassRefused for an owner that holds entry exclusively, and whose write waits for its readers. entry may be nil.
+func (t *Table) SetKeySharersRefused(owner *Owner, entry *Entry, isRefused bool) {
+	if t.latchShards(entry.GetShardSet()); entry != nil && entry.exclusive != nil && entry.exclusive.owner == owner {
+		entry.exclusive.refusesKeySharers = isRefused
+	}
+}
+
+// RefusesKeySharers returns the latest argument of Table.SetKeySharersRefused for the holder of e, whose wait may have ended since.
+func (e *Entry) RefusesKeySharers() bool {
+	return e != nil && e.exclusive != nil && e.exclusive.refusesKeySharers
 }
 
 // Dequeue removes owner from the queue of an entry, if it is in one.

@@ -48,15 +48,17 @@ func (p *participant) findPriorityWrite() *priorityWrite {
 	return nil
 }
 
-// findDelayedOlderWaiter returns an older transaction whose wait lockRequest would prolong, if op belongs to a retry that locks its reads.
+// findDelayedOlderWaiter returns an older transaction whose wait lockRequest would prolong, if op belongs to a retry that locks its reads,
+// or locks a key whose change is starved.
 // Locks for existence ignore waiters, so deadlock victims that took theirs again could starve the transaction that they aborted for.
 // The results of kv.NoWait and kv.Skip depend only on the locks that are held.
 func (p *participant) findDelayedOlderWaiter(op *request, entry *locktable.Entry, lockRequest locktable.Request) blocker {
-	if !op.LocksReads || lockRequest.Preempts || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
+	mustYield := op.LocksReads || lockRequest.LocksKeys && entry.RefusesKeySharers()
+	if !mustYield || lockRequest.Preempts || entry == nil || !lockRequest.IsForExistence() || p.owner.FindLock(entry) != nil {
 		return blocker{}
 	}
 	var excluder *locktable.Owner
-	if lockRequest.LocksKeys {
+	if lockRequest.LocksKeys && op.LocksReads {
 		excluder = entry.FindOlderKeyExcluder(&p.owner)
 	}
 	holder := entry.GetExclusiveOwner()
@@ -98,7 +100,7 @@ func (p *participant) mustYieldToSpill() bool {
 // maxBypassDuration is how long a waiter lets others bypass it in any case.
 const maxBypassDuration = 100 * time.Millisecond
 
-// refuseBypassOnceStarved makes later requests queue behind the exclusive one of p, once the holders that blocked it after
+// refuseBypassOnceStarved makes later requests queue behind the exclusive one or the write of p, once the holders that blocked it after
 // maxBypassDuration are gone. An idle holder of FOR KEY SHARE thus delays no other such lock.
 func (p *participant) refuseBypassOnceStarved(wait *waitState) {
 	if time.Since(wait.startedAt) < maxBypassDuration {
@@ -110,7 +112,11 @@ func (p *participant) refuseBypassOnceStarved(wait *waitState) {
 	} else {
 		wait.firstHolders, wait.holdersListedAt = holders, time.Now()
 	}
-	p.engine.locks.SetBypassRefused(&p.owner, len(wait.firstHolders) == 0)
+	if isStarved := len(wait.firstHolders) == 0; p.blocker.awaitsReaders {
+		p.engine.locks.SetKeySharersRefused(&p.owner, p.engine.findEntry(p.blockedWrite.key), isStarved)
+	} else {
+		p.engine.locks.SetBypassRefused(&p.owner, isStarved)
+	}
 }
 
 // bypassState belongs to the wait of one undecided delta.

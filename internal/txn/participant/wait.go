@@ -194,12 +194,10 @@ func (p *participant) waitFor(ctx context.Context, next blocker, op *request, re
 		op.ImplicitLock, result.HasAbandonedLock = wire.Operation_NO_LOCK, time.Since(wait.startedAt) >= idleTimeout
 		return nil
 	}
-	switch next.request.Mode {
-	case locktable.Escrow:
+	if next.request.Mode == locktable.Escrow {
 		p.limitQueueBypass(wait)
-	case locktable.Exclusive:
+	} else if next.request.Mode == locktable.Exclusive || next.awaitsReaders {
 		p.refuseBypassOnceStarved(wait)
-	case locktable.Shared:
 	}
 	if p.wake == nil {
 		p.wake = make(chan struct{}, 1)

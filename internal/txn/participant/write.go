@@ -64,8 +64,6 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire
 		return blocker{isStall: true}
 	}
 	lockRequest := locktable.Request{Mode: locktable.Exclusive, RankLimit: p.rankLimit, Origin: locktable.Explicit, Preempts: op.preempts}
-	// A change of a key waits in the row's queue, as a deletion does, so that later sharers of that key cannot starve it.
-	lockRequest.LocksKeys = !write.MustNotExist && entry.HasOpenKeySharer(&p.owner, write.Columns)
 	if entry.IsBlocked(&p.owner, lockRequest) {
 		return blocker{entry: entry, request: lockRequest}
 	}

@@ -5,10 +5,11 @@ For inserts it is a regression of [the locks of foreign-key checks](../../decisi
 
 **Cause.** An update meets the holders of the keys only at its write. It waited for them as for readers, outside the row's queue, and [the queue rule](../../decisions/queue-rule.md) holds new ones back only for a waiter in it.
 
-**Fix.** A write that changes a column which an open transaction has locked as a key waits in the queue, with the request of `FOR UPDATE`. That is decided at the owner, so it covers upserts, `MERGE` and referential actions.
+**Fix.** The rule covers such a write. Once the readers that blocked it after 100 ms are gone, younger transactions that would lock a changed key wait behind it, as retries already did.
+That is decided at the owner, so it covers upserts, `MERGE` and referential actions.
 
-**Rejected.** A second locking read by the executor, which would cost a round trip for each row whose key changes.
+**Failed attempt.** Moving the write into the queue, with the request of `FOR UPDATE`. A retry that had a range lock around the row then waited behind the write that had to wait for it.
 
-**Cost.** A search of the row's locks, only if one of them has read a changed column.
+**Cost.** A flag in each lock.
 
 **Test.** `sim.TestKeyShareBypassesDeletionOnlyWhileItsFirstHoldersRemain`.
