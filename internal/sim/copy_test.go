@@ -199,3 +199,18 @@ func TestWriterWaitsBoundedTimeForCopyOfUnreachableNode(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 2*time.Second) // in virtual time
 	})
 }
+
+func TestLockTimeoutEndsWaitForCopyOfSealedNode(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.leaseCopy(s.nodes[1], 0)
+		s.nodes[1].Process.Pause(false)
+		for !s.nodes[0].Engine.Cluster.GetView().IsFenced(s.nodes[1].ID) {
+			time.Sleep(time.Millisecond)
+		}
+		s.pauseAllControllers() // before the recovery
+		writer, startedAt := s.begin(s.nodes[0]), time.Now()
+		writer.SetLockTimeout(50 * time.Millisecond)
+		requireRetryable(t, kv.Move, writer.Write(s.ctx, []kv.Mutation{{Key: getAccountKey(0), Value: encodeAmount(1)}}))
+		require.Less(t, time.Since(startedAt), 200*time.Millisecond) // in virtual time
+	})
+}

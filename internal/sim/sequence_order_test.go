@@ -29,6 +29,23 @@ func (s sqlSession) requireInteger(script string) int64 {
 	return value
 }
 
+func TestValuesOfOneSessionIncrease(t *testing.T) {
+	for _, cache := range []string{"1", "2"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			session, other, previous := s.openSession("CREATE SEQUENCE numbers CACHE "+cache), s.openSession(), int64(0)
+			for index := range 30 {
+				other.requireRows(formatNextval((2*index + 1) % len(s.nodes)))
+				session.requireRows("BEGIN")
+				value := session.requireInteger(formatNextval(index % len(s.nodes)))
+				require.Greater(t, value, previous, cache)
+				previous = value
+				session.requireRows([]string{"COMMIT", "ROLLBACK"}[index%2])
+			}
+			require.Less(t, previous, int64(10_000), cache)
+		})
+	}
+}
+
 func TestSequenceIsConsecutiveAcrossNodes(t *testing.T) {
 	for options, getExpected := range map[string]func(index int64) int64{
 		"":                 func(index int64) int64 { return index + 1 },

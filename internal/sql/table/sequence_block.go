@@ -132,11 +132,12 @@ func (c *counter) allocateBlock(sequence *catalog.Sequence, request blockRequest
 	if isOrdered(sequence) && request.isDirect != isNearEnd(sequence, first) {
 		return block{}, errWrongAllocationPath
 	}
-	if remainingCount < exactThreshold {
+	switch {
+	case remainingCount < exactThreshold:
 		size = max(request.neededCount+min(request.surplusCount, int64(remainingCount/4)), sequence.Cache)
-	} else if isOrdered(sequence) {
+	case isOrdered(sequence):
 		size = int64(min(uint64(size), remainingCount-exactThreshold+1))
-	} else if c.isShared(sequence, request) {
+	case c.isShared(sequence, request):
 		return c.allocateColumns(sequence, request, size), nil
 	}
 	steps := int64(min(remainingCount, uint64(size-1)))

@@ -97,7 +97,7 @@ func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *
 	if p.isBlockedByClient() {
 		result.Status = wire.Result_LOCK_UNAVAILABLE
 		return
-	} else if op.preempts && time.Since(wait.timeoutStartedAt) >= time.Duration(op.LockTimeoutNanos)+wire.UnavailableTimeout {
+	} else if p.awaitsCopyOfSealedNode() || op.preempts && time.Since(wait.timeoutStartedAt) >= time.Duration(op.LockTimeoutNanos)+wire.UnavailableTimeout {
 		failOperation(result, errUnrequestedLock)
 		return
 	}
@@ -108,6 +108,12 @@ func (p *participant) handleLockTimeout(op *request, result *wire.Result, wait *
 			other.releaseImplicitLocks()
 		}
 	}
+}
+
+// awaitsCopyOfSealedNode reports whether p waits for a read lease that only the recovery of its holder ends.
+func (p *participant) awaitsCopyOfSealedNode() bool {
+	lease := p.blocker.other
+	return lease != nil && lease.readLease != nil && p.engine.Cluster.GetView().IsFenced(lease.id.Coordinator)
 }
 
 // isBlockedOnlyByEndingHolders requires the latches of all shards.
