@@ -200,6 +200,17 @@ func TestWriterWaitsBoundedTimeForCopyOfUnreachableNode(t *testing.T) {
 	})
 }
 
+func TestReadCopyDoesNotFailWriterWithLockTimeout(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.leaseCopy(s.nodes[1], 0)
+		s.nodes[1].Process.Pause(false)
+		time.AfterFunc(100*time.Millisecond, s.nodes[1].Process.Resume)
+		writer := s.begin(s.nodes[0])
+		writer.SetLockTimeout(10 * time.Millisecond)
+		require.NoError(t, writer.put(0, 1).commit())
+	})
+}
+
 func TestLockTimeoutEndsWaitForCopyOfSealedNode(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.leaseCopy(s.nodes[1], 0)

@@ -74,7 +74,7 @@ func (e *Engine) handleReadLeaseRequest(call rpc.Request, leaseRequest *wire.Rea
 	ctx, revoke := context.WithCancel(e.Context)
 	p.readLease = &readLease{revoke: revoke, sharesKeys: leaseRequest.SharesKeys}
 	e.centralActive.add(p)
-	p.owner.Transaction = p
+	p.owner.Transaction, p.owner.IsInternal = p, true
 	p.grantLock(p.shard.locks.Find(leaseRequest.Key), leaseRequest.Key, newReadLeaseRequest(leaseRequest.Columns|row.Existence))
 	e.locks.Lease(&p.owner)
 	e.readLeases.countByHolder[leaseRequest.Holder]++
