@@ -12,6 +12,8 @@ type KeyCondition struct {
 	Element  int
 	Operand  []byte
 	Accepted row.Ordering
+	// With IsList, Operand is a result of row.EncodeSortedList, and the comparison is row.SearchSortedList.
+	IsList bool
 }
 
 // MatchesKey reports whether key satisfies every condition.
@@ -28,7 +30,11 @@ func (c *KeyCondition) compareKey(key []byte) row.Ordering {
 	if c.Element == sampleElement && len(c.Operand) == sampleOperandBytes {
 		return compareWithSample(key, c.Operand)
 	}
-	return row.Less << (1 + bytes.Compare(getElement(key, c.Element), c.Operand))
+	element := getElement(key, c.Element)
+	if c.IsList {
+		return row.SearchSortedList(c.Operand, func(item []byte) int { return bytes.Compare(element, item) })
+	}
+	return row.Less << (1 + bytes.Compare(element, c.Operand))
 }
 
 // getElement returns the encoded element at index of the tuple of key.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // requireConflict runs write while a transaction that has run read is open, and requires 40001 from it exactly if isExpected.
@@ -76,6 +78,50 @@ func TestScanWithListOrTextComparisonConflictsOnlyWithMatchingRows(t *testing.T)
 			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (2, '25 hours', 'a ', 'A')")
 			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "UPDATE items SET (quantity, duration, code, name) = (9, '0', 'z', 'z')")
 		}
+	})
+}
+
+func TestScanWithLongListOrListOnKeyConflictsOnlyWithMatchingRows(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		s.openSession("CREATE TABLE items (id serial, part int, quantity int, PRIMARY KEY (id, part))")
+		longList := "7"
+		for value := 1010; value > 10; value-- {
+			longList += fmt.Sprint(", ", value)
+		}
+		for _, condition := range []string{"part IN (7, NULL, 1)", "part IN (" + longList + ")", "quantity IN (" + longList + ")"} {
+			s.requireConflict(false, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (DEFAULT, 9, 9)")
+			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (DEFAULT, 7, 7)")
+			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "DELETE FROM items WHERE part = 7")
+		}
+	})
+}
+
+func TestUnusedColumnsCauseNoConflict(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		const merge = "MERGE INTO counters USING (VALUES (1)) source (id) ON source.id = counters.id WHEN MATCHED AND counters.%s < 0 THEN "
+		const with = "WITH selected AS MATERIALIZED (SELECT * FROM counters WHERE id = 1) "
+		for _, read := range []string{
+			merge + "DELETE", merge + "UPDATE SET total = 0",
+			"SELECT %s FROM (SELECT * FROM counters WHERE id = 1 UNION ALL SELECT 7, 7) combined",
+			with + "SELECT %s FROM selected", with + "SELECT (SELECT max(%s) FROM selected), id FROM selected",
+		} {
+			for column, isConflictExpected := range map[string]bool{"id": false, "total": true} {
+				s.requireConflict(isConflictExpected, fmt.Sprintf(read, column), "UPDATE counters SET total = total + 1 WHERE id = 1")
+			}
+		}
+	})
+}
+
+func TestMergeKeepsConcurrentChangeOfUnusedColumn(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.openSession("ALTER TABLE counters ADD note text", "CREATE INDEX ON counters (total, note)")
+		writer := s.openSession("BEGIN", "UPDATE counters SET total = 5 WHERE id = 1")
+		merger := s.openSession("BEGIN")
+		merge := merger.startScript("MERGE INTO counters USING (VALUES (1)) source (id) ON source.id = counters.id WHEN MATCHED THEN UPDATE SET note = 'merged'")
+		merge.requireBlocked(t)
+		writer.requireRows("COMMIT")
+		require.NoError(t, merge.wait(t))
+		require.Equal(t, "[1 5 merged]", merger.requireRows("COMMIT; SELECT * FROM counters WHERE total = 5"))
 	})
 }
 

@@ -103,22 +103,6 @@ func TestKnownBugRefusedInsertAbortsHolderOfParent(t *testing.T) {
 	}
 }
 
-// See journal/bugs/transactions/merge-that-only-inserts-conflicts-on-all-columns.md.
-func TestKnownBugUnusedColumnsConflict(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		const merge = "MERGE INTO counters USING (VALUES (1)) source (id) ON source.id = counters.id WHEN MATCHED AND counters.id < 0 THEN "
-		for read, isConflictExpected := range map[string]bool{
-			"SELECT id FROM counters WHERE id = 1": false,
-			merge + "DELETE":                       true,
-			merge + "UPDATE SET total = 0":         true,
-			"SELECT id FROM (SELECT * FROM counters WHERE id = 1 UNION ALL SELECT 7, 7) combined":         true,
-			"WITH selected AS MATERIALIZED (SELECT * FROM counters WHERE id = 1) SELECT id FROM selected": true,
-		} {
-			s.requireConflict(isConflictExpected, read, "UPDATE counters SET total = total + 1 WHERE id = 1")
-		}
-	})
-}
-
 // See journal/bugs/locks/conditional-key-list-deadlocks-across-nodes.md.
 func TestKnownBugConditionalLockOnTwoNodesDeadlocksWithInserter(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

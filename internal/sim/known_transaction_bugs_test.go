@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -74,16 +73,6 @@ func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 			controller.Resume()
 		}
 		require.Contains(t, []string{"", "40001"}, getSQLState(write.wait(t)))
-	})
-}
-
-// See journal/bugs/transactions/scan-conflicts-with-rows-outside-its-comparison.md.
-func TestKnownBugSomeListsConflictWithEveryRow(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		s.openSession("CREATE TABLE items (id serial, part int, quantity int, PRIMARY KEY (id, part))")
-		for _, condition := range []string{"part IN (1, 2)", "quantity IN (" + strings.Repeat("1, ", 64) + "2)"} {
-			s.requireConflict(true, "SELECT FROM items WHERE "+condition, "INSERT INTO items VALUES (DEFAULT, 9, 9)")
-		}
 	})
 }
 

@@ -44,16 +44,18 @@ func TestListsAndTextComparisonsAtOwnerEqualThoseInExecutor(t *testing.T) {
 		},
 	} {
 		c := newClient(t, sql.Options{}, "CREATE EXTENSION citext", "CREATE TABLE items (id serial PRIMARY KEY)", "INSERT INTO items DEFAULT VALUES",
-			"ALTER TABLE items ADD item "+columnType+" DEFAULT "+values[1], "INSERT INTO items (item) VALUES (NULL), ("+strings.Join(values, "), (")+")")
-		conditions := []string{"IS NULL", "IS NOT NULL", "= ANY ('{}')", "IN (" + strings.Repeat(values[0]+", ", 70) + values[2] + ")"}
+			"ALTER TABLE items ADD item "+columnType+" DEFAULT "+values[1], "INSERT INTO items (item) VALUES (NULL), ("+strings.Join(values, "), (")+")",
+			"CREATE TABLE keyed (id int, item "+columnType+", PRIMARY KEY (id, item))", "INSERT INTO keyed SELECT * FROM items WHERE item IS NOT NULL")
+		conditions := []string{"IN (" + strings.Join(values[1:], ", ") + ")", "IS NULL", "IS NOT NULL", "= ANY ('{}')", "IN (" + strings.Repeat(values[0]+", ", 70) + values[2] + ")"}
 		for index, value := range values {
 			list := value + ", " + values[(index+3)%len(values)]
 			conditions = append(conditions, "< "+value, "= "+value, "> "+value, "IN ("+list+")", "IN (NULL, "+list+")", "NOT IN ("+list+")")
 		}
 		for _, condition := range conditions {
-			const query = "SELECT id FROM items WHERE %s ORDER BY id"
-			expected := c.mustRun(t, fmt.Sprintf(query, "item "+condition+" OR id < 0"))
-			require.Equal(t, expected, c.mustRun(t, fmt.Sprintf(query, "item "+condition)), "%s %s", columnType, condition)
+			for _, query := range []string{"SELECT id FROM items WHERE %s ORDER BY id", "SELECT id FROM keyed WHERE %s ORDER BY id"} {
+				expected := c.mustRun(t, fmt.Sprintf(query, "item "+condition+" OR id < 0"))
+				require.Equal(t, expected, c.mustRun(t, fmt.Sprintf(query, "item "+condition)), "%s %s", columnType, condition)
+			}
 		}
 	}
 }

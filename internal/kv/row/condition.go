@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"strconv"
 )
 
@@ -46,8 +47,22 @@ type Condition struct {
 	Scale    uint8
 	// Missing is the result for an absent field. 0 stands for IsNull.
 	Missing Ordering
-	// With IsList, Operand.Bytes holds one field for each operand. The result is Equal if one of them is, and otherwise Greater.
+	// With IsList, Operand.Bytes is a sorted list of fields. The result is Equal if one of them is, and otherwise Greater.
 	IsList bool
+}
+
+// SetList replaces the operand of c by operands, which it sorts. None may be NULL.
+func (c *Condition) SetList(operands []Field) {
+	slices.SortFunc(operands, func(left, right Field) int { return c.compareFields(&left, &right) })
+	items := make([][]byte, len(operands))
+	for index, operand := range operands {
+		if operand.Kind == Integer {
+			items[index] = AppendInteger(nil, operand.Column, operand.Integer)
+		} else {
+			items[index] = AppendBytes(nil, operand.Column, operand.Bytes)
+		}
+	}
+	c.IsList, c.Operand.Bytes = true, EncodeSortedList(items)
 }
 
 // Matches reports whether encoded satisfies every condition.
@@ -72,13 +87,11 @@ func (c *Condition) CompareRow(encoded []byte) Ordering {
 	case !c.IsList:
 		return Less << (1 + c.compareFields(&field, &c.Operand))
 	}
-	var operand Field
-	for rest := c.Operand.Bytes; len(rest) > 0; {
-		if rest = operand.Decode(rest); c.compareFields(&field, &operand) == 0 {
-			return Equal
-		}
-	}
-	return Greater
+	return SearchSortedList(c.Operand.Bytes, func(item []byte) int {
+		var operand Field
+		operand.Decode(item)
+		return c.compareFields(&field, &operand)
+	})
 }
 
 func (c *Condition) compareFields(field, operand *Field) int {

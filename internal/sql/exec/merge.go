@@ -14,17 +14,22 @@ func (b *Builder) linkMerge(o *plan.MergeOperator, next Step) Step {
 	changes := collect.Map(o.Targets, func(target plan.ChangeTarget) Step {
 		return b.newChangeBuilder(target).linkMergeAction(o.Merge.ActionName.Index, next)
 	})
-	// The join reads the snapshot. The lock of a row that has changed since then is a conflict, so its result is not needed.
+	// The join reads the snapshot, so a later change of the columns that it uses is a conflict. The lock reads the others.
 	actionSlot, target := b.AllocateSlots(1), actions[0].Before
 	lookup := &batchLookup{
 		saved: o.Saved.Union(tree.SlotSet{actionSlot}), options: o.LockOptions, demand: o.BatchSize, state: newState[lookupState](b),
 		appendKey: func(f *Frame, buffer []byte) ([]byte, error) {
 			index, err := f.chooseAction(o.Merge)
-			if f.slots[actionSlot] = types.NewInt(int64(index)); err != nil || index < 0 || actions[index].Command != "UPDATE" && actions[index].Command != "DELETE" {
+			if f.slots[actionSlot] = types.NewInt(int64(index)); err != nil || index < 0 || !actions[index].ChangesRow() {
 				return buffer, err
 			}
 			return table.AppendPrimaryKey(buffer, target.Table, f.GetRange(target.Slots)), nil
 		},
+	}
+	for index, action := range actions {
+		if action.ChangesRow() {
+			changes[index] = lookup.newDecoder(target, o.Decoder, false, changes[index])
+		}
 	}
 	return lookup.buildStep(b, o.Input, func(f *Frame) error {
 		if index := f.slots[actionSlot].Int(); index >= 0 {

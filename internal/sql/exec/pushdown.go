@@ -1,8 +1,10 @@
 package exec
 
 import (
+	"bytes"
 	"slices"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
@@ -12,20 +14,36 @@ import (
 	"spate/internal/sql/types"
 )
 
-// maxPushedListLength bounds the comparisons per row at the owner. A longer list excludes no row there.
-const maxPushedListLength = 64
+// Each tracked read keeps a copy of its lists. So one of over maxPushedListLength values excludes no row at the owner, and those of
+// over shortListLength do so only for the first longListBudget values that a scan sends in one execution, counted once per span.
+const (
+	maxPushedListLength = 1024
+	shortListLength     = 64
+	longListBudget      = 1 << 16
+)
 
 func isFieldCondition(condition plan.PushedCondition) bool { return !condition.IsInKey }
 
-// evaluateList accepts every row after an error, which the executor then meets.
-func (f *Frame) evaluateList(c plan.PushedCondition) row.Condition {
+// addListCondition accepts every row after an error, which the executor then meets.
+func (s *scanState) addListCondition(f *Frame, c plan.PushedCondition) {
 	array, err := f.Evaluate(c.List)
-	values := array.Elements()
-	hasOtherKind := func(value types.Value) bool { return !value.IsNull() && value.Kind() != c.Column.Type.Kind }
-	if err != nil || len(values) > maxPushedListLength || slices.ContainsFunc(values, hasOtherKind) {
-		return table.EncodeCondition(c.Column, types.Null, row.Less|row.Equal|row.Greater|row.IsNull)
+	request, values := &s.request, array.Elements()
+	if len(values) > shortListLength {
+		s.longListValueCount += len(values) * max(1, len(s.prefixes))
 	}
-	return table.EncodeListCondition(c.Column, values)
+	hasOtherKind := func(value types.Value) bool { return !value.IsNull() && value.Kind() != c.Column.Type.Kind }
+	isPushed := err == nil && (len(values) <= shortListLength || len(values) <= maxPushedListLength && s.longListValueCount <= longListBudget) &&
+		!slices.ContainsFunc(values, hasOtherKind)
+	switch {
+	case isPushed && c.IsInKey:
+		elements := collect.Map(values, func(value types.Value) []byte { return types.AppendKey(nil, value, c.IsDescending) })
+		slices.SortFunc(elements, bytes.Compare)
+		request.KeyConditions = append(request.KeyConditions, kv.KeyCondition{Element: c.Element, Operand: row.EncodeSortedList(elements), Accepted: row.Equal, IsList: true})
+	case isPushed:
+		request.Conditions = append(request.Conditions, table.EncodeListCondition(c.Column, values))
+	case !c.IsInKey:
+		request.Conditions = append(request.Conditions, table.EncodeCondition(c.Column, types.Null, row.Less|row.Equal|row.Greater|row.IsNull))
+	}
 }
 
 // evaluateConditions sets the conditions of s.request. isEmpty is set if no row can match, and with an error.
@@ -34,7 +52,7 @@ func (s *scanState) evaluateConditions(f *Frame, conditions []plan.PushedConditi
 	request.Conditions, request.KeyConditions, s.operandBuffer = request.Conditions[:0], request.KeyConditions[:0], s.operandBuffer[:0]
 	for _, pushed := range conditions {
 		if pushed.List != nil {
-			request.Conditions = append(request.Conditions, f.evaluateList(pushed))
+			s.addListCondition(f, pushed)
 			continue
 		}
 		value := types.Null

@@ -123,13 +123,15 @@ type scanState struct {
 	progress                              reductionProgress
 	// operandBuffer holds the operands of request.KeyConditions.
 	operandBuffer []byte
+	// longListValueCount is the used part of longListBudget.
+	longListValueCount int
 }
 
 func (s *scanState) reset(*Frame) {
 	s.prefixBuffer, s.fetchBuffer = recycleBuffer(s.prefixBuffer), recycleBuffer(s.fetchBuffer)
 	s.prefixes, s.fetchKeys, s.entries = recycleBuffer(s.prefixes), recycleBuffer(s.fetchKeys), recycleBuffer(s.entries)
 	s.request = kv.ScanRequest{Conditions: recycleBuffer(s.request.Conditions), KeyConditions: recycleBuffer(s.request.KeyConditions)}
-	s.partials, s.operandBuffer = recycleBuffer(s.partials), recycleBuffer(s.operandBuffer)
+	s.partials, s.operandBuffer, s.longListValueCount = recycleBuffer(s.partials), recycleBuffer(s.operandBuffer), 0
 }
 
 // evaluatePrefix sets the prefix values that are not from a list. isEmpty is set if no row can match.

@@ -41,8 +41,8 @@ func (m *mergePlanner) getJoinDemand() *Demand {
 func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	needed = needed.Union(m.HasTarget.Inputs, m.HasSource.Inputs)
 	for _, action := range m.Actions {
-		if action.Command == "UPDATE" || action.Command == "DELETE" {
-			needed = needed.Union(m.Before.Slots)
+		if action.ChangesRow() {
+			needed = needed.Union(m.Before.GetKeySlots())
 		}
 		needed = needed.Union(tree.GetInputs(tree.SplitConjuncts(action.Condition)...), tree.GetAssignmentInputs(action.Assignments))
 	}
@@ -50,7 +50,10 @@ func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	targets := collect.Map(m.Actions, func(action *tree.MergeAction) ChangeTarget {
 		return m.newModificationPlanner(action.Modification).getTarget()
 	})
-	operator := &MergeOperator{Input: input, Merge: m.Merge, Targets: targets, Saved: input.Provides.Intersect(needed.Union(m.HasTarget.Inputs))}
+	operator := &MergeOperator{
+		Input: input, Merge: m.Merge, Targets: targets, Decoder: newValueDecoder(m.Before, m.Before.Slots),
+		Saved: input.Provides.Intersect(needed.Union(m.HasTarget.Inputs)),
+	}
 	lock := &tree.RowLock{Source: m.Before, Strength: tree.UpdateLock}
 	if slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool { return action.Command == "UPDATE" }) {
 		lock.Strength = tree.NoKeyUpdateLock

@@ -102,7 +102,7 @@ func ChooseOperators(input Input, readSites map[ReadSiteKey]kv.ReadSite) *Statem
 		result.Writers = append(result.Writers, failure.Must(table.GetWriter(p.Host, p.Catalog, target)))
 	}
 	for _, cte := range p.ModifyingWith {
-		result.ModifyingWith = append(result.ModifyingWith, p.planMaterialization(cte, false))
+		result.ModifyingWith = append(result.ModifyingWith, p.planMaterialization(cte, nil, false))
 	}
 	result.Subqueries = collect.Map(p.Subqueries, p.planSubquery)
 	if q := input.Query; q != nil {

@@ -48,14 +48,17 @@ func (p *accessPath) locateColumn(source *tree.TableSource, condition PushedCond
 	return condition, true
 }
 
-// pushList returns a condition on a field that conjunct implies, if that is IN or = ANY with a list of constants and parameters.
+// pushList returns a condition on a column that conjunct implies, if that is IN or = ANY with a list of constants and parameters.
 func (p *accessPath) pushList(source *tree.TableSource, conjunct *tree.Expression) (condition PushedCondition, isPushed bool) {
 	operands, list := conjunct.GetMembership()
 	if list == nil || len(operands) != 1 || len(list.Inputs) > 0 || conjunct.GetSemiJoin() != nil || conjunct.IsCostly || conjunct.IsVolatile() {
 		return PushedCondition{}, false
 	}
-	column := source.GetColumn(operands[0])
-	return PushedCondition{Column: column, List: list}, column != nil && table.CanCompare(p.Index.Index, column)
+	condition = PushedCondition{Column: source.GetColumn(operands[0]), List: list}
+	if condition.Column != nil && table.CanCompare(p.Index.Index, condition.Column) {
+		return condition, true
+	}
+	return p.locateColumn(source, condition)
 }
 
 // lockOnRead makes s, which reads whole primary keys, take lock on the rows that pass its filter.

@@ -12,16 +12,19 @@ func (p *planner) planArm(arm tree.SetArm, request planRequest) *Node {
 }
 
 func (p *planner) planSetOperation(source *tree.SetOperation, request planRequest) *Node {
+	left, right := source.Left, source.Right
 	volatile, others := collect.Partition(request.conjuncts, (*tree.Expression).IsVolatile)
 	if source.Operator != tree.UnionOperator || !source.KeepsDuplicates {
 		volatile, request.conjuncts = nil, others
+	} else {
+		left.Assignments, right.Assignments = request.listUsed(left.Assignments), request.listUsed(right.Assignments)
 	}
 	var result *Node
 	if source.Operator == tree.UnionOperator {
-		result = p.planAppend(tree.GetInputs(source.Outputs...), p.planArm(source.Left, request), p.planArm(source.Right, request))
+		result = p.planAppend(tree.GetInputs(source.Outputs...), p.planArm(left, request), p.planArm(right, request))
 	} else {
 		request.demand = nil
-		result = p.planSetDifference(p.planArm(source.Left, request), p.planArm(source.Right, request), source)
+		result = p.planSetDifference(p.planArm(left, request), p.planArm(right, request), source)
 	}
 	if !source.KeepsDuplicates {
 		result = p.planDistinct(result, source.Outputs)

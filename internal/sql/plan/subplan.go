@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"spate/internal/base/collect"
 	"spate/internal/sql/tree"
 )
@@ -19,6 +21,11 @@ type SubqueryPlan struct {
 type Materialization struct {
 	Table *tree.CommonTable
 	Root  *Node
+	// needed holds the slots that Root must provide. The other columns are stored with unspecified values.
+	needed tree.SlotSet
+	demand *Demand
+	// isDeferred is set while the planning of Root is pending.
+	isDeferred bool
 }
 
 // addSubplan stores the plan of q in root, once the queries that enclose q are planned.
@@ -42,18 +49,27 @@ func (p *planner) planSubquery(s *tree.Subquery) *SubqueryPlan {
 	return result
 }
 
-// planMaterialization returns the plan that all readers of cte share.
-func (p *planner) planMaterialization(cte *tree.CommonTable, mayStopEarly bool) *Materialization {
-	if existing := p.materializations[cte]; existing != nil {
-		return existing
+// planMaterialization returns the plan that all readers of cte share. A reader of outputs that an earlier plan lacks replaces that.
+func (p *planner) planMaterialization(cte *tree.CommonTable, outputs []tree.Assignment, mayStopEarly bool) *Materialization {
+	q, result := cte.Query, p.materializations[cte]
+	if result == nil {
+		result = &Materialization{Table: cte}
+		collect.SetEntry(&p.materializations, cte, result)
+		if mayStopEarly && p.Effects.HasVolatilePart() { // It, or a query that it reads, must not lock rows that no reader fetches.
+			result.demand = &Demand{Table: cte}
+		}
+		isEvaluated := func(e *tree.Expression) bool { return e.Kind != tree.SlotKind || q.Command != "" || q.HasSideEffects() }
+		result.needed = tree.GetInputs(collect.Filter(tree.GetValues(q.Columns), isEvaluated)...)
 	}
-	result := &Materialization{Table: cte}
-	collect.SetEntry(&p.materializations, cte, result)
-	var readerDemand *Demand
-	if mayStopEarly && p.Effects.HasVolatilePart() { // It, or a query that it reads, must not lock rows that no reader fetches.
-		readerDemand = &Demand{Table: cte}
+	missing := tree.GetAssignmentInputs(outputs).Subtract(result.needed)
+	if result.needed = result.needed.Union(missing); !result.isDeferred && (result.Root == nil || len(missing) > 0) {
+		result.isDeferred = true
+		p.deferred = append(p.deferred, func() {
+			p.result.Subplans = slices.DeleteFunc(p.result.Subplans, func(root *Node) bool { return root == result.Root })
+			result.Root, result.isDeferred = p.planQuery(q, result.needed, result.demand), false
+			p.result.Subplans = append(p.result.Subplans, result.Root)
+		})
 	}
-	p.addSubplan(&result.Root, cte.Query, tree.GetInputs(tree.GetValues(cte.Query.Columns)...), readerDemand)
 	return result
 }
 
@@ -68,7 +84,7 @@ func (p *planner) planCommonTableScan(source *tree.CommonTableSource, request pl
 	if q.Command != "" {
 		demand = nil
 	}
-	materialized := p.planMaterialization(cte, demand != nil)
+	materialized := p.planMaterialization(cte, request.listUsed(source.Outputs), demand != nil)
 	result := newPlan("CTE Scan on "+cte.Name, slots, &CommonTableOperator{
 		Materialized: materialized, Slots: slots, Demand: demand, MayLockRows: q.Command == "" && (q.HasSideEffects() || q.DependsOnTiming()),
 	})

@@ -52,10 +52,15 @@ func (p *planner) planRemainingFilter(input *Node, conjuncts []*tree.Expression)
 	return p.planFilter(input, collect.Filter(conjuncts, func(e *tree.Expression) bool { return !slices.Contains(input.applied, e) }))
 }
 
+// listUsed returns those of outputs that r reads, or that have side effects.
+func (r planRequest) listUsed(outputs []tree.Assignment) []tree.Assignment {
+	needed := r.needed.Union(tree.GetInputs(r.conjuncts...))
+	return collect.Filter(outputs, func(a tree.Assignment) bool { return needed.Contains(a.Slot) || a.Value.HasSideEffects() })
+}
+
 // planSubqueryScan runs q and performs those of outputs that request uses.
 func (p *planner) planSubqueryScan(q *tree.Query, outputs []tree.Assignment, request planRequest) *Node {
-	needed := request.needed.Union(tree.GetInputs(request.conjuncts...))
-	assignments := collect.Filter(outputs, func(a tree.Assignment) bool { return needed.Contains(a.Slot) || a.Value.HasSideEffects() })
+	assignments := request.listUsed(outputs)
 	request, isOrdered := omitProvidedOrder(q, outputs, request)
 	result := p.planAssignedQuery(q, assignments, tree.GetAssignedSlots(outputs), request)
 	result.isOrdered = isOrdered

@@ -96,7 +96,8 @@ type MergeOperator struct {
 	Input   *Node
 	Merge   *tree.Merge
 	Targets []ChangeTarget
-	// The rows that an action updates or deletes are first locked with LockOptions, in batches of Saved. BatchSize may be nil.
+	// The rows that an action updates or deletes are first locked with LockOptions, in batches of Saved, and read whole with Decoder. BatchSize may be nil.
+	Decoder     *table.Decoder
 	LockOptions kv.ReadOptions
 	Saved       tree.SlotSet
 	BatchSize   *Demand

@@ -98,16 +98,13 @@ func EncodeCondition(column *catalog.Column, value types.Value, accepted row.Ord
 // EncodeListCondition returns a condition that column equals one of values, which are of its kind or NULL.
 func EncodeListCondition(column *catalog.Column, values []types.Value) row.Condition {
 	condition := column.Type.EncodeCondition(column.ID, types.Null, row.Equal)
-	condition.IsList = true
+	var operands []row.Field
 	for _, value := range values {
-		switch field := column.Type.EncodeField(column.ID, value); {
-		case value.IsNull():
-		case field.Kind == row.Integer:
-			condition.Operand.Bytes = row.AppendInteger(condition.Operand.Bytes, column.ID, field.Integer)
-		default:
-			condition.Operand.Bytes = row.AppendBytes(condition.Operand.Bytes, column.ID, field.Bytes)
+		if !value.IsNull() {
+			operands = append(operands, column.Type.EncodeField(column.ID, value))
 		}
 	}
+	condition.SetList(operands)
 	condition.Missing = condition.CompareRow(column.Missing)
 	return condition
 }

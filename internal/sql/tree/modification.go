@@ -89,3 +89,6 @@ const (
 	WhenNotMatchedBySource
 	WhenNotMatchedByTarget
 )
+
+// ChangesRow reports whether a updates or deletes an existing row.
+func (a *MergeAction) ChangesRow() bool { return a.Command == "UPDATE" || a.Command == "DELETE" }

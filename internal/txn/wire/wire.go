@@ -56,11 +56,11 @@ func decodeCondition(c *Condition) row.Condition {
 }
 
 func encodeKeyCondition(c kv.KeyCondition) *Condition {
-	return &Condition{Column: uint32(c.Element), Accepted: uint32(c.Accepted), Bytes: c.Operand}
+	return &Condition{Column: uint32(c.Element), Accepted: uint32(c.Accepted), Bytes: c.Operand, IsList: c.IsList}
 }
 
 func decodeKeyCondition(c *Condition) kv.KeyCondition {
-	return kv.KeyCondition{Element: int(c.GetColumn()), Operand: c.GetBytes(), Accepted: row.Ordering(c.GetAccepted())}
+	return kv.KeyCondition{Element: int(c.GetColumn()), Operand: c.GetBytes(), Accepted: row.Ordering(c.GetAccepted()), IsList: c.GetIsList()}
 }
 
 // areValidFurtherSpans checks Operation.further_bounds.

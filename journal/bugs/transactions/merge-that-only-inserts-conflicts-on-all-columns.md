@@ -4,11 +4,11 @@ Seen once by an independent tester (a model), and reproduced. A `MERGE` with onl
 
 **Cause.** The join read every column of the target, which only an `UPDATE` or `DELETE` action needs.
 
-**Fix.** Without such an action it reads the columns that the statement names.
+**Fix.** The join reads the columns that the statement names, and the lock of a row that is updated or deleted reads the others. A first version did that only without such an action.
 
-**Open.** With one, a matched row for which no action is chosen still counts with all columns, as does `*` in a branch of a set operation or in a materialized `WITH` query.
-The guide promises that only used columns count. The error is a safe 40001, and no fix was attempted. `sim.TestKnownBugUnusedColumnsConflict` shows all three.
+`*` had the same effect in a branch of `UNION ALL`, and in a materialized `WITH` query. Both now read the plain columns that their readers use. A `WITH` query is planned again if a later reader, such as a subquery, needs more.
+Other set operations compare whole rows, and so use every column.
 
-**Cost.** None.
+**Cost.** That second plan.
 
-**Test.** `sim.TestMergeThatOnlyInsertsConflictsOnlyOnColumnsThatItUses`.
+**Test.** `sim.TestMergeThatOnlyInsertsConflictsOnlyOnColumnsThatItUses`, `sim.TestUnusedColumnsCauseNoConflict`, `sim.TestMergeKeepsConcurrentChangeOfUnusedColumn`.

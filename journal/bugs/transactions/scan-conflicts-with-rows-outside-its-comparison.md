@@ -11,10 +11,11 @@ owner compares floats, decimals, intervals, `char(n)` and `citext` with them. An
 
 **Rejected.** Comparing numerics as floats cannot decide values that round alike, and so not `price > 100` for a price of 100.
 
-**Cost.** Four fields of the condition message.
+At first every row still counted for a list of over 64 values, which the owner searched linearly, and for one on a key column that does not bound the scan. A list is now sorted, with a table of
+offsets, so the owner searches it by bisection, and it can apply to an element of the key.
 
-**Open.** Every row counts for a list of over 64 values, which the owner would search linearly, and for one on a key column that does not bound the scan.
+**Cost.** Four fields of the condition message. Every tracked read keeps a copy of its list, and too many bytes of reads make all of them coarser. So a list has at most 1,024 values, and a scan that
+repeats one of over 64 for many prefixes or outer rows sends it only until 65,536 values. Beyond that it counts as a large read.
 
 **Test.** `sim.TestScanConflictsOnlyWithRowsWithinItsComparison`, `sql.TestComparisonAtOwnerEqualsComparisonInExecutor`.
-`sim.TestScanWithListOrTextComparisonConflictsOnlyWithMatchingRows`, `sql.TestListsAndTextComparisonsAtOwnerEqualThoseInExecutor`.
-`sim.TestKnownBugSomeListsConflictWithEveryRow` passes while the open part shows.
+`sim.TestScanWithListOrTextComparisonConflictsOnlyWithMatchingRows`, `sim.TestScanWithLongListOrListOnKeyConflictsOnlyWithMatchingRows`, `sql.TestListsAndTextComparisonsAtOwnerEqualThoseInExecutor`.
