@@ -88,6 +88,8 @@ type Locker interface {
 	// Unlock withdraws a locking read in mode of each of keys, whose row the statement has rejected. It does nothing if the
 	// transaction has locked or written the key otherwise. The lock of a Get in a user index becomes implicit; any other is released.
 	Unlock(ctx context.Context, keys [][]byte, mode ReadMode) error
+	// DiscardRead is Unlock for an Exclusive Get that is not validated afterwards, so the caller must repeat it and use only that result.
+	DiscardRead(ctx context.Context, key []byte) error
 	// SyncWithLockHolders makes later reads include every commit of the earlier holders of the transaction's locks (I16).
 	// It must precede each statement.
 	SyncWithLockHolders(ctx context.Context) error

@@ -35,31 +35,6 @@ func TestKnownBugCheckOfManyParentsLeavesSomeUnlocked(t *testing.T) {
 	})
 }
 
-// See journal/bugs/locks/conditional-cursor-fails-after-waiting-for-child-inserter.md.
-func TestKnownBugConditionalCursorFailsAfterWaitForInserter(t *testing.T) {
-	for _, test := range []struct{ keys, duringWait, expectedDetail string }{
-		{"1", "CREATE TABLE unrelated ()", "^schema change"},
-		{"0, 1", "SELECT", `^conflict.*"counters"`},
-	} {
-		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-			s.createChildren("id", "")
-			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT total FROM counters WHERE id IN ("+test.keys+") AND total + id >= 0 FOR UPDATE")
-			if test.keys != "1" {
-				holder.requireRows("FETCH claims")
-			}
-			inserter := s.openSession("BEGIN", insertChild)
-			fetch := holder.startScript("FETCH claims")
-			fetch.requireBlocked(t)
-			s.openSession(test.duringWait)
-			inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 1")
-			inserter.requireRows("COMMIT")
-			err := fetch.wait(t)
-			require.Equal(t, "40001", getSQLState(err), err)
-			requireErrorDetail(t, test.expectedDetail, err)
-		})
-	}
-}
-
 // See journal/bugs/locks/rejecting-delete-deadlocks-after-counter-updates.md.
 func TestKnownBugRejectingDeletesDeadlockAfterCounterUpdates(t *testing.T) {
 	const increment, deletion = "UPDATE counters SET total = total + 1 WHERE id = 1", "DELETE FROM counters WHERE id = 1 AND total < 0"
@@ -103,16 +78,3 @@ func TestKnownBugRefusedInsertAbortsHolderOfParent(t *testing.T) {
 	}
 }
 
-// See journal/bugs/locks/conditional-key-list-deadlocks-across-nodes.md.
-func TestKnownBugConditionalLockOnTwoNodesDeadlocksWithInserter(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		s.createChildren("id", "")
-		inserter, holder := s.openSession("BEGIN", insertChild), s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")
-		lock := holder.startScript("SELECT FROM counters WHERE id IN (1, 2) AND total + id >= 0 ORDER BY id FOR UPDATE")
-		lock.requireBlocked(t)
-		inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 2")
-		err := lock.wait(t)
-		require.Equal(t, "40001", getSQLState(err), err)
-		requireErrorDetail(t, "^deadlock", err)
-	})
-}

@@ -136,6 +136,54 @@ func TestLockByKeyTestsLatestVersion(t *testing.T) {
 	})
 }
 
+func TestConditionalCursorTestsRowAgainAfterWaitForInserter(t *testing.T) {
+	for _, test := range []struct{ keys, duringWait, total, expectedRows, expectedUnlocked string }{
+		{"1", "CREATE TABLE unrelated ()", "5", "[5]", "[0][2]"},
+		{"0, 1", "SELECT", "5", "[5]", "[2]"},
+		{"0, 1", "SELECT", "-5", "", "[1][2]"},
+	} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.createChildren("id", "")
+			holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT total FROM counters WHERE id IN ("+test.keys+") AND total + id >= 0 FOR UPDATE")
+			if test.keys != "1" {
+				holder.requireRows("FETCH claims")
+			}
+			inserter := s.openSession("BEGIN", insertChild)
+			var rows string
+			fetch := startCall(func() (err error) {
+				rows, err = holder.fetchRows("FETCH claims")
+				return err
+			})
+			fetch.requireBlocked(t)
+			s.openSession(test.duringWait)
+			inserter.requireRows("UPDATE counters SET total = " + test.total + " WHERE id = 1")
+			inserter.requireRows("COMMIT")
+			require.NoError(t, fetch.wait(t))
+			require.Equal(t, test.expectedRows, rows)
+			require.Equal(t, test.expectedUnlocked, s.openSession().requireRows(listUnlockedCounters))
+			if test.expectedRows == "" { // the rejection is validated
+				s.openSession("UPDATE counters SET total = 0 WHERE id = 1")
+				holder.requireSQLState("40001", "UPDATE counters SET total = 1 WHERE id = 0; COMMIT")
+			}
+		})
+	}
+}
+
+func TestConditionalLockHoldsNoLaterRowWhileItWaitsForInserter(t *testing.T) {
+	for _, order := range []string{"id", "-code"} {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			s.createChildren("id", "")
+			inserter, holder := s.openSession("BEGIN", insertChild), s.openSession("BEGIN", "SELECT FROM counters WHERE id = 0")
+			lock := holder.startScript("SELECT FROM counters WHERE id IN (1, 2) AND total + id >= 0 ORDER BY " + order + " FOR UPDATE")
+			lock.requireBlocked(t)
+			inserter.requireRows("UPDATE counters SET total = 2 * total + 1 WHERE id = 2")
+			inserter.requireRows("COMMIT")
+			require.NoError(t, lock.wait(t))
+			require.Equal(t, "[0]", s.openSession().requireRows(listUnlockedCounters))
+		})
+	}
+}
+
 func TestInserterUpdatesItsParentWhileConditionalLockWaitsForIt(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		s.createChildren("id", "")

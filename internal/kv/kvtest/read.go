@@ -175,5 +175,8 @@ func (t *transaction) Claim(ctx context.Context, request *kv.ScanRequest, candid
 // Unlock does nothing, because rows have no locks.
 func (*transaction) Unlock(context.Context, [][]byte, kv.ReadMode) error { return nil }
 
+// DiscardRead keeps the lock too.
+func (*transaction) DiscardRead(context.Context, []byte) error { return nil }
+
 // Prefetch does nothing, because all rows are in memory.
 func (*transaction) Prefetch([][]byte) {}

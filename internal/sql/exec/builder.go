@@ -139,8 +139,8 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 		return b.linkRoutineChangeFilter(o, next)
 	case *plan.UnchangedFilterOperator:
 		return b.linkUnchangedFilter(o, next)
-	case *plan.UnlockOperator:
-		return b.linkUnlock(o, next)
+	case *plan.LockUpgradeOperator:
+		return b.linkLockUpgrade(o, next)
 	case *plan.UnlockingFilterOperator:
 		return b.linkUnlockingFilter(o, next)
 	case *plan.LockOperator:

@@ -6,7 +6,6 @@ import (
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/plan"
-	"spate/internal/sql/table"
 )
 
 // isCursorLock reports whether options are those of a locking read of a cursor.
@@ -65,16 +64,6 @@ func (b *Builder) linkCursorLock(o *plan.LockOperator, next Step) Step {
 		if !f.isCursorAt(f.Before) {
 			return next(f)
 		}
-		options := o.Options
-		options.Before = f.Before
-		key := table.AppendPrimaryKey(nil, o.Source.Table, f.GetRange(o.Source.Slots))
-		return f.lockCursorRows([][]byte{key}, options, func(_ int, value []byte) error {
-			if value == nil {
-				return nil
-			} else if err := o.Decoder.Decode(key, value, f.GetRange(o.Source.Slots)); err != nil {
-				return err
-			}
-			return next(f)
-		})
+		return f.lockRow(o.Source, o.Decoder, o.Options, next)
 	})
 }

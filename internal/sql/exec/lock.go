@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"spate/internal/kv"
 	"spate/internal/sql/plan"
 	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
@@ -22,15 +23,34 @@ func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step
 	return b.Build(o.Input, newUnlockingFilter(o.Source, o.Mode, o.Conjuncts, next))
 }
 
-func (b *Builder) linkUnlock(o *plan.UnlockOperator, next Step) Step {
+func (b *Builder) linkLockUpgrade(o *plan.LockUpgradeOperator, next Step) Step {
+	testRow := newUnlockingFilter(o.Source, o.Options.Mode, o.Conjuncts, next)
 	return b.Build(o.Input, func(f *Frame) error {
 		if o.HasCursorScan && f.isCursorAt(f.Before) {
 			return next(f)
-		} else if err := f.unlockRow(o.Source, o.Mode); err != nil {
+		} else if err := f.Execution.Txn.DiscardRead(f.Execution.Context, f.encodeRowKey(o.Source)); err != nil {
+			return err
+		}
+		return f.lockRow(o.Source, o.Decoder, o.Options, testRow)
+	})
+}
+
+// lockRow reads the row of source again with options, and calls next unless it is absent.
+func (f *Frame) lockRow(source *tree.TableSource, decoder *table.Decoder, options kv.ReadOptions, next Step) error {
+	key := f.encodeRowKey(source)
+	options.Before = f.Before
+	return f.readBatch([][]byte{key}, options, func(_ int, value []byte) error {
+		if value == nil {
+			return nil
+		} else if err := decoder.Decode(key, value, f.GetRange(source.Slots)); err != nil {
 			return err
 		}
 		return next(f)
 	})
+}
+
+func (f *Frame) encodeRowKey(source *tree.TableSource) []byte {
+	return table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))
 }
 
 func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {

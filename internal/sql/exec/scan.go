@@ -236,7 +236,7 @@ func (s *scanner) readSingleKey(f *Frame, next Step) (err error) {
 // getBatchSize returns the rows of the next read, given those of the previous one. It starts with the
 // consumer's demand and doubles, so that a filter that rejects many rows costs few round trips.
 func (s *scanner) getBatchSize(f *Frame, previous int) int {
-	if f.isCursorLock(s.getOptions(f)) {
+	if s.LocksEachRow || f.isCursorLock(s.getOptions(f)) {
 		return 1
 	}
 	maxSize := f.getThreshold(tuning.BatchRows, maxBatchRows)

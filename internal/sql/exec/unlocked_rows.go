@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"spate/internal/kv"
-	"spate/internal/sql/table"
 	"spate/internal/sql/tree"
 )
 
@@ -21,12 +20,8 @@ func newUnlockingFilter(source *tree.TableSource, mode kv.ReadMode, conjuncts []
 		} else if err != nil {
 			return err
 		}
-		return f.unlockRow(source, mode)
+		return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{f.encodeRowKey(source)}, mode)
 	}
-}
-
-func (f *Frame) unlockRow(source *tree.TableSource, mode kv.ReadMode) error {
-	return f.Execution.Txn.Unlock(f.Execution.Context, [][]byte{table.AppendPrimaryKey(nil, source.Table, f.GetRange(source.Slots))}, mode)
 }
 
 // newRowConsumer returns the step that applies the filter of s.

@@ -140,13 +140,13 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		} else if lock.Wait != kv.Skip { // a claim must not take rows ahead, and finds the latest versions without a lock
 			saved := request.needed.Union(lock.Source.GetKeySlots())
 			if isWeakened {
-				scan = planUnlock(scan, lock, locking.Options.Mode, isSorted)
+				locking.LocksEachRow = true
+				scan = planLockUpgrade(scan, lock, saved, locking.Filter, isSorted)
 			}
 			if isSorted {
 				locking.CursorScan = newCursorScan(locking, sortInputs)
-				scan = sort(scan, saved)
+				scan = planCursorLock(sort(scan, saved), lock, saved)
 			}
-			scan = p.planSecondLock(scan, lock, saved, !isWeakened)
 			return p.planOneTimeFilters(scan, oneTimeFilters)
 		}
 	}
@@ -180,7 +180,7 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 		result = result.wrap("Filter", &UnlockingFilterOperator{Input: result, Source: lock.Source, Mode: options.Mode, Conjuncts: rechecks})
 		if p.mustTestBeforeLock(lock, omitted) {
 			options.LocksKeys = false
-			result = p.planSecondLock(planUnlock(result, lock, options.Mode, false), lock, saved, false)
+			result = planLockUpgrade(result, lock, saved, rechecks, false)
 		}
 	} else {
 		result = p.planFilter(result, rechecks)
@@ -217,23 +217,24 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 // changes of an unfetched row are no conflict.
 func newCursorScan(locking *TableScan, sortInputs tree.SlotSet) *TableScan {
 	scan, source := *locking, locking.Source
+	scan.LocksEachRow = false
 	scan.Decoder = table.NewDecoder(source.Table.Primary, source.GetPositions(sortInputs.Union(source.GetKeySlots(), tree.GetInputs(scan.Filter...))))
 	scan.Options, scan.LockFilter = kv.ReadOptions{Scope: kv.LatestRow, Columns: scan.Decoder.GetMask(), HighColumns: scan.Decoder.GetHighColumns()}, nil
 	return &scan
 }
 
-// planUnlock makes the locks that input has taken in mode implicit, so that they fail no other request until planSecondLock.
-func planUnlock(input *Node, lock *tree.RowLock, mode kv.ReadMode, hasCursorScan bool) *Node {
-	return input.wrap("", &UnlockOperator{Input: input, Source: lock.Source, Mode: mode, HasCursorScan: hasCursorScan})
+// planLockUpgrade takes lock on the rows that input has locked more weakly, and that have satisfied conjuncts.
+func planLockUpgrade(input *Node, lock *tree.RowLock, saved tree.SlotSet, conjuncts []*tree.Expression, hasCursorScan bool) *Node {
+	decoder := newValueDecoder(lock.Source, saved.Union(tree.GetInputs(conjuncts...)))
+	return input.wrap("", &LockUpgradeOperator{
+		Input: input, Source: lock.Source, Decoder: decoder, Options: getLockOptions(lock, decoder), Conjuncts: conjuncts, HasCursorScan: hasCursorScan,
+	})
 }
 
-// planSecondLock takes lock on rows that an earlier read of their latest versions has tested. That read is still locked or validated, so they
-// need no further test.
-func (p *planner) planSecondLock(input *Node, lock *tree.RowLock, saved tree.SlotSet, isForCursor bool) *Node {
+// planCursorLock takes lock on the rows of a TableScan.CursorScan. That read is validated, so they need no further test.
+func planCursorLock(input *Node, lock *tree.RowLock, saved tree.SlotSet) *Node {
 	decoder := newValueDecoder(lock.Source, saved)
-	return input.wrap("", &LockOperator{
-		Input: input, Source: lock.Source, Decoder: decoder, Options: getLockOptions(lock, decoder), Saved: input.Provides.Intersect(saved), IsForCursor: isForCursor,
-	})
+	return input.wrap("", &LockOperator{Input: input, Source: lock.Source, Decoder: decoder, Options: getLockOptions(lock, decoder), IsForCursor: true})
 }
 
 // mustTestBeforeLock reports whether lock, if it preceded the test of conjuncts, could wait for the inserts that reference a rejected row.

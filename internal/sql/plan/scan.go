@@ -52,6 +52,8 @@ type TableScan struct {
 	SelectionID int
 	// LockStamp is the slot for kv.GetLockStamp of the current row, or nil.
 	LockStamp tree.SlotSet
+	// LocksEachRow makes the scan lock no row before its consumer, which can wait, has finished the previous one.
+	LocksEachRow bool
 	// CursorScan, unless it is nil, replaces a locking scan below a sort in a cursor, which locks each row at its fetch.
 	CursorScan *TableScan
 }

@@ -38,11 +38,14 @@ type UnlockingFilterOperator struct {
 	Conjuncts []*tree.Expression
 }
 
-// UnlockOperator withdraws the lock of each row of Source, and passes the row on.
-type UnlockOperator struct {
-	Input  *Node
-	Source *tree.TableSource
-	Mode   kv.ReadMode
+// LockUpgradeOperator replaces the lock of FOR NO KEY UPDATE on each row by that of Options. The holders of the row's keys may update it
+// while it waits for them, so it discards the first read, and tests Conjuncts again.
+type LockUpgradeOperator struct {
+	Input     *Node
+	Source    *tree.TableSource
+	Decoder   *table.Decoder
+	Options   kv.ReadOptions
+	Conjuncts []*tree.Expression
 	// HasCursorScan is set if Input takes no lock in a cursor.
 	HasCursorScan bool
 }

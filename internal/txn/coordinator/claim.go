@@ -43,13 +43,22 @@ func (t *Txn) Claim(ctx context.Context, scan *kv.ScanRequest, candidates [][]by
 
 // Unlock implements kv.Txn.
 func (t *Txn) Unlock(ctx context.Context, batch [][]byte, mode kv.ReadMode) error {
+	return t.unlockKeys(ctx, batch, mode, false)
+}
+
+// DiscardRead implements kv.Txn.
+func (t *Txn) DiscardRead(ctx context.Context, key []byte) error {
+	return t.unlockKeys(ctx, [][]byte{key}, kv.Exclusive, true)
+}
+
+func (t *Txn) unlockKeys(ctx context.Context, batch [][]byte, mode kv.ReadMode, discardsReads bool) error {
 	if batch = t.interceptors.PrepareUnlock(batch); len(batch) == 0 {
 		return nil
 	}
 	return t.runBatch(ctx, len(batch), false, func(index int) []byte { return batch[index] },
 		func(indexes []int) *wire.Request {
 			op := t.newRequest(wire.Operation_UNLOCK)
-			op.Keys, op.Mode = selectKeys(batch, indexes), uint32(mode)
+			op.Keys, op.Mode, op.DiscardsReads = selectKeys(batch, indexes), uint32(mode), discardsReads
 			return op
 		},
 		func([]int, *wire.Result) {})

@@ -31,7 +31,7 @@ func (p *participant) claimKeys(op *request, result *wire.Result) blocker {
 	return blocker{}
 }
 
-// unlockKeys implements kv.Txn.Unlock.
+// unlockKeys implements kv.Txn.Unlock and, with op.DiscardsReads, kv.Txn.DiscardRead.
 func (p *participant) unlockKeys(op *request, result *wire.Result) {
 	result.DoneCount = uint32(len(op.Keys))
 	isReleased := map[*locktable.Lock]bool{}
@@ -43,7 +43,7 @@ func (p *participant) unlockKeys(op *request, result *wire.Result) {
 			}
 		} else if columns := lock.DemoteSingleRead(kv.ReadMode(op.Mode) == kv.Exclusive); columns != 0 && keys.GetIndex(key) < keys.FirstUserID {
 			isReleased[lock] = true
-		} else if columns != 0 {
+		} else if columns != 0 && !op.DiscardsReads {
 			p.trackFormerLock(key, columns, op.Position)
 		}
 	}
