@@ -111,12 +111,17 @@ func (c *client) findCursor(name string) (*portal, error) {
 // runFetch runs FETCH or MOVE.
 func (c *client) runFetch(p *portal, statement *ast.FetchStmt) (tag string, err error) {
 	cursor, err := c.findCursor(statement.Portalname)
+	if err == nil && statement.Ismove && !cursor.isStarted { // a portal from Bind
+		if err = c.openBoundPortals(); err == nil {
+			err = c.runBatch(false)
+		}
+	}
 	switch {
 	case err != nil:
 		return "", err
 	case statement.Direction != ast.FetchDirection_FETCH_FORWARD || statement.HowMany <= 0:
 		return "", sqlerr.NewUnsupported("moving a cursor other than forward")
-	case !cursor.isStarted || cursor.statement.description == nil || len(cursor.resultFormats) > 0 || slices.Contains(p.resultFormats, 1):
+	case !cursor.isStarted || cursor.statement.description == nil || !statement.Ismove && (len(cursor.resultFormats) > 0 || slices.Contains(p.resultFormats, 1)):
 		return "", sqlerr.NewUnsupported("FETCH in the binary format, or from a portal that DECLARE did not create,")
 	}
 	var description []byte // precedes the first row or the tag, but not an error
