@@ -77,4 +77,3 @@ func TestKnownBugRefusedInsertAbortsHolderOfParent(t *testing.T) {
 		})
 	}
 }
-
