@@ -5,7 +5,8 @@
 // The writer's memory may be copied once, and both copies run on, which includes a revert to a snapshot. The copies may write
 // identical slots. In a run without a copy, storage may lose one segment, or one entry or its last update. No actor has a clock.
 //
-// A sealer that copies a slot into another entry equals a late PUT of that slot, followed by a seal.
+// A sealer that copies a slot into an open entry equals a late PUT of that slot, followed by a seal. Once all three entries are sealed,
+// it copies a slot that has no majority into those that hold an earlier one.
 //
 // The writers are over-approximated. A PUT may take effect at any time once its position is free, or never, and succeeds on every
 // ETag that its writer could know. A slot is acknowledged as soon as its writer could know that it is stored.
@@ -32,6 +33,7 @@
 // variant NO_CHAIN violates log_has_one_history
 // variant NO_ARCHIVED_COUNT violates acknowledged_is_replayed
 // variant NO_SLOT_IN_SEAL violates scans_agree
+// variant NO_COPY_AFTER_SEAL violates sealed_log_survives_loss
 // variant NO_TOMBSTONE_CHECK violates acknowledged_is_read
 // variant NO_BODY_BEFORE_ENTRY violates archived_is_readable
 // variant ONE_VOTE_IN_PROOF violates read_is_fresh
@@ -49,7 +51,7 @@
 #define WITH_FRESHNESS
 #elif defined(NO_BODY_BEFORE_ENTRY)
 #define WITH_LARGE_SLOT
-#elif defined(NO_SLOT_IN_SEAL)
+#elif defined(NO_SLOT_IN_SEAL) || defined(NO_COPY_AFTER_SEAL)
 #define WITH_SECOND_SEALER
 #elif defined(NO_TOMBSTONE_CHECK)
 #define WITH_READER
@@ -98,7 +100,7 @@
 
 // Assertion names. They stay false, and only label the verifier's message.
 bool acknowledged_is_replayed, acknowledged_is_read, archived_is_readable, log_has_one_history, scans_agree, read_is_fresh;
-bool probe_finds_slot, sealed_segment_stops_writer, every_actor_finishes;
+bool probe_finds_slot, sealed_segment_stops_writer, every_actor_finishes, sealed_log_survives_loss;
 
 // Only the first segment is needed for SLOT_COUNT slots. Slot 0 is large in WITH_LARGE_SLOT, and body holds its records.
 byte ring[ENTRY_COUNT], segment, body;
@@ -352,6 +354,17 @@ proctype Environment() {
   ENTRY(COUNT(last), replica) = (next -> SEAL_OF(SEEN(replica)) : ENTRY(COUNT(last), replica)); \
   SEEN(replica) = (next -> SEEN(replica) | SEALED : UNREAD); next = ABSENT }
 
+// A failed condition is ignored: another sealer has made the same copy, or the entry has suffered the one loss.
+#if defined(NO_COPY_AFTER_SEAL) || defined(WITH_READER)
+#define LACKS_COPY(replica) false
+#else
+#define LACKS_COPY(replica) (IS_POSITION_SEALED && MAJORITY == ABSENT && COUNT(CANDIDATE(replica)) <= COUNT(last) && \
+  FIRST_COPY != ABSENT && !(copied & 1 << (replica)))
+#endif
+#define COPY_SLOT(replica) d_step { \
+  IS_POSITION_READ && LACKS_COPY(replica) -> copied = copied | 1 << (replica); \
+  ENTRY(COUNT(last), replica) = (ENTRY(COUNT(last), replica) == SEEN(replica) -> FIRST_COPY | SEALED : ENTRY(COUNT(last), replica)) }
+
 #ifdef NO_TOMBSTONE_CHECK
 #define HAS_TOMBSTONE false
 #else
@@ -365,7 +378,7 @@ inline reset_scan() {
 
 // The sealer, or in WITH_READER a reader of the live log. A reader that sees a tombstone fails.
 proctype Scanner() {
-  byte seen[ENTRY_COUNT] = UNREAD, last = START, next, required;
+  byte seen[ENTRY_COUNT] = UNREAD, last = START, next, required, copied;
 #ifdef WITH_PROGRESS
   if :: goto done :: skip fi;
 #endif
@@ -377,11 +390,14 @@ proctype Scanner() {
   do
   :: GET_ENTRY(0) :: GET_ENTRY(1) :: GET_ENTRY(2) :: GET_ENTRY(3) :: GET_ENTRY(4) :: GET_ENTRY(5)
   :: d_step {
-       IS_POSITION_READ && !HAS_TOMBSTONE && IS_FINAL && NEXT_SLOT != ABSENT ->
-       next = NEXT_SLOT; assert(log_has_one_history || next >> 1 == last); last = next; next = ABSENT; FORGET_OTHER_POSITION
+       IS_POSITION_READ && !HAS_TOMBSTONE && IS_FINAL && NEXT_SLOT != ABSENT && !LACKS_COPY(0) && !LACKS_COPY(1) && !LACKS_COPY(2) ->
+       copied = 0; next = NEXT_SLOT; assert(log_has_one_history || next >> 1 == last); last = next; next = ABSENT; FORGET_OTHER_POSITION
      }
 #ifndef WITH_READER
   :: SEAL_ENTRY(0) :: SEAL_ENTRY(1) :: SEAL_ENTRY(2)
+#ifndef NO_COPY_AFTER_SEAL
+  :: COPY_SLOT(0) :: COPY_SLOT(1) :: COPY_SLOT(2)
+#endif
 #endif
   :: atomic {
        IS_POSITION_READ && !HAS_TOMBSTONE && IS_FINAL && NEXT_SLOT == ABSENT ->
@@ -389,6 +405,7 @@ proctype Scanner() {
        assert(acknowledged_is_read || IS_PREFIX(required, last));
 #else
        assert(scans_agree || replayed == ABSENT || replayed == last || loss_count > 0);
+       assert(sealed_log_survives_loss || replayed == ABSENT || IS_PREFIX(replayed, last));
        replayed = last;
 #ifndef NO_SLOT_IN_SEAL
        assert(acknowledged_is_replayed || IS_PREFIX(acknowledged, replayed));

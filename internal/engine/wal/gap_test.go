@@ -43,27 +43,33 @@ func TestGapOfSegmentsOfAnyLengthAndPositionIsNamedUntilItIsRestored(t *testing.
 	}
 }
 
-// The unacknowledged slot reaches its last entry after the other two were sealed. This test passes while its bug shows. See
-// journal/decisions/quorum-ring.md.
-func TestKnownBugLossOfOnlyCopyOfSlotWrittenDuringSealStopsRecovery(t *testing.T) {
-	runForkTest(t, 2, func(t *testing.T, f *forkedLog) {
-		refuseReplicas(f.originalStore, 1, 2)
-		onlyName := ListEntryNames(testNode, 2)[0]
-		var write sync.Once
-		sealer := f.store.NewClient(func(_ context.Context, request memstore.Request) error {
-			if request.Name == onlyName && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
-				write.Do(func() {
-					f.original.Append(text("single copy"))
-					time.Sleep(time.Second)
-				})
+// The unacknowledged slot reaches its first entry after the other two were sealed.
+func TestSlotWrittenDuringSealSurvivesTheLossOfAnyEntry(t *testing.T) {
+	for _, index := range []uint64{2, RingSize + 2} {
+		runForkTest(t, int(index), func(t *testing.T, f *forkedLog) {
+			refuseReplicas(f.originalStore, 1, 2)
+			names := ListEntryNames(testNode, index)
+			var write sync.Once
+			sealer := f.store.NewClient(func(_ context.Context, request memstore.Request) error {
+				if request.Name == names[0] && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+					write.Do(func() {
+						f.original.Append(text("single copy"))
+						time.Sleep(time.Second)
+					})
+				}
+				return nil
+			})
+			end, err := Seal(t.Context(), sealer, testNode, 0)
+			require.NoError(t, err)
+			require.Equal(t, index+1, end)
+			objects := objstoretest.ReadObjects(t, f.store)
+			for _, name := range names {
+				restoreObjects(t, f.store, nil, name)
+				payloads, err := readPayloads(t, f.store, end)
+				require.NoError(t, err, name)
+				require.Equal(t, append(f.acknowledged, "single copy"), payloads)
+				restoreObjects(t, f.store, objects, name)
 			}
-			return nil
 		})
-		end, err := Seal(t.Context(), sealer, testNode, 0)
-		require.NoError(t, err)
-		require.EqualValues(t, 3, end)
-		restoreObjects(t, f.store, nil, onlyName)
-		_, err = readPayloads(t, f.store, end)
-		require.ErrorContains(t, err, onlyName+" is gone")
-	})
+	}
 }

@@ -43,7 +43,7 @@ func TestHeadShowsThatAllCopiesOfTheLastSlotsWereUndone(t *testing.T) {
 }
 
 // The node ends between the commit and the update of its head, and nobody reports the slot. This test passes while its bug shows. See
-// journal/bugs/log-and-files/reported-count-lost-with-controller.md.
+// journal/decisions/double-faults-of-the-log.md, which shows that no protocol can notice it.
 func TestKnownBugLossOfBothCopiesOfAnUncountedSlotIsUnnoticed(t *testing.T) {
 	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 		f.commitRecords(RingSize)
@@ -52,6 +52,7 @@ func TestKnownBugLossOfBothCopiesOfAnUncountedSlotIsUnnoticed(t *testing.T) {
 		earlier := objstoretest.ReadObjects(t, f.store)
 		f.commitRecords(1)
 		restoreObjects(t, f.store, earlier, listEntryNames(testNode, RingSize+1)...)
+		require.Equal(t, earlier, objstoretest.ReadObjects(t, f.store), "storage must equal that of a crash before the commit")
 		end, err := Seal(t.Context(), f.store, testNode, 0)
 		require.NoError(t, err)
 		require.Len(t, f.acknowledged, int(end)+1)

@@ -42,7 +42,32 @@ func sealRing(ctx context.Context, store objstore.Store, node, first uint64) (en
 	if err != nil {
 		return 0, err
 	}
-	return tail.getEnd(), cmp.Or(scan.checkEnd(tail.getEnd(), max(first, tail.storedCount)), scan.checkHistory(tail))
+	if err = cmp.Or(scan.checkEnd(tail.getEnd(), max(first, tail.storedCount)), scan.checkHistory(tail)); err == nil {
+		err = scan.copySingleSlots(ctx, tail)
+	}
+	return tail.getEnd(), err
+}
+
+// copySingleSlots adds copies of each slot that reached one entry after the others were sealed. tail must have no undecided
+// position, so that every sealer copies the same slots. A failed condition means that another one has, or that the entry is lost.
+func (s *ringScan) copySingleSlots(ctx context.Context, tail ringTail) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, slot := range tail.slots {
+		index := slot.getIndex() % RingSize
+		_, hasQuorum := s.positions[index].findSuccessor(slot.getHeader().previous)
+		for replica, current := range s.positions[index] {
+			if hasQuorum || !current.precedes(slot) {
+				continue
+			}
+			group.Go(func() error {
+				if err := s.replaceEntry(ctx, index, replica, entry{state: sealedEntry, slot: slot}); !errors.Is(err, objstore.ErrPreconditionFailed) {
+					return err
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // writeSeals tries to seal the undecided positions of tail.
@@ -92,19 +117,30 @@ func (s *ringScan) writeSeals(ctx context.Context, tail ringTail, lostRaceCount 
 // sealEntry keeps the entry's slot, which may not be archived. singleCopy, unless it is nil, replaces an earlier slot as its
 // writer would have, so that the sealed log survives the loss of one entry.
 func (s *ringScan) sealEntry(ctx context.Context, index uint64, replica int, singleCopy encodedSlot) error {
-	current := &s.positions[index][replica]
+	current := s.positions[index][replica]
 	if current.state != openEntry {
 		return nil
 	}
 	sealed := entry{state: sealedEntry, slot: current.slot}
-	if singleCopy != nil && (current.slot == nil || current.slot.getIndex() < singleCopy.getIndex()) {
+	if singleCopy != nil && current.precedes(singleCopy) {
 		sealed.slot = singleCopy
 	} else if current.slot == nil {
 		sealed.state = emptySeal
 	}
-	_, err := s.store.Put(ctx, ListEntryNames(s.node, index)[replica], sealed.encode(s.node, index), objstore.NewMatchCondition(current.etag))
+	return s.replaceEntry(ctx, index, replica, sealed)
+}
+
+// replaceEntry writes next if storage still holds the entry that the scan has.
+func (s *ringScan) replaceEntry(ctx context.Context, index uint64, replica int, next entry) (err error) {
+	current := &s.positions[index][replica]
+	next.etag, err = s.store.Put(ctx, ListEntryNames(s.node, index)[replica], next.encode(s.node, index), objstore.NewMatchCondition(current.etag))
 	if err == nil {
-		*current = sealed
+		*current = next
 	}
 	return err
+}
+
+// precedes reports whether e holds no slot, or one with a lower index than slot.
+func (e entry) precedes(slot encodedSlot) bool {
+	return e.slot == nil || e.slot.getIndex() < slot.getIndex()
 }
