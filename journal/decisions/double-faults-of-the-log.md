@@ -52,3 +52,30 @@ Since 0.6.0 [the head keeps the count](../bugs/log-and-files/reported-count-lost
 If no process that knows the count reaches the active controller before the node is removed, the objects equal those of a crash before the commit (`WITHOUT_ANY_COUNT`). That takes the loss of the node and
 of the proxy within 250 ms of the acknowledgement, or of both and the controller, beside two faults of the store. A count does not tell versions apart, so beside a clone it must arrive before the seal, and
 the clone must not have two copies (`CLONE_WITH_MAJORITY`). `internal/engine/wal/double_fault_test.go` and `internal/sim/undone_slot_test.go` show both sides of each boundary.
+
+## Why no protocol closes the window
+
+**Claim.** For any protocol whose only durable state is the store, there is a run in which the store undoes the writes of one commit, the processes end, and recovery omits that commit without an error.
+
+**Proof.** Take a run A in which a commit is acknowledged at time t, and let S be the store's contents when its request arrived. By t the protocol has made a finite set W of writes since S, whatever they are: entries, a head,
+copies or counts. In A, the store now undoes W and every process ends. In run B, the store is correct, and every process ends when the request arrives. Both leave exactly S and no process. B has only crashes, so its recovery must
+succeed, and cannot have a commit that it has never seen. Recovery is a function of the store's contents, so it does the same in A. The known-bug test asserts that equality of the objects, byte for byte.
+
+So a protocol can choose only two things: how many writes W has, and how soon after t it adds more. The window of 0.25 s is the second. Closing it moves the update of the head into W, and leaves the same loss for a store that undoes W.
+
+| Acknowledgement waits for | Writes in W | p50 and p99 of a record, ms | With 1% of requests at 500 ms | PUTs | Two entries undone | All of W undone |
+|---|---|---|---|---|---|---|
+| Two entries (kept) | 2 | 27, 34 | 28, 59 | 21,964 | Omitted | Omitted |
+| Two entries, then the head | 3 | 57, 81 | 58, 95 | 24,305 | Recovery stops; the commit is gone all the same | Omitted |
+| Three entries | 3 | 28, 34 | The log stalled | 32,462 | Not run; one copy remains | Not run; the proof applies |
+
+Both alternatives were built as prototypes of `wal.Log`, and ran 30,000 records in virtual time, with 10 to 30 ms per request. The third stalled because the client bypasses a slow server; it would need the head
+as a fallback, and at the same PUT rate a slot interval of 82 ms for 57 ms in a large cluster. Neither was kept:
+
+- The head saves no commit. It reports the loss only if the store spares it, and a store that loses its latest writes loses the head's update first, since that is the latest.
+- Every commit would wait for the one server of the head, which took [210 to 416 ms](../bugs/log-and-files/log-has-no-head-object.md#cost) when that was slow, and for a second round, which raised the worst window of a spike to 2 s.
+  That breaks promises which hold on a correct store, for a report about an incorrect one.
+- 0.4.0 was not stronger by this measure. Its W was a slot and the head, so two undone writes lost a commit there too, and one stopped its recovery.
+
+The brief's fault, the loss of one storage replica, is far from this boundary. On the built-in store the two entries are in different shards, and each is synced on two replicas before it counts.
+Only state outside the store would help, such as a client that keeps its acknowledged positions. PostgreSQL has the same limit with a disk that undoes a synced write.

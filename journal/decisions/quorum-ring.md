@@ -71,7 +71,7 @@ that was paused before its first slot has none (`FORMAT_FROM_OBJECTS` in `spec/l
 | Faults | With the head | With the ring |
 |---|---|---|
 | A reverted or cloned machine | Exits | Exits; its clone may exit too |
-| One object of the last slots is lost or corrupt | Detected | Repaired. Only detected for an unacknowledged slot that reached one entry after the other two were sealed. |
+| One object of the last slots is lost or corrupt | Detected | Repaired, [since 0.6.0](../bugs/log-and-files/only-copy-of-slot-written-during-seal.md) also for an unacknowledged slot that reached one entry after the other two were sealed |
 | An older slot, or the body of a large one, is lost | Detected | Detected |
 | One object loses its last update, or a seal | Repaired | Repaired |
 | One server or prefix is slow | Stalls the logs whose head it holds | Bypassed; a seal waits for it, as before |
