@@ -170,6 +170,9 @@ func (c *connection) runImportStep(ctx context.Context, method rpc.Method, reque
 		if err == nil {
 			err = c.callNode(ctx, node, method, request)
 		}
+		if method == methodFinishImport && errors.Is(err, context.DeadlineExceeded) { // It can wait for an upgrade that rebuilds large indexes.
+			deadline = time.Now().Add(stepTimeout)
+		}
 		if time.Now().After(deadline) || !errors.Is(err, errRetryable) || !ctxtime.Sleep(ctx, importRetryDelay) {
 			return err
 		}

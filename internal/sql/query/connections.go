@@ -85,13 +85,17 @@ func (e *Engine) DropUnfinishedIndex(ctx context.Context, database, oid types.OI
 	return e.commitCleanup(ctx, database, func(host ddl.Host) error { return ddl.DropUnfinishedIndex(host, oid) })
 }
 
-// commitCleanup runs dropObjects in a transaction of its own, unless database no longer exists.
+// commitCleanup runs dropObjects in a transaction of its own, unless database no longer exists. The upgrade comes first, because it
+// would skip an object that has been stored in the current version.
 func (e *Engine) commitCleanup(ctx context.Context, database types.OID, dropObjects func(ddl.Host) error) error {
 	txn, err := e.db.Begin(ctx, kv.Options{})
 	if err != nil {
 		return err
 	}
 	defer txn.Rollback()
+	if err := e.requireUpgraded(ctx, txn); err != nil {
+		return err
+	}
 	r := e.acquireRuntime(ctx, txn, &Session{DatabaseOID: database})
 	defer e.releaseRuntime(r)
 	switch err := dropObjects(r); {
