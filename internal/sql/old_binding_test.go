@@ -134,3 +134,15 @@ func TestConflictTargetMatchesOldIndexWithSameText(t *testing.T) {
 		requireCode(t, "42P10", c.run(insert+"(id) WHERE code IN (first_label, 'x') DO NOTHING"), "another predicate")
 	}
 }
+
+func TestOldDefinitionsKeepTheirConversions(t *testing.T) {
+	const query = `SELECT '{abcd}'::text::code[]::text AS codes, '{abcd}'::code[]::text AS literal`
+	const fieldQuery = `SELECT url::text FROM json_to_record('{"url": "a\/b"}') AS fields (url json)
+		UNION ALL SELECT url::text FROM json_to_recordset('[{"url": "a\/b"}]') AS fields (url json)`
+	c := newClient(t, sql.Options{}, "CREATE DOMAIN code AS varchar(3)", "CREATE VIEW codes AS "+strings.ReplaceAll(query, "abcd", "ab_"), "CREATE VIEW urls AS "+fieldQuery)
+	storeAsOldDefinitions(t, c, "ab_", "abcd")
+	assert.Equal(t, []string{"{abc}|{abc}"}, c.mustRun(t, "TABLE codes"))
+	requireCode(t, "22001", c.run(query), query)
+	assert.Equal(t, []string{`"a\/b"`, `"a\/b"`}, c.mustRun(t, "TABLE urls"))
+	assert.Equal(t, []string{`"a/b"`, `"a/b"`}, c.mustRun(t, fieldQuery))
+}

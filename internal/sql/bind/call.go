@@ -167,6 +167,9 @@ func (b *Binder) newResolvedCall(function *builtin.Function, arguments []*tree.E
 		function = new(*function)
 		function.Result = function.Result.WithModifier(types.NoModifier)
 	}
+	if function.Definition == nil && b.usesOldBinding() {
+		function = function.WithOldJSONStrings()
+	}
 	return tree.Call{Function: function.WithCollation(tree.DeriveCollation(converted...)), Arguments: converted}
 }
 

@@ -38,6 +38,9 @@ func (b *Binder) convertValue(e *tree.Expression, target *types.Type, context bu
 		return b.coerceRow(e, target, context)
 	case e.Kind == tree.WholeRowKind && e.ValueType.Is(types.AnyRecord) && target.Category == types.CategoryComposite && !b.usesOldBinding():
 		e = e.Arguments[0] // PostgreSQL builds a row from the columns, also if an outer join has replaced them.
+	case target.Element != nil && target.Element.Domain != 0 && target.Modifier != types.NoModifier && !target.HasIntervalDomain() &&
+		(e.IsUnknown() || e.ValueType.Category == types.CategoryString) && b.usesOldBinding():
+		e = b.convertValue(e, target.WithModifier(types.NoModifier), context) // An explicit cast then truncates the parsed elements.
 	}
 	switch {
 	case e.ValueType.Is(target) && (target.Modifier == types.NoModifier || target.Modifier == e.ValueType.Modifier):

@@ -48,6 +48,28 @@ func init() {
 	})
 }
 
+// escapeKeepingSession makes a field of the type json keep the escapes of a JSON string.
+type escapeKeepingSession struct{ Session }
+
+// WithOldJSONStrings returns f as releases up to 0.5.0 had it, if it populates records from json. It has another name, so that a query
+// does not take one for the other.
+func (f *Function) WithOldJSONStrings() *Function {
+	old := *f
+	switch old.Name += " with escapes"; f.Name {
+	case "json_populate_record":
+		old.setImplementation(func(session Session, base, document value) (value, error) {
+			return f.Call2(escapeKeepingSession{session}, base, document)
+		})
+	case "json_populate_recordset":
+		old.CallSet = func(session Session, arguments []value, emit func([]value) error) error {
+			return f.CallSet(escapeKeepingSession{session}, arguments, emit)
+		}
+	default:
+		return f
+	}
+	return &old
+}
+
 func checkRowType(t *sqlType) error {
 	switch {
 	case t.Kind != types.KindRecord:
@@ -83,7 +105,7 @@ func convertJSONField(session Session, target *sqlType, node *jsonNode) (value, 
 	case node.Kind == types.JSONNull:
 		return null, nil
 	case node.Kind == types.JSONString || target.Element == nil && target.Kind != types.KindRecord:
-		return target.ParseText(getInputText(target, node), session)
+		return target.ParseText(getInputText(session, target, node), session)
 	case target.Kind == types.KindRecord:
 		return populateRecord(session, target, null, node)
 	case target.Element.Kind == types.KindRecord:
@@ -91,14 +113,15 @@ func convertJSONField(session Session, target *sqlType, node *jsonNode) (value, 
 	case node.Kind != types.JSONArray:
 		return null, sqlerr.New(sqlerr.InvalidTextRepresentation, "expected JSON array")
 	}
-	return target.ParseText(formatArrayLiteral(target.Element, node), session)
+	return target.ParseText(formatArrayLiteral(session, target.Element, node), session)
 }
 
 // getInputText returns node as the input of target.
-func getInputText(target *sqlType, node *jsonNode) string {
-	if node.Kind != types.JSONString {
+func getInputText(session Session, target *sqlType, node *jsonNode) string {
+	_, keepsEscapes := session.(escapeKeepingSession)
+	if isJSON := target.Is(types.JSON) || target.Is(types.JSONB); node.Kind != types.JSONString || isJSON && keepsEscapes {
 		return node.Source
-	} else if target.Is(types.JSON) || target.Is(types.JSONB) {
+	} else if isJSON {
 		return string(types.AppendJSONString(nil, node.Text))
 	}
 	return node.Text
@@ -108,16 +131,16 @@ var arrayElementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // formatArrayLiteral returns an array node as the input of an array of element. As in PostgreSQL, the first element
 // decides whether the others are further dimensions.
-func formatArrayLiteral(element *sqlType, node *jsonNode) string {
+func formatArrayLiteral(session Session, element *sqlType, node *jsonNode) string {
 	items := make([]string, len(node.Children))
 	for index := range node.Children {
 		switch child := &node.Children[index]; {
 		case child.Kind == types.JSONNull:
 			items[index] = "NULL"
 		case child.Kind == types.JSONArray && node.Children[0].Kind == types.JSONArray:
-			items[index] = formatArrayLiteral(element, child)
+			items[index] = formatArrayLiteral(session, element, child)
 		default:
-			items[index] = `"` + arrayElementEscaper.Replace(getInputText(element, child)) + `"`
+			items[index] = `"` + arrayElementEscaper.Replace(getInputText(session, element, child)) + `"`
 		}
 	}
 	return "{" + strings.Join(items, ",") + "}"

@@ -8,11 +8,9 @@ import (
 	"github.com/sqlc-dev/oliphant"
 	"github.com/sqlc-dev/oliphant/ast"
 
-	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/parser"
 	"spate/internal/sql/pgcatalog"
-	"spate/internal/sql/types"
 )
 
 // This file is the part of the review that keeps a definition of versions up to 4 from changing with the built-in objects.
@@ -64,14 +62,9 @@ func (c *change) reviewBuiltins(object catalog.Object) error {
 	return nil
 }
 
-// mayFormatInterval reports whether definition belongs to an index and may convert an interval to text, which versions up to 4 did in
-// the style of each writer.
-func mayFormatInterval(definition catalog.Definition) bool {
-	return definition.Part.Kind == "index" && (strings.Contains(definition.Text, "interval") || slices.ContainsFunc(definition.Columns, func(id row.ColumnID) bool {
-		t := definition.Table.GetColumn(id).Type
-		return t.Element != nil && t.Element.Is(types.Interval) || t.Is(types.Interval) || t.Category == types.CategoryDateTime
-	}))
-}
+// mayFormatInterval reports whether definition belongs to an index. Only binding it shows whether it converts an interval to text, which
+// versions up to 4 did in the style of each writer.
+func mayFormatInterval(definition catalog.Definition) bool { return definition.Part.Kind == "index" }
 
 // listHiddenDependencies returns the objects of definition that a built-in type or table of a later version may hide.
 func listHiddenDependencies(schema *catalog.Catalog, definition catalog.Definition) (objects []catalog.Object) {

@@ -43,12 +43,15 @@ func TestUpgradeKeepsLaterColumnsOfSystemTableOutOfStars(t *testing.T) {
 }
 
 func TestUpgradeRebuildsIndexThatFormatsIntervals(t *testing.T) {
-	session := newTestSession(t, "CREATE TABLE passes AS SELECT interval '2 hours' AS duration, 'PT2H' AS placeholder", "CREATE UNIQUE INDEX ON passes ((placeholder::varchar))")
-	storeInVersion(t, session, "'passes'::regclass", 4, func(owner *catalog.Table) {
-		key := owner.Indexes[0].Keys[0].Expression
-		key.Text, key.BindingVersion, key.Columns[0] = "duration::varchar", 0, owner.FindColumn("duration").ID
-	})
-	assert.Equal(t, "error 23505", session.run("INSERT INTO passes VALUES ('2 hours')", "")[0])
+	for text, column := range map[string]string{"duration::varchar": "duration", "label::public.period::varchar": "label"} {
+		session := newTestSession(t, "CREATE DOMAIN period AS interval", "CREATE TABLE passes AS SELECT interval '2 hours' AS duration, '2 hours' AS label, 'PT2H' AS placeholder",
+			"CREATE UNIQUE INDEX ON passes ((placeholder::varchar))")
+		storeInVersion(t, session, "'passes'::regclass", 4, func(owner *catalog.Table) {
+			key := owner.Indexes[0].Keys[0].Expression
+			key.Text, key.BindingVersion, key.Columns[0] = text, 0, owner.FindColumn(column).ID
+		})
+		assert.Equal(t, "error 23505", session.run("INSERT INTO passes VALUES ('2 hours', '2 hours')", "")[0], text)
+	}
 }
 
 func TestUpgradeKeepsProcedureOfVersion3WithUnreadArgument(t *testing.T) {

@@ -16,12 +16,12 @@ func TestUpgradeKeepsBindingOfIndexedQuotedBodies(t *testing.T) {
 		session := newTestSession(t, create, strings.Replace(create, "format_start", "format_other", 1),
 			"CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.format_start($1::timestamp)'",
 			"CREATE TABLE shows AS SELECT '2020-01-02' AS start", "CREATE UNIQUE INDEX ON shows (get_key(start))")
-		storeInVersion(t, session, "'shows'::regclass", 4, func(*catalog.Table) {})
 		for _, name := range []string{"'format_start'::regproc", "'format_other'::regproc"} {
 			storeInVersion(t, session, name, 4, func(function *catalog.Function) {
 				function.Body = strings.Replace(function.Body, "::timestamptz", "", 1)
 			})
 		}
+		storeInVersion(t, session, "'shows'::regclass", 4, func(*catalog.Table) {})
 		const query = "SELECT format_start(start::timestamp), format_other(start::timestamp) FROM shows WHERE get_key(start) = get_key('2020-01-02')"
 		assert.Equal(t, []string{"2020-01-02 00:00:00+00|2020-01-02 00:00:00"}, session.mustRun(t, query), body)
 		assert.Equal(t, "error 23505", session.run("INSERT INTO shows TABLE shows", "")[0], body)
