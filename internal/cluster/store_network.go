@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -19,10 +18,11 @@ import (
 // markerTimeout bounds a server's search for the marker of a client.
 const markerTimeout = 5 * time.Second
 
-// marker names an object that one process writes. The zero value asks for no check.
-type marker [16]byte
-
-func (m marker) getName() string { return fmt.Sprintf("%smarker-%x", objstore.ProbePrefix, m) }
+// marker names an object that one process writes. The zero ID asks for no check.
+type marker struct {
+	id        objstore.ProbeID
+	isWritten atomic.Bool
+}
 
 // A server's replies to a marker.
 const (
@@ -36,8 +36,7 @@ type storeNetwork struct {
 	store     objstore.Store
 	addresses []string
 
-	own       marker
-	isWritten atomic.Bool
+	own atomic.Pointer[marker]
 	// foundMarkers is the set of the markers that store is known to hold.
 	foundMarkers sync.Map
 }
@@ -49,7 +48,7 @@ type storeNetwork struct {
 // it, so only the addresses that the caller knew at its start can lead to the original.
 func NewStoreNetwork(inner rpc.Network, store objstore.Store, addresses []string) rpc.Network {
 	n := &storeNetwork{inner: inner, store: objstore.NewReliable(store), addresses: addresses}
-	_, _ = rand.Read(n.own[:]) // never fails
+	n.own.Store(&marker{id: objstore.NewProbeID()})
 	return n
 }
 
@@ -62,7 +61,7 @@ func (n *storeNetwork) Dial(ctx context.Context, address string) (net.Conn, erro
 	if slices.Contains(n.addresses, address) {
 		err = n.verifyServer(ctx, stream, address)
 	} else {
-		_, err = stream.Write(new(marker)[:])
+		_, err = stream.Write(new(objstore.ProbeID)[:])
 	}
 	if !stop() {
 		return nil, context.Cause(ctx)
@@ -74,35 +73,40 @@ func (n *storeNetwork) Dial(ctx context.Context, address string) (net.Conn, erro
 }
 
 func (n *storeNetwork) verifyServer(ctx context.Context, stream net.Conn, address string) error {
-	if !n.isWritten.Load() {
-		if _, err := n.store.Put(ctx, n.own.getName(), []byte{0}, objstore.Condition{DiscardsReplaced: true}); err != nil {
-			return fmt.Errorf("write %s: %w", n.own.getName(), err)
+	own := n.own.Load()
+	name := own.id.GetMarkerName()
+	if !own.isWritten.Load() {
+		if _, err := n.store.Put(ctx, name, []byte{0}, objstore.Condition{DiscardsReplaced: true}); err != nil {
+			return fmt.Errorf("write %s: %w", name, err)
 		}
-		n.isWritten.Store(true)
+		own.isWritten.Store(true)
 	}
-	if _, err := stream.Write(n.own[:]); err != nil {
+	if _, err := stream.Write(own.id[:]); err != nil {
 		return err
 	}
 	var reply [1]byte
-	if _, err := io.ReadFull(stream, reply[:]); err != nil {
+	if _, err := io.ReadFull(stream, reply[:]); err != nil || reply[0] == markerFound {
 		return err
 	}
-	if reply[0] != markerFound {
-		return fmt.Errorf("%w: the process at %s uses another store, so this one is a copy; to make it a separate cluster, %s",
-			ErrForeignState, address, adoptRemedy)
+	if _, err := n.store.Head(ctx, name); err != nil {
+		if errors.Is(err, objstore.ErrNotFound) { // It has been collected, so the next dial writes another.
+			n.own.CompareAndSwap(own, &marker{id: objstore.NewProbeID()})
+		}
+		return fmt.Errorf("find %s: %w", name, err)
 	}
-	return nil
+	return fmt.Errorf("%w: the process at %s uses another store, so this one is a copy; to make it a separate cluster, %s",
+		ErrForeignState, address, adoptRemedy)
 }
 
 func (n *storeNetwork) verifyClient(stream net.Conn) error {
-	var received marker
-	if _, err := io.ReadFull(stream, received[:]); err != nil || received == (marker{}) {
+	var received objstore.ProbeID
+	if _, err := io.ReadFull(stream, received[:]); err != nil || received == (objstore.ProbeID{}) {
 		return err
 	}
 	if _, isFound := n.foundMarkers.Load(received); !isFound {
 		ctx, cancel := context.WithTimeout(context.Background(), markerTimeout)
 		defer cancel()
-		_, err := n.store.Head(ctx, received.getName())
+		_, err := n.store.Head(ctx, received.GetMarkerName())
 		if errors.Is(err, objstore.ErrNotFound) {
 			_, err = stream.Write([]byte{markerAbsent})
 			return errors.Join(ErrForeignState, err)

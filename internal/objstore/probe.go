@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -39,7 +38,7 @@ var ErrUnsupportedStore = errors.New("the object store can lose committed data")
 // expire. It retries transient errors, and deletes the objects that it creates.
 func Probe(ctx context.Context, store Store) error {
 	ctx = priority.WithReserve(ctx, priority.DeletionReserve) // Only a controller that has passed the probe can free space.
-	r, name := NewReliable(store), ProbePrefix+rand.Text()
+	r, name := NewReliable(store), NewProbeName()
 	absentName, conditionErr := name+"-unmatched", make(chan error, 1)
 	go func() { conditionErr <- r.checkConditions(ctx, name, absentName) }()
 	names := []string{name, absentName}
@@ -112,7 +111,7 @@ func (r *Reliable) deleteGradually(ctx context.Context, names []string) {
 func raceCreates(ctx context.Context, store Store, raceCount int) (names []string, err error) {
 	var racers errgroup.Group
 	for range raceCount * racedNameCount {
-		name := ProbePrefix + rand.Text()
+		name := NewProbeName()
 		names = append(names, name)
 		racers.Go(func() error { return racePuts(ctx, store, name, "If-None-Match", Condition{IfAbsent: true}) })
 	}

@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -24,9 +23,9 @@ var ErrKeyRateLimit = errors.New("the object store limits the writes per second 
 
 // CheckKeyRate returns ErrKeyRateLimit if consecutive replacements of one object take much longer than concurrent creates of others.
 func CheckKeyRate(ctx context.Context, store Store) (err error) {
-	r, names := NewReliable(store), []string{ProbePrefix + rand.Text()}
+	r, names := NewReliable(store), []string{NewProbeName()}
 	for round, slowCount := 0, 0; err == nil && (round < keyRateRoundCount || slowCount > 0); round++ {
-		names = append(names, ProbePrefix+rand.Text())
+		names = append(names, NewProbeName())
 		var replacementLatency, createLatency time.Duration
 		var writes errgroup.Group
 		startWrite := func(name string, latency *time.Duration) {

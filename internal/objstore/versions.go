@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -62,7 +61,7 @@ func (s *S3) countVersionedPut(name, versionID string) {
 // CheckVersionCleanup returns ErrUndeletableVersions if the bucket has versioning and refuses what Condition.DiscardsReplaced needs.
 // It retries transient errors until ctx ends.
 func (s *S3) CheckVersionCleanup(ctx context.Context) error {
-	r, name := NewReliable(s), ProbePrefix+rand.Text()
+	r, name := NewReliable(s), NewProbeName()
 	var isVersioned bool
 	for range 2 {
 		reply, err := runWithRetries(ctx, r, OpPut, 0, func(ctx context.Context) (response, error) {

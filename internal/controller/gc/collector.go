@@ -30,7 +30,7 @@ const (
 	concurrency     = 8
 	// sweepPeriod is the number of cycles between listings of all log segments, which are costly.
 	sweepPeriod = 40
-	// listedObjectsPerCycle makes the listing of spare names rarer as the tombstones of ended nodes accumulate.
+	// listedObjectsPerCycle makes the listings of spare names and of entries rarer as the tombstones of ended nodes accumulate.
 	listedObjectsPerCycle = 100_000
 	// deletionsPerCycle spreads the deletion of slots, which shares the store's write rate limit with the logs.
 	deletionsPerCycle = 15
@@ -70,6 +70,8 @@ type Collector struct {
 	// spareVersion is the version at the last listing of spare names, and spareListingDelay the cycles until the next.
 	spareVersion      uint64
 	spareListingDelay int
+	// ringListingDelay is the number of sweeps until the next listing of all entries.
+	ringListingDelay int
 	// bodyVersion is the version at the last listing of bodies.
 	bodyVersion uint64
 }
@@ -149,6 +151,9 @@ func (c *Collector) collectVersion(ctx context.Context, isSweep bool) error {
 	}
 	err = errors.Join(err, c.deleteExpiredHistory(ctx, view), c.deleteLogObjects(ctx, view, isSweep && err == nil), c.deleteCheckpoints(ctx, view),
 		cluster.DeleteOldSnapshots(ctx, c.config.Store))
+	if err == nil && isSweep {
+		err = c.deleteExpiredProbes(ctx)
+	}
 	if err == nil {
 		c.listedView, c.listedReleaseCount = view, c.keeper.ReleaseCount
 	}

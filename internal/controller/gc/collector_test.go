@@ -133,8 +133,7 @@ func TestEveryCycleDeletesTruncatedSlotsUnderBothNames(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/decisions/quorum-ring.md.
-func TestKnownBugEntriesOfResumedWriterAreNeverCollected(t *testing.T) {
+func TestSweepRetiresEntriesOfResumedWriter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, clock := memstore.New(memstore.Options{}), hlc.NewClock(time.Now)
 		writerStore := store.NewClient(nil)
@@ -157,18 +156,42 @@ func TestKnownBugEntriesOfResumedWriterAreNeverCollected(t *testing.T) {
 		node := &cluster.Node{Id: 1, HasRing: true, State: cluster.NodeState_RECOVERED, TruncatedSlot: end, EndSlot: end}
 		require.NoError(t, newCollector(store, &cluster.State{Version: 1, NextNodeId: 2, Nodes: []*cluster.Node{node}}).Collect(t.Context(), false))
 		countEntries := func() (entryCount int) {
-			require.NoError(t, objstore.VisitObjects(t.Context(), store, layout.Slot, func(_, _ uint64, object objstore.Object) {
-				if !wal.IsSeal(object) {
+			objects, err := store.List(t.Context(), "")
+			require.NoError(t, err)
+			for _, object := range objects {
+				if _, _, isEntry := layout.Slot.ParseName(object.Name); isEntry && !wal.IsSeal(object) {
 					entryCount++
 				}
-			}))
+			}
 			return entryCount
 		}
 		require.Zero(t, countEntries())
 
 		require.ErrorIs(t, log.Wait(t.Context(), wal.Barrier{Stamp: clock.Now()}), wal.ErrFenced)
 		time.Sleep(time.Minute)
-		require.NoError(t, newCollector(store, &cluster.State{Version: 2, NextNodeId: 2}).Collect(t.Context(), true))
 		require.Positive(t, countEntries())
+		require.NoError(t, newCollector(store, &cluster.State{Version: 2, NextNodeId: 1}).Collect(t.Context(), true))
+		require.Positive(t, countEntries(), "the node of an entry may have registered after the view")
+		require.NoError(t, newCollector(store, &cluster.State{Version: 2, NextNodeId: 2}).Collect(t.Context(), true))
+		require.Zero(t, countEntries())
+	})
+}
+
+func TestSweepDeletesExpiredProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.New(memstore.Options{})
+		const markerOfEarlierRelease = objstore.ProbePrefix + "marker-9f3c51d07a2be8146cd0e5a7b93f1024"
+		expired := []string{markerOfEarlierRelease, objstore.NewProbeID().GetMarkerName(), objstore.NewProbeName() + "-unmatched"}
+		time.Sleep(time.Hour)
+		kept := []string{objstore.ProbePrefix + "health", objstore.NewProbeID().GetMarkerName(), objstore.NewProbeName()}
+		time.Sleep(objstore.ProbeLifetime)
+		for _, name := range slices.Concat(expired, kept) {
+			_, err := store.Put(t.Context(), name, []byte{0}, objstore.Condition{})
+			require.NoError(t, err)
+		}
+		require.NoError(t, newCollector(store, &cluster.State{Version: 1}).Collect(t.Context(), true))
+		for _, name := range slices.Concat(expired, kept) {
+			require.Equal(t, slices.Contains(kept, name), exists(t, store, name), name)
+		}
 	})
 }

@@ -39,7 +39,7 @@ func (c *Collector) deleteLogObjects(ctx context.Context, view *cluster.View, is
 	}
 	err := errors.Join(c.deleteTruncatedSlots(ctx, view), c.deleteSpareObjects(ctx, view), c.sweepLogObjects(ctx, view, layout.Body))
 	if err == nil && isSweep {
-		err = c.sweepLogObjects(ctx, view, layout.Segment)
+		err = errors.Join(c.sweepLogObjects(ctx, view, layout.Segment), c.sweepRings(ctx, view))
 	}
 	if err == nil {
 		c.bodyVersion = view.Version
@@ -116,7 +116,29 @@ func (c *Collector) retireRing(ctx context.Context, node uint64) error {
 	if err := reads.Wait(); err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	return c.retireEntries(ctx, slices.DeleteFunc(names, func(name string) bool { return name == "" }))
+}
+
+// sweepRings retires the entries that a paused writer has created after the retirement of its ring.
+func (c *Collector) sweepRings(ctx context.Context, view *cluster.View) error {
+	if c.ringListingDelay > 0 {
+		c.ringListingDelay--
+		return nil
+	}
+	var names []string
+	entryCount := 0
+	err := objstore.VisitObjects(ctx, c.config.Store, layout.Slot, func(node, _ uint64, object objstore.Object) {
+		if entryCount++; isRemoved(view, node) && !wal.IsSeal(object) {
+			names = append(names, object.Name)
+		}
+	})
+	if c.ringListingDelay = entryCount / listedObjectsPerCycle; err != nil || len(names) == 0 {
+		return err
+	}
+	return c.retireEntries(ctx, names)
+}
+
+func (c *Collector) retireEntries(ctx context.Context, names []string) error {
 	return c.runWrites(ctx, func(ctx context.Context) error {
 		return c.writeWithinBudget(ctx, names, 1, func(ctx context.Context, batch []string) error { return wal.RetireEntry(ctx, c.keeper.Store, batch[0]) })
 	})

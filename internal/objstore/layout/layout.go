@@ -38,15 +38,16 @@ func (k Kind) Name(node, sequence uint64) string {
 	return fmt.Sprintf("%02x/%s/%d/%d", (node*23+sequence)%prefixCount, k, node, sequence)
 }
 
-// ListPrefixes returns the prefixes that together cover every object of the family. They cover spare names only for Segment.
+// ListPrefixes returns the prefixes that together cover every object of the family. They cover spare names only for Segment and Slot.
 func (k Kind) ListPrefixes() []string {
 	prefixes := make([]string, prefixCount)
 	for index := range prefixes {
 		prefixes[index] = fmt.Sprintf("%02x/%s/", index, k)
 	}
-	if k == Segment {
-		for _, prefix := range prefixes {
-			prefixes = append(prefixes, placement.SpareDirectories[0]+prefix)
+	spareCount := map[Kind]int{Segment: 1, Slot: len(placement.SpareDirectories)}[k]
+	for _, directory := range placement.SpareDirectories[:spareCount] {
+		for _, prefix := range prefixes[:prefixCount] {
+			prefixes = append(prefixes, directory+prefix)
 		}
 	}
 	return prefixes

@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -144,7 +143,7 @@ func mergeIndexes(first, second []int) []int {
 
 // findNewObject writes a temporary object through writer, and returns those of indexes whose servers find it.
 func (v *endpointVerifier) findNewObject(ctx context.Context, writer *objstore.S3, indexes []int) ([]int, error) {
-	name := objstore.ProbePrefix + rand.Text()
+	name := objstore.NewProbeName()
 	defer v.deleteProbeObject(ctx, writer, name)
 	putCtx, cancel := context.WithTimeout(ctx, v.timeout)
 	defer cancel()

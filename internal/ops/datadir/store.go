@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -158,7 +157,7 @@ func (d Directory) checkSameObjects(ctx context.Context, first Store, others ...
 	if err != nil {
 		return err
 	}
-	writer, name := objstore.NewReliable(client), objstore.ProbePrefix+rand.Text()
+	writer, name := objstore.NewReliable(client), objstore.NewProbeName()
 	probeCtx, cancelProbe := context.WithTimeout(ctx, storeTimeout/2) // leaves time for the Delete
 	defer cancelProbe()
 	if _, err := writer.Put(probeCtx, name, []byte{0}, objstore.Condition{}); err != nil {

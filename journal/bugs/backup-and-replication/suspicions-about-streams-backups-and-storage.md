@@ -20,4 +20,4 @@ Independent testers (models) raised these by reading, or saw them once. A develo
 | With low space and one base, the whole history is discarded | A history cannot start after its only base. The guide says so now. |
 | Deleting `_history/` does not free enough of a quota | Its files are freed only by a controller. The guide now says to raise the quota then. |
 | The expiry of snapshots reads their file lists serially | It delays the next snapshot, once per eighth of the retention. Unchanged. |
-| The entries of a writer that resumes after its log was collected stay | Finding them needs a listing of all tombstones, which grows with every node that has ended. Unchanged (`TestKnownBugEntriesOfResumedWriterAreNeverCollected`). |
+| The entries of a writer that resumes after its log was collected stay | [True](../log-and-files/entries-of-resumed-writer-never-collected.md). |
