@@ -66,3 +66,22 @@ func HasWorkingController(ctx context.Context, store objstore.Store, prefix stri
 	}
 	return isAnswered, err
 }
+
+// HasEverStarted reports whether a controller has changed the state of the cluster under prefix. It writes nothing.
+func HasEverStarted(ctx context.Context, store objstore.Store, prefix string) (bool, error) {
+	root, err := ReadRoot(ctx, prefixedReader{store, prefix})
+	if errors.Is(err, ErrNotInitialized) {
+		return false, nil
+	}
+	return err == nil && root.getVersion() > 1, err
+}
+
+// prefixedReader adds prefix to the names of Get.
+type prefixedReader struct {
+	objstore.Store
+	prefix string
+}
+
+func (r prefixedReader) Get(ctx context.Context, name string) ([]byte, string, error) {
+	return r.Store.Get(ctx, r.prefix+name)
+}

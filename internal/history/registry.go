@@ -90,7 +90,7 @@ func (b *Branch) SetState(state Branch_State) {
 
 func (b *Branch) getStateAge() time.Duration { return time.Since(time.Unix(0, b.ChangedUnixNanos)) }
 
-// DeleteBranchObjects requires that the branch is DELETED. It returns how many objects it found.
+// DeleteBranchObjects requires that the branch is DELETED, or does not run. It returns how many objects it found.
 func DeleteBranchObjects(ctx context.Context, store objstore.Store, id string) (int, error) {
 	prefix := layout.GetBranchPrefix(id)
 	objects, err := store.List(ctx, prefix)
@@ -116,7 +116,11 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 	}
 	inherited, isSuspended, branchCount := map[string]map[objectID]bool{}, false, 0
 	for _, branch := range branches {
-		if branch.State != Branch_READY || branch.IsBackup() && branch.getStateAge().Abs() >= CreationTimeout {
+		isEmpty, err := k.isBranchEmpty(ctx, branch)
+		if err != nil {
+			return err
+		}
+		if branch.State != Branch_READY || isEmpty || branch.IsBackup() && branch.getStateAge().Abs() >= CreationTimeout {
 			// A backup starts again if it misses a file, so its entry can lose its effect without a write.
 			isIgnored := branch.IsBackup() && (k.Store.IsFull() || branch.getStateAge().Abs() >= CreationTimeout)
 			isSuspended = isSuspended || branch.State == Branch_CREATING && !isIgnored
@@ -145,9 +149,21 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 	return nil
 }
 
+// isBranchEmpty reports whether every object of a READY branch has been deleted, which ends its pins without a write. It checks that
+// only in a full store, or if the pins are unknown.
+func (k *Keeper) isBranchEmpty(ctx context.Context, branch *Branch) (bool, error) {
+	if branch.State != Branch_READY || branch.IsBackup() || k.inheritedFiles[branch.Id] != nil && !k.Store.IsFull() {
+		return false, nil
+	} else if _, err := k.Store.Head(ctx, getInheritedFilesName(branch.Id)); !errors.Is(err, objstore.ErrNotFound) {
+		return false, err
+	}
+	objects, err := k.Store.List(ctx, layout.GetBranchPrefix(branch.Id))
+	return err == nil && len(objects) == 0, err
+}
+
 func (k *Keeper) cleanUpBranch(ctx context.Context, branch *Branch) error {
 	if branch.State != Branch_DELETED {
-		if branch.getStateAge().Abs() < CreationTimeout {
+		if branch.getStateAge().Abs() < CreationTimeout && (branch.State != Branch_READY || branch.IsBackup()) {
 			return nil
 		}
 		return UpdateRegistry(ctx, k.Store, func(registry *Registry) error {

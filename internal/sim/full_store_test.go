@@ -74,27 +74,41 @@ func (s *scenario) requireWriteWithin(timeout time.Duration) {
 }
 
 func TestBranchDeletionFreesFullStore(t *testing.T) {
-	runScenario(t, func(t *testing.T, s *scenario) {
-		s.writePadding(false)
-		s.mustCreateBranch("copy", history.Latest)
-		s.writePadding(true)
-		s.fillStore(true)
-		operator := s.NewProcess("operator")
-		_, err := s.createBranch(operator, "second", history.Latest)
-		require.ErrorIs(t, err, objstore.ErrFull)
-		require.NoError(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"))
-		require.Empty(t, s.listNames(layout.BranchDirectory))
-		s.requireWriteWithin(20 * time.Second)
-	})
+	for _, hasReserve := range []bool{true, false} {
+		runScenario(t, func(t *testing.T, s *scenario) {
+			s.writePadding(false)
+			s.mustCreateBranch("copy", history.Latest)
+			s.writePadding(true)
+			s.fillStore(hasReserve)
+			operator := s.NewProcess("operator")
+			_, err := s.createBranch(operator, "second", history.Latest)
+			require.ErrorIs(t, err, objstore.ErrFull)
+			require.NoError(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"))
+			require.Empty(t, s.listNames(layout.BranchDirectory))
+			s.requireWriteWithin(20 * time.Second)
+			time.Sleep(20 * time.Second)
+			branches, err := branch.List(s.ctx, s.Store)
+			require.NoError(t, err)
+			require.Empty(t, branches)
+		})
+	}
 }
 
 func TestBranchIsNotDeletedWithoutChallenge(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
-		s.mustCreateBranch("copy", history.Latest)
+		s.writePadding(false)
+		prefix := s.mustCreateBranch("copy", history.Latest)
+		s.runBranch(t, prefix, func(*testing.T, *Cluster) {})
+		s.writePadding(true)
 		names := s.listNames(layout.BranchDirectory)
 		s.fillStore(false)
-		require.ErrorIs(t, branch.Delete(s.ctx, objstore.NewReliable(s.NewProcess("operator").Store), "copy"), objstore.ErrFull)
+		err := branch.Delete(s.ctx, objstore.NewReliable(s.NewProcess("operator").Store), "copy")
+		require.ErrorIs(t, err, objstore.ErrFull)
 		require.ElementsMatch(t, names, s.listNames(layout.BranchDirectory))
+
+		require.ErrorContains(t, err, "delete the objects under "+prefix)
+		require.NoError(t, s.Store.Delete(s.ctx, names))
+		s.requireWriteWithin(20 * time.Second)
 	})
 }
 
@@ -239,5 +253,20 @@ func TestCommitWhoseFilesFoundNoSpaceIsNoConflict(t *testing.T) {
 		}
 		time.Sleep(65 * time.Second)
 		require.Equal(t, sqlerr.DiskFull, sqlerr.GetCode(load.commit()))
+	})
+}
+
+// This test passes while its bug shows. See journal/bugs/object-storage/concurrent-index-keeps-store-full.md.
+func TestKnownBugConcurrentIndexWaitsOnABucketAtItsQuota(t *testing.T) {
+	markParallel(t)
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		builder := startSQLClient(t, c)
+		builder.mustRunScript("CREATE TABLE seats AS SELECT id, md5(id::text) label FROM generate_series(1, 2000) id")
+		time.Sleep(5 * time.Second)
+		(&scenario{Cluster: c}).limitStore(c.Store.GetStats().ByteCount+16<<10, noReserveBytes)
+		build := sqlSession{builder}.startScript("CREATE INDEX CONCURRENTLY ON seats (label)")
+		time.Sleep(100 * time.Second)
+		require.True(t, objstore.NewReliable(c.PickNode().Store).IsFull())
+		require.Empty(t, build, "the built-in store gives 53100 after 90 s")
 	})
 }

@@ -141,14 +141,39 @@ func checkStopped(ctx context.Context, parent objstore.Store, entry *history.Bra
 
 func deleteStopped(ctx context.Context, parent *objstore.Reliable, entry *history.Branch) error {
 	err := parent.RunUnlessFull(priority.WithReserve(ctx, priority.DeletionReserve), func(ctx context.Context) error { return checkStopped(ctx, parent, entry) })
-	if err == nil { // The branch must be unable to start before the collector may delete it.
+	isStopped := err == nil
+	if isStopped { // The branch must be unable to start before the collector may delete it.
 		err = parent.Delete(ctx, []string{layout.GetBranchPrefix(entry.Id) + cluster.RootName})
 	}
 	if err == nil {
 		err = deleteByID(ctx, parent, entry.Id)
 	}
-	if errors.Is(err, objstore.ErrFull) {
+	if errors.Is(err, objstore.ErrFull) && entry.State == history.Branch_READY {
+		return deleteWithoutSpace(ctx, parent, entry, isStopped)
+	} else if errors.Is(err, objstore.ErrFull) {
 		return fmt.Errorf("%w, and the deletion of branch %q must first write two small objects; add space or raise the quota", err, entry.Name)
+	}
+	return err
+}
+
+// deleteWithoutSpace is for a bucket that has reached its quota, and so refuses the challenge or the update of the registry. The parent's
+// collector ignores a branch that has no object.
+func deleteWithoutSpace(ctx context.Context, parent *objstore.Reliable, entry *history.Branch, isStopped bool) error {
+	prefix := layout.GetBranchPrefix(entry.Id)
+	if !isStopped {
+		if hasStarted, err := cluster.HasEverStarted(ctx, parent, prefix); err != nil {
+			return err
+		} else if hasStarted {
+			return fmt.Errorf("%w, so no test can show that branch %q is not running; add space, or stop its processes and delete the objects under %s",
+				objstore.ErrFull, entry.Name, prefix)
+		}
+	}
+	_, err := history.DeleteBranchObjects(ctx, parent, entry.Id)
+	if err == nil {
+		err = deleteByID(ctx, parent, entry.Id)
+	}
+	if errors.Is(err, objstore.ErrFull) {
+		return nil
 	}
 	return err
 }

@@ -7,6 +7,11 @@ Another tester (a model) showed that the same path deleted a running branch, whi
 
 **Fix.** The challenge and the update use [the reserve](canceled-load-keeps-store-full.md), and the special case is gone.
 
-**Cost.** On a bucket that has reached its quota, the command changes nothing and says that the quota must be raised.
+**Second fix.** A bucket with a quota has no reserve, so the command then did nothing there, which 0.5.0 had managed at times. The collector now ignores a branch that has no object, without a write.
+The command deletes those objects if the challenge has passed, or if the branch has never started. Otherwise it names their prefix, for an operator who knows that the branch is stopped.
 
-**Test.** `sim.TestBranchDeletionFreesFullStore`, whose store stays full until the parent's files are deleted; before, any deletion made room in it. `sim.TestBranchIsNotDeletedWithoutChallenge`.
+**Rejected.** Deleting a padding object to make room for the challenge: a store that counts its usage late is further above its quota than any padding, and the parent's logs take the room first.
+
+**Cost.** One request per branch and cycle while the store is full.
+
+**Test.** `sim.TestBranchDeletionFreesFullStore`, with and without a reserve, whose store stays full until the parent's files are deleted; in 0.5.0, any deletion made room in it. `sim.TestBranchIsNotDeletedWithoutChallenge`.

@@ -9,6 +9,9 @@ what it can, the statement gets 53100 and drops the index. In the same case it n
 
 **Rejected.** The signal for low space, which shortens the history, starts 8 GiB before the limit, and would refuse small indexes there. Letting the log use the reserve for the drop needs that of every node, whose other commits would exhaust it.
 
-**Cost.** An index that needs most of the last 512 MiB is refused although it might fit. A bucket with a quota reports no free space, so the statement still waits there until the quota is raised.
+**Cost.** An index that needs most of the last 512 MiB is refused although it might fit.
+
+**Open.** A bucket with a quota reports no free space and has no reserve, so the statement waits there until the quota is raised, as every commit does. Nothing was built. An error after a timeout would free nothing, because dropping the index is a commit.
+Deleting a padding object first helps only if the store counts its usage at once, and the batches in flight and all other logs would take that room before the drop. `sim.TestKnownBugConcurrentIndexWaitsOnABucketAtItsQuota` shows it.
 
 **Tests.** `sql.TestConcurrentIndexIsDroppedBeforeItFillsTheStore`, `objstore.TestSpaceGuardWaitsForTheFullestDisk`, `s3server.TestFullDiskRefusesPutsOnly`.
