@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/history/backup"
 	"spate/internal/objstore"
 	"spate/internal/ops/datadir"
 	"spate/internal/s3server/s3servertest"
@@ -142,6 +143,16 @@ func TestContinuousBackupOutlastsARefusedDeletion(t *testing.T) {
 	command.SetArgs([]string{"s3://backups/a", "--every", "1h", "--data-dir", directory})
 	require.NoError(t, command.ExecuteContext(ctx))
 	require.Contains(t, output.String(), "unused objects remain")
+
+	ctx, cancel = context.WithCancel(t.Context())
+	defer cancel()
+	output = &cancelingWriter{cancel: cancel}
+	command.SetErr(output)
+	command.SetContext(ctx)
+	client := &backup.Client{IsIncremental: true, Retention: time.Nanosecond, ReportProgress: func(backup.Progress) {}}
+	require.NoError(t, flags.repeatSnapshots(command, client, "s3://backups/a", 0))
+	require.Contains(t, output.String(), "is stored, but unused objects remain")
+	require.NotContains(t, output.String(), "This snapshot failed")
 
 	server.Close()
 	ctx, cancel = context.WithCancel(t.Context())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,22 +51,25 @@ func (f *backupFlags) restoreFiles(ctx context.Context, client *backup.Client, u
 	if client.Store, err = f.openStore(ctx, url); err != nil {
 		return nil, err
 	}
+	var corruption error
 	createCluster := func(location datadir.Store) error {
 		return output.InitializeStoreWith(ctx, location, func(store objstore.Store, identity *cluster.Identity) (err error) {
 			client.ClusterStore = store
-			snapshot, err = client.RestoreFiles(ctx, identity)
+			if snapshot, err = client.RestoreFiles(ctx, identity); errors.Is(err, backup.ErrCorruptFile) {
+				corruption, err = fmt.Errorf("the snapshot of %s is restored, but %w", snapshot.FormatTime(), err), nil
+			}
 			return err
 		})
 	}
 	if target.URL != "" {
 		err = createCluster(target)
-		return snapshot, err
+		return snapshot, cmp.Or(err, corruption)
 	}
 	executable, err := os.Executable()
 	if err == nil {
 		err = dev.RunBuiltInStore(dev.Config{Executable: executable, Directory: output}, createCluster)
 	}
-	return snapshot, err
+	return snapshot, cmp.Or(err, corruption)
 }
 
 func newRestoreCommand() *cobra.Command {

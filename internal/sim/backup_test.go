@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/engine/lsm"
 	"spate/internal/history/backup"
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
@@ -223,12 +224,53 @@ func TestBackupReportsACorruptFileAndKeepsEarlierSnapshots(t *testing.T) {
 			return slices.DeleteFunc(slices.Collect(maps.Keys(objstoretest.ReadObjects(t, store))), func(name string) bool { return !strings.HasSuffix(name, "/files") })
 		}
 		require.Len(t, listSnapshotFiles(), 3)
+		target := memstore.New(StoreOptions)
+		_, err = newRestorer(store, target).RestoreFiles(s.ctx, nil)
+		require.ErrorIs(t, err, backup.ErrCorruptFile)
+		require.ErrorContains(t, err, largest.Name)
+		require.Contains(t, objstoretest.ReadObjects(t, target), cluster.RootName, "the other rows are restored")
 
 		putObjects(t, s.Store, map[string][]byte{largest.Name: original})
 		_, err = creator.Create(s.ctx)
 		require.NoError(t, err)
 		require.NotContains(t, listSnapshotFiles(), "snapshots/"+first.Id+"/files")
 	})
+}
+
+func TestBackupReportsAFileThatLacksItsLastBlocks(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.writePadding(false)
+		truncatedCount, complete := 0, memstore.New(StoreOptions)
+		_, err := newBackupClient(s.Cluster, complete).Create(s.ctx)
+		require.NoError(t, err)
+		for _, name := range listFileNames(t, complete) {
+			var tag uint64
+			var file lsm.FileID
+			_, err := fmt.Sscanf(name, "files/%x-%d-%d", &tag, &file.Node, &file.Sequence)
+			require.NoError(t, err)
+			name = layout.FileName(file.Node, file.Sequence)
+			original, _, err := s.Store.Get(s.ctx, name)
+			require.NoError(t, err)
+			if firstBlock := findFirstBlock(original, file); firstBlock != nil {
+				putObjects(t, s.Store, map[string][]byte{name: firstBlock})
+				_, err = newBackupClient(s.Cluster, memstore.New(StoreOptions)).Create(s.ctx)
+				require.ErrorContains(t, err, name+" ("+lsm.ErrCorrupt.Error()+": it has")
+				putObjects(t, s.Store, map[string][]byte{name: original})
+				truncatedCount++
+			}
+		}
+		require.Positive(t, truncatedCount)
+	})
+}
+
+// findFirstBlock returns the shortest valid proper prefix of a sorted file, or nil unless that is small.
+func findFirstBlock(data []byte, file lsm.FileID) []byte {
+	for length := range min(len(data), 4<<10) {
+		if lsm.VerifyFile(data[:length], file) == nil {
+			return data[:length]
+		}
+	}
+	return nil
 }
 
 func TestFirstBackupRefusesADestinationWithACluster(t *testing.T) {

@@ -200,6 +200,8 @@ func TestRestoreOfFilesReportsDamageAndContinuesAfterEachCrash(t *testing.T) {
 		require.ErrorContains(t, err, "holds a cluster or other objects")
 		runCluster(t, target, "", Options{Seed: 3, NodeCount: 2}, func(t *testing.T, restored *Cluster) {
 			require.Equal(t, ledgerResult, queryText(startSQLClient(t, restored), ledgerQuery))
+			pinned := slices.DeleteFunc(slices.Clone(restored.State.GetView().Ranges), func(current *cluster.Range) bool { return !current.IsPinned })
+			require.GreaterOrEqual(t, len(pinned), 15, "the boundaries of spate_split")
 		})
 		_, err = newRestorer(store, target).RestoreFiles(t.Context(), nil)
 		require.ErrorContains(t, err, "holds a cluster or other objects")

@@ -23,6 +23,17 @@ func (d *Descriptor) ListFiles() []FileID {
 	return slices.Compact(files)
 }
 
+// AddMinFileSizes raises the entry in sizes of each file that d refers to, to a size that the file must have.
+func (d *Descriptor) AddMinFileSizes(sizes map[FileID]int64) {
+	for _, reference := range d.GetFiles() {
+		file := FileID{reference.Node, reference.Sequence}
+		sizes[file] = max(sizes[file], int64(reference.TailOffset)+int64(reference.TailLength))
+		for extent := range reference.listBlobExtents() {
+			sizes[extent.file] = max(sizes[extent.file], extent.fileBytes)
+		}
+	}
+}
+
 // ClipForLoading returns the part of d within routes, with only the tables that may overlap it, or nil if there is none. The result
 // lacks the order of layers, so it is valid only for Prefetch, Preload and ListHotBlocks.
 func (d *Descriptor) ClipForLoading(routes keys.Span) *Descriptor {

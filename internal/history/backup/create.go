@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	sync "sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,7 +34,7 @@ var (
 	// ErrIncompatible reports a backup to which no snapshot of this cluster can be added.
 	ErrIncompatible = errors.New("the destination holds a backup of another cluster, or of an earlier release; choose another prefix")
 
-	// ErrCorruptFile reports that a snapshot has been stored with a file that is corrupt in the cluster.
+	// ErrCorruptFile reports that a snapshot has been stored or restored with a file that is corrupt in the cluster.
 	ErrCorruptFile = errors.New("the cluster has a corrupt file")
 
 	errConcurrentBackup = errors.New("another command has added a snapshot to the destination meanwhile")
@@ -170,14 +169,14 @@ func (c *Client) copyInstant(ctx context.Context, snapshot *Snapshot, existing m
 			missing, snapshot.CopiedBytes = append(missing, file), snapshot.CopiedBytes+file.SizeBytes
 		}
 	}
-	var firstCorruption sync.Once
-	err = c.copyFiles(ctx, missing, func(ctx context.Context, file *File) error {
-		err := c.copyToBackup(ctx, file, existing[file.getName()+corruptSuffix] > 0)
-		if errors.Is(err, ErrCorruptFile) {
-			firstCorruption.Do(func() { corruption = err })
-			return nil
+	minSizes := map[lsm.FileID]int64{}
+	for _, checkpoint := range checkpoints {
+		for _, owned := range checkpoint.Partitions {
+			owned.GetImage().GetLayout().AddMinFileSizes(minSizes)
 		}
-		return err
+	}
+	corruption, err = c.copyFiles(ctx, missing, func(ctx context.Context, file *File) error {
+		return c.copyToBackup(ctx, file, minSizes[file.getID()], existing[file.getName()+corruptSuffix] > 0)
 	})
 	if err != nil {
 		return nil, err
@@ -255,12 +254,15 @@ func (c *Client) describeFiles(ctx context.Context, ids []lsm.FileID) ([]*File, 
 }
 
 // copyToBackup returns ErrCorruptFile after it has copied and marked such a file.
-func (c *Client) copyToBackup(ctx context.Context, file *File, isMarked bool) error {
+func (c *Client) copyToBackup(ctx context.Context, file *File, minBytes int64, isMarked bool) error {
 	data, _, err := c.ClusterStore.Get(ctx, file.getOriginalName())
 	if err != nil {
 		return fmt.Errorf("read %s of the cluster: %w", file.getOriginalName(), err)
 	}
 	corruption, markerName := lsm.VerifyFile(data, file.getID()), file.getName()+corruptSuffix
+	if corruption == nil && int64(len(data)) < minBytes {
+		corruption = fmt.Errorf("%w: it has %d bytes, expected at least %d", lsm.ErrCorrupt, len(data), minBytes)
+	}
 	if corruption != nil {
 		_, err = c.Store.Put(ctx, markerName, []byte(corruption.Error()), objstore.Condition{})
 	}

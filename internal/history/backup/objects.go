@@ -1,4 +1,4 @@
-// Package backup copies the files of an instant of a cluster to another store, and makes a cluster of them. It reads only storage.
+// Package backup copies the files of an instant of a cluster to another store, and makes a cluster of them. It needs only storage.
 // spec/backup.pml is the model, and journal/decisions/backup.md has the reasons.
 package backup
 
@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -129,12 +130,13 @@ func runInParallel(ctx context.Context, count int, run func(ctx context.Context,
 	return context.Cause(ctx)
 }
 
-// copyFiles calls copyFile for each of files, within maxCopyBytes.
-func (c *Client) copyFiles(ctx context.Context, files []*File, copyFile func(context.Context, *File) error) error {
+// copyFiles calls copyFile for each of files, within maxCopyBytes. It continues after ErrCorruptFile, and returns the first as corruption.
+func (c *Client) copyFiles(ctx context.Context, files []*File, copyFile func(context.Context, *File) error) (corruption, err error) {
+	var firstCorruption sync.Once
 	// The holder of the only element of progress reports it.
 	progress, byteLimit := make(chan Progress, 1), semaphore.NewWeighted(maxCopyBytes)
 	progress <- Progress{Total: len(files)}
-	return runInParallel(ctx, len(files), func(ctx context.Context, index int) error {
+	err = runInParallel(ctx, len(files), func(ctx context.Context, index int) error {
 		weight := int64(min(files[index].SizeBytes, maxCopyBytes))
 		if err := byteLimit.Acquire(ctx, weight); err != nil {
 			return err
@@ -142,7 +144,9 @@ func (c *Client) copyFiles(ctx context.Context, files []*File, copyFile func(con
 		defer byteLimit.Release(weight)
 		ctx, cancel := context.WithTimeout(ctx, history.CreationTimeout)
 		defer cancel()
-		if err := copyFile(ctx, files[index]); err != nil {
+		if err := copyFile(ctx, files[index]); errors.Is(err, ErrCorruptFile) {
+			firstCorruption.Do(func() { corruption = err })
+		} else if err != nil {
 			return err
 		}
 		current := <-progress
@@ -151,6 +155,7 @@ func (c *Client) copyFiles(ctx context.Context, files []*File, copyFile func(con
 		progress <- current
 		return nil
 	})
+	return corruption, err
 }
 
 // listSizes returns the size of each object under prefixes.

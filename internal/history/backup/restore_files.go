@@ -68,7 +68,7 @@ func (c *Client) findInterruptedSnapshot(manifest *Manifest, chosen *Snapshot, m
 }
 
 // RestoreFiles creates a cluster with identity in ClusterStore, which must be empty, from the files of a snapshot. After a
-// failure, another call continues.
+// failure, another call continues. With ErrCorruptFile the cluster has been created.
 func (c *Client) RestoreFiles(ctx context.Context, identity *cluster.Identity) (*Snapshot, error) {
 	manifest, _, err := c.readManifest(ctx)
 	if err != nil {
@@ -86,11 +86,11 @@ func (c *Client) RestoreFiles(ctx context.Context, identity *cluster.Identity) (
 	} else if existing[cluster.RootName] > 0 {
 		return snapshot, c.checkNeverStarted(ctx, identity)
 	}
-	state, err := c.writeCluster(ctx, snapshot, existing)
+	state, corruption, err := c.writeCluster(ctx, snapshot, existing)
 	if err != nil {
 		return nil, explainLoss(err)
 	}
-	return snapshot, cluster.InitializeWithState(ctx, c.ClusterStore, state, identity)
+	return snapshot, cmp.Or(cluster.InitializeWithState(ctx, c.ClusterStore, state, identity), corruption)
 }
 
 // findRestoredSnapshot returns the snapshot to restore, which must be that of any objects in existing.
@@ -124,10 +124,10 @@ func (c *Client) checkNeverStarted(ctx context.Context, identity *cluster.Identi
 }
 
 // writeCluster stores all objects but the cluster state, which it returns.
-func (c *Client) writeCluster(ctx context.Context, snapshot *Snapshot, existing map[string]uint64) (*cluster.State, error) {
+func (c *Client) writeCluster(ctx context.Context, snapshot *Snapshot, existing map[string]uint64) (state *cluster.State, corruption, err error) {
 	list := &FileList{}
 	if err := c.readMessage(ctx, snapshot.getFileListName(), list); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// The nodes of the new cluster follow those of the files, and those of an interrupted call.
 	lastNode := uint64(0)
@@ -135,7 +135,7 @@ func (c *Client) writeCluster(ctx context.Context, snapshot *Snapshot, existing 
 		lastNode = max(lastNode, file.Node)
 	}
 	if lastNode >= layout.FirstBranchNode {
-		return nil, errors.New("the backup is of a branch, whose files no other cluster can open; " + rowRestoreRemedy)
+		return nil, nil, errors.New("the backup is of a branch, whose files no other cluster can open; " + rowRestoreRemedy)
 	}
 	for name := range existing {
 		for _, kind := range []layout.Kind{layout.File, layout.Checkpoint} {
@@ -147,19 +147,19 @@ func (c *Client) writeCluster(ctx context.Context, snapshot *Snapshot, existing 
 	files := lsm.NewStore(c.ClusterStore, lastNode+1, cacheBytes)
 	cut, err := c.openSnapshot(ctx, snapshot, files)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if other, err := objstore.Create(ctx, c.ClusterStore, restoreMarkerName, []byte(c.newMarker(snapshot))); err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if other != nil && strings.TrimSuffix(string(other), latestSuffix) != snapshot.Id {
-		return nil, errors.New("another restore has begun to use the store of the new cluster")
+		return nil, nil, errors.New("another restore has begun to use the store of the new cluster")
 	}
 	missing := slices.DeleteFunc(list.Files, func(file *File) bool { return existing[file.getOriginalName()] == file.SizeBytes })
-	if err := c.copyFiles(ctx, missing, c.copyToCluster); err != nil {
-		return nil, err
+	if corruption, err = c.copyFiles(ctx, missing, c.copyToCluster); err != nil {
+		return nil, nil, err
 	}
-	state, _, err := branch.WriteCheckpoints(ctx, c.ClusterStore, files, lastNode+1, cut, snapshot.Floor)
-	return state, err
+	state, _, err = branch.WriteCheckpoints(ctx, c.ClusterStore, files, lastNode+1, cut, snapshot.Floor)
+	return state, corruption, err
 }
 
 func (c *Client) copyToCluster(ctx context.Context, file *File) error {
@@ -169,6 +169,8 @@ func (c *Client) copyToCluster(ctx context.Context, file *File) error {
 	}
 	if _, err = c.ClusterStore.Put(ctx, file.getOriginalName(), data, objstore.Condition{}); err != nil {
 		return fmt.Errorf("write %s of the new cluster: %w", file.getOriginalName(), err)
+	} else if err := lsm.VerifyFile(data, file.getID()); err != nil {
+		return fmt.Errorf("%w, %s (%w), as its original had; restore an earlier snapshot for those rows", ErrCorruptFile, file.getOriginalName(), err)
 	}
 	return nil
 }

@@ -7,8 +7,8 @@ Found by an independent tester (a model), with the store of a stopped `spate dev
 **Fix.** That one has it too: after 10 s the error names the endpoints and `spate dev`.
 
 **Also.** Another tester (a model) killed such a restore in its first 0.1 s. One of three replica directories existed, so the next run took the directory for one machine of a deployment.
-All three are now created before any storage node starts. That has no test.
+All three are now created before any storage node starts.
 
 **Cost.** One request.
 
-**Test.** `TestContinuousBackupOutlastsARefusedDeletion`.
+**Test.** `TestContinuousBackupOutlastsARefusedDeletion`, `dev.TestEveryReplicaDirectoryExistsBeforeAStorageNodeStarts`.
