@@ -85,11 +85,6 @@ func TestCopyFollowsSchemaChangesOfThePublisher(t *testing.T) {
 	for _, name := range names {
 		require.Equal(t, expected[name], actual[name], name)
 	}
-
-	// A key update that Spate could not pass on stops the subscription.
-	spate.query("CREATE PUBLICATION archive FOR TABLE rewritten WITH (publish = 'insert, update')")
-	postgres.query("UPDATE rewritten SET id = 0 WHERE id = 1")
-	spate.waitUntil("SELECT last_error LIKE '0A000: an update of the primary key%' FROM spate_subscriptions")
 }
 
 func TestSubscriptionStaysWithinTheMemoryOfItsNode(t *testing.T) {

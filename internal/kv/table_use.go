@@ -19,4 +19,6 @@ const (
 	WritesOldRow
 	// WritesEqualRow is a published update that changes no value.
 	WritesEqualRow
+	// WritesKeyUpdate is an update of the primary key of which a publication would send only the delete or the insert.
+	WritesKeyUpdate
 )

@@ -31,6 +31,9 @@ type tableChanges struct {
 	// loggedKeys and ingestedFiles hold the transaction's writes to the primary index.
 	loggedKeys    [][]byte
 	ingestedFiles []*lsm.FileReference
+	keyUpdates
+	// hasNewUniqueIndex is set if the transaction has built one.
+	hasNewUniqueIndex bool
 	// isReplaced is set if the table has a new primary index. Its rows are then compared with those of rewritten, or are new if that is nil.
 	isReplaced, isTruncated bool
 	rewritten               *relation
@@ -55,7 +58,7 @@ func (c *tableChanges) visitChanges(ctx context.Context, visit func(rowChange) e
 	case c.isReplaced:
 		return c.visitReplacedRows(ctx, visit)
 	case len(c.ingestedFiles) > 0 || len(c.loggedKeys) > maxBatchRows:
-		return c.visitBulk(ctx, visit)
+		return c.visitWrittenKeys(ctx, c.index.GetEnclosingSpan(), func(batch [][]byte) error { return c.visitKeys(ctx, batch, visit) })
 	case !c.isCached:
 		return c.visitLoggedKeys(ctx, visit)
 	}
@@ -84,25 +87,20 @@ func (c *tableChanges) visitKeys(ctx context.Context, batch [][]byte, visit func
 		if err != nil {
 			return err
 		}
-		err = c.rows.visitRows(ctx, batch[:len(oldValues)], c.commit, func(index int, newValue []byte) (err error) {
-			var change rowChange
-			c.readBytes += len(oldValues[index]) + len(newValue)
-			if change.oldRow, err = c.decodeRow(batch[index], oldValues[index]); err != nil {
+		err = c.rows.visitRows(ctx, batch[:len(oldValues)], c.commit, func(index int, newValue []byte) error {
+			key, oldValue := batch[index], oldValues[index]
+			if _, hasLeft := c.newKeys[string(key)]; hasLeft {
+				oldValue = nil
+			}
+			oldKey, hasArrived := c.oldKeys[string(key)]
+			if !hasArrived {
+				return c.visitRow(ctx, key, oldValue, key, newValue, visit)
+			} else if err := c.visitRow(ctx, key, oldValue, key, nil, visit); err != nil {
 				return err
-			} else if change.newRow, err = c.decodeRow(batch[index], newValue); err != nil || change.oldRow == nil && change.newRow == nil {
-				return err
 			}
-			if c.dropped != nil && change.oldRow != nil {
-				if err := c.dropped.extendChange(&change, batch[index], oldValues[index]); err != nil {
-					return err
-				}
-			}
-			if change.oldRow != nil && change.newRow != nil && c.operations&^catalog.PublishesTruncate == replacement {
-				if change.isReinserted, err = c.rows.hasChangedExistence(ctx, batch[index], c.commit); err != nil {
-					return err
-				}
-			}
-			return visit(change)
+			return c.rows.visitRows(ctx, [][]byte{[]byte(oldKey)}, c.commit-1, func(_ int, oldValue []byte) error {
+				return c.visitRow(ctx, []byte(oldKey), oldValue, key, newValue, visit)
+			})
 		})
 		if err != nil {
 			return err
@@ -112,8 +110,30 @@ func (c *tableChanges) visitKeys(ctx context.Context, batch [][]byte, visit func
 	return nil
 }
 
-// visitBulk merges the written keys in a partition of their own.
-func (c *tableChanges) visitBulk(ctx context.Context, visit func(rowChange) error) error {
+// visitRow does nothing if both values are nil.
+func (c *tableChanges) visitRow(ctx context.Context, oldKey, oldValue, newKey, newValue []byte, visit func(rowChange) error) (err error) {
+	var change rowChange
+	c.readBytes += len(oldValue) + len(newValue)
+	if change.oldRow, err = c.decodeRow(oldKey, oldValue); err != nil {
+		return err
+	} else if change.newRow, err = c.decodeRow(newKey, newValue); err != nil || change.oldRow == nil && change.newRow == nil {
+		return err
+	}
+	if c.dropped != nil && change.oldRow != nil {
+		if err := c.dropped.extendChange(&change, oldKey, oldValue); err != nil {
+			return err
+		}
+	}
+	if change.oldRow != nil && change.newRow != nil && c.operations&^catalog.PublishesTruncate == replacement {
+		if change.isReinserted, err = c.rows.hasChangedExistence(ctx, newKey, c.commit); err != nil {
+			return err
+		}
+	}
+	return visit(change)
+}
+
+// visitWrittenKeys merges the written keys of span in a partition of their own, and passes them to visit in ascending batches.
+func (c *tableChanges) visitWrittenKeys(ctx context.Context, span keys.Span, visit func([][]byte) error) error {
 	written, err := c.rows.files.Open(&lsm.Image{Layout: &lsm.Descriptor{Start: keys.AllRoutes().Start, End: keys.AllRoutes().End}})
 	if err != nil {
 		return err
@@ -122,8 +142,8 @@ func (c *tableChanges) visitBulk(ctx context.Context, visit func(rowChange) erro
 	for _, key := range c.loggedKeys {
 		written.Apply(key, lsm.Version{Commit: c.commit, Proposal: c.commit, Kind: lsm.Delete})
 	}
-	return c.rows.scanPartition(ctx, written, c.index.GetEnclosingSpan(), c.commit, func(entries []kv.Entry) error {
-		return c.visitKeys(ctx, collect.Map(entries, func(entry kv.Entry) []byte { return entry.Key }), visit)
+	return c.rows.scanPartition(ctx, written, span, c.commit, func(entries []kv.Entry) error {
+		return visit(collect.Map(entries, func(entry kv.Entry) []byte { return entry.Key }))
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 
 // The log has the net effect of a transaction, and not the order of its statements. A stream sends its deletes, then its updates,
 // then its inserts, so a consumer's unique index can only object to an update that takes the key of another updated row. Such an
-// update is sent as a delete and an insert.
+// update is sent as a delete and an insert. update_order.go avoids most of those for a publication without deletes.
 
 const replacement = catalog.PublishesDelete | catalog.PublishesInsert
 
@@ -29,8 +29,7 @@ type tablePlan struct {
 	releasedKeys map[uint64]int
 	// hasUncountedKeys is set if there are too many, so that any new key may be one of them.
 	hasUncountedKeys bool
-	// predecessors is the result of findPredecessors.
-	predecessors map[string][]string
+	updateOrder
 }
 
 func newTablePlan(ctx context.Context, changes *tableChanges, maxKeyCount int) (*tablePlan, error) {
@@ -87,14 +86,31 @@ func (c *tableChanges) needsOldIdentity(change rowChange) bool {
 // getOperations returns the messages that the stream has for change.
 func (p *tablePlan) getOperations(change rowChange) catalog.Operations {
 	operations := p.classifyChange(change)
-	if p.operations.Contains(replacement) && p.releasedKeys != nil {
-		p.visitChangedKeys(change, func(oldHash, newHash uint64) {
-			if count := p.releasedKeys[newHash]; newHash != 0 && (p.hasUncountedKeys || count > 1 || count == 1 && oldHash != newHash) {
-				operations = replacement
-			}
-		})
+	if operations == catalog.PublishesUpdate && p.canReplaceRows() && (p.breaksCycle(change) || p.mayTakeReleasedKey(change)) {
+		return replacement
 	}
 	return operations & p.operations
+}
+
+// canReplaceRows reports whether an update may be sent as a delete and an insert. Without inserts, a consumer may lack the row.
+func (p *tablePlan) canReplaceRows() bool {
+	return p.operations.Contains(replacement) || p.operations.Contains(catalog.PublishesInsert|catalog.PublishesUpdate)
+}
+
+// mayHaveMessages is false only if getOperations has operation for no change.
+func (p *tablePlan) mayHaveMessages(operation catalog.Operations) bool {
+	return p.present&operation != 0 && (p.operations.Contains(operation) || operation == catalog.PublishesDelete && p.canReplaceRows())
+}
+
+// mayTakeReleasedKey is false if the updateOrder suffices, which needs the old entries of each unique index.
+func (p *tablePlan) mayTakeReleasedKey(change rowChange) (mayTake bool) {
+	if p.releasedKeys != nil && (p.operations.Contains(replacement) || p.isReplaced || p.hasNewUniqueIndex) {
+		p.visitChangedKeys(change, func(oldHash, newHash uint64) {
+			count := p.releasedKeys[newHash]
+			mayTake = mayTake || newHash != 0 && (p.hasUncountedKeys || count > 1 || count == 1 && oldHash != newHash)
+		})
+	}
+	return mayTake
 }
 
 // visitChangedKeys calls visit for each unique index whose entry an update may change.

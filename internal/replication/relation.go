@@ -15,7 +15,7 @@ import (
 type relation struct {
 	table      *catalog.Table
 	schemaName string
-	// index is the primary one, except in findPredecessors.
+	// index is the primary one, except in addIndexPredecessors.
 	index       *catalog.Index
 	operations  catalog.Operations
 	decoder     *table.Decoder

@@ -274,6 +274,9 @@ func (s *stream) sendTransaction(ctx context.Context, parts []nodestate.Changes)
 		tables, err = s.addWrittenTables(tables, relations, parts)
 	}
 	if err == nil {
+		err = s.loadKeyUpdates(ctx, parts, tables)
+	}
+	if err == nil {
 		err = s.encodeTransaction(ctx, parts, tables)
 	}
 	if err != nil {
@@ -290,7 +293,7 @@ func (s *stream) encodeTransaction(ctx context.Context, parts []nodestate.Change
 	for index, changes := range tables {
 		if plans[index], err = newTablePlan(ctx, changes, maxReleasedKeyCount); err != nil {
 			return err
-		} else if plans[index].predecessors, err = s.findPredecessors(ctx, plans[index], parts); err != nil {
+		} else if err = s.orderUpdates(ctx, plans[index], parts); err != nil {
 			return err
 		}
 		if maxMessageCount += 2 * plans[index].changeCount; changes.isTruncated && changes.operations&catalog.PublishesTruncate != 0 {
@@ -318,7 +321,7 @@ func (s *stream) encodeTransaction(ctx context.Context, parts []nodestate.Change
 }
 
 func (s *stream) encodeChanges(ctx context.Context, plan *tablePlan, operation catalog.Operations) error {
-	if plan.present&plan.operations&operation == 0 {
+	if !plan.mayHaveMessages(operation) {
 		return nil
 	}
 	return plan.visitInDependencyOrder(ctx, func(change rowChange) error {

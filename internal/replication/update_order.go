@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -15,35 +14,64 @@ import (
 // Without both deletes and inserts, an update that takes a unique key must follow the one that releases it. The entries of the
 // unique indexes name both rows, also for an expression or a predicate, which the stream cannot evaluate.
 
-// findPredecessors maps the key of each row that has taken an entry of a unique index to the keys of the rows that had it.
-func (s *stream) findPredecessors(ctx context.Context, plan *tablePlan, parts []nodestate.Changes) (map[string][]string, error) {
-	if plan.releasedKeys == nil || plan.isReplaced || !plan.operations.Contains(catalog.PublishesUpdate) || plan.operations.Contains(replacement) {
-		return nil, nil
+// updateOrder names rows by their primary keys after the transaction.
+type updateOrder struct {
+	// predecessors maps each row that has taken a primary key or an entry of a unique index to the rows that had it.
+	predecessors map[string][]string
+	// sortedKeys has the keys of predecessors, each after its predecessors unless those are in cycleKeys.
+	sortedKeys [][]byte
+	// cycleKeys has one row of each cycle. No order is valid unless that is deleted first and inserted last.
+	cycleKeys map[string]bool
+}
+
+// orderUpdates sets the updateOrder of plan.
+func (s *stream) orderUpdates(ctx context.Context, plan *tablePlan, parts []nodestate.Changes) (err error) {
+	if plan.isReplaced || !plan.operations.Contains(catalog.PublishesUpdate) || plan.operations.Contains(replacement) {
+		return nil
 	}
+	plan.predecessors = map[string][]string{}
+	for key := range plan.oldKeys {
+		if predecessor, hasLeft := plan.newKeys[key]; hasLeft {
+			plan.predecessors[key] = []string{predecessor}
+		}
+	}
+	if plan.releasedKeys != nil {
+		err = s.addIndexPredecessors(ctx, plan, parts)
+	}
+	if plan.sortTopologically(); len(plan.cycleKeys) > 0 {
+		plan.present |= replacement
+	}
+	return err
+}
+
+func (s *stream) addIndexPredecessors(ctx context.Context, plan *tablePlan, parts []nodestate.Changes) error {
 	indexes := map[keys.IndexID]*relation{}
 	for _, key := range plan.uniqueKeys {
 		if key.Unique {
 			indexes[key.ID] = &relation{table: key.Table, index: key.Index, decoder: table.NewFullDecoder(key.Index)}
 		}
 	}
-	predecessors := map[string][]string{}
 	written, err := s.addWrittenTables(nil, indexes, parts)
 	for index := 0; err == nil && index < len(written); index++ {
 		owner := written[index].table
 		err = written[index].visitChanges(ctx, func(entry rowChange) error {
 			if entry.oldRow != nil && entry.newRow != nil {
-				oldKey, newKey := table.AppendPrimaryKey(nil, owner, entry.oldRow), table.AppendPrimaryKey(nil, owner, entry.newRow)
-				if !bytes.Equal(oldKey, newKey) {
-					predecessors[string(newKey)] = append(predecessors[string(newKey)], string(oldKey))
+				predecessor := plan.getNewKey(string(table.AppendPrimaryKey(nil, owner, entry.oldRow)))
+				if key := string(table.AppendPrimaryKey(nil, owner, entry.newRow)); key != predecessor {
+					plan.predecessors[key] = append(plan.predecessors[key], predecessor)
 				}
 			}
 			return nil
 		})
 	}
-	return predecessors, err
+	return err
 }
 
-// visitInDependencyOrder is visitChanges in which each row follows its predecessors, except within a cycle.
+func (p *tablePlan) breaksCycle(change rowChange) bool {
+	return len(p.cycleKeys) > 0 && p.cycleKeys[string(table.AppendPrimaryKey(nil, p.table, change.newRow))]
+}
+
+// visitInDependencyOrder is visitChanges in the updateOrder.
 func (p *tablePlan) visitInDependencyOrder(ctx context.Context, visit func(rowChange) error) error {
 	if len(p.predecessors) == 0 {
 		return p.visitChanges(ctx, visit)
@@ -54,30 +82,42 @@ func (p *tablePlan) visitInDependencyOrder(ctx context.Context, visit func(rowCh
 		}
 		return visit(change)
 	})
-	for batch := range slices.Chunk(sortTopologically(p.predecessors), maxBatchRows) {
+	for batch := range slices.Chunk(p.sortedKeys, maxBatchRows) {
 		if err == nil {
-			err = p.visitKeys(ctx, batch, visit)
+			err = p.visitKeys(ctx, batch, func(change rowChange) error {
+				if change.newRow == nil {
+					return nil
+				}
+				return visit(change)
+			})
 		}
 	}
 	return err
 }
 
-// sortTopologically returns the keys of predecessors. It does not recurse, because a chain can have every row of a table.
-func sortTopologically(predecessors map[string][]string) (sorted [][]byte) {
-	isVisited := map[string]bool{}
-	for _, root := range slices.Sorted(maps.Keys(predecessors)) {
-		if isVisited[root] {
+// sortTopologically sets sortedKeys and cycleKeys. It does not recurse, because a chain can have every row of a table.
+func (o *updateOrder) sortTopologically() {
+	const unvisited, onStack, sorted = 0, 1, 2
+	states := map[string]byte{}
+	o.cycleKeys = map[string]bool{}
+	for _, root := range slices.Sorted(maps.Keys(o.predecessors)) {
+		if states[root] != unvisited {
 			continue
 		}
-		isVisited[root] = true
+		states[root] = onStack
 		for stack := []string{root}; len(stack) > 0; {
 			top := stack[len(stack)-1]
-			if index := slices.IndexFunc(predecessors[top], func(key string) bool { return !isVisited[key] && predecessors[key] != nil }); index >= 0 {
-				stack, isVisited[predecessors[top][index]] = append(stack, predecessors[top][index]), true
-			} else {
-				stack, sorted = stack[:len(stack)-1], append(sorted, []byte(top))
+			predecessors := o.predecessors[top]
+			if index := slices.IndexFunc(predecessors, func(key string) bool { return states[key] == unvisited && o.predecessors[key] != nil }); index >= 0 {
+				stack, states[predecessors[index]] = append(stack, predecessors[index]), onStack
+				continue
 			}
+			for _, key := range predecessors {
+				if states[key] == onStack {
+					o.cycleKeys[key] = true
+				}
+			}
+			stack, states[top], o.sortedKeys = stack[:len(stack)-1], sorted, append(o.sortedKeys, []byte(top))
 		}
 	}
-	return sorted
 }

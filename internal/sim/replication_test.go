@@ -183,7 +183,7 @@ func TestStreamFollowsAMigrationThatAlsoWrites(t *testing.T) {
 		f.requireState(f.admin.conn, "ALTER TABLE loads ADD next bool; UPDATE loads SET next = true; "+replaceColumn+"; DELETE FROM loads", "0A000")
 		f.requireState(f.admin.conn, "INSERT INTO events VALUES (5); ALTER TABLE events ADD level int DEFAULT 0", "")
 		f.requireState(f.admin.conn, "DELETE FROM accounts; CREATE PUBLICATION other FOR TABLE accounts; DELETE FROM accounts", "")
-		f.requireState(f.admin.conn, "UPDATE items SET id = 9 WHERE id = 1", "0A000")
+		f.requireState(f.admin.conn, "UPDATE items SET id = 9 WHERE id = 1", "")
 		f.requireState(f.admin.conn, "UPDATE items SET id = id; UPDATE events SET account = 4", "")
 	})
 }
@@ -273,15 +273,6 @@ func TestStreamOrdersUpdatesByAnIndexThatWasBuiltConcurrently(t *testing.T) {
 		f.admin.mustRunScript("CREATE UNIQUE INDEX CONCURRENTLY ON loads (amount)")
 		require.Equal(f, []string{"U loads (amount=3 id=2), U loads (amount=2 id=1)"}, f.readChanges(
 			"UPDATE loads SET amount = 3 WHERE id = 2; UPDATE loads SET amount = 2 WHERE id = 1"))
-	})
-}
-
-// See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
-func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
-	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("ALTER PUBLICATION changes SET (publish = 'insert, update')")
-		f.admin.mustRunScript("UPDATE items SET label = -label WHERE id IN (1, 2); UPDATE items SET label = 3 + label WHERE id IN (1, 2)")
-		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
 	})
 }
 

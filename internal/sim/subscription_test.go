@@ -30,6 +30,8 @@ type mirrorFixture struct {
 	*testing.T
 	cluster *Cluster
 	source  *sqlClient
+	// database is where run runs its statements.
+	database string
 }
 
 func runWithMirror(t *testing.T, options Options, test func(*mirrorFixture)) {
@@ -53,7 +55,7 @@ func runWithMirror(t *testing.T, options Options, test func(*mirrorFixture)) {
 		mu.Lock()
 		listProxies = c.ListProxies
 		mu.Unlock()
-		f := &mirrorFixture{T: t, cluster: c, source: startSQLClient(t, c)}
+		f := &mirrorFixture{T: t, cluster: c, source: startSQLClient(t, c), database: "mirror"}
 		f.source.mustRunScript(streamedSchema)
 		f.source.mustRunScript("CREATE DATABASE mirror")
 		tables, _, _ := strings.Cut(streamedSchema, "ALTER TABLE")
@@ -62,9 +64,9 @@ func runWithMirror(t *testing.T, options Options, test func(*mirrorFixture)) {
 	})
 }
 
-// run runs statements in the database mirror, and repeats them after a conflict.
+// run runs statements in f.database, and repeats them after a conflict.
 func (f *mirrorFixture) run(statements string) (results []*pgconn.Result, err error) {
-	conn, err := f.source.process.connectAs(f.Context(), f.source.proxy, "dbname=mirror")
+	conn, err := f.source.process.connectAs(f.Context(), f.source.proxy, "dbname="+f.database)
 	require.NoError(f, err)
 	defer conn.Close(f.Context())
 	WaitUntil(f.T, "there is no conflict", func() bool {
@@ -152,6 +154,42 @@ func TestSubscriptionStopsAtAnErrorUntilItsCauseIsGone(t *testing.T) {
 		f.waitForValue(statusQuery, "only the changes before")
 		f.mustRun("DROP SUBSCRIPTION mirror")
 		require.Empty(f, f.mustRun("TABLE pg_replication_slots").Rows)
+	})
+}
+
+func TestSubscriptionIgnoresChangesOfRowsThatItHasNeverReceived(t *testing.T) {
+	markParallel(t)
+	for _, c := range []struct{ operations, options, changes string }{
+		{"insert, update, delete", " WITH (copy_data = false)", "INSERT INTO loads VALUES (1, 1); DELETE FROM events"},
+		{"update", "", "INSERT INTO loads VALUES (3, 3)"},
+	} {
+		runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+			f.source.mustRunScript("ALTER PUBLICATION changes SET (publish = '" + c.operations + "'); INSERT INTO loads VALUES (2, 2); INSERT INTO events VALUES (1, 1)")
+			f.mustRun(createSubscription + c.options)
+			f.requireEqualTables()
+			f.source.mustRunScript(c.changes)
+			f.source.mustRunScript("UPDATE loads SET amount = 9")
+			f.requireEqualTables("events")
+			require.Equal(f, [][][]byte{{[]byte("9")}}, f.mustRun("SELECT amount FROM loads").Rows)
+		})
+	}
+}
+
+func TestSubscriptionPassesAKeyUpdateOnToAPublicationWithoutDeletes(t *testing.T) {
+	markParallel(t)
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.source.mustRunScript("ALTER PUBLICATION changes SET (publish = 'insert, update')")
+		f.source.mustRunScript("CREATE DATABASE archive")
+		f.mustRun("CREATE PUBLICATION relayed FOR TABLE items WITH (publish = 'insert, update')")
+		f.mustRun(createSubscription)
+		f.requireEqualTables("items")
+		archive := &mirrorFixture{T: f.T, cluster: f.cluster, source: f.source, database: "archive"}
+		archive.mustRun("CREATE TABLE items (id int PRIMARY KEY, label int UNIQUE, amount int)")
+		archive.mustRun("CREATE SUBSCRIPTION archive CONNECTION '" + connectionString + " dbname=mirror' PUBLICATION relayed")
+		archive.waitForValue("SELECT count(*) FROM items", "24")
+		f.source.mustRunScript("UPDATE items SET id = id - 1")
+		f.requireEqualTables("items")
+		archive.waitForValue("SELECT format('%s rows from %s', count(*), min(id)) FROM items", "24 rows from -1")
 	})
 }
 

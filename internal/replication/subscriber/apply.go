@@ -2,6 +2,7 @@ package subscriber
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ type applier struct {
 	receiver *receiver
 	// starts has subscription.TableState.Start for each table of the subscription.
 	starts map[types.OID]uint64
+	// tablesWithoutInserts is the result of subscription.Publisher.ListTablesWithoutInserts.
+	tablesWithoutInserts []string
 	// transactionPosition is that of the last Begin.
 	transactionPosition uint64
 }
@@ -39,13 +42,17 @@ func (w *worker) applyStream(ctx context.Context) error {
 		return err
 	}
 	defer publisher.Disconnect()
+	tablesWithoutInserts, err := publisher.ListTablesWithoutInserts(ctx)
+	if err != nil {
+		return err
+	}
 	slotPosition, err := w.startStream(ctx, publisher, tables)
 	if err != nil {
 		return err
 	}
 	r := &receiver{conn: publisher.Conn(), getBatchBytes: w.getBatchBytes, slotPosition: slotPosition, filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
 	r.confirmed.Store(w.progress.Position)
-	a := &applier{worker: w, receiver: r, starts: map[types.OID]uint64{}}
+	a := &applier{worker: w, receiver: r, starts: map[types.OID]uint64{}, tablesWithoutInserts: tablesWithoutInserts}
 	for _, state := range tables {
 		a.starts[state.Table] = state.Start
 	}
@@ -119,11 +126,17 @@ func (a *applier) applyBatch(host table.Host, current batch) error {
 		} else {
 			names := collect.Map(messages[0].Relation.Columns, func(column pgoutput.Column) string { return column.Name })
 			err = a.writeTable(host, runs[index].table, listRequiredPrivileges(messages), names, func(t *target) error {
+				t.mayLackRows = a.mayLackRows(runs[index].table, messages[0].Relation)
 				return t.applyMessages(messages, a.getBatchBytes())
 			})
 		}
 	}
 	return err
+}
+
+// mayLackRows reports whether the publisher can have rows that the subscription has never received, by a copy or an insert.
+func (a *applier) mayLackRows(local types.OID, published *pgoutput.Relation) bool {
+	return a.starts[local] == 0 || slices.Contains(a.tablesWithoutInserts, subscription.QuoteName(published.Schema, published.Name))
 }
 
 // groupMessages omits the changes that a table's copy includes, and those of a table that joined the publications after the last refresh.

@@ -168,7 +168,7 @@ func (n *netChanges) applyMessage(message pgoutput.Message, oldIdentity string) 
 	}
 	matches := n.byIdentity[oldIdentity]
 	switch {
-	case len(matches) == 0 && message.Kind == pgoutput.Delete && n.usesPrimaryKey:
+	case len(matches) == 0 && (n.mayLackRows || message.Kind == pgoutput.Delete && n.usesPrimaryKey):
 		return nil
 	case len(matches) == 0 || len(matches) > 1 && n.isIdentityUnique:
 		old := message.Old
@@ -183,7 +183,8 @@ func (n *netChanges) applyMessage(message pgoutput.Message, oldIdentity string) 
 		row.current = nil
 		return nil
 	}
-	row.current = slices.Clone(row.current)
+	previous := row.current
+	row.current = slices.Clone(previous)
 	if err := n.setColumns(row.current, message.New); err != nil {
 		return err
 	}
@@ -192,7 +193,7 @@ func (n *netChanges) applyMessage(message pgoutput.Message, oldIdentity string) 
 		identity = n.getIdentity(row.current)
 	}
 	n.byIdentity[identity] = append(n.byIdentity[identity], row)
-	return nil
+	return n.batch.RecordKeyUpdate(n.writer, previous, row.current)
 }
 
 // writeRows deletes and inserts a row that may take a unique key of another, so that the order of the rows does not matter.
@@ -208,10 +209,6 @@ func (n *netChanges) writeRows() (err error) {
 		case row.current != nil && !hasUniqueIndex &&
 			slices.Equal(table.AppendPrimaryKey(nil, n.table, row.stored), table.AppendPrimaryKey(nil, n.table, row.current)):
 			err, row.current = n.batch.Update(n.writer, row.stored, row.current), nil
-		case row.current != nil:
-			if err = table.CheckKeyUpdate(n.host, n.table, row.stored, row.current); err == nil {
-				err = n.batch.Delete(n.writer, row.stored)
-			}
 		default:
 			err = n.batch.Delete(n.writer, row.stored)
 		}

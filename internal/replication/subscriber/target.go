@@ -21,6 +21,8 @@ type target struct {
 	batch  table.Batch
 	// columns has the local column of each published one. defaulted lists the other visible ones.
 	columns, defaulted []*catalog.Column
+	// With mayLackRows, a change of an absent row has no effect, as in PostgreSQL. Otherwise it shows that the table was modified.
+	mayLackRows bool
 }
 
 type writerKey types.OID

@@ -64,7 +64,7 @@ func (c *change) alterPublication(statement *ast.AlterPublicationStmt) error {
 		return err
 	}
 	return updateObject(c, object.GetHeader().OID, func(publication *catalog.Publication) error {
-		// An open transaction that has updated a key must then fail. See table.CheckKeyUpdate.
+		// An open transaction that has updated a key must then fail. See table.Batch.RecordKeyUpdate.
 		defer func() { c.isAdditive = !publication.Operations.SplitsKeyUpdates() }()
 		publication.Members = slices.DeleteFunc(publication.Members, func(member catalog.PublicationMember) bool {
 			return c.schema.GetObject(member.Object) == nil

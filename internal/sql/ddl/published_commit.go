@@ -108,6 +108,9 @@ func (r *publishedRewrite) checkName(committed, schema *catalog.Catalog) error {
 func (r *publishedRewrite) checkOperations(committed *catalog.Catalog, hasCommittedRows func(*catalog.Index) (bool, error)) error {
 	for _, name := range slices.Sorted(maps.Keys(r.operations)) {
 		operations := r.operations[name]
+		if r.writes&kv.WritesKeyUpdate != 0 && operations.SplitsKeyUpdates() && r.before.HasSameKeys(r.after) {
+			return table.NewKeyUpdateError(r.after, name).WithHint("Publish both insert and delete, or commit the update separately.")
+		}
 		if operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) || !r.needsAllRows(operations, committed.FindPublication(name).OmitsGeneratedKeys) {
 			continue
 		} else if hasRows, err := hasCommittedRows(r.before.Primary); err != nil || !hasRows {

@@ -202,6 +202,20 @@ func (p *Publisher) ListUnloggedTables(ctx context.Context) ([]string, error) {
 	return collect.Map(rows, func(values [][]byte) string { return string(slices.Concat(values...)) }), err
 }
 
+// ListTablesWithoutInserts returns the QuoteName of each table of which no publication sends the inserts.
+func (p *Publisher) ListTablesWithoutInserts(ctx context.Context) (names []string, err error) {
+	condition := " WHERE pubname IN (" + p.quotePublications() + ")"
+	rows, err := p.Query(ctx, "SELECT 1 FROM pg_publication"+condition+" AND NOT pubinsert")
+	if len(rows) > 0 {
+		rows, err = p.Query(ctx, "SELECT schemaname, tablename FROM pg_publication_tables JOIN pg_publication USING (pubname)"+condition+
+			" GROUP BY schemaname, tablename HAVING NOT bool_or(pubinsert)")
+	}
+	for _, values := range rows {
+		names = append(names, QuoteName(collect.Map(values, func(value []byte) string { return string(value) })...))
+	}
+	return names, err
+}
+
 func (p *Publisher) quotePublications() string {
 	return strings.Join(collect.Map(p.subscription.Publications, types.QuoteLiteral), ", ")
 }

@@ -1,11 +1,9 @@
 package table
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
-	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/catalog"
@@ -118,7 +116,7 @@ func (b *Batch) checkPublishedUpdate(w *Writer, oldValues, newValues []types.Val
 	if changed != 0 && changed&w.keyColumns == 0 || len(assigned) == 0 {
 		return changed, nil
 	} else if changed != 0 {
-		return changed, CheckKeyUpdate(b.host, w.Table, oldValues, newValues)
+		return changed, b.RecordKeyUpdate(w, oldValues, newValues)
 	}
 	schema, err := b.host.LoadCatalog()
 	if err != nil {
@@ -133,32 +131,8 @@ func (b *Batch) checkPublishedUpdate(w *Writer, oldValues, newValues []types.Val
 	return 0, nil
 }
 
-type publicationObjectsKey struct{}
-
-// CheckKeyUpdate refuses a change of the primary key of which a publication would send only a part. The transaction then depends on
-// the publications, so that it cannot commit after one has become such.
-func CheckKeyUpdate(host Host, target *catalog.Table, oldValues, newValues []types.Value) error {
-	schema, err := host.LoadCatalog()
-	if err != nil {
-		return err
-	}
-	objects, _ := catalog.Memoize(schema, publicationObjectsKey{}, func() ([]kv.ObjectID, error) {
-		return collect.Map(catalog.List[*catalog.Publication](schema), (*catalog.Publication).GetObjectID), nil
-	})
-	if len(objects) == 0 || bytes.Equal(AppendPrimaryKey(nil, target, oldValues), AppendPrimaryKey(nil, target, newValues)) {
-		return nil
-	}
-	host.GetTransaction().UseCatalog(objects)
-	for name, operations := range schema.MapOperations(target) {
-		if operations.SplitsKeyUpdates() {
-			return NewKeyUpdateError(target, name).WithHint("Publish both insert and delete, or delete the row and insert another.")
-		}
-	}
-	return nil
-}
-
-// NewKeyUpdateError refuses a change of a primary key under a publication for which catalog.Operations.SplitsKeyUpdates holds.
+// NewKeyUpdateError refuses a rewrite beside a change of a primary key, under a publication for which catalog.Operations.SplitsKeyUpdates holds.
 func NewKeyUpdateError(target *catalog.Table, publicationName string) *sqlerr.Error {
-	return sqlerr.NewUnsupported(`an update of the primary key of table "%s" under publication "%s"`, target.Name, publicationName).
-		WithDetail("A stream has such an update as a delete and an insert, and the publication omits one of them.")
+	return sqlerr.NewUnsupported(`changing primary keys in a transaction that rewrites table "%s" under publication "%s"`, target.Name, publicationName).
+		WithDetail("A stream has such a change as a delete and an insert, and the publication omits one of them.")
 }

@@ -318,15 +318,17 @@ var (
 	lastRowID atomic.Int64
 )
 
-// newRowID returns a counter that follows the clock, so that a scan returns rows in insertion order,
-// and the random ID of this process, so that no coordination or read is needed.
-func newRowID() types.Value {
+// newRowID makes a scan return rows in insertion order.
+func newRowID() types.Value { return types.NewBytes(newUniqueID()) }
+
+// newUniqueID returns a rising counter that follows the clock, and the random ID of this process, so that no coordination or read is needed.
+func newUniqueID() []byte {
 	now := time.Now().UnixNano()
 	for {
 		last := lastRowID.Load()
 		if next := max(now, last+1); lastRowID.CompareAndSwap(last, next) {
 			id := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(next))
-			return types.NewBytes(binary.BigEndian.AppendUint64(id, processID))
+			return binary.BigEndian.AppendUint64(id, processID)
 		}
 	}
 }
