@@ -109,12 +109,17 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 		}
 	}
 	for _, record := range schema.ListEarlierWrites(previous.GetAllocations()) {
-		if previous.GetTable(record.Table) == nil { // It is in another database.
+		current := schema.GetTable(record.Table)
+		if previous.GetTable(record.Table) == nil && (current == nil || !hasNamesake(previous, schema, current)) {
 			continue
-		} else if current := schema.GetTable(record.Table); current != nil {
+		} else if current != nil {
 			delete(relations, current.Primary.ID)
 		}
-		if written := s.newEarlierRelation(record, schema, previous); written.operations != 0 {
+		labeled, err := schema.WithStoredForms(record.Enums)
+		if err != nil {
+			return nil, nil, err
+		}
+		if written := s.newEarlierRelation(record, labeled, previous); written.operations != 0 {
 			relations[written.table.Primary.ID], records[record.Table] = written, record
 		}
 	}
@@ -161,6 +166,12 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 	return relations, tables, nil
 }
 
+// hasNamesake reports whether a table of previous has the name that created has in schema. A consumer would add the rows of created to that.
+func hasNamesake(previous, schema *catalog.Catalog, created *catalog.Table) bool {
+	_, isTable := previous.FindRelation(nil, schema.GetSchemaName(created.Schema), created.Name).(*catalog.Table)
+	return isTable
+}
+
 // newEarlierRelation takes the types of record.Definition from the first of versions that has them all. Without that definition, it
 // uses the first version that has the table.
 func (s *stream) newEarlierRelation(record catalog.EarlierWrites, versions ...*catalog.Catalog) *relation {
@@ -174,5 +185,12 @@ func (s *stream) newEarlierRelation(record catalog.EarlierWrites, versions ...*c
 		}
 	}
 	index := slices.IndexFunc(versions, func(version *catalog.Catalog) bool { return version.GetTable(record.Table) != nil })
-	return s.newRelation(versions[index], versions[index].GetTable(record.Table), operations)
+	r := s.newRelation(versions[index], versions[index].GetTable(record.Table), operations)
+	if record.FirstName != "" {
+		described := *r
+		described.table, described.schemaName = new(*r.table), record.SchemaName
+		described.table.Name = record.FirstName
+		r.description = encodeDescription(versions[index], &described)
+	}
+	return r
 }

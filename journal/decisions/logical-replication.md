@@ -90,7 +90,7 @@ A run has five phases of 30 s: no stream, a stream, a stalled one, a stream, no 
 | Increase | 22% | 41% | 15% |
 
 The stalled phase is the worst in every run. It is also the only one that overlaps a stream's start: the other streams replay the logs before the sale begins.
-Whether the replay or the stall causes the increase was not isolated.
+Whether the replay or the stall causes the increase was not isolated. In virtual time, where computation is free, a stalled stream delays no commit (`TestStalledConsumerDelaysNoCommit`), which points to the shared CPUs.
 
 ## Mistakes
 

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"spate/internal/base/collect"
+	"spate/internal/kv"
 	"spate/internal/sql/types"
 )
 
@@ -19,6 +21,10 @@ type EarlierWrites struct {
 	Definition     []byte `json:",omitempty"`
 	SchemaName     string `json:",omitempty"`
 	UsesDefinition bool   `json:",omitempty"`
+	// Enums has the stored form that each enum had before the first renaming of a label after the last write. It goes with Definition.
+	Enums map[kv.ObjectID][]byte `json:",omitempty"`
+	// FirstName, in SchemaName, is set only for a table that the transaction has created, written and then renamed.
+	FirstName string `json:",omitempty"`
 	// HasOtherColumns is set if the final columns do not identify the old rows on a consumer.
 	HasOtherColumns bool `json:",omitempty"`
 	// KeepsDroppedColumns is set if a stream adds the dropped columns to each old row, because the table has a full identity.
@@ -34,6 +40,24 @@ func (c *Catalog) DecodeTable(data []byte) (*Table, error) {
 		return nil, err
 	}
 	return stored.Table, c.linkObject(stored.Table)
+}
+
+// WithStoredForms returns c with other data for those of objects that it has.
+func (c *Catalog) WithStoredForms(objects map[kv.ObjectID][]byte) (*Catalog, error) {
+	if len(objects) == 0 {
+		return c, nil
+	}
+	source := &kv.Catalog{Objects: maps.Clone(c.source.Objects)}
+	for id, data := range objects {
+		if source.Objects[id] != nil {
+			source.Objects[id] = data
+		}
+	}
+	changed, err := Decode(source, nil)
+	if err != nil {
+		return nil, err
+	}
+	return changed.SelectDatabase(c.GetDatabase().OID)
 }
 
 // HasDroppedColumn reports whether later lacks a column of t that a stream has.

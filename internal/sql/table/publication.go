@@ -79,7 +79,7 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 			}
 		}
 	}
-	record.Definition, record.UsesDefinition = nil, false
+	record.Definition, record.Enums, record.UsesDefinition = nil, nil, false
 	record.KeepsDroppedColumns = record.KeepsDroppedColumns || earlier.HasPrimaryKey() && earlier.IsIdentifiedByAllColumns(true) && earlier.HasDroppedColumn(target)
 	record.HasOtherColumns = record.HasOtherColumns || !record.ResendsRows && !earlier.HasPrimaryKey() && earlier.HasDroppedColumn(target)
 	for _, operations := range record.Operations {
