@@ -140,7 +140,11 @@ func TestOldDefinitionsKeepTheirConversions(t *testing.T) {
 	const fieldQuery = `SELECT url::text FROM json_to_record('{"url": "a\/b"}') AS fields (url json)
 		UNION ALL SELECT url::text FROM json_to_recordset('[{"url": "a\/b"}]') AS fields (url json)`
 	c := newClient(t, sql.Options{}, "CREATE DOMAIN code AS varchar(3)", "CREATE VIEW codes AS "+strings.ReplaceAll(query, "abcd", "ab_"), "CREATE VIEW urls AS "+fieldQuery)
+	c.mustRun(t, "CREATE TYPE pair AS (a int, b int)")
+	c.mustRun(t, "CREATE FUNCTION replace_fields(r record) RETURNS text LANGUAGE plpgsql AS 'BEGIN SELECT 1.5, 2 INTO r; RETURN r::text; END'")
+	c.mustRun(t, "CREATE VIEW replaced AS SELECT replace_fields(ROW(1, 2)::pair)")
 	storeAsOldDefinitions(t, c, "ab_", "abcd")
+	assert.Equal(t, []string{"(1.5,2)"}, c.mustRun(t, "TABLE replaced"))
 	assert.Equal(t, []string{"{abc}|{abc}"}, c.mustRun(t, "TABLE codes"))
 	requireCode(t, "22001", c.run(query), query)
 	assert.Equal(t, []string{`"a\/b"`, `"a\/b"`}, c.mustRun(t, "TABLE urls"))

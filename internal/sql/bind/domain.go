@@ -83,7 +83,8 @@ func (b *Binder) omitChecksOfColumns(definition *catalog.Function, sources []*tr
 		if sources[index] != nil && b.Namespace.Catalog.HasUnvalidatedCheck(declared) && b.isColumnOfType(sources[index], declared) {
 			checkedTypes[index] = declared.WithoutDomain()
 		}
-		if sources[index] != nil && declared.Is(types.AnyRecord) && sources[index].ValueType.Category == types.CategoryComposite && definition.Language == "plpgsql" {
+		if sources[index] != nil && declared.Is(types.AnyRecord) && sources[index].ValueType.Category == types.CategoryComposite && definition.Language == "plpgsql" &&
+			!b.usesOldBinding() {
 			checkedTypes[index] = sources[index].ValueType
 		}
 	}

@@ -5,6 +5,7 @@ Found by an independent tester (a model). With an index on `codes::code[]`, a ro
 **Cause.** Both corrections are in built-in functions, which do not know the [binding version](../../decisions/binding-versions.md).
 
 **Fix.** For an old definition, the binder parses the array without the domain's length and then casts it, and calls a form of `json_populate_record` that keeps the escapes.
+The tester also saw that a `record` argument of a PL/pgSQL routine took its named row type in old definitions, which it no longer does.
 
 **Cost.** None.
 
