@@ -32,8 +32,8 @@ type tableChanges struct {
 	loggedKeys    [][]byte
 	ingestedFiles []*lsm.FileReference
 	keyUpdates
-	// hasNewUniqueIndex is set if the transaction has built one.
-	hasNewUniqueIndex bool
+	// changesUniqueIndexes is set if the transaction has built or dropped one.
+	changesUniqueIndexes bool
 	// isReplaced is set if the table has a new primary index. Its rows are then compared with those of rewritten, or are new if that is nil.
 	isReplaced, isTruncated bool
 	rewritten               *relation

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/table"
 	"spate/internal/sql/types"
 )
 
@@ -102,15 +103,26 @@ func (p *tablePlan) mayHaveMessages(operation catalog.Operations) bool {
 	return p.present&operation != 0 && (p.operations.Contains(operation) || operation == catalog.PublishesDelete && p.canReplaceRows())
 }
 
-// mayTakeReleasedKey is false if the updateOrder suffices, which needs the old entries of each unique index.
+// mayTakeReleasedKey is false if the updateOrder sends change after the release, or shows that it takes no key.
 func (p *tablePlan) mayTakeReleasedKey(change rowChange) (mayTake bool) {
-	if p.releasedKeys != nil && (p.operations.Contains(replacement) || p.isReplaced || p.hasNewUniqueIndex) {
+	if p.releasedKeys != nil && (p.operations.Contains(replacement) || p.lacksIndexEntries()) {
 		p.visitChangedKeys(change, func(oldHash, newHash uint64) {
 			count := p.releasedKeys[newHash]
 			mayTake = mayTake || newHash != 0 && (p.hasUncountedKeys || count > 1 || count == 1 && oldHash != newHash)
 		})
 	}
-	return mayTake
+	return mayTake && (!p.needsEntriesForHashes() || p.predecessors[string(table.AppendPrimaryKey(nil, p.table, change.newRow))] != nil)
+}
+
+// lacksIndexEntries reports whether a unique index may lack an entry of a row before or after the transaction.
+func (p *tablePlan) lacksIndexEntries() bool {
+	return p.isReplaced || p.changesUniqueIndexes || slices.ContainsFunc(p.uniqueKeys, func(key uniqueKey) bool { return !key.Unique || key.WriteOnly })
+}
+
+// needsEntriesForHashes reports whether the entries of the indexes must confirm that equal results of hashKey are equal keys.
+func (p *tablePlan) needsEntriesForHashes() bool {
+	return p.operations.Contains(replacement) && !p.hasUncountedKeys && !p.lacksIndexEntries() &&
+		slices.ContainsFunc(p.uniqueKeys, func(key uniqueKey) bool { return len(key.ListExpressions()) > 0 })
 }
 
 // visitChangedKeys calls visit for each unique index whose entry an update may change.

@@ -133,8 +133,9 @@ func (s *stream) applySchemaChange(ctx context.Context, commit hlc.Timestamp) (r
 			relations[id] = after
 		}
 		changes := &tableChanges{relation: after, rows: s.rows, commit: commit, isReplaced: before == nil || before.Primary.ID != id}
-		changes.hasNewUniqueIndex = before != nil && slices.ContainsFunc(after.uniqueKeys, func(key uniqueKey) bool {
-			return !slices.ContainsFunc(before.Indexes, func(index *catalog.Index) bool { return index.ID == key.ID && index.Unique })
+		changes.changesUniqueIndexes = before != nil && slices.ContainsFunc(after.uniqueKeys, func(key uniqueKey) bool {
+			isSame := func(index *catalog.Index) bool { return index.ID == key.ID && !index.WriteOnly }
+			return !slices.ContainsFunc(before.Indexes, isSame) || !slices.ContainsFunc(after.table.Indexes, isSame)
 		})
 		if changes.isReplaced {
 			changes.rewrite = rewrites[id]

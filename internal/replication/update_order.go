@@ -16,7 +16,7 @@ import (
 
 // updateOrder names rows by their primary keys after the transaction.
 type updateOrder struct {
-	// predecessors maps each row that has taken a primary key or an entry of a unique index to the rows that had it.
+	// predecessors maps each row that has taken a primary key or an entry of a unique index to the remaining rows that had it.
 	predecessors map[string][]string
 	// sortedKeys has the keys of predecessors, each after its predecessors unless those are in cycleKeys.
 	sortedKeys [][]byte
@@ -26,10 +26,13 @@ type updateOrder struct {
 
 // orderUpdates sets the updateOrder of plan.
 func (s *stream) orderUpdates(ctx context.Context, plan *tablePlan, parts []nodestate.Changes) (err error) {
-	if plan.isReplaced || !plan.operations.Contains(catalog.PublishesUpdate) || plan.operations.Contains(replacement) {
+	if plan.releasedKeys == nil && len(plan.oldKeys) == 0 {
+		return nil
+	} else if plan.predecessors = map[string][]string{}; plan.needsEntriesForHashes() {
+		return s.addIndexPredecessors(ctx, plan, parts)
+	} else if plan.isReplaced || !plan.operations.Contains(catalog.PublishesUpdate) || plan.operations.Contains(replacement) {
 		return nil
 	}
-	plan.predecessors = map[string][]string{}
 	for key := range plan.oldKeys {
 		if predecessor, hasLeft := plan.newKeys[key]; hasLeft {
 			plan.predecessors[key] = []string{predecessor}
@@ -55,13 +58,19 @@ func (s *stream) addIndexPredecessors(ctx context.Context, plan *tablePlan, part
 	for index := 0; err == nil && index < len(written); index++ {
 		owner := written[index].table
 		err = written[index].visitChanges(ctx, func(entry rowChange) error {
-			if entry.oldRow != nil && entry.newRow != nil {
-				predecessor := plan.getNewKey(string(table.AppendPrimaryKey(nil, owner, entry.oldRow)))
-				if key := string(table.AppendPrimaryKey(nil, owner, entry.newRow)); key != predecessor {
+			if entry.oldRow == nil || entry.newRow == nil {
+				return nil
+			}
+			key, predecessor := string(table.AppendPrimaryKey(nil, owner, entry.newRow)), plan.getNewKey(string(table.AppendPrimaryKey(nil, owner, entry.oldRow)))
+			if key == predecessor {
+				return nil
+			}
+			return s.rows.visitRows(ctx, [][]byte{[]byte(predecessor)}, plan.commit, func(_ int, value []byte) error {
+				if value != nil { // A delete precedes all updates.
 					plan.predecessors[key] = append(plan.predecessors[key], predecessor)
 				}
-			}
-			return nil
+				return nil
+			})
 		})
 	}
 	return err
@@ -73,7 +82,7 @@ func (p *tablePlan) breaksCycle(change rowChange) bool {
 
 // visitInDependencyOrder is visitChanges in the updateOrder.
 func (p *tablePlan) visitInDependencyOrder(ctx context.Context, visit func(rowChange) error) error {
-	if len(p.predecessors) == 0 {
+	if len(p.sortedKeys) == 0 {
 		return p.visitChanges(ctx, visit)
 	}
 	err := p.visitChanges(ctx, func(change rowChange) error {

@@ -13,10 +13,22 @@ import (
 	"spate/internal/protocol/pgoutput/pgoutputtest"
 )
 
-// These tests have publications that would send only a part of a delete and an insert.
-
 func (f *streamFixture) publishOnly(operations string) {
 	f.readChanges("ALTER PUBLICATION changes SET (publish = '" + operations + "')")
+}
+
+func TestStreamReplacesOnlyARowThatTakesTheEntryOfAnother(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges(`CREATE UNIQUE INDEX ON loads (abs(amount)); CREATE UNIQUE INDEX ON accounts (balance) WHERE note = 'held';
+			INSERT INTO loads VALUES (1, 1), (2, 2), (3, 3)`)
+		for _, step := range [][2]string{
+			{"UPDATE accounts SET note = 'a' WHERE id < 2", "U accounts (balance=0 id=0) (balance=0 id=0 note=a), U accounts (balance=0 id=1) (balance=0 id=1 note=a)"},
+			{"DELETE FROM loads WHERE id = 3; UPDATE loads SET amount = amount + 2", "D loads (id=3), U loads (amount=3 id=1), U loads (amount=4 id=2)"},
+			{"UPDATE loads SET amount = 5 WHERE id = 2; UPDATE loads SET amount = -4 WHERE id = 1", "D loads (id=1), U loads (amount=5 id=2), I loads (amount=-4 id=1)"},
+		} {
+			require.Equal(f, []string{step[1]}, f.readChanges(step[0]), step[0])
+		}
+	})
 }
 
 func TestStreamWithoutDeletesHasAKeyUpdateAsAnUpdate(t *testing.T) {
