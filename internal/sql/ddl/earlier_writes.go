@@ -31,7 +31,7 @@ func (c *change) recordEarlierWrites(before *catalog.Catalog) error {
 		index := slices.IndexFunc(records, func(record catalog.EarlierWrites) bool { return record.Table == old.OID })
 		if old.OID >= committed.NextOID { // No consumer can have copied a table of this transaction, so it needs all rows.
 			if index < 0 && isWritten && current != nil && before.IsPublishable(old) && changesName(old, current, before, c.schema) {
-				c.allocations.EarlierWrites = append(records, catalog.EarlierWrites{
+				c.allocations.EarlierWrites = append(c.allocations.EarlierWrites, catalog.EarlierWrites{
 					OID: c.allocateOIDs(1), Table: old.OID, Operations: operations, FirstName: old.Name, SchemaName: before.GetSchemaName(old.Schema),
 				})
 			}
