@@ -77,3 +77,11 @@ func TestCutBetweenTwoNodesSealsOneOfThem(t *testing.T) {
 		require.Contains(t, [][]int{{0}, {1}}, c.listFencedIndexes())
 	})
 }
+
+func TestCutFromOnlyProxySealsNodeWithin3Seconds(t *testing.T) {
+	runLightLoad(t, func(t *testing.T, c *loadedCluster, _ *rand.Rand) {
+		c.ListProxies()[0].SetTwoWayCuts(listNodeProcesses(c.nodes[:1]), true)
+		time.Sleep(3 * time.Second)
+		require.Equal(t, []int{0}, c.listFencedIndexes())
+	})
+}

@@ -92,11 +92,12 @@ func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
 	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay unresponsive")
 }
 
-// This test passes while its bug shows. See journal/bugs/cluster/lossy-proxy-seals-healthy-nodes.md.
-func TestKnownBugFirstStallOfLossyProxyReplacesHealthyNode(t *testing.T) {
+func TestFirstStallOfLossyProxyReplacesNoNode(t *testing.T) {
 	s := startScript(t)
 	s.proxyReports = [][]uint64{nil}
 	require.Empty(t, s.advanceTime(delayWindow))
-	s.proxyReports = [][]uint64{{1}} // The proxy's packet loss has stalled only its link to node 1 so far.
-	require.Equal(t, []uint64{1}, s.advanceTime(reportTimeout+2*tickInterval))
+	s.proxyReports = [][]uint64{{1}} // The proxy's packet loss has stalled only its link to node 1 so far, for three retransmissions.
+	require.Empty(t, s.advanceTime(1400*time.Millisecond))
+	s.proxyReports = [][]uint64{nil}
+	require.Empty(t, s.advanceTime(pathMemory))
 }

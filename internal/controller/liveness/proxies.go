@@ -152,18 +152,19 @@ func (d *Detector) IsUnreachableForAllProxies(now time.Time, id uint64) (isRepor
 }
 
 // diagnoseProxies returns the nodes that a proxy cannot reach, although it reaches at least half of the cluster. A minority
-// of the proxies must report a node for twice as long, and so must proxies that may turn out to be lossy.
+// of the proxies must report a node for twice as long, and so must proxies that may turn out to be lossy. The first loss of
+// a proxy looks like a cut, so a report that no second proxy shares needs reportTimeout more.
 // One interruption also makes a proxy lossy, so a lossy proxy counts once it has had no other delay for that long.
 func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Failure) {
 	maps.DeleteFunc(d.proxies, func(_ string, report proxyReport) bool { return now.Sub(report.receivedAt) >= proxyMemory })
-	isReported, isSuspect := map[uint64]bool{}, map[uint64]bool{}
+	reportCounts, isSuspect := map[uint64]int{}, map[uint64]bool{}
 	isConfirmed, isConfirmedWithoutLoss, isConfirmedAfterLoss := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	for _, report := range d.proxies {
 		if !d.reachesHalfOfNodes(now, report) {
 			continue
 		}
 		for _, id := range report.unreachable {
-			isReported[id] = true
+			reportCounts[id]++
 			isSuspect[id] = isSuspect[id] || !report.isLossy
 			isConfirmed[id] = isConfirmed[id] || !report.isLossy && !report.isLate(now)
 			isConfirmedWithoutLoss[id] = isConfirmedWithoutLoss[id] || !report.isLossy && !report.hasOtherDelay(now, delayWindow)
@@ -172,11 +173,15 @@ func (d *Detector) diagnoseProxies(now time.Time, nodes []*node) (failures []Fai
 	}
 	for _, n := range nodes {
 		d.updateProxyLinks(now, n)
-		duration := updateDuration(now, &n.peers.proxyReportedSince, isReported[n.id] && !n.isLate(now))
+		duration := updateDuration(now, &n.peers.proxyReportedSince, reportCounts[n.id] > 0 && !n.isLate(now))
 		suspectDuration := updateDuration(now, &n.peers.proxySuspectSince, isSuspect[n.id] && !n.isLate(now))
 		timeout := d.getReportTimeout(now, n)
+		majorityTimeout := timeout
+		if reportCounts[n.id] == 1 {
+			majorityTimeout += reportTimeout
+		}
 		if duration >= 2*timeout && isConfirmedAfterLoss[n.id] || suspectDuration >= 2*timeout && isConfirmed[n.id] ||
-			suspectDuration >= timeout && isConfirmedWithoutLoss[n.id] && d.isUnreachableForMostProxies(now, n) {
+			suspectDuration >= majorityTimeout && isConfirmedWithoutLoss[n.id] && d.isUnreachableForMostProxies(now, n) {
 			failures = append(failures, Failure{Node: n.id, Reason: fmt.Sprintf("proxies have not reached it for %s", duration.Round(time.Millisecond))})
 		}
 	}
