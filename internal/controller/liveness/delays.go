@@ -67,7 +67,7 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 			continue
 		}
 		e.outlierTime += elapsed
-		if n.peers.isOnlyLossy { // that evidence spans slowTimeout already
+		if n.peers.isOnlyLossy || n.log.series.isLasting { // that evidence spans slowTimeout already
 			e.outlierTime = max(e.outlierTime, slowTimeout)
 		}
 		if !n.isSlow {

@@ -123,8 +123,7 @@ func TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/bugs/cluster/lossy-storage-link-never-replaced.md.
-func TestKnownBugNodeWithLongRepeatedStallsIsReplacedLate(t *testing.T) {
+func TestNodeWithLongRepeatedStallsIsSealedWithin10Seconds(t *testing.T) {
 	const stallLength = 5 * time.Second
 	s := startScript(t)
 	start := s.now
@@ -136,8 +135,7 @@ func TestKnownBugNodeWithLongRepeatedStallsIsReplacedLate(t *testing.T) {
 			heartbeat.DurableSlot, heartbeat.LogStallNanos = uint64(elapsed/stallLength), int64(elapsed%stallLength)
 		}
 	}
-	require.Empty(t, s.advanceTime(10*time.Second), "the promised bound")
-	require.Equal(t, []uint64{1}, s.advanceTime(slowTimeout+time.Second))
+	require.Equal(t, []uint64{1, 1}, s.advanceTime(10*time.Second), "the drain, and then the seal")
 }
 
 // throttlePuts makes storage refuse a PUT of node 1 every 250 ms, for duration.

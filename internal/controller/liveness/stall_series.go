@@ -16,12 +16,14 @@ type stallSeries struct {
 	count int
 	// startedAt, countedAt and endedAt are the ends of the first stall, of the last one in count, and of the last one.
 	startedAt, countedAt, endedAt time.Time
+	// stalledTime is the total length of the stalls in count.
+	stalledTime time.Duration
 	// lastSlot is the highest slot whose stall continues the series.
 	lastSlot uint64
 	// isStorageFast means that storage has responded to a probe of a stalled slot promptly. A slow response, for its entries too, ends the series.
 	isStorageFast bool
-	// isLossy means that the fault is the node's.
-	isLossy bool
+	// isLossy means that the fault is the node's, and isLasting that its stalls also add up to slowTimeout.
+	isLossy, isLasting bool
 }
 
 // recordEnd adds the stall that l.stall describes. Those of slots that were in flight together count once.
@@ -30,9 +32,9 @@ func (s *stallSeries) recordEnd(now time.Time, l *logEvidence) {
 		return
 	}
 	if s.count == 0 {
-		*s = stallSeries{count: 1, startedAt: now, countedAt: now}
+		*s = stallSeries{count: 1, startedAt: now, countedAt: now, stalledTime: l.stall}
 	} else if now.Sub(s.countedAt) >= l.stall {
-		s.count, s.countedAt = s.count+1, now
+		s.count, s.countedAt, s.stalledTime = s.count+1, now, s.stalledTime+l.stall
 	}
 	s.endedAt, s.lastSlot = now, l.durableSlot+uint64(maxSeriesSlotGap*l.stall/lateThreshold)
 }
@@ -63,8 +65,13 @@ func updateStallSeries(now time.Time, nodes []*node) (needsSlot bool) {
 		if s.count > 0 && (now.Sub(s.endedAt)-l.stall >= delayWindow || l.durableSlot > s.lastSlot) {
 			*s = stallSeries{}
 		}
-		needsSlot = needsSlot || s.count > 1
-		s.isLossy = s.count > 1 && s.isStorageFast && 2*countSteadyLogs(now, nodes, s.startedAt) >= min(len(nodes), cluster.MaxSentinelCount)
+		count, stalledTime := s.count, s.stalledTime
+		if count > 0 && l.stall >= stallTimeout && now.Sub(s.countedAt) >= l.stall { // A long stall counts before its end.
+			count, stalledTime = count+1, stalledTime+l.stall
+		}
+		needsSlot = needsSlot || count > 1
+		s.isLossy = count > 1 && s.isStorageFast && 2*countSteadyLogs(now, nodes, s.startedAt) >= min(len(nodes), cluster.MaxSentinelCount)
+		s.isLasting = s.isLossy && stalledTime >= slowTimeout
 	}
 	return needsSlot
 }
