@@ -276,15 +276,13 @@ func TestStandbyBehindCutTakesOverOnceNodesLoseController(t *testing.T) {
 	})
 }
 
-// This test passes while its bug shows. See journal/bugs/cluster/seal-of-most-nodes-takes-3-s.md.
-func TestKnownBugSealOfMostNodesIsLate(t *testing.T) {
+func TestMostNodesAreSealedAsSoonAsOneThatServes(t *testing.T) {
 	hostName, err := os.Hostname() // Every simulated proxy reports it.
 	require.NoError(t, err)
 	options := getScenarioOptions()
 	options.OmitsWitnesses = true
 	// The delay depends on the phases of several timers, and is 1.5 s in some runs.
-	var delay time.Duration
-	for attempt := 0; attempt < 20 && delay <= 2300*time.Millisecond && !t.Failed(); attempt++ {
+	for attempt := range 5 {
 		runScenarioWithOptions(t, options, func(t *testing.T, s *scenario) {
 			proxy := s.StartProxy()
 			for _, controller := range s.ListControllers() {
@@ -296,11 +294,9 @@ func TestKnownBugSealOfMostNodesIsLate(t *testing.T) {
 			start := time.Now()
 			s.setFirewall(listNodeProcesses(s.nodes[:2]), []*Process{s.nodes[2].Process, proxy.Process, controller}, true)
 			s.waitForState(s.nodes[0], cluster.NodeState_SEALING)
-			delay = time.Since(start)
-			require.Less(t, delay, 4*time.Second)
+			require.Less(t, time.Since(start), 2500*time.Millisecond, "2.3 s without a heartbeat, and the update of the cluster state")
 		})
 	}
-	require.Greater(t, delay, 2300*time.Millisecond)
 }
 
 // This test passes while its bug shows. See journal/bugs/cluster/controllers-depose-each-other.md.

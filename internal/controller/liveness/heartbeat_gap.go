@@ -33,6 +33,8 @@ type heartbeatGapEvidence struct {
 	pendingSince time.Time
 	// countsFrom is the earliest time at which the heartbeat gap is not the controller's own. It is zero until storage responds.
 	countsFrom time.Time
+	// partitionedAt is when heartbeatGapCounts.isControllerPartitioned last held.
+	partitionedAt time.Time
 	// foundSlot is the last slot that a probe found.
 	foundSlot uint64
 	search    logEndSearch
@@ -115,10 +117,12 @@ type heartbeatGapCounts struct {
 	isSimultaneous bool
 	// isControllerPartitioned means that most nodes are unresponsive, and that most of the sentinels among them still serve.
 	isControllerPartitioned bool
+	// isUnused means that Detector.isUnused holds for most of the unresponsive sentinels.
+	isUnused bool
 }
 
 func (d *Detector) countHeartbeatGaps(now time.Time, nodes []*node) (counts heartbeatGapCounts) {
-	sentinelCount, servingCount := 0, 0
+	sentinelCount, servingCount, unusedCount := 0, 0, 0
 	var shortestGap, longestGap time.Duration
 	for _, n := range nodes {
 		if !n.isLate(now) {
@@ -127,13 +131,17 @@ func (d *Detector) countHeartbeatGaps(now time.Time, nodes []*node) (counts hear
 		counts.lateCount++
 		gap := now.Sub(n.heartbeatAt)
 		shortestGap, longestGap = min(cmp.Or(shortestGap, gap), gap), max(longestGap, gap)
-		if n.isSentinel {
-			sentinelCount++
+		if !n.isSentinel {
+			continue
 		}
-		if n.isSentinel && now.Sub(n.log.foundAt) < longHeartbeatTimeout && !d.isLossConfirmedByProxies(now, n) && !d.isUnused(now, n) {
+		sentinelCount++
+		if d.isUnused(now, n) {
+			unusedCount++
+		} else if now.Sub(n.log.foundAt) < longHeartbeatTimeout && !d.isLossConfirmedByProxies(now, n) {
 			servingCount++
 		}
 	}
+	counts.isUnused = 2*unusedCount > sentinelCount
 	counts.isCorrelated = counts.lateCount > max(1, len(nodes)/correlationDivisor)
 	counts.isSimultaneous = counts.lateCount > 1 && 2*counts.lateCount < len(nodes) && longestGap-shortestGap <= lateThreshold
 	counts.isControllerPartitioned = !d.isolation.since.IsZero() && 2*servingCount > sentinelCount
@@ -154,12 +162,14 @@ func (d *Detector) diagnoseHeartbeatGap(now time.Time, n *node, counts heartbeat
 		return ""
 	}
 	if counts.isControllerPartitioned {
-		n.heartbeatGap.countsFrom = now.Add(longHeartbeatTimeout) // after the cut, the nodes return one by one
+		n.heartbeatGap.partitionedAt = now
 	}
 	gap := now.Sub(n.heartbeatAt)
 	n.heartbeatGap.isCut = n.heartbeatGap.isCut || counts.isSimultaneous && gap >= cutTimeout
 	isConfirmedCut := n.heartbeatGap.isCut && d.isolation.since.IsZero() && d.isUnreachableForAnyProxy(now, n)
-	if n.heartbeatGap.countsFrom.IsZero() || now.Before(n.heartbeatGap.countsFrom) && !isConfirmedCut {
+	// After a cut at the controller, the nodes return one by one. Those that still report their isolation are not returning.
+	mayReturn := now.Sub(n.heartbeatGap.partitionedAt) < longHeartbeatTimeout && (!counts.isUnused || gap < maxHeartbeatGap)
+	if n.heartbeatGap.countsFrom.IsZero() || (mayReturn || now.Before(n.heartbeatGap.countsFrom)) && !isConfirmedCut {
 		return ""
 	}
 	timeout := min(d.endedHeartbeatGaps.extendTimeout(now, heartbeatTimeout), longHeartbeatTimeout)
