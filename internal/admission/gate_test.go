@@ -159,14 +159,14 @@ func TestSheddingIsBounded(t *testing.T) {
 	assert.Zero(t, f.refusedCount, "bursts within the capacity")
 }
 
-func TestLastingOverloadFavorsFirstAttemptsAndStarvesNoRetry(t *testing.T) {
-	// 2,000 connections repeat refused requests. The node completes 1,000 requests per second.
+// startLastingOverload has 2,000 connections that repeat refused requests. The node completes 1,000 requests per second.
+func startLastingOverload() (runFor func(time.Duration) (timelyShare float64, maxLatency time.Duration)) {
 	start := time.Unix(1, 0)
 	gate, now := NewGate(NodeKey, start), start
 	for range 2000 {
 		gate.Admit(&Waiter{}, now)
 	}
-	runFor := func(duration time.Duration) (timelyShare float64, maxLatency time.Duration) {
+	return func(duration time.Duration) (timelyShare float64, maxLatency time.Duration) {
 		for end := now.Add(duration); now.Before(end); now = now.Add(10 * time.Millisecond) {
 			for _, w := range gate.TakeExpired(now, ShedNone) {
 				gate.Admit(&Waiter{FirstArrival: cmp.Or(w.FirstArrival, w.arrival)}, now)
@@ -183,6 +183,17 @@ func TestLastingOverloadFavorsFirstAttemptsAndStarvesNoRetry(t *testing.T) {
 		}
 		return timelyShare, maxLatency
 	}
+}
+
+// See journal/bugs/cluster/retries-are-late-under-lasting-overload.md.
+func TestKnownBugDemotedRetriesTakeTenTimesAsLong(t *testing.T) {
+	const meanLatency = 2 * time.Second
+	_, maxLatency := startLastingOverload()(time.Minute)
+	assert.Greater(t, maxLatency, 10*meanLatency)
+}
+
+func TestLastingOverloadFavorsFirstAttemptsAndStarvesNoRetry(t *testing.T) {
+	runFor := startLastingOverload()
 	_, maxLatency := runFor(lastingOverload)
 	assert.Less(t, maxLatency, 2100*time.Millisecond, "a burst is served in order")
 	runFor(2 * time.Second)

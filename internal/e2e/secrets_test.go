@@ -70,3 +70,25 @@ func TestDevUsesOrRefusesAnEditedPassword(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, conn.Close(t.Context()))
 }
+
+func TestNoLogOrProcessArgumentHoldsSecret(t *testing.T) {
+	const rolePassword = "password-of-a-role"
+	c := StartCluster(t, "--min-nodes", "1")
+	conn := c.Connect()
+	_, err := conn.Exec(t.Context(), "CREATE ROLE buyer LOGIN PASSWORD '"+rolePassword+"'")
+	require.NoError(t, err)
+	secrets, err := c.Directory.ReadSecrets()
+	require.NoError(t, err)
+	storeKey, err := c.Directory.ReadStoreKey()
+	require.NoError(t, err)
+	processes, err := c.ListProcesses()
+	require.NoError(t, err)
+	require.NotEmpty(t, processes)
+	require.Positive(t, c.countLogLines("controller is active"))
+	for _, secret := range []string{secrets.Password, secrets.AdminToken, storeKey.SecretAccessKey, rolePassword} {
+		require.Zero(t, c.countLogLines(secret))
+		for _, process := range processes {
+			require.NotContains(t, strings.Join(process.Arguments, " "), secret)
+		}
+	}
+}

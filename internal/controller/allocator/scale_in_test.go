@@ -22,3 +22,10 @@ func TestScaleInKeepsOtherZonesWhileOneCannotShrink(t *testing.T) {
 		require.Equal(t, expected, sizes, "ceiling %d", ceiling)
 	}
 }
+
+func TestNoDrainStartsWhileNodeIsUnhealthy(t *testing.T) {
+	snapshot, canStop := &Snapshot{Nodes: []*Node{{ID: 1, IsHealthy: true}, {ID: 2, IsHealthy: true}, {ID: 3}}}, func(uint64) bool { return true }
+	require.Empty(t, snapshot.ChooseNodesToDrain(1, canStop))
+	snapshot.Nodes[2].IsHealthy = true
+	require.Len(t, snapshot.ChooseNodesToDrain(1, canStop), 2)
+}

@@ -138,6 +138,15 @@ func TestNodeWithLongRepeatedStallsIsSealedWithin10Seconds(t *testing.T) {
 	require.Equal(t, []uint64{1, 1}, s.advanceTime(10*time.Second), "the drain, and then the seal")
 }
 
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-storage-link-never-replaced.md.
+func TestKnownBugNodeWithOneLongStallIsReplacedLate(t *testing.T) {
+	s := startScript(t)
+	s.setProbeResult(SlotFound) // Its later slots arrive.
+	s.stallLogs(1)
+	require.Empty(t, s.advanceTime(10*time.Second), "the promised bound")
+	require.Equal(t, []uint64{1}, s.advanceTime(time.Second))
+}
+
 // throttlePuts makes storage refuse a PUT of node 1 every 250 ms, for duration.
 func (s *script) throttlePuts(duration time.Duration) {
 	start, editHeartbeat := s.now, s.editHeartbeat

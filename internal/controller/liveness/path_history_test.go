@@ -77,6 +77,14 @@ func TestKnownBugNodeWithLightLossToPeersIsReplacedLate(t *testing.T) {
 	require.Equal(t, []uint64{1}, slices.Compact(s.advanceTime(5*time.Second)))
 }
 
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-peer-links-seal-healthy-node.md.
+func TestKnownBugHealthyPeerOfTwoLossyNodesIsDrained(t *testing.T) {
+	s := newScript(4)
+	s.advanceTime(delayWindow)
+	s.delayPaths(func(a, b uint64) bool { return a <= 2 && b == 4 }, 0) // The loss of nodes 1 and 2 has delayed only these paths so far.
+	require.Equal(t, []uint64{4}, s.advanceTime(slowTimeout+1500*time.Millisecond))
+}
+
 func TestNodeIsDrainedIfOnlyItsPathsToProxiesLosePackets(t *testing.T) {
 	for name, test := range map[string]struct {
 		// Each element of reports lasts for 500 ms, with a break of 100 ms.

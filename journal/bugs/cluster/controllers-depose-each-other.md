@@ -20,4 +20,7 @@ A standby in that state therefore also asks the nodes every 0.1 s how long the c
 0.75 s, the controller could not delete a challenge, and the standby takes over. Nodes that it cannot reach count against that, so a standby that is also cut off
 from half of the nodes still needs 2.5 s, as does one in the first 2 s of a cut or a term. It costs a field in a message, and up to 80 requests a second during a cut.
 
+**Failed attempt.** A timeout of 1 s in place of 2 s gave that standby a takeover after 0.8 s, and passed the other tests. It was not kept. The active controller needs up to 0.9 s and two storage requests to answer, for each of the challenges
+of a long cut, so one slow request would hand the term to a controller that has lost half of the nodes. Transactions continue during the longer wait.
+
 Tests: `TestKnownBugStandbyWithoutMostNodesTakesOverLate`, `TestStandbyBehindCutTakesOverOnceNodesLoseController`, `TestControllersThatCannotReachEachOtherKeepOneActive`, `TestStandbyBehindCutNoticesDeathWithinOneTimeout`.

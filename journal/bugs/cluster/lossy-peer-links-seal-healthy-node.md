@@ -23,13 +23,31 @@ An earlier fix only broke the tie, by the paths that had been reported as broken
 
 ## Cost and limits
 
-A cut between exactly two nodes lasts 0.4 s longer. Heartbeats have a new field, in protocol version 4. A node that loses packets to at most half of its peers, or
-only to proxies, is replaced only once one path stays broken. With less loss the rule is slower: in 30 seeds each, the node was sealed within 10 s in 25 at 20% and in 3 at 10%. With two lossy nodes of four, both were in 26. No healthy node was sealed. Delays on paths to an overloaded node break ties, but make nobody lossy.
+A cut between exactly two nodes lasts 0.4 s longer. Heartbeats have a new field, in protocol version 4. With less loss the rule is slower: in 30 seeds each, the node was sealed within 10 s in 25 at 20% and in 3 at 10%. With two lossy nodes of four, both were in 26. No healthy node was sealed. Delays on paths to an overloaded node break ties, but make nobody lossy.
 
 Tests: `sim.TestNodeWithLossyPathsToPeersIsReplacedAndNoOther`, `sim.TestCutBetweenTwoNodesSealsOneOfThem` (`-loss-seeds` adds seeds), `liveness.TestOnlyCommonEndOfLossyPathsIsDrained`.
 
+## Loss to proxies, or to few peers
+
+That rule missed a node that loses packets only to proxies. Now a node is drained once its paths have recovered five times over 3 to 10 s, while their other ends have had no other delay and it was not overloaded.
+A proxy pings all its idle links for 5 s after a delay, which supplies both parts of that evidence.
+
+| Loss from one of four nodes | Share of seeds sealed within 10 s, and 20 s: before (20 seeds) | After (30 seeds) |
+|---|---|---|
+| 10% to two proxies | 5%, 5% | 70%, 100% |
+| 25% to two proxies | 55%, 90% | 100%, 100% |
+| 10% to the only proxy | 15%, 30% | 23%, 90% |
+| 25% to the only proxy | 50%, 85% | 83%, 100% |
+| 10% to its peers | 10%, 35% | 7%, 43% |
+
+No other node was sealed, nor any for a proxy with 3 to 25% loss. Test: `liveness.TestNodeIsDrainedIfOnlyItsPathsToProxiesLosePackets`.
+
+**Failed attempts.** Requiring that evidence for 3 s more, as for other outliers, met the 10 s in 30% of the seeds at 25% loss to the only proxy. Pinging a suspect from all nodes for 10 s instead of 2 s raised the last row to 5%, 55%;
+it was dropped, because 300 nodes would send it 3,000 pings a second for that long.
+
 ## Open
 
-In the simulator, with 10 seeds each, the lossy node was sealed within 10 s in none at 10% loss to its peers, and within 30 s in 5. With loss only to the proxy, it was
-sealed within 30 s in 3 at 10% and in 9 at 25%. No other node was sealed. The delays there are random, so the tests give the detector a fixed series of delays:
-`liveness.TestKnownBugNodeWithLightLossToPeersIsReplacedLate` and `liveness.TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced`.
+Light loss gives too few delays within 10 s, above all between nodes, where the spare connection hides most of them: `liveness.TestKnownBugNodeWithLightLossToPeersIsReplacedLate`. As the loss tends to zero, no detector can meet a bound.
+
+With two of four nodes at 10% loss, 4 of 100 seeds drained a healthy node, both before and after this change. Its paths to the two were the first to be delayed, which is the evidence of its own loss:
+`liveness.TestKnownBugHealthyPeerOfTwoLossyNodesIsDrained`. Waiting for more would delay every other case.

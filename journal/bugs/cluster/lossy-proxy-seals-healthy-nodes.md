@@ -12,7 +12,7 @@ In the simulator, with one proxy, 40 of 40 seeds sealed a node before, and 0 of 
 
 Cost: a cut between a proxy and a node lasts 0.8 s longer if that proxy has just had another delay. While a proxy's other delays [continue](proxy-cut-after-brief-loss-exceeds-3-seconds.md), only other proxies can get a node sealed.
 
-Limit: a link that stays silent for 1.2 s while the proxy has no other delay looks like a cut. At 15% loss, 1 of about 500 seeds sealed a node; in its reruns, always in the first 3 s of the loss.
+**Second fix.** A link that stayed silent for 1.2 s while the proxy had no other delay still looked like a cut, always in the first seconds of the loss. A report that no second proxy shares now needs 0.8 s more.
+At 10% loss, 2 of 150 seeds sealed a node before, and none now. A node that is cut off from the only proxy is sealed 0.8 s later, within 3 s in 100 of 100 seeds. A link that alone stays silent for 2 s is a cut.
 
-Tests: `sim.TestLossyProxySealsNoNode`, `liveness.TestProxyIsReliableAgainOnceItsDelaysEnd`.
-`liveness.TestKnownBugFirstStallOfLossyProxyReplacesHealthyNode` shows the limit.
+Tests: `sim.TestLossyProxySealsNoNode`, `sim.TestCutFromOnlyProxySealsNodeWithin3Seconds`, `liveness.TestProxyIsReliableAgainOnceItsDelaysEnd`, `liveness.TestFirstStallOfLossyProxyReplacesNoNode`.

@@ -14,9 +14,12 @@ until the seal fell from 16 s (15 seeds) to 10 s (100 seeds, at most 22 s), and 
 
 **Failed attempt.** Counting only stalls of 600 ms took 10 to 33 s.
 
-**Still open.** The rule needs two ended stalls and 3 s more, so a few very long stalls, or a pause in the series, exceed the bound. A node that reports late timers is exempt as overloaded;
-on a heavily loaded machine, an earlier build of this rule took up to 29 s. Acting on fewer stalls would replace nodes for the tail of storage.
+**Second fix.** That rule needed two ended stalls and 3 s more, so stalls of 5 s took 15 s. A later stall now counts once it has lasted 1.2 s, and a series whose stalls add up to 3 s is drained at once.
+The gain under random loss is within the noise: at 26 to 70% loss per request, 72 of 120 seeds were sealed within 10 s, against 69.
+
+**Open.** Of five late runs that were read, three had one stall of 10 s, with nothing to tell it from the tail of storage, and two had a series that began late. A node that reports late timers is exempt as overloaded;
+on a heavily loaded machine, an earlier build of this rule took up to 29 s. Acting on one stall would replace nodes for the tail of storage.
 
 **Cost.** During a series, the sentinels write empty slots, and the controller probes the stalled slot and writes beside the head up to ten times a second.
 
-**Tests.** `TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain`, `TestKnownBugNodeWithLongRepeatedStallsIsReplacedLate`.
+**Tests.** `TestNodeIsDrainedForRepeatedStallsThatStorageDoesNotExplain`, `TestNodeWithLongRepeatedStallsIsSealedWithin10Seconds`, `TestKnownBugNodeWithOneLongStallIsReplacedLate`.
