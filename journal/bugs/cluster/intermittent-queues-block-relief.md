@@ -21,7 +21,15 @@ So the test has 600 requests/s again. One failure is weak evidence of the earlie
 **Open.** In 34 of those 1,500 runs, a request took over 1 s although it began 5 s or more after the cut. In the five traces that were read, a replacement got 8 or 9 of the 30 ranges, because the orphans' loads predate the outage and
 the survivors' include their backlogs. The mean load then stayed near 1.0 in place of 0.55, probably because pgx prepares its statement again after each refusal. So the replacement lost only one range every 1 to 2 s.
 Responding to such a `Parse` at the proxy was not built, since the description could be outdated.
-`allocator.TestKnownBugFirstReplacementGetsRangesOfSeveralNodes` shows the placement. Scaling the orphans' loads to those of the survivors was not tried: it would give more to nodes that have a backlog, and only thousands of runs could show which is worse.
+`allocator.TestKnownBugFirstReplacementGetsRangesOfSeveralNodes` shows the placement. Two ways of raising the orphans' loads to those of the survivors were tried in that simulation, and not kept:
+
+| Orphans' loads are multiplied by | Runs | With 8 ranges on one node | Mean late requests | Runs with a late one after 5 s |
+|---|---|---|---|---|
+| 1 | 60 | 1 | 155 | 1 |
+| The mean load over the target | 100 | 2 | 146 | 1 |
+| The median load over the target | 80 | 0 | 136 | 1, the worst of all, with 93 |
+
+The last evens out the placement, but the symptom stayed, and it gives more to nodes that have a backlog.
 
 **What failed.** Reserving empty nodes for orphans for 4 s, even against an overload. The orphans were often placed before the second replacement was ready, so the first got still more; 1 of 317 runs failed.
 
