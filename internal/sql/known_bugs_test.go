@@ -67,11 +67,9 @@ func TestKnownBugUnfinishedIndexOfOldBackupIsKept(t *testing.T) {
 // See journal/bugs/resource-limits/rewrite-of-own-rows-exceeds-memory.md.
 func TestKnownBugRewriteOfOwnRowsExceedsTransactionMemory(t *testing.T) {
 	sim.Run(t, sim.Options{Seed: 1, NodeCount: 1, MemoryBytes: 16 << 20}, func(t *testing.T, cluster *sim.Cluster) {
-		const insert = "INSERT INTO documents SELECT generate_series(1, 600), repeat('x', 10000)"
 		c := openClient(t, cluster.PickNode().Engine, sql.Options{})
 		c.mustRun(t, "CREATE TABLE documents (id int PRIMARY KEY, body text)")
-		c.mustRun(t, "DO $$BEGIN DELETE FROM documents; "+insert+"; END$$")
-		result := c.run("DO $$BEGIN DELETE FROM documents; " + insert + "; END$$")
+		result := c.run("DO $$BEGIN INSERT INTO documents SELECT generate_series(1, 600); UPDATE documents SET body = repeat('x', 10000); END$$")
 		requireCode(t, "54000", result, "6 MB in a transaction of at most 4 MiB")
 		assert.Contains(t, result.err.Message, "the size of a transaction")
 	})

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"fmt"
+	"slices"
 
 	"spate/internal/engine/lsm"
 	"spate/internal/kv/row"
@@ -166,6 +167,20 @@ func (l *Lock) PopWrite() {
 	l.owner.assertState(Open, "PopWrite")
 	*l.GetWrite() = Write{} // frees the value
 	l.writes = l.writes[:len(l.writes)-1]
+}
+
+// GetFirstDelete returns the oldest write of l if that is a delete, and the only write at its position. Otherwise it returns nil.
+func (l *Lock) GetFirstDelete() *Write {
+	if len(l.writes) == 0 || l.writes[0].Kind != lsm.Delete || len(l.writes) > 1 && l.writes[1].Position <= l.writes[0].Position {
+		return nil
+	}
+	return &l.writes[0]
+}
+
+// RemoveFirstDelete removes the result of GetFirstDelete, which the owner must keep elsewhere.
+func (l *Lock) RemoveFirstDelete() {
+	l.owner.assertState(Open, "RemoveFirstDelete")
+	l.writes = slices.Delete(l.writes, 0, 1)
 }
 
 // addToList adds l to list. Only the reservations of locks that are not superseded count.

@@ -52,7 +52,7 @@ type spill struct {
 	upload, merge *upload
 	// bounds covers the keys, in ascending order.
 	bounds []*spillBound
-	// keyFilter holds every key that was ever spilled. It is nil until the first spillLocks.
+	// keyFilter holds every key that was ever spilled. It is nil until the first is.
 	keyFilter lsm.KeyFilter
 	// final holds every put and delete that was still in the lock table at commit. Their locks remain.
 	final *lsm.Bulk
@@ -182,7 +182,7 @@ func (p *participant) prepareSpill(position uint32) bool {
 			return false
 		}
 		s := p.ensureSpill()
-		if s.position < position && s.isInMemory() {
+		if s.position < position && (s.isInMemory() || p.spillEarlierDeletes(position)) {
 			return false
 		}
 		s.isBulkInsert = startsBulkInsert || p.isBulkInsert(position)
@@ -200,6 +200,12 @@ func (p *participant) ensureSpill() *spill {
 		e.spilling = append(e.spilling, p)
 	}
 	return p.spill
+}
+
+func (p *participant) ensureKeyFilter() {
+	if p.spill.keyFilter == nil {
+		p.spill.keyFilter = lsm.NewKeyFilter(min(bulkInsertBytes, p.engine.MaxTransactionBytes/keyFilterDivisor))
+	}
 }
 
 // isSpillable reports whether lock holds only puts and deletes of the statement at position or of a routine that it has
@@ -224,9 +230,7 @@ func (p *participant) isLockTableFull() bool {
 // statement has taken. An earlier lock stays, because it must survive a rollback of the statement.
 func (p *participant) spillLocks() {
 	s, includesUnwritten := p.spill, p.isLockTableFull()
-	if s.keyFilter == nil {
-		s.keyFilter = lsm.NewKeyFilter(min(bulkInsertBytes, p.engine.MaxTransactionBytes/keyFilterDivisor))
-	}
+	p.ensureKeyFilter()
 	isPinned := map[string]bool{}
 	for _, key := range p.pinnedKeys {
 		isPinned[string(key)] = true
