@@ -340,7 +340,7 @@ func TestUpgradeInvalidatesIndexThatDependsOnSession(t *testing.T) {
 func TestUpgradeEndsDespiteRepeatableErrorOfTemporaryClass(t *testing.T) {
 	for _, failure := range []string{
 		"RAISE internal_error", "RAISE serialization_failure", "RAISE lock_not_available", "RAISE query_canceled",
-		"PERFORM DISTINCT repeat(g::text, 20000) FROM generate_series(1, 5000) g",
+		"PERFORM repeat(g::text, 20000) FROM generate_series(1, 5000) g ORDER BY 1",
 	} {
 		Run(t, Options{Seed: 2, NodeCount: 1, MemoryBytes: 64 << 20}, func(t *testing.T, c *Cluster) {
 			client := sqlSession{startSQLClient(t, c)}
