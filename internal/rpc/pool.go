@@ -43,9 +43,13 @@ func (n TLSNetwork) Dial(ctx context.Context, address string) (net.Conn, error) 
 	return secure, nil
 }
 
+// acceptedKeepAlive finds a connection whose other end alone was reset, since its transactions keep their locks until it closes. A ping
+// would instead hide a one-way cut from that end. Count is the highest that Linux allows, so that an ordinary cut closes nothing.
+var acceptedKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 127}
+
 // Listen implements Network.
 func (n TLSNetwork) Listen(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{KeepAliveConfig: acceptedKeepAlive}).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
