@@ -230,6 +230,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	})
 	rpc.Handle(handlers, cluster.MethodLookup, n.lookUpRequests)
 	rpc.Handle(handlers, protocol.MethodRetainSnapshot, n.retainSnapshot)
+	rpc.Handle(handlers, protocol.MethodListGlobalSnapshots, n.listGlobalSnapshots)
 	rpc.Handle(handlers, cluster.MethodGetState, n.cluster.ServeState)
 	rpc.HandleInline(handlers, cluster.MethodPoll, n.handlePoll)
 	rpc.HandleInline(handlers, cluster.MethodGetStorageHealth, func(request rpc.Request, _ *cluster.Empty) {
@@ -365,6 +366,10 @@ func (n *Node) ReportOverload() {
 	}
 	n.overloadedAt.Store(new(time.Now()))
 	n.requestHeartbeat()
+}
+
+func (n *Node) listGlobalSnapshots(context.Context, *cluster.Empty) (*protocol.GlobalSnapshots, error) {
+	return &protocol.GlobalSnapshots{Timestamps: n.Engine.ListGlobalSnapshots()}, nil
 }
 
 func (n *Node) retainSnapshot(_ context.Context, request *protocol.SnapshotRetention) (*cluster.Empty, error) {

@@ -37,6 +37,10 @@ const (
 	MethodReleaseMemory // Reservation with only its ID, no reply
 	// MethodRetainSnapshot makes the node keep the versions of a snapshot for 3 s.
 	MethodRetainSnapshot // SnapshotRetention, cluster.Empty
+	// MethodListGlobalSnapshots reports the verifications that have ended after a transaction's last reply.
+	MethodListGlobalSnapshots // cluster.Empty, GlobalSnapshots
+	// MethodReleaseLostLocks releases the advisory locks that requests without a reply have acquired.
+	MethodReleaseLostLocks // LostLockRequests, cluster.Empty
 )
 
 // Methods with which a proxy reads notifications.

@@ -245,7 +245,7 @@ func (x Reply_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_State.Descriptor instead.
 func (Reply_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // LinkID names one connection of a proxy to a node. It is random.
@@ -1537,6 +1537,113 @@ func (x *AdvisoryLocks) GetLocks() []*AdvisoryLock {
 	return nil
 }
 
+// LostLockRequest describes a request whose reply is lost, and with it any lock that it has acquired.
+type LostLockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Request.
+	LockOwner      uint64 `protobuf:"fixed64,1,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	LockGeneration uint32 `protobuf:"varint,2,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
+	// Those of the locks that the session had before. A generation can wrap.
+	HeldTokens    []uint64 `protobuf:"fixed64,3,rep,packed,name=held_tokens,json=heldTokens,proto3" json:"held_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostLockRequest) Reset() {
+	*x = LostLockRequest{}
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostLockRequest) ProtoMessage() {}
+
+func (x *LostLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostLockRequest.ProtoReflect.Descriptor instead.
+func (*LostLockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LostLockRequest) GetLockOwner() uint64 {
+	if x != nil {
+		return x.LockOwner
+	}
+	return 0
+}
+
+func (x *LostLockRequest) GetLockGeneration() uint32 {
+	if x != nil {
+		return x.LockGeneration
+	}
+	return 0
+}
+
+func (x *LostLockRequest) GetHeldTokens() []uint64 {
+	if x != nil {
+		return x.HeldTokens
+	}
+	return nil
+}
+
+type LostLockRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*LostLockRequest     `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostLockRequests) Reset() {
+	*x = LostLockRequests{}
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostLockRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostLockRequests) ProtoMessage() {}
+
+func (x *LostLockRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostLockRequests.ProtoReflect.Descriptor instead.
+func (*LostLockRequests) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LostLockRequests) GetRequests() []*LostLockRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 // Reply responds to a Request or a Continuation.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1585,7 +1692,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1704,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[14]
+	mi := &file_internal_protocol_request_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1717,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetState() Reply_State {
@@ -1780,7 +1887,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	mi := &file_internal_protocol_request_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1899,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[15]
+	mi := &file_internal_protocol_request_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1912,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetOutput() []byte {
@@ -1904,7 +2011,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_internal_protocol_request_proto_msgTypes[16]
+	mi := &file_internal_protocol_request_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2023,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[16]
+	mi := &file_internal_protocol_request_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2036,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SettingChange) GetName() string {
@@ -1970,7 +2077,7 @@ type Continuation struct {
 
 func (x *Continuation) Reset() {
 	*x = Continuation{}
-	mi := &file_internal_protocol_request_proto_msgTypes[17]
+	mi := &file_internal_protocol_request_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2089,7 @@ func (x *Continuation) String() string {
 func (*Continuation) ProtoMessage() {}
 
 func (x *Continuation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[17]
+	mi := &file_internal_protocol_request_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2102,7 @@ func (x *Continuation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Continuation.ProtoReflect.Descriptor instead.
 func (*Continuation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Continuation) GetTransaction() uint64 {
@@ -2042,7 +2149,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_internal_protocol_request_proto_msgTypes[18]
+	mi := &file_internal_protocol_request_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2161,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[18]
+	mi := &file_internal_protocol_request_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2174,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransactionID) GetTransaction() uint64 {
@@ -2092,7 +2199,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_protocol_request_proto_msgTypes[19]
+	mi := &file_internal_protocol_request_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2211,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[19]
+	mi := &file_internal_protocol_request_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2224,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -2160,7 +2267,7 @@ type ReservationResult struct {
 
 func (x *ReservationResult) Reset() {
 	*x = ReservationResult{}
-	mi := &file_internal_protocol_request_proto_msgTypes[20]
+	mi := &file_internal_protocol_request_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2279,7 @@ func (x *ReservationResult) String() string {
 func (*ReservationResult) ProtoMessage() {}
 
 func (x *ReservationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[20]
+	mi := &file_internal_protocol_request_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2292,7 @@ func (x *ReservationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationResult.ProtoReflect.Descriptor instead.
 func (*ReservationResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReservationResult) GetIsExhausted() bool {
@@ -2217,7 +2324,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_protocol_request_proto_msgTypes[21]
+	mi := &file_internal_protocol_request_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2336,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[21]
+	mi := &file_internal_protocol_request_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2349,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Snapshot) GetTimestamp() uint64 {
@@ -2280,6 +2387,51 @@ func (x *Snapshot) GetIsImported() bool {
 	return false
 }
 
+// GlobalSnapshots holds the Snapshot.timestamp of each transaction of a node that has is_global by now, by its Request.lock_owner.
+type GlobalSnapshots struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamps    map[uint64]uint64      `protobuf:"bytes,1,rep,name=timestamps,proto3" json:"timestamps,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GlobalSnapshots) Reset() {
+	*x = GlobalSnapshots{}
+	mi := &file_internal_protocol_request_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GlobalSnapshots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GlobalSnapshots) ProtoMessage() {}
+
+func (x *GlobalSnapshots) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_request_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GlobalSnapshots.ProtoReflect.Descriptor instead.
+func (*GlobalSnapshots) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GlobalSnapshots) GetTimestamps() map[uint64]uint64 {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
 // SnapshotRetention covers the READ ONLY transactions of a proxy that have lost their node.
 type SnapshotRetention struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2293,7 +2445,7 @@ type SnapshotRetention struct {
 
 func (x *SnapshotRetention) Reset() {
 	*x = SnapshotRetention{}
-	mi := &file_internal_protocol_request_proto_msgTypes[22]
+	mi := &file_internal_protocol_request_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2457,7 @@ func (x *SnapshotRetention) String() string {
 func (*SnapshotRetention) ProtoMessage() {}
 
 func (x *SnapshotRetention) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_request_proto_msgTypes[22]
+	mi := &file_internal_protocol_request_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2470,7 @@ func (x *SnapshotRetention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRetention.ProtoReflect.Descriptor instead.
 func (*SnapshotRetention) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_request_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_request_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotRetention) GetProxyId() uint64 {
@@ -2468,7 +2620,15 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x0f \x01(\aR\tprocessId\"C\n" +
 	"\rAdvisoryLocks\x122\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"\xb8\a\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1c.spate.protocol.AdvisoryLockR\x05locks\"z\n" +
+	"\x0fLostLockRequest\x12\x1d\n" +
+	"\n" +
+	"lock_owner\x18\x01 \x01(\x06R\tlockOwner\x12'\n" +
+	"\x0flock_generation\x18\x02 \x01(\rR\x0elockGeneration\x12\x1f\n" +
+	"\vheld_tokens\x18\x03 \x03(\x06R\n" +
+	"heldTokens\"O\n" +
+	"\x10LostLockRequests\x12;\n" +
+	"\brequests\x18\x01 \x03(\v2\x1f.spate.protocol.LostLockRequestR\brequests\"\xb8\a\n" +
 	"\x05Reply\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.spate.protocol.Reply.StateR\x05state\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.spate.protocol.ResultR\aresults\x12\x14\n" +
@@ -2548,7 +2708,14 @@ const file_internal_protocol_request_proto_rawDesc = "" +
 	"\tis_global\x18\x03 \x01(\bR\bisGlobal\x124\n" +
 	"\x16transaction_unix_nanos\x18\x04 \x01(\x03R\x14transactionUnixNanos\x12\x1f\n" +
 	"\vis_imported\x18\x05 \x01(\bR\n" +
-	"isImported\"o\n" +
+	"isImported\"\xa1\x01\n" +
+	"\x0fGlobalSnapshots\x12O\n" +
+	"\n" +
+	"timestamps\x18\x01 \x03(\v2/.spate.protocol.GlobalSnapshots.TimestampsEntryR\n" +
+	"timestamps\x1a=\n" +
+	"\x0fTimestampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"o\n" +
 	"\x11SnapshotRetention\x12\x19\n" +
 	"\bproxy_id\x18\x01 \x01(\x06R\aproxyId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12!\n" +
@@ -2581,7 +2748,7 @@ func file_internal_protocol_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_protocol_request_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_protocol_request_proto_goTypes = []any{
 	(Placement)(0),            // 0: spate.protocol.Placement
 	(SideEffects)(0),          // 1: spate.protocol.SideEffects
@@ -2601,15 +2768,19 @@ var file_internal_protocol_request_proto_goTypes = []any{
 	(*Sequences)(nil),         // 15: spate.protocol.Sequences
 	(*AdvisoryLock)(nil),      // 16: spate.protocol.AdvisoryLock
 	(*AdvisoryLocks)(nil),     // 17: spate.protocol.AdvisoryLocks
-	(*Reply)(nil),             // 18: spate.protocol.Reply
-	(*Result)(nil),            // 19: spate.protocol.Result
-	(*SettingChange)(nil),     // 20: spate.protocol.SettingChange
-	(*Continuation)(nil),      // 21: spate.protocol.Continuation
-	(*TransactionID)(nil),     // 22: spate.protocol.TransactionID
-	(*Reservation)(nil),       // 23: spate.protocol.Reservation
-	(*ReservationResult)(nil), // 24: spate.protocol.ReservationResult
-	(*Snapshot)(nil),          // 25: spate.protocol.Snapshot
-	(*SnapshotRetention)(nil), // 26: spate.protocol.SnapshotRetention
+	(*LostLockRequest)(nil),   // 18: spate.protocol.LostLockRequest
+	(*LostLockRequests)(nil),  // 19: spate.protocol.LostLockRequests
+	(*Reply)(nil),             // 20: spate.protocol.Reply
+	(*Result)(nil),            // 21: spate.protocol.Result
+	(*SettingChange)(nil),     // 22: spate.protocol.SettingChange
+	(*Continuation)(nil),      // 23: spate.protocol.Continuation
+	(*TransactionID)(nil),     // 24: spate.protocol.TransactionID
+	(*Reservation)(nil),       // 25: spate.protocol.Reservation
+	(*ReservationResult)(nil), // 26: spate.protocol.ReservationResult
+	(*Snapshot)(nil),          // 27: spate.protocol.Snapshot
+	(*GlobalSnapshots)(nil),   // 28: spate.protocol.GlobalSnapshots
+	(*SnapshotRetention)(nil), // 29: spate.protocol.SnapshotRetention
+	nil,                       // 30: spate.protocol.GlobalSnapshots.TimestampsEntry
 }
 var file_internal_protocol_request_proto_depIdxs = []int32{
 	7,  // 0: spate.protocol.Request.steps:type_name -> spate.protocol.Step
@@ -2617,28 +2788,30 @@ var file_internal_protocol_request_proto_depIdxs = []int32{
 	16, // 2: spate.protocol.Request.locks:type_name -> spate.protocol.AdvisoryLock
 	0,  // 3: spate.protocol.Request.placement:type_name -> spate.protocol.Placement
 	12, // 4: spate.protocol.Request.retry_state:type_name -> spate.protocol.RetryState
-	25, // 5: spate.protocol.Request.snapshot:type_name -> spate.protocol.Snapshot
+	27, // 5: spate.protocol.Request.snapshot:type_name -> spate.protocol.Snapshot
 	13, // 6: spate.protocol.Step.statement:type_name -> spate.protocol.Statement
 	10, // 7: spate.protocol.Step.arguments:type_name -> spate.protocol.Argument
 	11, // 8: spate.protocol.Step.bind_settings:type_name -> spate.protocol.BindSettings
 	8,  // 9: spate.protocol.Step.open_portals:type_name -> spate.protocol.OpenPortals
 	9,  // 10: spate.protocol.OpenPortals.portals:type_name -> spate.protocol.Portal
 	16, // 11: spate.protocol.AdvisoryLocks.locks:type_name -> spate.protocol.AdvisoryLock
-	3,  // 12: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
-	19, // 13: spate.protocol.Reply.results:type_name -> spate.protocol.Result
-	12, // 14: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
-	15, // 15: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
-	17, // 16: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
-	25, // 17: spate.protocol.Reply.snapshot:type_name -> spate.protocol.Snapshot
-	1,  // 18: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
-	14, // 19: spate.protocol.Result.description:type_name -> spate.protocol.Description
-	20, // 20: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
-	2,  // 21: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 12: spate.protocol.LostLockRequests.requests:type_name -> spate.protocol.LostLockRequest
+	3,  // 13: spate.protocol.Reply.state:type_name -> spate.protocol.Reply.State
+	21, // 14: spate.protocol.Reply.results:type_name -> spate.protocol.Result
+	12, // 15: spate.protocol.Reply.retry_state:type_name -> spate.protocol.RetryState
+	15, // 16: spate.protocol.Reply.sequences:type_name -> spate.protocol.Sequences
+	17, // 17: spate.protocol.Reply.locks:type_name -> spate.protocol.AdvisoryLocks
+	27, // 18: spate.protocol.Reply.snapshot:type_name -> spate.protocol.Snapshot
+	1,  // 19: spate.protocol.Reply.side_effects:type_name -> spate.protocol.SideEffects
+	14, // 20: spate.protocol.Result.description:type_name -> spate.protocol.Description
+	22, // 21: spate.protocol.Result.setting_changes:type_name -> spate.protocol.SettingChange
+	2,  // 22: spate.protocol.Result.cursor:type_name -> spate.protocol.CursorState
+	30, // 23: spate.protocol.GlobalSnapshots.timestamps:type_name -> spate.protocol.GlobalSnapshots.TimestampsEntry
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_request_proto_init() }
@@ -2646,15 +2819,15 @@ func file_internal_protocol_request_proto_init() {
 	if File_internal_protocol_request_proto != nil {
 		return
 	}
-	file_internal_protocol_request_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_protocol_request_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_protocol_request_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_request_proto_rawDesc), len(file_internal_protocol_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

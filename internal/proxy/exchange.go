@@ -199,6 +199,9 @@ func (c *client) sendLaterRequest() (*protocol.Reply, error) {
 	e, t := &c.exchange, &c.transaction
 	l, snapshot, isLast := t.link, t.snapshot, e.request.IsLast
 	isSent := e.isSentAhead || l.isUsable()
+	if reader := c.idleReader.Load(); reader != nil && snapshot != nil {
+		snapshot.IsGlobal = reader.isGlobal.Load()
+	}
 	t.snapshot = nil
 	reply, err := c.callNode(nil)
 	if snapshot == nil || !errors.Is(err, errNodeLost) || isSent && c.mayHaveEndedNode(l) {
@@ -286,6 +289,7 @@ func (c *client) callNode(continuation *protocol.Continuation) (*protocol.Reply,
 	}
 	l.close()
 	c.loseTransaction()
+	defer c.releaseLostLocks(c.locks.owner.Generation) // after the lookup, which gives the session the locks of a commit
 	c.locks.owner.Generation++
 	e.request.LockGeneration = uint32(c.locks.owner.Generation)
 	if errors.Is(err, errNodeLost) || !e.request.IsLast || e.request.ForbidsWrites || e.request.IsFirst && c.batch.firstExecute == 0 {
@@ -335,7 +339,8 @@ func (c *client) applyLastReply(reply *protocol.Reply) error {
 		t.hasWrites, t.snapshot = reply.MayWrite, reply.Snapshot.CloneVT()
 		var reader *idleReader
 		if t.snapshot != nil && t.link != nil {
-			reader = &idleReader{t.link, t.snapshot.Timestamp, time.Now()}
+			reader = &idleReader{link: t.link, lockOwner: c.locks.owner.ID, snapshot: t.snapshot.Timestamp, repliedAt: time.Now()}
+			reader.isGlobal.Store(t.snapshot.IsGlobal)
 		}
 		c.idleReader.Store(reader)
 	case protocol.Reply_COMMITTED:

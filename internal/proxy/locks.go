@@ -3,8 +3,10 @@ package proxy
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"spate/internal/base/collect"
 	"spate/internal/cluster"
 	"spate/internal/protocol"
 	"spate/internal/sql/advisory"
@@ -90,4 +92,39 @@ func (c *client) startLockWatch(l *link, lock *protocol.AdvisoryLock) {
 		defer cancel()
 		_ = r.callAnyNode(ctx, l, protocol.MethodUnlock, lock, &cluster.Empty{}) // the lock expires otherwise
 	}()
+}
+
+// lostLockQueue holds the lost requests whose locks are not released yet. One call covers all that the failure of a node has lost.
+type lostLockQueue struct {
+	mutex     sync.Mutex
+	requests  []*protocol.LostLockRequest
+	isCalling bool
+}
+
+// releaseLostLocks releases, in the background, the locks that the session's lost request of generation may have acquired.
+func (c *client) releaseLostLocks(generation uint16) {
+	heldTokens := collect.Map(c.locks.held, func(lock *protocol.AdvisoryLock) uint64 { return lock.Token })
+	q := &c.proxy.lostLocks
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.requests = append(q.requests, &protocol.LostLockRequest{LockOwner: c.locks.owner.ID, LockGeneration: uint32(generation), HeldTokens: heldTokens})
+	if !q.isCalling {
+		q.isCalling = true
+		go q.runCalls(c.proxy.router)
+	}
+}
+
+func (q *lostLockQueue) takeRequests() (requests []*protocol.LostLockRequest) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	requests, q.requests, q.isCalling = q.requests, nil, len(q.requests) > 0
+	return requests
+}
+
+func (q *lostLockQueue) runCalls(r *router) {
+	for requests := q.takeRequests(); len(requests) > 0; requests = q.takeRequests() {
+		ctx, cancel := context.WithTimeout(r.ctx, unlockTimeout)
+		_ = r.callAnyNode(ctx, nil, protocol.MethodReleaseLostLocks, &protocol.LostLockRequests{Requests: requests}, &cluster.Empty{}) // the locks expire otherwise
+		cancel()
+	}
 }

@@ -41,6 +41,7 @@ type proxy struct {
 	queries           *queryCache
 	router            *router
 	notifications     notificationFeed
+	lostLocks         lostLockQueue
 	// reliableStore is Store with retries.
 	reliableStore *objstore.Reliable
 	// poller is nil if clients wait for their messages in Read.

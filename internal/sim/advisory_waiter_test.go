@@ -62,3 +62,18 @@ func TestFailedUpgradeKeepsSharedAdvisoryLock(t *testing.T) {
 		require.Equal(t, "[f]", holder.requireRows("SELECT pg_try_advisory_lock(42)"))
 	})
 }
+
+func TestLostRequestLeavesOnlyEarlierSessionLocks(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		session := s.openSession("SELECT pg_advisory_lock(1)", "BEGIN", "SELECT FROM counters WHERE id = 0")
+		lost := session.startScript("SELECT pg_advisory_lock(2), pg_advisory_lock_shared(3), pg_sleep(60)")
+		time.Sleep(time.Second)
+		other := s.openSession("SELECT pg_advisory_lock(4)")
+		s.nodes[0].Process.Kill(false)
+		require.Equal(t, "40001", getSQLState(lost.wait(t)))
+		time.Sleep(3 * time.Second)
+		require.Equal(t, "[f][t][t][f]", s.openSession().requireRows("SELECT pg_try_advisory_lock(generate_series) FROM generate_series(1, 4)"))
+		require.Equal(t, "[t]", session.requireRows("ROLLBACK; SELECT pg_advisory_unlock(1)"))
+		require.Equal(t, "[t]", other.requireRows("SELECT pg_advisory_unlock(4)"))
+	})
+}

@@ -105,18 +105,6 @@ func TestKnownBugReadOnlyTransactionWithLockIsLostWithItsNode(t *testing.T) {
 	})
 }
 
-// See journal/bugs/cluster/quick-reader-is-lost-with-its-node.md.
-func TestKnownBugReadOnlyTransactionWithQuickStatementsIsLostWithItsNode(t *testing.T) {
-	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
-		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0", "SELECT total FROM counters WHERE id = 0")
-		time.Sleep(2 * time.Second)
-		s.openSession("UPDATE counters SET total = 1")
-		s.nodes[0].Process.Kill(false)
-		time.Sleep(10 * time.Second)
-		reader.requireSQLState("40001", "SELECT total FROM counters")
-	})
-}
-
 // See journal/bugs/locks/add-column-deadlock-stalls-writers-4-seconds.md.
 func TestKnownBugDeadlockWithAddColumnLastsUntilGateTimeouts(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

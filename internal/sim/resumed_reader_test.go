@@ -46,6 +46,17 @@ func TestReadOnlyTransactionContinuesOnAnotherNode(t *testing.T) {
 	}
 }
 
+func TestReadOnlyTransactionWithQuickStatementsContinuesOnAnotherNode(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		reader := s.openSession("BEGIN READ ONLY", "SELECT total FROM counters WHERE id = 0", "SELECT total FROM counters WHERE id = 0")
+		time.Sleep(2 * time.Second)
+		s.openSession("UPDATE counters SET total = 1")
+		s.nodes[0].Process.Kill(false)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, "[0][0][0]", reader.requireRows("SELECT total FROM counters"))
+	})
+}
+
 func TestReadOnlyTransactionContinuesOnlyWithoutLocksAndSchemaChanges(t *testing.T) {
 	markParallel(t)
 	for name, test := range map[string]struct{ script, concurrentScript, statement, expectedState string }{

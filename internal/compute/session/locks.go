@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"spate/internal/base/collect"
+	"spate/internal/cluster"
 	"spate/internal/protocol"
 	"spate/internal/rpc"
 	"spate/internal/sql/advisory"
@@ -102,4 +104,11 @@ func (l *link) receiveUnlock(call rpc.Request, message *protocol.AdvisoryLock) {
 			call.Reply(nil)
 		}
 	}()
+}
+
+func (s *Server) releaseLostLocks(ctx context.Context, message *protocol.LostLockRequests) (*cluster.Empty, error) {
+	requests := collect.Map(message.Requests, func(lost *protocol.LostLockRequest) advisory.LostRequest {
+		return advisory.LostRequest{Owner: advisory.Owner{ID: lost.LockOwner, Generation: uint16(lost.LockGeneration)}, HeldTokens: lost.HeldTokens}
+	})
+	return &cluster.Empty{}, advisory.ReleaseLostGrants(ctx, s.config.DB, requests)
 }

@@ -105,6 +105,7 @@ func (s *Server) Register(handlers *rpc.Handlers) {
 	rpc.Handle(handlers, protocol.MethodDropTemporarySchema, s.dropTemporarySchema)
 	rpc.Handle(handlers, protocol.MethodFindNotificationEnd, s.findNotificationEnd)
 	rpc.Handle(handlers, protocol.MethodAwaitNotifications, s.awaitNotifications)
+	rpc.Handle(handlers, protocol.MethodReleaseLostLocks, s.releaseLostLocks)
 	rpc.Handle(handlers, protocol.MethodFence, s.fenceLink)
 	rpc.HandleInline(handlers, protocol.MethodPing, bindToLink(s, func(_ *link, call rpc.Request, _ *cluster.Empty) { call.Reply(s.getStatus()) }))
 	rpc.HandleEncoded(handlers, protocol.MethodRun, bindToLink(s, (*link).receiveRequest))

@@ -85,6 +85,26 @@ func (l *Local) FixSnapshot(snapshot hlc.Timestamp, round *clockround.Round) {
 	l.engine.runLocked(func() { l.snapshot, l.round = snapshot, round })
 }
 
+// ListGlobalSnapshots returns the fixed snapshots of this node's transactions whose rounds are verified, by kv.Options.SessionID.
+func (e *Engine) ListGlobalSnapshots() map[uint64]hlc.Timestamp {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	snapshots := map[uint64]hlc.Timestamp{}
+	for _, p := range e.listActive() {
+		if p.local == nil || p.local.round == nil {
+			continue
+		}
+		select {
+		case <-p.local.round.VerificationDone:
+			if p.local.round.IsVerified {
+				snapshots[p.sessionID] = p.snapshot
+			}
+		default:
+		}
+	}
+	return snapshots
+}
+
 // removeCoveredSnapshots keeps a snapshot only if every older one has been idle for longer.
 func removeCoveredSnapshots(snapshots []*wire.RetainedSnapshot) []*wire.RetainedSnapshot {
 	slices.SortFunc(snapshots, func(a, b *wire.RetainedSnapshot) int { return cmp.Compare(a.Snapshot, b.Snapshot) })
