@@ -23,8 +23,6 @@ type advisoryLocks struct {
 	held    []*protocol.AdvisoryLock
 	owner   advisory.Owner
 	watches map[uint64]*lockWatch
-	// changeCount counts the changes of held.
-	changeCount uint64
 }
 
 // lockWatch is the goroutine that keeps one lock.
@@ -40,7 +38,6 @@ func (c *client) applyLocks(l *link, changed *protocol.AdvisoryLocks) {
 	}
 	locks := &c.locks
 	locks.held = changed.Locks
-	locks.changeCount++
 	locks.owner.Generation++
 	for _, lock := range locks.held {
 		if locks.watches[lock.Token] == nil {
@@ -63,6 +60,18 @@ func (c *client) applyLocks(l *link, changed *protocol.AdvisoryLocks) {
 		case <-timeout:
 			return
 		}
+	}
+}
+
+// holdsAll reports whether the session has released none of earlier, a previous value of held.
+func (l *advisoryLocks) holdsAll(earlier []*protocol.AdvisoryLock) bool {
+	return collect.All(earlier, func(lock *protocol.AdvisoryLock) bool { return l.watches[lock.Token] != nil })
+}
+
+// restoreLocks undoes the changes since held was earlier. It requires holdsAll.
+func (c *client) restoreLocks(earlier []*protocol.AdvisoryLock) {
+	if !slices.Equal(earlier, c.locks.held) {
+		c.applyLocks(nil, &protocol.AdvisoryLocks{Locks: earlier})
 	}
 }
 

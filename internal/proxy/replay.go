@@ -27,9 +27,9 @@ type replayPoint struct {
 	outputLength   int
 	// statements holds the prepared statements, once a statement of a Query message is about to change them.
 	statements map[string]*preparedStatement
-	// The point is valid while these are unchanged.
-	flushCount      uint64
-	lockChangeCount uint64
+	// The point is valid while flushCount is unchanged, and the session still has heldLocks.
+	flushCount uint64
+	heldLocks  []*protocol.AdvisoryLock
 }
 
 // replayBudget is what the replays of one transaction have used.
@@ -44,7 +44,7 @@ func (c *client) newReplayPoint() replayPoint {
 	t.savepoints = slices.Clone(t.savepoints)
 	return replayPoint{
 		replayBudget: replayBudget{createdAt: time.Now()}, transaction: t, settings: c.settings, sequences: c.sequences,
-		portalSequence: c.portals.lastSequence, outputLength: len(c.output), flushCount: c.flushCount, lockChangeCount: c.locks.changeCount,
+		portalSequence: c.portals.lastSequence, outputLength: len(c.output), flushCount: c.flushCount, heldLocks: c.locks.held,
 	}
 }
 
@@ -96,7 +96,7 @@ func (c *client) rewindTo(point *replayPoint, err error) (isRewound bool) {
 		return false
 	}
 	timeout := point.settings.Current.StatementTimeout
-	if c.flushCount != point.flushCount || c.locks.changeCount != point.lockChangeCount || timeout > 0 && time.Since(point.createdAt) >= timeout {
+	if c.flushCount != point.flushCount || !c.locks.holdsAll(point.heldLocks) || timeout > 0 && time.Since(point.createdAt) >= timeout {
 		return false
 	}
 	switch failure, _ := errors.AsType[*nodeError](err); {
@@ -111,6 +111,7 @@ func (c *client) rewindTo(point *replayPoint, err error) (isRewound bool) {
 	}
 	point.replayCount++
 	c.rollBackOnNode()
+	c.restoreLocks(point.heldLocks)
 	c.portals.removeFunc(func(p *portal) bool { return p.sequence > point.portalSequence })
 	c.transaction = point.transaction
 	c.transaction.savepoints = slices.Clone(point.transaction.savepoints)

@@ -54,11 +54,11 @@ func TestTransactionWithCommandIsReplayed(t *testing.T) {
 }
 
 func TestPipelineWithLastingEffectIsNotReplayed(t *testing.T) {
-	for _, messages := range []string{"H", formatPipeline("close held"), formatPipeline("fetch held"), formatPipeline("select pg_advisory_lock(7)", "show timezone"), "E held 1"} {
+	for _, messages := range []string{"H", formatPipeline("close held"), formatPipeline("fetch held"), formatPipeline("select pg_advisory_unlock(7)", "show timezone"), "E held 1"} {
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 			conn, other := p.connect(t), p.connect(t)
 			createSpreadTable(t, p, conn)
-			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR VALUES (1), (2)")
+			execute(t, conn, "DECLARE held CURSOR WITH HOLD FOR VALUES (1), (2); SELECT pg_advisory_lock(7)")
 			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
 			script := "> " + formatPipeline("select total from counters where id = 1") + " | " + messages + " | " +
 				formatPipeline("select pg_sleep(2)", "update counters set total = total * 2 where id = 1") + " | S\n"

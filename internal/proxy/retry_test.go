@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -129,7 +130,7 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 		earlier + read + "DISCARD PLANS; DISCARD SEQUENCES" + write:                "",
 		earlier + read + "SHOW timezone" + write:                                   "",
 		earlier + read + "PREPARE q AS SELECT" + write:                             "",
-		earlier + read + "SELECT pg_advisory_lock(7); SHOW timezone" + write:       "40001",
+		earlier + read + "SELECT pg_advisory_lock(7); SHOW timezone" + write:       "",
 	} {
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 			conn, other := p.connect(t), p.connect(t)
@@ -148,25 +149,42 @@ func TestQueryStringWithCommandIsRetried(t *testing.T) {
 	}
 }
 
-// Expected to fail: see journal/bugs/sessions/session-command-disables-server-retry.md. The test passes while the bug shows.
-func TestKnownBugSessionLockBeforeCommandPreventsRetry(t *testing.T) {
-	const prefix = "INSERT INTO events SELECT id, total FROM counters WHERE id = 1; "
-	for statements, isRetried := range map[string]bool{
-		"SELECT pg_advisory_lock(7)": true, "SET LOCAL app.step = 2": true, "SELECT pg_advisory_lock(7); SET LOCAL app.step = 2": false,
+// runBesideConflict runs statements between a read and a write of a row that another session changes meanwhile. conn holds the lock 6 twice before.
+func runBesideConflict(t *testing.T, p *testProxy, statements string) (conn *pgx.Conn, err error) {
+	conn, other := p.connect(t), p.connect(t)
+	createSpreadTable(t, p, conn)
+	execute(t, conn, "SELECT pg_advisory_lock(6), pg_advisory_lock(6)")
+	time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+	const read, write = "INSERT INTO events SELECT id, total FROM counters WHERE id = 1; ", "; SELECT pg_sleep(2); UPDATE counters SET total = total + 1 WHERE id = 1"
+	return conn, conn.PgConn().Exec(t.Context(), read+statements+write).Close()
+}
+
+func TestReplayCountsEachChangeOfSessionLocksOnce(t *testing.T) {
+	for statements, expectedCounts := range map[string][2]int64{
+		"SELECT pg_advisory_lock(7)":                                          {2, 1},
+		"SELECT pg_advisory_lock(7); SET LOCAL app.step = 2":                  {2, 1},
+		"SELECT pg_advisory_lock(6); SET LOCAL app.step = 2":                  {3, 0},
+		"SELECT pg_advisory_unlock(6), pg_advisory_lock(7); SET app.step = 2": {1, 1},
 	} {
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
-			conn, other := p.connect(t), p.connect(t)
-			createSpreadTable(t, p, conn)
-			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
-			err := conn.PgConn().Exec(t.Context(), prefix+statements+"; SELECT pg_sleep(2); UPDATE counters SET total = total + 1 WHERE id = 1").Close()
-			if isRetried {
-				require.NoError(t, err, statements)
-				return
+			conn, err := runBesideConflict(t, p, statements)
+			require.NoError(t, err, statements)
+			for index, expectedCount := range expectedCounts {
+				unlock := fmt.Sprintf("SELECT count(*) FILTER (WHERE pg_advisory_unlock(%d + 0 * n)) FROM generate_series(1, 9) n", 6+index)
+				assert.Equal(t, expectedCount, queryInteger(t, conn, unlock), statements)
 			}
-			requireCode(t, "40001", err)
-			assert.Zero(t, queryInteger(t, conn, "SELECT count(*) FROM events"))
+			assert.EqualValues(t, 1, queryInteger(t, p.connect(t), "SELECT (pg_try_advisory_lock(6) AND pg_try_advisory_lock(7))::int"))
 		})
 	}
+}
+
+// Expected to fail: see journal/bugs/sessions/session-command-disables-server-retry.md. The test passes while the bug shows.
+func TestKnownBugSessionUnlockBeforeCommandPreventsRetry(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn, err := runBesideConflict(t, p, "SELECT pg_advisory_unlock_all(); SET LOCAL app.step = 2")
+		requireCode(t, "40001", err)
+		assert.Zero(t, queryInteger(t, conn, "SELECT count(*) FROM events"))
+	})
 }
 
 // Expected to fail: see journal/bugs/sequences/server-retry-leaves-gaps-in-gapless-sequence.md. The test passes while the bug shows.

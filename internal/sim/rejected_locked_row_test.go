@@ -161,17 +161,45 @@ func TestSkipLockedDoesNotSkipRowOfVisibleCommit(t *testing.T) {
 	}
 }
 
-// See journal/bugs/locks/skip-locked-write-skew.md. This test passes while its bug shows.
-func TestKnownBugClaimsThatJoinFunctionConflictOnSkippedRows(t *testing.T) {
-	for _, query := range []string{"tickets, generate_series(1, 1) WHERE", "tickets WHERE nextval('calls') + id > 0 AND"} {
-		t.Run(query, func(t *testing.T) {
-			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-				claim := "SELECT id FROM " + query + " NOT is_sold(id) AND id < 3 ORDER BY id LIMIT 2 FOR UPDATE OF tickets SKIP LOCKED"
-				first, second := s.openSession(createTickets, createSales, "CREATE SEQUENCE calls", "BEGIN", claim), s.openSession("BEGIN")
-				require.Equal(t, "[2]", second.requireRows(claim))
-				first.requireRows("INSERT INTO sales VALUES (0), (1); COMMIT")
-				second.requireSQLState("40001", "INSERT INTO sales VALUES (2); COMMIT")
-			})
+// requireDisjointClaims runs two claims that start with query, and requires expectedState from the commit of the second.
+func requireDisjointClaims(t *testing.T, query, expectedState string) {
+	t.Run(query, func(t *testing.T) {
+		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			claim := "SELECT id FROM " + query + " NOT is_sold(id) AND id < 3 ORDER BY id LIMIT 2 FOR UPDATE OF tickets SKIP LOCKED"
+			first, second := s.openSession(createTickets, createSales, "CREATE SEQUENCE calls", "BEGIN", claim), s.openSession("BEGIN")
+			require.Equal(t, "[2]", second.requireRows(claim))
+			first.requireRows("INSERT INTO sales VALUES (0), (1); COMMIT")
+			second.requireSQLState(expectedState, "INSERT INTO sales VALUES (2); COMMIT")
 		})
+	})
+}
+
+func TestClaimsThatJoinFunctionOrValuesIgnoreSkippedRows(t *testing.T) {
+	for _, query := range []string{
+		"tickets, generate_series(1, 1) WHERE", "tickets, generate_series(code, code) copied WHERE copied >= 0 AND",
+		"tickets JOIN unnest(ARRAY[2, 0, 1]) listed (code) USING (code) WHERE", "tickets JOIN (VALUES (0), (1), (2)) listed (code) USING (code) WHERE",
+	} {
+		requireDisjointClaims(t, query, "")
+	}
+}
+
+func TestClaimThatJoinsFunctionValidatesLockedRowThatItRejects(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		releaser := s.openSession(createTickets, "UPDATE tickets SET buyer = 1",
+			"BEGIN", "UPDATE tickets SET buyer = 0 WHERE id = 1 AND NOT EXISTS (SELECT FROM counters WHERE id = 7)")
+		buyer := s.openSession("BEGIN")
+		require.Empty(t, buyer.requireRows("SELECT id FROM tickets, generate_series(buyer, 0) LIMIT 1 FOR UPDATE OF tickets SKIP LOCKED"))
+		releaser.requireRows("COMMIT")
+		buyer.requireSQLState("40001", "INSERT INTO counters VALUES (7, 0); COMMIT")
+	})
+}
+
+// See journal/bugs/locks/skip-locked-write-skew.md. This test passes while its bug shows.
+func TestKnownBugClaimsThatJoinSubqueryConflictOnSkippedRows(t *testing.T) {
+	for _, query := range []string{
+		"tickets, (SELECT count(*) FROM counters WHERE id = 0) counted WHERE", "tickets WHERE nextval('calls') + id > 0 AND",
+		"tickets JOIN (VALUES (0), (1), (2)) listed (id) USING (id) WHERE",
+	} {
+		requireDisjointClaims(t, query, "40001")
 	}
 }

@@ -54,7 +54,7 @@ func (p *planner) isTestedByOwner(s *TableScan) bool {
 // planUnlockedTable is planTable for a table whose locked rows are skipped.
 func (p *planner) planUnlockedTable(source *tree.TableSource, request planRequest) *Node {
 	scan, from := p.newTableScan(source, request), p.candidates
-	if scan.Options.Scope == kv.AnyKey || from == nil || !from.HasOnlyTables() || from.GetEffects().HasSideEffects() || !p.isEnabled(tuning.LockedRowFilter) {
+	if scan.Options.Scope == kv.AnyKey || from == nil || !hasOnlyRepeatableLeaves(from) || from.GetEffects().HasSideEffects() || !p.isEnabled(tuning.LockedRowFilter) {
 		return p.planScan(scan)
 	}
 	scan.LockStamp = tree.SlotSet{p.AllocateSlots(1)}
@@ -69,6 +69,19 @@ func (p *planner) planUnlockedTable(source *tree.TableSource, request planReques
 	result := input.wrap("", &LockedRowFilterOperator{Input: input, Scan: scan, Test: test, Rows: rows, OuterInputs: from.GetRequires()})
 	result = p.planFilter(result, costly)
 	result.scan = scan
+	return result
+}
+
+// hasOnlyRepeatableLeaves reports whether from can be planned a second time, which excludes nested queries.
+func hasOnlyRepeatableLeaves(from *tree.FromNode) bool {
+	result := true
+	from.VisitLeaves(func(leaf *tree.FromNode) {
+		switch leaf.Source.(type) {
+		case *tree.FunctionSource, *tree.ValuesSource, *tree.LiteralRowsSource:
+		default:
+			result = result && leaf.Table != nil
+		}
+	})
 	return result
 }
 

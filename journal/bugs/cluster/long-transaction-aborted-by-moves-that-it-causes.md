@@ -14,3 +14,5 @@ A node with a queue or a burst ignores the protection. So does one that has been
 saw no abort: a partition that has returned validates as if it had stayed.
 
 **Open.** A node with a queue or a burst ignores the protection, since one transaction must not hold a hot show on a saturated node. So a retry can still starve during an overload (`sim.TestKnownBugOverloadedNodeAbortsProtectedRetry`).
+Two changes were considered again, and not built. Honoring the protection after enough losses lets one long report keep every partition on a saturated node for its whole duration, which stalls a sale.
+Waiting at most 2 s helps only transactions shorter than that, which moves rarely abort twice. A fix must hand the locks and reads of an open transaction to the next owner.

@@ -5,6 +5,12 @@ does not wait for it, and its commit gets 40001. In PostgreSQL the deletion wait
 
 **Cause.** [These locks](../../decisions/foreign-key-locks.md) cannot spill, so their number is bounded, and further rows are left to validation.
 
-**Open.** Spilling them was not attempted. Refusing the transaction instead would fail ordinary bulk loads.
+**Open.** Refusing the transaction would fail ordinary bulk loads. Three designs were worked out against the code, and not built:
+
+| Design | Drawback |
+|---|---|
+| Records in the spill files, as for `FOR UPDATE` | A spill makes every operation of its node take the central mutex and declines moves. A load of children would then slow the node of a hot parent, and each small statement would need a file. |
+| A range lock with a filter of keys | It delays a deletion, but `FOR UPDATE` does not meet range locks, and a false match delays other rows |
+| A set of key hashes in memory | It only raises the limit |
 
 **Test.** `sim.TestKnownBugCheckOfManyParentsLeavesSomeUnlocked`.

@@ -82,7 +82,10 @@ deletes the row or makes it fail the plain conditions, as a claim does.
 The generator had missed the bug twice: its claims had one spelling, and its check accepted any lock as the reason for a skipped seat. A lock now counts only if the seat was free under it.
 That alone found nothing in 100 seeds, because concurrent claims could explain every missed seat. With sections of one seat, one release and one claim, 6 of 25 seeds fail without the fix.
 
-**Open.** A claim that joins a function or a subquery, or has a condition with side effects, gets no such test, and so conflicts with the holders of its skipped rows
-(`TestKnownBugClaimsThatJoinFunctionConflictOnSkippedRows`).
+At first the test needed a `FROM` clause of tables alone. Functions and `VALUES` are now allowed too (`sim.TestClaimsThatJoinFunctionOrValuesIgnoreSkippedRows`).
+
+**Open.** A claim that joins a subquery, has a condition with side effects, or looks its rows up by the primary keys of a join, gets no such test, and so conflicts with the holders of its skipped rows.
+The test would repeat the side effects, and plan the subquery twice. A batched lookup has no step for it, and a nested loop in its place would take a round trip for each locked row
+(`TestKnownBugClaimsThatJoinSubqueryConflictOnSkippedRows`).
 
 **Tests.** `internal/sim/rejected_locked_row_test.go`, `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.

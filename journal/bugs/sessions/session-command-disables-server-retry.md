@@ -8,12 +8,15 @@ statement.
 **Cause.** A command ends a request, and a node retries only one request.
 
 **Fix.** The proxy repeats the statements of a query string from the start of their transaction, up to ten times, if it has sent
-none of their output. It does not if they changed a session-level lock, a prepared statement or a cursor. For a pipeline it keeps up to
+none of their output. It does not if they released a session-level lock, or changed a prepared statement or a cursor. For a pipeline it keeps up to
 128 KiB of messages, undoes their Parse, Bind and Close, and reads them again. Both are also repeated three times after a move or a
 schema change, and once after the loss of their node.
 
-**Open.** A request that changes its session-level advisory locks before such a command still gets `40001`, although the client has seen nothing; an independent tester (a model) noticed it. The proxy has already
-applied the change, and cannot undo it: a repetition would lock or unlock twice. No fix was attempted. `proxy.TestKnownBugSessionLockBeforeCommandPreventsRetry` shows it.
+At first any change of the session-level advisory locks before such a command prevented the repetition, which would have locked twice; an independent tester (a model) noticed it. The proxy now restores the earlier
+list: it releases the new locks and resets the counts of the others (`proxy.TestReplayCountsEachChangeOfSessionLocksOnce`).
+
+**Open.** A request that has released a lock before the command still gets `40001`. Another session may have taken that lock, and the earlier statements would run again without it. Postponing the release to the
+end of the query string would need the node to treat the session's own released grant as free. `proxy.TestKnownBugSessionUnlockBeforeCommandPreventsRetry` shows it.
 
 **Cost.** A copy of each extended message that starts a transaction.
 
