@@ -57,6 +57,9 @@ type operationState struct {
 	windows                                    [sizeClassCount]latencyWindow
 	requests, retries, hedges, bytes, refusals atomic.Int64
 	throttledAt                                atomic.Pointer[time.Time]
+	// refusedPrefix is the first path segment of the name of the last refused request, and prefixChangedAt the time of its last change.
+	refusedPrefix   atomic.Pointer[string]
+	prefixChangedAt atomic.Pointer[time.Time]
 }
 
 // Counters holds the totals of one operation. The store saw Requests + Retries + Hedges attempts.
@@ -64,7 +67,7 @@ type Counters struct {
 	Requests, Retries, Hedges int64
 	// Bytes counts the object bytes of successful requests.
 	Bytes int64
-	// Refusals counts responses such as 503 SlowDown.
+	// Refusals counts responses such as 503 SlowDown, but only one for each request while a single prefix is refused.
 	Refusals int64
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,6 +62,21 @@ func shouldRetry(ctx context.Context, err error) bool {
 		ctx.Value(retriedRejectionsKey{}) != nil
 }
 
+// recordRefusal counts a repeated refusal of one request only if several prefixes have been refused recently. Otherwise it shows no limit
+// of the whole store, and would slow a log for as long as one upload waits for its prefix.
+func (s *operationState) recordRefusal(name string, isRepeated bool) {
+	const horizon = 10 * time.Second
+	now := time.Now()
+	prefix, _, _ := strings.Cut(name, "/")
+	if previous := s.refusedPrefix.Swap(&prefix); previous != nil && *previous != prefix {
+		s.prefixChangedAt.Store(&now)
+	}
+	if changedAt := s.prefixChangedAt.Load(); !isRepeated || changedAt != nil && now.Sub(*changedAt) < horizon {
+		s.refusals.Add(1)
+	}
+	s.throttledAt.Store(&now)
+}
+
 // runWithRetries is runObjectRequest for a request without a single object name. It waits for no window.
 func runWithRetries[T any](ctx context.Context, r *Reliable, op Operation, size int64, attempt func(context.Context) (T, error)) (T, error) {
 	return runObjectRequest(ctx, r, op, "", size, attempt)
@@ -83,7 +99,7 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 	}
 	window := &state.windows[getSizeClass(size)]
 	var failing *failingRequest
-	firstTimeout, endpointOffset := timeout, 0
+	firstTimeout, endpointOffset, wasRefused := timeout, 0, false
 	for backoff := initialBackoff; ; backoff = getNextBackoff(backoff, err) {
 		granted, waitErr := admission.acquirePermit(ctx, kind)
 		if waitErr != nil {
@@ -113,8 +129,8 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 		failing = r.failures.recordFailure(op, failing, granted.start, reserve, err)
 		if isThrottled(err) {
 			class.Refusals.Add(1)
-			state.refusals.Add(1)
-			state.throttledAt.Store(new(time.Now()))
+			state.recordRefusal(name, wasRefused)
+			wasRefused = true
 		} else if !errors.Is(err, errStaleConnection) {
 			endpointOffset++
 		}

@@ -311,6 +311,28 @@ func TestOneRefusedPrefixStallsNoLog(t *testing.T) {
 	}
 }
 
+func TestUploadsUnderARefusedPrefixDoNotSlowTheLog(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		node := s.nodes[0]
+		s.AddStoreHook(func(_ *Process, request memstore.Request) error {
+			if strings.HasPrefix(request.Name, "refused/") {
+				return &objstore.ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+			}
+			return nil
+		})
+		for _, name := range []string{"refused/first", "refused/second"} {
+			go func() {
+				_, _ = objstore.NewReliable(node.Store).Put(node.Process.Context(), name, []byte{1}, objstore.Condition{})
+			}()
+		}
+		for amount := range int64(200) {
+			start := time.Now()
+			require.NoError(t, s.begin(node).put(0, amount).commit())
+			require.Less(t, time.Since(start), convergenceDelay)
+		}
+	})
+}
+
 func TestTwoRefusedPrefixesStallALogWithoutASeal(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		node, repairTime := s.nodes[0], time.Now().Add(20*time.Second)
