@@ -12,18 +12,20 @@ import (
 )
 
 // listGroups serves cluster.MethodListGroups. An import writes rows before their tables exist, so no group is unused meanwhile.
+// One that was abandoned cannot finish once the cluster has a table.
 func listGroups(ctx context.Context, db kv.DB, engine *sql.Engine) (*cluster.PartitionGroups, error) {
 	transaction, err := db.Begin(ctx, kv.Options{})
 	if err != nil {
 		return nil, err
 	}
 	defer transaction.Rollback()
-	if isImporting, err := restore.IsImporting(ctx, transaction); isImporting || err != nil {
-		return &cluster.PartitionGroups{}, err
-	}
 	schema, err := engine.LoadCatalog(transaction)
 	if err != nil {
 		return nil, err
+	}
+	isImporting, err := restore.IsImporting(ctx, transaction)
+	if err != nil || isImporting && len(catalog.List[*catalog.Table](schema.GetCluster())) == 0 {
+		return &cluster.PartitionGroups{}, err
 	}
 	transaction.UseCatalog(schema.ListAllocationsIDs())
 	groups := &cluster.PartitionGroups{NextId: uint32(schema.GetAllocations().NextGroupID)}

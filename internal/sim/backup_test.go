@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/compute/restore"
 	"spate/internal/engine/lsm"
 	"spate/internal/history/backup"
 	"spate/internal/kv/keys"
@@ -22,6 +23,7 @@ import (
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 	"spate/internal/objstore/objstoretest"
+	"spate/internal/rpc"
 )
 
 // The ledger fills several chunks. Transfers keep the sum of its balances at 0.
@@ -271,6 +273,23 @@ func findFirstBlock(data []byte, file lsm.FileID) []byte {
 		}
 	}
 	return nil
+}
+
+func TestAbandonedRestoreHidesUnusedGroupsOnlyUntilATableExists(t *testing.T) {
+	markParallel(t)
+	Run(t, Options{Seed: 1, NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		operator := c.NewProcess("operator")
+		source := &restore.Source{ID: "abandoned", PartCount: 1, ReadPart: func(context.Context, int, func(*restore.Chunk) error) error { return errProcessDead }}
+		require.ErrorIs(t, restore.Import(t.Context(), objstore.NewReliable(operator.Store), operator, source, func(int) {}), errProcessDead)
+		getNextGroupID := func() uint32 {
+			groups, peer := &cluster.PartitionGroups{}, c.State.GetView().GetNode(c.PickNode().ID).GetPeer()
+			require.NoError(t, rpc.NewPool(t.Context(), operator, nil).Call(t.Context(), peer, cluster.MethodListGroups, &cluster.Empty{}, groups))
+			return groups.NextId
+		}
+		require.Zero(t, getNextGroupID())
+		startSQLClient(t, c).mustRunScript("CREATE TABLE seats (id int)")
+		require.Positive(t, getNextGroupID())
+	})
 }
 
 func TestFirstBackupRefusesADestinationWithACluster(t *testing.T) {

@@ -163,12 +163,13 @@ func (r *receiver) readMessages(ctx context.Context, frontend *pgproto3.Frontend
 	}
 }
 
-// addBatch waits until the queue has room. It copies added.messages.
+// addBatch waits until the queue has room. It copies added.messages. A part of a transaction waits until the queue is empty,
+// since it would otherwise be committed with the position of the whole ones before it.
 func (r *receiver) addBatch(ctx context.Context, added batch) error {
 	for {
 		r.mu.Lock()
 		queued := &r.queued
-		if queued.byteCount == 0 || queued.byteCount+added.byteCount <= r.getBatchBytes() {
+		if queued.byteCount == 0 || added.position != 0 && queued.byteCount+added.byteCount <= r.getBatchBytes() {
 			queued.messages, queued.byteCount = append(queued.messages, added.messages...), queued.byteCount+added.byteCount
 			queued.position, queued.microseconds = max(queued.position, added.position), max(queued.microseconds, added.microseconds)
 			r.mu.Unlock()

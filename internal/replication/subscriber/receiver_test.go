@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
@@ -24,6 +25,22 @@ func TestKeepaliveBeforeTheSlotCountsAsItsPosition(t *testing.T) {
 	require.Error(t, r.readMessages(t.Context(), pgproto3.NewFrontend(subscriber, subscriber), nil))
 	require.EqualValues(t, 100, r.queued.position)
 	require.Zero(t, r.queued.microseconds)
+}
+
+// The limit grows when another subscription of the node ends.
+func TestPartOfATransactionJoinsNoWholeOneAfterTheLimitHasGrown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &receiver{getBatchBytes: func() int { return 100 }, filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
+		whole, part := batch{position: 7, byteCount: 1}, batch{byteCount: 50}
+		require.NoError(t, r.addBatch(t.Context(), whole))
+		go func() { assert.NoError(t, r.addBatch(t.Context(), part)) }()
+		synctest.Wait()
+		for _, expected := range []batch{whole, part} {
+			taken, err := r.takeBatch(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, expected, taken)
+		}
+	})
 }
 
 func TestFullBatchesLetOtherGoroutinesRun(t *testing.T) {
