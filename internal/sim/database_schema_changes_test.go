@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -131,4 +132,36 @@ func runInDatabase(t *testing.T, client *sqlClient, database, script string) str
 		return ""
 	}
 	return string(results[0].Rows[0][0])
+}
+
+func TestAddColumnKeepsItsGateWhileOtherDatabaseClosesOne(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const use = "BEGIN; INSERT INTO seats VALUES (1) RETURNING *"
+		open := func(database, script string) sqlSession {
+			session := s.openSession()
+			session.conn = session.connectToDatabase(database)
+			session.requireRows(script)
+			return session
+		}
+		s.openSession("CREATE DATABASE other")
+		var migrators, holders []sqlSession
+		for _, database := range []string{"spate", "other"} {
+			migrators = append(migrators, open(database, "CREATE TABLE seats (id int); COMMIT; BEGIN; ALTER TABLE seats ADD note text"))
+			holders = append(holders, open(database, use))
+		}
+		late := open("spate", "SELECT")
+		firstCommit := migrators[0].startScript("COMMIT")
+		time.Sleep(20 * time.Millisecond)
+		secondCommit := migrators[1].startScript("COMMIT")
+		time.Sleep(60 * time.Millisecond)
+		lateUse := late.startScript(use)
+		time.Sleep(120 * time.Millisecond)
+		require.Empty(t, lateUse, "the statement must wait at the gate")
+		holders[0].requireRows("COMMIT")
+		require.NoError(t, firstCommit.wait(t))
+		require.NoError(t, lateUse.wait(t))
+		late.requireRows("COMMIT")
+		holders[1].requireRows("COMMIT")
+		require.NoError(t, secondCommit.wait(t))
+	})
 }

@@ -26,6 +26,22 @@ type catalogGate struct {
 	open              context.CancelFunc
 }
 
+func (g *catalogGate) isOpen() bool {
+	select {
+	case <-g.opened:
+		return true
+	default:
+		return false
+	}
+}
+
+func (e *Engine) listCatalogGates() []*catalogGate {
+	if gates := e.catalogGates.Load(); gates != nil {
+		return *gates
+	}
+	return nil
+}
+
 func containsAny(objects, candidates []kv.ObjectID) bool {
 	return slices.ContainsFunc(candidates, func(id kv.ObjectID) bool { return slices.Contains(objects, id) })
 }
@@ -34,16 +50,18 @@ func containsAny(objects, candidates []kv.ObjectID) bool {
 func (l *Local) AcquireHolds(ctx context.Context, held, objects []kv.ObjectID, hasLocks bool) error {
 	for {
 		l.catalog.Held.Store(new(slices.Concat(held, objects)))
-		gate := l.engine.catalogGate.Load()
-		if gate == nil || !containsAny(gate.objects, objects) || containsAny(gate.objects, held) || gate.admitsLockHolders && hasLocks {
+		gates := l.engine.listCatalogGates()
+		index := slices.IndexFunc(gates, func(gate *catalogGate) bool {
+			return !gate.isOpen() && containsAny(gate.objects, objects) && !containsAny(gate.objects, held) && (!gate.admitsLockHolders || !hasLocks)
+		})
+		if index < 0 {
 			return nil
 		}
 		l.catalog.Held.Store(&held)
 		wait := delay.StartSpan(ctx)
 		select {
-		case <-gate.opened:
+		case <-gates[index].opened:
 			wait.End(delay.Lock)
-			l.engine.catalogGate.CompareAndSwap(gate, nil)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(queuedProbeDelay):
@@ -78,7 +96,7 @@ func listHeldObjects(wait *wire.CatalogChange) (objects []kv.ObjectID) {
 	return objects
 }
 
-// closeCatalogGate does nothing if p has closed the gate of wait already.
+// closeCatalogGate does nothing if p has closed the gate of wait already. It requires the central mutex.
 func (p *participant) closeCatalogGate(wait *wire.CatalogChange) {
 	e, gateTimeout := p.engine, time.Duration(wait.GateNanos)
 	if previous := p.catalogGate; previous == nil || previous.admitsLockHolders != wait.AdmitsLockHolders {
@@ -86,7 +104,7 @@ func (p *participant) closeCatalogGate(wait *wire.CatalogChange) {
 		p.catalogGate = &catalogGate{
 			objects: listHeldObjects(wait), holderDeadline: time.Now().Add(gateTimeout), admitsLockHolders: wait.AdmitsLockHolders, opened: closed.Done(), open: open,
 		}
-		e.catalogGate.Store(p.catalogGate)
+		e.catalogGates.Store(new(append(slices.DeleteFunc(slices.Clone(e.listCatalogGates()), (*catalogGate).isOpen), p.catalogGate)))
 		if previous != nil {
 			previous.open()
 		}

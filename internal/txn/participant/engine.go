@@ -36,8 +36,8 @@ type Engine struct {
 	// catalogUnchangedSince is catalog.lastChange, or hlc.Max while catalogWriter is set. Below that, a latch suffices
 	// to read catalog.
 	catalogUnchangedSince atomic.Uint64
-	// catalogGate is the latest gate, or nil. It may have opened.
-	catalogGate atomic.Pointer[catalogGate]
+	// catalogGates is nil or an immutable list, with a gate for each database whose schema change is committing. Some may have opened.
+	catalogGates atomic.Pointer[[]*catalogGate]
 	// tableExclusions is nil if there are none. The holder of the central mutex replaces it.
 	tableExclusions atomic.Pointer[[]tableExclusion]
 	// earlierExclusions is nil until LoadEarlierExclusions has succeeded. The holder of the central mutex then replaces it.

@@ -28,6 +28,7 @@ transaction. A range of IDs per database had been dropped on paper, since stream
 - A schema change holds the cluster's lock in shared mode. A change of a role or a database holds it exclusively, so it still sees every dependent object, and no privilege changes under a migration.
   `ALTER DEFAULT PRIVILEGES` locks only the role that stores them, since migrations contain it.
 - A restore refuses a cluster that has had a table, because it would discard rows under the IDs of dropped indexes. So `Bound` outlasts a dropped database.
+- A node had one gate for the holders of a table, so a second `ADD COLUMN` opened that of the first. It now has a list.
 - The merge of dropped indexes reads under the commit's lock, because another database can drop some after the snapshot.
 
 | Rejected | Why |
