@@ -9,19 +9,18 @@ import (
 	"spate/internal/sql"
 )
 
-// This test passes while its bug shows. See journal/bugs/resource-limits/domain-chain-takes-quadratic-time.md.
-func TestKnownBugNewDomainDecodesWholeCatalog(t *testing.T) {
+func TestNewDomainDecodesNoOtherObject(t *testing.T) {
 	if !isInChildProcess(t) { // Other tests must not allocate meanwhile.
 		return
 	}
-	c, domainCount := newClient(t, sql.Options{}), 0
+	c, domainCount := newClient(t, sql.Options{}, "CREATE DOMAIN domain0 AS int"), 0
 	createDomain := func() {
 		domainCount++
-		c.mustRun(t, fmt.Sprintf("CREATE DOMAIN domain%d AS int", domainCount))
+		c.mustRun(t, fmt.Sprintf("CREATE DOMAIN domain%d AS domain%d", domainCount, domainCount-1))
 	}
 	initialCount := testing.AllocsPerRun(2, createDomain)
 	for range 100 {
 		createDomain()
 	}
-	assert.Greater(t, testing.AllocsPerRun(2, createDomain), initialCount+10*100)
+	assert.Less(t, testing.AllocsPerRun(2, createDomain), initialCount+10*100)
 }

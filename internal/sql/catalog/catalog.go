@@ -211,7 +211,9 @@ func Memoize[T any](c *Catalog, key any, build func() (T, error)) (T, error) {
 // Cache holds the recently decoded versions. The zero value is ready and safe for concurrent use.
 type Cache struct {
 	committed, uncommitted versionRing
-	decoding               sync.Mutex
+	// decoding guards latest, the last result of either kind, whose unchanged objects the next one shares.
+	decoding sync.Mutex
+	latest   *Catalog
 }
 
 type versionRing struct {
@@ -229,10 +231,6 @@ func (r *versionRing) find(source *kv.Catalog) *Catalog {
 	return nil
 }
 
-func (r *versionRing) getNewest() *Catalog {
-	return r.versions[r.newest.Load()%uint32(len(r.versions))].Load()
-}
-
 // Load returns the decoded form of source, which comes from kv.Txn.GetCatalog. It does not allocate
 // or lock if that version is cached.
 func (c *Cache) Load(source *kv.Catalog) (*Catalog, error) {
@@ -248,10 +246,11 @@ func (c *Cache) Load(source *kv.Catalog) (*Catalog, error) {
 	if version := ring.find(source); version != nil {
 		return version, nil
 	}
-	version, err := Decode(source, cmp.Or(ring.getNewest(), c.committed.getNewest()))
+	version, err := Decode(source, c.latest)
 	if err != nil {
 		return nil, err
 	}
+	c.latest = version
 	next := ring.newest.Load() + 1
 	ring.versions[next%uint32(len(ring.versions))].Store(version)
 	ring.newest.Store(next)

@@ -232,10 +232,14 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 		return cmp.Or(cmp.Compare(getLinkOrder(a), getLinkOrder(b)), cmp.Compare(a.GetHeader().OID, b.GetHeader().OID))
 	})
 	for _, object := range decoded {
+		var err error
 		if isShared := previous != nil && previous.objects[object.GetHeader().OID] == object; !isShared {
-			if err := c.linkObject(object); err != nil {
-				return nil, err
-			}
+			err = c.linkObject(object)
+		} else if slices.ContainsFunc(ListTyped(object), func(typed *Typed) bool { return c.GetType(typed.TypeOID) != previous.GetType(typed.TypeOID) }) {
+			object, err = Clone(c, object) // One of its types has changed.
+		}
+		if err != nil {
+			return nil, err
 		}
 		c.addObject(object)
 	}
@@ -248,16 +252,12 @@ func Decode(source *kv.Catalog, previous *Catalog) (*Catalog, error) {
 	return c, nil
 }
 
-// findUnchanged returns the decoded form of data, unless it refers to a type that may have changed.
+// findUnchanged returns the decoded form of data, or nil if c has other data for id.
 func (c *Catalog) findUnchanged(id kv.ObjectID, data []byte) Object {
 	if c == nil || !bytes.Equal(c.source.Objects[id], data) {
 		return nil
 	}
-	object := c.objects[types.OID(id)]
-	if slices.ContainsFunc(ListTyped(object), func(typed *Typed) bool { return typed.TypeOID >= FirstUserOID }) {
-		return nil
-	}
-	return object
+	return c.objects[types.OID(id)]
 }
 
 // getLinkOrder ranks the kinds so that an object uses only types of a lower rank, or older ones of its own.

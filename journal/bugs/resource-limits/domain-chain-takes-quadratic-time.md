@@ -6,7 +6,10 @@ Found by an independent tester (a model): creating 3,000 domains, each based on 
 
 **Fix.** It is a loop.
 
-**Open.** That was not what the tester had measured: the creation takes as long as before, 168 s for the whole chain on a loaded machine. A profile shows that each change of a type
-decodes the whole catalog again, at about 30 µs for each object. Reusing the unchanged objects needs their dependencies on types, and was not tried.
+**Second fix.** That was not what the tester had measured: the creation took as long as before, 168 s for the whole chain on a loaded machine. Each schema change decoded every object that uses a user-defined type again.
+An object is now kept if its data and the decoded types that it uses are the same. The cache also decodes against its latest result, committed or not. Before, the two kinds shared no object, so the comparison of
+meanings described each object in every statement. On a loaded machine, a chain of 1,000 domains took 12.9 s before, 4.2 s with the first change and 3.2 s with both.
 
-**Test.** `catalog.TestChainOfDomainsIsListedWithoutCopies` and `sql.TestKnownBugNewDomainDecodesWholeCatalog`.
+**Cost.** None. A schema change still builds the maps of the catalog again, in time proportional to its objects.
+
+**Test.** `catalog.TestChainOfDomainsIsListedWithoutCopies` and `sql.TestNewDomainDecodesNoOtherObject`.
