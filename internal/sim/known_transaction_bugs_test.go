@@ -39,17 +39,6 @@ func TestKnownBugAddColumnAbortsLongOverlappingUsers(t *testing.T) {
 	})
 }
 
-// See journal/bugs/schema-changes/additive-schema-change-aborts-copy.md.
-func TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		migrator := s.openSession(createLoadTables, `CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS
-			$$BEGIN EXECUTE 'INSERT INTO archive VALUES (1)'; RETURN NEW; END$$`)
-		finishLoad := s.startLoad()
-		migrator.requireRows("CREATE INDEX CONCURRENTLY ON archive (id)")
-		require.Equal(t, "40001", getSQLState(finishLoad()))
-	})
-}
-
 // See journal/bugs/schema-changes/add-column-commits-serialization-cycle.md.
 func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {

@@ -304,3 +304,31 @@ func TestLoadHoldsTablesNamedBesideUpsertOrDynamicSQL(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
+	markParallel(t)
+	const replaceTrigger = "CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$"
+	for name, setup := range map[string]string{
+		"dynamic SQL": fmt.Sprintf(replaceTrigger, "EXECUTE 'INSERT INTO rec' || 'ords VALUES (1)'"),
+		"domain": `CREATE FUNCTION count_records() RETURNS bigint STABLE RETURN (SELECT count(*) FROM records);
+			CREATE DOMAIN amount AS int CHECK (VALUE >= count_records()); ALTER TABLE loaded ALTER id TYPE amount`,
+		"referential action": `CREATE TABLE shows (id int PRIMARY KEY); CREATE TABLE dates (id int PRIMARY KEY REFERENCES shows ON DELETE CASCADE);
+			ALTER TABLE records ADD FOREIGN KEY (id) REFERENCES dates ON DELETE CASCADE;
+			INSERT INTO shows VALUES (1), (2); INSERT INTO dates TABLE shows; INSERT INTO records TABLE dates;` +
+			fmt.Sprintf(replaceTrigger, "DELETE FROM shows WHERE id = (SELECT max(id) FROM shows)"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int)", setup)
+				for _, change := range []string{"CREATE INDEX CONCURRENTLY ON records (id)", "ALTER TABLE records ADD note text"} {
+					finishLoad := s.startLoad()
+					s.openSession("TRUNCATE unused")
+					migration := migrator.startScript(change)
+					time.Sleep(2 * time.Second)
+					require.NoError(t, finishLoad(), change)
+					require.NoError(t, migration.wait(t))
+				}
+			})
+		})
+	}
+}

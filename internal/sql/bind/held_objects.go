@@ -1,10 +1,12 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	"spate/internal/base/collect"
 	"spate/internal/sql/catalog"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/types"
 )
 
@@ -44,47 +46,96 @@ func (b *Binder) holdTablesOfLoad(target *catalog.Table) {
 	}
 	callers, path := []*catalog.Table{target}, b.Namespace.DeclaredPath
 	for next := 0; next < len(callers); next++ {
-		var tables []*catalog.Table
-		tables, path = listTablesOfRoutines(version, path, callers[next])
+		var sources []any
+		sources, path = listSourcesOfRoutines(version, path, callers[next])
+		if containsKeyword(sources, "execute") {
+			b.holdAllTables()
+			return
+		}
+		tables := listTables(sources)
+		if containsKeyword(sources, "delete", "update") {
+			tables = appendReferencingTables(version, tables)
+		}
 		for _, used := range tables {
 			holdTable(used)
 			for _, key := range used.ForeignKeys {
 				holdTable(version.GetTable(key.Parent))
 			}
-			if !slices.Contains(callers, used) {
-				callers = append(callers, used)
-			}
+			callers = collect.AppendMissing(callers, used)
 		}
 	}
 }
 
-// listTablesOfRoutines returns the tables that the triggers, defaults and checks of target can use other than through dynamic SQL.
-// nestedPath extends path by the schemas that the triggers of those tables can inherit.
-func listTablesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (tables []*catalog.Table, nestedPath catalog.SearchPath) {
+// holdAllTables declares no dependency on the row types, so that no change of a table that stays unused fails the statement.
+func (b *Binder) holdAllTables() {
+	for _, owner := range catalog.List[*catalog.Table](b.Namespace.Catalog) {
+		b.HeldTables = append(b.HeldTables, owner.GetObjectID(), catalog.GetRowTypeObjectID(owner.OID))
+	}
+}
+
+// containsKeyword reports whether a text among sources has one of the lower-case keywords.
+func containsKeyword(sources []any, keywords ...string) bool {
+	return slices.ContainsFunc(sources, func(source any) bool {
+		text, _ := source.(string)
+		identifiers, _ := parser.ListIdentifiers(text)
+		return slices.ContainsFunc(identifiers, func(identifier parser.Identifier) bool { return slices.Contains(keywords, identifier.Name) })
+	})
+}
+
+func listTables(sources []any) (tables []*catalog.Table) {
+	for _, source := range sources {
+		if used, isTable := source.(*catalog.Table); isTable {
+			tables = append(tables, used)
+		}
+	}
+	return tables
+}
+
+// appendReferencingTables appends the tables that the checks and the actions of foreign keys reach from a change of tables.
+func appendReferencingTables(version *catalog.Catalog, tables []*catalog.Table) []*catalog.Table {
+	var checked []*catalog.Table
+	changesRows := func(action catalog.Action) bool { return action != catalog.NoAction && action != catalog.Restrict }
+	for next := 0; next < len(tables); next++ {
+		for _, key := range version.ListReferences(tables[next].OID) {
+			if changesRows(key.OnDelete) || changesRows(key.OnUpdate) {
+				tables = collect.AppendMissing(tables, key.Table)
+			} else {
+				checked = append(checked, key.Table)
+			}
+		}
+	}
+	return append(tables, checked...)
+}
+
+// listSourcesOfRoutines returns the objects and texts that the triggers, defaults, checks and domains of target can use other than through
+// dynamic SQL. nestedPath extends path by the schemas that the triggers of those tables can inherit.
+func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (sources []any, nestedPath catalog.SearchPath) {
 	var oids []types.OID
 	for _, trigger := range target.Triggers {
 		if !trigger.IsDisabled {
 			oids = append(oids, trigger.Function)
 		}
 	}
+	checks := slices.Clone(target.Checks)
 	for _, column := range target.Columns {
 		if column.Default != nil {
 			oids = append(oids, column.Default.Dependencies...)
 		}
+		for _, domain := range slices.Concat(version.ListDomains(column.Type), version.ListDomains(cmp.Or(column.Type.Element, column.Type))) {
+			if checks = append(checks, domain.Checks...); domain.Default != nil {
+				oids = append(oids, domain.Default.Dependencies...)
+			}
+		}
 	}
-	for _, check := range target.Checks {
+	for _, check := range checks {
 		oids = append(oids, check.Expression.Dependencies...)
 	}
 	for _, oid := range oids {
 		if function, isFunction := version.GetObject(oid).(*catalog.Function); isFunction {
-			var sources []any
-			sources, path = version.ListReachableWithPath(function, path)
-			for _, reached := range sources {
-				if used, isTable := reached.(*catalog.Table); isTable {
-					tables = append(tables, used)
-				}
-			}
+			var reached []any
+			reached, path = version.ListReachableWithPath(function, path)
+			sources = append(sources, reached...)
 		}
 	}
-	return tables, path
+	return sources, path
 }

@@ -223,7 +223,7 @@ func (p *Program) start(r *Runtime, parameters []types.Value) (*exec.Frame, erro
 			return nil, err
 		}
 	}
-	if len(p.heldRowTypes) > 0 && p.denial == nil {
+	if len(p.heldObjects) > 0 && p.denial == nil {
 		if err := r.Txn.HoldCatalog(r.Context, p.heldObjects); err != nil {
 			return nil, err
 		}

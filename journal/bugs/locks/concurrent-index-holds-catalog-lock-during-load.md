@@ -17,7 +17,8 @@ a wait lasts 0.25 s or more (`sim.TestAddColumnAwaitsLaterLoadWithoutCatalogLock
 Doing the same for the build made `TestConcurrentIndexEndsUnderOverlappingLoads` time out, because each of its attempts then waited four times.
 
 **Open.** A holder that begins between the statement and its commit is still awaited with the lock (`sim.TestKnownBugAddColumnHoldsCatalogLockDuringLaterLoad`).
-PostgreSQL would make that holder wait instead, and with it every user of the table.
+PostgreSQL would make that holder wait instead, and with it every user of the table. Since [each database has its own lock](../sequences/setval-waits-for-other-database.md), the wait delays
+only the changes of one database, and those of roles and databases.
 
 **Test.** `sim.TestConcurrentIndexAwaitsLaterLoadWithoutCatalogLock`, `sim.TestLoadCreatesTemporaryTableWhileGateIsClosed`,
 `sim.TestConcurrentIndexEndsUnderOverlappingLoads`.

@@ -16,4 +16,5 @@ Matching by resolution would have left the first fault. `ddl/testdata/renamed_as
 
 **Second fix.** The rename of a column that the body reads from a function in `FROM` gave 0A000 too. The binder now reports the references that resolve to such a column, directly or through a join, and the
 rename rewrites them like those to a target. No alias list is needed, so no dependency is added. A `*` over the function is expanded first if the body mentions the old name.
-`ddl/testdata/renamed_function_columns.sql` has outcomes recorded from PostgreSQL.
+`ddl/testdata/renamed_function_columns.sql` has outcomes recorded from PostgreSQL. Two cases of `ddl.TestColumnChangeThatRebindsReferenceIsRefused` moved there, because they now succeed;
+that test has two others that must still be refused.
