@@ -118,7 +118,7 @@ func (s *scope) bindWindowDefinition(w *tree.Window, syntax *ast.WindowDef) {
 		if node != nil {
 			w.Offsets[index] = s.coerceArgument(s.inClause("window ROWS", 0).bind(node), types.Int8, "ROWS")
 		}
-		if s.level.references.own > ownCount {
+		if s.level.references.own > ownCount && (!s.usesOldBinding() || len(w.Offsets[index].Inputs) > 0) { // Old text can name a constant column.
 			panic(failure.New(sqlerr.InvalidColumnReference, "argument of ROWS must not contain variables"))
 		}
 	}

@@ -50,9 +50,14 @@ func CheckCurrentRules(host Host, schema *catalog.Catalog, definition catalog.De
 	printed := definition
 	printed.Expression = new(*definition.Expression)
 	printed.Text, printed.BindingVersion = text, catalog.CurrentBindingVersion
-	if _, bindings, err := bindText(host, schema, printed); err == nil && bindings.HasCollationMismatch {
+	switch _, bindings, err := bindText(host, schema, printed); {
+	case err != nil:
+		if _, _, oldErr := bindText(host, schema, definition); oldErr == nil { // Otherwise every use of the definition reports an error.
+			return err
+		}
+	case bindings.HasCollationMismatch:
 		return newCollationMismatchError()
-	} else if mustBeImmutable(definition) {
+	case mustBeImmutable(definition):
 		return checkImmutable(host, schema, printed)
 	}
 	return nil

@@ -63,3 +63,25 @@ func TestUpgradeKeepsProcedureOfVersion3WithUnreadArgument(t *testing.T) {
 		assert.Equal(t, []string{"4"}, session.run("CALL add_hold(0"+strings.Repeat(", NULL", tableVersion-2)+")", ""), argument)
 	}
 }
+
+func TestUpgradeComputesGeneratedColumnThatFormatsIntervals(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE passes (duration interval, placeholder text, label text GENERATED ALWAYS AS (placeholder) STORED UNIQUE)",
+		"INSERT INTO passes VALUES ('2 hours', 'PT2H')")
+	storeInVersion(t, session, "'passes'::regclass", 4, func(owner *catalog.Table) {
+		generated := owner.FindColumn("label").Generated
+		generated.Text, generated.BindingVersion, generated.Columns[0] = "duration::text", 0, owner.FindColumn("duration").ID
+	})
+	assert.Equal(t, "error 23505", session.run("INSERT INTO passes VALUES ('2 hours')", "")[0])
+	assert.Equal(t, []string{"02:00:00"}, session.mustRun(t, "SELECT label FROM passes"))
+}
+
+func TestOldViewKeepsConstantColumnAsFrameOffset(t *testing.T) {
+	session := newTestSession(t, `CREATE VIEW sums AS SELECT sum(id) OVER (ORDER BY id ROWS 77 PRECEDING)
+		FROM generate_series(1, 3) id, (SELECT 1 AS width) settings`)
+	storeInVersion(t, session, "'sums'::regclass", 4, func(view *catalog.View) {
+		view.Query.Text, view.Query.BindingVersion = strings.Replace(view.Query.Text, "77", "width", 1), 0
+	})
+	assert.Equal(t, []string{"1", "3", "5"}, session.run("TABLE sums", ""))
+	session.mustRun(t, clearSearchPath, "SELECT pg_get_viewdef('public.sums'::regclass)")
+	assert.Equal(t, []string{"a dump cannot restore view public.sums: argument of ROWS must not contain variables"}, session.notices)
+}
