@@ -122,6 +122,18 @@ func TestRunningClusterWithOtherCredentialsIsNotAdopted(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// This test passes while its bug shows. See journal/bugs/operations/adopt-misses-cluster-with-other-credentials.md.
+func TestKnownBugAdoptionMissesNodeWithOtherCredentials(t *testing.T) {
+	directory, store := newDirectory(t), newStore()
+	require.NoError(t, cluster.Initialize(t.Context(), store))
+	nodeTLS, err := directory.ReadNodeTLS()
+	require.NoError(t, err)
+	node, _ := startServer(t, rpc.TLSNetwork{Config: nodeTLS}, 1)
+	recordNode(t, store, node)
+	require.ErrorContains(t, directory.AdoptCluster(t.Context(), store, productionURL), node.Address+" is running")
+	require.NoError(t, newDirectory(t).AdoptCluster(t.Context(), store, productionURL))
+}
+
 func TestRunningClusterWithoutIdentityIsNotAdopted(t *testing.T) {
 	directory, store := newDirectory(t), newStore()
 	require.NoError(t, cluster.Initialize(t.Context(), store))
