@@ -165,3 +165,19 @@ func TestAddColumnKeepsItsGateWhileOtherDatabaseClosesOne(t *testing.T) {
 		require.NoError(t, secondCommit.wait(t))
 	})
 }
+
+// See journal/bugs/sequences/setval-waits-for-other-database.md.
+func TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		first, second := s.openDatabasePair()
+		first.requireRows("BEGIN; CREATE TABLE seats (id int)")
+		second.requireSQLState("55P03", "CREATE ROLE clerk")
+		first.requireRows("RESET lock_timeout")
+		second.requireRows("RESET lock_timeout; BEGIN; CREATE TABLE seats (id int)")
+		waiter := first.startScript("CREATE ROLE clerk")
+		waiter.requireBlocked(t)
+		second.requireSQLState("40001", "CREATE ROLE guest")
+		second.requireRows("ROLLBACK")
+		require.NoError(t, waiter.wait(t))
+	})
+}

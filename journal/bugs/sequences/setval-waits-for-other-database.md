@@ -38,7 +38,9 @@ transaction. A range of IDs per database had been dropped on paper, since stream
 | Role changes validate instead of locking | `CREATE DATABASE` of a parallel test run would give 40001 to migrations that have read a system table |
 | Role changes take the lock of every database | Holding one while waiting for the next makes `setval` hang again |
 
-**Cost.** One more commit for each block. OIDs have gaps between databases. Two transactions of different databases that each change the schema, and then a role or a database, deadlock, and one gets 40001; before, the second
+**Cost.** One more commit for each block. OIDs have gaps between databases.
+
+**Open** (`sim.TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase`). Two transactions of different databases that each change the schema, and then a role or a database, deadlock, and one gets 40001; before, the second
 waited at its first change. While a change of a role or a database waits for an open schema change, new ones queue behind it, as before.
 
 **Test.** `sim.TestSetvalDoesNotWaitForOtherDatabase`, `sim.TestSchemaChangeAfterSetvalSeesAllocationsOfOtherDatabase` and `sim.TestSetvalExcludesSchemaChangesOfItsDatabase`;
